@@ -1,0 +1,50 @@
+//! Safe positive Datalog over triples.
+
+/// The predicate that equates terms.
+pub const SAME_AS: &str = "<http://www.w3.org/2002/07/owl#sameAs>";
+
+/// One position of an atom.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Slot {
+    /// A position in [`Rule::variables`].
+    Variable(usize),
+    /// An IRI or a literal, in canonical N-Triples text.
+    Constant(String),
+}
+
+/// A pattern for subject, predicate and object.
+pub type Atom = [Slot; 3];
+
+/// A condition on variables that the body's atoms bind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Test {
+    /// The variable is not a literal.
+    Resource(usize),
+    /// The variables are two different terms. Allowed only where the head equates just these two.
+    Different(usize, usize),
+}
+
+/// Whenever the body's atoms and tests hold, each head atom does.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Rule {
+    /// What reports and explanations call the rule.
+    pub name: String,
+    /// The variables' names. Each occurs in an atom of the body.
+    pub variables: Vec<String>,
+    /// The premises. With none, the head simply holds.
+    pub body: Vec<Atom>,
+    /// Further conditions on the premises.
+    pub tests: Vec<Test>,
+    /// The conclusions. One with a literal as subject or predicate derives nothing.
+    pub head: Vec<Atom>,
+}
+
+/// Rules that run together.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RuleSet {
+    /// The rules that are left to evaluate, which with `equality` excludes the four that it stands for.
+    pub rules: Vec<Rule>,
+    /// Whether the rules said that `owl:sameAs` is symmetric and replaces terms in every position.
+    /// Equal terms may then be stored as one.
+    pub equality: bool,
+}
