@@ -1,0 +1,25 @@
+//! The commands. Each module has its `Args` and a `run` that takes them.
+
+mod completions;
+
+/// A distributed reasoner: computes every fact that a rule set implies over an RDF graph.
+#[derive(clap::Parser)]
+#[command(name = "tessera", version)]
+pub enum Command {
+    /// Print a script that completes these commands in a shell
+    Completions(completions::Args),
+}
+
+impl Command {
+    /// Carries the command out.
+    pub fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Completions(args) => completions::run(args),
+        }
+    }
+}
+
+#[test]
+fn the_arguments_are_consistent() {
+    <Command as clap::CommandFactory>::command().debug_assert();
+}

@@ -1,0 +1,36 @@
+//! Turns a command's outcome into a message and an exit status: 0 done, 1 failed, 2 bad usage or bad input.
+
+use std::error::Error;
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+/// An error that the user must mend, so that trying again as it is cannot help: exit status 2.
+pub fn bad_input(error: impl Display) -> anyhow::Error {
+    BadInput(format!("{error:#}")).into()
+}
+
+/// Prints the error, if any, and gives the exit status.
+pub fn report(outcome: anyhow::Result<()>) -> ExitCode {
+    let Err(error) = outcome else { return ExitCode::SUCCESS };
+    if error.chain().any(is_closed_pipe) {
+        return ExitCode::SUCCESS;
+    }
+    let _ = writeln!(io::stderr(), "error: {error:#}");
+    ExitCode::from(if error.chain().any(is_bad_input) { 2 } else { 1 })
+}
+
+fn is_bad_input(error: &(dyn Error + 'static)) -> bool {
+    error.is::<BadInput>()
+}
+
+/// Whether the reader of stdout has had enough, as in `tessera generate | head`.
+/// Only `Output` may say so: a socket's broken pipe is a failure.
+fn is_closed_pipe(error: &(dyn Error + 'static)) -> bool {
+    let inner = error.downcast_ref::<io::Error>().and_then(io::Error::get_ref);
+    inner.is_some_and(|inner| inner.is::<crate::output::StdoutClosed>())
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct BadInput(String);

@@ -1,0 +1,9 @@
+//! The command line: one module for each command, and what they have in common.
+//!
+//! Data goes to stdout; progress and errors go to stderr.
+
+pub mod commands;
+pub mod exit;
+pub mod output;
+pub mod progress;
+pub mod units;

@@ -1,0 +1,13 @@
+//! The `tessera` binary.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use tessera_cli::{commands::Command, exit};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn main() -> ExitCode {
+    exit::report(Command::parse().run())
+}

@@ -1,0 +1,58 @@
+//! Finds what some suites need from outside the repository: `../shared`, and a Python with the oracle's packages.
+//!
+//! Both are optional, so a fresh clone passes its tests. A suite that goes without says so, and with
+//! `TESSERA_REQUIRE_SHARED=1` it fails instead, so that continuous integration cannot skip it unnoticed.
+
+use std::fs::File;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use tempfile::TempDir;
+
+/// The path of `relative` within `../shared`, or `None` if the calling test has to be skipped.
+///
+/// ```
+/// let Some(ontology) = tessera_testkit::shared("data/lubm/univ-bench.nt") else { return };
+/// assert!(ontology.is_file());
+/// ```
+pub fn shared(relative: &str) -> Option<PathBuf> {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared").join(relative);
+    path.canonicalize().ok().or_else(|| skip(&format!("../shared/{relative} is missing")))
+}
+
+/// The Python named by `TESSERA_PYTHON`, or `None` if the calling test has to be skipped.
+pub fn python() -> Option<PathBuf> {
+    let python = std::env::var_os("TESSERA_PYTHON").map(PathBuf::from);
+    python.or_else(|| skip("TESSERA_PYTHON names no Python with the packages that .ci/run installs"))
+}
+
+/// A W3C suite, unpacked into a folder that lasts as long as this value.
+pub struct Suite {
+    folder: PathBuf,
+    _parent: TempDir,
+}
+
+impl Suite {
+    /// Unpacks the suite `name`, such as `rdf-turtle`, or gives `None` if the calling test has to be skipped.
+    pub fn unpack(name: &str) -> Option<Self> {
+        let archive = File::open(shared(&format!("data/w3c/{name}.tar.gz"))?).expect("a readable archive");
+        let parent = TempDir::new().expect("a temporary folder");
+        let mut archive = tar::Archive::new(flate2::read::GzDecoder::new(archive));
+        archive.unpack(&parent).expect("a whole archive");
+        Some(Self { folder: parent.path().join(name), _parent: parent })
+    }
+
+    /// The folder with the suite's manifest.
+    pub fn path(&self) -> &Path {
+        &self.folder
+    }
+}
+
+fn skip<T>(reason: &str) -> Option<T> {
+    let required = std::env::var_os("TESSERA_REQUIRE_SHARED").is_some_and(|value| value == "1");
+    assert!(!required, "TESSERA_REQUIRE_SHARED=1, but {reason}");
+    let thread = std::thread::current();
+    // Not `eprintln!`, which the test harness hides when a test passes.
+    let _ = writeln!(std::io::stderr(), "SKIPPED {}: {reason}", thread.name().unwrap_or("a test"));
+    None
+}
