@@ -1,0 +1,73 @@
+//! Lets a test make a real process fail at an exact moment. `docs/testing.md` lists the names.
+//!
+//! Failpoints are in every build, so that the fault tests run the binary that users run. They
+//! can only crash or delay a process, which the cluster must survive anyway. Planted bugs do
+//! break promises, so they exist only with the cargo feature `planted-bugs`.
+
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use rustix::process::{Signal, getpid, kill_process};
+
+/// Marks a moment at which `TESSERA_FAILPOINTS` may crash, stop or delay this process.
+///
+/// The variable holds `NAME=ACTION[@N]`, separated by commas. The action is `crash` (SIGKILL),
+/// `stop` (SIGSTOP, until the test sends SIGCONT) or `sleep:MILLISECONDS` (this thread only).
+/// With `@N` it is taken only on the Nth passing, and otherwise on each.
+pub fn failpoint(name: &str) {
+    static FAILPOINTS: LazyLock<Vec<Failpoint>> = LazyLock::new(|| {
+        let text = std::env::var("TESSERA_FAILPOINTS").unwrap_or_default();
+        let entries = text.split(',').filter(|entry| !entry.is_empty());
+        entries
+            .map(|entry| Failpoint::parse(entry).unwrap_or_else(|| panic!("bad failpoint {entry}")))
+            .collect()
+    });
+    for point in FAILPOINTS.iter().filter(|point| point.name == name) {
+        let passing = point.passings.fetch_add(1, Ordering::Relaxed) + 1;
+        if point.only_passing.is_none_or(|only| only == passing) {
+            eprintln!("failpoint {name}: {:?}", point.action);
+            match point.action {
+                Action::Signal(signal) => {
+                    kill_process(getpid(), signal).expect("a process may signal itself");
+                }
+                Action::Sleep(time) => std::thread::sleep(time),
+            }
+        }
+    }
+}
+
+/// Whether `TESSERA_PLANTED_BUG` names this bug. Constantly false in a normal build.
+#[inline]
+pub fn planted(name: &str) -> bool {
+    cfg!(feature = "planted-bugs") && std::env::var("TESSERA_PLANTED_BUG").is_ok_and(|bug| bug == name)
+}
+
+struct Failpoint {
+    name: String,
+    action: Action,
+    only_passing: Option<u64>,
+    passings: AtomicU64,
+}
+
+#[derive(Debug)]
+enum Action {
+    Signal(Signal),
+    Sleep(Duration),
+}
+
+impl Failpoint {
+    fn parse(entry: &str) -> Option<Self> {
+        let (name, rest) = entry.split_once('=')?;
+        let (action, only_passing) = match rest.split_once('@') {
+            Some((action, passing)) => (action, Some(passing.parse().ok()?)),
+            None => (rest, None),
+        };
+        let action = match action {
+            "crash" => Action::Signal(Signal::KILL),
+            "stop" => Action::Signal(Signal::STOP),
+            _ => Action::Sleep(Duration::from_millis(action.strip_prefix("sleep:")?.parse().ok()?)),
+        };
+        Some(Self { name: name.to_owned(), action, only_passing, passings: AtomicU64::new(0) })
+    }
+}

@@ -1,0 +1,22 @@
+//! Every connection between two nodes is made here, so that every one is checked the same way:
+//! both ends speak the same wire format and, if the cluster has a secret, both prove that they
+//! know it and all that follows is encrypted.
+//!
+//! A subsystem declares a [`Call`], answers it with [`Network::handle`] and makes it with
+//! [`Network::call`]. A longer conversation takes a [`Channel`]. The dataflow, which has
+//! threads of its own, uses a [`BlockingStream`].
+
+mod blocking;
+mod channel;
+mod error;
+mod network;
+mod pool;
+mod secret;
+mod wire;
+
+pub use blocking::BlockingStream;
+pub use channel::{Channel, Receiver, Sender};
+pub use error::PeerError;
+pub use network::{Call, Network, offset_port};
+pub use secret::Secret;
+pub use wire::FRAME_BYTES_MAX;

@@ -1,0 +1,186 @@
+//! Typed calls between nodes.
+//!
+//! A connection carries one call at a time, so a heartbeat never queues behind a file, and a
+//! call that is given up takes only its own connection with it. A request is sent at most once:
+//! whether to retry is the caller's decision. A handler runs to its end even if the caller has
+//! gone.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::RwLock;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
+
+use crate::pool::Pool;
+use crate::secret::Tls;
+use crate::wire::{self, Connection, Side};
+use crate::{Channel, PeerError, Secret};
+
+const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
+
+/// A request that one node makes of another.
+///
+/// The encoding is postcard, which does not describe itself: serde's `flatten`, `untagged` and
+/// `skip_serializing_if` do not work. Put bulk data in a `bytes::Bytes`, which is copied whole.
+pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// Unique among calls, such as `files.read`.
+    const NAME: &'static str;
+    /// What the handler answers; a `Result` if it can fail.
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+}
+
+#[derive(Clone)]
+enum Handler {
+    /// From a message and where the request starts in it, to the frame of the reply.
+    Call(Arc<dyn Fn(Vec<u8>, usize) -> ReplyFrame + Send + Sync>),
+    Channel(Arc<dyn Fn(Channel) -> BoxFuture<'static, ()> + Send + Sync>),
+}
+
+type ReplyFrame = BoxFuture<'static, io::Result<Vec<u8>>>;
+
+/// One process's connections to the other nodes. Clones share them.
+#[derive(Clone)]
+pub struct Network {
+    pub(crate) tls: Option<Arc<Tls>>,
+    pool: Arc<Pool>,
+    handlers: Arc<RwLock<HashMap<&'static str, Handler>>>,
+}
+
+impl Network {
+    /// Without a secret, connections are neither authenticated nor encrypted.
+    pub fn new(secret: Option<&Secret>) -> Self {
+        let tls = secret.map(|secret| Arc::new(Tls::new(secret)));
+        Self { tls, pool: Arc::default(), handlers: Arc::default() }
+    }
+
+    /// Calls the node that advertises `address` (`HOST:PORT`); it listens for peers on PORT + 1.
+    pub async fn call<C: Call>(
+        &self,
+        address: &str,
+        request: &C,
+        time_limit: Duration,
+    ) -> Result<C::Reply, PeerError> {
+        let frame = wire::encode_frame(&(C::NAME, request))?;
+        let reply = timeout(time_limit, self.exchange(address, frame)).await;
+        let reply = reply.unwrap_or(Err(PeerError::TimedOut)).inspect_err(|_| self.pool.forget(address))?;
+        let reply: Option<C::Reply> = postcard::from_bytes(&reply).map_err(io::Error::other)?;
+        reply.ok_or(PeerError::NotServing(C::NAME))
+    }
+
+    /// Answers calls of type `C` from now on, in place of any earlier handler.
+    pub fn handle<C, F>(&self, handler: impl Fn(C) -> F + Send + Sync + 'static)
+    where
+        C: Call,
+        F: Future<Output = C::Reply> + Send + 'static,
+    {
+        let erased = Handler::Call(Arc::new(move |message, start| {
+            let reply = postcard::from_bytes(&message[start..]).map(&handler);
+            async { wire::encode_frame(&Some(reply.map_err(io::Error::other)?.await)) }.boxed()
+        }));
+        self.handlers.write().insert(C::NAME, erased);
+    }
+
+    /// Opens a channel to the service `name` of the node that advertises `address`.
+    pub async fn open(&self, address: &str, name: &'static str) -> Result<Channel, PeerError> {
+        let mut channel = Channel::new(self.dial(address).await?);
+        channel.sender.send(&name).await?;
+        let served = timeout(HANDSHAKE_TIME_MAX, channel.receiver.receive::<Option<()>>()).await;
+        served.map_err(|_| PeerError::TimedOut)??.ok_or(PeerError::NotServing(name))?;
+        Ok(channel)
+    }
+
+    /// Gives `handler` each channel that a peer opens to `name` from now on.
+    pub fn handle_channel<F>(
+        &self,
+        name: &'static str,
+        handler: impl Fn(Channel) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let erased = Handler::Channel(Arc::new(move |channel| handler(channel).boxed()));
+        self.handlers.write().insert(name, erased);
+    }
+
+    /// Answers peers on `listener`. Dropping the future closes it and all its connections.
+    pub async fn serve(self, listener: TcpListener) {
+        let mut connections = tokio::task::JoinSet::new();
+        loop {
+            match listener.accept().await {
+                Ok((socket, from)) => {
+                    let network = self.clone();
+                    connections.spawn(async move {
+                        match network.answer(socket).await {
+                            Err(PeerError::Refused(why)) => tracing::warn!(%from, why, "refused"),
+                            ended => tracing::trace!(%from, ?ended, "a peer left"),
+                        }
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a peer");
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                }
+            }
+            while connections.try_join_next().is_some() {}
+        }
+    }
+
+    async fn exchange(&self, address: &str, frame: Vec<u8>) -> Result<Vec<u8>, PeerError> {
+        let mut connection = match self.pool.take(address) {
+            Some(connection) => connection,
+            None => self.dial(address).await?,
+        };
+        wire::write_frame(&mut connection, &frame).await?;
+        drop(frame);
+        let reply = wire::read_frame(&mut connection).await?;
+        self.pool.give_back(address, connection);
+        Ok(reply)
+    }
+
+    async fn dial(&self, address: &str) -> Result<Connection, PeerError> {
+        let connect = async {
+            let socket = async { TcpStream::connect(offset_port(address, 1)?).await };
+            let socket = socket.await.map_err(PeerError::Unreachable)?;
+            wire::handshake(socket, self.tls.as_deref(), Side::Dialling).await
+        };
+        let late = |_| PeerError::Unreachable(io::ErrorKind::TimedOut.into());
+        timeout(HANDSHAKE_TIME_MAX, connect).await.map_err(late)?
+    }
+
+    async fn answer(&self, socket: TcpStream) -> Result<(), PeerError> {
+        let handshake = wire::handshake(socket, self.tls.as_deref(), Side::Accepting);
+        let mut connection =
+            timeout(HANDSHAKE_TIME_MAX, handshake).await.map_err(|_| PeerError::TimedOut)??;
+        loop {
+            let message = wire::read_frame(&mut connection).await?;
+            let (name, request) = postcard::take_from_bytes::<&str>(&message).map_err(io::Error::other)?;
+            let start = message.len() - request.len();
+            let handler = self.handlers.read().get(name).cloned();
+            let reply = match handler {
+                Some(Handler::Call(handler)) => handler(message, start).await?,
+                Some(Handler::Channel(handler)) => {
+                    let mut channel = Channel::new(connection);
+                    channel.sender.send(&Some(())).await?;
+                    handler(channel).await;
+                    return Ok(());
+                }
+                None => wire::encode_frame(&None::<()>)?,
+            };
+            wire::write_frame(&mut connection, &reply).await?;
+        }
+    }
+}
+
+/// `HOST:PORT` with `offset` added to the port: 1 is for calls, 2 to 9 for the dataflow.
+pub fn offset_port(address: &str, offset: u16) -> io::Result<String> {
+    let shifted = address
+        .rsplit_once(':')
+        .and_then(|(host, port)| Some(format!("{host}:{}", port.parse::<u16>().ok()?.checked_add(offset)?)));
+    shifted.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidInput, format!("{address} is not HOST:PORT")))
+}

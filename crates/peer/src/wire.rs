@@ -1,0 +1,117 @@
+//! What travels on a connection: a greeting each way, TLS if there is a secret, then frames.
+
+use std::io;
+use std::time::Duration;
+
+use serde::Serialize;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::PeerError;
+use crate::secret::Tls;
+
+/// Raised whenever a message between nodes changes its encoding.
+const WIRE_FORMAT: u8 = 1;
+
+/// The largest request or reply. Anything bigger travels in pieces.
+pub const FRAME_BYTES_MAX: usize = 256 << 20;
+
+/// The first bytes in each direction, sent in the clear so that a mismatch can be explained.
+/// Forging them gains nothing: a node with a secret never goes on without TLS.
+pub(crate) fn greeting(has_secret: bool) -> [u8; 9] {
+    let mut greeting = *b"tessera??";
+    greeting[7..].copy_from_slice(&[WIRE_FORMAT, has_secret.into()]);
+    greeting
+}
+
+pub(crate) fn check_greeting(theirs: [u8; 9], has_secret: bool) -> Result<(), PeerError> {
+    let [name @ .., format, they_have_secret] = theirs;
+    let reason = if &name != b"tessera" {
+        "the peer is not a tessera node".to_owned()
+    } else if format != WIRE_FORMAT {
+        format!("the peer speaks wire format {format} and this node {WIRE_FORMAT}")
+    } else if they_have_secret != u8::from(has_secret) {
+        "only one of the two nodes has a secret".to_owned()
+    } else {
+        return Ok(());
+    };
+    Err(PeerError::Refused(reason))
+}
+
+/// Tells a peer that failed the proof from one that went away.
+pub(crate) fn handshake_error(error: io::Error) -> PeerError {
+    match error.get_ref().and_then(|inner| inner.downcast_ref::<rustls::Error>()) {
+        Some(reason) => PeerError::Refused(format!("the nodes' secrets differ ({reason})")),
+        None => PeerError::Unreachable(error),
+    }
+}
+
+pub(crate) trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
+
+/// A connection whose other end has passed the checks.
+pub(crate) type Connection = Box<dyn Duplex>;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Side {
+    Dialling,
+    Accepting,
+}
+
+pub(crate) async fn handshake(
+    mut socket: TcpStream,
+    tls: Option<&Tls>,
+    side: Side,
+) -> Result<Connection, PeerError> {
+    let mut theirs = [0; 9];
+    let greet = async {
+        socket.set_nodelay(true)?;
+        // Frees the socket of a peer that lost power, and so never closed it.
+        let keepalive = TcpKeepalive::new().with_time(Duration::from_secs(60));
+        SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
+        socket.write_all(&greeting(tls.is_some())).await?;
+        socket.read_exact(&mut theirs).await
+    };
+    greet.await.map_err(PeerError::Unreachable)?;
+    check_greeting(theirs, tls.is_some())?;
+    Ok(match (tls, side) {
+        (None, _) => Box::new(socket),
+        (Some(tls), Side::Dialling) => {
+            let secured = TlsConnector::from(tls.client.clone()).connect(Tls::server_name(), socket);
+            Box::new(secured.await.map_err(handshake_error)?)
+        }
+        (Some(tls), Side::Accepting) => {
+            let secured = TlsAcceptor::from(tls.server.clone()).accept(socket);
+            Box::new(secured.await.map_err(handshake_error)?)
+        }
+    })
+}
+
+/// A frame: the length of the encoded message, then the message.
+pub(crate) fn encode_frame(message: &impl Serialize) -> io::Result<Vec<u8>> {
+    let mut frame = postcard::to_io(message, vec![0; 4]).map_err(io::Error::other)?;
+    let length = bounded(frame.len() - 4)? as u32;
+    frame[..4].copy_from_slice(&length.to_be_bytes());
+    Ok(frame)
+}
+
+pub(crate) async fn write_frame(connection: &mut (impl AsyncWrite + Unpin), frame: &[u8]) -> io::Result<()> {
+    connection.write_all(frame).await?;
+    connection.flush().await
+}
+
+/// Reads one frame and returns its encoded message.
+pub(crate) async fn read_frame(connection: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>> {
+    let mut message = vec![0; bounded(connection.read_u32().await? as usize)?];
+    connection.read_exact(&mut message).await?;
+    Ok(message)
+}
+
+fn bounded(length: usize) -> io::Result<usize> {
+    if length > FRAME_BYTES_MAX {
+        return Err(io::Error::other(format!("a frame of {length} bytes is too long")));
+    }
+    Ok(length)
+}

@@ -1,0 +1,130 @@
+//! Calls and streams over real sockets.
+
+use std::io::{Read, Write};
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tessera_peer::{Call, Network, PeerError, Secret};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpListener;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(Serialize, Deserialize)]
+struct Echo(Bytes);
+
+impl Call for Echo {
+    const NAME: &'static str = "echo";
+    type Reply = Bytes;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Hang;
+
+impl Call for Hang {
+    const NAME: &'static str = "hang";
+    type Reply = ();
+}
+
+fn network(secret: Option<&str>) -> Network {
+    Network::new(secret.map(|secret| Secret::new(secret.as_bytes())).as_ref())
+}
+
+async fn listen() -> (TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = format!("127.0.0.1:{}", listener.local_addr().unwrap().port() - 1);
+    (listener, address)
+}
+
+async fn echoing(server: &Network) -> String {
+    let (listener, address) = listen().await;
+    server.handle(|Echo(bytes)| async { bytes });
+    tokio::spawn(server.clone().serve(listener));
+    address
+}
+
+#[tokio::test]
+async fn only_nodes_with_the_same_secret_are_answered() {
+    let secrets = [None, Some("one"), Some("two")];
+    let request = Echo(vec![7; 3 << 20].into());
+    for served in secrets {
+        let address = echoing(&network(served)).await;
+        for called in secrets {
+            match network(called).call(&address, &request, PATIENCE).await {
+                Ok(reply) => assert!(called == served && reply == request.0),
+                Err(error) => assert!(called != served && matches!(error, PeerError::Refused(_))),
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_stuck_call_holds_up_no_other() {
+    let (server, client) = (network(None), network(None));
+    let address = echoing(&server).await;
+    let unserved = client.call(&address, &Hang, PATIENCE).await;
+    assert!(matches!(unserved, Err(PeerError::NotServing("hang"))));
+
+    server.handle(|Hang| std::future::pending());
+    let echo = Echo(Bytes::new());
+    tokio::select! {
+        biased;
+        stuck = client.call(&address, &Hang, PATIENCE) => panic!("answered: {stuck:?}"),
+        reply = client.call(&address, &echo, PATIENCE) => reply.unwrap(),
+    };
+    let late = client.call(&address, &Hang, Duration::from_millis(10)).await;
+    assert!(matches!(late, Err(PeerError::TimedOut)));
+}
+
+#[tokio::test]
+async fn another_wire_format_is_refused_by_name() {
+    let (listener, address) = listen().await;
+    let client = network(None);
+    let (reply, _socket) = tokio::join!(client.call(&address, &Hang, PATIENCE), async {
+        let (mut socket, _) = listener.accept().await.unwrap();
+        socket.write_all(b"tessera\xff\0").await.unwrap();
+        socket
+    });
+    assert!(reply.unwrap_err().to_string().contains("wire format 255"));
+}
+
+#[test]
+fn a_blocking_stream_reads_while_it_writes() {
+    for secret in [None, Some("one")] {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        // Far more than the sockets' buffers hold, so both directions must move at once.
+        let sent: Vec<u8> = (0..8_000_000u32).flat_map(u32::to_le_bytes).collect();
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                let socket = listener.accept().unwrap().0;
+                let mut stream = network(secret).accepted_stream(socket).unwrap();
+                std::io::copy(&mut stream.clone(), &mut stream).unwrap();
+            });
+            let mut reader = network(secret).dialled_stream(socket).unwrap();
+            let (mut writer, sent) = (reader.clone(), &sent);
+            scope.spawn(move || {
+                writer.write_all(sent).unwrap();
+                writer.socket().shutdown(std::net::Shutdown::Write).unwrap();
+            });
+            let mut received = Vec::new();
+            reader.read_to_end(&mut received).unwrap();
+            assert!(received == *sent);
+        });
+    }
+}
+
+#[tokio::test]
+async fn a_channel_ends_with_its_handler() {
+    let server = network(Some("one"));
+    let address = echoing(&server).await;
+    server.handle_channel("double", |mut channel| async move {
+        let number: u32 = channel.receiver.receive().await.unwrap();
+        channel.sender.send(&(2 * number)).await.unwrap();
+    });
+    let mut channel = network(Some("one")).open(&address, "double").await.unwrap();
+    channel.sender.send(&21u32).await.unwrap();
+    assert_eq!(channel.receiver.receive::<u32>().await.unwrap(), 42);
+    assert!(channel.receiver.receive::<u32>().await.is_err());
+}
