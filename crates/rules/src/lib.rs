@@ -1,5 +1,46 @@
 //! Rules as data: the model, its Notation3 syntax and the built-in sets. Nothing here evaluates a rule.
+//!
+//! ```
+//! use tessera_rules::{RuleFile, RuleSet};
+//!
+//! let rules = RuleSet::parse(&RuleFile::resolve("owl-horst")?)?;
+//! assert!(rules.equality);
+//! # Ok::<(), tessera_rules::RuleError>(())
+//! ```
 
+mod error;
+mod file;
 mod model;
+mod n3;
+mod shape;
 
+pub use error::{Refusal, RuleError};
+pub use file::RuleFile;
 pub use model::{Atom, Rule, RuleSet, SAME_AS, Slot, Test};
+
+impl RuleSet {
+    /// The rules of all `files`, each once, with the four rules of equality replaced by the flag.
+    pub fn parse(files: &[RuleFile]) -> Result<Self, RuleError> {
+        let mut rules: Vec<Rule> = Vec::new();
+        for file in files {
+            for rule in file.rules()? {
+                if !rules.iter().any(|known| known.same_shape(&rule)) {
+                    rules.push(rule);
+                }
+            }
+        }
+        let four = Rule::equality();
+        let equality = four.iter().all(|wanted| rules.iter().any(|rule| rule.same_shape(wanted)));
+        if equality {
+            rules.retain(|rule| !four.iter().any(|implied| implied.same_shape(rule)));
+        }
+        Ok(Self { rules, equality })
+    }
+}
+
+impl Rule {
+    /// The four rules that [`RuleSet::equality`] stands for.
+    pub fn equality() -> Vec<Self> {
+        RuleFile::equality().rules().expect("the built-in rules are valid")
+    }
+}

@@ -1,0 +1,53 @@
+//! Why rules were not accepted. All of it is bad input: a retry will not help.
+
+/// A rule file that cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum RuleError {
+    /// The argument names neither a built-in set nor a readable file.
+    #[error("{name}: {cause}; give rdfs, equality, owl-horst or the path of a Notation3 file")]
+    Unreadable {
+        /// What the user asked for.
+        name: String,
+        /// Why it could not be read.
+        cause: std::io::Error,
+    },
+    /// One statement spoils the whole file.
+    #[error("{file}:{line}: {refusal}")]
+    Refused {
+        /// The file's name.
+        file: String,
+        /// Counted from 1.
+        line: u64,
+        /// What is wrong there.
+        refusal: Refusal,
+    },
+}
+
+/// What is wrong with a statement, and what to do about it.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Refusal {
+    #[error("{0}; a rule looks like `{{ ?a :p ?b . ?b :q ?c }} => {{ ?a :r ?c }} .`")]
+    Syntax(String),
+    #[error("the rule is unsafe: nothing gives {0} a value; use it in a triple pattern of the body")]
+    Unsafe(String),
+    #[error("a blank node or list in a head or a fact would invent a term; use an IRI or a variable")]
+    InventsTerm,
+    #[error("{0} negates, and rules can only add facts; derive the positive case instead")]
+    Negation(String),
+    #[error("the built-in {0} is not supported; only log:notEqualTo and `?x a tessera:Resource` are")]
+    BuiltIn(String),
+    #[error(
+        "log:notEqualTo would tell equal terms apart here; use it only between two variables of a rule \
+         whose whole head is owl:sameAs between those two"
+    )]
+    MisplacedDifferent,
+    #[error("`a tessera:Resource` is a test; put it in the body, after a variable")]
+    MisplacedResource,
+    #[error("backward rules are not supported; write `{{ body }} => {{ head }}`")]
+    Backward,
+    #[error("a formula in braces may only stand on either side of a top-level `=>`; remove or unnest it")]
+    MisplacedFormula,
+    #[error("`=>` needs triples in braces on its right and braces on its left; `false` is not supported")]
+    NotAnImplication,
+}

@@ -1,0 +1,68 @@
+//! Rule files as they are stored and sent: by their text, so that every node reads the same rules.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Rule, RuleError, n3};
+
+const RDFS: (&str, &str) = ("rdfs", include_str!("../sets/rdfs.n3"));
+const EQUALITY: (&str, &str) = ("equality", include_str!("../sets/equality.n3"));
+const OWL_HORST: (&str, &str) = ("owl-horst", include_str!("../sets/owl-horst.n3"));
+
+/// Rules in Notation3.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RuleFile {
+    /// The name of a built-in set, or the path that the text was read from.
+    pub name: String,
+    /// The whole file.
+    pub text: String,
+}
+
+impl RuleFile {
+    /// The files that one `--rules` argument stands for: `rdfs`, `equality`, `owl-horst` or a path.
+    pub fn resolve(argument: &str) -> Result<Vec<Self>, RuleError> {
+        let built_in = match argument {
+            "rdfs" => &[RDFS][..],
+            "equality" => &[EQUALITY],
+            "owl-horst" => &[RDFS, EQUALITY, OWL_HORST],
+            path => {
+                let text = std::fs::read_to_string(path)
+                    .map_err(|cause| RuleError::Unreadable { name: path.to_owned(), cause })?;
+                return Ok(vec![Self { name: path.to_owned(), text }]);
+            }
+        };
+        Ok(built_in.iter().copied().map(Self::built_in).collect())
+    }
+
+    /// The files for all `--rules` arguments, each once. No arguments mean `owl-horst`.
+    pub fn resolve_all(arguments: &[impl AsRef<str>]) -> Result<Vec<Self>, RuleError> {
+        if arguments.is_empty() {
+            return Self::resolve("owl-horst");
+        }
+        let mut files = Vec::new();
+        for argument in arguments {
+            for file in Self::resolve(argument.as_ref())? {
+                if !files.contains(&file) {
+                    files.push(file);
+                }
+            }
+        }
+        Ok(files)
+    }
+
+    /// The rules just as they are written, those of equality included.
+    pub fn rules(&self) -> Result<Vec<Rule>, RuleError> {
+        n3::rules(&self.name, &self.text).map_err(|(line, refusal)| RuleError::Refused {
+            file: self.name.clone(),
+            line,
+            refusal,
+        })
+    }
+
+    pub(crate) fn equality() -> Self {
+        Self::built_in(EQUALITY)
+    }
+
+    fn built_in((name, text): (&str, &str)) -> Self {
+        Self { name: name.to_owned(), text: text.to_owned() }
+    }
+}

@@ -1,0 +1,221 @@
+//! Reads Notation3 as rules. Whatever is not safe positive Datalog refuses the whole file, so that no
+//! statement is ever silently ignored or taken to mean something else.
+//!
+//! The parser turns each `{ formula }` into a blank node that names a graph, and `=>` into a triple
+//! between two such nodes. It reports no positions, so we feed it one line at a time.
+
+use std::collections::{HashMap, HashSet};
+
+use oxrdf::GraphName;
+use oxrdf::vocab::{rdf, rdfs};
+use oxttl::n3::{N3Parser, N3Term};
+
+use crate::{Atom, Refusal, Rule, SAME_AS, Slot, Test};
+
+const IMPLIES: &str = "http://www.w3.org/2000/10/swap/log#implies";
+const IMPLIED_BY: &str = "http://www.w3.org/2000/10/swap/log#isImpliedBy";
+const NOT_EQUAL_TO: &str = "http://www.w3.org/2000/10/swap/log#notEqualTo";
+const RESOURCE: &str = "urn:tessera:Resource";
+const TRUE: &str = "\"true\"^^<http://www.w3.org/2001/XMLSchema#boolean>";
+/// Where other Notation3 reasoners keep the predicates that they compute.
+const BUILT_IN_NAMESPACES: [&str; 2] =
+    ["http://www.w3.org/2000/10/swap/", "http://eulersharp.sourceforge.net/2003/03swap/"];
+const NEGATIONS: [&str; 2] = ["#notIncludes", "#onNegativeSurface"];
+
+/// A result whose refusal comes with its line.
+type Located<T> = Result<T, (u64, Refusal)>;
+
+struct Statement {
+    terms: [N3Term; 3],
+    line: u64,
+    /// How many statements came before it.
+    position: usize,
+}
+
+#[derive(Default)]
+struct Document {
+    top_level: Vec<Statement>,
+    formulas: HashMap<N3Term, Vec<Statement>>,
+}
+
+/// The rules of a file. A plain fact is a rule with an empty body.
+pub(crate) fn rules(file: &str, text: &str) -> Located<Vec<Rule>> {
+    let document = Document::read(text)?;
+    let implications = || document.top_level.iter().filter(|statement| is(&statement.terms[1], IMPLIES));
+    let bodies: HashSet<&N3Term> = implications().map(|statement| &statement.terms[0]).collect();
+    let is_label = |statement: &&Statement| {
+        is(&statement.terms[1], rdfs::LABEL.as_str()) && bodies.contains(&statement.terms[0])
+    };
+    let mut labels = HashMap::new();
+    for Statement { terms: [body, _, label], .. } in document.top_level.iter().filter(is_label) {
+        if let N3Term::Literal(label) = label {
+            labels.insert(body, label.value());
+        }
+    }
+
+    let mut rules = Vec::new();
+    for statement in document.top_level.iter().filter(|statement| !is_label(statement)) {
+        let (body, head) = document.sides(statement)?;
+        let line = body.first().unwrap_or(statement).line;
+        let label = labels.get(&statement.terms[0]);
+        let name = label.map_or_else(|| format!("{file}:{line}"), |&label| label.to_owned());
+        rules.push(document.rule(name, body, head)?);
+    }
+
+    let sides: HashSet<&N3Term> = implications().map(|statement| &statement.terms[2]).chain(bodies).collect();
+    let strays = document.formulas.iter().filter(|(formula, _)| !sides.contains(formula));
+    match strays.map(|(_, statements)| statements[0].line).min() {
+        Some(line) => Err((line, Refusal::MisplacedFormula)),
+        None => Ok(rules),
+    }
+}
+
+impl Document {
+    fn read(text: &str) -> Located<Self> {
+        let mut document = Self::default();
+        let mut parser = N3Parser::new().low_level();
+        let mut position = 0;
+        let last_line = text.lines().count() as u64;
+        for (line, piece) in (1..).zip(text.split_inclusive('\n')) {
+            parser.extend_from_slice(piece.as_bytes());
+            if line == last_line {
+                parser.end();
+            }
+            while let Some(quad) = parser.parse_next() {
+                let quad = quad.map_err(|error| {
+                    (error.location().start.line + 1, Refusal::Syntax(error.message().to_owned()))
+                })?;
+                let statements = match quad.graph_name {
+                    GraphName::BlankNode(formula) => document.formulas.entry(formula.into()).or_default(),
+                    _ => &mut document.top_level,
+                };
+                statements.push(Statement {
+                    terms: [quad.subject, quad.predicate, quad.object],
+                    line,
+                    position,
+                });
+                position += 1;
+            }
+        }
+        Ok(document)
+    }
+
+    /// The body and the head that a top-level statement stands for.
+    fn sides<'a>(&'a self, statement: &'a Statement) -> Located<(&'a [Statement], &'a [Statement])> {
+        let [body, predicate, head] = &statement.terms;
+        if is(predicate, IMPLIED_BY) {
+            return Err((statement.line, Refusal::Backward));
+        }
+        if !is(predicate, IMPLIES) {
+            return Ok((&[], std::slice::from_ref(statement)));
+        }
+        let body_is_formula = matches!(body, N3Term::BlankNode(_)) || body.to_string() == TRUE;
+        let Some(head) = self.formulas.get(head).filter(|_| body_is_formula) else {
+            return Err((statement.line, Refusal::NotAnImplication));
+        };
+        let body = self.formulas.get(body).map_or(&[][..], Vec::as_slice);
+        // The parser turns `<=` round, so only the order of the two sides gives it away.
+        if body.first().is_some_and(|first| first.position > head[0].position) {
+            return Err((head[0].line, Refusal::Backward));
+        }
+        Ok((body, head))
+    }
+
+    fn rule(&self, name: String, body: &[Statement], head: &[Statement]) -> Located<Rule> {
+        for statement in body.iter().chain(head) {
+            self.check_supported(&statement.terms).map_err(|refusal| (statement.line, refusal))?;
+        }
+        let mut rule = Rule { name, variables: vec![], body: vec![], tests: vec![], head: vec![] };
+        let (tests, patterns): (Vec<_>, Vec<_>) =
+            body.iter().partition(|statement| is_test(&statement.terms));
+        let mut variables: Vec<&N3Term> = Vec::new();
+        for term in patterns.iter().flat_map(|statement| &statement.terms) {
+            if matches!(term, N3Term::Variable(_) | N3Term::BlankNode(_)) && !variables.contains(&term) {
+                variables.push(term);
+            }
+        }
+        for statement in patterns {
+            push_new(&mut rule.body, atom(&variables, &statement.terms), statement.line)?;
+        }
+        for statement in head {
+            push_new(&mut rule.head, conclusion(&variables, &statement.terms), statement.line)?;
+        }
+        for statement in tests {
+            push_new(&mut rule.tests, test(&variables, &statement.terms, &rule.head), statement.line)?;
+        }
+        // The parser labels anonymous nodes at random, and every node must read the same rule.
+        let name = |(position, variable): (usize, &&N3Term)| match variable {
+            N3Term::Variable(variable) => variable.as_str().to_owned(),
+            _ => format!("_:{position}"),
+        };
+        rule.variables = variables.iter().enumerate().map(name).collect();
+        Ok(rule)
+    }
+
+    fn check_supported(&self, terms: &[N3Term; 3]) -> Result<(), Refusal> {
+        if let N3Term::NamedNode(predicate) = &terms[1] {
+            let iri = predicate.as_str();
+            let is_built_in = BUILT_IN_NAMESPACES.iter().any(|namespace| iri.starts_with(namespace));
+            if is_built_in && NEGATIONS.iter().any(|negation| iri.ends_with(negation)) {
+                return Err(Refusal::Negation(predicate.to_string()));
+            }
+            if is_built_in && iri != NOT_EQUAL_TO && iri != IMPLIES {
+                return Err(Refusal::BuiltIn(predicate.to_string()));
+            }
+        }
+        if is(&terms[1], IMPLIES) || terms.iter().any(|term| self.formulas.contains_key(term)) {
+            return Err(Refusal::MisplacedFormula);
+        }
+        Ok(())
+    }
+}
+
+fn is(term: &N3Term, iri: &str) -> bool {
+    matches!(term, N3Term::NamedNode(node) if node.as_str() == iri)
+}
+
+fn is_test([_, predicate, object]: &[N3Term; 3]) -> bool {
+    is(predicate, NOT_EQUAL_TO) || is(predicate, rdf::TYPE.as_str()) && is(object, RESOURCE)
+}
+
+fn push_new<T: PartialEq>(list: &mut Vec<T>, item: Result<T, Refusal>, line: u64) -> Located<()> {
+    let item = item.map_err(|refusal| (line, refusal))?;
+    if !list.contains(&item) {
+        list.push(item);
+    }
+    Ok(())
+}
+
+fn atom(variables: &[&N3Term], [subject, predicate, object]: &[N3Term; 3]) -> Result<Atom, Refusal> {
+    let slot = |term: &N3Term| match (term, variables.iter().position(|&variable| variable == term)) {
+        (_, Some(position)) => Ok(Slot::Variable(position)),
+        (N3Term::NamedNode(_) | N3Term::Literal(_), None) => Ok(Slot::Constant(term.to_string())),
+        (_, None) => Err(Refusal::Unsafe(term.to_string())),
+    };
+    Ok([slot(subject)?, slot(predicate)?, slot(object)?])
+}
+
+fn conclusion(variables: &[&N3Term], terms: &[N3Term; 3]) -> Result<Atom, Refusal> {
+    // A label's scope is its formula, so one that the body uses too still asks for a new node.
+    if terms.iter().any(|term| matches!(term, N3Term::BlankNode(_))) {
+        Err(Refusal::InventsTerm)
+    } else if is(&terms[1], NOT_EQUAL_TO) {
+        Err(Refusal::MisplacedDifferent)
+    } else if is_test(terms) {
+        Err(Refusal::MisplacedResource)
+    } else {
+        atom(variables, terms)
+    }
+}
+
+fn test(variables: &[&N3Term], terms: &[N3Term; 3], head: &[Atom]) -> Result<Test, Refusal> {
+    let equates = |a, b| head == [[Slot::Variable(a), Slot::Constant(SAME_AS.to_owned()), Slot::Variable(b)]];
+    match (is(&terms[1], NOT_EQUAL_TO), atom(variables, terms)?) {
+        (true, [Slot::Variable(a), _, Slot::Variable(b)]) if equates(a, b) || equates(b, a) => {
+            Ok(Test::Different(a, b))
+        }
+        (true, _) => Err(Refusal::MisplacedDifferent),
+        (false, [Slot::Variable(variable), ..]) => Ok(Test::Resource(variable)),
+        (false, _) => Err(Refusal::MisplacedResource),
+    }
+}

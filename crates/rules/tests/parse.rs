@@ -1,0 +1,96 @@
+//! Rule files from text to rule set.
+
+use tessera_rules::{RuleError, RuleFile, RuleSet, Slot};
+
+const PREFIXES: &str = "@prefix : <x:> . @prefix log: <http://www.w3.org/2000/10/swap/log#> . \
+    @prefix math: <http://www.w3.org/2000/10/swap/math#> . @prefix t: <urn:tessera:> . \
+    @prefix xsd: <http://www.w3.org/2001/XMLSchema#> .\n";
+
+/// Parses `text`, which starts on line 2.
+fn parse(text: &str) -> Result<RuleSet, RuleError> {
+    RuleSet::parse(&[RuleFile { name: "my.n3".into(), text: format!("{PREFIXES}{text}") }])
+}
+
+#[test]
+fn built_in_sets_combine_without_repeats() {
+    let cases: [(&[&str], usize, bool); 5] = [
+        (&["rdfs"], 8, false),
+        (&["equality"], 0, true),
+        (&["owl-horst"], 24, true),
+        (&["rdfs", "owl-horst", "equality"], 24, true),
+        (&[], 24, true),
+    ];
+    for (arguments, rules, equality) in cases {
+        let set = RuleSet::parse(&RuleFile::resolve_all(arguments).unwrap()).unwrap();
+        assert_eq!((set.rules.len(), set.equality), (rules, equality), "{arguments:?}");
+        assert!(set.rules.iter().all(|rule| rule.name.starts_with("rdf")));
+    }
+}
+
+#[test]
+fn rules_are_told_apart_by_shape() {
+    let three =
+        "{?a = ?b} => {?b = ?a}. {?a ?p ?o. ?a = ?b} => {?b ?p ?o}. {?a = ?b. ?s ?a ?o} => {?s ?b ?o}.";
+    let fourth = |test| format!("{three} {{?s ?p ?a. {test} ?a = ?b}} => {{?s ?p ?b}}.");
+    // (case, text, rules left, equality)
+    let cases = [
+        ("equality respelled", &*fourth("?b a t:Resource."), 0, true),
+        ("equality that replaces by literals", &fourth(""), 4, false),
+        ("part of equality", three, 3, false),
+        ("renamed", "{?a :p ?b. ?b :q ?c} => {?a :r ?c}. {?y :q ?z. ?x :p ?y} => {?x :r ?z}.", 1, false),
+        ("reversed head", "{?a :p ?b} => {?a :q ?b}. {?a :p ?b} => {?b :q ?a}.", 2, false),
+        (
+            "repeated variable",
+            "{?a :p ?b. ?b :p ?a} => {?a :q ?b}. {?a :p ?b. ?b :p ?b} => {?a :q ?b}.",
+            2,
+            false,
+        ),
+        ("facts", ":a :p :b, :c. {} => {:a :p :b}. true => {:a :p :d}.", 3, false),
+        ("nothing", "", 0, false),
+    ];
+    for (case, text, rules, equality) in cases {
+        let set = parse(text).unwrap();
+        assert_eq!((set.rules.len(), set.equality), (rules, equality), "{case}");
+    }
+}
+
+#[test]
+fn blank_nodes_are_variables_and_constants_are_canonical() {
+    let text = "\n{ ?a :p [ :q \"\\u0041\"^^xsd:string ] }\n => { ?a :r 'b'@EN } .";
+    let set = parse(text).unwrap();
+    let constant = |text: &str| Slot::Constant(text.into());
+    let rule = &set.rules[0];
+    assert_eq!(rule.name, "my.n3:3");
+    assert_eq!(rule.body[0], [Slot::Variable(0), constant("<x:q>"), constant("\"A\"")]);
+    assert_eq!(rule.head, [[Slot::Variable(1), constant("<x:r>"), constant("\"b\"@en")]]);
+    assert_eq!(parse(text).unwrap(), set, "every node must read the same rules");
+}
+
+#[test]
+fn refusals_give_file_line_and_reason() {
+    let cases = [
+        ("{ ?a :p ?b }\n=> { ?a :q ?c } .", 3, "unsafe: nothing gives ?c"),
+        ("{ ?a :p ?b . ?c a t:Resource } => { ?a :q ?b } .", 2, "unsafe"),
+        ("?a :p :b .", 2, "unsafe"),
+        ("{ ?a :p ?b } => { ?a :q [] } .", 2, "invent"),
+        ("{ ?a :p _:b } => { ?a :q _:b } .", 2, "invent"),
+        ("{ ?a :p ?b .\n ?a log:notIncludes { ?a :q ?b } } => { ?a :r ?b } .", 3, "negates"),
+        ("{ ?a :p ?b . ?b math:greaterThan 3 } => { ?a :r ?b } .", 2, "built-in"),
+        ("{ ?a :p ?b . ?a log:notEqualTo ?b } => { ?a :r ?b } .", 2, "tell equal terms apart"),
+        ("{ ?a :p ?b . ?a log:notEqualTo ?b } => { ?a = ?b . ?a :r ?b } .", 2, "tell equal terms apart"),
+        ("{ ?a :p ?b, ?c . ?a log:notEqualTo ?c } => { ?a = ?b } .", 2, "tell equal terms apart"),
+        ("{ ?a :p ?b } => { ?b a t:Resource } .", 2, "is a test"),
+        ("{ ?a :q ?b } <= { ?a :p ?b } .", 2, "backward"),
+        ("{ ?a :p ?b } => false .", 2, "`false`"),
+        ("{ ?a :p ?b } => { { ?a :q ?c } => { ?a :r ?c } } .", 2, "formula"),
+        ("{ :a :p :b } .", 2, "formula"),
+        ("\n\n{ ?a :p } => { ?a :q ?a } .", 4, "a rule looks like"),
+        ("{ ?a :p ?b } => { ?a :q ?b ", 2, "a rule looks like"),
+    ];
+    for (text, line, reason) in cases {
+        let message = parse(text).expect_err(text).to_string();
+        assert!(message.starts_with(&format!("my.n3:{line}: ")), "{text}: {message}");
+        assert!(message.contains(reason), "{text}: {message}");
+    }
+    assert!(matches!(RuleFile::resolve("owl-hurst"), Err(RuleError::Unreadable { .. })));
+}
