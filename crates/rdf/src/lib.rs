@@ -4,7 +4,9 @@
 //! exactly when their bytes are equal.
 
 mod chunk;
+mod fingerprint;
 mod term;
 
 pub use chunk::Chunk;
+pub use fingerprint::{Fingerprint, TermDigest};
 pub use term::{Interner, Kind, Terms, term_hash};
