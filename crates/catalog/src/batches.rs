@@ -1,0 +1,125 @@
+//! What the next version is to be the closure of: the saved batches, less the withdrawn, under the rules.
+//!
+//! Invariant: every change here takes effect in the very next version. While an attempt holds the seal
+//! it can take in nothing more, so changes are refused until it has published or ended.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Catalog, Content, FileId, JobId, NewFile, Outcome, Refusal, Rules};
+
+/// A saved batch. Its record and its files are kept for good, even once it is withdrawn.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    /// Tells a repeated upload from a conflicting one.
+    pub content_hash: [u8; 32],
+    /// Its parts.
+    pub chunks: Vec<Chunk>,
+    /// The first version that holds it.
+    pub version: u64,
+    /// The first version that leaves it out.
+    pub withdrawn: Option<u64>,
+}
+
+/// A part of a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chunk {
+    /// Where it is.
+    pub file: FileId,
+    /// How many triples it has.
+    pub triples: u64,
+}
+
+/// A part of a batch that is being saved.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewChunk {
+    /// Its file and copies.
+    pub file: NewFile,
+    /// How many triples it has.
+    pub triples: u64,
+}
+
+impl Batch {
+    /// How many triples it has.
+    pub fn triples(&self) -> u64 {
+        self.chunks.iter().map(|chunk| chunk.triples).sum()
+    }
+
+    fn saved(&self, created: bool) -> Outcome {
+        Outcome::Saved { created, triples: self.triples(), version: self.version }
+    }
+}
+
+impl Catalog {
+    /// The batches that the next version must hold.
+    pub fn live_batches(&self) -> impl Iterator<Item = &String> {
+        self.batches.iter().filter(|(_, batch)| batch.withdrawn.is_none()).map(|(id, _)| id)
+    }
+
+    /// Whether the next version would differ from the latest in its batches or rules.
+    pub fn has_news(&self) -> bool {
+        let next = self.next_version();
+        self.rules != self.latest().rules
+            || self.batches.values().any(|batch| batch.version == next || batch.withdrawn == Some(next))
+    }
+
+    /// Whether changes to the next version are being refused.
+    pub fn is_sealed(&self) -> bool {
+        self.attempt().is_some_and(|attempt| attempt.sealed)
+    }
+
+    pub(crate) fn save_batch(
+        &mut self,
+        job: JobId,
+        id: &str,
+        content_hash: [u8; 32],
+        chunks: &[NewChunk],
+    ) -> Result<Outcome, Refusal> {
+        if let Some(before) = self.batches.get(id).cloned() {
+            if before.content_hash != content_hash {
+                return Err(Refusal::Conflict(id.to_owned()));
+            }
+            self.close(job);
+            return Ok(before.saved(false));
+        }
+        self.check_unsealed()?;
+        self.finish(job)?;
+        for chunk in chunks {
+            self.add_new_file(job, &chunk.file, Content::Chunk)?;
+        }
+        let chunks =
+            chunks.iter().map(|chunk| Chunk { file: chunk.file.id, triples: chunk.triples }).collect();
+        let batch = Batch { content_hash, chunks, version: self.next_version(), withdrawn: None };
+        let outcome = batch.saved(true);
+        self.batches.insert(id.to_owned(), Arc::new(batch));
+        Ok(outcome)
+    }
+
+    pub(crate) fn withdraw(&mut self, id: &str) -> Result<u64, Refusal> {
+        let batch = self.batches.get(id).ok_or_else(|| Refusal::UnknownBatch(id.to_owned()))?;
+        if let Some(version) = batch.withdrawn {
+            return Ok(version);
+        }
+        self.check_unsealed()?;
+        let version = self.next_version();
+        let batch = Batch { withdrawn: Some(version), ..Batch::clone(batch) };
+        self.batches.insert(id.to_owned(), Arc::new(batch));
+        if self.attempt().is_some_and(|attempt| attempt.feeds.iter().flatten().any(|fed| fed == id)) {
+            self.end_attempt("a batch was withdrawn");
+        }
+        self.discard_outdated_checkpoint("a batch was withdrawn");
+        Ok(version)
+    }
+
+    pub(crate) fn set_rules(&mut self, rules: &Rules) -> Result<u64, Refusal> {
+        self.check_unsealed()?;
+        self.rules = rules.clone();
+        self.discard_outdated_checkpoint("the rules were changed");
+        Ok(self.next_version())
+    }
+
+    fn check_unsealed(&self) -> Result<(), Refusal> {
+        if self.is_sealed() { Err(Refusal::Sealed) } else { Ok(()) }
+    }
+}

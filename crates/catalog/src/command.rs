@@ -1,0 +1,98 @@
+//! Everything that can happen to the catalog.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Checkpoint, Copies, FileId, Health, Holder, JobId, LayoutId, NewChunk, NewFile, NodeId, Placement,
+    Profile, Purpose, Rules,
+};
+
+/// A request to change the catalog. Each yields [`Outcome::Done`] unless it says otherwise.
+/// `at_ms` is Unix time, for reports only.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "fields are explained with their command")]
+pub enum Command {
+    /// Creates the cluster, at version 0. The nodes are numbered in this order, from 0.
+    Create { nodes: Vec<Profile>, rules: Rules },
+    /// A leader has begun its term, which ends the attempt of the one before.
+    Elected { term: u64 },
+    /// A process has started. Its node is down until it has checked its files. Yields [`Outcome::Node`].
+    Join { profile: Profile },
+    /// A node has caught up and checked its files, and has all but the `missing` ones.
+    Ready { holder: Holder, missing: Vec<FileId> },
+    /// The leader no longer hears from a node.
+    Silent { holder: Holder, health: Health },
+    /// Starts, or calls off, moving all data away from a node.
+    Drain { node: NodeId, draining: bool },
+    /// Forgets a node whose files all have their copies elsewhere.
+    Remove { node: NodeId },
+    /// An operator changes the numbers of copies.
+    SetCopies { copies: Copies },
+    /// Changes the rules from the next version on, which is the [`Outcome::Version`]. Waits for a seal.
+    SetRules { rules: Rules },
+
+    /// Yields [`Outcome::Job`].
+    Open { owner: Holder, purpose: Purpose },
+    /// Gives up a job, if it is still open.
+    Close { job: JobId },
+
+    /// Records a batch and closes its upload. Yields [`Outcome::Saved`]. Waits for a seal.
+    SaveBatch { job: JobId, batch: String, content_hash: [u8; 32], chunks: Vec<NewChunk> },
+    /// Leaves a batch out from the [`Outcome::Version`] on. Waits for a seal.
+    Withdraw { batch: String },
+
+    /// The owner of a [`Purpose::Fetch`] has fsynced these of its files. Closes the job.
+    Fetched { job: JobId, files: Vec<FileId> },
+    /// A node found these of its copies missing or corrupt.
+    Lost { holder: Holder, files: Vec<FileId> },
+    /// Gives up copies that are not needed. Any that turn out to be needed are passed over.
+    Release { node: NodeId, files: Vec<FileId> },
+    /// Gives the partitions of a layout new homes, between attempts. Repair then moves the files.
+    Place { layout: LayoutId, placement: Placement },
+    /// Replaces consecutive segments by their merge in every version that has them. Closes the job.
+    Merge { job: JobId, replaced: Vec<FileId>, merged: NewFile },
+
+    /// Starts a run, or names the one in progress. Yields [`Outcome::Run`].
+    StartRun { rebuild: bool, at_ms: u64 },
+    /// The leader of `term` starts an attempt, ending any other. It goes on from the run's checkpoint,
+    /// or builds from nothing if there is none or `afresh` says so. Yields [`Outcome::Job`].
+    StartAttempt { term: u64, run: u64, placement: Placement, afresh: bool, at_ms: u64 },
+    /// At the fixpoint of feed `feed - 1`: is there a feed `feed`? Everyone who asks gets the same
+    /// [`Outcome::Feed`]. The log of batches is sealed with the last feed, or when there is none.
+    NextFeed { attempt: JobId, feed: u32 },
+    /// Records the state after a round.
+    Checkpoint { attempt: JobId, checkpoint: Checkpoint },
+    /// Ends an attempt, lifting its seal. If it has ended already, only adds to its report.
+    EndAttempt { attempt: JobId, last_round: u32, reason: String },
+    /// Makes the last checkpoint the next [`Outcome::Version`]. `triples` counts the canonical form;
+    /// `details` is JSON for the run's report.
+    Publish { attempt: JobId, triples: u64, details: String, at_ms: u64 },
+    /// Gives up a run that retrying cannot help.
+    FailRun { run: u64, reason: String, at_ms: u64 },
+}
+
+/// What an accepted command yields.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// Nothing more to say.
+    Done,
+    /// The node that joined.
+    Node(NodeId),
+    /// The job or attempt that was opened.
+    Job(JobId),
+    /// The batch is saved.
+    Saved {
+        /// False if it had been saved before, with the same content.
+        created: bool,
+        /// How many triples it has.
+        triples: u64,
+        /// The first version that holds it.
+        version: u64,
+    },
+    /// The run in progress.
+    Run(u64),
+    /// The batches of the feed that was asked for, or `None` if the attempt has had its last.
+    Feed(Option<Vec<String>>),
+    /// The version that was published, or the first in which the command has effect.
+    Version(u64),
+}

@@ -1,0 +1,158 @@
+//! Which node holds which file, and which files can go.
+//!
+//! Invariant: a file enters the catalog only with all its copies, and no copy is given up on purpose
+//! unless enough others are on nodes that are up.
+
+use serde::{Deserialize, Serialize};
+
+use crate::refusal::require;
+use crate::{Catalog, FileId, Holder, JobId, LayoutId, NodeId, Purpose, Refusal};
+
+/// A file that a batch, a kept version or the run's checkpoint refers to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct File {
+    /// What is in it.
+    pub content: Content,
+    /// Its size.
+    pub bytes: u64,
+    /// The members that have fsynced it, whether they are up or not.
+    pub holders: Vec<NodeId>,
+}
+
+/// What is in a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Content {
+    /// A part of a batch. It may be on any nodes.
+    Chunk,
+    /// A segment. It belongs on the homes of its partition.
+    Segment {
+        /// The layout of the closures that it is part of.
+        layout: LayoutId,
+        /// Its partition.
+        partition: u32,
+    },
+}
+
+/// A file that a job has made and had copied.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewFile {
+    /// Its name.
+    pub id: FileId,
+    /// Its size.
+    pub bytes: u64,
+    /// Who confirmed having fsynced it, as each named itself then.
+    pub holders: Vec<Holder>,
+}
+
+impl Catalog {
+    /// Whether `node` may delete its copy of a file. An old snapshot errs on the side of keeping, with one
+    /// exception: it cannot know of a later fetch. So a node must not fetch between asking and deleting.
+    pub fn is_garbage(&self, id: FileId, node: NodeId) -> bool {
+        let Some(file) = self.files.get(&id) else { return self.is_closed(id.job) };
+        let is_fetching = || {
+            let mut own = self.jobs.values().filter(|job| job.owner.node == node);
+            own.any(|job| matches!(&job.purpose, Purpose::Fetch(files) if files.contains(&id)))
+        };
+        !file.holders.contains(&node) && !self.homes(file).contains(&node) && !is_fetching()
+    }
+
+    /// The files that a node is on record as holding.
+    pub fn files_on(&self, node: NodeId) -> impl Iterator<Item = (FileId, &File)> {
+        self.files.iter().filter(move |(_, file)| file.holders.contains(&node)).map(|(id, file)| (*id, file))
+    }
+
+    /// How many files have too few copies on nodes that are up.
+    pub fn under_replicated(&self) -> usize {
+        self.files.values().filter(|file| !self.has_copies(file)).count()
+    }
+
+    /// How many copies a file needs.
+    pub fn copies_needed(&self, file: &File) -> usize {
+        match file.content {
+            Content::Chunk => self.copies.batch,
+            Content::Segment { .. } => self.copies.segment,
+        }
+    }
+
+    /// Where a segment belongs. A chunk belongs nowhere in particular.
+    pub fn homes(&self, file: &File) -> &[NodeId] {
+        match file.content {
+            Content::Chunk => &[],
+            Content::Segment { layout, partition } => &self.layouts[&layout].homes[partition as usize],
+        }
+    }
+
+    pub(crate) fn has_copies(&self, file: &File) -> bool {
+        self.machines_up(file.holders.iter().copied()) >= self.copies_needed(file)
+    }
+
+    pub(crate) fn can_spare(&self, file: &File, node: NodeId) -> bool {
+        let others = file.holders.iter().copied().filter(|holder| *holder != node);
+        self.machines_up(others) >= self.copies_needed(file)
+    }
+
+    /// Records a file that `job` made. The word of a holder that has restarted since counts for nothing.
+    pub(crate) fn add_new_file(
+        &mut self,
+        job: JobId,
+        new: &NewFile,
+        content: Content,
+    ) -> Result<(), Refusal> {
+        let current = new.holders.iter().filter(|holder| self.check_current(**holder).is_ok());
+        let holders = current.map(|holder| holder.node).collect();
+        self.add_file(job, new.id, File { content, bytes: new.bytes, holders })
+    }
+
+    pub(crate) fn add_file(&mut self, job: JobId, id: FileId, mut file: File) -> Result<(), Refusal> {
+        require(id.job == job && !self.files.contains_key(&id), "a new file of this job")?;
+        file.holders.sort_unstable();
+        file.holders.dedup();
+        if !self.has_copies(&file) {
+            return Err(Refusal::ShortOfCopies(id));
+        }
+        self.files.insert(id, file);
+        Ok(())
+    }
+
+    pub(crate) fn fetched(&mut self, job: JobId, files: &[FileId]) -> Result<(), Refusal> {
+        let job = self.finish(job)?;
+        let announced = |id| matches!(&job.purpose, Purpose::Fetch(planned) if planned.contains(id));
+        require(files.iter().all(announced), "files that the job announced")?;
+        for id in files {
+            // The file may have been dropped while it was being copied.
+            if let Some(file) = self.files.get_mut(id)
+                && !file.holders.contains(&job.owner.node)
+            {
+                file.holders.push(job.owner.node);
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn lost(&mut self, holder: Holder, files: &[FileId]) -> Result<(), Refusal> {
+        self.check_current(holder)?;
+        files.iter().for_each(|id| self.forget_copy(*id, holder.node));
+        Ok(())
+    }
+
+    pub(crate) fn release(&mut self, node: NodeId, files: &[FileId]) {
+        for id in files {
+            let spare = |file| self.can_spare(file, node) && !self.homes(file).contains(&node);
+            if self.files.get(id).is_some_and(spare) {
+                self.forget_copy(*id, node);
+            }
+        }
+    }
+
+    pub(crate) fn forget_copies_on(&mut self, node: NodeId) {
+        for id in self.files_on(node).map(|(id, _)| id).collect::<Vec<_>>() {
+            self.forget_copy(id, node);
+        }
+    }
+
+    fn forget_copy(&mut self, id: FileId, node: NodeId) {
+        if let Some(file) = self.files.get_mut(&id) {
+            file.holders.retain(|holder| *holder != node);
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! Jobs keep files from being collected while they are in use, without a clock.
+//!
+//! Invariant: a closed job stays closed and can record nothing. So once a job is closed, whichever of its
+//! files the catalog does not know will never be known, and can go.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Catalog, FileId, Holder, JobId, Refusal};
+
+/// Work in progress on one node. It is closed when the node restarts or is gone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Job {
+    /// Who does it.
+    pub owner: Holder,
+    /// What it does.
+    pub purpose: Purpose,
+}
+
+/// What a job is for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// Making new files, on any nodes: the chunks of an upload, or a merged segment.
+    Write,
+    /// Copying these existing files to the owner.
+    Fetch(Vec<FileId>),
+    /// Reading a version for long, which keeps it from being dropped.
+    Read(u64),
+}
+
+impl Catalog {
+    /// Whether a job or attempt has been opened and has ended. One that this snapshot is too old to know
+    /// is not closed.
+    pub fn is_closed(&self, job: JobId) -> bool {
+        job.0 < self.next_job
+            && !self.jobs.contains_key(&job)
+            && self.attempt().is_none_or(|attempt| attempt.id != job)
+    }
+
+    pub(crate) fn open(&mut self, owner: Holder, purpose: &Purpose) -> Result<JobId, Refusal> {
+        self.check_current(owner)?;
+        if let Purpose::Read(version) = *purpose
+            && self.closure(version).is_none()
+        {
+            return Err(Refusal::VersionDropped(version));
+        }
+        let id = self.new_job_id();
+        self.jobs.insert(id, Arc::new(Job { owner, purpose: purpose.clone() }));
+        Ok(id)
+    }
+
+    pub(crate) fn close(&mut self, job: JobId) {
+        if self.jobs.remove(&job).is_some_and(|job| matches!(job.purpose, Purpose::Read(_))) {
+            self.drop_old_versions();
+        }
+    }
+
+    /// Closes a job that is recording its result.
+    pub(crate) fn finish(&mut self, job: JobId) -> Result<Arc<Job>, Refusal> {
+        let finished = self.jobs.get(&job).cloned().ok_or(Refusal::Closed(job))?;
+        self.close(job);
+        Ok(finished)
+    }
+
+    pub(crate) fn new_job_id(&mut self) -> JobId {
+        self.next_job += 1;
+        JobId(self.next_job - 1)
+    }
+}

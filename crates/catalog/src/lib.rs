@@ -1,0 +1,31 @@
+//! The catalog: what the cluster has agreed on, as a state machine that refuses whatever would break a
+//! promise. It does no I/O and reads no clock; times in commands are only copied into reports.
+//!
+//! [`Catalog::apply`] is the only way to change it, [`Command`] lists all that can happen, and
+//! [`plan`] holds the decisions that are functions of the state alone. A clone shares its structure
+//! with the original, so every reader can have a snapshot of its own.
+
+mod batches;
+mod command;
+mod files;
+mod ids;
+mod jobs;
+mod nodes;
+pub mod plan;
+mod refusal;
+mod report;
+mod runs;
+mod state;
+mod versions;
+
+pub use batches::{Batch, Chunk, NewChunk};
+pub use command::{Command, Outcome};
+pub use files::{Content, File, NewFile};
+pub use ids::{FileId, Holder, JobId, LayoutId, NodeId};
+pub use jobs::{Job, Purpose};
+pub use nodes::{Copies, Health, Node, Profile};
+pub use refusal::Refusal;
+pub use report::{AttemptReport, Report, Round, RunState};
+pub use runs::{Attempt, Change, Checkpoint, Run};
+pub use state::Catalog;
+pub use versions::{Closure, Placement, Rules, Version};

@@ -1,0 +1,214 @@
+//! The members of the cluster.
+//!
+//! Invariant: a node is up only if its current process has compared its disk with the catalog. Only
+//! copies on nodes that are up count towards a promise; the others are remembered, since they may return.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::refusal::require;
+use crate::{Catalog, Content, FileId, Holder, NodeId, Refusal, Rules, Version};
+
+/// What a process says about itself.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Profile {
+    /// The advertised `HOST:PORT` for clients. The node's other ports follow it.
+    pub address: String,
+    /// Nodes of one machine fail together.
+    pub machine: String,
+    /// How many reasoning threads it has.
+    pub workers: u32,
+    /// Drawn at random when the data directory was made.
+    pub disk: u64,
+    /// Drawn at random when the process started.
+    pub incarnation: u64,
+}
+
+/// Whether a node can be relied on. Never more than a hint about the present.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Health {
+    /// Caught up, its files checked, and heard from lately.
+    Up,
+    /// Starting or silent. Work goes on without it.
+    Down,
+    /// Silent for so long that its copies are being restored elsewhere. It may still return.
+    Gone,
+}
+
+/// A member.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Node {
+    /// What its latest process said.
+    pub profile: Profile,
+    /// Whether it can be relied on.
+    pub health: Health,
+    /// Whether its data is being moved away, and it is given no more.
+    pub draining: bool,
+}
+
+/// How many copies, each on a different machine.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Copies {
+    /// Of a batch's chunks, which cannot be recomputed.
+    pub batch: usize,
+    /// Of a segment.
+    pub segment: usize,
+}
+
+impl Catalog {
+    /// Whether the node is a member and up.
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|node| node.health == Health::Up)
+    }
+
+    /// The nodes that may be given work and data: up and not draining.
+    pub fn usable_nodes(&self) -> BTreeSet<NodeId> {
+        let usable = self.nodes.iter().filter(|(_, node)| node.health == Health::Up && !node.draining);
+        usable.map(|(id, _)| *id).collect()
+    }
+
+    /// The current life of a node.
+    pub fn holder(&self, node: NodeId) -> Option<Holder> {
+        Some(Holder { node, incarnation: self.nodes.get(&node)?.profile.incarnation })
+    }
+
+    /// The machine of a member.
+    pub fn machine(&self, node: NodeId) -> &str {
+        &self.nodes[&node].profile.machine
+    }
+
+    /// On how many different machines these members are.
+    pub fn machines(&self, nodes: impl IntoIterator<Item = NodeId>) -> usize {
+        nodes.into_iter().map(|node| self.machine(node)).collect::<BTreeSet<_>>().len()
+    }
+
+    /// On how many different machines those of these nodes are that are up.
+    pub fn machines_up(&self, nodes: impl IntoIterator<Item = NodeId>) -> usize {
+        self.machines(nodes.into_iter().filter(|node| self.is_up(*node)))
+    }
+
+    pub(crate) fn create(&mut self, nodes: &[Profile], rules: &Rules) -> Result<(), Refusal> {
+        if self.is_created() {
+            return Err(Refusal::AlreadyCreated);
+        }
+        require(!nodes.is_empty(), "a node")?;
+        self.copies_wanted = Copies { batch: 3, segment: 2 };
+        self.rules = rules.clone();
+        self.versions.push_back(Arc::new(Version { rules: rules.clone(), ..Version::default() }));
+        for profile in nodes {
+            let node = self.join(profile)?;
+            // No file exists yet, so there is nothing for the node to check.
+            self.node_mut(node)?.health = Health::Up;
+        }
+        require(self.nodes.len() == nodes.len(), "different disks and addresses")
+    }
+
+    /// A node is known by its disk, or failing that by its address: then its disk has been replaced.
+    pub(crate) fn join(&mut self, profile: &Profile) -> Result<NodeId, Refusal> {
+        require(profile.workers > 0, "a worker")?;
+        if self.removed_disks.contains(&profile.disk) {
+            return Err(Refusal::Removed);
+        }
+        let known = (self.nodes.iter().find(|(_, node)| node.profile.disk == profile.disk))
+            .or_else(|| self.nodes.iter().find(|(_, node)| node.profile.address == profile.address))
+            .map(|(id, node)| (*id, node.clone()));
+        let Some((id, before)) = known else { return Ok(self.admit(profile)) };
+        if before.profile != *profile {
+            self.abandon_work_of(id, "restarted");
+            if before.profile.disk != profile.disk {
+                self.forget_copies_on(id);
+            }
+            let node = self.node_mut(id)?;
+            node.profile = profile.clone();
+            node.health = Health::Down;
+        }
+        Ok(id)
+    }
+
+    fn admit(&mut self, profile: &Profile) -> NodeId {
+        let id = NodeId(self.next_node);
+        self.next_node += 1;
+        let node = Node { profile: profile.clone(), health: Health::Down, draining: false };
+        self.nodes.insert(id, Arc::new(node));
+        let machines = self.machines_staying();
+        self.copies.batch = self.copies.batch.max(self.copies_wanted.batch.min(machines));
+        self.copies.segment = self.copies.segment.max(self.copies_wanted.segment.min(machines));
+        id
+    }
+
+    pub(crate) fn ready(&mut self, holder: Holder, missing: &[FileId]) -> Result<(), Refusal> {
+        self.lost(holder, missing)?;
+        self.node_mut(holder.node)?.health = Health::Up;
+        Ok(())
+    }
+
+    pub(crate) fn silent(&mut self, holder: Holder, health: Health) -> Result<(), Refusal> {
+        require(health != Health::Up, "the node itself to say that it is up")?;
+        self.check_current(holder)?;
+        self.node_mut(holder.node)?.health = health;
+        match health {
+            Health::Gone => self.abandon_work_of(holder.node, "is gone"),
+            // A long upload should outlive a short silence.
+            _ => self.end_attempt_with(holder.node, "fell silent"),
+        }
+        Ok(())
+    }
+
+    pub(crate) fn drain(&mut self, node: NodeId, draining: bool) -> Result<(), Refusal> {
+        self.node_mut(node)?.draining = draining;
+        if draining { self.check_enough_machines() } else { Ok(()) }
+    }
+
+    pub(crate) fn remove(&mut self, id: NodeId) -> Result<(), Refusal> {
+        let node = self.node_mut(id)?.clone();
+        self.drain(id, true)?;
+        let is_home = self.layouts.values().any(|placement| placement.nodes().contains(&id));
+        let is_needed = self.files.values().any(|file| {
+            // A segment on a node that is gone can be recomputed; a chunk never can.
+            let replaceable = node.health == Health::Gone && file.content != Content::Chunk;
+            file.holders.contains(&id) && !replaceable && !self.can_spare(file, id)
+        });
+        if is_home || is_needed {
+            return Err(Refusal::NotDrained(id));
+        }
+        self.abandon_work_of(id, "was removed");
+        self.forget_copies_on(id);
+        self.nodes.remove(&id);
+        self.removed_disks.insert(node.profile.disk);
+        Ok(())
+    }
+
+    pub(crate) fn set_copies(&mut self, copies: Copies) -> Result<(), Refusal> {
+        require(copies.batch > 0 && copies.segment > 0, "at least one copy")?;
+        (self.copies, self.copies_wanted) = (copies, copies);
+        self.check_enough_machines()
+    }
+
+    /// Refuses the word of a process that has been replaced since.
+    pub(crate) fn check_current(&self, holder: Holder) -> Result<(), Refusal> {
+        if self.holder(holder.node) == Some(holder) { Ok(()) } else { Err(Refusal::NodeLost(holder.node)) }
+    }
+
+    fn machines_staying(&self) -> usize {
+        self.machines(self.nodes.iter().filter(|(_, node)| !node.draining).map(|(id, _)| *id))
+    }
+
+    fn check_enough_machines(&self) -> Result<(), Refusal> {
+        let (machines, copies) = (self.machines_staying(), self.copies.batch.max(self.copies.segment));
+        if machines < copies { Err(Refusal::TooFewMachines { machines, copies }) } else { Ok(()) }
+    }
+
+    fn abandon_work_of(&mut self, node: NodeId, because_it: &str) {
+        self.end_attempt_with(node, because_it);
+        let owned = self.jobs.iter().filter(|(_, job)| job.owner.node == node);
+        for job in owned.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.close(job);
+        }
+    }
+
+    fn node_mut(&mut self, node: NodeId) -> Result<&mut Node, Refusal> {
+        self.nodes.get_mut(&node).map(Arc::make_mut).ok_or(Refusal::UnknownNode(node))
+    }
+}

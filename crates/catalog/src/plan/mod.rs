@@ -1,0 +1,18 @@
+//! Decisions that follow from the catalog alone. They affect speed and balance, never safety: whatever
+//! they lead to is proposed as a command, which the catalog may refuse.
+
+mod placement;
+mod repair;
+mod voters;
+
+pub use placement::{chunk_holders, next_attempt, partition_count, place, rebalance};
+pub use repair::{Repair, needs_recomputing, repair};
+pub use voters::voters;
+
+use crate::NodeId;
+
+/// A fixed pseudo-random rank, so that different keys prefer different nodes.
+fn rank(key: u64, node: NodeId) -> u64 {
+    let bytes = [key.to_le_bytes(), u64::from(node.0).to_le_bytes()];
+    xxhash_rust::xxh3::xxh3_64(bytes.as_flattened())
+}

@@ -1,0 +1,75 @@
+//! Why the catalog said no. A refused command changes nothing.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{FileId, JobId, NodeId};
+
+/// Why a command was refused.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Refusal {
+    #[error("the cluster has not been created yet; run `tessera init`")]
+    NotCreated,
+    #[error("the cluster exists already")]
+    AlreadyCreated,
+    #[error("there is no node {0}")]
+    UnknownNode(NodeId),
+    #[error("this disk was removed from the cluster; empty it to join as a new node")]
+    Removed,
+    #[error("node {0} is down or has restarted")]
+    NodeLost(NodeId),
+    #[error("node {0} still holds data; drain it first")]
+    NotDrained(NodeId),
+    #[error("only {machines} machines would be left for {copies} copies")]
+    TooFewMachines { machines: usize, copies: usize },
+    #[error("job {0} is closed")]
+    Closed(JobId),
+    #[error("the attempt or its coordinator has been superseded")]
+    Superseded,
+    #[error("a version is being published")]
+    Sealed,
+    #[error("batch {0} was saved before with other content")]
+    Conflict(String),
+    #[error("there is no batch {0}")]
+    UnknownBatch(String),
+    #[error("version {0} is not kept")]
+    VersionDropped(u64),
+    #[error("no run is in progress")]
+    NoRun,
+    #[error("an attempt is using these partitions")]
+    Busy,
+    #[error("file {0} is short of copies")]
+    ShortOfCopies(FileId),
+    #[error("partition {0} is short of whole copies")]
+    PartitionShortOfCopies(u32),
+    #[error("the closure omits the saved batch {0}")]
+    OmitsBatch(String),
+    #[error("the closure ignores a withdrawal or a change of rules")]
+    Outdated,
+    #[error("the attempt has not reached its last fixpoint")]
+    Unfinished,
+    #[error("the command makes no sense: {0}")]
+    Invalid(String),
+}
+
+impl Refusal {
+    /// Whether the same request from a client may succeed later.
+    pub fn retry_may_help(&self) -> bool {
+        !matches!(
+            self,
+            Self::AlreadyCreated
+                | Self::UnknownNode(_)
+                | Self::Removed
+                | Self::TooFewMachines { .. }
+                | Self::Conflict(_)
+                | Self::UnknownBatch(_)
+                | Self::VersionDropped(_)
+                | Self::Invalid(_)
+        )
+    }
+}
+
+/// Refuses a command that only a bug could have sent.
+pub(crate) fn require(condition: bool, expected: &str) -> Result<(), Refusal> {
+    if condition { Ok(()) } else { Err(Refusal::Invalid(format!("expected {expected}"))) }
+}

@@ -1,0 +1,117 @@
+//! What people are told about runs. No decision depends on it, and its size is bounded.
+
+use std::sync::Arc;
+
+use imbl::Vector;
+use serde::{Deserialize, Serialize};
+
+use crate::{Catalog, JobId};
+
+const REPORTS_MAX: usize = 64;
+const ATTEMPTS_MAX: usize = 100;
+const ROUNDS_MAX: usize = 2_000;
+
+/// The story of one run.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// How it stands.
+    pub state: RunState,
+    /// The version that it published, or is to publish.
+    pub version: u64,
+    /// Whether it built its closure from nothing.
+    pub rebuild: bool,
+    /// When it started, in Unix time.
+    pub started_ms: u64,
+    /// When it was published or failed.
+    pub ended_ms: Option<u64>,
+    /// The rounds up to its checkpoint; of very many, the latest.
+    pub rounds: Vector<Round>,
+    /// Its attempts; of very many, the latest.
+    pub attempts: Vector<AttemptReport>,
+    /// Further figures, as the JSON that came with the publication.
+    pub details: String,
+}
+
+/// How a run stands.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RunState {
+    /// In progress.
+    #[default]
+    Running,
+    /// Done.
+    Published,
+    /// Given up, for this reason.
+    Failed(String),
+}
+
+/// The figures of one round, summed over all workers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Round {
+    /// Its number within the run.
+    pub round: u32,
+    /// Triples derived, duplicates included.
+    pub derived: u64,
+    /// Triples that were not known before.
+    pub new: u64,
+    /// Bytes sent between workers.
+    pub shipped_bytes: u64,
+    /// How long it took.
+    pub micros: u64,
+}
+
+/// The story of one attempt.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttemptReport {
+    /// The attempt.
+    pub id: JobId,
+    /// When it started, in Unix time.
+    pub started_ms: u64,
+    /// The first round that it had to do.
+    pub from_round: u32,
+    /// The last round that it is known to have reached.
+    pub last_round: u32,
+    /// Why it ended, once it has.
+    pub ended_by: Option<String>,
+}
+
+impl Report {
+    pub(crate) fn add_attempt(&mut self, attempt: AttemptReport) {
+        self.rounds.retain(|round| round.round < attempt.from_round);
+        self.attempts.push_back(attempt);
+        if self.attempts.len() > ATTEMPTS_MAX {
+            self.attempts.pop_front();
+        }
+    }
+
+    pub(crate) fn add_rounds(&mut self, rounds: &[Round]) {
+        self.rounds.extend(rounds.iter().cloned());
+        while self.rounds.len() > ROUNDS_MAX {
+            self.rounds.pop_front();
+        }
+    }
+}
+
+impl Catalog {
+    /// Opens the report of a new run, and returns the run's number.
+    pub(crate) fn add_report(&mut self, report: Report) -> u64 {
+        let run = self.reports.get_max().map_or(1, |(last, _)| last + 1);
+        self.reports.insert(run, Arc::new(report));
+        self.reports.remove(&run.saturating_sub(REPORTS_MAX as u64));
+        run
+    }
+
+    /// The report of the latest run.
+    pub(crate) fn report_mut(&mut self) -> &mut Report {
+        let run = self.reports.get_max().expect("a run has been started").0;
+        Arc::make_mut(&mut self.reports[&run])
+    }
+
+    /// Notes that an attempt of the latest run got as far as `round`.
+    pub(crate) fn note_round(&mut self, attempt: JobId, round: u32) {
+        if !self.reports.is_empty()
+            && let Some(report) = self.report_mut().attempts.iter_mut().find(|report| report.id == attempt)
+        {
+            report.last_round = report.last_round.max(round);
+        }
+    }
+}

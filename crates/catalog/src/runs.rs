@@ -1,0 +1,285 @@
+//! Runs, their attempts, feeds and checkpoints.
+//!
+//! Invariants: at most one attempt is open, and only it can record anything. It ends as soon as one of its
+//! nodes restarts or falls silent, or its leader is replaced. The run's checkpoint holds no withdrawn
+//! batch and follows the current rules, so any attempt may go on from it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::refusal::require;
+use crate::{
+    AttemptReport, Catalog, Closure, Content, File, FileId, JobId, LayoutId, NodeId, Placement, Refusal,
+    Report, Round, RunState,
+};
+
+/// The log is sealed with an attempt's third feed, so a steady stream of batches cannot keep it going.
+const FEEDS_MAX: usize = 3;
+
+/// The run in progress.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    /// Its number, from 1.
+    pub id: u64,
+    /// What the next attempt goes on from: at first the latest version. `None` if it must build from nothing.
+    pub closure: Option<Arc<Closure>>,
+    /// The last round that `closure` includes; `None` before the run's first checkpoint.
+    pub round: Option<u32>,
+    /// The open attempt.
+    pub attempt: Option<Arc<Attempt>>,
+}
+
+/// One try at finishing a run, on a fixed set of nodes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attempt {
+    /// Names it and its files.
+    pub id: JobId,
+    /// The homes of its partitions, in the order of their processes.
+    pub participants: Vec<NodeId>,
+    /// The batches that it has been given. The first feed is known from the start, and may be empty.
+    pub feeds: Vec<Vec<String>>,
+    /// Whether it has been given its last feed.
+    pub sealed: bool,
+    /// How many checkpoints it has recorded.
+    pub checkpoints: u32,
+    /// How many feeds the last of them includes.
+    pub feeds_taken: u32,
+}
+
+/// The state after a round, as a change to the run's closure.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// How many checkpoints the attempt has recorded before this one.
+    pub number: u32,
+    /// The last round that it includes.
+    pub round: u32,
+    /// How many of the attempt's feeds it includes.
+    pub feeds_taken: u32,
+    /// Whether nothing is left to derive from those feeds.
+    pub fixpoint: bool,
+    /// What the engine needs beside the segments.
+    pub header: Vec<u8>,
+    /// The partitions that changed.
+    pub changes: Vec<Change>,
+    /// The figures of the rounds since the checkpoint before.
+    pub rounds: Vec<Round>,
+}
+
+/// A partition's new list of segments: the first `keep` of the old list, then `segments`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change {
+    /// The partition.
+    pub partition: u32,
+    /// How many segments stay in front.
+    pub keep: u32,
+    /// The rest, with their sizes in bytes. Each is new or from the old list.
+    pub segments: Vec<(FileId, u64)>,
+    /// The participants that have fsynced the new ones.
+    pub holders: Vec<NodeId>,
+}
+
+impl Catalog {
+    /// The open attempt.
+    pub fn attempt(&self) -> Option<&Attempt> {
+        self.run.as_ref()?.attempt.as_deref()
+    }
+
+    pub(crate) fn elected(&mut self, term: u64) {
+        if term > self.term {
+            self.term = term;
+            self.end_attempt("the coordinator changed");
+        }
+    }
+
+    pub(crate) fn start_run(&mut self, rebuild: bool, at_ms: u64) -> u64 {
+        if let Some(run) = &self.run {
+            return run.id;
+        }
+        let latest = self.closures.get(&self.latest().version);
+        let closure = latest.filter(|closure| !rebuild && !self.is_outdated(closure)).cloned();
+        let id = self.add_report(Report {
+            version: self.next_version(),
+            rebuild: closure.is_none(),
+            started_ms: at_ms,
+            ..Report::default()
+        });
+        self.run = Some(Run { id, closure, round: None, attempt: None });
+        id
+    }
+
+    pub(crate) fn start_attempt(
+        &mut self,
+        term: u64,
+        run: u64,
+        placement: &Placement,
+        afresh: bool,
+        at_ms: u64,
+    ) -> Result<JobId, Refusal> {
+        self.check_run(run)?;
+        if term != self.term {
+            return Err(Refusal::Superseded);
+        }
+        self.end_attempt("a new attempt was started");
+        let participants = Vec::from_iter(placement.nodes());
+        if let Some(node) = participants.iter().find(|node| !self.is_up(**node)) {
+            return Err(Refusal::NodeLost(*node));
+        }
+        let id = self.new_job_id();
+        if afresh || self.run_mut().closure.is_none() {
+            self.discard_checkpoint();
+            let empty = Closure::empty(LayoutId(id.0), placement.homes.len(), self.rules.clone());
+            self.layouts.insert(empty.layout, Arc::new(placement.clone()));
+            self.run_mut().closure = Some(Arc::new(empty));
+        }
+        let layout = self.checkpointed().layout;
+        self.place(layout, placement)?;
+
+        let from_round = self.run_mut().round.map_or(0, |round| round + 1);
+        let report =
+            AttemptReport { id, started_ms: at_ms, from_round, last_round: from_round, ended_by: None };
+        self.report_mut().add_attempt(report);
+        let feeds = vec![self.unfed_batches()];
+        let attempt = Attempt { id, participants, feeds, sealed: false, checkpoints: 0, feeds_taken: 0 };
+        self.run_mut().attempt = Some(Arc::new(attempt));
+        Ok(id)
+    }
+
+    pub(crate) fn next_feed(&mut self, id: JobId, feed: u32) -> Result<Option<Vec<String>>, Refusal> {
+        let (attempt, feed) = (self.open_attempt(id)?, feed as usize);
+        require(feed <= attempt.feeds.len(), "feeds to be asked for in order")?;
+        if feed == attempt.feeds.len() && !attempt.sealed {
+            let batches = self.unfed_batches();
+            let attempt = self.attempt_mut();
+            attempt.sealed = batches.is_empty() || feed + 1 == FEEDS_MAX;
+            attempt.feeds.extend((!batches.is_empty()).then_some(batches));
+        }
+        Ok(self.open_attempt(id)?.feeds.get(feed).cloned())
+    }
+
+    pub(crate) fn checkpoint(&mut self, id: JobId, checkpoint: &Checkpoint) -> Result<(), Refusal> {
+        let attempt = self.open_attempt(id)?;
+        if checkpoint.number < attempt.checkpoints {
+            return Ok(());
+        }
+        require(checkpoint.number == attempt.checkpoints, "checkpoints in order")?;
+        let taken = attempt.feeds.get(attempt.feeds_taken as usize..checkpoint.feeds_taken as usize);
+        require(taken.is_some(), "only feeds that were given")?;
+
+        let mut closure = self.checkpointed().clone();
+        closure.batches.extend(taken.into_iter().flatten().flatten().cloned());
+        closure.header.clone_from(&checkpoint.header);
+        closure.fixpoint = checkpoint.fixpoint;
+        let mut replaced = Vec::new();
+        for change in &checkpoint.changes {
+            require(change.holders.iter().all(|node| attempt.participants.contains(node)), "participants")?;
+            replaced.extend(self.change_partition(id, &mut closure, change)?);
+        }
+        self.run_mut().closure = Some(Arc::new(closure));
+        self.run_mut().round = Some(checkpoint.round);
+        self.attempt_mut().checkpoints += 1;
+        self.attempt_mut().feeds_taken = checkpoint.feeds_taken;
+        self.drop_unused_segments(replaced);
+        self.report_mut().add_rounds(&checkpoint.rounds);
+        self.note_round(id, checkpoint.round);
+        Ok(())
+    }
+
+    /// Returns the segments that may no longer be in the partition.
+    fn change_partition(
+        &mut self,
+        attempt: JobId,
+        closure: &mut Closure,
+        change: &Change,
+    ) -> Result<Vec<FileId>, Refusal> {
+        let (partition, keep) = (change.partition as usize, change.keep as usize);
+        require(closure.partitions.get(partition).is_some_and(|old| keep <= old.len()), "segments to keep")?;
+        let content = Content::Segment { layout: closure.layout, partition: change.partition };
+        let replaced = closure.partitions[partition].split_off(keep);
+        for &(id, bytes) in &change.segments {
+            if !replaced.contains(&id) {
+                self.add_file(attempt, id, File { content, bytes, holders: change.holders.clone() })?;
+            }
+            closure.partitions[partition].push(id);
+        }
+        Ok(replaced)
+    }
+
+    pub(crate) fn give_up(&mut self, id: JobId, last_round: u32, reason: &str) {
+        self.note_round(id, last_round);
+        if self.open_attempt(id).is_ok() {
+            self.end_attempt(reason);
+        }
+    }
+
+    pub(crate) fn fail_run(&mut self, run: u64, reason: &str, at_ms: u64) -> Result<(), Refusal> {
+        self.check_run(run)?;
+        self.end_run(reason, RunState::Failed(reason.to_owned()), at_ms);
+        Ok(())
+    }
+
+    pub(crate) fn end_run(&mut self, reason: &str, state: RunState, at_ms: u64) {
+        self.end_attempt(reason);
+        let report = self.report_mut();
+        (report.state, report.ended_ms) = (state, Some(at_ms));
+        let closure = self.run.take().and_then(|run| run.closure);
+        self.drop_closure(closure);
+    }
+
+    pub(crate) fn end_attempt(&mut self, reason: &str) {
+        if self.run.as_mut().and_then(|run| run.attempt.take()).is_some() {
+            let report = self.report_mut().attempts.back_mut().expect("every attempt has a report");
+            report.ended_by = Some(reason.to_owned());
+        }
+    }
+
+    pub(crate) fn end_attempt_with(&mut self, node: NodeId, because_it: &str) {
+        if self.attempt().is_some_and(|attempt| attempt.participants.contains(&node)) {
+            self.end_attempt(&format!("node {node} {because_it}"));
+        }
+    }
+
+    /// Derived triples cannot be taken back, so a closure with too much in it is of no use.
+    pub(crate) fn discard_outdated_checkpoint(&mut self, reason: &str) {
+        if self.run.as_ref().and_then(|run| run.closure.as_ref()).is_some_and(|it| self.is_outdated(it)) {
+            self.end_attempt(reason);
+            self.discard_checkpoint();
+        }
+    }
+
+    fn discard_checkpoint(&mut self) {
+        let closure = self.run_mut().closure.take();
+        self.run_mut().round = None;
+        self.report_mut().rebuild = true;
+        self.drop_closure(closure);
+    }
+
+    /// The live batches that are neither in the checkpoint nor in a feed of the open attempt.
+    fn unfed_batches(&self) -> Vec<String> {
+        let fed: BTreeSet<_> = self.attempt().iter().flat_map(|it| it.feeds.iter().flatten()).collect();
+        let held = &self.checkpointed().batches;
+        self.live_batches().filter(|id| !held.contains(*id) && !fed.contains(id)).cloned().collect()
+    }
+
+    pub(crate) fn open_attempt(&self, id: JobId) -> Result<Arc<Attempt>, Refusal> {
+        let attempt = self.run.as_ref().and_then(|run| run.attempt.clone());
+        attempt.filter(|attempt| attempt.id == id).ok_or(Refusal::Superseded)
+    }
+
+    pub(crate) fn checkpointed(&self) -> &Closure {
+        self.run.as_ref().and_then(|run| run.closure.as_ref()).expect("an attempt has a closure")
+    }
+
+    fn check_run(&self, id: u64) -> Result<(), Refusal> {
+        if self.run.as_ref().is_some_and(|run| run.id == id) { Ok(()) } else { Err(Refusal::NoRun) }
+    }
+
+    fn run_mut(&mut self) -> &mut Run {
+        self.run.as_mut().expect("a run is in progress")
+    }
+
+    fn attempt_mut(&mut self) -> &mut Attempt {
+        Arc::make_mut(self.run_mut().attempt.as_mut().expect("an attempt is open"))
+    }
+}

@@ -1,0 +1,103 @@
+//! The state, and the one function that changes it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use imbl::{OrdMap, OrdSet, Vector};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Batch, Closure, Command, Copies, File, FileId, Job, JobId, LayoutId, Node, NodeId, Outcome, Placement,
+    Refusal, Report, Rules, Run, Version,
+};
+
+/// All that the cluster has agreed on. Cheap to clone.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Catalog {
+    /// How many commands have been accepted. Of two snapshots, the newer has the higher revision.
+    pub revision: u64,
+    /// The term of the latest leader, who is the only one that may start attempts.
+    pub term: u64,
+    /// How many copies on different machines a file needs.
+    pub copies: Copies,
+    /// The rules of the next version.
+    pub rules: Rules,
+    /// The members.
+    pub nodes: OrdMap<NodeId, Arc<Node>>,
+    /// The open jobs, apart from the attempt.
+    pub jobs: OrdMap<JobId, Arc<Job>>,
+    /// Every file that something refers to.
+    pub files: OrdMap<FileId, File>,
+    /// Every batch ever saved.
+    pub batches: OrdMap<String, Arc<Batch>>,
+    /// The record of every version, the first being version 0.
+    pub versions: Vector<Arc<Version>>,
+    /// The closures of the versions that are kept. Version 0 is empty and needs none.
+    pub closures: BTreeMap<u64, Arc<Closure>>,
+    /// Where the partitions of each layout in use belong.
+    pub layouts: BTreeMap<LayoutId, Arc<Placement>>,
+    /// The run in progress.
+    pub run: Option<Run>,
+    /// The reports of recent runs, the one in progress included.
+    pub reports: OrdMap<u64, Arc<Report>>,
+    /// What `copies` grows to as machines join.
+    pub(crate) copies_wanted: Copies,
+    pub(crate) removed_disks: OrdSet<u64>,
+    pub(crate) next_node: u32,
+    pub(crate) next_job: u64,
+}
+
+impl Catalog {
+    /// Applies a command entirely, or refuses it and changes nothing.
+    pub fn apply(&mut self, command: &Command) -> Result<Outcome, Refusal> {
+        let mut next = self.clone();
+        let outcome = next.dispatch(command)?;
+        next.revision += 1;
+        *self = next;
+        Ok(outcome)
+    }
+
+    /// Whether the cluster has been created.
+    pub fn is_created(&self) -> bool {
+        !self.versions.is_empty()
+    }
+
+    fn dispatch(&mut self, command: &Command) -> Result<Outcome, Refusal> {
+        use Command as C;
+        match command {
+            C::Create { nodes, rules } => self.create(nodes, rules)?,
+            C::Elected { term } => self.elected(*term),
+            _ if !self.is_created() => return Err(Refusal::NotCreated),
+            C::Join { profile } => return self.join(profile).map(Outcome::Node),
+            C::Ready { holder, missing } => self.ready(*holder, missing)?,
+            C::Silent { holder, health } => self.silent(*holder, *health)?,
+            C::Drain { node, draining } => self.drain(*node, *draining)?,
+            C::Remove { node } => self.remove(*node)?,
+            C::SetCopies { copies } => self.set_copies(*copies)?,
+            C::SetRules { rules } => return self.set_rules(rules).map(Outcome::Version),
+            C::Open { owner, purpose } => return self.open(*owner, purpose).map(Outcome::Job),
+            C::Close { job } => self.close(*job),
+            C::SaveBatch { job, batch, content_hash, chunks } => {
+                return self.save_batch(*job, batch, *content_hash, chunks);
+            }
+            C::Withdraw { batch } => return self.withdraw(batch).map(Outcome::Version),
+            C::Fetched { job, files } => self.fetched(*job, files)?,
+            C::Lost { holder, files } => self.lost(*holder, files)?,
+            C::Release { node, files } => self.release(*node, files),
+            C::Place { layout, placement } => self.place(*layout, placement)?,
+            C::Merge { job, replaced, merged } => self.merge(*job, replaced, merged)?,
+            C::StartRun { rebuild, at_ms } => return Ok(Outcome::Run(self.start_run(*rebuild, *at_ms))),
+            C::StartAttempt { term, run, placement, afresh, at_ms } => {
+                return self.start_attempt(*term, *run, placement, *afresh, *at_ms).map(Outcome::Job);
+            }
+            C::NextFeed { attempt, feed } => return self.next_feed(*attempt, *feed).map(Outcome::Feed),
+            C::Checkpoint { attempt, checkpoint } => self.checkpoint(*attempt, checkpoint)?,
+            C::EndAttempt { attempt, last_round, reason } => self.give_up(*attempt, *last_round, reason),
+            C::Publish { attempt, triples, details, at_ms } => {
+                return self.publish(*attempt, *triples, details, *at_ms).map(Outcome::Version);
+            }
+            C::FailRun { run, reason, at_ms } => self.fail_run(*run, reason, *at_ms)?,
+        }
+        Ok(Outcome::Done)
+    }
+}

@@ -1,0 +1,232 @@
+//! Closures, where they belong, and their publication as versions.
+//!
+//! Invariant: a version is published only by the open attempt, at a fixpoint of exactly the live batches
+//! under the current rules, with every partition whole on enough machines that are up.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use imbl::OrdSet;
+use serde::{Deserialize, Serialize};
+use tessera_rules::RuleFile;
+
+use crate::refusal::require;
+use crate::{Batch, Catalog, Content, FileId, JobId, LayoutId, NewFile, NodeId, Purpose, Refusal, RunState};
+
+/// How many of the latest versions keep their files.
+const VERSIONS_KEPT: u64 = 3;
+
+/// Rule files that run together.
+pub type Rules = Arc<Vec<RuleFile>>;
+
+/// The record of a version, which is kept for good.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    /// Its number.
+    pub version: u64,
+    /// The batches that it is the first to list. One that was withdrawn at once is in `withdrawn` too.
+    pub batches: Vec<String>,
+    /// The batches that it is the first to leave out.
+    pub withdrawn: Vec<String>,
+    /// The rules that it is closed under.
+    pub rules: Rules,
+    /// How many lines its canonical form has.
+    pub triples: u64,
+}
+
+/// The files of a version, or of a checkpoint on the way to one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Closure {
+    /// Its split into partitions.
+    pub layout: LayoutId,
+    /// The segments of each partition, oldest first.
+    pub partitions: Vec<Vec<FileId>>,
+    /// What the engine needs beside the segments. Empty before the first checkpoint.
+    pub header: Vec<u8>,
+    /// The batches that went into it.
+    pub batches: OrdSet<String>,
+    /// The rules that were applied.
+    pub rules: Rules,
+    /// Whether nothing is left to derive.
+    pub fixpoint: bool,
+}
+
+/// Where the partitions of a layout belong.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    /// For each partition the node that works on it, then its backups, all on different machines.
+    pub homes: Vec<Vec<NodeId>>,
+}
+
+impl Closure {
+    pub(crate) fn empty(layout: LayoutId, partitions: usize, rules: Rules) -> Self {
+        Self { layout, partitions: vec![Vec::new(); partitions], rules, ..Self::default() }
+    }
+}
+
+impl Placement {
+    /// Every node that is home to a partition.
+    pub fn nodes(&self) -> BTreeSet<NodeId> {
+        self.homes.iter().flatten().copied().collect()
+    }
+}
+
+impl Catalog {
+    /// The record of the latest version of a cluster that has been created.
+    pub fn latest(&self) -> &Version {
+        self.versions.back().expect("the cluster has been created")
+    }
+
+    /// The record of a version, if it has been published.
+    pub fn version(&self, version: u64) -> Option<&Version> {
+        self.versions.get(usize::try_from(version).ok()?).map(Arc::as_ref)
+    }
+
+    /// The closure of a version, if it is kept. That of version 0 has no partitions.
+    pub fn closure(&self, version: u64) -> Option<Arc<Closure>> {
+        if version == 0 { Some(Arc::default()) } else { self.closures.get(&version).cloned() }
+    }
+
+    /// The nodes that are up and hold every segment of a partition, its homes first.
+    pub fn servers(&self, closure: &Closure, partition: u32) -> Vec<NodeId> {
+        let segments = &closure.partitions[partition as usize];
+        let holders = |id: &FileId| self.files.get(id).map_or(&[][..], |file| &file.holders);
+        let homes = self.layouts.get(&closure.layout).map_or(&[][..], |it| &it.homes[partition as usize]);
+        let others = segments.first().into_iter().flat_map(holders).filter(|node| !homes.contains(node));
+        let serves =
+            |node: &NodeId| self.is_up(*node) && segments.iter().all(|id| holders(id).contains(node));
+        homes.iter().chain(others).copied().filter(serves).collect()
+    }
+
+    /// Whether some segment of a closure is on no node that is up.
+    pub fn is_unreachable(&self, closure: &Closure) -> bool {
+        let reachable = |id| self.files.get(id).is_some_and(|it| it.holders.iter().any(|n| self.is_up(*n)));
+        !closure.partitions.iter().flatten().all(reachable)
+    }
+
+    /// A partition that is whole on fewer machines than a publication needs.
+    pub fn partition_short_of_copies(&self, closure: &Closure) -> Option<u32> {
+        (0..closure.partitions.len() as u32)
+            .find(|partition| self.machines(self.servers(closure, *partition)) < self.copies.segment)
+    }
+
+    pub(crate) fn next_version(&self) -> u64 {
+        self.latest().version + 1
+    }
+
+    /// Whether the closure holds something that the next version must not.
+    pub(crate) fn is_outdated(&self, closure: &Closure) -> bool {
+        closure.rules != self.rules || closure.batches.iter().any(|id| self.batches[id].withdrawn.is_some())
+    }
+
+    pub(crate) fn publish(
+        &mut self,
+        id: JobId,
+        triples: u64,
+        details: &str,
+        at_ms: u64,
+    ) -> Result<u64, Refusal> {
+        let attempt = self.open_attempt(id)?;
+        let closure = self.checkpointed();
+        if let Some(omitted) = self.live_batches().find(|batch| !closure.batches.contains(*batch)) {
+            return Err(Refusal::OmitsBatch(omitted.clone()));
+        }
+        if self.is_outdated(closure) {
+            return Err(Refusal::Outdated);
+        }
+        if !closure.fixpoint || attempt.checkpoints == 0 {
+            return Err(Refusal::Unfinished);
+        }
+        if let Some(partition) = self.partition_short_of_copies(closure) {
+            return Err(Refusal::PartitionShortOfCopies(partition));
+        }
+        let version = self.next_version();
+        let listed = |is_listed: &dyn Fn(&Batch) -> bool| {
+            self.batches.iter().filter(|(_, batch)| is_listed(batch)).map(|(id, _)| id.clone()).collect()
+        };
+        let record = Version {
+            version,
+            batches: listed(&|batch| batch.version == version),
+            withdrawn: listed(&|batch| batch.withdrawn == Some(version)),
+            rules: self.rules.clone(),
+            triples,
+        };
+        self.closures.insert(version, Arc::new(closure.clone()));
+        self.versions.push_back(Arc::new(record));
+        self.report_mut().details = details.to_owned();
+        self.end_run("fixpoint", RunState::Published, at_ms);
+        self.drop_old_versions();
+        Ok(version)
+    }
+
+    pub(crate) fn place(&mut self, layout: LayoutId, placement: &Placement) -> Result<(), Refusal> {
+        if self.attempt().is_some() && self.checkpointed().layout == layout {
+            return Err(Refusal::Busy);
+        }
+        let partitions = self.layouts.get(&layout).ok_or(Refusal::Superseded)?.homes.len();
+        require(partitions > 0 && placement.homes.len() == partitions, "homes for each partition")?;
+        if let Some(node) = placement.nodes().into_iter().find(|node| !self.nodes.contains_key(node)) {
+            return Err(Refusal::NodeLost(node));
+        }
+        let machines = placement.homes.iter().map(|homes| self.machines(homes.iter().copied())).min();
+        if let Some(machines) = machines.filter(|machines| *machines < self.copies.segment) {
+            return Err(Refusal::TooFewMachines { machines, copies: self.copies.segment });
+        }
+        self.layouts.insert(layout, Arc::new(placement.clone()));
+        Ok(())
+    }
+
+    /// Leaves the run's checkpoint alone: the attempt's changes count positions in its lists.
+    pub(crate) fn merge(&mut self, job: JobId, replaced: &[FileId], merged: &NewFile) -> Result<(), Refusal> {
+        self.finish(job)?;
+        let content = replaced.first().and_then(|id| self.files.get(id)).map(|file| file.content);
+        let Some(content @ Content::Segment { layout, partition }) = content else {
+            return Err(Refusal::Superseded);
+        };
+        self.add_new_file(job, merged, content)?;
+        for closure in self.closures.values_mut().filter(|closure| closure.layout == layout) {
+            let segments = &closure.partitions[partition as usize];
+            if let Some(start) = segments.windows(replaced.len()).position(|window| window == replaced) {
+                let segments = &mut Arc::make_mut(closure).partitions[partition as usize];
+                segments.splice(start..start + replaced.len(), [merged.id]);
+            }
+        }
+        self.drop_unused_segments(replaced.iter().copied().chain([merged.id]));
+        Ok(())
+    }
+
+    pub(crate) fn drop_old_versions(&mut self) {
+        let oldest_kept = self.next_version().saturating_sub(VERSIONS_KEPT);
+        for version in self.closures.range(..oldest_kept).map(|(version, _)| *version).collect::<Vec<_>>() {
+            if self.jobs.values().all(|job| job.purpose != Purpose::Read(version)) {
+                let closure = self.closures.remove(&version);
+                self.drop_closure(closure);
+            }
+        }
+    }
+
+    /// Forgets whatever only this closure, which has been taken out of the catalog, referred to.
+    pub(crate) fn drop_closure(&mut self, closure: Option<Arc<Closure>>) {
+        let Some(closure) = closure else { return };
+        self.drop_unused_segments(closure.partitions.iter().flatten().copied());
+        if self.closures_in_use().all(|other| other.layout != closure.layout) {
+            self.layouts.remove(&closure.layout);
+        }
+    }
+
+    pub(crate) fn drop_unused_segments(&mut self, candidates: impl IntoIterator<Item = FileId>) {
+        for id in candidates {
+            if let Some(Content::Segment { layout, partition }) = self.files.get(&id).map(|file| file.content)
+                && !(self.closures_in_use())
+                    .any(|it| it.layout == layout && it.partitions[partition as usize].contains(&id))
+            {
+                self.files.remove(&id);
+            }
+        }
+    }
+
+    /// The kept versions and the run's checkpoint.
+    pub(crate) fn closures_in_use(&self) -> impl DoubleEndedIterator<Item = &Arc<Closure>> {
+        self.closures.values().chain(self.run.as_ref().and_then(|run| run.closure.as_ref()))
+    }
+}
