@@ -1,0 +1,61 @@
+//! What a round did and what it cost.
+
+use serde::{Deserialize, Serialize};
+
+/// One worker's account of one round, or several workers' [added](Figures::add) together.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Figures {
+    /// Triples that rules produced or that were loaded, duplicates included.
+    pub derived: u64,
+    /// The part of `derived` that came from each of the job's rules.
+    pub derived_by_rule: Vec<u64>,
+    /// The part of `derived` that passed the sender's filter and went to its owner.
+    pub shipped: u64,
+    /// Triples that were not known before.
+    pub new: u64,
+    /// Terms that stopped being the representative of their clique.
+    pub merged: u64,
+    /// Bytes of messages to other processes.
+    pub bytes_shipped: u64,
+    /// The number of times that all workers had to meet.
+    pub exchanges: u64,
+    /// The round's length.
+    pub seconds: f64,
+    /// The part of `seconds` not spent waiting for other workers. Adding sums it.
+    pub busy_seconds: f64,
+    /// `seconds` by phase.
+    pub phases: Phases,
+}
+
+/// Seconds spent in each phase of a round, waiting included.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Phases {
+    /// Reading chunks and numbering their terms.
+    pub load: f64,
+    /// Joining the delta and shipping what follows.
+    pub join: f64,
+    /// Dropping duplicates and filing the rest in both orders.
+    pub absorb: f64,
+    /// Merging cliques and rewriting their triples.
+    pub equality: f64,
+    /// Keeping the plans and the stacks of segments in shape.
+    pub upkeep: f64,
+}
+
+impl Figures {
+    /// Takes in another worker's account of the same round: counts add up, and the longer time stands.
+    pub fn add(&mut self, other: &Self) {
+        self.derived += other.derived;
+        self.derived_by_rule.resize(self.derived_by_rule.len().max(other.derived_by_rule.len()), 0);
+        self.derived_by_rule.iter_mut().zip(&other.derived_by_rule).for_each(|(sum, more)| *sum += more);
+        self.shipped += other.shipped;
+        self.new += other.new;
+        self.merged += other.merged;
+        self.bytes_shipped += other.bytes_shipped;
+        self.exchanges = other.exchanges;
+        self.busy_seconds += other.busy_seconds;
+        if other.seconds > self.seconds {
+            (self.seconds, self.phases) = (other.seconds, other.phases);
+        }
+    }
+}

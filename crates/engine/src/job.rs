@@ -1,0 +1,137 @@
+//! What the engine is asked to do, and what it needs from the process that it runs in.
+
+use std::{path::PathBuf, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use tessera_rdf::Chunk;
+use tessera_rules::RuleSet;
+use tessera_store::{Layout, Partition, Segment};
+
+use crate::Figures;
+
+/// Extend a closure until nothing is new. Apart from `tuning`'s memory, the same in every process.
+#[derive(Clone, Debug)]
+pub struct Job {
+    /// The rules, which must be those that the closure was begun with.
+    pub rules: RuleSet,
+    /// Where to start: nothing, a finished closure, or a checkpoint.
+    pub start: Header,
+    /// What to call the first round.
+    pub first_round: u32,
+    /// The number of workers in each process. Worker `w` is in process `w / workers`.
+    pub workers: usize,
+    /// The worker that owns each partition. A worker may own none.
+    pub owners: Vec<usize>,
+    /// Limits that change the speed and the memory needed, but never the closure.
+    pub tuning: Tuning,
+}
+
+/// All the state of a closure that is not in its partitions' segments.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    /// Where things lie.
+    pub layout: Layout,
+    /// The number of rounds in the closure's life. The segments of this generation are the delta.
+    pub generation: u64,
+    /// Whether the closure is complete.
+    pub fixpoint: bool,
+    /// The rules that must next run over all triples, because their schema or their constants have changed.
+    pub unsettled: Vec<usize>,
+}
+
+impl Header {
+    /// The header of a closure that has no triples and no segments yet.
+    pub fn empty(partitions: usize) -> Self {
+        Self { layout: Layout::new(partitions), generation: 0, fixpoint: true, unsettled: Vec::new() }
+    }
+
+    /// A start from which the first round applies every rule to every triple. On a complete closure that
+    /// round finds nothing new.
+    #[must_use]
+    pub fn doubted(self, rules: &RuleSet) -> Self {
+        Self { fixpoint: false, unsettled: (0..rules.rules.len()).collect(), ..self }
+    }
+}
+
+/// Limits that change the speed and the memory needed, but never the closure.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// Roughly how much memory this process may use. Beyond it, data waits in files.
+    pub memory_bytes: Option<u64>,
+    /// Where those files go. They have no names, so nothing is left behind.
+    pub scratch: PathBuf,
+    /// Whether to compress the text of terms, which pays if segments are to be saved.
+    pub compress_terms: bool,
+    /// How much a worker sends before it lets the others catch up.
+    pub wave_bytes: usize,
+    /// How often an object must occur in one partition's delta, at the least, to become a hub.
+    pub hub_entries_min: usize,
+    /// Up to this many links between terms are resolved by one worker alone.
+    pub gathered_links_max: u64,
+    /// How many segments of like size are merged.
+    pub merge_fan_in: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            memory_bytes: None,
+            scratch: std::env::temp_dir(),
+            compress_terms: true,
+            wave_bytes: 16 << 20,
+            hub_entries_min: 256,
+            gathered_links_max: 100_000,
+            merge_fan_in: 6,
+        }
+    }
+}
+
+/// Why a [`Host`] could not go on.
+pub type HostError = Box<dyn std::error::Error + Send + Sync>;
+
+/// The process around the engine. All its workers call it at once, and any call may block.
+pub trait Host: Sync {
+    /// The segments that a partition of this process starts with, oldest first.
+    fn segments(&self, partition: usize) -> Result<Vec<Arc<Segment>>, HostError>;
+
+    /// Asked once at each fixpoint, the start included if it is one: is there more input? Feeds count
+    /// from 0 in each job, and every process must answer alike. The job ends at the first no.
+    fn open_feed(&self, feed: u32) -> Result<bool, HostError>;
+
+    /// The next chunk of this process's share of the open feed. Any process may load any chunk.
+    fn next_chunk(&self) -> Result<Option<Chunk>, HostError>;
+
+    /// One worker has finished a round. The same round from all workers is a checkpoint, which holds
+    /// every feed opened so far.
+    fn round_ended(&self, end: RoundEnd) -> Result<(), HostError>;
+}
+
+/// One worker's state after a round.
+#[derive(Clone, Debug)]
+pub struct RoundEnd {
+    /// Which worker, among those of all processes.
+    pub worker: usize,
+    /// Which round.
+    pub round: u32,
+    /// The same from every worker.
+    pub header: Header,
+    /// The worker's partitions. A segment that was there before is the same `Arc`. None that the job
+    /// started with is ever merged away, but those that it made may be.
+    pub partitions: Vec<Partition>,
+    /// What the worker did.
+    pub figures: Figures,
+}
+
+/// Why a job stopped short. Nothing after its last checkpoint may be used.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The host said so.
+    #[error(transparent)]
+    Host(HostError),
+    /// A segment or a scratch file could not be read or written.
+    #[error(transparent)]
+    Store(#[from] tessera_store::Error),
+    /// A link to another process broke, or a check inside the engine failed.
+    #[error("a worker stopped: {0}")]
+    Stopped(String),
+}

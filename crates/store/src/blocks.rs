@@ -1,0 +1,133 @@
+//! Bytes in memory or in a file, read a checksummed block at a time.
+//!
+//! Files are read, not mapped: a truncated file is then an error rather than a signal, damage is noticed
+//! however late it happens, and the page cache does not count against a memory budget.
+
+use std::{
+    borrow::Cow,
+    fs::File,
+    io::{self, Write},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Error;
+
+/// An open file that knows its name.
+#[derive(Debug)]
+pub(crate) struct Source {
+    pub file: File,
+    pub path: PathBuf,
+}
+
+impl Source {
+    pub fn read(&self, offset: u64, bytes: usize) -> Result<Vec<u8>, Error> {
+        let mut buffer = vec![0; bytes];
+        match self.file.read_exact_at(&mut buffer, offset) {
+            Ok(()) => Ok(buffer),
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
+                Err(self.corrupt("it is cut short"))
+            }
+            Err(source) => Err(Error::Io { path: self.path.clone(), source }),
+        }
+    }
+
+    pub fn corrupt(&self, problem: &'static str) -> Error {
+        Error::Corrupt { path: self.path.clone(), problem }
+    }
+}
+
+#[derive(Clone, Debug)]
+enum Place {
+    Memory(Vec<u8>),
+    File { source: Arc<Source>, offset: u64 },
+}
+
+impl Default for Place {
+    fn default() -> Self {
+        Self::Memory(Vec::new())
+    }
+}
+
+/// A list of blocks. Serialising it writes only the table of contents.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Blocks {
+    /// Where each block ends, and its checksum.
+    ends: Vec<(u64, u32)>,
+    #[serde(skip)]
+    place: Place,
+}
+
+impl Blocks {
+    pub fn push(&mut self, block: &[u8]) {
+        let Place::Memory(bytes) = &mut self.place else { unreachable!("blocks in a file are immutable") };
+        bytes.extend_from_slice(block);
+        self.ends.push((bytes.len() as u64, xxh3_64(block) as u32));
+    }
+
+    pub fn shrink_to_fit(&mut self) {
+        if let Place::Memory(bytes) = &mut self.place {
+            bytes.shrink_to_fit();
+        }
+    }
+
+    #[inline]
+    pub fn get(&self, index: usize) -> Cow<'_, [u8]> {
+        let start = if index == 0 { 0 } else { self.ends[index - 1].0 };
+        let (end, checksum) = self.ends[index];
+        match &self.place {
+            Place::Memory(bytes) => Cow::Borrowed(&bytes[start as usize..end as usize]),
+            Place::File { source, offset } => {
+                let block = source.read(offset + start, (end - start) as usize).unwrap_or_else(|e| e.raise());
+                if xxh3_64(&block) as u32 != checksum {
+                    source.corrupt("a block fails its checksum").raise();
+                }
+                Cow::Owned(block)
+            }
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.ends.len()
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.ends.last().map_or(0, |&(end, _)| end)
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        if matches!(self.place, Place::Memory(_)) { self.bytes() } else { 0 }
+    }
+
+    /// Whether the blocks follow one another, as they do unless the table of contents is forged.
+    pub fn is_ordered(&self) -> bool {
+        self.ends.is_sorted_by_key(|&(end, _)| end)
+    }
+
+    pub fn write_to(&self, out: &mut impl Write) -> io::Result<()> {
+        match &self.place {
+            Place::Memory(bytes) => out.write_all(bytes),
+            Place::File { .. } => (0..self.len()).try_for_each(|index| out.write_all(&self.get(index))),
+        }
+    }
+
+    /// Says that the blocks are in `source`, from `offset` on.
+    pub fn attach(&mut self, source: Arc<Source>, offset: u64) {
+        self.place = Place::File { source, offset };
+    }
+
+    /// Moves the blocks to a nameless file in `directory`.
+    pub fn spill(&mut self, directory: &Path) -> Result<(), Error> {
+        if self.memory_bytes() > 0 {
+            let failed = |source| Error::Io { path: directory.to_owned(), source };
+            let mut file = tempfile::tempfile_in(directory).map_err(failed)?;
+            self.write_to(&mut file).map_err(failed)?;
+            self.attach(Arc::new(Source { file, path: directory.to_owned() }), 0);
+        }
+        Ok(())
+    }
+}

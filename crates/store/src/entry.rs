@@ -1,0 +1,228 @@
+//! A triple as it is sorted and stored.
+
+use std::{fmt, ops::BitOr};
+
+use serde::{Deserialize, Serialize};
+
+use crate::Id;
+
+/// The two ways in which a triple is filed. Both sort by predicate first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Order {
+    /// The key is the subject, in the subject's partition.
+    BySubject,
+    /// The key is the object, in the object's partition unless it is a hub.
+    ByObject,
+}
+
+/// What is known about a stored triple.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Flags(u8);
+
+impl Flags {
+    pub(crate) const BITS: u32 = 5;
+    /// A plain inferred triple.
+    pub const NONE: Self = Self(0);
+    /// A batch holds the triple, in these very terms.
+    pub const ASSERTED: Self = Self(1);
+    /// The triple has a reason other than being passed along a transitive predicate.
+    pub const DIRECT: Self = Self(2);
+    /// The triple's by-object entry lies in its subject's partition, because the object is a hub.
+    pub const KEPT: Self = Self(4);
+    /// One of the terms has been replaced by its clique's representative, and so has the triple.
+    pub const RETIRED: Self = Self(8);
+    /// An older segment has this triple as live, and has counted it.
+    pub const AMENDS: Self = Self(16);
+
+    /// Whether all of `other` are set.
+    #[inline]
+    pub fn has(self, other: Self) -> bool {
+        self.0 & other.0 == other.0
+    }
+
+    /// These flags less `other`.
+    #[inline]
+    #[must_use]
+    pub fn without(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+}
+
+impl BitOr for Flags {
+    type Output = Self;
+
+    #[inline]
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+}
+
+/// Predicate, key, value and flags in one number that sorts in that order.
+///
+/// An entry gives the whole state of its triple, so the newest one is all that counts.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Entry(u128);
+
+impl Entry {
+    const VALUE_SHIFT: u32 = Flags::BITS;
+    const KEY_SHIFT: u32 = Self::VALUE_SHIFT + Id::BITS;
+    const PREDICATE_SHIFT: u32 = Self::KEY_SHIFT + Id::BITS;
+    const FLAGS_MASK: u128 = (1 << Flags::BITS) - 1;
+    /// Above every entry.
+    pub(crate) const END: Self = Self(u128::MAX);
+
+    /// An entry without flags.
+    #[inline]
+    pub const fn new(predicate: Id, key: Id, value: Id) -> Self {
+        Self(
+            (predicate.bits() as u128) << Self::PREDICATE_SHIFT
+                | (key.bits() as u128) << Self::KEY_SHIFT
+                | (value.bits() as u128) << Self::VALUE_SHIFT,
+        )
+    }
+
+    /// The entry that [`Entry::bits`] gave.
+    #[inline]
+    pub const fn from_bits(bits: u128) -> Self {
+        Self(bits)
+    }
+
+    /// The entry as a number.
+    #[inline]
+    pub const fn bits(self) -> u128 {
+        self.0
+    }
+
+    /// The triple's predicate.
+    #[inline]
+    pub fn predicate(self) -> Id {
+        Id::from_bits((self.0 >> Self::PREDICATE_SHIFT) as u64)
+    }
+
+    /// The subject or the object, whichever the order goes by.
+    #[inline]
+    pub fn key(self) -> Id {
+        Id::from_bits((self.0 >> Self::KEY_SHIFT) as u64)
+    }
+
+    /// The other of subject and object.
+    #[inline]
+    pub fn value(self) -> Id {
+        Id::from_bits((self.0 >> Self::VALUE_SHIFT) as u64)
+    }
+
+    /// What is known about the triple.
+    #[inline]
+    pub fn flags(self) -> Flags {
+        Flags((self.0 & Self::FLAGS_MASK) as u8)
+    }
+
+    /// Whether the triple is part of the closure as it is stored, that is, not retired.
+    #[inline]
+    pub fn is_live(self) -> bool {
+        !self.flags().has(Flags::RETIRED)
+    }
+
+    /// The entry with `flags` set as well.
+    #[inline]
+    #[must_use]
+    pub fn with(self, flags: Flags) -> Self {
+        Self(self.0 | u128::from(flags.0))
+    }
+
+    /// The entry without flags, which sorts first among those for its triple.
+    #[inline]
+    #[must_use]
+    pub fn bare(self) -> Self {
+        Self(self.0 & !Self::FLAGS_MASK)
+    }
+
+    /// The entry for the same triple in the other order.
+    #[inline]
+    #[must_use]
+    pub fn flipped(self) -> Self {
+        Self::new(self.predicate(), self.value(), self.key()).with(self.flags())
+    }
+
+    /// Subject, predicate and object of an entry that is filed in `order`.
+    #[inline]
+    pub fn triple(self, order: Order) -> [Id; 3] {
+        match order {
+            Order::BySubject => [self.key(), self.predicate(), self.value()],
+            Order::ByObject => [self.value(), self.predicate(), self.key()],
+        }
+    }
+
+    /// Key, value and flags, which are what varies within a block.
+    #[inline]
+    pub(crate) fn columns(self) -> [u64; 3] {
+        [self.key().bits(), self.value().bits(), u64::from(self.flags().0)]
+    }
+
+    #[inline]
+    pub(crate) fn from_columns(predicate: Id, [key, value, flags]: [u64; 3]) -> Self {
+        Self(
+            u128::from(predicate.bits()) << Self::PREDICATE_SHIFT
+                | u128::from(key) << Self::KEY_SHIFT
+                | u128::from(value << Self::VALUE_SHIFT | flags),
+        )
+    }
+
+    /// By how much the entry changes the number of live triples.
+    #[inline]
+    pub(crate) fn weight(self) -> i64 {
+        i64::from(self.is_live()) - i64::from(self.flags().has(Flags::AMENDS))
+    }
+
+    /// The least entry of the triples after this one.
+    #[inline]
+    pub(crate) fn successor(self) -> Self {
+        Self((self.0 | Self::FLAGS_MASK).saturating_add(1))
+    }
+}
+
+impl fmt::Debug for Entry {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        (self.predicate(), self.key(), self.value(), self.flags()).fmt(formatter)
+    }
+}
+
+/// The entries from `start` up to, but without, `end`. Neither bound has flags.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    /// The least entry inside.
+    pub start: Entry,
+    /// The least entry beyond.
+    pub end: Entry,
+}
+
+impl Span {
+    /// Every triple of the closure, without the [`Id::ALIAS_OF`] records.
+    pub const FACTS: Self = Self { start: Entry(0), end: Entry::new(Id::ALIAS_OF, Id::MIN, Id::MIN) };
+    /// Every entry.
+    pub const ALL: Self = Self { start: Entry(0), end: Entry::new(Id::MAX, Id::MIN, Id::MIN) };
+
+    /// The entries with this predicate.
+    #[inline]
+    pub fn predicate(predicate: Id) -> Self {
+        Self { start: Entry::new(predicate, Id::MIN, Id::MIN), end: Entry::new(predicate, Id::MAX, Id::MIN) }
+    }
+
+    /// The entries with this predicate and key.
+    #[inline]
+    pub fn key(predicate: Id, key: Id) -> Self {
+        Self { start: Entry::new(predicate, key, Id::MIN), end: Entry::new(predicate, key, Id::MAX) }
+    }
+
+    /// The entry for one triple.
+    #[inline]
+    pub fn triple(entry: Entry) -> Self {
+        Self { start: entry.bare(), end: entry.successor() }
+    }
+
+    /// Whether no entry can be inside.
+    #[inline]
+    pub fn is_empty(self) -> bool {
+        self.start >= self.end
+    }
+}

@@ -1,0 +1,26 @@
+//! Ids, immutable segments, and look-ups in a partition. Knows nothing of rules or of other machines.
+//!
+//! A closure is a [`Layout`] and some [`Partition`]s. A partition is a stack of [`Segment`]s, in which a
+//! newer [`Entry`] for a triple overrides an older one. Each triple is entered twice, once in each [`Order`].
+//!
+//! Every block is checked each time it is read from a file. A bad one unwinds to the nearest [`guarded`],
+//! so look-ups return plain values and nobody can forget to check.
+
+mod blocks;
+mod dictionary;
+mod entry;
+mod error;
+mod id;
+mod partition;
+mod reader;
+mod run;
+mod segment;
+
+pub use dictionary::Dictionary;
+pub use entry::{Entry, Flags, Order, Span};
+pub use error::{Error, guarded};
+pub use id::{Id, Layout, PARTITIONS_MAX};
+pub use partition::{Partition, segments_to_merge};
+pub use reader::Reader;
+pub use run::{Run, RunWriter};
+pub use segment::Segment;

@@ -1,0 +1,107 @@
+//! One partition of a closure: a stack of segments.
+
+use std::{ops::Range, sync::Arc};
+
+use tessera_rdf::{Kind, Terms};
+
+use crate::{
+    Id, Order, Reader, Segment, Span,
+    dictionary::{Page, index_span},
+};
+
+/// The terms that hash to one partition, and the entries filed under them. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Partition {
+    /// Which partition this is.
+    pub index: usize,
+    /// Oldest first.
+    pub segments: Vec<Arc<Segment>>,
+}
+
+impl Partition {
+    /// A reader of all the entries in `order`.
+    pub fn reader(&self, order: Order) -> Reader<'_> {
+        Reader::new(self.segments.iter().map(|segment| segment.run(order)))
+    }
+
+    /// The number of terms, which is also the next sequence number.
+    pub fn term_count(&self) -> u32 {
+        self.segments.iter().map(|segment| segment.dictionary.sequences().end).max().unwrap_or(0)
+    }
+
+    /// The id of each of `terms`, if this partition has it.
+    pub fn ids(&self, terms: &Terms) -> Vec<Option<Id>> {
+        let mut ids = vec![None; terms.len()];
+        if self.term_count() == 0 {
+            return ids;
+        }
+        let mut spans: Vec<_> = terms.iter().map(index_span).zip(0..).collect();
+        spans.sort_unstable_by_key(|(span, _)| span.start);
+        let mut index = Reader::new(self.segments.iter().map(|segment| &segment.dictionary.index));
+        let (mut candidates, mut entries) = (Vec::new(), Vec::new());
+        for (mut span, position) in spans {
+            while index.read(&mut span, &mut entries) {
+                candidates.extend(entries.iter().map(|entry| (entry.value().bits() as u32, position)));
+            }
+        }
+        self.visit_terms(candidates, |sequence, position, text| {
+            if text == terms.get(position) {
+                ids[position] = Some(Id::new(Kind::of(text), self.index, sequence));
+            }
+        });
+        ids
+    }
+
+    /// Calls `take` with the position and the text of each of `ids`, in the order that is cheapest to read.
+    /// All of them must belong to this partition.
+    pub fn texts(&self, ids: &[Id], mut take: impl FnMut(usize, &[u8])) {
+        assert!(ids.iter().all(|id| id.partition() == self.index), "a term of another partition");
+        let wanted = ids.iter().map(|id| id.sequence()).zip(0..).collect();
+        self.visit_terms(wanted, |_, position, text| take(position, text));
+    }
+
+    /// The representative of each of `ids`, which must belong to this partition. Most terms are their own.
+    pub fn representatives(&self, ids: &[Id]) -> Vec<Id> {
+        let mut representatives = ids.to_vec();
+        let (mut reader, mut entries) = (self.reader(Order::BySubject), Vec::new());
+        if reader.first_from(Span::predicate(Id::ALIAS_OF).start).is_none() {
+            return representatives;
+        }
+        let mut rising: Vec<(Id, usize)> = ids.iter().copied().zip(0..).collect();
+        rising.sort_unstable();
+        for (id, position) in rising {
+            let mut span = Span::key(Id::ALIAS_OF, id);
+            while reader.read(&mut span, &mut entries) {
+                if let Some(alias) = entries.iter().find(|entry| entry.is_live()) {
+                    representatives[position] = alias.value();
+                }
+            }
+        }
+        representatives
+    }
+
+    /// Unpacks each block of text once, however many of the `wanted` sequence numbers lie in it.
+    fn visit_terms(&self, mut wanted: Vec<(u32, usize)>, mut take: impl FnMut(u32, usize, &[u8])) {
+        wanted.sort_unstable();
+        let mut page = Page::default();
+        for (sequence, position) in wanted {
+            if page.get(sequence).is_none() {
+                let mut dictionaries = self.segments.iter().map(|segment| &segment.dictionary);
+                let holder = dictionaries.find(|dictionary| dictionary.sequences().contains(&sequence));
+                page = holder.expect("an id from this closure").page(sequence);
+            }
+            take(sequence, position, page.get(sequence).expect("the page that holds the term"));
+        }
+    }
+}
+
+/// Which of the segments with these sizes, oldest first, are worth merging now: the newest few, once
+/// at least `fan_in` of them are of like size.
+///
+/// A segment takes part only if the newer ones together are as large, so a byte's segment at least doubles
+/// when it is rewritten, and the stack stays logarithmic.
+pub fn segments_to_merge(bytes: &[u64], fan_in: usize) -> Option<Range<usize>> {
+    let newer = |index: usize| bytes[index + 1..].iter().sum::<u64>();
+    let start = (0..bytes.len()).find(|&index| bytes[index] <= newer(index))?;
+    (bytes.len() - start >= fan_in).then_some(start..bytes.len())
+}

@@ -1,0 +1,127 @@
+//! Reads a stack of runs as if it were one.
+
+use crate::{Entry, Flags, Id, Run, Span, run::Cursor};
+
+/// How many blocks of each run one [`Reader::read`] takes at most.
+const BLOCKS_PER_READ: usize = 16;
+
+/// Looks things up in one order of a partition. Any sequence of look-ups is right; a rising one is fastest.
+///
+/// It yields the newest entry for each triple, retired or not: filter by [`Entry::is_live`] for the closure
+/// and by [`Flags::ASSERTED`] for the input.
+#[derive(Debug)]
+pub struct Reader<'a> {
+    /// Oldest first, each with the flags that its entries need in order to be seen.
+    cursors: Vec<(Cursor<'a>, Flags)>,
+}
+
+impl<'a> Reader<'a> {
+    /// Reads `runs`, which come oldest first.
+    pub fn new(runs: impl IntoIterator<Item = &'a Run>) -> Self {
+        let runs = runs.into_iter().filter(|run| !run.is_empty());
+        Self { cursors: runs.map(|run| (Cursor::new(run), Flags::NONE)).collect() }
+    }
+
+    /// Also takes what the newer `runs` say about triples that were there before, but not their new triples.
+    #[must_use]
+    pub fn amended_by(mut self, runs: impl IntoIterator<Item = &'a Run>) -> Self {
+        let runs = runs.into_iter().filter(|run| run.amends_any());
+        self.cursors.extend(runs.map(|run| (Cursor::new(run), Flags::AMENDS)));
+        self
+    }
+
+    /// Replaces `entries` with the next few thousand of `span`, in order, and takes them off its start.
+    /// Returns false when none are left: `while reader.read(&mut span, &mut entries) { ... }`.
+    #[inline]
+    pub fn read(&mut self, span: &mut Span, entries: &mut Vec<Entry>) -> bool {
+        entries.clear();
+        while entries.is_empty() && !span.is_empty() {
+            let (mut end, mut sources) = (span.end, 0);
+            for (cursor, _) in &mut self.cursors {
+                if cursor.seek(span.start) < end {
+                    end = end.min(cursor.horizon(BLOCKS_PER_READ));
+                    sources += 1;
+                }
+            }
+            span.start = end;
+            if sources == 0 {
+                break;
+            }
+            for (cursor, needed) in &mut self.cursors {
+                cursor.read_until(end, |entry| {
+                    if entry.flags().has(*needed) {
+                        entries.push(entry);
+                    }
+                });
+            }
+            if sources > 1 {
+                keep_newest(entries);
+            }
+        }
+        !entries.is_empty()
+    }
+
+    /// Hands over the entries of `span` in order.
+    pub fn for_each(&mut self, mut span: Span, mut take: impl FnMut(Entry)) {
+        let mut entries = Vec::new();
+        while self.read(&mut span, &mut entries) {
+            entries.iter().copied().for_each(&mut take);
+        }
+    }
+
+    /// The stored entry for the triple of `entry`.
+    #[inline]
+    pub fn get(&mut self, entry: Entry) -> Option<Entry> {
+        let Span { start, end } = Span::triple(entry);
+        self.cursors.iter_mut().rev().find_map(|(cursor, needed)| {
+            let mut found = None;
+            if cursor.seek(start) < end {
+                cursor.read_until(end, |entry| found = Some(entry));
+            }
+            found.filter(|entry| entry.flags().has(*needed))
+        })
+    }
+
+    /// The least bare entry at or after `start` for which some run has an entry, live or not.
+    #[inline]
+    pub fn first_from(&mut self, start: Entry) -> Option<Entry> {
+        let first = self.cursors.iter_mut().map(|(cursor, _)| cursor.seek(start)).min()?;
+        (first != Entry::END).then(|| first.bare())
+    }
+
+    /// The number of live triples in `span`, in time independent of that number.
+    /// The reader must span a whole partition.
+    pub fn count(&mut self, span: Span) -> u64 {
+        let weights = self.cursors.iter_mut().map(|(cursor, _)| {
+            if cursor.seek(span.start) >= span.end {
+                return 0;
+            }
+            -cursor.weight_before(span.start) + cursor.weight_before(span.end)
+        });
+        u64::try_from(weights.sum::<i64>()).expect("each amendment follows the entry that it amends")
+    }
+
+    /// The predicates in `span` that have entries, live or not, in order.
+    pub fn predicates(&mut self, mut span: Span) -> Vec<Id> {
+        let mut predicates = Vec::new();
+        while let Some(first) = self.first_from(span.start).filter(|&first| first < span.end) {
+            predicates.push(first.predicate());
+            span.start = Span::predicate(first.predicate()).end;
+        }
+        predicates
+    }
+}
+
+/// Merges sorted stretches, oldest first, into one entry for each triple.
+fn keep_newest(entries: &mut Vec<Entry>) {
+    entries.sort_by_key(|entry| entry.bare());
+    entries.dedup_by(|newer, older| {
+        let same = newer.bare() == older.bare();
+        if same {
+            // Together they amend whatever the older one did.
+            let amends = if older.flags().has(Flags::AMENDS) { Flags::AMENDS } else { Flags::NONE };
+            *older = newer.bare().with(newer.flags().without(Flags::AMENDS) | amends);
+        }
+        same
+    });
+}

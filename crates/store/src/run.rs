@@ -1,0 +1,298 @@
+//! Sorted entries, bit-packed so that any one can be read without unpacking its neighbours.
+//!
+//! A block holds up to 256 entries of one predicate. Each entry is a record of fixed width: its key, value
+//! and flags, each as the distance from the block's least, without the low bits that all of them share.
+
+use std::{borrow::Cow, path::Path};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Entry, Error, Flags, Id, blocks::Blocks};
+
+const BLOCK_ENTRIES: usize = 256;
+/// A field is read as eight bytes, so the last one needs some after it.
+const PADDING_BYTES: usize = 8;
+
+/// How to unpack one block.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Header {
+    /// The least value and the least flags. The least key is that of the block's first entry.
+    value_base: u64,
+    flags_base: u8,
+    shifts: [u8; 3],
+    widths: [u8; 3],
+    entries: u16,
+    /// The sum of [`Entry::weight`] over this block and all before it.
+    weight_through: i64,
+}
+
+/// Entries in rising order, one at most for each triple.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Run {
+    /// The first entry of each block, without flags.
+    firsts: Vec<Entry>,
+    headers: Vec<Header>,
+    entries: u64,
+    amendments: u64,
+    pub(crate) blocks: Blocks,
+}
+
+impl Run {
+    /// The number of entries, live or not.
+    pub fn len(&self) -> u64 {
+        self.entries
+    }
+
+    /// Whether there is no entry.
+    pub fn is_empty(&self) -> bool {
+        self.entries == 0
+    }
+
+    /// How much [`Run::spill`] would free.
+    pub fn memory_bytes(&self) -> u64 {
+        self.blocks.memory_bytes()
+    }
+
+    /// Moves the entries out of memory, to a nameless file in `directory`.
+    pub fn spill(&mut self, directory: &Path) -> Result<(), Error> {
+        self.blocks.spill(directory)
+    }
+
+    pub(crate) fn amends_any(&self) -> bool {
+        self.amendments > 0
+    }
+
+    pub(crate) fn is_consistent(&self) -> bool {
+        self.firsts.len() == self.blocks.len() && self.headers.len() == self.blocks.len()
+    }
+}
+
+impl FromIterator<Entry> for Run {
+    fn from_iter<I: IntoIterator<Item = Entry>>(entries: I) -> Self {
+        let mut writer = RunWriter::default();
+        entries.into_iter().for_each(|entry| writer.push(entry));
+        writer.finish()
+    }
+}
+
+/// Packs a [`Run`].
+#[derive(Debug, Default)]
+pub struct RunWriter {
+    run: Run,
+    pending: Vec<Entry>,
+    packed: Vec<u8>,
+    /// The least entry that may come next.
+    floor: Entry,
+}
+
+impl RunWriter {
+    /// Appends an entry, whose triple must come after all so far.
+    #[inline]
+    pub fn push(&mut self, entry: Entry) {
+        assert!(entry >= self.floor, "a run must be sorted and free of duplicates");
+        self.floor = entry.successor();
+        let other_predicate = self.pending.last().is_some_and(|last| last.predicate() != entry.predicate());
+        if other_predicate || self.pending.len() == BLOCK_ENTRIES {
+            self.close_block();
+        }
+        self.pending.push(entry);
+    }
+
+    /// The run of all that was pushed.
+    pub fn finish(mut self) -> Run {
+        if !self.pending.is_empty() {
+            self.close_block();
+        }
+        self.run.blocks.shrink_to_fit();
+        self.run
+    }
+
+    fn close_block(&mut self) {
+        let first = self.pending[0].columns();
+        let (mut least, mut most, mut varying) = (first, first, [0; 3]);
+        let mut weight_through = self.run.headers.last().map_or(0, |header| header.weight_through);
+        for entry in &self.pending {
+            for (column, field) in entry.columns().into_iter().enumerate() {
+                least[column] = least[column].min(field);
+                most[column] = most[column].max(field);
+                varying[column] |= field ^ first[column];
+            }
+            weight_through += entry.weight();
+            self.run.amendments += u64::from(entry.flags().has(Flags::AMENDS));
+        }
+        let shifts = varying.map(|bits| (bits.trailing_zeros() % u64::BITS) as u8);
+        let widths =
+            [0, 1, 2].map(|c| (u64::BITS - ((most[c] - least[c]) >> shifts[c]).leading_zeros()) as u8);
+
+        // Each field is written as a whole word, of which the next overwrites all that was not needed.
+        let record_bits: usize = widths.iter().map(|&width| usize::from(width)).sum();
+        self.packed.clear();
+        self.packed.resize((record_bits * self.pending.len()).div_ceil(8) + PADDING_BYTES, 0);
+        let (mut at, mut word, mut filled) = (0, 0_u64, 0_u8);
+        for entry in &self.pending {
+            for (column, field) in entry.columns().into_iter().enumerate() {
+                word |= (field - least[column]) >> shifts[column] << filled;
+                filled += widths[column];
+                self.packed[at..at + 8].copy_from_slice(&word.to_le_bytes());
+                at += usize::from(filled / 8);
+                word >>= filled & !7;
+                filled %= 8;
+            }
+        }
+
+        let (value_base, flags_base, entries) = (least[1], least[2] as u8, self.pending.len() as u16);
+        self.run.headers.push(Header { value_base, flags_base, shifts, widths, entries, weight_through });
+        self.run.firsts.push(self.pending[0].bare());
+        self.run.blocks.push(&self.packed);
+        self.run.entries += u64::from(entries);
+        self.pending.clear();
+    }
+}
+
+/// One block, ready to be read.
+#[derive(Debug, Default)]
+struct Block<'a> {
+    bytes: Cow<'a, [u8]>,
+    predicate: Id,
+    bases: [u64; 3],
+    masks: [u64; 3],
+    shifts: [u8; 3],
+    /// Where each field starts within a record.
+    offsets: [usize; 3],
+    record_bits: usize,
+    entries: usize,
+}
+
+impl<'a> Block<'a> {
+    fn open(run: &'a Run, index: usize) -> Self {
+        let (header, first) = (&run.headers[index], run.firsts[index]);
+        let [key_bits, value_bits, flags_bits] = header.widths.map(usize::from);
+        Self {
+            bytes: run.blocks.get(index),
+            predicate: first.predicate(),
+            bases: [first.key().bits(), header.value_base, u64::from(header.flags_base)],
+            masks: header.widths.map(|width| (1 << width) - 1),
+            shifts: header.shifts,
+            offsets: [0, key_bits, key_bits + value_bits],
+            record_bits: key_bits + value_bits + flags_bits,
+            entries: usize::from(header.entries),
+        }
+    }
+
+    #[inline(always)]
+    fn entry(&self, index: usize) -> Entry {
+        let field = |column: usize| {
+            let bit = index * self.record_bits + self.offsets[column];
+            let word = u64::from_le_bytes(self.bytes[bit / 8..bit / 8 + 8].try_into().expect("eight bytes"));
+            self.bases[column] + ((word >> (bit % 8) & self.masks[column]) << self.shifts[column])
+        };
+        Entry::from_columns(self.predicate, [field(0), field(1), field(2)])
+    }
+}
+
+/// The first index in `from..to` that is not `below`, in time logarithmic in its distance from `from`.
+#[inline(always)]
+fn gallop(mut from: usize, to: usize, below: impl Fn(usize) -> bool) -> usize {
+    let mut step = 1;
+    while from + step <= to && below(from + step - 1) {
+        from += step;
+        step *= 2;
+    }
+    while step > 1 {
+        step /= 2;
+        if from + step <= to && below(from + step - 1) {
+            from += step;
+        }
+    }
+    from
+}
+
+/// A place in a run. Moving a little way forward is cheapest, so sort the keys before looking them up.
+#[derive(Debug)]
+pub(crate) struct Cursor<'a> {
+    run: &'a Run,
+    /// The number of blocks that start at or before the cursor, the last of which is `block`.
+    blocks_begun: usize,
+    block: Block<'a>,
+    index: usize,
+    /// The entry at the cursor. If that is the first of a block that has not been read, it lacks its flags.
+    head: Entry,
+    /// No entry lies between this and `head`.
+    floor: Entry,
+}
+
+impl<'a> Cursor<'a> {
+    pub fn new(run: &'a Run) -> Self {
+        let head = run.firsts.first().copied().unwrap_or(Entry::END);
+        Self { run, blocks_begun: 0, block: Block::default(), index: 0, head, floor: Entry::default() }
+    }
+
+    /// Moves to the first entry at or after the bare `target`, and returns it, though perhaps without flags.
+    #[inline]
+    pub fn seek(&mut self, target: Entry) -> Entry {
+        if target < self.floor || target > self.head {
+            self.search(target);
+        }
+        self.head
+    }
+
+    fn search(&mut self, target: Entry) {
+        let firsts = &self.run.firsts;
+        let begun = if target < self.floor {
+            self.index = 0;
+            firsts.partition_point(|&first| first <= target)
+        } else {
+            gallop(self.blocks_begun, firsts.len(), |block| firsts[block] <= target)
+        };
+        if begun != self.blocks_begun {
+            self.enter(begun);
+        }
+        self.index = gallop(self.index, self.block.entries, |index| self.block.entry(index) < target);
+        self.floor = target;
+        self.find_head();
+    }
+
+    fn enter(&mut self, blocks_begun: usize) {
+        self.block =
+            if blocks_begun == 0 { Block::default() } else { Block::open(self.run, blocks_begun - 1) };
+        (self.blocks_begun, self.index) = (blocks_begun, 0);
+    }
+
+    #[inline]
+    fn find_head(&mut self) {
+        self.head = if self.index < self.block.entries {
+            self.block.entry(self.index)
+        } else {
+            self.run.firsts.get(self.blocks_begun).copied().unwrap_or(Entry::END)
+        };
+    }
+
+    /// Hands over the entries before the bare `end`, moving past them.
+    #[inline]
+    pub fn read_until(&mut self, end: Entry, mut take: impl FnMut(Entry)) {
+        while self.head < end {
+            if self.index == self.block.entries {
+                self.enter(self.blocks_begun + 1);
+                self.find_head();
+            }
+            take(self.head);
+            self.index += 1;
+            self.find_head();
+        }
+        self.floor = self.floor.max(end);
+    }
+
+    /// The start of the block that lies `blocks` ahead.
+    #[inline]
+    pub fn horizon(&self, blocks: usize) -> Entry {
+        self.run.firsts.get(self.blocks_begun + blocks).copied().unwrap_or(Entry::END)
+    }
+
+    /// The sum of [`Entry::weight`] over the entries before the bare `target`.
+    pub fn weight_before(&mut self, target: Entry) -> i64 {
+        self.seek(target);
+        let through =
+            self.blocks_begun.checked_sub(1).map_or(0, |last| self.run.headers[last].weight_through);
+        through - (self.index..self.block.entries).map(|index| self.block.entry(index).weight()).sum::<i64>()
+    }
+}

@@ -1,0 +1,157 @@
+//! The immutable file that is at once engine state, checkpoint, unit of copying and query index.
+//!
+//! A file is the blocks of its four parts, then a table of contents, then a footer: the table's length and
+//! checksum, the format version, and a magic word. Opening it reads only the table.
+
+use std::{
+    fs::File,
+    io::{self, Write},
+    path::Path,
+    sync::Arc,
+};
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{
+    Dictionary, Error, Flags, Order, Reader, Run, RunWriter, Span,
+    blocks::{Blocks, Source},
+    guarded,
+};
+
+const MAGIC: [u8; 4] = *b"TSEG";
+const FORMAT: u32 = 1;
+const FOOTER_BYTES: u64 = 24;
+
+/// What one step of reasoning added to one partition, or several such steps merged.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Segment {
+    /// The entries in [`Order::BySubject`].
+    pub by_subject: Run,
+    /// The entries in [`Order::ByObject`].
+    pub by_object: Run,
+    /// The new terms.
+    pub dictionary: Dictionary,
+    /// The round that made it, counted over the closure's whole life, by which the delta is recognised.
+    pub generation: u64,
+}
+
+impl Segment {
+    /// The entries in `order`.
+    pub fn run(&self, order: Order) -> &Run {
+        match order {
+            Order::BySubject => &self.by_subject,
+            Order::ByObject => &self.by_object,
+        }
+    }
+
+    /// One segment that can stand in for `segments`, which follow one another in a partition.
+    pub fn merge(segments: &[Arc<Self>]) -> Self {
+        let merged = |order| {
+            let mut writer = RunWriter::default();
+            Reader::new(segments.iter().map(|segment| segment.run(order))).for_each(Span::ALL, |entry| {
+                // A retired triple is worth keeping only as input, or to override an older entry.
+                if entry.is_live() || entry.flags().has(Flags::ASSERTED) || entry.flags().has(Flags::AMENDS) {
+                    writer.push(entry);
+                }
+            });
+            writer.finish()
+        };
+        let dictionaries: Vec<_> = segments.iter().map(|segment| &segment.dictionary).collect();
+        Self {
+            by_subject: merged(Order::BySubject),
+            by_object: merged(Order::ByObject),
+            dictionary: Dictionary::concatenate(&dictionaries),
+            generation: segments.last().map_or(0, |newest| newest.generation),
+        }
+    }
+
+    /// The size of the blocks, which is nearly that of the file.
+    pub fn bytes(&self) -> u64 {
+        self.parts().iter().map(|part| part.bytes()).sum()
+    }
+
+    /// How much of [`Segment::bytes`] is in memory.
+    pub fn memory_bytes(&self) -> u64 {
+        self.parts().iter().map(|part| part.memory_bytes()).sum()
+    }
+
+    /// Writes the file. Making it durable is the caller's business.
+    pub fn write_to(&self, out: &mut impl Write) -> io::Result<()> {
+        guarded(|| self.parts().iter().try_for_each(|part| part.write_to(out)))
+            .map_err(io::Error::other)??;
+        let contents = postcard::to_stdvec(self).map_err(io::Error::other)?;
+        out.write_all(&contents)?;
+        out.write_all(&(contents.len() as u64).to_le_bytes())?;
+        out.write_all(&xxh3_64_with_seed(&contents, FORMAT.into()).to_le_bytes())?;
+        out.write_all(&FORMAT.to_le_bytes())?;
+        out.write_all(&MAGIC)
+    }
+
+    /// Opens a file and keeps it open, so the segment stays readable even if the file is removed.
+    pub fn open(path: &Path) -> Result<Self, Error> {
+        let failed = |source| Error::Io { path: path.to_owned(), source };
+        let source = Arc::new(Source { file: File::open(path).map_err(failed)?, path: path.to_owned() });
+        let file_bytes = source.file.metadata().map_err(failed)?.len();
+        let before =
+            |end: u64, bytes| end.checked_sub(bytes).ok_or_else(|| source.corrupt("it is cut short"));
+
+        let footer_start = before(file_bytes, FOOTER_BYTES)?;
+        let footer = source.read(footer_start, FOOTER_BYTES as usize)?;
+        let word = |at: usize| u64::from_le_bytes(footer[at..at + 8].try_into().expect("eight bytes"));
+        let (contents_bytes, checksum, format) = (word(0), word(8), word(16) as u32);
+        if !footer.ends_with(&MAGIC) {
+            return Err(source.corrupt("it does not end like a segment"));
+        }
+        let blocks_bytes = before(footer_start, contents_bytes)?;
+        let contents = source.read(blocks_bytes, contents_bytes as usize)?;
+        if xxh3_64_with_seed(&contents, format.into()) != checksum {
+            return Err(source.corrupt("its table of contents fails its checksum"));
+        }
+        if format != FORMAT {
+            return Err(Error::Format { path: path.to_owned(), found: format });
+        }
+
+        let mut segment = postcard::from_bytes::<Self>(&contents)
+            .ok()
+            .filter(|segment| segment.describes(blocks_bytes))
+            .ok_or_else(|| source.corrupt("its table of contents does not fit it"))?;
+        let Self { by_subject, by_object, dictionary, .. } = &mut segment;
+        let mut offset = 0;
+        for part in [
+            &mut by_subject.blocks,
+            &mut by_object.blocks,
+            &mut dictionary.index.blocks,
+            &mut dictionary.text,
+        ] {
+            part.attach(source.clone(), offset);
+            offset += part.bytes();
+        }
+        Ok(segment)
+    }
+
+    /// Reads every block, and so checks it.
+    pub fn verify(&self) -> Result<(), Error> {
+        guarded(|| {
+            self.parts().iter().for_each(|part| (0..part.len()).for_each(|block| drop(part.get(block))))
+        })
+    }
+
+    /// The parts in the order in which they lie in the file.
+    fn parts(&self) -> [&Blocks; 4] {
+        [
+            &self.by_subject.blocks,
+            &self.by_object.blocks,
+            &self.dictionary.index.blocks,
+            &self.dictionary.text,
+        ]
+    }
+
+    fn describes(&self, blocks_bytes: u64) -> bool {
+        self.parts().iter().all(|part| part.is_ordered() && part.bytes() <= blocks_bytes)
+            && self.bytes() == blocks_bytes
+            && self.by_subject.is_consistent()
+            && self.by_object.is_consistent()
+            && self.dictionary.is_consistent()
+    }
+}

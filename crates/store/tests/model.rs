@@ -1,0 +1,130 @@
+//! A partition must behave like a sorted map, however it is split into segments and wherever they lie.
+
+use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
+
+use proptest::prelude::*;
+use tessera_rdf::{Kind, Terms};
+use tessera_store::{Dictionary, Entry, Error, Flags, Id, Order, Partition, Segment, Span, guarded};
+
+type Model = BTreeMap<Entry, Flags>;
+
+fn id() -> impl Strategy<Value = Id> {
+    prop_oneof![8 => 0..40_u64, 4 => (0..40_u64).prop_map(|n| n << 12), 1 => 0..Id::ALIAS_OF.bits()]
+        .prop_map(Id::from_bits)
+}
+
+fn triple() -> impl Strategy<Value = Entry> {
+    (0..3_u64, id(), id())
+        .prop_map(|(predicate, key, value)| Entry::new(Id::from_bits(predicate), key, value))
+}
+
+fn changes() -> impl Strategy<Value = BTreeMap<Entry, Flags>> {
+    let flags = proptest::sample::select(vec![Flags::NONE, Flags::ASSERTED, Flags::RETIRED, Flags::DIRECT]);
+    proptest::collection::btree_map(triple(), flags, 0..3000)
+}
+
+/// Applies `changes` to the model, and returns the segment that says the same.
+fn segment(model: &mut Model, changes: BTreeMap<Entry, Flags>) -> Segment {
+    let entries = changes.into_iter().map(|(triple, flags)| {
+        let old = model.get(&triple).copied();
+        let amends =
+            if old.is_some_and(|old| !old.has(Flags::RETIRED)) { Flags::AMENDS } else { Flags::NONE };
+        let flags = flags | old.unwrap_or_default();
+        model.insert(triple, flags);
+        triple.with(flags | amends)
+    });
+    Segment { by_subject: entries.collect(), ..Segment::default() }
+}
+
+fn through_file(segment: &Segment, path: &Path) -> Segment {
+    segment.write_to(&mut fs::File::create(path).unwrap()).unwrap();
+    Segment::open(path).unwrap()
+}
+
+fn matters(entry: &Entry) -> bool {
+    entry.is_live() || entry.flags().has(Flags::ASSERTED)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn look_ups_agree_with_a_map(
+        steps in proptest::collection::vec(changes(), 1..5),
+        probes in proptest::collection::vec(triple(), 200),
+        merged in (0..5_usize, 0..5_usize),
+    ) {
+        let (mut model, directory) = (Model::new(), tempfile::tempdir().unwrap());
+        let mut segments: Vec<_> = steps.into_iter().map(|step| Arc::new(segment(&mut model, step))).collect();
+        segments[0] = Arc::new(through_file(&segments[0], &directory.path().join("segment")));
+        let end = merged.1.min(segments.len());
+        let range = merged.0.min(end)..end;
+        let merged = Arc::new(Segment::merge(&segments[range.clone()]));
+        segments.splice(range, [merged]);
+
+        let partition = Partition { index: 0, segments };
+        let mut reader = partition.reader(Order::BySubject);
+        let plain = |entry: Entry| entry.bare().with(entry.flags().without(Flags::AMENDS));
+        let spans = probes.iter().flat_map(|&probe| [Span::key(probe.predicate(), probe.key()), Span::triple(probe)]);
+        for span in spans.chain([Span::ALL, Span::predicate(Id::from_bits(1))]) {
+            let in_span = model.range(span.start..span.end).map(|(triple, &flags)| triple.with(flags));
+            let expected: Vec<_> = in_span.filter(matters).collect();
+            let mut found = Vec::new();
+            reader.for_each(span, |entry| found.extend(Some(plain(entry)).filter(matters)));
+            prop_assert_eq!(&found, &expected);
+            prop_assert_eq!(reader.count(span), expected.iter().filter(|entry| entry.is_live()).count() as u64);
+            if let Some(&first) = expected.first() {
+                prop_assert_eq!(reader.get(first).map(plain), Some(first));
+            }
+        }
+    }
+}
+
+fn terms(numbers: std::ops::Range<u32>) -> Terms {
+    let mut terms = Terms::default();
+    numbers.for_each(|number| terms.push(format!("<http://example.org/{number}>").as_bytes()));
+    terms
+}
+
+fn with_terms(first: u32, count: u32, compress: bool) -> Segment {
+    Segment {
+        dictionary: Dictionary::new(first, &terms(first..first + count), compress),
+        ..Segment::default()
+    }
+}
+
+#[test]
+fn terms_are_told_apart_by_their_text() {
+    // With this many, some of the unknown terms share their 32 bits of hash with a known one.
+    let parts = [with_terms(0, 100_000, true), Segment::default(), with_terms(100_000, 100_000, false)];
+    let segments = parts.map(Arc::new).to_vec();
+    for segments in [vec![Arc::new(Segment::merge(&segments))], segments] {
+        let partition = Partition { index: 5, segments };
+        let expected: Vec<_> =
+            (0..400_000).map(|n| (n < 200_000).then(|| Id::new(Kind::Iri, 5, n))).collect();
+        assert_eq!(partition.ids(&terms(0..400_000)), expected);
+        let mut found = Vec::new();
+        partition.texts(&[Id::new(Kind::Iri, 5, 150_000)], |_, text| found = text.to_vec());
+        assert_eq!(found, b"<http://example.org/150000>");
+    }
+}
+
+#[test]
+fn any_damage_to_a_file_is_noticed_even_after_it_was_opened() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("segment");
+    let opened =
+        Partition { index: 0, segments: vec![Arc::new(through_file(&with_terms(0, 20, true), &path))] };
+    let sound = fs::read(&path).unwrap();
+    for at in 0..sound.len() {
+        let mut flipped = sound.clone();
+        flipped[at] ^= 4;
+        for damaged in [&flipped[..], &sound[..at]] {
+            fs::write(&path, damaged).unwrap();
+            let outcome = Segment::open(&path).and_then(|segment| segment.verify());
+            assert!(matches!(outcome, Err(Error::Corrupt { .. })), "byte {at}: {outcome:?}");
+            let in_blocks = (at as u64) < opened.segments[0].bytes();
+            assert_eq!(guarded(|| opened.ids(&terms(0..20))).is_err(), in_blocks, "byte {at}");
+        }
+    }
+}
