@@ -1,0 +1,88 @@
+//! The JSON bodies of the HTTP API, shared by the node and its clients.
+//!
+//! Scripts outside the project read these names: add to them, but never rename or remove one.
+
+mod run;
+mod status;
+
+pub use run::{Attempt, Phase, Round, Run, RunStarted, RunState};
+use serde::{Deserialize, Serialize};
+pub use status::{NodeStatus, Status};
+
+/// The header that names the one version an answer came from.
+pub const VERSION_HEADER: &str = "tessera-version";
+
+/// Any error, sent as `application/problem+json`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Problem {
+    /// The HTTP status.
+    pub status: u16,
+    /// The kind of problem, in a few words.
+    pub title: String,
+    /// What went wrong this time, and what to do about it.
+    pub detail: String,
+    /// For bad input, the line, counted from 1.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub line: Option<u64>,
+    /// For bad input, the column, counted from 1.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub column: Option<u64>,
+}
+
+/// Sent with `POST /init`. The answer is 503 until enough nodes have appeared, then the [`Status`];
+/// it is 409 if the cluster was created before with other settings.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Init {
+    /// How many nodes must have appeared.
+    pub nodes: usize,
+    /// The rule sets. None means the default one.
+    pub rules: Vec<RuleSet>,
+    /// Copies of a batch. By default 3, or as many as there are machines.
+    pub batch_copies: Option<usize>,
+    /// Copies of a segment. By default 2, or as many as there are machines.
+    pub segment_copies: Option<usize>,
+}
+
+/// A built-in rule set, or a user's rule file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RuleSet {
+    /// The name of the built-in set or of the file.
+    pub name: String,
+    /// The Notation3 text of a user's file.
+    pub text: Option<String>,
+}
+
+/// The acknowledgement of `PUT /batches/{id}`, and the answer to `GET /batches/{id}`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    /// The id that the client picked.
+    pub batch: String,
+    /// The number of triples read, repeats included.
+    pub triples: u64,
+    /// The first version that holds the batch.
+    pub version: u64,
+}
+
+/// The answer to `DELETE /batches/{id}`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Withdrawal {
+    /// The first version that leaves the batch out.
+    pub version: u64,
+}
+
+/// The answer to `GET /versions/{n}`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    /// The version's number.
+    pub version: u64,
+    /// The batches first held by this version.
+    pub batches: Vec<String>,
+    /// The batches first left out of this version.
+    pub withdrawn: Vec<String>,
+    /// The names of its rule sets.
+    pub rules: Vec<String>,
+    /// The number of lines of its canonical form.
+    pub triples: u64,
+}

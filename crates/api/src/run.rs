@@ -1,0 +1,94 @@
+//! The report of a run.
+
+use serde::{Deserialize, Serialize};
+
+/// The answer to `POST /runs`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunStarted {
+    /// The run that was started, or the one in progress.
+    pub run: u64,
+}
+
+/// The answer to `GET /runs/{run}`, live while it runs, and the report of `tessera reason`.
+/// With `?wait_ms=N` the node holds the answer until the run has ended, but for no longer than that.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Run {
+    /// The run's number.
+    pub run: u64,
+    /// Whether it has ended, and how.
+    pub state: RunState,
+    /// Whether it starts from the saved batches rather than from the published closure.
+    pub rebuild: bool,
+    /// The version that it published, or is going to.
+    pub version: u64,
+    /// The time to publish, or the time so far.
+    pub seconds: f64,
+    /// The latest round.
+    pub round: u64,
+    /// The finished rounds.
+    pub rounds: Vec<Round>,
+    /// The attempts: one, unless something failed.
+    pub attempts: Vec<Attempt>,
+    /// The busiest worker's work over the mean.
+    pub work_max_over_mean: f64,
+    /// Where the time went, in order.
+    pub phases: Vec<Phase>,
+    /// The most memory that any one process used for it.
+    pub peak_memory_bytes: u64,
+    /// The size of one copy of the closure's segments.
+    pub closure_bytes: u64,
+    /// Why it failed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
+}
+
+/// Whether a run has ended, and how.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum RunState {
+    /// It is at work, or waiting for nodes.
+    #[default]
+    Running,
+    /// Its version has its copies and answers queries.
+    Published,
+    /// It gave up, and published nothing.
+    Failed,
+}
+
+/// The figures of one round, summed over the workers.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Round {
+    /// The round's number.
+    pub round: u64,
+    /// The triples that rules derived, duplicates included.
+    pub derived: u64,
+    /// The triples that were not known before.
+    pub new: u64,
+    /// How long it took.
+    pub seconds: f64,
+    /// The bytes that workers sent to each other.
+    pub bytes_shipped: u64,
+}
+
+/// One try at a run, by one set of nodes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Attempt {
+    /// The round that it started with.
+    pub from_round: u64,
+    /// The last round that it is known to have reached.
+    pub last_round: u64,
+    /// What ended it, if anything has.
+    pub ended_by: Option<String>,
+}
+
+/// A stretch of a run, such as loading or publishing.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Phase {
+    /// What was done.
+    pub phase: String,
+    /// How long it took.
+    pub seconds: f64,
+}

@@ -1,0 +1,51 @@
+//! The state of a cluster.
+
+use serde::{Deserialize, Serialize};
+
+/// The answer to `GET /status`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Status {
+    /// The latest published version.
+    pub version: u64,
+    /// The number of lines of its canonical form.
+    pub triples: u64,
+    /// The names of the rule sets of the next run.
+    pub rules: Vec<String>,
+    /// The number of saved batches.
+    pub batches: u64,
+    /// The number of those that no version holds yet.
+    pub pending_batches: u64,
+    /// The run in progress.
+    pub run: Option<u64>,
+    /// The number of files that are short of copies.
+    pub under_replicated: u64,
+    /// The copies that a batch should have.
+    pub batch_copies: usize,
+    /// The copies that a segment should have.
+    pub segment_copies: usize,
+    /// The nodes.
+    pub nodes: Vec<NodeStatus>,
+}
+
+/// One node, as the cluster sees it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct NodeStatus {
+    /// The `HOST:PORT` at which clients reach it.
+    pub address: String,
+    /// The machine that it is on.
+    pub machine: String,
+    /// The number of its reasoning threads.
+    pub workers: usize,
+    /// Whether it has been heard from lately.
+    pub live: bool,
+    /// Whether it votes on the catalog.
+    pub voter: bool,
+    /// Whether it leads the catalog, and so coordinates runs.
+    pub leader: bool,
+    /// Whether its data is being moved away.
+    pub draining: bool,
+    /// The size of the files that it holds.
+    pub stored_bytes: u64,
+}
