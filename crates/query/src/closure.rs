@@ -1,0 +1,162 @@
+//! One version of a closure, and the batched look-ups of its terms.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use quick_cache::sync::Cache;
+use serde::{Deserialize, Serialize};
+use tessera_rdf::Terms;
+use tessera_store::{Entry, Id, Layout, Order, Partition, Span};
+
+use crate::{
+    LocalShards, Reply, Request, Shards, error::Result, names::CliqueCache, shards::expect_reply,
+    statistics::Estimate,
+};
+
+const TERMS_CACHED: usize = 1 << 15;
+const CACHED_TERM_BYTES_MAX: usize = 256;
+
+/// A graph that can be read out of the stored triples. In each, a term has a *key*: the id under which its
+/// triples are found.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum View {
+    /// The closure itself. All members of a clique have its representative as their key.
+    #[default]
+    Expanded,
+    /// The canonical form. A term's key is its id, but that a clique's canonical member and its
+    /// representative have each other's.
+    Canonical,
+    /// The input, in its own terms. A term's key is its id.
+    Asserted,
+    /// What the engine sees: live triples between representatives, blank predicates included.
+    /// A term's key is its representative, and a key is named by its own text.
+    Stored,
+}
+
+/// A reader of one version. Clones share what they have learnt, which stays true because versions never change.
+#[derive(Clone)]
+pub struct Closure {
+    pub(crate) shards: Arc<dyn Shards>,
+    pub(crate) memory: Arc<Memory>,
+}
+
+pub(crate) struct Memory {
+    layout: Layout,
+    /// The id and the representative of terms that were asked for.
+    ids: Cache<Vec<u8>, Option<(Id, Id)>>,
+    pub cliques: CliqueCache,
+    pub estimates: Cache<[Option<Id>; 3], Estimate>,
+}
+
+impl Closure {
+    /// Reads the partitions behind `shards`.
+    pub fn new(layout: Layout, shards: Arc<dyn Shards>) -> Self {
+        let (ids, estimates) = (Cache::new(TERMS_CACHED), Cache::new(TERMS_CACHED));
+        Self { shards, memory: Arc::new(Memory { layout, ids, cliques: CliqueCache::default(), estimates }) }
+    }
+
+    /// Reads `partitions`, which are all there are, in order.
+    pub fn local(layout: Layout, partitions: Vec<Partition>) -> Self {
+        assert!(partitions.iter().map(|partition| partition.index).eq(0..layout.partitions));
+        Self::new(layout.clone(), Arc::new(LocalShards { layout, partitions }))
+    }
+
+    /// The same version, reached through other `shards`.
+    #[must_use]
+    pub fn through(&self, shards: Arc<dyn Shards>) -> Self {
+        Self { shards, memory: self.memory.clone() }
+    }
+
+    /// Where things lie.
+    pub fn layout(&self) -> &Layout {
+        &self.memory.layout
+    }
+
+    /// The key in `view` of each of `terms`, if the closure knows the term.
+    pub fn keys(&self, view: View, terms: &[&[u8]]) -> Result<Vec<Option<Id>>> {
+        let found = self.ids_and_representatives(terms)?.into_iter();
+        Ok(match view {
+            View::Asserted => found.map(|found| Some(found?.0)).collect(),
+            View::Expanded | View::Stored => found.map(|found| Some(found?.1)).collect(),
+            View::Canonical => {
+                let representatives = found.clone().filter_map(|found| Some(found?.1));
+                let cliques = self.cliques(representatives.filter(|id| id.is_resource()).collect())?;
+                let key =
+                    |(id, representative)| cliques.get(&representative).map_or(id, |clique| clique.swap(id));
+                found.map(|found| found.map(key)).collect()
+            }
+        })
+    }
+
+    fn ids_and_representatives(&self, terms: &[&[u8]]) -> Result<Vec<Option<(Id, Id)>>> {
+        let mut found = vec![None; terms.len()];
+        let mut wanted = BTreeMap::<usize, (Terms, Vec<usize>)>::new();
+        for (position, &term) in terms.iter().enumerate() {
+            if let Some(known) = self.memory.ids.get(term) {
+                found[position] = known;
+            } else {
+                let (terms, positions) = wanted.entry(self.layout().partition_of(term)).or_default();
+                terms.push(term);
+                positions.push(position);
+            }
+        }
+        let (requests, positions): (Vec<_>, Vec<_>) = wanted
+            .into_iter()
+            .map(|(owner, (terms, positions))| ((owner, Request::Ids(terms)), positions))
+            .unzip();
+        let replies = self.ask(requests)?.into_iter();
+        let ids = replies.flat_map(|reply| expect_reply!(reply, Reply::Ids(ids) => ids));
+        for (position, ids) in positions.into_iter().flatten().zip(ids) {
+            found[position] = ids;
+            if terms[position].len() <= CACHED_TERM_BYTES_MAX {
+                self.memory.ids.insert(terms[position].to_vec(), ids);
+            }
+        }
+        Ok(found)
+    }
+
+    /// The representative of each of `ids`. Most terms are their own.
+    pub fn representatives(&self, ids: &[Id]) -> Result<Vec<Id>> {
+        let (asked, replies) = self.ask_owners(ids.to_vec(), Request::Representatives)?;
+        let found = replies.flat_map(|reply| expect_reply!(reply, Reply::Representatives(ids) => ids));
+        let found: hashbrown::HashMap<Id, Id> = asked.into_iter().zip(found).collect();
+        Ok(ids.iter().map(|id| found[id]).collect())
+    }
+
+    /// Hands `take` the entries of `span` in one partition, live or not, in order and a page at a time.
+    pub fn scan(
+        &self,
+        partition: usize,
+        order: Order,
+        mut span: Span,
+        mut take: impl FnMut(Vec<Entry>) -> Result<()>,
+    ) -> Result<()> {
+        while !span.is_empty() {
+            let reply = self.ask(vec![(partition, Request::Scan(order, span))])?.remove(0);
+            let (entries, rest) = expect_reply!(reply, Reply::Scan(entries, rest) => (entries, rest));
+            if entries.is_empty() {
+                break;
+            }
+            take(entries)?;
+            span = rest;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>> {
+        if requests.is_empty() { Ok(Vec::new()) } else { self.shards.ask(requests) }
+    }
+
+    /// Sends each distinct one of `ids` to its owner. Returns them in the order of the replies.
+    pub(crate) fn ask_owners(
+        &self,
+        mut ids: Vec<Id>,
+        request: impl Fn(Vec<Id>) -> Request,
+    ) -> Result<(Vec<Id>, std::vec::IntoIter<Reply>)> {
+        ids.sort_unstable_by_key(|id| (id.partition() as u64) << Id::BITS | id.bits());
+        ids.dedup();
+        let groups = ids.chunk_by(|one, other| one.partition() == other.partition());
+        let replies =
+            self.ask(groups.map(|group| (group[0].partition(), request(group.to_vec()))).collect())?;
+        Ok((ids, replies.into_iter()))
+    }
+}

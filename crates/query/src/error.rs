@@ -1,0 +1,28 @@
+//! Why a read gave no whole answer.
+
+use std::io;
+
+/// Why a read gave no whole answer. Whatever it had produced by then must not be passed off as one.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The query is malformed, or asks for what tessera does not do. A retry will not help.
+    #[error("{0}")]
+    BadQuery(String),
+    /// The query needs more time or memory than it may have. A retry will not help.
+    #[error("{0}")]
+    OverLimit(String),
+    /// No copy of some partition answered, or there was no room for the query. A retry may help.
+    #[error("{0}")]
+    Unavailable(String),
+    /// Nobody wants the rest of the answer.
+    #[error("the read was cancelled")]
+    Cancelled,
+    /// A segment in this process is corrupt or unreadable.
+    #[error(transparent)]
+    Store(#[from] tessera_store::Error),
+    /// The answer could not be written.
+    #[error(transparent)]
+    Output(#[from] io::Error),
+}
+
+pub(crate) type Result<T> = std::result::Result<T, Error>;

@@ -1,0 +1,193 @@
+//! The whole closure: as N-Triples, as a number of lines, and as a fingerprint.
+//!
+//! Each line comes from exactly one live entry in the by-subject order, so partitions can be read apart and
+//! at once, and no line is repeated. Memory is one page for each thread, whatever the size of the closure.
+
+use std::{
+    io::Write,
+    sync::atomic::{AtomicUsize, Ordering},
+};
+
+use parking_lot::Mutex;
+use tessera_rdf::{Fingerprint, Kind};
+use tessera_store::{Id, Order, Span};
+
+use crate::{
+    Closure, Reply, Request, View,
+    error::Result,
+    names::{Names, SAME_AS},
+    owner::visible,
+    shards::expect_reply,
+};
+
+const WRITE_BYTES: usize = 1 << 18;
+
+/// How cliques are written out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Form {
+    /// Every fact under every name.
+    #[default]
+    Expanded,
+    /// Every fact once, between canonical members, and one `owl:sameAs` line for each other member.
+    Canonical,
+}
+
+impl Closure {
+    /// Writes the closure as N-Triples, reading `threads` partitions at once. Returns the number of lines.
+    pub fn export(&self, form: Form, threads: usize, out: &mut (impl Write + Send)) -> Result<u64> {
+        let out = Mutex::new(out);
+        let lines = in_parallel(&self.all_partitions(), threads, |partition| {
+            let (mut buffer, mut lines) = (Vec::with_capacity(2 * WRITE_BYTES), 0);
+            self.for_each_line(form, partition, |triple| {
+                for term in triple {
+                    buffer.extend_from_slice(term);
+                    buffer.push(b' ');
+                }
+                buffer.extend_from_slice(b".\n");
+                lines += 1;
+                if buffer.len() >= WRITE_BYTES {
+                    out.lock().write_all(&buffer)?;
+                    buffer.clear();
+                }
+                Ok(())
+            })?;
+            out.lock().write_all(&buffer)?;
+            Ok(lines)
+        })?;
+        Ok(lines.into_iter().sum())
+    }
+
+    /// The number of lines that [`Closure::export`] would write. It reads the triples only for the expanded
+    /// form of a closure with cliques, and even then multiplies their sizes instead of listing them.
+    pub fn count(&self, form: Form, threads: usize) -> Result<u64> {
+        let census = self.all_partitions().into_iter().map(|partition| (partition, Request::Census));
+        let (mut facts, mut members) = (0, 0);
+        for reply in self.ask(census.collect())? {
+            expect_reply!(reply, Reply::Census { visible, aliases } => {
+                facts += visible;
+                members += aliases;
+            });
+        }
+        if form == Form::Canonical || members == 0 {
+            return Ok(facts + members);
+        }
+        let counts =
+            in_parallel(&self.all_partitions(), threads, |partition| self.count_expanded(partition))?;
+        Ok(counts.into_iter().sum())
+    }
+
+    /// The fingerprint of the canonical lines that come from `partitions`. Those of all partitions merge into
+    /// the closure's, so each node can take the partitions that it holds.
+    pub fn fingerprint(&self, partitions: &[usize], threads: usize) -> Result<Fingerprint> {
+        let parts = in_parallel(partitions, threads, |partition| {
+            let mut part = Fingerprint::default();
+            self.for_each_line(Form::Canonical, partition, |triple| {
+                part.add(triple);
+                Ok(())
+            })?;
+            Ok(part)
+        })?;
+        let mut whole = Fingerprint::default();
+        parts.into_iter().for_each(|part| whole.merge(part));
+        Ok(whole)
+    }
+
+    /// The numbers of all partitions.
+    pub fn all_partitions(&self) -> Vec<usize> {
+        (0..self.layout().partitions).collect()
+    }
+
+    fn for_each_line(
+        &self,
+        form: Form,
+        partition: usize,
+        mut take: impl FnMut([&[u8]; 3]) -> Result<()>,
+    ) -> Result<()> {
+        let view = if form == Form::Canonical { View::Canonical } else { View::Expanded };
+        self.for_each_page(partition, visible(), |triples| {
+            let names = self.names(view, terms_of(triples, &[0, 1, 2]))?;
+            for alike in triples.chunk_by(|one, other| one[1] == other[1]) {
+                for predicate in iris(&names, alike[0][1]) {
+                    for &[subject, _, object] in alike {
+                        let objects = names.of(object);
+                        for subject in names.of(subject) {
+                            objects.clone().try_for_each(|object| take([subject, predicate, object]))?;
+                        }
+                    }
+                }
+            }
+            Ok(())
+        })?;
+        if form == Form::Expanded {
+            return Ok(());
+        }
+        self.for_each_page(partition, Span::predicate(Id::ALIAS_OF), |aliases| {
+            let names = self.names(view, terms_of(aliases, &[0, 2]))?;
+            aliases
+                .iter()
+                .try_for_each(|&[member, _, head]| take([names.one(member), SAME_AS, names.one(head)]))
+        })
+    }
+
+    fn count_expanded(&self, partition: usize) -> Result<u64> {
+        let mut lines = 0;
+        self.for_each_page(partition, visible(), |triples| {
+            let predicates = self.names(View::Expanded, terms_of(triples, &[1]))?;
+            let sizes = self.sizes(View::Expanded, terms_of(triples, &[0, 2]).into_iter())?;
+            for alike in triples.chunk_by(|one, other| one[1] == other[1]) {
+                let pairs: u64 =
+                    alike.iter().map(|&[subject, _, object]| sizes.of(subject) * sizes.of(object)).sum();
+                lines += pairs * iris(&predicates, alike[0][1]).count() as u64;
+            }
+            Ok(())
+        })?;
+        Ok(lines)
+    }
+
+    fn for_each_page(
+        &self,
+        partition: usize,
+        span: Span,
+        mut take: impl FnMut(&[[Id; 3]]) -> Result<()>,
+    ) -> Result<()> {
+        self.scan(partition, Order::BySubject, span, |entries| {
+            let live = entries.into_iter().filter(|entry| entry.is_live());
+            take(&live.map(|entry| entry.triple(Order::BySubject)).collect::<Vec<_>>())
+        })
+    }
+}
+
+/// The names of `predicate` that users see.
+fn iris(names: &Names, predicate: Id) -> impl Iterator<Item = &[u8]> {
+    names.of(predicate).filter(|name| Kind::of(name) == Kind::Iri)
+}
+
+/// The terms at `positions` of `triples`, with some of the repeats left out.
+fn terms_of(triples: &[[Id; 3]], positions: &[usize]) -> Vec<Id> {
+    let column = |&position: &usize| triples.iter().map(move |triple| triple[position]);
+    let mut ids: Vec<Id> = positions.iter().flat_map(column).collect();
+    ids.dedup();
+    ids
+}
+
+/// Does `work` for each of `partitions`, and starts no more once one has failed.
+fn in_parallel<T: Send>(
+    partitions: &[usize],
+    threads: usize,
+    work: impl Fn(usize) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
+    let (next, results) = (AtomicUsize::new(0), Mutex::new(Vec::new()));
+    std::thread::scope(|scope| {
+        for _ in 0..threads.max(1).min(partitions.len()) {
+            scope.spawn(|| {
+                while let Some(&partition) = partitions.get(next.fetch_add(1, Ordering::Relaxed)) {
+                    let result =
+                        work(partition).inspect_err(|_| next.store(partitions.len(), Ordering::Relaxed));
+                    results.lock().push(result);
+                }
+            });
+        }
+    });
+    results.into_inner().into_iter().collect()
+}

@@ -1,0 +1,21 @@
+//! Reads one version of a closure: look-ups, export and SPARQL. Knows nothing of sockets, files or clocks.
+//!
+//! A [`Closure`] does everything by sending batches of [`Request`]s through [`Shards`]. The owner of a
+//! partition [`answer`]s each from that partition alone, in bounded time, and remembers nothing. So any copy
+//! can take over at any moment, and a reader that stops asking has cancelled its work everywhere.
+
+mod closure;
+mod error;
+mod export;
+mod names;
+mod owner;
+mod search;
+mod shards;
+mod statistics;
+
+pub use closure::{Closure, View};
+pub use error::Error;
+pub use export::Form;
+pub use names::Names;
+pub use owner::answer;
+pub use shards::{LocalShards, Reply, Request, Shards};

@@ -1,0 +1,186 @@
+//! From keys back to terms. This is the one place that knows what a clique looks like in each [`View`].
+
+use std::sync::Arc;
+
+use hashbrown::HashMap;
+use quick_cache::{Weighter, sync::Cache};
+use tessera_rdf::{Kind, Terms};
+use tessera_store::Id;
+
+use crate::{Closure, Reply, Request, View, error::Result, shards::expect_reply};
+
+pub(crate) const SAME_AS: &[u8] = b"<http://www.w3.org/2002/07/owl#sameAs>";
+
+const CLIQUE_CACHE_BYTES: u64 = 128 << 20;
+/// Smaller cliques are too many to be worth remembering, and cheap to fetch.
+const CACHED_MEMBERS_MIN: usize = 16;
+
+/// Terms that are all the same thing; perhaps only one.
+#[derive(Debug)]
+pub(crate) struct Clique {
+    /// The representative first.
+    ids: Vec<Id>,
+    texts: Terms,
+    /// The position of the least IRI, or else of the representative.
+    canonical: usize,
+}
+
+impl Clique {
+    fn new(ids: Vec<Id>, names: &Names) -> Self {
+        let mut texts = Terms::default();
+        ids.iter().for_each(|&id| texts.push(names.one(id)));
+        let iris = texts.iter().enumerate().filter(|(_, text)| Kind::of(text) == Kind::Iri);
+        // Without the closing bracket, which would sort `<a>` after `<a1>`.
+        let canonical = iris.min_by_key(|(_, text)| &text[..text.len() - 1]).map_or(0, |(at, _)| at);
+        Self { ids, texts, canonical }
+    }
+
+    /// The key of the member `id` in [`View::Canonical`].
+    pub fn swap(&self, id: Id) -> Id {
+        self.swapped_position(id).map_or(id, |position| self.ids[position])
+    }
+
+    fn swapped_position(&self, id: Id) -> Option<usize> {
+        if id == self.ids[0] { Some(self.canonical) } else { (id == self.ids[self.canonical]).then_some(0) }
+    }
+}
+
+/// Large cliques, and those of hubs, whose members only all partitions together know.
+pub(crate) struct CliqueCache(Cache<Id, Arc<Clique>, ByBytes>);
+
+impl Default for CliqueCache {
+    fn default() -> Self {
+        // Few expected items mean few shards, each of which must fit a giant clique.
+        Self(Cache::with_weighter(256, CLIQUE_CACHE_BYTES, ByBytes))
+    }
+}
+
+#[derive(Clone)]
+struct ByBytes;
+
+impl Weighter<Id, Arc<Clique>> for ByBytes {
+    fn weight(&self, _: &Id, clique: &Arc<Clique>) -> u64 {
+        (clique.texts.text_bytes() + clique.ids.len() * 16 + 128) as u64
+    }
+}
+
+/// The terms that some keys stand for.
+#[derive(Debug, Default)]
+pub struct Names {
+    /// Lists of terms, each with its clique if it is one.
+    lists: Vec<List>,
+    /// A list, and a stretch of it.
+    places: HashMap<Id, (u32, u32, u32)>,
+}
+
+#[derive(Debug)]
+enum List {
+    Fetched(Terms),
+    Clique(Arc<Clique>),
+}
+
+impl Names {
+    /// The terms that `key` stands for: several only for a clique in [`View::Expanded`].
+    #[inline]
+    pub fn of(&self, key: Id) -> impl ExactSizeIterator<Item = &[u8]> + Clone {
+        let (list, start, end) = self.places[&key];
+        let texts = match &self.lists[list as usize] {
+            List::Fetched(texts) => texts,
+            List::Clique(clique) => &clique.texts,
+        };
+        (start..end).map(|position| texts.get(position as usize))
+    }
+
+    /// The first term that `key` stands for.
+    #[inline]
+    pub fn one(&self, key: Id) -> &[u8] {
+        self.of(key).next().expect("a key stands for some term")
+    }
+
+    fn rename(&mut self, key: Id, clique: &Arc<Clique>, start: usize, end: usize) {
+        self.places.insert(key, (self.lists.len() as u32, start as u32, end as u32));
+        self.lists.push(List::Clique(clique.clone()));
+    }
+}
+
+impl Closure {
+    /// The terms that `keys` stand for in `view`. One round trip, and two more if there are new cliques.
+    pub fn names(&self, view: View, keys: Vec<Id>) -> Result<Names> {
+        let (heads, members) = (matches!(view, View::Expanded | View::Canonical), view == View::Canonical);
+        let (asked, replies) = self.ask_owners(keys, |ids| Request::Texts { ids, heads, members })?;
+        let mut names = Names { lists: Vec::new(), places: HashMap::with_capacity(asked.len()) };
+        let mut shared = Vec::new();
+        for (list, reply) in (0..).zip(replies) {
+            let (texts, terms) = expect_reply!(reply, Reply::Texts(texts, terms) => (texts, terms));
+            for (position, (id, clique)) in (0..).zip(terms) {
+                names.places.insert(id, (list, position, position + 1));
+                let maybe_shared = || (heads && id.is_resource() && self.layout().is_hub(id)).then_some(id);
+                shared.extend(clique.or_else(maybe_shared).map(|representative| (id, representative)));
+            }
+            names.lists.push(List::Fetched(texts));
+        }
+        let cliques = self.cliques(shared.iter().map(|&(_, representative)| representative).collect())?;
+        for (key, representative) in shared {
+            let clique = &cliques[&representative];
+            if view == View::Expanded {
+                names.rename(key, clique, 0, clique.ids.len());
+            } else if let Some(position) = clique.swapped_position(key) {
+                names.rename(key, clique, position, position + 1);
+            }
+        }
+        Ok(names)
+    }
+
+    /// The members of the clique of each of `representatives`, that one first.
+    pub fn members(&self, representatives: &[Id]) -> Result<Vec<Vec<Id>>> {
+        let patterns: Vec<_> =
+            representatives.iter().map(|&id| [None, Some(Id::ALIAS_OF), Some(id)]).collect();
+        let aliases = self.triples(View::Stored, &patterns, None)?;
+        let members = |(&id, aliases): (&Id, Vec<[Id; 3]>)| {
+            [id].into_iter().chain(aliases.into_iter().map(|[alias, ..]| alias)).collect()
+        };
+        Ok(representatives.iter().zip(aliases).map(members).collect())
+    }
+
+    pub(crate) fn cliques(&self, mut representatives: Vec<Id>) -> Result<HashMap<Id, Arc<Clique>>> {
+        let CliqueCache(cache) = &self.memory.cliques;
+        let mut cliques = HashMap::new();
+        representatives.sort_unstable();
+        representatives.dedup();
+        representatives.retain(|id| cache.get(id).map(|clique| cliques.insert(*id, clique)).is_none());
+        if representatives.is_empty() {
+            return Ok(cliques);
+        }
+        let members = self.members(&representatives)?;
+        let names = self.names(View::Stored, members.concat())?;
+        for (representative, ids) in representatives.into_iter().zip(members) {
+            let clique = Arc::new(Clique::new(ids, &names));
+            if clique.ids.len() >= CACHED_MEMBERS_MIN || self.layout().is_hub(representative) {
+                cache.insert(representative, clique.clone());
+            }
+            cliques.insert(representative, clique);
+        }
+        Ok(cliques)
+    }
+
+    /// How many terms each of `keys` stands for in `view`, without listing them.
+    pub(crate) fn sizes(&self, view: View, keys: impl Iterator<Item = Id>) -> Result<Sizes> {
+        if view != View::Expanded {
+            return Ok(Sizes(HashMap::new()));
+        }
+        let (hubs, others) = keys.filter(|key| key.is_resource()).partition(|&key| self.layout().is_hub(key));
+        let (asked, replies) = self.ask_owners(others, Request::Sizes)?;
+        let sizes = replies.flat_map(|reply| expect_reply!(reply, Reply::Sizes(sizes) => sizes));
+        let hubs = self.cliques(hubs)?.into_iter().map(|(hub, clique)| (hub, clique.ids.len() as u64));
+        Ok(Sizes(asked.into_iter().zip(sizes).chain(hubs).filter(|&(_, size)| size > 1).collect()))
+    }
+}
+
+/// The keys that stand for more than one term.
+pub(crate) struct Sizes(HashMap<Id, u64>);
+
+impl Sizes {
+    pub fn of(&self, key: Id) -> u64 {
+        self.0.get(&key).copied().unwrap_or(1)
+    }
+}

@@ -1,0 +1,158 @@
+//! Joins triple patterns inside one partition, for as long as the next look-up is its own.
+//!
+//! A binding that needs another partition, or more work than fits the page, goes back to the reader with
+//! the number of patterns it has passed. So a star on one subject costs one round trip without anybody
+//! having to recognise it, and only the first pattern's position is needed to resume.
+
+use std::ops::ControlFlow;
+
+use hashbrown::HashMap;
+use tessera_store::{Entry, Id, Layout, Order, Partition};
+
+use super::{CliqueSizes, scanner::Scanner};
+use crate::{
+    View,
+    search::{Binding, Found, Page, PageRequest, Search, Slot, route},
+};
+
+/// Entries read and look-ups made for one page: some milliseconds.
+const WORK_MAX: usize = 1 << 16;
+/// A later pattern with more matches than this for one binding gets pages of its own.
+const FAN_OUT_MAX: usize = 256;
+
+pub(super) fn page(layout: &Layout, partition: &Partition, request: &PageRequest) -> Page {
+    let search = &*request.search;
+    let patterns = &search.patterns[request.stage..];
+    let scanner = |_| Scanner::new(partition, search.view, search.aliases_as);
+    let mut scanners: Vec<_> = patterns.iter().map(scanner).collect();
+    let (first, later) = scanners.split_first_mut().expect("a pattern to match");
+    let sizes =
+        (search.view == View::Expanded && !search.folded.is_empty()).then(|| CliqueSizes::new(partition));
+    let mut matcher =
+        Matcher { layout, partition, request, sizes, found: Vec::new(), folded: HashMap::new() };
+
+    let (mut work, mut from) = (0, request.from);
+    let matches_max = search.matches_max_at(request.stage);
+    for (done, binding) in request.bindings.iter().enumerate() {
+        if done > 0 && matcher.is_full(work, 1) {
+            return matcher.into_page(done, from);
+        }
+        let (mut extended, mut matches) = (binding.clone(), 0);
+        let pattern = binding.apply(patterns[0]);
+        let stopped = first.scan(route(layout, pattern).1, pattern, from, &mut work, |triple, work| {
+            // A limited look-up is never split over pages, so that its limit needs no memory.
+            if matches_max.map_or_else(|| matches > 0 && matcher.is_full(*work, 1), |max| matches >= max) {
+                return ControlFlow::Break(());
+            }
+            extended.ids.copy_from_slice(&binding.ids);
+            if bind(&mut extended, patterns[0], triple) {
+                matcher.advance(request.stage + 1, &mut extended, later, work);
+                matches += 1;
+            } else if matches_max.is_none() {
+                matches += 1;
+            }
+            ControlFlow::Continue(())
+        });
+        if let (ControlFlow::Break(from), None) = (stopped, matches_max) {
+            return matcher.into_page(done, from);
+        }
+        from = Entry::default();
+    }
+    matcher.into_page(request.bindings.len(), from)
+}
+
+struct Matcher<'a> {
+    layout: &'a Layout,
+    partition: &'a Partition,
+    request: &'a PageRequest,
+    sizes: Option<CliqueSizes<'a>>,
+    found: Vec<Found>,
+    /// Whole matches less their folded variables, each with the number of solutions it stands for.
+    folded: HashMap<Binding, u64>,
+}
+
+impl Matcher<'_> {
+    fn is_full(&self, work: usize, slack: usize) -> bool {
+        work >= WORK_MAX * slack || self.found.len() + self.folded.len() >= self.request.found_max * slack
+    }
+
+    /// Takes `binding`, which has passed `stage` patterns, as far as this partition can.
+    fn advance(&mut self, stage: usize, binding: &mut Binding, scanners: &mut [Scanner], work: &mut usize) {
+        let search: &Search = &self.request.search;
+        let Some((scanner, later)) = scanners.split_first_mut() else { return self.finish(binding) };
+        let pattern = binding.apply(search.patterns[stage]);
+        let (owner, order) = route(self.layout, pattern);
+        let mut triples = Vec::new();
+        let whole = owner == Some(self.partition.index)
+            && !self.is_full(*work, 4)
+            && Self::gather(scanner, order, pattern, &mut triples, work);
+        if !whole {
+            return self.found.push(Found { stage, binding: binding.clone(), count: 1 });
+        }
+        let mut extended = binding.clone();
+        let mut room = search.matches_max_at(stage).unwrap_or(usize::MAX);
+        for triple in triples {
+            extended.ids.copy_from_slice(&binding.ids);
+            if room > 0 && bind(&mut extended, search.patterns[stage], triple) {
+                self.advance(stage + 1, &mut extended, later, work);
+                room -= 1;
+            }
+        }
+    }
+
+    /// Collects the matches of `pattern`, and says whether they were few enough.
+    fn gather(
+        scanner: &mut Scanner,
+        order: Order,
+        pattern: [Option<Id>; 3],
+        triples: &mut Vec<[Id; 3]>,
+        work: &mut usize,
+    ) -> bool {
+        let collect = |triple, _: &mut usize| {
+            triples.push(triple);
+            if triples.len() > FAN_OUT_MAX { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        };
+        scanner.scan(order, pattern, Entry::default(), work, collect).is_continue()
+    }
+
+    fn finish(&mut self, binding: &mut Binding) {
+        let search: &Search = &self.request.search;
+        if search.folded.is_empty() {
+            let stage = search.patterns.len();
+            return self.found.push(Found { stage, binding: binding.clone(), count: 1 });
+        }
+        let mut count = 1_u64;
+        for &variable in &search.folded {
+            let id = binding.ids[variable].expect("a whole match binds every variable");
+            let size = match &mut self.sizes {
+                Some(sizes) if id.is_resource() => {
+                    let known_here = id.partition() == self.partition.index && !self.layout.is_hub(id);
+                    known_here.then(|| sizes.of(id))
+                }
+                _ => Some(1),
+            };
+            if let Some(size) = size {
+                count = count.saturating_mul(size);
+                binding.ids[variable] = None;
+            }
+        }
+        match self.folded.get_mut(binding) {
+            Some(sum) => *sum = sum.saturating_add(count),
+            None => drop(self.folded.insert(binding.clone(), count)),
+        }
+    }
+
+    fn into_page(mut self, done: usize, from: Entry) -> Page {
+        let stage = self.request.search.patterns.len();
+        self.found.extend(self.folded.into_iter().map(|(binding, count)| Found { stage, binding, count }));
+        Page { found: self.found, done, from }
+    }
+}
+
+/// Gives the variables of `pattern` their values in `triple`, unless a repeated one would get two.
+fn bind(binding: &mut Binding, pattern: [Slot; 3], triple: [Id; 3]) -> bool {
+    pattern.into_iter().zip(triple).all(|(slot, id)| match slot {
+        Slot::Constant(_) => true,
+        Slot::Variable(variable) => *binding.ids[variable].get_or_insert(id) == id,
+    })
+}

@@ -1,0 +1,89 @@
+//! The owner's side of every request: a pure function of one partition.
+
+mod matching;
+mod scanner;
+
+use tessera_rdf::{Kind, Terms};
+use tessera_store::{Entry, Id, Layout, Order, Partition, Reader, Span, guarded};
+
+use crate::{Reply, Request, statistics::Estimate};
+
+/// Large, so that an export unpacks each block of text for many terms at once.
+const SCAN_ENTRIES_MAX: usize = 1 << 17;
+
+/// The entries whose predicate is an IRI, which are those that users see.
+pub(crate) fn visible() -> Span {
+    Span { start: Span::ALL.start, end: Entry::new(Id::new(Kind::Blank, 0, 0), Id::MIN, Id::MIN) }
+}
+
+/// Answers `request` from `partition`. Every copy of the partition gives an equivalent reply.
+pub fn answer(
+    layout: &Layout,
+    partition: &Partition,
+    request: &Request,
+) -> Result<Reply, tessera_store::Error> {
+    guarded(|| match request {
+        Request::Ids(terms) => {
+            let ids = partition.ids(terms);
+            let known: Vec<Id> = ids.iter().flatten().copied().collect();
+            let mut representatives = partition.representatives(&known).into_iter();
+            Reply::Ids(ids.into_iter().map(|id| Some((id?, representatives.next()?))).collect())
+        }
+        Request::Representatives(ids) => Reply::Representatives(partition.representatives(ids)),
+        Request::Sizes(ids) => {
+            let mut cliques = CliqueSizes::new(partition);
+            Reply::Sizes(ids.iter().map(|&id| cliques.of(id)).collect())
+        }
+        Request::Texts { ids, heads, members } => texts(partition, ids, *heads, *members),
+        Request::Scan(order, span) => {
+            let (mut reader, mut rest) = (partition.reader(*order), *span);
+            let (mut page, mut entries) = (Vec::new(), Vec::new());
+            while page.len() < SCAN_ENTRIES_MAX && reader.read(&mut rest, &mut entries) {
+                page.extend_from_slice(&entries);
+            }
+            Reply::Scan(page, rest)
+        }
+        Request::Census => {
+            let mut reader = partition.reader(Order::BySubject);
+            let visible = reader.count(visible());
+            Reply::Census { visible, aliases: reader.count(Span::predicate(Id::ALIAS_OF)) }
+        }
+        Request::Estimate(pattern) => Reply::Estimate(Estimate::within(partition, *pattern)),
+        Request::Search(request) => Reply::Search(matching::page(layout, partition, request)),
+    })
+}
+
+fn texts(partition: &Partition, ids: &[Id], heads: bool, members: bool) -> Reply {
+    let representatives = if members { partition.representatives(ids) } else { ids.to_vec() };
+    let mut sizes = heads.then(|| CliqueSizes::new(partition));
+    let clique = |(&id, representative): (&Id, Id)| {
+        let shared = representative != id || sizes.as_mut().is_some_and(|sizes| sizes.of(id) > 1);
+        shared.then_some(representative)
+    };
+    let cliques: Vec<_> = ids.iter().zip(representatives).map(clique).collect();
+    let (mut texts, mut terms) = (Terms::default(), Vec::with_capacity(ids.len()));
+    partition.texts(ids, |position, text| {
+        texts.push(text);
+        terms.push((ids[position], cliques[position]));
+    });
+    Reply::Texts(texts, terms)
+}
+
+/// Counts the members of cliques whose representatives this partition owns and are not hubs.
+struct CliqueSizes<'a>(Option<Reader<'a>>);
+
+impl<'a> CliqueSizes<'a> {
+    fn new(partition: &'a Partition) -> Self {
+        let mut reader = partition.reader(Order::ByObject);
+        Self(reader.first_from(Span::predicate(Id::ALIAS_OF).start).map(|_| reader))
+    }
+
+    fn of(&mut self, representative: Id) -> u64 {
+        match &mut self.0 {
+            Some(reader) if representative.is_resource() => {
+                1 + reader.count(Span::key(Id::ALIAS_OF, representative))
+            }
+            _ => 1,
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Finds the triples of one partition that match one pattern, as a [`View`] shows them.
+
+use std::ops::ControlFlow;
+
+use tessera_rdf::Kind;
+use tessera_store::{Entry, Flags, Id, Order, Partition, Reader, Span};
+
+use crate::View;
+
+/// Keeps its place between look-ups, so rising ones are cheap.
+pub(super) struct Scanner<'a> {
+    partition: &'a Partition,
+    view: View,
+    /// The predicate under which the records of cliques show, if they do.
+    aliases_as: Option<Id>,
+    readers: [Option<Reader<'a>>; 2],
+    predicates: [Option<Vec<Id>>; 2],
+    entries: Vec<Entry>,
+}
+
+impl<'a> Scanner<'a> {
+    pub fn new(partition: &'a Partition, view: View, aliases_as: Option<Id>) -> Self {
+        let (readers, predicates) = Default::default();
+        Self { partition, view, aliases_as, readers, predicates, entries: Vec::new() }
+    }
+
+    /// Hands `take` each match from the entry `from` on, and adds the effort to `work`.
+    /// If `take` breaks, it has declined that match, and scanning from the returned entry offers it again.
+    pub fn scan(
+        &mut self,
+        order: Order,
+        [subject, predicate, object]: [Option<Id>; 3],
+        from: Entry,
+        work: &mut usize,
+        mut take: impl FnMut([Id; 3], &mut usize) -> ControlFlow<()>,
+    ) -> ControlFlow<Entry> {
+        let reader = self.readers[order as usize].get_or_insert_with(|| self.partition.reader(order));
+        let named;
+        let stored_predicates = match predicate {
+            Some(predicate) => {
+                named = [predicate, Id::ALIAS_OF];
+                &named[..1 + usize::from(Some(predicate) == self.aliases_as)]
+            }
+            None => self.predicates[order as usize].get_or_insert_with(|| {
+                reader.predicates(if self.aliases_as.is_some() { Span::ALL } else { Span::FACTS })
+            }),
+        };
+        let (key, value) = if order == Order::BySubject { (subject, object) } else { (object, subject) };
+        for &stored in stored_predicates {
+            let shown = self.aliases_as.filter(|_| stored == Id::ALIAS_OF).unwrap_or(stored);
+            if self.view != View::Stored && shown.kind() != Kind::Iri && stored != Id::ALIAS_OF {
+                continue;
+            }
+            let mut span = match (key, value) {
+                (Some(key), Some(value)) => Span::triple(Entry::new(stored, key, value)),
+                (Some(key), None) => Span::key(stored, key),
+                (None, _) => Span::predicate(stored),
+            };
+            span.start = span.start.max(from);
+            *work += 1;
+            while reader.read(&mut span, &mut self.entries) {
+                *work += self.entries.len();
+                for entry in &self.entries {
+                    let asserted = entry.flags().has(Flags::ASSERTED);
+                    let seen = if self.view == View::Asserted { asserted } else { entry.is_live() };
+                    let [subject, _, object] = entry.triple(order);
+                    if seen && take([subject, shown, object], work).is_break() {
+                        return ControlFlow::Break(entry.bare());
+                    }
+                }
+            }
+        }
+        ControlFlow::Continue(())
+    }
+}

@@ -1,0 +1,216 @@
+//! The reader's side of matching triple patterns: sends each binding to where its next look-up lies.
+//!
+//! Bindings travel in batches, so round trips grow with the number of patterns and pages, not of rows. Each
+//! wave of pages is followed to the last pattern before the next is fetched, which bounds memory and gives
+//! first answers early. Waves start small and grow, so a reader that wants few answers causes little work.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use serde::{Deserialize, Serialize};
+use tessera_store::{Entry, Id, Layout, Order};
+
+use crate::{Closure, Reply, Request, View, error::Result, shards::expect_reply};
+
+/// The first wave of a reader that wants every answer: enough to ask every partition at once.
+pub(crate) const WAVE_ROWS: usize = 1 << 14;
+/// A wave's size in ids.
+const WAVE_IDS_MAX: usize = 1 << 19;
+const PAGE_ROWS_MIN: usize = 4;
+const BINDINGS_PER_REQUEST_MAX: usize = 4096;
+
+/// One position of a triple pattern.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Slot {
+    Constant(Id),
+    /// A position in [`Binding::ids`].
+    Variable(usize),
+}
+
+/// Triple patterns to be joined in the order given.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Search {
+    pub view: View,
+    /// The predicate under which the records of cliques show, if they do.
+    pub aliases_as: Option<Id>,
+    pub patterns: Vec<[Slot; 3]>,
+    /// Variables of which only the number of values matters. An owner that knows how many terms a value
+    /// stands for unbinds it, and adds up the matches that have become equal.
+    pub folded: Vec<usize>,
+    /// How many matches of the last pattern are enough for one binding, in each partition.
+    pub matches_max: Option<usize>,
+}
+
+impl Search {
+    pub fn matches_max_at(&self, stage: usize) -> Option<usize> {
+        self.matches_max.filter(|_| stage + 1 == self.patterns.len())
+    }
+}
+
+/// Values for some of a search's variables.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct Binding {
+    pub ids: Vec<Option<Id>>,
+    /// The position of the seed that this grew from.
+    pub seed: usize,
+}
+
+impl Binding {
+    pub fn apply(&self, pattern: [Slot; 3]) -> [Option<Id>; 3] {
+        pattern.map(|slot| match slot {
+            Slot::Constant(id) => Some(id),
+            Slot::Variable(variable) => self.ids[variable],
+        })
+    }
+}
+
+/// A binding that has passed the first `stage` patterns, in `count` ways.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Found {
+    pub stage: usize,
+    pub binding: Binding,
+    pub count: u64,
+}
+
+/// Asks one partition to extend bindings by the patterns from `stage` on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PageRequest {
+    pub(crate) search: Arc<Search>,
+    pub(crate) stage: usize,
+    pub(crate) bindings: Arc<[Binding]>,
+    /// Where the first binding's look-up resumes.
+    pub(crate) from: Entry,
+    pub(crate) found_max: usize,
+}
+
+/// What one partition found, and how far it got.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Page {
+    pub(crate) found: Vec<Found>,
+    /// How many of the bindings are finished.
+    pub(crate) done: usize,
+    /// Where the next one resumes.
+    pub(crate) from: Entry,
+}
+
+/// The one partition that holds all matches of `pattern`, if there is one, and the order to read.
+pub(crate) fn route(layout: &Layout, pattern: [Option<Id>; 3]) -> (Option<usize>, Order) {
+    match pattern {
+        [Some(subject), _, _] => (Some(subject.partition()), Order::BySubject),
+        [None, _, Some(object)] => ((!layout.is_hub(object)).then(|| object.partition()), Order::ByObject),
+        [None, _, None] => (None, Order::BySubject),
+    }
+}
+
+impl Closure {
+    /// A search for `patterns` that folds nothing and finds everything.
+    pub(crate) fn search_for(&self, view: View, patterns: Vec<[Slot; 3]>) -> Result<Search> {
+        let aliases_as = match view {
+            View::Canonical => self.keys(view, &[crate::names::SAME_AS])?[0],
+            _ => None,
+        };
+        Ok(Search { view, aliases_as, patterns, folded: Vec::new(), matches_max: None })
+    }
+
+    /// Hands `take` every extension of `seeds` that matches. The first wave is of about `wave_rows`.
+    pub(crate) fn search(
+        &self,
+        search: Search,
+        seeds: Vec<Vec<Option<Id>>>,
+        wave_rows: usize,
+        take: &mut dyn FnMut(Vec<Found>) -> Result<()>,
+    ) -> Result<()> {
+        let bindings = seeds.into_iter().enumerate().map(|(seed, ids)| Binding { ids, seed }).collect();
+        self.extend(&Arc::new(search), 0, bindings, wave_rows, take)
+    }
+
+    fn extend(
+        &self,
+        search: &Arc<Search>,
+        stage: usize,
+        bindings: Vec<Binding>,
+        mut wave_rows: usize,
+        take: &mut dyn FnMut(Vec<Found>) -> Result<()>,
+    ) -> Result<()> {
+        let Some(width) = bindings.first().map(|binding| binding.ids.len()) else { return Ok(()) };
+        // Every stage may hold a wave at once.
+        let wave_rows_max = (WAVE_IDS_MAX / (width + 1) / search.patterns.len()).max(PAGE_ROWS_MIN);
+        let mut waiting = self.distribute(search.patterns[stage], bindings);
+        while !waiting.is_empty() {
+            wave_rows = wave_rows.clamp(PAGE_ROWS_MIN, wave_rows_max);
+            let wave: Vec<_> = waiting.drain(..waiting.len().min(wave_rows / PAGE_ROWS_MIN)).collect();
+            let found_max = wave_rows / wave.len();
+            let request = |(partition, bindings, from): &Waiting| {
+                let (search, bindings) = (search.clone(), bindings.clone());
+                (*partition, Request::Search(PageRequest { search, stage, bindings, from: *from, found_max }))
+            };
+            let replies = self.shards.ask(wave.iter().map(request).collect())?;
+
+            let (mut whole, mut partial) = (Vec::new(), BTreeMap::<usize, Vec<Binding>>::new());
+            for ((partition, bindings, _), reply) in wave.into_iter().zip(replies) {
+                let page = expect_reply!(reply, Reply::Search(page) => page);
+                if page.done < bindings.len() {
+                    waiting.push_back((partition, bindings[page.done..].into(), page.from));
+                }
+                for found in page.found {
+                    if found.stage == search.patterns.len() {
+                        whole.push(found);
+                    } else {
+                        partial.entry(found.stage).or_default().push(found.binding);
+                    }
+                }
+            }
+            // Even if there is nothing: it is the taker's chance to stop the search.
+            take(whole)?;
+            for (stage, bindings) in partial {
+                self.extend(search, stage, bindings, wave_rows, take)?;
+            }
+            wave_rows *= 4;
+        }
+        Ok(())
+    }
+
+    /// Sorts `bindings` by the partitions that must see them.
+    fn distribute(&self, pattern: [Slot; 3], mut bindings: Vec<Binding>) -> VecDeque<Waiting> {
+        let place = |binding: &Binding| {
+            let [subject, predicate, object] = binding.apply(pattern);
+            (route(self.layout(), [subject, predicate, object]).0, predicate, subject, object)
+        };
+        bindings.sort_by_cached_key(place);
+        let mut waiting = VecDeque::new();
+        for group in bindings.chunk_by(|one, other| place(one).0 == place(other).0) {
+            let owners = place(&group[0]).0.map_or(0..self.layout().partitions, |owner| owner..owner + 1);
+            for batch in group.chunks(BINDINGS_PER_REQUEST_MAX) {
+                let batch: Arc<[Binding]> = batch.into();
+                waiting.extend(owners.clone().map(|owner| (owner, batch.clone(), Entry::default())));
+            }
+        }
+        waiting
+    }
+
+    /// The triples that match each of `patterns`, whose `None`s match anything; at most `limit` for each.
+    pub fn triples(
+        &self,
+        view: View,
+        patterns: &[[Option<Id>; 3]],
+        limit: Option<usize>,
+    ) -> Result<Vec<Vec<[Id; 3]>>> {
+        let anything = vec![[0, 1, 2].map(Slot::Variable)];
+        let search = Search { matches_max: limit, ..self.search_for(view, anything)? };
+        let mut triples = vec![Vec::new(); patterns.len()];
+        self.search(search, patterns.iter().map(Vec::from).collect(), WAVE_ROWS, &mut |found| {
+            for Found { binding: Binding { ids, seed }, .. } in found {
+                if limit.is_none_or(|limit| triples[seed].len() < limit) {
+                    triples[seed].push([0, 1, 2].map(|at| ids[at].expect("a match binds every variable")));
+                }
+            }
+            Ok(())
+        })?;
+        Ok(triples)
+    }
+}
+
+/// A partition, the bindings that it has yet to finish, and where the first resumes.
+type Waiting = (usize, Arc<[Binding]>, Entry);

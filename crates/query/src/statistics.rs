@@ -1,0 +1,90 @@
+//! Estimates for ordering joins. They are read off the segments on demand, so a run gathers no statistics.
+
+use serde::{Deserialize, Serialize};
+use tessera_store::{Entry, Id, Order, Partition, Span};
+
+use crate::{Closure, Reply, Request, error::Result, search::route, shards::expect_reply};
+
+/// Subjects are spread by hash, so a few partitions speak for all.
+const PARTITIONS_SAMPLED: usize = 4;
+
+/// About how many stored triples match a pattern.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Estimate {
+    pub(crate) triples: f64,
+    /// How many of them share a subject.
+    pub(crate) per_subject: f64,
+    /// How many of them share an object.
+    pub(crate) per_object: f64,
+}
+
+impl Estimate {
+    /// The figures of one partition for a pattern with a predicate.
+    pub(crate) fn within(partition: &Partition, pattern: [Option<Id>; 3]) -> Self {
+        let count = |order, span| partition.reader(order).count(span) as f64;
+        let triples = match pattern {
+            [_, None, _] => return Self::default(),
+            [Some(subject), Some(predicate), _] => count(Order::BySubject, Span::key(predicate, subject)),
+            [None, Some(predicate), Some(object)] => count(Order::ByObject, Span::key(predicate, object)),
+            [None, Some(predicate), None] => {
+                let span = Span::predicate(predicate);
+                let per_key = |order| {
+                    let mut sample = Vec::<Entry>::new();
+                    partition.reader(order).read(&mut { span }, &mut sample);
+                    let keys = sample.chunk_by(|one, other| one.key() == other.key()).count();
+                    sample.len() as f64 / keys.max(1) as f64
+                };
+                let (per_subject, per_object) = (per_key(Order::BySubject), per_key(Order::ByObject));
+                return Self { triples: count(Order::BySubject, span), per_subject, per_object };
+            }
+        };
+        Self { triples, per_subject: 1.0, per_object: 1.0 }
+    }
+}
+
+impl Closure {
+    /// An estimate for each of `patterns`, in one round trip at most.
+    pub fn estimates(&self, patterns: &[[Option<Id>; 3]]) -> Result<Vec<Estimate>> {
+        let mut estimates: Vec<_> = patterns
+            .iter()
+            .map(|pattern| self.guess(*pattern).or(self.memory.estimates.get(pattern)))
+            .collect();
+        let partitions = self.layout().partitions;
+        let (mut requests, mut askers) = (Vec::new(), Vec::new());
+        for (position, &pattern) in patterns.iter().enumerate().filter(|&(at, _)| estimates[at].is_none()) {
+            let sampled = PARTITIONS_SAMPLED.min(partitions);
+            let (owners, scale) = match route(self.layout(), pattern).0 {
+                Some(owner) => (owner..owner + 1, 1.0),
+                None => (0..sampled, partitions as f64 / sampled as f64),
+            };
+            askers.extend(owners.clone().map(|_| (position, scale)));
+            requests.extend(owners.map(|owner| (owner, Request::Estimate(pattern))));
+        }
+        for (&(position, scale), reply) in askers.iter().zip(self.ask(requests)?) {
+            let part = expect_reply!(reply, Reply::Estimate(estimate) => estimate);
+            let whole = estimates[position].get_or_insert_default();
+            // A sample that saw nothing does not show that there is nothing.
+            whole.triples += part.triples.max(0.1) * scale;
+            whole.per_subject = whole.per_subject.max(part.per_subject).max(1.0);
+            whole.per_object = whole.per_object.max(part.per_object).max(1.0);
+        }
+        let estimates: Vec<Estimate> = estimates.into_iter().flatten().collect();
+        for (position, _) in askers {
+            self.memory.estimates.insert(patterns[position], estimates[position]);
+        }
+        Ok(estimates)
+    }
+
+    /// Figures for the patterns that are not worth asking about.
+    fn guess(&self, pattern: [Option<Id>; 3]) -> Option<Estimate> {
+        let triples = match pattern {
+            [Some(_), _, Some(_)] => 1.0,
+            [Some(_), None, None] => 30.0,
+            [None, None, Some(object)] if self.layout().is_hub(object) => 1e9,
+            [None, None, Some(_)] => 100.0,
+            [None, None, None] => 1e12,
+            [_, Some(_), _] => return None,
+        };
+        Some(Estimate { triples, per_subject: 30.0, per_object: 100.0 })
+    }
+}
