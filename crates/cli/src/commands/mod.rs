@@ -1,11 +1,14 @@
 //! The commands. Each module has its `Args` and a `run` that takes them.
 
 mod completions;
+mod generate;
 
 /// A distributed reasoner: computes every fact that a rule set implies over an RDF graph.
 #[derive(clap::Parser)]
 #[command(name = "tessera", version)]
 pub enum Command {
+    /// Write a synthetic graph of universities and biology as N-Triples
+    Generate(generate::Args),
     /// Print a script that completes these commands in a shell
     Completions(completions::Args),
 }
@@ -14,6 +17,7 @@ impl Command {
     /// Carries the command out.
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Generate(args) => generate::run(args),
             Self::Completions(args) => completions::run(args),
         }
     }

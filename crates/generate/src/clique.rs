@@ -1,0 +1,97 @@
+//! Equal terms: small cliques around proteins, genes and publications, and six giant ones.
+//!
+//! Every link here brings in a new name, so cliques grow but never join by accident, and their
+//! sizes are known. Only a hard night joins two giants.
+
+use crate::dice::scatter;
+use crate::graph::Graph;
+use crate::kind::Kind;
+use crate::record::Record;
+use crate::term::Namespace::{self, Serial};
+use crate::term::{Accession, LABEL, Lines, Name, SAME_AS, TYPE};
+
+const FOREIGN_GENE: Namespace = Serial("http://identifiers.example/foreign.gene/");
+
+/// What holds a giant clique together.
+#[derive(Clone, Copy)]
+enum Bond {
+    /// Each member is linked to the one before by this predicate.
+    Chain(&'static str),
+    /// Each member is linked to the first by this predicate.
+    Star(&'static str),
+    /// All members have the same value of this inverse-functional property.
+    Key(&'static str),
+}
+
+const BONDS: [Bond; 6] = [
+    Bond::Chain(SAME_AS),
+    Bond::Star(SAME_AS),
+    Bond::Key(iri!(v:structureKey)),
+    Bond::Chain(iri!(skos:exactMatch)),
+    Bond::Star(iri!(skos:exactMatch)),
+    Bond::Key(iri!(v:registryNumber)),
+];
+
+/// The number of giant cliques. Compound `n` is in clique `n % GIANTS`.
+pub const GIANTS: u64 = BONDS.len() as u64;
+
+/// The members of each giant clique in a base of `triples`.
+pub fn giant_members(triples: u64) -> u64 {
+    match triples {
+        // Short of 100, to leave the nights room to add some.
+        ..1_000_000 => (triples / 1_000).clamp(4, 64),
+        _ => (triples / 400).min(50_000),
+    }
+}
+
+/// A member of the base's giant clique number `giant`.
+pub fn giant_member(graph: &Graph, giant: u64, position: u64) -> Name {
+    graph.name(Kind::Compound, position * GIANTS + giant)
+}
+
+pub fn compound(record: &mut Record, out: &mut Lines) {
+    // Out of order, so that numbering terms as they arrive does not sort the chains.
+    let (place, count) = record.place();
+    let index = record.index - place + scatter(place, count);
+    let (graph, giant, position) = (record.graph, index % GIANTS, index / GIANTS);
+    let member = |position| giant_member(graph, giant, position);
+    let compound = member(position);
+    match BONDS[giant as usize] {
+        Bond::Key(key) => {
+            let value = Accession { index: giant, key: graph.seed };
+            out.add(compound, key, ("\"", value, "-UNRESOLVED-N\""));
+        }
+        _ if position == 0 => out.add(compound, iri!(rdfs:comment), record.phrase(20)),
+        Bond::Chain(link) => out.add(compound, link, member(position - 1)),
+        Bond::Star(link) => out.add(compound, link, member(0)),
+    }
+    if position % 16 == 1 {
+        out.add(compound, LABEL, record.phrase(3));
+    } else {
+        out.add(compound, TYPE, iri!(v:Compound));
+    }
+}
+
+/// Another database's entry for a protein. It names the gene in its own way too, and a protein has
+/// one gene: a second equality that follows only from the first.
+pub fn cross_reference(record: &mut Record, out: &mut Lines) {
+    let (entry, graph) = (record.name(), record.graph);
+    let protein = graph.name(Kind::Protein, cross_referenced_protein(record));
+    out.add(entry, record.dice.choose(&[SAME_AS, iri!(skos:exactMatch)]), protein);
+    out.add(entry, iri!(v:encodedBy), foreign_gene(graph, record.index));
+    out.add(entry, LABEL, record.phrase(4));
+}
+
+pub fn foreign_gene(graph: &Graph, cross_reference: u64) -> Name {
+    FOREIGN_GENE.name(graph.seed, cross_reference)
+}
+
+/// The first thing a cross-reference draws. One protein in eight is known elsewhere, under one or
+/// two more names on average.
+pub fn cross_referenced_protein(record: &mut Record) -> u64 {
+    record.any_index(Kind::Protein) / 8 * 8
+}
+
+pub fn doi(record: &mut Record, out: &mut Lines) {
+    out.add(record.name(), SAME_AS, record.any(Kind::Publication));
+}

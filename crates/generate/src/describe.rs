@@ -1,0 +1,58 @@
+//! What a night contains, worked out from its plan and so at once for any size.
+//! The tests hold these same figures against the triples and their closure.
+
+use std::io::{self, Write};
+
+use crate::biology::first_panel;
+use crate::cascade::{LAST_LAYER, MARKERS_PER_STEP};
+use crate::clique::GIANTS;
+use crate::graph::Graph;
+use crate::hard::{self, GIANT_CLASSES, Hard};
+use crate::kind::{Kind, SHAPES};
+use crate::ontology::DEPTH;
+
+impl Graph {
+    /// Writes a summary of the hard cases in `night` for a person to read.
+    pub fn describe(&self, night: u32, mut out: impl Write) -> io::Result<()> {
+        let mut line = |what: &str, figure: u64| writeln!(out, "{figure:>14}  {what}");
+        let records = |kind| self.records(kind, night).end - self.records(kind, night).start;
+        let compounds = self.records(Kind::Compound, night).end;
+        let cascades = self.cascades(night);
+
+        line("triples", self.triples(night))?;
+        for shape in &SHAPES {
+            line(&format!("  in {:?} records", shape.kind), records(shape.kind) * shape.triples)?;
+        }
+        line("  in cascades", cascades.triples())?;
+        for (kind, _) in GIANT_CLASSES {
+            line(&format!("asserted instances of {kind:?}"), records(kind))?;
+        }
+        line("triples of the largest panel, a hub subject", first_panel(records(Kind::PanelEntry)))?;
+        line(&format!("classes of a hierarchy {DEPTH} deep"), records(Kind::OntologyTerm))?;
+        line("aliases in small cliques, at least", 2 * records(Kind::CrossReference) + records(Kind::Doi))?;
+        line("giant cliques: chains, stars and shared keys", GIANTS)?;
+        line("members of each by this night, before any merge", compounds / GIANTS)?;
+        line("cascades", cascades.count)?;
+        line("dependent rounds", LAST_LAYER)?;
+        let late_steps: u64 = (25..=40).map(|layer| cascades.count * cascades.width(layer)).sum();
+        line("new facts in rounds 25 to 40", late_steps * MARKERS_PER_STEP)?;
+        line("duplicates of each", cascades.fan_in(40) - 1)?;
+        for hard in self.hard_changes(night) {
+            match hard {
+                Hard::Ontology => {
+                    let (kind, _) = hard::reclassified(night);
+                    let what = format!("instances of {kind:?} get a new class");
+                    line(&what, self.records(kind, night).end)?;
+                }
+                Hard::Merge => {
+                    let [left, right] = hard::merged(night);
+                    line(
+                        &format!("members of giant cliques {left} and {right} become equal"),
+                        compounds / GIANTS * 2,
+                    )?;
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,39 @@
+//! A synthetic graph of universities and biology that contains the hard cases of reasoning.
+//!
+//! The graph is a pure function of its size and seed. It consists of numbered *records*, each of
+//! which draws its own random numbers and keeps its blank nodes to itself. So any part of any night
+//! can be written alone, in constant memory, and the union of the parts never depends on their
+//! number. No triple is written twice in one night.
+//!
+//! ```
+//! use tessera_generate::{Graph, Part};
+//!
+//! let mut text = Vec::new();
+//! Graph::new(20_000, 1).write(0, Part::WHOLE, &mut text)?;
+//! assert_eq!(text.iter().filter(|&&byte| byte == b'\n').count(), 20_000);
+//! # Ok::<(), std::io::Error>(())
+//! ```
+
+#[macro_use]
+mod term;
+
+mod biology;
+mod cascade;
+mod clique;
+mod describe;
+mod dice;
+mod expect;
+mod graph;
+mod hard;
+mod kind;
+mod ontology;
+mod part;
+mod record;
+mod schema;
+mod text;
+mod university;
+
+pub use expect::{Answer, Expectation};
+pub use graph::Graph;
+pub use hard::Hard;
+pub use part::Part;

@@ -1,0 +1,69 @@
+//! Literals of realistic length and variety: mostly distinct, a few with escapes or accents.
+
+use crate::dice::Dice;
+use crate::term::Term;
+
+#[rustfmt::skip]
+const WORDS: &[&str] = &[
+    "of", "in", "and", "the", "protein", "cell", "human", "with", "expression", "receptor",
+    "kinase", "factor", "binding", "analysis", "regulation", "for", "cancer", "domain", "subunit",
+    "response", "patients", "activity", "membrane", "signalling", "transport", "mitochondrial",
+    "inhibitor", "clinical", "nuclear", "chronic", "synthase", "associated", "transcription",
+    "putative", "family", "cohort", "randomised", "metabolism", "resistance", "immune", "hepatic",
+    "α-helical", "β-catenin", "Sjögren", r#"\"orphan\""#, "5'-terminal",
+];
+
+#[rustfmt::skip]
+const SYLLABLES: [&str; 32] = [
+    "an", "bel", "cor", "da", "en", "fi", "gor", "ha", "is", "jo", "ka", "lin", "mar", "ne", "ov",
+    "pra", "qui", "ro", "sen", "ta", "ul", "ve", "wen", "xi", "ya", "zo", "chi", "dro", "el", "mu",
+    "sto", "ri",
+];
+
+/// An English phrase of `words` words on average, one in five of them a rare one.
+#[derive(Clone, Copy)]
+pub struct Phrase {
+    pub dice: Dice,
+    pub words: u64,
+}
+
+impl Term for Phrase {
+    fn spell(mut self, out: &mut Vec<u8>) {
+        out.push(b'"');
+        spell_rare_word(&mut self.dice, out);
+        for _ in 1..self.words / 2 + self.dice.below(self.words + 1) {
+            out.push(b' ');
+            if self.dice.one_in(5) {
+                spell_rare_word(&mut self.dice, out);
+            } else {
+                // The lesser of two rolls favours the common words, more cheaply than Zipf's law.
+                let words = WORDS.len() as u64;
+                WORDS[self.dice.below(words).min(self.dice.below(words)) as usize].spell(out);
+            }
+        }
+        "\"@en".spell(out);
+    }
+}
+
+/// A given name and a family name.
+#[derive(Clone, Copy)]
+pub struct ProperName(pub Dice);
+
+impl Term for ProperName {
+    fn spell(mut self, out: &mut Vec<u8>) {
+        for before in [b'"', b' '] {
+            out.push(before);
+            spell_rare_word(&mut self.0, out);
+        }
+        out.push(b'"');
+    }
+}
+
+fn spell_rare_word(dice: &mut Dice, out: &mut Vec<u8>) {
+    let start = out.len();
+    let bits = dice.roll() as usize;
+    for syllable in 1..=2 + bits % 3 {
+        SYLLABLES[(bits >> (5 * syllable)) % 32].spell(out);
+    }
+    out[start].make_ascii_uppercase();
+}
