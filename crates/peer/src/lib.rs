@@ -18,5 +18,5 @@ pub use blocking::BlockingStream;
 pub use channel::{Channel, Receiver, Sender};
 pub use error::PeerError;
 pub use network::{Call, Network, offset_port};
-pub use secret::Secret;
+pub use secret::{Secret, crypto_provider};
 pub use wire::FRAME_BYTES_MAX;

@@ -54,6 +54,12 @@ impl Secret {
     }
 }
 
+/// The cryptography behind all of tessera's TLS.
+#[allow(deprecated, reason = "the post-quantum provider needs more than Rust to build")]
+pub fn crypto_provider() -> Arc<rustls::crypto::CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
 /// Both ends of mutual TLS.
 pub(crate) struct Tls {
     pub client: Arc<ClientConfig>,
@@ -85,8 +91,7 @@ impl Tls {
         let chain = vec![certificate.der().clone()];
         let key = PrivatePkcs8KeyDer::from(key.serialize_der());
 
-        #[allow(deprecated, reason = "the post-quantum provider needs more than Rust to build")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let provider = crypto_provider();
         let client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(roots.clone())

@@ -91,8 +91,14 @@ impl Segment {
     /// Opens a file and keeps it open, so the segment stays readable even if the file is removed.
     pub fn open(path: &Path) -> Result<Self, Error> {
         let failed = |source| Error::Io { path: path.to_owned(), source };
-        let source = Arc::new(Source { file: File::open(path).map_err(failed)?, path: path.to_owned() });
-        let file_bytes = source.file.metadata().map_err(failed)?.len();
+        let file = File::open(path).map_err(failed)?;
+        let file_bytes = file.metadata().map_err(failed)?.len();
+        Self::from_file(file, path, file_bytes)
+    }
+
+    /// The segment in the first `file_bytes` of `file`, which errors call `path`.
+    pub fn from_file(file: File, path: &Path, file_bytes: u64) -> Result<Self, Error> {
+        let source = Arc::new(Source { file, path: path.to_owned() });
         let before =
             |end: u64, bytes| end.checked_sub(bytes).ok_or_else(|| source.corrupt("it is cut short"));
 
