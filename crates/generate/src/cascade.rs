@@ -7,9 +7,13 @@
 //! involved, and each hop leads to another subject.
 //!
 //! Like a real pathway, a cascade starts narrow and then amplifies. In the wide layers a step has
-//! 21 predecessors, which all bring it the same markers in the same round: 20 duplicates for each
+//! 22 predecessors, which all bring it the same markers in the same round: 21 duplicates for each
 //! new fact. Cascades are communities: seven edges in eight stay inside one, and the rest come from
 //! nearby cascades of the same *family*, which have the same markers.
+//!
+//! Among so many edges some join two steps of one worker, which could follow them without waiting
+//! for a round. So the first steps of the layers form a *backbone*, a plain chain with no other way
+//! in. Of many backbones, some change workers at every hop.
 //!
 //! A night's cascades have no sources of their own but start from the base's. They take no other
 //! edge from old data, whose markers are known already and would cut the night's rounds short.
@@ -27,7 +31,7 @@ pub const MARKERS_PER_STEP: u64 = 16;
 const MARKERS_PER_FLOW: u64 = 32;
 const FAMILIES: u64 = 16;
 const WIDTH_MAX: u64 = 48;
-const WIDE_FAN_IN: u64 = 21;
+const WIDE_FAN_IN: u64 = 22;
 const NARROW_FAN_IN: u64 = 2;
 /// The cascades' share of all triples.
 const PER_THOUSAND: u64 = 133;
@@ -114,8 +118,13 @@ impl Cascades {
         }
     }
 
-    /// The predecessors of each step of `layer`, which is not the first.
-    pub fn fan_in(&self, layer: u64) -> u64 {
+    /// The edges into `layer` of one cascade.
+    pub fn edges(&self, layer: u64) -> u64 {
+        1 + (self.width(layer) - 1) * self.fan_in(layer)
+    }
+
+    /// The predecessors of each step of `layer` that is off the backbone.
+    fn fan_in(&self, layer: u64) -> u64 {
         if layer > FIRST_WIDE_LAYER { WIDE_FAN_IN.min(self.wide) } else { NARROW_FAN_IN.min(self.narrow()) }
     }
 
@@ -128,7 +137,7 @@ impl Cascades {
     }
 
     pub fn triples(&self) -> u64 {
-        let edges: u64 = (1..=LAST_LAYER).map(|layer| self.width(layer) * self.fan_in(layer)).sum();
+        let edges: u64 = (1..=LAST_LAYER).map(|layer| self.edges(layer)).sum();
         self.count * (self.width(0) * MARKERS_PER_STEP + edges)
     }
 
@@ -226,19 +235,20 @@ pub fn write_step(graph: &Graph, night: u32, index: u64, out: &mut Lines) {
     }
 
     let mut dice = Dice::new(graph.seed, DICE_PURPOSE + u64::from(night), index);
-    let from_base = night > 0 && layer == 1;
-    let width = graph.cascades(if from_base { 0 } else { night }).width(layer - 1);
-    let mut positions: [u64; WIDTH_MAX as usize] = std::array::from_fn(|n| n as u64);
     let flow = cascade.flow();
+    let mut link = |predecessor| {
+        let (subject, object) = if flow.forward { (predecessor, step) } else { (step, predecessor) };
+        out.add(subject, flow.edge, object);
+    };
+    let previous = if night > 0 && layer == 1 { cascade.ancestor(&mut dice) } else { cascade };
+    if position == 0 {
+        return link(previous.step(layer - 1, 0));
+    }
+    let width = graph.cascades(previous.night).width(layer - 1);
+    let mut positions: [u64; WIDTH_MAX as usize] = std::array::from_fn(|n| n as u64);
     for drawn in 0..cascades.fan_in(layer) {
         // Drawn without replacement, so that no edge is repeated.
         positions.swap(drawn as usize, (drawn + dice.below(width - drawn)) as usize);
-        let origin = if from_base { cascade.ancestor(&mut dice) } else { cascade.origin(&mut dice) };
-        let predecessor = origin.step(layer - 1, positions[drawn as usize]);
-        if flow.forward {
-            out.add(predecessor, flow.edge, step);
-        } else {
-            out.add(step, flow.edge, predecessor);
-        }
+        link(previous.origin(&mut dice).step(layer - 1, positions[drawn as usize]));
     }
 }

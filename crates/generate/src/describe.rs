@@ -36,7 +36,7 @@ impl Graph {
         line("dependent rounds", LAST_LAYER)?;
         let late_steps: u64 = (25..=40).map(|layer| cascades.count * cascades.width(layer)).sum();
         line("new facts in rounds 25 to 40", late_steps * MARKERS_PER_STEP)?;
-        line("duplicates of each", cascades.fan_in(40) - 1)?;
+        line("duplicates of each, rounded down", cascades.edges(40) / cascades.width(40) - 1)?;
         for hard in self.hard_changes(night) {
             match hard {
                 Hard::Ontology => {
