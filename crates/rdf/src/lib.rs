@@ -2,11 +2,33 @@
 //!
 //! Throughout tessera a term is its canonical N-Triples text, so two terms are the same RDF term
 //! exactly when their bytes are equal.
+//!
+//! A [`Source`] reads files and [`Pieces`] reads one stream. Both let many threads parse at once, accept
+//! only valid RDF 1.1, and give [`Chunk`]s, which can be saved as bytes.
 
 mod chunk;
+mod compression;
+mod document;
+mod error;
 mod fingerprint;
+mod format;
+mod lines;
+mod piece;
+mod scope;
+mod source;
 mod term;
+mod text;
 
-pub use chunk::Chunk;
+pub use chunk::{Chunk, Corrupt};
+pub use compression::Compression;
+pub use error::Error;
 pub use fingerprint::{Fingerprint, TermDigest};
+pub use format::Format;
+pub use piece::{Piece, Pieces, parse_document};
+pub use scope::Scope;
+pub use source::{BadLines, Source};
 pub use term::{Interner, Kind, Terms, term_hash};
+pub use text::{from_text, to_text};
+
+/// The longest line, or in other formats the longest term, that is read. It bounds a parser's memory.
+const LINE_BYTES_MAX: usize = 16 << 20;

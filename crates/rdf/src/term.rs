@@ -34,8 +34,8 @@ pub fn term_hash(term: &[u8]) -> u64 {
 /// A list of terms in one allocation.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Terms {
-    text: Vec<u8>,
-    ends: Vec<usize>,
+    pub(crate) text: Vec<u8>,
+    pub(crate) ends: Vec<usize>,
 }
 
 impl Terms {
@@ -86,19 +86,25 @@ impl Interner {
     /// The position of `term`, which is added if it is new.
     #[inline]
     pub fn intern(&mut self, term: &[u8]) -> u32 {
+        self.intern_if(term, |_| true).expect("every term is admitted")
+    }
+
+    /// The position of `term`. If it is new, it is added only if `admit` says so.
+    #[inline]
+    pub(crate) fn intern_if(&mut self, term: &[u8], admit: impl FnOnce(&[u8]) -> bool) -> Option<u32> {
         // The upper half of the hash picks the partition, so within a partition only the lower varies.
         let tag = term_hash(term) as u32;
         let spread = |tag: u32| u64::from(tag).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let same =
             |&(position, other): &(u32, u32)| other == tag && self.terms.get(position as usize) == term;
         match self.table.entry(spread(tag), same, |&(_, tag)| spread(tag)) {
-            Entry::Occupied(known) => known.get().0,
-            Entry::Vacant(slot) => {
+            Entry::Occupied(known) => Some(known.get().0),
+            Entry::Vacant(slot) => admit(term).then(|| {
                 let position = u32::try_from(self.terms.len()).expect("fewer than 2^32 terms in one table");
                 slot.insert((position, tag));
                 self.terms.push(term);
                 position
-            }
+            }),
         }
     }
 

@@ -1,0 +1,95 @@
+//! Unpacks compressed input, and tells a damaged archive (bad input) from a failed read (worth a retry).
+
+use std::io::{self, BufReader, Read};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use crate::Error;
+
+/// Real RDF shrinks 10 to 100 times. An archive that goes beyond this, after a generous start, is a bomb.
+const EXPANSION_MAX: u64 = 2_000;
+const EXPANSION_FREE_BYTES: u64 = 256 << 20;
+const BUFFER_BYTES: usize = 128 << 10;
+
+/// How input is compressed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Compression {
+    /// Not at all.
+    None,
+    /// `.gz`
+    Gzip,
+    /// `.zst`
+    Zstd,
+}
+
+impl Compression {
+    /// The compression that a `Content-Encoding` names.
+    pub fn from_encoding(encoding: &str) -> Option<Self> {
+        let named = |compression: &Self| compression.encoding().eq_ignore_ascii_case(encoding.trim());
+        [Self::None, Self::Gzip, Self::Zstd].into_iter().find(named)
+    }
+
+    /// Its `Content-Encoding`.
+    pub fn encoding(self) -> &'static str {
+        match self {
+            Self::None => "identity",
+            Self::Gzip => "gzip",
+            Self::Zstd => "zstd",
+        }
+    }
+
+    /// The content of `packed`. Its errors keep their kind when they are turned into an [`Error`].
+    pub fn unpack<'a>(self, packed: impl Read + Send + 'a) -> Box<dyn Read + Send + 'a> {
+        let packed_bytes = Arc::new(AtomicU64::new(0));
+        let packed = Counted { reader: packed, bytes: packed_bytes.clone() };
+        let buffered = |packed| BufReader::with_capacity(BUFFER_BYTES, packed);
+        let decoder: Box<dyn Read + Send> = match self {
+            Self::None => return Box::new(packed),
+            Self::Gzip => Box::new(flate2::bufread::MultiGzDecoder::new(buffered(packed))),
+            Self::Zstd => Box::new(zstd::Decoder::with_buffer(buffered(packed)).expect("memory for zstd")),
+        };
+        Box::new(Unpacked { decoder, packed_bytes, unpacked_bytes: 0 })
+    }
+}
+
+/// Counts the bytes read, and marks errors as failures of I/O for whoever reads through it.
+pub(crate) struct Counted<R> {
+    pub reader: R,
+    pub bytes: Arc<AtomicU64>,
+}
+
+impl<R: Read> Read for Counted<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let read = loop {
+            match self.reader.read(buffer) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                outcome => break outcome.map_err(Error::from)?,
+            }
+        };
+        self.bytes.fetch_add(read as u64, Relaxed);
+        Ok(read)
+    }
+}
+
+struct Unpacked<'a> {
+    decoder: Box<dyn Read + Send + 'a>,
+    packed_bytes: Arc<AtomicU64>,
+    unpacked_bytes: u64,
+}
+
+impl Read for Unpacked<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        // An error that came from below the decoder is marked; any other is the decoder's own.
+        let read = self.decoder.read(buffer).map_err(|error| {
+            error.downcast().unwrap_or_else(|error| {
+                Error::unusable(format!("the archive is cut short or damaged ({error}). Get a whole copy"))
+            })
+        })?;
+        self.unpacked_bytes += read as u64;
+        if self.unpacked_bytes > EXPANSION_FREE_BYTES + EXPANSION_MAX * self.packed_bytes.load(Relaxed) {
+            let message = format!("the archive expands over {EXPANSION_MAX} times. Unpack it first");
+            return Err(Error::unusable(message).into());
+        }
+        Ok(read)
+    }
+}

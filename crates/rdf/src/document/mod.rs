@@ -1,0 +1,87 @@
+//! Parses the formats that can only be read from start to end: Turtle, TriG and RDF/XML.
+//!
+//! The Oxigraph parsers do the work. Before each stands a guard, which refuses text that would make it
+//! use memory out of all proportion.
+
+mod turtle;
+mod xml;
+
+use std::io::Read;
+
+use hashbrown::HashMap;
+use oxrdf::{TermRef, Triple};
+
+use crate::text::write_text;
+use crate::{Chunk, Error, Format, Interner, Scope};
+
+/// How deep brackets or elements may nest. Some writers nest a list one level for each item.
+const DEPTH_MAX: usize = 4096;
+
+type Triples<'a> = Box<dyn Iterator<Item = Result<Triple, Error>> + Send + 'a>;
+
+pub struct Document<'a> {
+    triples: Triples<'a>,
+    scope: Scope,
+    /// The parsers give random labels to blank nodes that have none. Numbering those in order of
+    /// appearance makes every reading of a file the same.
+    anonymous: HashMap<u128, usize>,
+}
+
+impl<'a> Document<'a> {
+    pub fn new(text: impl Read + Send + 'a, format: Format, scope: Scope) -> Self {
+        let triples = match format {
+            Format::RdfXml => xml::triples(text),
+            _ => turtle::triples(text, format),
+        };
+        Self { triples, scope, anonymous: HashMap::new() }
+    }
+
+    /// The next triples, about as many as `bytes` of N-Triples would hold.
+    pub fn next_chunk(&mut self, bytes: usize) -> Result<Option<Chunk>, Error> {
+        let (mut terms, mut triples) = (Interner::default(), Vec::new());
+        let (mut text, mut taken_bytes) = (Vec::new(), 0);
+        while taken_bytes < bytes {
+            let Some(Triple { subject, predicate, object }) = self.triples.next().transpose()? else { break };
+            triples.push([subject.as_ref().into(), predicate.as_ref().into(), object.as_ref()].map(|term| {
+                text.clear();
+                self.write(term, &mut text);
+                taken_bytes += text.len();
+                terms.intern(&text)
+            }));
+        }
+        Ok((!triples.is_empty()).then(|| Chunk { terms: terms.into_terms(), triples }))
+    }
+
+    fn write(&mut self, term: TermRef<'_>, text: &mut Vec<u8>) {
+        let TermRef::BlankNode(node) = term else { return write_text(term, text) };
+        // A random label has 100 bits or more. A written one that looks the same is numbered too, harmlessly.
+        match node.unique_id().filter(|&id| id > u64::MAX.into()) {
+            Some(id) => {
+                let next = self.anonymous.len();
+                self.scope.write_anonymous(*self.anonymous.entry(id).or_insert(next), text);
+            }
+            None => self.scope.write_labelled(node.as_str().as_bytes(), text),
+        }
+    }
+}
+
+/// How far a guard has read.
+#[derive(Clone, Copy, Default)]
+struct Position {
+    lines_before: u64,
+    bytes_before_in_line: u64,
+}
+
+impl Position {
+    fn advance(&mut self, text: &[u8]) {
+        self.lines_before += memchr::memchr_iter(b'\n', text).count() as u64;
+        self.bytes_before_in_line = match memchr::memrchr(b'\n', text) {
+            Some(end) => (text.len() - end - 1) as u64,
+            None => self.bytes_before_in_line + text.len() as u64,
+        };
+    }
+
+    fn error(self, message: impl ToString) -> Error {
+        Error::syntax(self.lines_before + 1, self.bytes_before_in_line + 1, message)
+    }
+}

@@ -1,0 +1,165 @@
+//! RDF/XML, with bounds on nesting and on what entities expand to.
+//!
+//! The parser never opens an external entity, but it expands internal ones without limit, takes a
+//! document that is cut short for a whole one, and knows no line numbers. So a guard reads each tag or
+//! text first, and hands it on only once it has passed.
+
+use std::io::{self, BufRead, BufReader, Read};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use hashbrown::HashMap;
+use oxrdfxml::{RdfXmlParseError, RdfXmlParser};
+use quick_xml::events::Event;
+
+use super::{DEPTH_MAX, Position, Triples};
+use crate::{Error, LINE_BYTES_MAX};
+
+pub fn triples<'a>(text: impl Read + Send + 'a) -> Triples<'a> {
+    let shared = Shared::default();
+    let guard = Guard {
+        events: quick_xml::Reader::from_reader(Recorder { text: BufReader::new(text), record: Vec::new() }),
+        event: Vec::new(),
+        handed_on: 0,
+        depth: 0,
+        entity_bytes: HashMap::new(),
+        declared_bytes: 0,
+        shared: shared.clone(),
+    };
+    Box::new(RdfXmlParser::new().for_reader(guard).map(move |triple| {
+        let mut reading = shared.lock();
+        reading.bytes_since_triple = 0;
+        triple.map_err(|error| match error {
+            RdfXmlParseError::Syntax(error) => reading.position.error(error),
+            RdfXmlParseError::Io(error) => error.into(),
+        })
+    }))
+}
+
+/// What the guard, which the parser owns, has in common with the reader of the parser's triples.
+#[derive(Clone, Default)]
+struct Shared(Arc<Mutex<Reading>>);
+
+#[derive(Default)]
+struct Reading {
+    /// Where the latest event starts.
+    position: Position,
+    /// With entities expanded. The parser may be holding all of it.
+    bytes_since_triple: usize,
+}
+
+impl Shared {
+    fn lock(&self) -> MutexGuard<'_, Reading> {
+        self.0.lock().expect("no panic while counting")
+    }
+}
+
+struct Guard<R> {
+    events: quick_xml::Reader<Recorder<R>>,
+    event: Vec<u8>,
+    /// How much of the record the parser has had.
+    handed_on: usize,
+    depth: usize,
+    /// At least what each entity expands to.
+    entity_bytes: HashMap<Vec<u8>, usize>,
+    declared_bytes: usize,
+    shared: Shared,
+}
+
+impl<R: Read> Guard<R> {
+    /// Leaves the next event's text in the record.
+    fn check_next_event(&mut self) -> Result<(), Error> {
+        let mut reading = self.shared.lock();
+        reading.position.advance(&self.events.get_ref().record);
+        self.events.get_mut().record.clear();
+        self.event.clear();
+        let refuse = |message: String| Err(reading.position.error(message));
+        let too_long = || format!("over {} MiB of text lie in one place", LINE_BYTES_MAX >> 20);
+        match self.events.read_event_into(&mut self.event) {
+            Ok(Event::Start(_)) if self.depth == DEPTH_MAX => {
+                return refuse(format!("elements nest more than {DEPTH_MAX} deep"));
+            }
+            Ok(Event::Start(_)) => self.depth += 1,
+            Ok(Event::End(_)) => self.depth -= 1,
+            Ok(Event::Eof) if self.depth > 0 => return refuse("the document is cut short".into()),
+            Ok(Event::DocType(doctype)) => {
+                for (name, value) in entities(&String::from_utf8_lossy(&doctype)) {
+                    let bytes = expanded_bytes(value.as_bytes(), &self.entity_bytes);
+                    self.declared_bytes += bytes;
+                    if self.declared_bytes > LINE_BYTES_MAX {
+                        return refuse(format!("entities expand to over {} MiB", LINE_BYTES_MAX >> 20));
+                    }
+                    self.entity_bytes.insert(name.into(), bytes);
+                }
+            }
+            Ok(_) => {}
+            Err(quick_xml::Error::Io(error)) if error.kind() == io::ErrorKind::OutOfMemory => {
+                return refuse(too_long());
+            }
+            Err(quick_xml::Error::Io(error)) => {
+                return Err(Arc::try_unwrap(error).unwrap_or_else(io::Error::other).into());
+            }
+            Err(error) => return refuse(error.to_string()),
+        }
+        let held = reading.bytes_since_triple + expanded_bytes(&self.event, &self.entity_bytes);
+        if held > LINE_BYTES_MAX {
+            return refuse(too_long());
+        }
+        reading.bytes_since_triple = held;
+        Ok(())
+    }
+}
+
+impl<R: Read> Read for Guard<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.handed_on == self.events.get_ref().record.len() {
+            self.check_next_event()?;
+            self.handed_on = 0;
+        }
+        let read = (&self.events.get_ref().record[self.handed_on..]).read(buffer)?;
+        self.handed_on += read;
+        Ok(read)
+    }
+}
+
+/// Each entity's name, and the rest of its declaration.
+fn entities(doctype: &str) -> impl Iterator<Item = (&str, &str)> {
+    doctype.split('<').filter_map(|declaration| {
+        let declaration = declaration.strip_prefix("!ENTITY")?.trim_start();
+        let declaration = declaration.strip_prefix('%').unwrap_or(declaration).trim_start();
+        declaration.split_once(|character: char| character.is_ascii_whitespace())
+    })
+}
+
+fn expanded_bytes(text: &[u8], entity_bytes: &HashMap<Vec<u8>, usize>) -> usize {
+    let references = text.split(|&byte| byte == b'&').skip(1);
+    let names = references.filter_map(|reference| reference.split(|&byte| byte == b';').next());
+    text.len() + names.filter_map(|name| entity_bytes.get(name)).sum::<usize>()
+}
+
+/// Keeps a copy of the text that is consumed through it.
+struct Recorder<R> {
+    text: BufReader<R>,
+    record: Vec<u8>,
+}
+
+impl<R: Read> BufRead for Recorder<R> {
+    fn fill_buf(&mut self) -> io::Result<&[u8]> {
+        if self.record.len() > LINE_BYTES_MAX {
+            return Err(io::ErrorKind::OutOfMemory.into());
+        }
+        self.text.fill_buf()
+    }
+
+    fn consume(&mut self, bytes: usize) {
+        self.record.extend_from_slice(&self.text.buffer()[..bytes]);
+        self.text.consume(bytes);
+    }
+}
+
+impl<R: Read> Read for Recorder<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let read = self.fill_buf()?.read(buffer)?;
+        self.consume(read);
+        Ok(read)
+    }
+}

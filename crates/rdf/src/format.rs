@@ -1,0 +1,77 @@
+//! The formats that are read, and how files and requests name them.
+
+use std::path::Path;
+
+use crate::{Compression, Error};
+
+/// A way to write RDF.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Format {
+    /// `.nt`
+    NTriples,
+    /// `.nq`; graph names are dropped.
+    NQuads,
+    /// `.ttl`
+    Turtle,
+    /// `.trig`; graph names are dropped.
+    TriG,
+    /// `.rdf` and `.owl`
+    RdfXml,
+}
+
+impl Format {
+    /// Every format.
+    pub const ALL: [Self; 5] = [Self::NTriples, Self::NQuads, Self::Turtle, Self::TriG, Self::RdfXml];
+
+    /// What the ending of `path` says. `-`, which is stdin, is N-Triples.
+    pub fn of_path(path: &Path) -> Result<(Self, Compression), Error> {
+        let name = path.to_string_lossy().to_ascii_lowercase();
+        let (name, compression) = match name.rsplit_once('.') {
+            Some((name, "gz")) => (name, Compression::Gzip),
+            Some((name, "zst")) => (name, Compression::Zstd),
+            _ => (name.as_str(), Compression::None),
+        };
+        let format = match name.rsplit_once('.') {
+            None if name == "-" => Self::NTriples,
+            Some((_, "nt")) => Self::NTriples,
+            Some((_, "nq")) => Self::NQuads,
+            Some((_, "ttl")) => Self::Turtle,
+            Some((_, "trig")) => Self::TriG,
+            Some((_, "rdf" | "owl")) => Self::RdfXml,
+            _ => {
+                let message = "unknown format. Give the file a name that ends in .nt, .nq, .ttl, .trig, \
+                               .rdf or .owl, and then in .gz or .zst if it is compressed";
+                return Err(Error::unusable(message).in_file(&path.to_string_lossy()));
+            }
+        };
+        Ok((format, compression))
+    }
+
+    /// The format that a `Content-Type` names.
+    pub fn from_media_type(content_type: &str) -> Option<Self> {
+        let media_type = content_type.split(';').next()?.trim();
+        Self::ALL.into_iter().find(|format| format.media_type().eq_ignore_ascii_case(media_type))
+    }
+
+    /// Its `Content-Type`.
+    pub fn media_type(self) -> &'static str {
+        match self {
+            Self::NTriples => "application/n-triples",
+            Self::NQuads => "application/n-quads",
+            Self::Turtle => "text/turtle",
+            Self::TriG => "application/trig",
+            Self::RdfXml => "application/rdf+xml",
+        }
+    }
+
+    /// What a user must be told about reading this format.
+    pub fn notice(self) -> Option<&'static str> {
+        let notice = "graph names are dropped, and all graphs are reasoned over as one";
+        matches!(self, Self::NQuads | Self::TriG).then_some(notice)
+    }
+
+    /// Whether each line stands alone, so that the text can be cut between any two.
+    pub(crate) fn is_line_based(self) -> bool {
+        matches!(self, Self::NTriples | Self::NQuads)
+    }
+}

@@ -1,0 +1,172 @@
+//! Parses N-Triples and N-Quads, with the result that `oxttl` would give, many times faster.
+//!
+//! Nearly every real line is canonical terms with one space between them. Such a line is cut at its
+//! spaces and the parts are looked up as they are. Only a part that is new to the chunk is checked: the
+//! table holds nothing but valid, canonical terms, so whatever is found there is one. Any line that
+//! does not pass goes to `oxttl`, which alone decides what is an error.
+
+mod plain;
+
+use std::io::{BufRead, Read};
+
+use memchr::{memchr, memrchr};
+use oxrdf::{Quad, TermRef, Triple};
+use oxttl::{NQuadsParser, NTriplesParser, TurtleSyntaxError};
+
+use crate::text::write_text;
+use crate::{Chunk, Error, Format, Interner, LINE_BYTES_MAX, Scope};
+
+/// Parses all of `text`, whose lines count from 1. A bad line adds no triple; its error goes to
+/// `on_bad_line`, which may return it to stop there.
+pub fn parse(
+    mut text: impl BufRead,
+    format: Format,
+    scope: &Scope,
+    mut on_bad_line: impl FnMut(Error) -> Result<(), Error>,
+) -> Result<Chunk, Error> {
+    let mut parser = Parser::new(format, scope);
+    let mut lines_before = 0;
+    let mut take = |line: &[u8]| {
+        lines_before += 1;
+        parser.line(line).or_else(|error| on_bad_line(error.after_lines(lines_before - 1)))
+    };
+    let mut straddling = Vec::new();
+    loop {
+        // Whole lines are parsed where they lie, and only the one across the buffer's end is copied.
+        let buffer = text.fill_buf()?;
+        let mut start = 0;
+        for end in memchr::memchr_iter(b'\n', buffer) {
+            take(&buffer[start..end])?;
+            start = end + 1;
+        }
+        text.consume(start);
+        straddling.clear();
+        if finish_line(&mut text, &mut straddling)? == 0 {
+            return Ok(Chunk { terms: parser.terms.into_terms(), triples: parser.triples });
+        }
+        take(straddling.strip_suffix(b"\n").unwrap_or(&straddling))?;
+    }
+}
+
+/// Appends the rest of the current line to `line`, and gives the number of bytes appended.
+/// A line that is too long is cut, but stays too long, so that parsing it reports the error.
+pub fn finish_line(text: &mut impl BufRead, line: &mut Vec<u8>) -> std::io::Result<usize> {
+    let read = text.take(LINE_BYTES_MAX as u64 + 1).read_until(b'\n', line)?;
+    if read > LINE_BYTES_MAX && !line.ends_with(b"\n") {
+        text.skip_until(b'\n')?;
+        line.push(b'\n');
+    }
+    Ok(read)
+}
+
+struct Parser<'a> {
+    has_graphs: bool,
+    scope: &'a Scope,
+    terms: Interner,
+    triples: Vec<[u32; 3]>,
+    /// The last graph name that was found valid.
+    graph: Vec<u8>,
+    scratch: Vec<u8>,
+}
+
+impl<'a> Parser<'a> {
+    fn new(format: Format, scope: &'a Scope) -> Self {
+        let (terms, triples, graph, scratch) = Default::default();
+        Self { has_graphs: format == Format::NQuads, scope, terms, triples, graph, scratch }
+    }
+
+    #[inline]
+    fn line(&mut self, line: &[u8]) -> Result<(), Error> {
+        if line.len() > LINE_BYTES_MAX {
+            return Err(Error::syntax(1, 1, format!("the line is longer than {} MiB", LINE_BYTES_MAX >> 20)));
+        }
+        let Some(triple) = self.plain_line(line) else { return self.any_line(line) };
+        self.triples.push(triple);
+        Ok(())
+    }
+
+    #[inline]
+    fn plain_line(&mut self, line: &[u8]) -> Option<[u32; 3]> {
+        let line = line.strip_suffix(b" .").or_else(|| line.strip_suffix(b" .\r"))?;
+        let (subject, rest) = match self.subject_above(line) {
+            Some(found) => found,
+            None => {
+                let (subject, rest) = first_word(line).filter(|(word, _)| !word.starts_with(b"\""))?;
+                (self.term(subject)?, rest)
+            }
+        };
+        let (predicate, rest) = first_word(rest).filter(|(word, _)| word.starts_with(b"<"))?;
+        let object = if self.has_graphs { self.without_graph(rest) } else { rest };
+        Some([subject, self.term(predicate)?, self.term(plain::without_xsd_string(object))?])
+    }
+
+    /// If `line` starts with the IRI that the last triple started with: its position, and what follows it.
+    #[inline]
+    fn subject_above<'l>(&self, line: &'l [u8]) -> Option<(u32, &'l [u8])> {
+        let subject = self.triples.last()?[0];
+        let text = self.terms.terms().get(subject as usize);
+        // A blank node's stored label is not the one that the file uses for it.
+        let same = line.get(text.len()) == Some(&b' ') && text[0] == b'<' && line.starts_with(text);
+        same.then(|| (subject, &line[text.len() + 1..]))
+    }
+
+    #[inline]
+    fn term(&mut self, word: &[u8]) -> Option<u32> {
+        let Some(label) = word.strip_prefix(b"_:") else {
+            return self.terms.intern_if(word, plain::is_iri_or_literal);
+        };
+        if !plain::is_label(label) {
+            return None;
+        }
+        self.scratch.clear();
+        self.scope.write_labelled(label, &mut self.scratch);
+        Some(self.terms.intern(&self.scratch))
+    }
+
+    fn without_graph<'l>(&mut self, rest: &'l [u8]) -> &'l [u8] {
+        let Some(space) = memrchr(b' ', rest) else { return rest };
+        let graph = &rest[space + 1..];
+        if graph.is_empty() || graph != self.graph {
+            if !plain::is_iri(graph) {
+                return rest;
+            }
+            graph.clone_into(&mut self.graph);
+        }
+        &rest[..space]
+    }
+
+    #[cold]
+    fn any_line(&mut self, line: &[u8]) -> Result<(), Error> {
+        if let Some(text) = line.utf8_chunks().next().filter(|text| !text.invalid().is_empty()) {
+            let column = text.valid().chars().count() as u64 + 1;
+            return Err(Error::syntax(1, column, "the text is not valid UTF-8"));
+        }
+        // A carriage return ends a line too, so there may be more than one triple here.
+        let triples: Result<Vec<Triple>, TurtleSyntaxError> = if self.has_graphs {
+            NQuadsParser::new().for_slice(line).map(|quad| quad.map(Quad::into)).collect()
+        } else {
+            NTriplesParser::new().for_slice(line).collect()
+        };
+        let at_fault =
+            |error: TurtleSyntaxError| Error::syntax(1, error.location().start.column + 1, error.message());
+        for Triple { subject, predicate, object } in triples.map_err(at_fault)? {
+            let triple = [subject.as_ref().into(), predicate.as_ref().into(), object.as_ref()].map(|term| {
+                self.scratch.clear();
+                match term {
+                    TermRef::BlankNode(node) => {
+                        self.scope.write_labelled(node.as_str().as_bytes(), &mut self.scratch);
+                    }
+                    other => write_text(other, &mut self.scratch),
+                }
+                self.terms.intern(&self.scratch)
+            });
+            self.triples.push(triple);
+        }
+        Ok(())
+    }
+}
+
+#[inline]
+fn first_word(text: &[u8]) -> Option<(&[u8], &[u8])> {
+    memchr(b' ', text).map(|space| (&text[..space], &text[space + 1..]))
+}

@@ -1,0 +1,280 @@
+//! Reads a command's input files, on as many threads as ask for chunks.
+//!
+//! A thread holds a file's lock only to claim its next part, and parses that part without it. A plain
+//! file of lines is claimed by offset, so that even the reading is parallel.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+
+use crate::compression::Counted;
+use crate::{Chunk, Compression, Error, Format, Piece, Pieces, Scope, lines};
+
+/// The text behind one chunk. The choice is measured in `journal/parsing.md`.
+const PIECE_BYTES: usize = 8 << 20;
+/// Small enough to be still in the core's cache when it is parsed.
+const BUFFER_BYTES: usize = 128 << 10;
+/// Beyond this many, skipped lines are only counted.
+const LISTED_LINES_MAX: usize = 10_000;
+
+/// What to do about a bad line of N-Triples or N-Quads. An error in another format is always refused,
+/// since it leaves the meaning of what follows in doubt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BadLines {
+    /// Stop, with its position.
+    Refuse,
+    /// Leave it out, and list it among the notices.
+    Skip,
+}
+
+/// Files being read. Blank nodes are scoped by the position of their file in the list.
+pub struct Source {
+    inputs: Vec<Input>,
+    bad_lines: BadLines,
+    piece_bytes: usize,
+    /// Every input before this one has been claimed to its end.
+    first_unfinished: AtomicUsize,
+    bytes_read: Arc<AtomicU64>,
+    failure: OnceLock<Error>,
+}
+
+struct Input {
+    path: PathBuf,
+    format: Format,
+    compression: Compression,
+    scope: Scope,
+    /// Unknown for a pipe.
+    bytes: Option<u64>,
+    unclaimed: Mutex<Unclaimed>,
+    /// The number of lines before some offsets. They are counted only when a line is bad.
+    lines_before: Mutex<BTreeMap<u64, u64>>,
+    skipped: Mutex<Skipped>,
+}
+
+enum Unclaimed {
+    Unopened,
+    Offsets(Range<u64>),
+    Stream(Box<Pieces<'static>>),
+    Nothing,
+}
+
+enum Part {
+    Offsets(Range<u64>),
+    Piece(Piece),
+}
+
+#[derive(Default)]
+struct Skipped {
+    count: u64,
+    listed: BTreeMap<u64, String>,
+}
+
+impl Source {
+    /// Checks that each of `paths` is there and of a known format. `-` is stdin.
+    pub fn open(paths: &[PathBuf], bad_lines: BadLines) -> Result<Self, Error> {
+        let open = |(index, path): (usize, &PathBuf)| Input::new(path, Scope::of_file(index));
+        Ok(Self {
+            inputs: paths.iter().enumerate().map(open).collect::<Result<_, _>>()?,
+            bad_lines,
+            piece_bytes: PIECE_BYTES,
+            first_unfinished: AtomicUsize::new(0),
+            bytes_read: Arc::default(),
+            failure: OnceLock::new(),
+        })
+    }
+
+    /// Makes each chunk of about `bytes` of N-Triples, rather than 8 MiB.
+    #[must_use]
+    pub fn with_piece_bytes(self, bytes: usize) -> Self {
+        Self { piece_bytes: bytes.max(1), ..self }
+    }
+
+    /// Parses some of the input on this thread. `None` says that the rest is with other threads, which may
+    /// yet fail. Once any call has failed, every later one gives that error.
+    pub fn next_chunk(&self) -> Result<Option<Chunk>, Error> {
+        loop {
+            if let Some(error) = self.failure.get() {
+                return Err(error.clone());
+            }
+            let Some((input, mut unclaimed)) = self.unfinished_input() else { return Ok(None) };
+            let part = self.claim(input, &mut unclaimed);
+            drop(unclaimed);
+            match part.and_then(|part| part.map(|part| self.parse(input, part)).transpose()) {
+                Ok(Some(chunk)) if !chunk.triples.is_empty() => return Ok(Some(chunk)),
+                Ok(_) => {}
+                Err(error) => drop(self.failure.set(input.explain(error))),
+            }
+        }
+    }
+
+    /// How much of the input has been read, unless some of it comes from a pipe.
+    pub fn fraction_read(&self) -> Option<f64> {
+        let bytes: u64 = self.inputs.iter().map(|input| input.bytes).sum::<Option<_>>()?;
+        Some(self.bytes_read.load(Relaxed) as f64 / bytes.max(1) as f64)
+    }
+
+    /// What the user must be told, once all is read: graph names dropped, and lines skipped.
+    pub fn notices(&self) -> Vec<String> {
+        let mut notices = Vec::new();
+        for input in &self.inputs {
+            let (name, skipped) = (name(&input.path), lock(&input.skipped));
+            notices.extend(input.format.notice().map(|notice| format!("{name}: {notice}")));
+            notices.extend(skipped.listed.values().map(|error| format!("skipped {error}")));
+            if skipped.count > 0 {
+                notices.push(format!("{name}: bad lines skipped: {}", skipped.count));
+            }
+        }
+        notices
+    }
+
+    /// The first input that has more and that no other thread is at; failing that, waits for one.
+    fn unfinished_input(&self) -> Option<(&Input, MutexGuard<'_, Unclaimed>)> {
+        let has_more = |(_, unclaimed): &(_, MutexGuard<_>)| !matches!(**unclaimed, Unclaimed::Nothing);
+        loop {
+            let first = self.first_unfinished.load(Relaxed);
+            let inputs = &self.inputs[first..];
+            let mut free = inputs.iter().filter_map(|input| Some((input, input.unclaimed.try_lock().ok()?)));
+            if let Some(found) = free.find(has_more) {
+                return Some(found);
+            }
+            let awaited = (inputs.first()?, lock(&inputs[0].unclaimed));
+            if has_more(&awaited) {
+                return Some(awaited);
+            }
+            self.first_unfinished.fetch_max(first + 1, Relaxed);
+        }
+    }
+
+    fn claim(&self, input: &Input, unclaimed: &mut Unclaimed) -> Result<Option<Part>, Error> {
+        match unclaimed {
+            Unclaimed::Unopened => *unclaimed = self.start(input)?,
+            Unclaimed::Offsets(rest) if !rest.is_empty() => {
+                let cut = rest.end.min(rest.start + self.piece_bytes as u64);
+                let end = cut + BufReader::new(input.read(cut..rest.end)?).skip_until(b'\n')? as u64;
+                return Ok(Some(Part::Offsets(std::mem::replace(&mut rest.start, end)..end)));
+            }
+            Unclaimed::Stream(pieces) => match pieces.next() {
+                Some(piece) => return Ok(Some(Part::Piece(piece?))),
+                None => *unclaimed = Unclaimed::Nothing,
+            },
+            _ => *unclaimed = Unclaimed::Nothing,
+        }
+        Ok(None)
+    }
+
+    fn start(&self, input: &Input) -> Result<Unclaimed, Error> {
+        let reader: Box<dyn Read + Send> = match input.bytes {
+            Some(bytes) if input.format.is_line_based() && input.compression == Compression::None => {
+                return Ok(Unclaimed::Offsets(0..bytes));
+            }
+            _ if is_stdin(&input.path) => Box::new(io::stdin()),
+            _ => Box::new(File::open(&input.path)?),
+        };
+        let stream = Counted { reader, bytes: self.bytes_read.clone() };
+        let pieces = Pieces::new(stream, input.format, input.compression, input.scope.clone());
+        Ok(Unclaimed::Stream(Box::new(pieces.with_piece_bytes(self.piece_bytes))))
+    }
+
+    fn parse(&self, input: &Input, part: Part) -> Result<Chunk, Error> {
+        let on_bad_line = |error: Error| match self.bad_lines {
+            BadLines::Refuse => Err(error),
+            BadLines::Skip => {
+                lock(&input.skipped).add(error.in_file(&name(&input.path)));
+                Ok(())
+            }
+        };
+        let offsets = match part {
+            Part::Piece(piece) => return piece.parse_with(on_bad_line),
+            Part::Offsets(offsets) => offsets,
+        };
+        self.bytes_read.fetch_add(offsets.end - offsets.start, Relaxed);
+        let text = BufReader::with_capacity(BUFFER_BYTES, input.read(offsets.clone())?);
+        lines::parse(text, input.format, &input.scope, |error| {
+            on_bad_line(error.after_lines(input.count_lines_before(offsets.start)?))
+        })
+    }
+}
+
+impl Input {
+    fn new(path: &Path, scope: Scope) -> Result<Self, Error> {
+        let unusable = |message: String| Error::unusable(message).in_file(&name(path));
+        let cannot_open =
+            |error| unusable(format!("cannot open it: {error}. Check its name and permissions"));
+        let bytes = match (!is_stdin(path)).then(|| path.metadata()).transpose().map_err(cannot_open)? {
+            Some(found) if found.is_dir() => {
+                return Err(unusable("it is a folder. Name the files in it".into()));
+            }
+            Some(found) if found.is_file() => {
+                Some(File::open(path).map(|_| found.len()).map_err(cannot_open)?)
+            }
+            _ => None,
+        };
+        let (format, compression) = Format::of_path(path)?;
+        Ok(Self {
+            path: path.to_owned(),
+            format,
+            compression,
+            scope,
+            bytes,
+            unclaimed: Mutex::new(Unclaimed::Unopened),
+            lines_before: Mutex::new([(0, 0)].into()),
+            skipped: Mutex::default(),
+        })
+    }
+
+    fn read(&self, offsets: Range<u64>) -> io::Result<impl Read + use<>> {
+        let mut file = File::open(&self.path)?;
+        file.seek(SeekFrom::Start(offsets.start))?;
+        Ok(file.take(offsets.end - offsets.start))
+    }
+
+    fn count_lines_before(&self, offset: u64) -> io::Result<u64> {
+        let mut known = lock(&self.lines_before);
+        let (&start, &(mut lines)) = known.range(..=offset).next_back().expect("offset 0 is known");
+        if start < offset {
+            let mut text = BufReader::with_capacity(BUFFER_BYTES, self.read(start..offset)?);
+            while text.skip_until(b'\n')? > 0 {
+                lines += 1;
+            }
+            known.insert(offset, lines);
+        }
+        Ok(lines)
+    }
+
+    fn explain(&self, error: Error) -> Error {
+        error.in_file(&name(&self.path)).with_advice(if self.format.is_line_based() {
+            "Mend the line, or pass --skip-bad-lines to leave out such lines"
+        } else {
+            "Mend the file there; it must be valid RDF 1.1, with a base for any relative IRI"
+        })
+    }
+}
+
+impl Skipped {
+    /// Keeps the first lines of the file, in whatever order they are found.
+    fn add(&mut self, error: Error) {
+        self.count += 1;
+        if let Error::Syntax { line, .. } = error {
+            self.listed.insert(line, error.to_string());
+        }
+        if self.listed.len() > LISTED_LINES_MAX {
+            self.listed.pop_last();
+        }
+    }
+}
+
+fn is_stdin(path: &Path) -> bool {
+    path == Path::new("-")
+}
+
+fn name(path: &Path) -> String {
+    if is_stdin(path) { "stdin".into() } else { path.display().to_string() }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no thread panicked while reading")
+}

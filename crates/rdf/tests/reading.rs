@@ -1,0 +1,215 @@
+//! What files and streams are read as, and what is said about bad ones.
+
+use std::io::{self, Read, Write};
+use std::path::PathBuf;
+
+use tessera_rdf::{
+    BadLines, Chunk, Compression, Error, Format, Piece, Pieces, Scope, Source, parse_document,
+};
+
+const RDF: &str = r#"xmlns:r="http://www.w3.org/1999/02/22-rdf-syntax-ns#" xmlns:e="e:""#;
+
+fn lines(chunk: &Chunk) -> Vec<String> {
+    chunk.iter().map(|triple| String::from_utf8(triple.join(&b' ')).unwrap()).collect()
+}
+
+fn pack(text: &[u8], compression: Compression) -> Vec<u8> {
+    match compression {
+        Compression::None => text.to_vec(),
+        Compression::Zstd => zstd::encode_all(text, 1).unwrap(),
+        Compression::Gzip => {
+            let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+            encoder.write_all(text).unwrap();
+            encoder.finish().unwrap()
+        }
+    }
+}
+
+/// The sorted triples and the notices of some files, read by four threads in tiny pieces.
+fn read(files: &[(&str, &[u8])], bad_lines: BadLines) -> Result<(Vec<String>, Vec<String>), Error> {
+    let folder = tempfile::tempdir().unwrap();
+    let paths: Vec<PathBuf> = files.iter().map(|(name, _)| folder.path().join(name)).collect();
+    for (path, (_, text)) in paths.iter().zip(files) {
+        std::fs::write(path, pack(text, Format::of_path(path)?.1)).unwrap();
+    }
+    let source = Source::open(&paths, bad_lines)?.with_piece_bytes(100);
+    let drain = || std::iter::from_fn(|| source.next_chunk().transpose()).collect::<Result<Vec<_>, _>>();
+    let chunks: Result<Vec<_>, _> = std::thread::scope(|scope| {
+        [(); 4].map(|()| scope.spawn(drain)).into_iter().map(|thread| thread.join().unwrap()).collect()
+    });
+    let mut triples: Vec<String> = chunks?.iter().flatten().flat_map(lines).collect();
+    triples.sort();
+    assert!(source.fraction_read() == Some(1.0) || triples.is_empty());
+    let folder = format!("{}/", folder.path().display());
+    Ok((triples, source.notices().iter().map(|notice| notice.replace(&folder, "")).collect()))
+}
+
+fn numbered(count: usize) -> Vec<String> {
+    (0..count).map(|number| format!("<e:s{number:04}> <e:p> \"{number}\"")).collect()
+}
+
+fn document(triples: &[String]) -> String {
+    triples.iter().map(|triple| format!("{triple} .\n")).collect()
+}
+
+#[test]
+fn terms_become_canonical() {
+    let cases = [
+        (r#""a"^^<http://www.w3.org/2001/XMLSchema#string>"#, r#""a""#),
+        (r#""a"@EN-gb"#, r#""a"@en-gb"#),
+        (r#""\u0041\U000000e9\'""#, r#""Aé'""#),
+        ("\"\t\\u000A\x01\"", r#""\t\n\u0001""#),
+        (r#""01"^^<e:\u0069nt>"#, r#""01"^^<e:int>"#),
+        (r"<http://e/\u00e9>", "<http://e/é>"),
+        ("_:a.b", "_:f0_a.b"),
+    ];
+    for (written, canonical) in cases {
+        for format in [Format::NTriples, Format::NQuads, Format::Turtle, Format::TriG] {
+            let chunk = parse_document(format!("<e:s> <e:p> {written} ."), format).unwrap();
+            assert_eq!(lines(&chunk), [format!("<e:s> <e:p> {canonical}")], "{format:?}");
+        }
+        let term = tessera_rdf::from_text(canonical.as_bytes()).unwrap();
+        assert_eq!(tessera_rdf::to_text(&term), canonical.as_bytes());
+    }
+}
+
+#[test]
+fn every_triple_is_read_once_in_every_format_and_compression() {
+    let triples = numbered(300);
+    for format in ["nt", "nq", "ttl", "trig"] {
+        for compression in ["", ".gz", ".zst"] {
+            let names = ["a", "b", "empty"].map(|name| format!("{name}.{format}{compression}"));
+            let texts = [document(&triples[..200]), document(&triples[200..]).trim_end().into(), "".into()];
+            let files: Vec<_> =
+                names.iter().zip(&texts).map(|(name, text)| (&**name, text.as_bytes())).collect();
+            assert_eq!(read(&files, BadLines::Refuse).unwrap().0, triples, "{format}{compression}");
+        }
+    }
+}
+
+#[test]
+fn blank_nodes_stay_within_their_file_and_graph_names_go() {
+    let xml = format!(r#"<r:Description {RDF} r:nodeID="x."><e:p><r:Description/></e:p></r:Description>"#);
+    let files = [
+        ("a.nq", "_:x <e:p> _:x <e:g> .\n_:f0_x <e:p> <e:o> _:g .".as_bytes()),
+        ("b.trig", b"<e:g> { _:x <e:p> [ <e:q> _:0 ] }"),
+        ("c.owl", xml.as_bytes()),
+    ];
+    let (triples, notices) = read(&files, BadLines::Refuse).unwrap();
+    let expected = [
+        "_:f0_f0_x <e:p> <e:o>",
+        "_:f0_x <e:p> _:f0_x",
+        "_:f1-0 <e:q> _:f1_0",
+        "_:f1_x <e:p> _:f1-0",
+        "_:f2.x._ <e:p> _:f2-0",
+    ];
+    assert_eq!(triples, expected);
+    assert!(matches!(&notices[..], [a, b] if a.starts_with("a.nq: graph names") && b.starts_with("b.trig")));
+}
+
+#[test]
+fn a_bad_line_is_refused_or_skipped_with_its_position() {
+    let too_long = format!("<e:s> <e:p> \"{}\" .", "a".repeat(17 << 20));
+    // (line, column)
+    let cases: [(&[u8], u64); 9] = [
+        (b"<e:s> <e:p> <relative> .", 13),
+        (b"<e:s> <e:p> <http://e/a b> .", 13),
+        (b"<e:s> <e:p> \"\\q\" .", 14),
+        (b"<e:s> <e:p> \"a\"@toolongtobeatag .", 17),
+        (b"<e:s> <e:p> \"a\xff\" .", 15),
+        (b"<e:s> <e:p> <<( <e:s> <e:p> <e:o> )>> .", 13),
+        (b"<e:s> <e:p> <e:o> <e:g> .", 19),
+        (b"\"s\" <e:p> <e:o> .", 1),
+        (too_long.as_bytes(), 1),
+    ];
+    let good = numbered(100);
+    for (bad, column) in cases {
+        let text = [document(&good[..70]).as_bytes(), bad, b"\n", document(&good[70..]).as_bytes()].concat();
+        for name in ["a.nt", "a.nt.zst"] {
+            let position = format!("{name}:71:{column}: ");
+            let error = read(&[(name, &text)], BadLines::Refuse).unwrap_err();
+            assert!(error.is_bad_input() && error.to_string().contains(&position), "{position}{error}");
+            let (triples, notices) = read(&[(name, &text)], BadLines::Skip).unwrap();
+            assert_eq!(triples, good);
+            assert!(notices.len() == 2 && notices[0].contains(&position), "{notices:?}");
+        }
+    }
+}
+
+#[test]
+fn hostile_and_broken_documents_are_refused() {
+    let laughs: String = (0..30).map(|n| format!("<!ENTITY e{} \"&e{n};&e{n};\">", n + 1)).collect();
+    let big_entity = format!("<!DOCTYPE r [<!ENTITY e \"{}\">]>", "a".repeat(100_000));
+    let cases = [
+        ("a.ttl", "<e:s> <e:p> <e:o> .\n<e:s> <e:p> <o> .".into(), ":2:13: "),
+        ("a.ttl", "<e:s> <e:p> <e:o> ;".into(), ":1:"),
+        ("a.ttl", format!("\n<e:s> <e:p> {}", "(".repeat(5000)), ":2:4109: brackets nest"),
+        ("a.ttl", format!("<e:s> <e:p> '''{}", "a".repeat(17 << 20)), "longer than 16 MiB"),
+        ("a.rdf", format!("<r:RDF {RDF}>\n\n<e:C r:about=\"a b\"/></r:RDF>"), ":3:2: "),
+        ("a.rdf", format!("<r:RDF {RDF}>\n<e:C r:about=\"e:a\"/>"), "cut short"),
+        ("a.rdf", "</a>".into(), ":1:1: "),
+        ("a.rdf", format!("<r:RDF {RDF}>{}", "<e:C><e:p>".repeat(3000)), "elements nest"),
+        ("a.rdf", format!("<r:RDF {RDF}>{}", "a".repeat(17 << 20)), "over 16 MiB"),
+        ("a.rdf", format!("<!DOCTYPE r [<!ENTITY e0 \"ha\">{laughs}]><e:C {RDF}/>"), "entities expand"),
+        ("a.rdf", format!("{big_entity}<e:C {RDF} e:p=\"{}\"/>", "&e;".repeat(1000)), "over 16 MiB"),
+        ("a.rdf", format!("<!DOCTYPE r [<!ENTITY e SYSTEM \"file:/x\">]><e:C {RDF} e:p=\"&e;\"/>"), "ENTITY"),
+        ("a.csv", String::new(), "unknown format"),
+    ];
+    for (name, text, expected) in cases {
+        let error = read(&[(name, text.as_bytes())], BadLines::Skip).unwrap_err();
+        assert!(error.is_bad_input() && error.to_string().contains(expected), "{expected}: {error}");
+    }
+}
+
+#[test]
+fn what_only_looks_hostile_is_read() {
+    let open = "(".repeat(5000);
+    let text = format!(
+        "# '{open}\n<e:{open}> <e:p> '', \"\\\"{open}\", '''a''b'{open}''', \"\"\"\"\"\", '#{open}' ."
+    );
+    assert_eq!(parse_document(text, Format::Turtle).unwrap().triples.len(), 5);
+    let text = format!(
+        "\u{feff}<!DOCTYPE r [<!ENTITY e \"e:\">]><r:Description {RDF} r:about=\"&e;s\" e:p=\"&lt;\"/>"
+    );
+    assert_eq!(lines(&parse_document(text, Format::RdfXml).unwrap()), [r#"<e:s> <e:p> "<""#]);
+}
+
+#[test]
+fn a_damaged_archive_is_bad_input_but_a_failed_read_is_not() {
+    struct Broken;
+    impl Read for Broken {
+        fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+            Err(io::ErrorKind::UnexpectedEof.into())
+        }
+    }
+    let outcome = |stream: &mut (dyn Read + Send), format, compression| {
+        Pieces::new(stream, format, compression, Scope::of_file(0))
+            .try_for_each(|piece| piece?.parse().map(drop))
+    };
+    let xml = format!("<r:RDF {RDF}>{}</r:RDF>", "<e:C/>".repeat(9));
+    let text = document(&numbered(9));
+    for (format, text) in [(Format::NTriples, &text), (Format::Turtle, &text), (Format::RdfXml, &xml)] {
+        for compression in [Compression::Gzip, Compression::Zstd] {
+            let packed = pack(text.as_bytes(), compression);
+            for mut start in (0..packed.len()).map(|bytes| &packed[..bytes]) {
+                assert!(!outcome(&mut start.chain(Broken), format, compression).unwrap_err().is_bad_input());
+                assert!(outcome(&mut start, format, compression).unwrap_err().is_bad_input());
+            }
+        }
+    }
+}
+
+#[test]
+fn pieces_mean_the_same_after_a_journey() {
+    let text = "_:a <e:p> <e:o> .\n".repeat(20);
+    for format in [Format::NTriples, Format::Turtle] {
+        let pieces = || {
+            let pieces = Pieces::new(text.as_bytes(), format, Compression::None, Scope::of_batch("night"));
+            pieces.with_piece_bytes(50).map(Result::unwrap)
+        };
+        assert!(pieces().count() > 3);
+        for (stayed, travelled) in pieces().zip(pieces()) {
+            assert_eq!(Piece::decode(&travelled.encode()).unwrap().parse(), stayed.parse());
+        }
+    }
+}
