@@ -1,0 +1,134 @@
+//! One reasoning problem, and the search for a smallest one on which a check fails.
+
+use std::fmt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use tessera_rdf::{Chunk, Interner};
+use tessera_reference::Closure;
+use tessera_rules::{RuleFile, RuleSet};
+
+/// Three terms in canonical text.
+pub type Triple = [String; 3];
+
+/// Rules, and triples that arrive in increments.
+#[derive(Clone, Debug)]
+pub struct Case {
+    /// What the case was drawn from. Checks draw their further choices from it, so that these survive shrinking.
+    pub seed: u64,
+    /// One Notation3 statement each.
+    pub rules: Vec<String>,
+    /// At least one, though any may be empty.
+    pub increments: Vec<Vec<Triple>>,
+}
+
+impl Case {
+    /// The rules as a user would give them.
+    pub fn rule_file(&self) -> RuleFile {
+        RuleFile { name: "case.n3".into(), text: self.rules.join("\n") }
+    }
+
+    /// The rules as a reasoner takes them.
+    pub fn rule_set(&self) -> RuleSet {
+        RuleSet::parse(&[self.rule_file()]).expect("valid rules")
+    }
+
+    /// All the triples.
+    pub fn triples(&self) -> Vec<Triple> {
+        self.increments.concat()
+    }
+
+    /// What the reference reasoner makes of them.
+    pub fn closure(&self) -> Closure {
+        Closure::of(&self.rule_set(), [&chunk(&self.triples())])
+    }
+
+    /// Each case that has one rule, triple or boundary between increments fewer.
+    fn smaller(&self) -> Vec<Self> {
+        let mut cases = Vec::new();
+        let mut change = |change: &dyn Fn(&mut Self)| {
+            cases.push(self.clone());
+            change(cases.last_mut().expect("just pushed"));
+        };
+        for rule in 0..self.rules.len() {
+            change(&|case| drop(case.rules.remove(rule)));
+        }
+        for (increment, triples) in self.increments.iter().enumerate() {
+            for triple in 0..triples.len() {
+                change(&|case| drop(case.increments[increment].remove(triple)));
+            }
+            if increment > 0 {
+                change(&|case| {
+                    let later = case.increments.remove(increment);
+                    case.increments[increment - 1].extend(later);
+                });
+            }
+        }
+        cases
+    }
+}
+
+impl fmt::Display for Case {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "# rules\n{}", self.rule_file().text)?;
+        for (number, triples) in self.increments.iter().enumerate() {
+            writeln!(formatter, "# increment {number}")?;
+            triples.iter().try_for_each(|triple| writeln!(formatter, "{} .", triple.join(" ")))?;
+        }
+        Ok(())
+    }
+}
+
+/// The triples as input for a reasoner.
+pub fn chunk(triples: &[Triple]) -> Chunk {
+    let mut terms = Interner::default();
+    let triples =
+        triples.iter().map(|triple| triple.each_ref().map(|term| terms.intern(term.as_bytes()))).collect();
+    Chunk { terms: terms.into_terms(), triples }
+}
+
+/// Compares sorted lists of lines, not sets, so that a duplicate is a difference too.
+pub fn compare(what: &str, expected: &[String], found: &[String]) -> Result<(), String> {
+    if expected == found {
+        return Ok(());
+    }
+    let missing = expected.iter().filter(|line| found.binary_search(line).is_err());
+    let extra = found.iter().filter(|line| expected.binary_search(line).is_err());
+    let repeated = found.windows(2).filter(|pair| pair[0] == pair[1]).map(|pair| &pair[0]);
+    let mut report = format!("{what}: {} lines expected, {} found", expected.len(), found.len());
+    report.extend(missing.take(8).map(|line| format!("\nmissing: {line}")));
+    report.extend(extra.take(8).map(|line| format!("\nextra: {line}")));
+    report.extend(repeated.take(8).map(|line| format!("\nrepeated: {line}")));
+    Err(report)
+}
+
+/// Runs `check` on the cases with the given seeds, or with those in `TESSERA_SEEDS` (`FROM..TO`).
+///
+/// # Panics
+/// With the first case that fails, shrunk until nothing more can be taken out.
+pub fn check_random_cases(seeds: std::ops::Range<u64>, check: impl Fn(&Case) -> Result<(), String>) {
+    let seeds = std::env::var("TESSERA_SEEDS").map_or(seeds, |range| {
+        let (from, to) = range.split_once("..").expect("TESSERA_SEEDS=FROM..TO");
+        from.parse().expect("a first seed")..to.parse().expect("a seed to stop at")
+    });
+    let failure = |case: &Case| match catch_unwind(AssertUnwindSafe(|| check(case))) {
+        Ok(outcome) => outcome.err(),
+        Err(_) => Some("it panicked".to_owned()),
+    };
+    for seed in seeds {
+        let mut case = Case::random(seed);
+        let Some(mut reason) = failure(&case) else { continue };
+        // Carry on from the last success rather than from the start, until a whole pass has had none.
+        let (mut next, mut tried) = (0, 0);
+        let mut candidates = case.smaller();
+        while tried < candidates.len() {
+            next %= candidates.len();
+            if let Some(still) = failure(&candidates[next]) {
+                (case, reason, tried) = (candidates.swap_remove(next), still, 0);
+                candidates = case.smaller();
+            } else {
+                (next, tried) = (next + 1, tried + 1);
+            }
+        }
+        panic!("TESSERA_SEEDS={seed}..{} fails, and shrinks to\n{case}\n{reason}", seed + 1);
+    }
+}

@@ -1,0 +1,81 @@
+//! The reference reasoner against the definition, and the random cases against being dull.
+
+use std::cell::Cell;
+
+use tessera_conformance::{Case, check_random_cases, chunk, compare, naive};
+use tessera_reference::{Closure, Form, Reasoner};
+use tessera_rules::{RuleSet, SAME_AS};
+
+fn check_both_forms(case: &Case, expanded: &[String]) -> Result<(), String> {
+    let closure = case.closure();
+    compare("expanded", expanded, &closure.sorted_lines(Form::Expanded))?;
+    let canonical = if case.rule_set().equality { &naive::canonical(expanded) } else { expanded };
+    compare("canonical", canonical, &closure.sorted_lines(Form::Canonical))
+}
+
+#[test]
+fn the_reference_equals_naive_evaluation() {
+    let (tried, compared) = (Cell::new(0), Cell::new(0));
+    check_random_cases(0..2000, |case| {
+        tried.update(|count| count + 1);
+        let rules = case.rule_file().rules().unwrap();
+        let Some(expanded) = naive::closure(&rules, &case.triples(), 200) else { return Ok(()) };
+        compared.update(|count| count + 1);
+        check_both_forms(case, &expanded)
+    });
+    assert!(compared.get() * 2 >= tried.get(), "only {compared:?} cases were small enough");
+}
+
+/// This reaches the cases whose cliques are too big for naive evaluation.
+#[test]
+fn rewriting_equals_applying_the_four_rules_of_equality() {
+    check_random_cases(0..2000, |case| {
+        // When nearly all terms are equal, the four rules take seconds.
+        if case.closure().count(Form::Expanded) > 3000 {
+            return Ok(());
+        }
+        let as_written = RuleSet { rules: case.rule_file().rules().unwrap(), equality: false };
+        let plain = Closure::of(&as_written, [&chunk(&case.triples())]);
+        check_both_forms(case, &plain.sorted_lines(Form::Expanded))
+    });
+}
+
+#[test]
+fn random_cases_derive_deeply_merge_late_and_rename_the_vocabulary() {
+    let (mut deep, mut merging_late, mut renaming, mut collapsing) = (0, 0, 0, 0);
+    for case in (0..1000).map(Case::random) {
+        let (rules, triples) = (case.rule_set(), chunk(&case.triples()));
+        let mut reasoner = Reasoner::new(&rules);
+        reasoner.load(&triples);
+        let mut rounds = 0;
+        let closure = reasoner.close(|_| rounds += 1);
+        let members = |closure: &Closure| {
+            let mut lines = closure.sorted_lines(Form::Canonical);
+            lines.retain(
+                |line| matches!(naive::terms(line), [x, SAME_AS, y] if x != y && !y.starts_with('"')),
+            );
+            lines
+        };
+        let asserted = members(&Closure::of(&RuleSet { rules: Vec::new(), ..rules }, [&triples]));
+        let members = if rules.equality { members(&closure) } else { Vec::new() };
+        deep += usize::from(rounds >= 4);
+        merging_late += usize::from(members.len() > asserted.len());
+        renaming += usize::from(members.iter().any(|line| line.matches("www.w3.org").count() > 1));
+        collapsing += usize::from(members.len() * 2 > triples.terms.len());
+    }
+    let counts =
+        format!("{deep} deep, {merging_late} merging late, {renaming} renaming, {collapsing} collapsing");
+    assert!(deep > 400 && merging_late > 150 && renaming > 50 && collapsing < 200, "{counts}");
+}
+
+/// With any work for each pair of members this would not end.
+#[test]
+fn fifty_thousand_terms_that_share_a_key_are_one_clique() {
+    let rules = RuleSet::parse(&tessera_rules::RuleFile::resolve("owl-horst").unwrap()).unwrap();
+    let key = |member| [format!("<x:{member}>"), "<x:key>".into(), "\"1\"".into()];
+    let mut triples: Vec<_> = (0..50_000).map(key).collect();
+    let unique = "<http://www.w3.org/2002/07/owl#InverseFunctionalProperty>";
+    triples.push(["<x:key>", "<http://www.w3.org/1999/02/22-rdf-syntax-ns#type>", unique].map(String::from));
+    // The schema, the key, the canonical member's equality with itself, and the other members.
+    assert_eq!(Closure::of(&rules, [&chunk(&triples)]).count(Form::Canonical), 3 + 49_999);
+}

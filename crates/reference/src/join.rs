@@ -1,0 +1,75 @@
+//! Applies one rule by backtracking. There is no plan: each step takes the atom with the fewest matches.
+
+use tessera_rules::Test;
+
+use crate::facts::{Facts, Pattern};
+use crate::reasoner::Known;
+use crate::{Fact, Term};
+
+/// Three positions in a rule's [`NumberedRule::values`].
+pub(crate) type Atom = [usize; 3];
+
+/// A rule in which a constant is just a variable that has its value from the start.
+pub(crate) struct NumberedRule {
+    /// `None` for each variable, followed by the constants.
+    pub values: Vec<Option<Term>>,
+    pub body: Vec<Atom>,
+    pub tests: Vec<Test>,
+    pub head: Vec<Atom>,
+}
+
+impl NumberedRule {
+    /// Adds to `known` what follows from premises in `all`, at least one of which is in `delta` too.
+    pub fn apply(&self, delta: &Facts, all: &Facts, known: &mut Known) {
+        let mut values = self.values.clone();
+        if self.body.is_empty() {
+            self.conclude(&values, known);
+        }
+        for recent in 0..self.body.len() {
+            let mut goals: Vec<_> = self.body.iter().map(|&atom| (atom, all)).collect();
+            goals[recent].1 = delta;
+            self.solve(&mut goals, &mut values, known);
+        }
+    }
+
+    /// Concludes the head for each way of matching every goal's atom in its facts. Leaves `values` as they were.
+    fn solve(&self, goals: &mut [(Atom, &Facts)], values: &mut [Option<Term>], known: &mut Known) {
+        let pattern = |atom: Atom| -> Pattern { atom.map(|slot| values[slot]) };
+        let choices = goals.iter().map(|&(atom, facts)| facts.matching(pattern(atom))).enumerate();
+        let Some((chosen, matches)) = choices.min_by_key(|(_, matches)| matches.len()) else {
+            return self.conclude(values, known);
+        };
+        goals.swap(0, chosen);
+        let atom = goals[0].0;
+        let before = pattern(atom);
+        for fact in matches {
+            // Its rewritten form will have its turn. Skipping it is what makes 50,000 terms that share a key
+            // cost 50,000 steps, and not their square.
+            if known.cliques.is_outdated(fact) {
+                continue;
+            }
+            // A variable that is in the atom twice gets its value once, and is then compared.
+            if (0..3).all(|position| *values[atom[position]].get_or_insert(fact[position]) == fact[position])
+            {
+                self.solve(&mut goals[1..], values, known);
+            }
+            (0..3).for_each(|position| values[atom[position]] = before[position]);
+        }
+    }
+
+    fn conclude(&self, values: &[Option<Term>], known: &mut Known) {
+        let value = |slot: usize| values[slot].expect("the body binds every variable");
+        let holds = |test: &Test| match *test {
+            Test::Resource(variable) => known.is_resource(value(variable)),
+            // Two members of a clique count as one term here. That loses nothing: all that such a rule
+            // may conclude is that they are equal.
+            Test::Different(a, b) => value(a) != value(b),
+        };
+        if self.tests.iter().all(holds) {
+            for atom in &self.head {
+                let fact: Fact = atom.map(value);
+                known.add(fact);
+            }
+        }
+    }
+}

@@ -1,0 +1,22 @@
+//! The reference reasoner: one thread, everything in memory, and short enough to check by eye.
+//!
+//! It is what "exact" is measured against, so it shares no planning, join or equality code with the engine,
+//! and knows no rule by name or shape. Start with [`Reasoner::close`].
+
+mod cliques;
+mod closure;
+mod facts;
+mod join;
+mod reasoner;
+
+pub use closure::{Closure, Form};
+pub use reasoner::Reasoner;
+
+/// A term's position in the reasoner's table of terms.
+type Term = u32;
+
+/// Subject, predicate and object.
+type Fact = [Term; 3];
+
+/// `owl:sameAs` is numbered first, so it represents any clique that it joins.
+const SAME_AS: Term = 0;
