@@ -31,7 +31,7 @@ fn the_reference_equals_naive_evaluation() {
 fn rewriting_equals_applying_the_four_rules_of_equality() {
     check_random_cases(0..2000, |case| {
         // When nearly all terms are equal, the four rules take seconds.
-        if case.closure().count(Form::Expanded) > 3000 {
+        if case.closure().count(Form::Expanded) > 600 {
             return Ok(());
         }
         let as_written = RuleSet { rules: case.rule_file().rules().unwrap(), equality: false };

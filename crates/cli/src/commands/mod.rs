@@ -2,11 +2,15 @@
 
 mod completions;
 mod generate;
+mod problem;
+mod reference;
 
 /// A distributed reasoner: computes every fact that a rule set implies over an RDF graph.
 #[derive(clap::Parser)]
 #[command(name = "tessera", version)]
 pub enum Command {
+    /// Compute a closure with the plain single-threaded reasoner that the engine is checked against
+    Reference(reference::Args),
     /// Write a synthetic graph of universities and biology as N-Triples
     Generate(generate::Args),
     /// Print a script that completes these commands in a shell
@@ -17,6 +21,7 @@ impl Command {
     /// Carries the command out.
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Reference(args) => reference::run(args),
             Self::Generate(args) => generate::run(args),
             Self::Completions(args) => completions::run(args),
         }

@@ -1,0 +1,44 @@
+//! The arguments that `reason` and `reference` share, so that either can stand in for the other.
+
+use std::path::PathBuf;
+
+use tessera_rdf::{BadLines, Source};
+use tessera_rules::{RuleFile, RuleSet};
+
+use crate::exit::bad_input;
+
+#[derive(clap::Args)]
+pub struct Problem {
+    /// RDF files (.nt, .ttl, .nq, .trig, .rdf or .owl, perhaps .gz or .zst), or - for N-Triples on stdin
+    #[arg(required = true, value_name = "INPUT")]
+    inputs: Vec<PathBuf>,
+    /// Where to write the closure, as N-Triples
+    #[arg(short, long, value_name = "FILE", default_value = "-")]
+    pub output: PathBuf,
+    /// rdfs, equality, owl-horst or an .n3 file; may be repeated
+    #[arg(long, value_name = "RULES", default_value = "owl-horst")]
+    rules: Vec<String>,
+    /// Write each clique of equal terms as one member, not as all of them
+    #[arg(long)]
+    pub canonical: bool,
+    /// Write only the number of lines
+    #[arg(long)]
+    pub count: bool,
+    /// Write only the fingerprint of the canonical form (after the number, with --count); it treats all blank
+    /// nodes alike
+    #[arg(long)]
+    pub fingerprint: bool,
+    /// Leave out and list the bad lines of N-Triples and N-Quads, rather than refuse the file
+    #[arg(long)]
+    skip_bad_lines: bool,
+}
+
+impl Problem {
+    pub fn rules(&self) -> anyhow::Result<RuleSet> {
+        RuleFile::resolve_all(&self.rules).and_then(|files| RuleSet::parse(&files)).map_err(bad_input)
+    }
+
+    pub fn source(&self) -> anyhow::Result<Source> {
+        Ok(Source::open(&self.inputs, if self.skip_bad_lines { BadLines::Skip } else { BadLines::Refuse })?)
+    }
+}
