@@ -45,6 +45,16 @@ pub struct Init {
     pub segment_copies: Option<usize>,
 }
 
+/// Sent with `PUT /admin/copies`. What is left out stays as it is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct CopyCounts {
+    /// Copies of a batch.
+    pub batch: Option<usize>,
+    /// Copies of a segment.
+    pub segment: Option<usize>,
+}
+
 /// A built-in rule set, or a user's rule file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RuleSet {

@@ -32,6 +32,8 @@ pub struct Status {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct NodeStatus {
+    /// Its number, by which an operator names it.
+    pub id: u32,
     /// The `HOST:PORT` at which clients reach it.
     pub address: String,
     /// The machine that it is on.
@@ -40,6 +42,8 @@ pub struct NodeStatus {
     pub workers: usize,
     /// Whether it has been heard from lately.
     pub live: bool,
+    /// Whether it has been silent for so long that its copies are being made anew.
+    pub gone: bool,
     /// Whether it votes on the catalog.
     pub voter: bool,
     /// Whether it leads the catalog, and so coordinates runs.

@@ -20,17 +20,23 @@ pub struct RuleFile {
 impl RuleFile {
     /// The files that one `--rules` argument stands for: `rdfs`, `equality`, `owl-horst` or a path.
     pub fn resolve(argument: &str) -> Result<Vec<Self>, RuleError> {
-        let built_in = match argument {
+        if let Some(files) = Self::built_in_set(argument) {
+            return Ok(files);
+        }
+        let text = std::fs::read_to_string(argument)
+            .map_err(|cause| RuleError::Unreadable { name: argument.to_owned(), cause })?;
+        Ok(vec![Self { name: argument.to_owned(), text }])
+    }
+
+    /// The files of the built-in set `name`, if there is one.
+    pub fn built_in_set(name: &str) -> Option<Vec<Self>> {
+        let files = match name {
             "rdfs" => &[RDFS][..],
             "equality" => &[EQUALITY],
             "owl-horst" => &[RDFS, EQUALITY, OWL_HORST],
-            path => {
-                let text = std::fs::read_to_string(path)
-                    .map_err(|cause| RuleError::Unreadable { name: path.to_owned(), cause })?;
-                return Ok(vec![Self { name: path.to_owned(), text }]);
-            }
+            _ => return None,
         };
-        Ok(built_in.iter().copied().map(Self::built_in).collect())
+        Some(files.iter().copied().map(Self::built_in).collect())
     }
 
     /// The files for all `--rules` arguments, each once. No arguments mean `owl-horst`.
