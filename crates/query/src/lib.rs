@@ -11,6 +11,7 @@ mod names;
 mod owner;
 mod search;
 mod shards;
+pub mod sparql;
 mod statistics;
 
 pub use closure::{Closure, View};

@@ -44,7 +44,7 @@ impl Estimate {
 
 impl Closure {
     /// An estimate for each of `patterns`, in one round trip at most.
-    pub fn estimates(&self, patterns: &[[Option<Id>; 3]]) -> Result<Vec<Estimate>> {
+    pub(crate) fn estimates(&self, patterns: &[[Option<Id>; 3]]) -> Result<Vec<Estimate>> {
         let mut estimates: Vec<_> = patterns
             .iter()
             .map(|pattern| self.guess(*pattern).or(self.memory.estimates.get(pattern)))

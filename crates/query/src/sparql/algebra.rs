@@ -1,0 +1,196 @@
+//! Questions about a parsed query that need no data.
+
+use std::collections::HashSet;
+
+use oxrdf::Variable;
+use spargebra::{
+    algebra::{
+        AggregateExpression, Expression, Function, GraphPattern, OrderExpression,
+        PropertyPathExpression as Path,
+    },
+    term::{NamedNodePattern, TermPattern, TriplePattern},
+};
+
+/// Any part of a query.
+#[derive(Clone, Copy)]
+pub(super) enum Part<'a> {
+    Pattern(&'a GraphPattern),
+    Expression(&'a Expression),
+    Path(&'a Path),
+}
+
+impl<'a> Part<'a> {
+    /// This part and all within it, each with its depth.
+    pub fn descendants(self) -> impl Iterator<Item = (Self, usize)> {
+        let mut stack = vec![(self, 0)];
+        std::iter::from_fn(move || {
+            let (part, depth) = stack.pop()?;
+            stack.extend(part.children().into_iter().map(|child| (child, depth + 1)));
+            Some((part, depth))
+        })
+    }
+
+    /// Every variable that is used or bound anywhere within.
+    pub fn mentioned(self) -> HashSet<&'a Variable> {
+        let mut variables = HashSet::new();
+        for (part, _) in self.descendants() {
+            match part {
+                Self::Expression(Expression::Variable(variable) | Expression::Bound(variable))
+                | Self::Pattern(GraphPattern::Extend { variable, .. }) => variables.extend([variable]),
+                Self::Pattern(
+                    leaf @ (GraphPattern::Bgp { .. }
+                    | GraphPattern::Path { .. }
+                    | GraphPattern::Values { .. }
+                    | GraphPattern::Group { .. }),
+                ) => variables.extend(in_scope(leaf)),
+                _ => {}
+            }
+        }
+        variables
+    }
+
+    /// Whether it may give two results for the same solution.
+    pub fn is_volatile(self) -> bool {
+        use Function::{BNode, Rand, StrUuid, Uuid};
+        let volatile = |part| {
+            matches!(part, Self::Expression(Expression::FunctionCall(Rand | Uuid | StrUuid | BNode, _)))
+        };
+        self.descendants().any(|(part, _)| volatile(part))
+    }
+
+    fn children(self) -> Vec<Self> {
+        match self {
+            Self::Pattern(pattern) => pattern_children(pattern),
+            Self::Expression(Expression::Exists(pattern)) => vec![Self::Pattern(pattern)],
+            Self::Expression(expression) => operands(expression).into_iter().map(Self::Expression).collect(),
+            Self::Path(Path::NamedNode(_) | Path::NegatedPropertySet(_)) => Vec::new(),
+            Self::Path(Path::Sequence(left, right) | Path::Alternative(left, right)) => {
+                vec![Self::Path(left), Self::Path(right)]
+            }
+            Self::Path(
+                Path::Reverse(path) | Path::ZeroOrMore(path) | Path::OneOrMore(path) | Path::ZeroOrOne(path),
+            ) => {
+                vec![Self::Path(path)]
+            }
+        }
+    }
+}
+
+fn pattern_children(pattern: &GraphPattern) -> Vec<Part<'_>> {
+    use GraphPattern::*;
+    let (patterns, expressions): (Vec<&GraphPattern>, Vec<&Expression>) = match pattern {
+        Bgp { .. } | Values { .. } => return Vec::new(),
+        Path { path, .. } => return vec![Part::Path(path)],
+        Join { left, right } | Union { left, right } | Minus { left, right } => {
+            (vec![left, right], Vec::new())
+        }
+        LeftJoin { left, right, expression } => (vec![left, right], expression.iter().collect()),
+        Filter { inner, expr: expression } | Extend { inner, expression, .. } => {
+            (vec![inner], vec![expression])
+        }
+        OrderBy { inner, expression } => {
+            let keys = expression.iter().map(|(OrderExpression::Asc(key) | OrderExpression::Desc(key))| key);
+            (vec![inner], keys.collect())
+        }
+        Group { inner, aggregates, .. } => {
+            let arguments = aggregates.iter().filter_map(|(_, aggregate)| match aggregate {
+                AggregateExpression::CountSolutions { .. } => None,
+                AggregateExpression::FunctionCall { expr, .. } => Some(expr),
+            });
+            (vec![inner], arguments.collect())
+        }
+        Graph { inner, .. }
+        | Service { inner, .. }
+        | Project { inner, .. }
+        | Distinct { inner }
+        | Reduced { inner }
+        | Slice { inner, .. } => (vec![inner], Vec::new()),
+    };
+    patterns.into_iter().map(Part::Pattern).chain(expressions.into_iter().map(Part::Expression)).collect()
+}
+
+/// Lists the operands of `$expression` through whichever kind of reference it is.
+macro_rules! operands {
+    ($expression:expr) => {{
+        use Expression::*;
+        match $expression {
+            NamedNode(_) | Literal(_) | Variable(_) | Bound(_) | Exists(_) => Vec::new(),
+            UnaryPlus(a) | UnaryMinus(a) | Not(a) => vec![a as _],
+            Or(a, b)
+            | And(a, b)
+            | Equal(a, b)
+            | SameTerm(a, b)
+            | Greater(a, b)
+            | GreaterOrEqual(a, b)
+            | Less(a, b)
+            | LessOrEqual(a, b)
+            | Add(a, b)
+            | Subtract(a, b)
+            | Multiply(a, b)
+            | Divide(a, b) => {
+                vec![a as _, b as _]
+            }
+            If(a, b, c) => vec![a as _, b as _, c as _],
+            In(a, list) => [a as _].into_iter().chain(list).collect(),
+            Coalesce(list) | FunctionCall(_, list) => list.into_iter().collect(),
+        }
+    }};
+}
+
+fn operands(expression: &Expression) -> Vec<&Expression> {
+    operands!(expression)
+}
+
+pub(super) fn operands_mut(expression: &mut Expression) -> Vec<&mut Expression> {
+    operands!(expression)
+}
+
+/// The variables that a solution of `pattern` may bind.
+pub(super) fn in_scope(pattern: &GraphPattern) -> HashSet<&Variable> {
+    let mut variables = HashSet::new();
+    pattern.on_in_scope_variable(|variable| variables.extend([variable]));
+    variables
+}
+
+/// Variables that every solution of `pattern` binds.
+pub(super) fn certain(pattern: &GraphPattern) -> HashSet<&Variable> {
+    use GraphPattern::*;
+    match pattern {
+        Bgp { .. } | Path { .. } => in_scope(pattern),
+        Join { left, right } => &certain(left) | &certain(right),
+        Union { left, right } => &certain(left) & &certain(right),
+        Values { variables, bindings } => {
+            let always = |&(column, _): &(usize, _)| bindings.iter().all(|row| row[column].is_some());
+            variables.iter().enumerate().filter(always).map(|(_, variable)| variable).collect()
+        }
+        Project { inner, variables } | Group { inner, variables, .. } => {
+            &certain(inner) & &variables.iter().collect()
+        }
+        LeftJoin { left: inner, .. }
+        | Minus { left: inner, .. }
+        | Filter { inner, .. }
+        | Extend { inner, .. }
+        | OrderBy { inner, .. }
+        | Distinct { inner }
+        | Reduced { inner }
+        | Slice { inner, .. } => certain(inner),
+        Graph { .. } | Service { .. } => HashSet::new(),
+    }
+}
+
+/// The operands of a tree of `&&`.
+pub(super) fn conjuncts(expression: &Expression) -> Vec<&Expression> {
+    match expression {
+        Expression::And(left, right) => [conjuncts(left), conjuncts(right)].concat(),
+        _ => vec![expression],
+    }
+}
+
+/// Subject, predicate and object, as one type.
+pub(super) fn positions(triple: &TriplePattern) -> [TermPattern; 3] {
+    let predicate = match &triple.predicate {
+        NamedNodePattern::NamedNode(iri) => iri.clone().into(),
+        NamedNodePattern::Variable(variable) => variable.clone().into(),
+    };
+    [triple.subject.clone(), predicate, triple.object.clone()]
+}

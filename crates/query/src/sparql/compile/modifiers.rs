@@ -1,0 +1,152 @@
+//! Projection, grouping, ordering, DISTINCT and LIMIT: the parts that always start from nothing.
+
+use std::mem::take;
+
+use oxrdf::Variable;
+use spargebra::algebra::{AggregateExpression, AggregateFunction, GraphPattern, OrderExpression};
+
+use super::{Compiler, Line, Vars};
+use crate::{
+    Error,
+    error::Result,
+    sparql::{
+        algebra::in_scope,
+        plan::{Aggregate, Source, Step},
+    },
+};
+
+impl Compiler<'_> {
+    /// A plan for `pattern` by itself. Unless `counted`, it does not matter how often a solution comes.
+    pub(super) fn alone<'q>(&mut self, pattern: &'q GraphPattern, counted: bool) -> Result<Line<'q>> {
+        let mut line;
+        match pattern {
+            GraphPattern::Values { variables, bindings } => line = self.values(variables, bindings),
+            GraphPattern::Project { inner, variables } => {
+                line = self.alone(inner, counted)?;
+                Self::keep_only(&mut line, &self.variables(variables), counted);
+            }
+            GraphPattern::Distinct { inner } | GraphPattern::Reduced { inner } => {
+                line = self.alone(inner, false)?;
+                Self::distinct(&mut line);
+            }
+            GraphPattern::OrderBy { inner, expression } => {
+                line = self.alone(inner, counted)?;
+                let mut keys = Vec::new();
+                for order @ (OrderExpression::Asc(key) | OrderExpression::Desc(key)) in expression {
+                    keys.push((self.operand(&mut line, key)?, matches!(order, OrderExpression::Desc(_))));
+                }
+                line.spell(keys.iter().map(|&(key, _)| key).collect());
+                line.steps =
+                    vec![Step::Source(Source::Sort { input: take(&mut line.steps), keys, needed: None })];
+            }
+            GraphPattern::Slice { inner, start, length } => {
+                line = self.alone(inner, true)?;
+                if let [Step::Source(Source::Sort { needed, .. })]
+                | [Step::Source(Source::Sort { needed, .. }), Step::Forget { .. }] = &mut line.steps[..]
+                {
+                    *needed = length.map(|length| length.saturating_add(*start));
+                }
+                line.spell(line.maybe.clone());
+                let slice = Source::Slice { input: take(&mut line.steps), offset: *start, limit: *length };
+                line.steps = vec![Step::Source(slice)];
+            }
+            GraphPattern::Group { inner, variables, aggregates } => {
+                line = self.group(inner, variables, aggregates)?
+            }
+            _ => {
+                line = Line::default();
+                self.append(&mut line, pattern)?;
+            }
+        }
+        Ok(line)
+    }
+
+    pub(super) fn keep_only(line: &mut Line, kept: &Vars, counted: bool) {
+        let forgotten = &line.maybe - kept;
+        if forgotten.is_empty() {
+            return;
+        }
+        let last = match &mut line.steps[..] {
+            [.., Step::Match(last)] => Some((last, None)),
+            [.., Step::Match(last), Step::Spell(_), Step::RequireIri(predicate)] => {
+                Some((last, Some(*predicate)))
+            }
+            _ => None,
+        };
+        if let Some((last, still_needed)) = last {
+            let matched =
+                last.patterns.iter().flat_map(|(places, _)| places).filter_map(|place| place.variable());
+            let matched = matched.filter(|&variable| Some(variable) != still_needed);
+            last.folded = (&matched.collect::<Vars>() & &forgotten).into_iter().collect();
+        }
+        line.steps.push(Step::Forget { variables: forgotten.into_iter().collect(), counted });
+        for known in [&mut line.maybe, &mut line.certain, &mut line.told_apart, &mut line.spelled] {
+            known.retain(|variable| kept.contains(variable));
+        }
+    }
+
+    /// Two keys stand for the same terms or for none in common, so only a variable that may hold a key in one
+    /// row and a term in another needs spelling out.
+    pub(super) fn distinct(line: &mut Line) {
+        line.spell(line.told_apart.clone());
+        let variables = line.maybe.iter().copied().collect();
+        line.steps = vec![Step::Source(Source::Distinct { input: take(&mut line.steps), variables })];
+    }
+
+    fn group<'q>(
+        &mut self,
+        inner: &'q GraphPattern,
+        keys: &[Variable],
+        calls: &[(Variable, AggregateExpression)],
+    ) -> Result<Line<'q>> {
+        let (mut line, keys) = (self.alone(inner, true)?, self.variables(keys));
+        let mut aggregates = Vec::new();
+        for (output, call) in calls {
+            let (function, arguments, distinct) = match call {
+                AggregateExpression::CountSolutions { distinct: false } => {
+                    (AggregateFunction::Count, Vec::new(), false)
+                }
+                AggregateExpression::CountSolutions { distinct: true } => (
+                    AggregateFunction::Count,
+                    (&self.variables(in_scope(inner)) - &keys).into_iter().collect(),
+                    true,
+                ),
+                AggregateExpression::FunctionCall { name: AggregateFunction::Custom(name), .. } => {
+                    return Err(Error::BadQuery(format!("the aggregate {name} is not supported")));
+                }
+                AggregateExpression::FunctionCall { name, expr, distinct } => {
+                    let argument = self.operand(&mut line, expr)?;
+                    let every_row =
+                        *name == AggregateFunction::Count && !distinct && line.certain.contains(&argument);
+                    (name.clone(), if every_row { Vec::new() } else { vec![argument] }, *distinct)
+                }
+            };
+            let of_solutions = matches!(call, AggregateExpression::CountSolutions { .. });
+            aggregates.push(Aggregate {
+                output: self.variable(output),
+                function,
+                arguments,
+                of_solutions,
+                distinct,
+            });
+        }
+
+        // A group whose key is a clique stands for one group for each member, all with the same aggregates.
+        // Counting distinct values needs only the sizes of their cliques.
+        let arguments: Vars = aggregates.iter().flat_map(|aggregate| aggregate.arguments.clone()).collect();
+        let by_size = aggregates.iter().all(|it| it.distinct && it.function == AggregateFunction::Count);
+        Self::keep_only(&mut line, &(&keys | &arguments), !by_size);
+        line.spell(&line.told_apart | &if by_size { &arguments & &keys } else { arguments });
+
+        let outputs: Vars = aggregates.iter().map(|aggregate| aggregate.output).collect();
+        let group = Source::Group { input: line.steps, keys: keys.iter().copied().collect(), aggregates };
+        Ok(Line {
+            steps: vec![Step::Source(group)],
+            maybe: &(&line.maybe & &keys) | &outputs,
+            certain: &line.certain & &keys,
+            told_apart: &(&line.told_apart & &keys) | &outputs,
+            spelled: &(&line.spelled & &keys) | &outputs,
+            ..Line::default()
+        })
+    }
+}

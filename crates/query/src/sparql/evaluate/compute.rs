@@ -1,0 +1,84 @@
+//! Evaluates an expression for a batch of rows: first each of its inputs, then its formula.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use oxrdf::{Literal, Term};
+
+use super::Evaluator;
+use crate::{
+    error::Result,
+    sparql::{
+        budget::Held,
+        function::Arguments,
+        plan::{Computation, Input},
+        row::{Row, Var},
+    },
+};
+
+/// One result for each row, and the memory that they take.
+type Column<'a> = (Vec<Option<Term>>, Held<'a>);
+
+impl<'a> Evaluator<'a> {
+    pub(super) fn compute(&self, computation: &Computation, rows: &[Row]) -> Result<Column<'a>> {
+        let (mut arguments, mut inputs_held) = (vec![Arguments::new(); rows.len()], Vec::new());
+        for input in &computation.inputs {
+            let (column, held) = self.input(input, rows)?;
+            arguments.iter_mut().zip(column).for_each(|(arguments, term)| arguments.push(term));
+            inputs_held.push(held);
+        }
+        let largest = arguments.iter().map(|arguments| computation.formula.result_bytes_max(arguments)).max();
+        let _being_made = self.budget.hold(largest.unwrap_or(0))?;
+        let (mut results, mut held) = (Vec::with_capacity(rows.len()), self.budget.hold(0)?);
+        computation.formula.apply(arguments, |result| {
+            held.grow(bytes(result))?;
+            results.push(result.cloned());
+            // One result can take long, as with a large regular expression.
+            self.budget.proceed()
+        })?;
+        assert_eq!(results.len(), rows.len(), "a formula has a result for each row");
+        Ok((results, held))
+    }
+
+    fn input(&self, input: &Input, rows: &[Row]) -> Result<Column<'a>> {
+        let value = |row: &Row, variable: &Var| row.values[*variable].term().map(|term| term.parsed());
+        let found = match input {
+            Input::Computed(computation) => return self.compute(computation, rows),
+            Input::Exists(plan) => self.extensible(plan, rows)?,
+            _ => Vec::new(),
+        };
+        let (mut column, mut held) = (Vec::with_capacity(rows.len()), self.budget.hold(0)?);
+        for (position, row) in rows.iter().enumerate() {
+            let term: Option<Term> = match input {
+                Input::Value(variable) => value(row, variable),
+                Input::Bound(variable) => Some(Literal::from(row.values[*variable].is_bound()).into()),
+                Input::Lexical(variable) => match value(row, variable) {
+                    Some(Term::NamedNode(iri)) => Some(Literal::from(iri.into_string()).into()),
+                    Some(Term::Literal(literal)) => Some(Literal::from(literal.value()).into()),
+                    _ => None,
+                },
+                Input::Datatype(variable) => match value(row, variable) {
+                    Some(Term::Literal(literal)) => Some(literal.datatype().into()),
+                    _ => None,
+                },
+                Input::Identity(variables) => {
+                    let mut hasher = DefaultHasher::new();
+                    row.pick(variables).hash(&mut hasher);
+                    Some(Literal::from(format!("{:016x}", hasher.finish())).into())
+                }
+                Input::Exists(_) | Input::Computed(_) => Some(Literal::from(found[position]).into()),
+            };
+            held.grow(bytes(term.as_ref()))?;
+            column.push(term);
+        }
+        Ok((column, held))
+    }
+}
+
+fn bytes(term: Option<&Term>) -> usize {
+    size_of::<Term>()
+        + match term {
+            Some(Term::NamedNode(iri)) => iri.as_str().len(),
+            Some(Term::Literal(literal)) => literal.value().len() + literal.datatype().as_str().len(),
+            Some(Term::BlankNode(_)) | None => 0,
+        }
+}

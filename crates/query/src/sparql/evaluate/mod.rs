@@ -1,0 +1,186 @@
+//! Runs a [`Plan`] by pushing batches of rows through its steps.
+//!
+//! Every step takes a whole batch to the closure at once, and passes on what it has made as soon as that is a
+//! batch. Only sorting, grouping, DISTINCT, hash joins and paths keep more, and they charge it to the budget.
+
+mod compute;
+mod group;
+mod join;
+mod matching;
+mod path;
+mod sources;
+mod terms;
+
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+};
+
+use hashbrown::HashMap;
+use tessera_rdf::Kind;
+
+use super::{
+    budget::Budget,
+    plan::{Plan, Step},
+    row::Row,
+};
+use crate::{Closure, Error, View, error::Result, search::WAVE_ROWS};
+
+const BATCH_BYTES: usize = 2 << 20;
+
+/// Takes the rows that a plan makes.
+type Sink<'a> = &'a mut dyn FnMut(Vec<Row>) -> Result<()>;
+
+pub(super) struct Evaluator<'a> {
+    closure: &'a Closure,
+    view: View,
+    pub budget: &'a Budget<'a>,
+    width: usize,
+    /// How many rows the innermost LIMIT or EXISTS hopes to get by with.
+    wanted_rows: Cell<usize>,
+    /// The other sides of the hash joins that have been reached.
+    tables: RefCell<HashMap<usize, Rc<join::Table<'a>>>>,
+}
+
+impl<'a> Evaluator<'a> {
+    pub fn new(closure: &'a Closure, view: View, budget: &'a Budget<'a>, width: usize) -> Self {
+        Self { closure, view, budget, width, wanted_rows: Cell::new(WAVE_ROWS), tables: RefCell::default() }
+    }
+
+    /// The row that binds nothing.
+    pub fn unit(&self) -> Row {
+        Row::unbound(self.width)
+    }
+
+    /// Hands `take` every row of a plan that starts from nothing.
+    pub fn for_each(&self, plan: &Plan, mut take: impl FnMut(Row) -> Result<()>) -> Result<()> {
+        self.wanting(WAVE_ROWS, || {
+            self.run(plan, vec![self.unit()], &mut |rows| rows.into_iter().try_for_each(&mut take))
+        })
+    }
+
+    /// For each of `rows`, whether `plan` makes anything of it. Stops once that is so for all.
+    pub fn extensible(&self, plan: &Plan, rows: &[Row]) -> Result<Vec<bool>> {
+        let (mut found, mut missing) = (vec![false; rows.len()], rows.len());
+        let mut note = |extended: Vec<Row>| {
+            missing -= extended.iter().filter(|row| !std::mem::replace(&mut found[row.origin], true)).count();
+            if missing == 0 { Err(Error::Cancelled) } else { Ok(()) }
+        };
+        let ended = self.wanting(rows.len() * 4, || match &plan[..] {
+            [Step::Match(only)] => self.matching(only, Some(1), numbered(rows), &mut note),
+            _ => self.run(plan, numbered(rows), &mut note),
+        });
+        if missing > 0 {
+            ended?;
+        }
+        Ok(found)
+    }
+
+    fn wanting<T>(&self, rows: usize, work: impl FnOnce() -> T) -> T {
+        let outer = self.wanted_rows.replace(rows);
+        let result = work();
+        self.wanted_rows.set(outer);
+        result
+    }
+
+    fn run(&self, steps: &[Step], mut rows: Vec<Row>, sink: Sink) -> Result<()> {
+        self.budget.proceed()?;
+        if rows.is_empty() {
+            return Ok(());
+        }
+        let Some((step, rest)) = steps.split_first() else { return sink(rows) };
+        let _in_flight = self.budget.hold(rows.iter().map(Row::bytes).sum())?;
+        let next = &mut |rows| self.run(rest, rows, sink);
+        match step {
+            Step::Match(matching) => self.matching(matching, None, rows, next),
+            Step::Path(path) => self.walk(path, rows, next),
+            Step::Join(join) => self.join(join, rows, next),
+            Step::Union(plans) => plans.iter().try_for_each(|plan| self.run(plan, rows.clone(), next)),
+            Step::Optional(plan) => self.optional(plan, rows, next),
+            Step::Without(plan) => {
+                let mut found = self.extensible(plan, &rows)?.into_iter();
+                rows.retain(|_| found.next() == Some(false));
+                next(rows)
+            }
+            Step::Filter(test) => {
+                let mut results = self.compute(test, &rows)?.0.into_iter();
+                rows.retain(|_| results.next().flatten() == Some(oxrdf::Literal::from(true).into()));
+                next(rows)
+            }
+            Step::Bind(variable, value) => {
+                let results = self.compute(value, &rows)?.0;
+                for (row, result) in rows.iter_mut().zip(results) {
+                    row.values[*variable] = result.as_ref().map(super::row::Term::new).into();
+                }
+                next(rows)
+            }
+            Step::Spell(variables) => self.spell(variables, rows, next),
+            Step::RequireIri(variable) => {
+                rows.retain(|row| {
+                    row.values[*variable].term().is_some_and(|term| Kind::of(&term.text) == Kind::Iri)
+                });
+                next(rows)
+            }
+            Step::Repeat => self.batched(next, |out| {
+                rows.iter().try_for_each(|row| {
+                    (0..row.count).try_for_each(|_| out.push(Row { count: 1, ..row.clone() }))
+                })
+            }),
+            Step::Forget { variables, counted } => next(self.forget(variables, *counted, rows)?),
+            Step::Source(source) => self.source(source, next),
+        }
+    }
+
+    fn optional(&self, plan: &Plan, mut rows: Vec<Row>, sink: Sink) -> Result<()> {
+        let mut extended = vec![false; rows.len()];
+        self.run(plan, numbered(&rows), &mut |mut found| {
+            for row in &mut found {
+                extended[row.origin] = true;
+                row.origin = rows[row.origin].origin;
+            }
+            sink(found)
+        })?;
+        let mut extended = extended.into_iter();
+        rows.retain(|_| extended.next() == Some(false));
+        sink(rows)
+    }
+
+    /// Lets `make` produce rows one by one, and passes them to `sink` in batches.
+    fn batched(&self, sink: Sink, make: impl FnOnce(&mut Batcher) -> Result<()>) -> Result<()> {
+        let rows_max = self.wanted_rows.get().max(1);
+        let mut batcher = Batcher { sink, budget: self.budget, rows: Vec::new(), bytes: 0, rows_max };
+        make(&mut batcher)?;
+        batcher.flush()
+    }
+}
+
+struct Batcher<'a> {
+    sink: Sink<'a>,
+    budget: &'a Budget<'a>,
+    rows: Vec<Row>,
+    bytes: usize,
+    /// Small at first if few rows are wanted.
+    rows_max: usize,
+}
+
+impl Batcher<'_> {
+    fn push(&mut self, row: Row) -> Result<()> {
+        self.bytes += row.bytes();
+        self.rows.push(row);
+        if self.bytes < BATCH_BYTES && self.rows.len() < self.rows_max {
+            return self.budget.tick();
+        }
+        self.rows_max = self.rows_max.saturating_mul(4);
+        self.flush()
+    }
+
+    fn flush(&mut self) -> Result<()> {
+        self.bytes = 0;
+        (self.sink)(std::mem::take(&mut self.rows))
+    }
+}
+
+/// Copies of `rows` that know their position.
+fn numbered(rows: &[Row]) -> Vec<Row> {
+    rows.iter().enumerate().map(|(origin, row)| Row { origin, ..row.clone() }).collect()
+}

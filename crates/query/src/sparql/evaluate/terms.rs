@@ -1,0 +1,92 @@
+//! Moves whole batches between keys and terms.
+
+use std::rc::Rc;
+
+use hashbrown::HashMap;
+use tessera_store::Id;
+
+use super::{Batcher, Evaluator, Sink};
+use crate::{
+    error::Result,
+    sparql::row::{Row, Term, Value, Var},
+};
+
+impl Evaluator<'_> {
+    /// Finds the key of every term that `variables` hold.
+    pub(super) fn look_up(&self, variables: &[Var], rows: &mut [Row]) -> Result<()> {
+        let unknown = |value: &Value| {
+            if let Value::Term(Term { text, key: None }) = value { Some(text.clone()) } else { None }
+        };
+        let mut texts: Vec<Rc<[u8]>> = cells(variables, rows).filter_map(unknown).collect();
+        if texts.is_empty() {
+            return Ok(());
+        }
+        texts.sort_unstable();
+        texts.dedup();
+        let keys = self.closure.keys(self.view, &texts.iter().map(|text| &**text).collect::<Vec<_>>())?;
+        for row in rows {
+            for &variable in variables {
+                if let Value::Term(term @ Term { key: None, .. }) = &mut row.values[variable] {
+                    term.key =
+                        Some(keys[texts.binary_search(&term.text).expect("a term that was asked for")]);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Passes on one row for each choice of terms for the keys that `variables` hold, in order.
+    pub(super) fn spell(&self, variables: &[Var], rows: Vec<Row>, sink: Sink) -> Result<()> {
+        let keys: Vec<Id> = cells(variables, &rows).filter_map(bare_key).collect();
+        let names = self.closure.names(self.view, keys.clone())?;
+        let (mut terms, mut held) = (HashMap::<Id, Vec<Term>>::new(), self.budget.hold(0)?);
+        for key in keys {
+            if !terms.contains_key(&key) {
+                held.grow(names.of(key).map(|text| text.len() + 64).sum())?;
+                terms.insert(
+                    key,
+                    names.of(key).map(|text| Term { text: text.into(), key: Some(Some(key)) }).collect(),
+                );
+            }
+        }
+        drop(names);
+        self.batched(sink, |out| rows.into_iter().try_for_each(|row| choose(row, variables, &terms, out)))
+    }
+
+    /// Unbinds `variables`. If `counted`, each row's count takes over the choices that their keys stood for.
+    pub(super) fn forget(&self, variables: &[Var], counted: bool, mut rows: Vec<Row>) -> Result<Vec<Row>> {
+        let sizes = self
+            .closure
+            .sizes(self.view, cells(variables, &rows).filter_map(bare_key).filter(|_| counted))?;
+        for row in &mut rows {
+            for &variable in variables {
+                let size =
+                    bare_key(&std::mem::take(&mut row.values[variable])).map_or(1, |key| sizes.of(key));
+                row.count = row.count.saturating_mul(size);
+            }
+        }
+        Ok(rows)
+    }
+}
+
+fn choose(mut row: Row, variables: &[Var], terms: &HashMap<Id, Vec<Term>>, out: &mut Batcher) -> Result<()> {
+    for (position, &variable) in variables.iter().enumerate() {
+        let Value::Key(key) = row.values[variable] else { continue };
+        let (last, others) = terms[&key].split_last().expect("a key stands for some term");
+        for term in others {
+            row.values[variable] = Value::Term(term.clone());
+            choose(row.clone(), &variables[position + 1..], terms, out)?;
+        }
+        row.values[variable] = Value::Term(last.clone());
+    }
+    out.push(row)
+}
+
+fn cells<'r>(variables: &'r [Var], rows: &'r [Row]) -> impl Iterator<Item = &'r Value> {
+    rows.iter().flat_map(|row| variables.iter().map(|&variable| &row.values[variable]))
+}
+
+/// The key of a value that has not been spelled out.
+pub(super) fn bare_key(value: &Value) -> Option<Id> {
+    if let Value::Key(key) = value { Some(*key) } else { None }
+}

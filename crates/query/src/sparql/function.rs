@@ -1,0 +1,108 @@
+//! SPARQL's operators and functions, by `spareval`, on whole batches.
+//!
+//! `spareval` evaluates a bare expression only by compiling it, regular expressions and all, for every
+//! solution. So the expression is wrapped in a query that reads its inputs from a service, which is a batch.
+
+use std::{convert::Infallible, sync::Arc};
+
+use oxiri::Iri;
+use oxrdf::{Dataset, NamedNode, Term, Variable};
+use parking_lot::Mutex;
+use spareval::{QueryEvaluationError, QueryEvaluator, QueryResults, QuerySolutionIter, ServiceHandler};
+use spargebra::{
+    Query,
+    algebra::{Expression, Function, GraphPattern},
+};
+
+use crate::{Error, error::Result};
+
+const SERVICE: &str = "urn:tessera:inputs";
+
+/// The terms that a [`Formula`] is applied to, in order.
+pub(super) type Arguments = Vec<Option<Term>>;
+
+/// An expression whose only variables are [`input`]s.
+pub(super) struct Formula {
+    query: Query,
+    inputs: Arc<[Variable]>,
+    /// Set if the formula is one call of a function whose result can be far longer than its arguments.
+    swelling: Option<Function>,
+}
+
+/// The variable that stands for the argument at `position`.
+pub(super) fn input(position: usize) -> Variable {
+    Variable::new_unchecked(format!("i{position}"))
+}
+
+impl Formula {
+    /// Fails if `expression` calls an unknown function.
+    pub fn new(expression: Expression, inputs: usize, base_iri: Option<Iri<String>>) -> Result<Self> {
+        let swelling = match &expression {
+            Expression::FunctionCall(function @ (Function::Concat | Function::Replace), _) => {
+                Some(function.clone())
+            }
+            _ => None,
+        };
+        let inputs: Arc<[Variable]> = (0..inputs).map(input).collect();
+        let inner = Box::new(GraphPattern::Values { variables: inputs.to_vec(), bindings: Vec::new() });
+        let name = NamedNode::new_unchecked(SERVICE).into();
+        let inner = Box::new(GraphPattern::Service { name, inner, silent: false });
+        let result = Variable::new_unchecked("result");
+        let inner = Box::new(GraphPattern::Extend { inner, variable: result.clone(), expression });
+        let pattern = GraphPattern::Project { inner, variables: vec![result] };
+        let formula = Self { query: Query::Select { dataset: None, pattern, base_iri }, inputs, swelling };
+        formula.apply(Vec::new(), |_| Ok(()))?;
+        Ok(formula)
+    }
+
+    /// A bound on the memory needed for one result, where that is not obviously small.
+    pub fn result_bytes_max(&self, arguments: &Arguments) -> usize {
+        let length = |argument: &Option<Term>| match argument {
+            Some(Term::Literal(literal)) => literal.value().len() + 1,
+            _ => 1,
+        };
+        match self.swelling {
+            Some(Function::Replace) => length(&arguments[0]).saturating_mul(length(&arguments[2])),
+            Some(_) => arguments.iter().map(length).sum(),
+            None => 0,
+        }
+    }
+
+    /// Hands `take` the result for each row of arguments in turn; `None` where SPARQL has an error.
+    pub fn apply(
+        &self,
+        rows: Vec<Arguments>,
+        mut take: impl FnMut(Option<&Term>) -> Result<()>,
+    ) -> Result<()> {
+        let refused = |error: QueryEvaluationError| Error::BadQuery(error.to_string());
+        let batch = Batch { inputs: self.inputs.clone(), rows: Mutex::new(rows) };
+        let evaluator = QueryEvaluator::new()
+            .without_optimizations()
+            .with_service_handler(NamedNode::new_unchecked(SERVICE), batch);
+        let nothing = Dataset::new();
+        let QueryResults::Solutions(mut results) =
+            evaluator.prepare(&self.query).execute(&nothing).map_err(refused)?
+        else {
+            unreachable!("a SELECT has solutions")
+        };
+        results.try_for_each(|solution| take(solution.map_err(refused)?.get(0)))
+    }
+}
+
+struct Batch {
+    inputs: Arc<[Variable]>,
+    rows: Mutex<Vec<Arguments>>,
+}
+
+impl ServiceHandler for Batch {
+    type Error = Infallible;
+
+    fn handle(
+        &self,
+        _: &GraphPattern,
+        _: Option<&Iri<String>>,
+    ) -> std::result::Result<QuerySolutionIter<'static>, Infallible> {
+        let rows = std::mem::take(&mut *self.rows.lock());
+        Ok(QuerySolutionIter::from_tuples(self.inputs.clone(), rows.into_iter().map(Ok)))
+    }
+}

@@ -1,0 +1,83 @@
+//! SPARQL 1.1 Query over one version.
+//!
+//! Text is [`screen`]ed, parsed by `spargebra`, [`compile`]d into a [`plan`] and [`evaluate`]d on batches of
+//! [`row`]s, in which a clique stays one value until something needs to tell its members apart.
+//! `spareval` evaluates expressions and `sparesults` writes results.
+
+mod algebra;
+mod budget;
+mod compile;
+mod evaluate;
+mod function;
+mod output;
+mod plan;
+mod row;
+mod screen;
+mod value_order;
+
+use std::io::Write;
+
+pub use budget::Limits;
+pub use output::{Format, Shape};
+pub use screen::QUERY_BYTES_MAX;
+use spargebra::SparqlParser;
+
+use crate::{Closure, Error, View, error::Result};
+
+/// Room for the deepest recursion that [`screen`] lets through. Only the pages that are touched cost memory.
+const STACK_BYTES: usize = 256 << 20;
+
+/// A query, and what it is to be asked of.
+#[derive(Clone, Copy, Debug)]
+pub struct Query<'a> {
+    /// The query in SPARQL.
+    pub text: &'a str,
+    /// What relative IRIs in it are relative to.
+    pub base_iri: Option<&'a str>,
+    /// The graph.
+    pub view: View,
+}
+
+impl Query<'_> {
+    /// Streams the answer to `out`, in the format that `choose` picks once the shape of the answer is known.
+    /// After an error, what was written is no answer.
+    pub fn answer(
+        self,
+        closure: &Closure,
+        limits: Limits,
+        choose: impl FnOnce(Shape) -> Result<Format>,
+        out: &mut dyn Write,
+    ) -> Result<()> {
+        stacker::grow(STACK_BYTES, || {
+            let (query, budget) = (self.parse()?, budget::Budget::new(limits));
+            let format = choose(Shape::of(&query))?;
+            let program = compile::compile(&query, closure, self.view, &budget)?;
+            let evaluator = evaluate::Evaluator::new(closure, self.view, &budget, program.names.len());
+            output::write(&evaluator, &program, format, out)
+        })
+    }
+
+    /// How the query would be evaluated, for a person to read.
+    pub fn plan(self, closure: &Closure, limits: Limits) -> Result<String> {
+        stacker::grow(STACK_BYTES, || {
+            let budget = budget::Budget::new(limits);
+            Ok(compile::compile(&self.parse()?, closure, self.view, &budget)?.to_string())
+        })
+    }
+
+    fn parse(self) -> Result<spargebra::Query> {
+        screen::screen(self.text)?;
+        let mut parser = SparqlParser::new();
+        if let Some(base_iri) = self.base_iri {
+            parser = parser.with_base_iri(base_iri).map_err(|error| Error::BadQuery(error.to_string()))?;
+        }
+        parser.clone().parse_query(self.text).map_err(|error| match parser.parse_update(self.text) {
+            Ok(update) if !update.operations.is_empty() => Error::BadQuery(UPDATE_REFUSAL.to_owned()),
+            _ => Error::BadQuery(error.to_string()),
+        })
+    }
+}
+
+/// What to tell somebody who sends SPARQL Update.
+pub const UPDATE_REFUSAL: &str = "SPARQL Update is not supported: add triples with PUT /batches/{id}, or \
+    withdraw a batch with DELETE /batches/{id}, and then POST /runs";

@@ -1,0 +1,283 @@
+//! A query, ready to run: a list of steps, each of which turns a stream of rows into another.
+//!
+//! Most steps extend or test the rows that reach them, so whatever comes first drives the look-ups of what
+//! follows. The others are *sources*: they run a plan of their own and only ever come first.
+
+use std::fmt;
+
+use spargebra::algebra::AggregateFunction;
+use tessera_store::Id;
+
+use super::{
+    function::Formula,
+    row::{Term, Var},
+};
+
+pub(super) type Plan = Vec<Step>;
+
+pub(super) struct Program {
+    pub plan: Plan,
+    pub output: Output,
+    /// What each variable is called.
+    pub names: Vec<String>,
+}
+
+/// What becomes of the rows.
+pub(super) enum Output {
+    Select(Vec<(oxrdf::Variable, Var)>),
+    Ask,
+    /// The template, and those of its variables that stand for a new blank node in each solution.
+    Construct {
+        template: Vec<[Place; 3]>,
+        fresh: Vec<Var>,
+    },
+}
+
+/// One position of a pattern.
+#[derive(Clone, Debug)]
+pub(super) enum Place {
+    Constant(Term),
+    Variable(Var),
+}
+
+impl Place {
+    pub fn variable(&self) -> Option<Var> {
+        if let Self::Variable(variable) = self { Some(*variable) } else { None }
+    }
+}
+
+pub(super) enum Step {
+    Match(Match),
+    Path(Box<Path>),
+    Join(Join),
+    Union(Vec<Plan>),
+    /// Keeps the rows that the plan cannot extend, beside the extensions of the others.
+    Optional(Plan),
+    /// Keeps the rows that the plan cannot extend.
+    Without(Plan),
+    Filter(Computation),
+    Bind(Var, Computation),
+    /// Replaces the keys of these variables by each of their terms.
+    Spell(Vec<Var>),
+    /// Drops the rows in which this spelled-out variable is no IRI.
+    RequireIri(Var),
+    /// Repeats each row as often as it counts.
+    Repeat,
+    /// Unbinds these variables. If `counted`, a row then counts once for each solution it stood for.
+    Forget {
+        variables: Vec<Var>,
+        counted: bool,
+    },
+    Source(Source),
+}
+
+pub(super) enum Source {
+    Values {
+        variables: Vec<Var>,
+        rows: Vec<Vec<Option<Term>>>,
+    },
+    Distinct {
+        input: Plan,
+        variables: Vec<Var>,
+    },
+    /// Each key comes with whether it descends. Only the first `needed` solutions matter.
+    Sort {
+        input: Plan,
+        keys: Vec<(Var, bool)>,
+        needed: Option<usize>,
+    },
+    Slice {
+        input: Plan,
+        offset: usize,
+        limit: Option<usize>,
+    },
+    Group {
+        input: Plan,
+        keys: Vec<Var>,
+        aggregates: Vec<Aggregate>,
+    },
+}
+
+/// Triple patterns, joined by the owners of the data.
+pub(super) struct Match {
+    /// In the order of joining, each with the matches expected for one row.
+    pub patterns: Vec<([Place; 3], f64)>,
+    /// Variables that the next step forgets, which owners may count instead of sending.
+    pub folded: Vec<Var>,
+}
+
+/// A hash join with a plan that must not see the rows so far.
+pub(super) struct Join {
+    /// Tells the joins of one query apart.
+    pub number: usize,
+    pub other: Plan,
+    /// Bound on both sides, always.
+    pub keys: Vec<Var>,
+    /// Bound on both sides, perhaps.
+    pub shared: Vec<Var>,
+    /// For MINUS: two rows join only if both bind one of these.
+    pub overlap: Option<Vec<Var>>,
+}
+
+/// A property path that repeats or may be skipped, between two ends.
+pub(super) struct Path {
+    pub ends: [Place; 2],
+    /// For walking away from each end.
+    pub automata: [Automaton; 2],
+    pub text: String,
+}
+
+/// A Glushkov automaton: being in a state means having just crossed that edge.
+#[derive(Default)]
+pub(super) struct Automaton {
+    pub edges: Vec<Edge>,
+    pub first: Vec<usize>,
+    pub follow: Vec<Vec<usize>>,
+    pub last: Vec<usize>,
+    /// Whether the path of no edges matches.
+    pub nullable: bool,
+}
+
+pub(super) struct Edge {
+    pub backwards: bool,
+    pub predicate: Predicate,
+}
+
+pub(super) enum Predicate {
+    /// `None` if the closure does not have it.
+    Only(Option<Id>),
+    Except(Vec<Id>),
+}
+
+pub(super) struct Aggregate {
+    pub output: Var,
+    pub function: AggregateFunction,
+    /// None for `COUNT(*)`, all for `COUNT(DISTINCT *)`, otherwise one.
+    pub arguments: Vec<Var>,
+    /// Whether rows with unbound arguments count.
+    pub of_solutions: bool,
+    pub distinct: bool,
+}
+
+/// An expression, and where its inputs come from.
+pub(super) struct Computation {
+    pub inputs: Vec<Input>,
+    pub formula: Formula,
+    pub text: String,
+}
+
+pub(super) enum Input {
+    Value(Var),
+    Bound(Var),
+    /// `STR` and `DATATYPE` of a variable, which must see the literal as written, not its value.
+    Lexical(Var),
+    Datatype(Var),
+    /// A string that identifies the values of these variables.
+    Identity(Vec<Var>),
+    Exists(Plan),
+    Computed(Box<Computation>),
+}
+
+impl fmt::Display for Program {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.show(&self.plan, 0, out)
+    }
+}
+
+impl Program {
+    fn show(&self, plan: &Plan, depth: usize, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for step in plan {
+            if let Step::Source(
+                Source::Distinct { input, .. }
+                | Source::Sort { input, .. }
+                | Source::Slice { input, .. }
+                | Source::Group { input, .. },
+            ) = step
+            {
+                self.show(input, depth, out)?;
+            }
+            let (lines, inner) = self.describe(step);
+            lines.lines().try_for_each(|line| writeln!(out, "{:depth$}{line}", ""))?;
+            for (position, plan) in inner.into_iter().enumerate() {
+                if position > 0 {
+                    writeln!(out, "{:depth$}and", "")?;
+                }
+                self.show(plan, depth + 2, out)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn describe<'a>(&self, step: &'a Step) -> (String, Vec<&'a Plan>) {
+        let list =
+            |variables: &[Var]| variables.iter().map(|&at| &*self.names[at]).collect::<Vec<_>>().join(" ");
+        let place = |place: &Place| match place {
+            Place::Constant(term) => String::from_utf8_lossy(&term.text).into_owned(),
+            Place::Variable(variable) => list(&[*variable]),
+        };
+        let line = match step {
+            Step::Match(Match { patterns, folded }) => {
+                let line = |(places, rows): &([Place; 3], f64)| {
+                    format!("\n  {}  (about {rows:.1} for each row)", places.each_ref().map(place).join(" "))
+                };
+                let folding = if folded.is_empty() { "" } else { ", counting " };
+                format!(
+                    "match at the owners{folding}{}{}",
+                    list(folded),
+                    patterns.iter().map(line).collect::<String>()
+                )
+            }
+            Step::Path(path) => {
+                format!("walk {} {} {}", place(&path.ends[0]), path.text, place(&path.ends[1]))
+            }
+            Step::Join(join) => {
+                return (format!("hash join on ({}) with", list(&join.keys)), vec![&join.other]);
+            }
+            Step::Union(plans) => return ("union of".to_owned(), plans.iter().collect()),
+            Step::Optional(plan) => return ("optionally".to_owned(), vec![plan]),
+            Step::Without(plan) => return ("unless".to_owned(), vec![plan]),
+            Step::Filter(test) => return (format!("filter {}", test.text), test.plans()),
+            Step::Bind(to, value) => {
+                return (format!("bind {} to {}", list(&[*to]), value.text), value.plans());
+            }
+            Step::Spell(variables) => format!("fetch the terms of {}", list(variables)),
+            Step::RequireIri(variable) => format!("keep only IRIs for {}", list(&[*variable])),
+            Step::Repeat => "take solutions one by one".to_owned(),
+            Step::Forget { variables, .. } => format!("forget {}", list(variables)),
+            Step::Source(Source::Values { variables, rows }) => {
+                format!("{} values of {}", rows.len(), list(variables))
+            }
+            Step::Source(Source::Distinct { variables, .. }) => format!("distinct {}", list(variables)),
+            Step::Source(Source::Sort { keys, needed, .. }) => {
+                let keys: Vec<Var> = keys.iter().map(|&(key, _)| key).collect();
+                format!(
+                    "sort by {}{}",
+                    list(&keys),
+                    needed.map_or(String::new(), |top| format!(", keeping {top}"))
+                )
+            }
+            Step::Source(Source::Slice { offset, limit, .. }) => {
+                format!(
+                    "skip {offset}{}",
+                    limit.map_or(String::new(), |limit| format!(", stop after {limit}"))
+                )
+            }
+            Step::Source(Source::Group { keys, aggregates, .. }) => {
+                let call = |it: &Aggregate| format!(" {}({})", it.function, list(&it.arguments));
+                format!("group by ({}){}", list(keys), aggregates.iter().map(call).collect::<String>())
+            }
+        };
+        (line, Vec::new())
+    }
+}
+
+impl Computation {
+    fn plans(&self) -> Vec<&Plan> {
+        let plans = self.inputs.iter().flat_map(|input| match input {
+            Input::Exists(plan) => vec![plan],
+            Input::Computed(inner) => inner.plans(),
+            _ => Vec::new(),
+        });
+        plans.collect()
+    }
+}

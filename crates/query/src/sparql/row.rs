@@ -1,0 +1,133 @@
+//! Solutions, with cliques folded up.
+//!
+//! Equal terms have the same triples, so patterns can be matched on keys alone. A [`Row`] stands for every
+//! solution that takes one term for each of its keys, independently, and for each of those `count` times.
+//! `?a owl:sameAs ?b` over a clique of 50,000 is one row.
+
+use std::{
+    hash::{Hash, Hasher},
+    rc::Rc,
+};
+
+use oxrdf::TermRef;
+use tessera_store::Id;
+
+/// A variable's position in every row of its query.
+pub(super) type Var = usize;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) enum Value {
+    #[default]
+    Unbound,
+    /// Each of the terms that have this key.
+    Key(Id),
+    Term(Term),
+}
+
+/// One particular term.
+#[derive(Clone, Debug)]
+pub(super) struct Term {
+    pub text: Rc<[u8]>,
+    /// `None` until it has been looked up; then `Some(None)` if the closure does not have the term.
+    pub key: Option<Option<Id>>,
+}
+
+impl Term {
+    pub fn new<'a>(term: impl Into<TermRef<'a>>) -> Self {
+        Self { text: tessera_rdf::to_text(term).into(), key: None }
+    }
+
+    pub fn parsed(&self) -> oxrdf::Term {
+        tessera_rdf::from_text(&self.text).expect("a term in canonical text")
+    }
+}
+
+impl PartialEq for Term {
+    fn eq(&self, other: &Self) -> bool {
+        self.text == other.text
+    }
+}
+
+impl Eq for Term {}
+
+impl Hash for Term {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.text.hash(state);
+    }
+}
+
+impl Value {
+    pub fn is_bound(&self) -> bool {
+        !matches!(self, Self::Unbound)
+    }
+
+    /// The key of a value that has been looked up, if it is bound and in the closure.
+    pub fn key(&self) -> Option<Id> {
+        match self {
+            Self::Unbound => None,
+            Self::Key(key) => Some(*key),
+            Self::Term(term) => term.key.expect("a term that has been looked up"),
+        }
+    }
+
+    /// The term of a value that has been spelled out, if it is bound.
+    pub fn term(&self) -> Option<&Term> {
+        match self {
+            Self::Unbound => None,
+            Self::Key(_) => unreachable!("the plan spells values out before it uses them"),
+            Self::Term(term) => Some(term),
+        }
+    }
+
+    /// Narrows the value to the terms that it has in common with `other`, and says whether there are any.
+    pub fn narrow(&mut self, other: &Self) -> bool {
+        match (&*self, other) {
+            (_, Self::Unbound) => true,
+            (Self::Term(one), Self::Term(other)) => one == other,
+            (Self::Term(_), Self::Key(key)) => self.key() == Some(*key),
+            (Self::Key(key), _) if other.key() != Some(*key) => false,
+            (Self::Unbound | Self::Key(_), _) => {
+                *self = other.clone();
+                true
+            }
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of::<Self>() + if let Self::Term(term) = self { term.text.len() + 16 } else { 0 }
+    }
+}
+
+impl From<Option<Term>> for Value {
+    fn from(term: Option<Term>) -> Self {
+        term.map_or(Self::Unbound, Self::Term)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Row {
+    pub values: Vec<Value>,
+    /// Saturates, which makes a count that is too large for SPARQL an error.
+    pub count: u64,
+    /// Which of the rows given to the innermost OPTIONAL or EXISTS this one extends.
+    pub origin: usize,
+}
+
+impl Row {
+    pub fn unbound(width: usize) -> Self {
+        Self { values: vec![Value::Unbound; width], count: 1, origin: 0 }
+    }
+
+    pub fn pick(&self, variables: &[Var]) -> Vec<Value> {
+        variables.iter().map(|&variable| self.values[variable].clone()).collect()
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of::<Self>() + bytes_of(&self.values)
+    }
+}
+
+/// About what a list of values costs, with its place in a table.
+pub(super) fn bytes_of(values: &[Value]) -> usize {
+    48 + values.iter().map(Value::bytes).sum::<usize>()
+}
