@@ -21,7 +21,7 @@ fn owl_horst() -> RuleSet {
 /// The closure of the base and nights 1 to `night`, and the new facts of each round.
 fn close(graph: &Graph, night: u32, rules: &RuleSet) -> (Closure, Vec<usize>) {
     let mut reasoner = Reasoner::new(rules);
-    reasoner.load(&parse_document(&text(graph, 0..=night), Format::NTriples).unwrap());
+    reasoner.load(&parse_document(text(graph, 0..=night), Format::NTriples).unwrap());
     let mut rounds = Vec::new();
     (reasoner.close(|new| rounds.push(new)), rounds)
 }
@@ -72,7 +72,7 @@ fn every_rule_derives_something_that_the_others_do_not() {
 fn expected_answers_are_those_of_the_closure() {
     use Hard::{Merge, Ontology};
     // (triples, last night, hard nights)
-    let cases: [(u64, u32, &[(u32, Hard)]); 6] = [
+    let cases: [(_, _, &[_]); 6] = [
         (0, 2, &[(1, Merge)]),
         (3_000, 0, &[]),
         (20_000, 1, &[(2, Merge), (2, Ontology)]),

@@ -1,0 +1,38 @@
+//! `tessera generate` passes its options on to the generator, whose own tests measure the graph.
+
+use std::process::{Command, Output};
+
+use tessera_generate::{Graph, Hard};
+
+fn generate(options: &str) -> Output {
+    Command::new(env!("CARGO_BIN_EXE_tessera")).arg("generate").args(options.split(' ')).output().unwrap()
+}
+
+#[test]
+fn options_choose_the_triples() {
+    let mut expected = Vec::new();
+    let graph = Graph::new(50_000, 7).with_hard_night(2, Hard::Merge);
+    graph.write(2, "0/3".parse().unwrap(), &mut expected).unwrap();
+    assert!(generate("--triples 50k --seed 7 --night 2 --part 0/3 --hard merge").stdout == expected);
+}
+
+#[test]
+fn expectations_are_json_lines_that_know_of_earlier_hard_nights() {
+    let output = generate("--triples 20M --night 2 --hard 1:merge --expect").stdout;
+    let lines: Vec<serde_json::Value> =
+        str::from_utf8(&output).unwrap().lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    let answer = |name: &str| &lines.iter().find(|line| line["name"] == name).unwrap()["answer"];
+    assert_eq!(answer("members of giant clique 0"), 51_250);
+    assert_eq!(answer("members of giant clique 1"), 102_500);
+    assert_eq!(answer("night 2, cascade 0: a fact of round 40"), true);
+}
+
+#[test]
+fn bad_usage_exits_with_2_and_writes_nothing() {
+    for options in
+        ["9000B", "1k --part 3/3", "1k --hard merge", "1k --night 1 --hard luck", "1k --expect --part 0/2"]
+    {
+        let output = generate(&format!("--triples {options}"));
+        assert_eq!((output.status.code(), output.stdout.len()), (Some(2), 0), "{options}");
+    }
+}
