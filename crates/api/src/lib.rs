@@ -30,7 +30,7 @@ pub struct Problem {
     pub column: Option<u64>,
 }
 
-/// Sent with `POST /init`. The answer is 503 until enough nodes have appeared, then the [`Status`];
+/// Sent with `POST /admin/init`. The answer is 503 until enough nodes have appeared, then the [`Status`];
 /// it is 409 if the cluster was created before with other settings.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]

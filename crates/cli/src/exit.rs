@@ -21,7 +21,9 @@ pub fn report(outcome: anyhow::Result<()>) -> ExitCode {
 }
 
 fn is_bad_input(error: &(dyn Error + 'static)) -> bool {
-    error.is::<BadInput>() || error.downcast_ref().is_some_and(tessera_rdf::Error::is_bad_input)
+    error.is::<BadInput>()
+        || error.downcast_ref().is_some_and(tessera_rdf::Error::is_bad_input)
+        || error.downcast_ref().is_some_and(tessera_client::Error::is_bad_input)
 }
 
 /// Whether the reader of stdout has had enough, as in `tessera generate | head`.

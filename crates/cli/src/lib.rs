@@ -3,7 +3,10 @@
 //! Data goes to stdout; progress and errors go to stderr.
 
 pub mod commands;
+pub mod connection;
 pub mod exit;
 pub mod output;
+pub mod parallel;
 pub mod progress;
+pub mod table;
 pub mod units;

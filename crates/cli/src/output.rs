@@ -10,8 +10,18 @@ use flate2::write::GzEncoder;
 use tempfile::TempPath;
 
 use crate::exit::bad_input;
+use crate::progress::above_the_bar;
 
 const BUFFER_BYTES: usize = 256 << 10;
+
+/// Writes `text` and a line end to stdout, at once.
+pub fn print(text: impl std::fmt::Display) -> anyhow::Result<()> {
+    let mut output = Output::stdout();
+    above_the_bar(|| {
+        writeln!(output, "{text}")?;
+        output.finish()
+    })
+}
 
 /// A buffered writer. Dropped without [`Output::finish`], it leaves no file and keeps any older one.
 pub struct Output {

@@ -1,13 +1,20 @@
 //! Tells a person what is going on, on stderr: a bar on a terminal, plain lines otherwise.
 
 use std::io::{IsTerminal, Write};
-use std::sync::Mutex;
+use std::sync::{LazyLock, Mutex};
 use std::time::{Duration, Instant};
 
-use indicatif::{ProgressBar, ProgressStyle};
+use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
 
 /// Without a terminal, passing states are printed this far apart, so that a log stays readable.
 const PLAIN_INTERVAL: Duration = Duration::from_secs(5);
+
+static BARS: LazyLock<MultiProgress> = LazyLock::new(MultiProgress::new);
+
+/// Takes any bar off the terminal while `print` writes to it.
+pub fn above_the_bar<T>(print: impl FnOnce() -> T) -> T {
+    BARS.suspend(print)
+}
 
 /// The progress of one command. Any thread may report to it; the bar goes when it is dropped.
 pub struct Progress {
@@ -18,7 +25,7 @@ pub struct Progress {
 impl Progress {
     /// Starts showing progress.
     pub fn start() -> Self {
-        let bar = std::io::stderr().is_terminal().then(ProgressBar::new_spinner);
+        let bar = std::io::stderr().is_terminal().then(|| BARS.add(ProgressBar::new_spinner()));
         if let Some(bar) = &bar {
             bar.enable_steady_tick(Duration::from_millis(100));
         }
@@ -27,10 +34,7 @@ impl Progress {
 
     /// Prints a line that stays, such as the figures of a finished round.
     pub fn line(&self, line: impl AsRef<str>) {
-        match &self.bar {
-            Some(bar) => bar.println(line),
-            None => drop(writeln!(std::io::stderr(), "{}", line.as_ref())),
-        }
+        let _ = above_the_bar(|| writeln!(std::io::stderr(), "{}", line.as_ref()));
     }
 
     /// Shows a passing state, with the fraction of the work done if that is known.

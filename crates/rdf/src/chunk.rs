@@ -36,7 +36,7 @@ pub struct Chunk {
 /// Bytes that are not what was written. Reading them again cannot help; another copy can.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("unreadable chunk: {0}")]
-pub struct Corrupt(pub(crate) &'static str);
+pub struct Corrupt(&'static str);
 
 impl Chunk {
     /// The triples as the text of their terms.

@@ -4,6 +4,8 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Format;
+
 /// Why input could not be read. `file` is what a person would call it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[expect(missing_docs, reason = "the fields are those of the messages")]
@@ -49,8 +51,14 @@ impl Error {
         self
     }
 
-    /// The same error, with what to do about it if it is one of syntax.
-    pub(crate) fn with_advice(mut self, advice: &str) -> Self {
+    /// The same error, with what a user of the command line can do about it if it is one of syntax.
+    #[must_use]
+    pub fn with_advice(mut self, format: Format) -> Self {
+        let advice = if format.is_line_based() {
+            "Mend the line, or pass --skip-bad-lines to leave out such lines"
+        } else {
+            "Mend the file there; it must be valid RDF 1.1, with a base for any relative IRI"
+        };
         if let Self::Syntax { message, .. } = &mut self {
             *message = format!("{}. {advice}", message.trim_end_matches('.'));
         }

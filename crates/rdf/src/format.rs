@@ -71,7 +71,7 @@ impl Format {
     }
 
     /// Whether each line stands alone, so that the text can be cut between any two.
-    pub(crate) fn is_line_based(self) -> bool {
+    pub fn is_line_based(self) -> bool {
         matches!(self, Self::NTriples | Self::NQuads)
     }
 }

@@ -1,11 +1,11 @@
-//! Cuts a stream into pieces that can be parsed apart from each other, in any order and anywhere.
+//! Cuts a stream into pieces that can be parsed apart from each other, in any order and on any thread.
 //!
 //! The same content always gives the same pieces, however it is compressed or arrives.
 
 use std::io::{BufReader, Read};
 
 use crate::document::Document;
-use crate::{Chunk, Compression, Corrupt, Error, Format, Scope, lines};
+use crate::{Chunk, Compression, Error, Format, Scope, lines};
 
 /// About 250,000 triples.
 const PIECE_BYTES: usize = 32 << 20;
@@ -108,37 +108,6 @@ impl Piece {
                 })
             }
         }
-    }
-
-    /// The piece as bytes, to be parsed by another process of the same program.
-    pub fn encode(self) -> Vec<u8> {
-        // What describes the content comes after it, so that the content need not be copied.
-        let (mut bytes, description) = match self.0 {
-            Content::Parsed(chunk) => (chunk.encode(), String::new()),
-            Content::Lines { text, format, scope, lines_before } => {
-                (text, format!("{} {} {lines_before}", format.media_type(), scope.0))
-            }
-        };
-        bytes.push(b'\n');
-        bytes.extend_from_slice(description.as_bytes());
-        bytes
-    }
-
-    /// Reads what [`Piece::encode`] wrote.
-    pub fn decode(bytes: &[u8]) -> Result<Self, Corrupt> {
-        let undescribed = || Corrupt("it does not say what it holds");
-        let end = memchr::memrchr(b'\n', bytes).ok_or_else(undescribed)?;
-        let description = String::from_utf8_lossy(&bytes[end + 1..]);
-        Ok(Self(match description.split(' ').collect::<Vec<_>>()[..] {
-            [""] => Content::Parsed(Chunk::decode(&bytes[..end])?),
-            [format, scope, lines_before] => Content::Lines {
-                text: bytes[..end].to_vec(),
-                format: Format::from_media_type(format).ok_or_else(undescribed)?,
-                scope: Scope(scope.into()),
-                lines_before: lines_before.parse().map_err(|_| undescribed())?,
-            },
-            _ => return Err(undescribed()),
-        }))
     }
 }
 

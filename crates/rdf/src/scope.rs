@@ -5,7 +5,7 @@ use std::io::Write;
 /// What is put before each blank node label of one file. Made of letters and digits only, so that the
 /// mark after it keeps different scopes, and the kinds of label within one, from ever meeting.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Scope(pub(crate) String);
+pub struct Scope(String);
 
 impl Scope {
     /// The scope of the file at `index` among the inputs of one command.

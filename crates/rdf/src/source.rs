@@ -106,7 +106,9 @@ impl Source {
             match part.and_then(|part| part.map(|part| self.parse(input, part)).transpose()) {
                 Ok(Some(chunk)) if !chunk.triples.is_empty() => return Ok(Some(chunk)),
                 Ok(_) => {}
-                Err(error) => drop(self.failure.set(input.explain(error))),
+                Err(error) => {
+                    drop(self.failure.set(error.in_file(&name(&input.path)).with_advice(input.format)))
+                }
             }
         }
     }
@@ -243,14 +245,6 @@ impl Input {
             known.insert(offset, lines);
         }
         Ok(lines)
-    }
-
-    fn explain(&self, error: Error) -> Error {
-        error.in_file(&name(&self.path)).with_advice(if self.format.is_line_based() {
-            "Mend the line, or pass --skip-bad-lines to leave out such lines"
-        } else {
-            "Mend the file there; it must be valid RDF 1.1, with a base for any relative IRI"
-        })
     }
 }
 

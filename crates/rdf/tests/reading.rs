@@ -3,9 +3,7 @@
 use std::io::{self, Read, Write};
 use std::path::PathBuf;
 
-use tessera_rdf::{
-    BadLines, Chunk, Compression, Error, Format, Piece, Pieces, Scope, Source, parse_document,
-};
+use tessera_rdf::{BadLines, Chunk, Compression, Error, Format, Pieces, Scope, Source, parse_document};
 
 const RDF: &str = r#"xmlns:r="http://www.w3.org/1999/02/22-rdf-syntax-ns#" xmlns:e="e:""#;
 
@@ -200,16 +198,14 @@ fn a_damaged_archive_is_bad_input_but_a_failed_read_is_not() {
 }
 
 #[test]
-fn pieces_mean_the_same_after_a_journey() {
-    let text = "_:a <e:p> <e:o> .\n".repeat(20);
-    for format in [Format::NTriples, Format::Turtle] {
-        let pieces = || {
-            let pieces = Pieces::new(text.as_bytes(), format, Compression::None, Scope::of_batch("night"));
-            pieces.with_piece_bytes(50).map(Result::unwrap)
+fn the_same_content_gives_the_same_chunks_however_it_arrives() {
+    for (format, line) in [(Format::NTriples, "_:a <e:p> <e:o> .\n"), (Format::Turtle, "[] <e:p> (1) .\n")] {
+        let chunks = |compression| -> Vec<Chunk> {
+            let packed = pack(line.repeat(20).as_bytes(), compression);
+            let pieces = Pieces::new(&packed[..], format, compression, Scope::of_batch("night"));
+            pieces.with_piece_bytes(50).map(|piece| piece.unwrap().parse().unwrap()).collect()
         };
-        assert!(pieces().count() > 3);
-        for (stayed, travelled) in pieces().zip(pieces()) {
-            assert_eq!(Piece::decode(&travelled.encode()).unwrap().parse(), stayed.parse());
-        }
+        assert!(chunks(Compression::None).len() > 3);
+        assert_eq!(chunks(Compression::None), chunks(Compression::Gzip));
     }
 }

@@ -1,9 +1,16 @@
 //! The commands. Each module has its `Args` and a `run` that takes them.
 
 mod completions;
+mod export;
 mod generate;
+mod ingest;
+mod init;
 mod problem;
+mod query;
 mod reference;
+mod run;
+mod status;
+mod withdraw;
 
 /// A distributed reasoner: computes every fact that a rule set implies over an RDF graph.
 #[derive(clap::Parser)]
@@ -13,6 +20,20 @@ pub enum Command {
     Reference(reference::Args),
     /// Write a synthetic graph of universities and biology as N-Triples
     Generate(generate::Args),
+    /// Create a cluster, once its nodes have appeared
+    Init(init::Args),
+    /// Save files in a cluster, each as one batch
+    Ingest(ingest::Args),
+    /// Publish the next version, with every saved batch, and wait for it
+    Run(run::Args),
+    /// Show the state of a cluster
+    Status(status::Args),
+    /// Ask a SPARQL query
+    Query(query::Args),
+    /// Write the closure of a version as N-Triples
+    Export(export::Args),
+    /// Leave a batch out from the next version on
+    Withdraw(withdraw::Args),
     /// Print a script that completes these commands in a shell
     Completions(completions::Args),
 }
@@ -23,6 +44,13 @@ impl Command {
         match self {
             Self::Reference(args) => reference::run(args),
             Self::Generate(args) => generate::run(args),
+            Self::Init(args) => init::run(args),
+            Self::Ingest(args) => ingest::run(args),
+            Self::Run(args) => run::run(args),
+            Self::Status(args) => status::run(args),
+            Self::Query(args) => query::run(args),
+            Self::Export(args) => export::run(args),
+            Self::Withdraw(args) => withdraw::run(args),
             Self::Completions(args) => completions::run(args),
         }
     }

@@ -1,0 +1,65 @@
+//! `tessera export`
+
+use std::io::{self, BufRead, Write};
+use std::path::{Path, PathBuf};
+
+use tessera_client::{Client, Form};
+
+use crate::connection::Connection;
+use crate::output::Output;
+use crate::progress::Progress;
+use crate::units::size;
+
+/// How often a file is begun. What has gone down a pipe cannot be taken back, so a pipe gets one try.
+const FILE_TRIES: usize = 4;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The version to write [default: the latest]
+    #[arg(long, value_name = "N")]
+    version: Option<u64>,
+    /// Write each clique of equal terms as one member, not as all of them
+    #[arg(long)]
+    canonical: bool,
+    /// Where to write it; a file appears only once it is whole
+    #[arg(short, long, value_name = "FILE", default_value = "-")]
+    output: PathBuf,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let client = args.connection.client()?;
+    let version = client.version(args.version)?.version;
+    let form = if args.canonical { Form::Canonical } else { Form::Expanded };
+    let is_file =
+        args.output != Path::new("-") && args.output.metadata().ok().is_none_or(|found| found.is_file());
+    if !is_file {
+        return export(&client, version, form, &args.output, |_| {});
+    }
+    let progress = Progress::start();
+    let show = |bytes| progress.show(format!("version {version}: {}", size(bytes)), None);
+    let broke_off = |error: &io::Error| error.kind() == io::ErrorKind::ConnectionAborted;
+    for _ in 1..FILE_TRIES {
+        match export(&client, version, form, &args.output, show) {
+            Err(error) if error.downcast_ref().is_some_and(broke_off) => {
+                progress.line(format!("starting again: {error}"));
+            }
+            outcome => return outcome,
+        }
+    }
+    export(&client, version, form, &args.output, show)
+}
+
+fn export(client: &Client, version: u64, form: Form, path: &Path, show: impl Fn(u64)) -> anyhow::Result<()> {
+    let (mut output, mut triples) = (Output::create(path)?, client.export(version, form)?);
+    let mut written = 0;
+    while let text @ [_, ..] = triples.fill_buf()? {
+        output.write_all(text)?;
+        let bytes = text.len();
+        triples.consume(bytes);
+        written += bytes as u64;
+        show(written);
+    }
+    output.finish()
+}

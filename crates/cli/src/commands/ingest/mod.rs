@@ -1,0 +1,227 @@
+//! `tessera ingest`
+//!
+//! A file's batch is named after the file and its content. So after an interruption the same command
+//! sends only what is missing, and a file that has changed becomes a batch of its own.
+
+mod spool;
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use anyhow::Context;
+use tessera_api::Problem;
+use tessera_client::{Client, Saved};
+use tessera_rdf::{BadLines, Compression, Format, Source};
+
+use self::spool::Spool;
+use crate::connection::Connection;
+use crate::exit::bad_input;
+use crate::output::print;
+use crate::parallel::in_parallel;
+use crate::progress::Progress;
+use crate::units::{count, size};
+
+const BUFFER_BYTES: usize = 256 << 10;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// RDF files (.nt, .ttl, .nq, .trig, .rdf or .owl, perhaps .gz or .zst), or - for N-Triples on stdin.
+    /// Stdin is kept, compressed, in the temporary folder until it is saved, in case it must be sent again
+    #[arg(required = true, value_name = "FILE")]
+    files: Vec<PathBuf>,
+    /// The id of the one batch; stdin needs it [default: from the file's name and content]
+    #[arg(long)]
+    id: Option<String>,
+    /// How many files to send at once
+    #[arg(short, long, value_name = "N", default_value_t = 4)]
+    jobs: usize,
+    /// Leave out and list the bad lines of N-Triples and N-Quads, rather than refuse the file
+    #[arg(long)]
+    skip_bad_lines: bool,
+    /// Print each acknowledgement as a line of JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    Source::open(&args.files, BadLines::Refuse)?;
+    if args.id.is_some() && args.files.len() > 1 {
+        return Err(bad_input("--id names one batch, and each file is a batch: give one file, or no --id"));
+    }
+    if args.id.is_none() && args.files.iter().any(|path| file_bytes(path).is_none()) {
+        return Err(bad_input("a batch from stdin or a pipe needs a name: give one with --id"));
+    }
+    let ingest = Ingest {
+        client: args.connection.client()?,
+        progress: Progress::start(),
+        total_bytes: args.files.iter().map(|path| file_bytes(path)).sum(),
+        done_bytes: AtomicU64::new(0),
+        args,
+    };
+    in_parallel(&ingest.args.files, ingest.args.jobs, |path| ingest.report(path, &ingest.save(path)?))
+}
+
+struct Ingest {
+    args: Args,
+    client: Client,
+    progress: Progress,
+    total_bytes: Option<u64>,
+    done_bytes: AtomicU64,
+}
+
+impl Ingest {
+    fn save(&self, path: &Path) -> anyhow::Result<Saved> {
+        let id = match &self.args.id {
+            // Only the cluster can tell whether an id of the user's was saved with this content.
+            Some(id) => id.clone(),
+            None => {
+                let id = derived_id(path).with_context(|| format!("cannot read {}", path.display()))?;
+                if let Some(batch) = self.client.batch(&id)? {
+                    self.done_bytes.fetch_add(file_bytes(path).unwrap_or(0), Relaxed);
+                    return Ok(Saved { batch, already: true });
+                }
+                id
+            }
+        };
+        let (format, compression) = Format::of_path(path)?;
+        if self.args.skip_bad_lines && format.is_line_based() {
+            return self.send_good_lines(&id, path);
+        }
+        if let Some(notice) = format.notice() {
+            self.progress.line(format!("{}: {notice}", path.display()));
+        }
+        let outcome = match file_bytes(path) {
+            Some(_) => self.send_file(&id, path, format, compression),
+            None if path == Path::new("-") => self.send_stream(&id, io::stdin(), format),
+            None => self.send_stream(&id, compression.unpack(File::open(path)?), format),
+        };
+        outcome.map_err(|error| explain(error, path, format))
+    }
+
+    fn send_file(&self, id: &str, path: &Path, format: Format, packed: Compression) -> Outcome {
+        let mut file = Metered { reader: File::open(path)?, ingest: self, position: 0, furthest: 0 };
+        let mut copy = |body: &mut dyn Write| {
+            file.rewind()?;
+            io::copy(&mut BufReader::with_capacity(BUFFER_BYTES, &mut file), body).map(drop)
+        };
+        if packed == Compression::None {
+            self.client.upload_text(id, format, copy)
+        } else {
+            self.client.upload(id, (format, packed), &mut copy)
+        }
+    }
+
+    fn send_stream(&self, id: &str, reader: impl Read, format: Format) -> Outcome {
+        let mut spool = Spool::new(Metered { reader, ingest: self, position: 0, furthest: 0 })?;
+        self.client.upload(id, (format, Compression::Zstd), |body| spool.write_from_start(body))
+    }
+
+    fn send_good_lines(&self, id: &str, path: &Path) -> anyhow::Result<Saved> {
+        let source = Source::open(&[path.to_owned()], BadLines::Skip)?;
+        let good_lines = GoodLines { source: &source, unread: io::Cursor::default() };
+        let saved = self.send_stream(id, good_lines, Format::NTriples);
+        source.notices().iter().for_each(|notice| self.progress.line(notice));
+        saved.map_err(|error| explain(error, path, Format::NTriples))
+    }
+
+    fn report(&self, path: &Path, Saved { batch, already }: &Saved) -> anyhow::Result<()> {
+        if self.args.json {
+            return print(serde_json::to_string(batch)?);
+        }
+        let (saved, triples) = (if *already { "already saved" } else { "saved" }, count(batch.triples));
+        let (name, id, version) = (path.display(), &batch.batch, batch.version);
+        print(format!("{name}: {saved} as batch {id}, {triples} triples, for version {version}"))
+    }
+}
+
+type Outcome = Result<Saved, tessera_client::Error>;
+
+/// `None` for stdin and pipes, which can be read only once.
+fn file_bytes(path: &Path) -> Option<u64> {
+    let file = path.metadata().ok().filter(|found| found.is_file() && path != Path::new("-"));
+    file.map(|file| file.len())
+}
+
+fn derived_id(path: &Path) -> io::Result<String> {
+    let mut content = xxhash_rust::xxh3::Xxh3::new();
+    let mut file = BufReader::with_capacity(BUFFER_BYTES, File::open(path)?);
+    while let bytes @ [_, ..] = file.fill_buf()? {
+        content.update(bytes);
+        let read = bytes.len();
+        file.consume(read);
+    }
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let plain = |letter: char| if letter.is_ascii_alphanumeric() || letter == '.' { letter } else { '-' };
+    let name: String = name.chars().take(100).map(plain).collect();
+    Ok(format!("{name}-{:016x}", content.digest()))
+}
+
+/// Puts the file's name where the cluster could only say "batch".
+fn explain(error: tessera_client::Error, path: &Path, format: Format) -> anyhow::Error {
+    let name = if path == Path::new("-") { "stdin".into() } else { path.display().to_string() };
+    match error {
+        tessera_client::Error::Refused(Problem {
+            line: Some(line), column: Some(column), detail, ..
+        }) => {
+            let message = detail.trim_start_matches(&format!("batch:{line}:{column}: ")).to_owned();
+            tessera_rdf::Error::Syntax { file: name, line, column, message }.with_advice(format).into()
+        }
+        tessera_client::Error::Local(error) => match error.downcast::<tessera_rdf::Error>() {
+            Ok(error) => error.in_file(&name).into(),
+            Err(error) => anyhow::Error::from(error).context(name),
+        },
+        other => anyhow::Error::from(other).context(name),
+    }
+}
+
+/// Shows how much has been read. What is read again for a retry does not count twice.
+struct Metered<'a, R> {
+    reader: R,
+    ingest: &'a Ingest,
+    position: u64,
+    furthest: u64,
+}
+
+impl Metered<'_, File> {
+    fn rewind(&mut self) -> io::Result<()> {
+        self.position = 0;
+        io::Seek::rewind(&mut self.reader)
+    }
+}
+
+impl<R: Read> Read for Metered<'_, R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let read = self.reader.read(buffer)?;
+        self.position += read as u64;
+        let gained = self.position.saturating_sub(self.furthest);
+        self.furthest += gained;
+        let Ingest { done_bytes, total_bytes, progress, .. } = self.ingest;
+        let done = done_bytes.fetch_add(gained, Relaxed) + gained;
+        let fraction = total_bytes.map(|total| (done as f64 / total.max(1) as f64).min(1.0));
+        progress.show(format!("sent {}", size(done)), fraction);
+        Ok(read)
+    }
+}
+
+/// The triples of a source as N-Triples.
+struct GoodLines<'a> {
+    source: &'a Source,
+    unread: io::Cursor<Vec<u8>>,
+}
+
+impl Read for GoodLines<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.unread.fill_buf()?.is_empty()
+            && let Some(chunk) = self.source.next_chunk()?
+        {
+            let parts: Vec<&[u8]> =
+                chunk.iter().flat_map(|[s, p, o]| [s, b" ", p, b" ", o, b" .\n"]).collect();
+            self.unread = io::Cursor::new(parts.concat());
+        }
+        self.unread.read(buffer)
+    }
+}

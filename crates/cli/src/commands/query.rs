@@ -1,0 +1,156 @@
+//! `tessera query`
+
+use std::io::{self, BufRead, IsTerminal, Write};
+use std::path::PathBuf;
+use std::time::Instant;
+
+use tessera_client::{Client, Form, Query, Stream};
+
+use crate::connection::Connection;
+use crate::exit::bad_input;
+use crate::output::{Output, print};
+use crate::table::table;
+use crate::units::count;
+
+const TSV: &str = "text/tab-separated-values";
+/// A long answer is shown as one table after another, so that it needs no more memory than this.
+const TABLE_ROWS: usize = 1000;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The text of the query, or - to read it from stdin
+    #[arg(required_unless_present = "file")]
+    query: Option<String>,
+    /// Read the query from a file
+    #[arg(short, long, conflicts_with = "query")]
+    file: Option<PathBuf>,
+    /// [default: a table on a terminal; in a pipe tsv, or ntriples for CONSTRUCT and DESCRIBE]
+    #[arg(long)]
+    format: Option<Format>,
+    /// The version to ask [default: the latest]
+    #[arg(long, value_name = "N")]
+    version: Option<u64>,
+    /// See only asserted triples
+    #[arg(long)]
+    no_infer: bool,
+    /// See each clique of equal terms as one member
+    #[arg(long)]
+    canonical: bool,
+    /// Show how the query would be evaluated, instead of its answer
+    #[arg(long, conflicts_with = "format")]
+    plan: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Format {
+    Table,
+    Json,
+    Xml,
+    Csv,
+    Tsv,
+    Turtle,
+    Ntriples,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let text = match (&args.file, args.query) {
+        (Some(file), _) => std::fs::read_to_string(file),
+        (None, Some(text)) if text != "-" => Ok(text),
+        _ => io::read_to_string(io::stdin()),
+    };
+    let query = Query {
+        query: text.map_err(|error| bad_input(format!("cannot read the query: {error}")))?,
+        version: args.version,
+        infer: args.no_infer.then_some(false),
+        same_as: args.canonical.then_some(Form::Canonical),
+        plan: args.plan.then_some(true),
+    };
+    let client = args.connection.client()?;
+    let format = args.format.or_else(|| io::stdout().is_terminal().then_some(Format::Table));
+    if format == Some(Format::Table) {
+        show(&client, &query)
+    } else {
+        copy(client.query(&query, accept(format))?)
+    }
+}
+
+/// Prints the answer to `query` for a person.
+pub fn show(client: &Client, query: &Query) -> anyhow::Result<()> {
+    let started = Instant::now();
+    let answer = client.query(query, accept(None))?;
+    if answer.media_type() != TSV {
+        return copy(answer);
+    }
+    let version = answer.version().map_or(String::new(), |version| format!(" from version {version}"));
+    let mut lines = answer.lines();
+    let headings = lines.next().transpose()?.unwrap_or_default();
+    if matches!(headings.as_str(), "true" | "false") {
+        return print(headings);
+    }
+    let (headings, prefixes) = (Vec::from_iter(headings.split('\t')), prefixes(&query.query));
+    let cells = |line: &String| line.split('\t').map(|term| abbreviate(term, &prefixes)).collect();
+    let mut rows = 0;
+    loop {
+        let page: Vec<String> = lines.by_ref().take(TABLE_ROWS).collect::<Result<_, _>>()?;
+        if page.is_empty() && rows > 0 {
+            break;
+        }
+        print(table(&headings, page.iter().map(cells)))?;
+        rows += page.len() as u64;
+        if page.len() < TABLE_ROWS {
+            break;
+        }
+    }
+    let (plural, milliseconds) = (if rows == 1 { "" } else { "s" }, started.elapsed().as_millis());
+    Ok(writeln!(io::stderr(), "{} row{plural}{version} in {milliseconds} ms", count(rows))?)
+}
+
+fn copy(mut answer: Stream) -> anyhow::Result<()> {
+    let mut output = Output::stdout();
+    io::copy(&mut answer, &mut output)?;
+    output.finish()
+}
+
+fn accept(format: Option<Format>) -> &'static str {
+    match format {
+        None | Some(Format::Table) => "text/tab-separated-values, application/n-triples, */*;q=0.1",
+        Some(Format::Json) => "application/sparql-results+json",
+        Some(Format::Xml) => "application/sparql-results+xml, application/rdf+xml",
+        Some(Format::Csv) => "text/csv",
+        Some(Format::Tsv) => TSV,
+        Some(Format::Turtle) => "text/turtle",
+        Some(Format::Ntriples) => "application/n-triples",
+    }
+}
+
+/// The prefixes that `query` starts with, as (`name:`, namespace).
+fn prefixes(query: &str) -> Vec<(&str, &str)> {
+    let declarations = query.split('>').filter_map(|declaration| {
+        let (head, namespace) = declaration.rsplit_once('<')?;
+        let mut words = head.split_whitespace().rev();
+        let (name, keyword) = (words.next()?, words.next()?);
+        keyword.eq_ignore_ascii_case("prefix").then_some((name, namespace))
+    });
+    declarations.collect()
+}
+
+fn abbreviate(term: &str, prefixes: &[(&str, &str)]) -> String {
+    let iri = term.strip_prefix('<').and_then(|rest| rest.strip_suffix('>'));
+    let names = prefixes
+        .iter()
+        .filter_map(|(name, namespace)| Some(format!("{name}{}", iri?.strip_prefix(namespace)?)));
+    names.min_by_key(String::len).unwrap_or_else(|| term.to_owned())
+}
+
+#[test]
+fn a_table_uses_the_prefixes_of_its_query() {
+    let prefixes =
+        prefixes("PREFIX : <http://e/>\nprefix deep:<http://e/a/longer/> ASK { <http://f/a> ?p ?o }");
+    let cases =
+        [("<http://e/a>", ":a"), ("<http://e/a/longer/b>", "deep:b"), ("<http://f/a>", "<http://f/a>")];
+    for (term, shown) in cases {
+        assert_eq!(abbreviate(term, &prefixes), shown);
+    }
+}

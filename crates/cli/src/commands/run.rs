@@ -1,0 +1,78 @@
+//! `tessera run`
+
+use anyhow::bail;
+use tessera_api::{Round, Run, RunState};
+use tessera_client::Client;
+
+use crate::connection::Connection;
+use crate::output::print;
+use crate::progress::Progress;
+use crate::units::count;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Start again from the saved batches, rather than from the published closure
+    #[arg(long)]
+    rebuild: bool,
+    /// Print the run's report as JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let (client, progress) = (args.connection.client()?, Progress::start());
+    let report = publish(&client, args.rebuild, &progress, |round| {
+        let (number, seconds) = (round.round, round.seconds);
+        let (derived, new) = (count(round.derived), count(round.new));
+        progress.line(format!("round {number:>3}: {derived:>14} derived, {new:>14} new, {seconds:.2} s"));
+    })?;
+    if args.json {
+        return print(serde_json::to_string_pretty(&report)?);
+    }
+    let triples = count(client.version(Some(report.version))?.triples);
+    let Run { version, seconds, .. } = report;
+    print(format!("published version {version} in {seconds:.2} s: {triples} triples in canonical form"))
+}
+
+/// Starts a run and waits until it has published. `on_round` sees each round once.
+pub fn publish(
+    client: &Client,
+    rebuild: bool,
+    progress: &Progress,
+    mut on_round: impl FnMut(&Round),
+) -> anyhow::Result<Run> {
+    let report = follow(client, client.start_run(rebuild)?, progress, &mut on_round)?;
+    if rebuild && !report.rebuild {
+        progress.line(format!("run {} was in progress, and has ended; now the rebuild", report.run));
+        return publish(client, rebuild, progress, on_round);
+    }
+    Ok(report)
+}
+
+fn follow(
+    client: &Client,
+    run: u64,
+    progress: &Progress,
+    mut on_round: impl FnMut(&Round),
+) -> anyhow::Result<Run> {
+    let (mut rounds_seen, mut attempts_seen) = (0, 1);
+    let report = client.await_run(run, |report| {
+        for pair in report.attempts.windows(2).skip(attempts_seen - 1) {
+            let cause = pair[0].ended_by.as_deref().unwrap_or("an unknown cause");
+            progress.line(format!("an attempt ended ({cause}); resuming at round {}", pair[1].from_round));
+        }
+        attempts_seen = attempts_seen.max(report.attempts.len());
+        report.rounds.iter().skip(rounds_seen).for_each(&mut on_round);
+        rounds_seen = rounds_seen.max(report.rounds.len());
+        progress.show(format!("run {run}: round {}", report.round), None);
+    })?;
+    if report.state == RunState::Failed {
+        bail!(
+            "run {run} failed, and published nothing: {}",
+            report.error.as_deref().unwrap_or("see the logs")
+        );
+    }
+    Ok(report)
+}

@@ -1,0 +1,67 @@
+//! `tessera status`
+
+use tessera_api::{NodeStatus, Status};
+
+use crate::connection::Connection;
+use crate::output::print;
+use crate::table::table;
+use crate::units::{count, size};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Print the answer of `GET /status`
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let client = args.connection.client()?;
+    if args.json {
+        return print(format!("{:#}", client.get::<serde_json::Value>(&["status"])?));
+    }
+    print(describe(&client.status()?))
+}
+
+/// The status for a person.
+pub fn describe(status: &Status) -> String {
+    let Status { version, pending_batches, batch_copies, segment_copies, .. } = status;
+    let run = status.run.map_or("none in progress".into(), |run| format!("{run} is in progress"));
+    let missing = match status.under_replicated {
+        0 => "none missing".into(),
+        files => format!("{} FILES ARE SHORT OF COPIES", count(files)),
+    };
+    let live = status.nodes.iter().filter(|node| node.live).count();
+    let lines = [
+        format!("version  {version}, with {} triples in canonical form", count(status.triples)),
+        format!("rules    {}", status.rules.join(", ")),
+        format!("batches  {} saved, {pending_batches} waiting for a run", count(status.batches)),
+        format!("run      {run}"),
+        format!("copies   {batch_copies} of a batch, {segment_copies} of a segment; {missing}"),
+        format!("nodes    {live} of {} up", status.nodes.len()),
+        String::new(),
+        table(&["node", "address", "machine", "workers", "stored", "state"], status.nodes.iter().map(row)),
+    ];
+    lines.join("\n")
+}
+
+fn row(node: &NodeStatus) -> Vec<String> {
+    let states = [
+        (node.live, "up"),
+        (!node.live && !node.gone, "DOWN"),
+        (node.gone, "GONE"),
+        (node.voter, "voter"),
+        (node.leader, "coordinator"),
+        (node.draining, "draining"),
+    ];
+    let states: Vec<&str> = states.into_iter().filter_map(|(holds, state)| holds.then_some(state)).collect();
+    vec![
+        node.id.to_string(),
+        node.address.clone(),
+        node.machine.clone(),
+        node.workers.to_string(),
+        size(node.stored_bytes),
+        states.join(", "),
+    ]
+}

@@ -1,0 +1,64 @@
+//! The arguments of every command that is a client of a cluster.
+
+use std::collections::HashMap;
+use std::io::Write;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use tessera_client::{Client, Settings};
+
+use crate::exit::bad_input;
+use crate::progress::above_the_bar;
+
+/// Where `tessera up` listens unless it is told otherwise.
+const DEFAULT_URL: &str = "http://127.0.0.1:7400";
+/// The same reason for a retry is printed no more often than this.
+const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
+
+/// How to reach a cluster.
+#[derive(Clone, clap::Args)]
+#[command(next_help_heading = "Reaching the cluster")]
+pub struct Connection {
+    /// One or more nodes, separated by commas; if one fails, the next is asked
+    #[arg(long = "url", env = "TESSERA_URL", value_name = "URL", value_delimiter = ',')]
+    pub urls: Vec<String>,
+    /// A token from `tessera token`, if the cluster has a secret
+    #[arg(long, env = "TESSERA_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// For https, trust the certificates in this PEM file instead of the system's
+    #[arg(long, env = "TESSERA_CA_FILE", value_name = "FILE")]
+    ca_file: Option<PathBuf>,
+    /// How long to go on retrying while the cluster is busy or out of reach
+    #[arg(long, env = "TESSERA_PATIENCE", value_name = "SECONDS", default_value_t = 300)]
+    patience: u64,
+}
+
+impl Connection {
+    /// A client that says on stderr why it is retrying.
+    pub fn client(&self) -> anyhow::Result<Client> {
+        let read = |path: &PathBuf| {
+            std::fs::read(path).map_err(|error| bad_input(format!("cannot read {}: {error}", path.display())))
+        };
+        let urls = if self.urls.is_empty() { vec![DEFAULT_URL.into()] } else { self.urls.clone() };
+        Ok(Client::new(Settings {
+            token: self.token.clone(),
+            authorities: self.ca_file.as_ref().map(read).transpose()?,
+            patience: Duration::from_secs(self.patience),
+            on_retry: Arc::new(retry_printer()),
+            ..Settings::new(urls)
+        })?)
+    }
+}
+
+fn retry_printer() -> impl Fn(&str) + Send + Sync {
+    let printed = Mutex::new(HashMap::<String, Instant>::new());
+    move |cause| {
+        let mut printed = printed.lock().expect("no panic while printing");
+        printed.retain(|_, at| at.elapsed() < REMINDER_INTERVAL);
+        if !printed.contains_key(cause) {
+            printed.insert(cause.to_owned(), Instant::now());
+            let _ = above_the_bar(|| writeln!(std::io::stderr(), "retrying: {cause}"));
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! The requests of the API, but for uploads.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use reqwest::header::ACCEPT;
+use reqwest::{Method, RequestBuilder};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tessera_api::{Batch, Init, Run, RunStarted, RunState, Status, Version, Withdrawal};
+
+use crate::retry::Failure;
+use crate::{Client, Error, Stream};
+
+/// How often a waiting client hears how far a run has come. It hears of the end at once.
+const REPORT_INTERVAL: Duration = Duration::from_millis(500);
+
+/// How a closure shows its cliques.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Form {
+    /// Every fact about every member.
+    #[default]
+    Expanded,
+    /// The facts about each clique's canonical member, and one line for each other member.
+    Canonical,
+}
+
+/// A SPARQL query and its parameters.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Query {
+    /// The text.
+    pub query: String,
+    /// The version to ask, if not the latest.
+    pub version: Option<u64>,
+    /// `Some(false)` sees only asserted triples.
+    pub infer: Option<bool>,
+    /// The form to ask, if not the expanded one.
+    #[serde(rename = "same-as")]
+    pub same_as: Option<Form>,
+    /// `Some(true)` asks for the plan instead of the answer.
+    pub plan: Option<bool>,
+}
+
+impl Client {
+    /// Creates the cluster, waiting for its nodes to appear.
+    pub fn init(&self, init: &Init) -> Result<Status, Error> {
+        self.call(Method::POST, &["admin", "init"], |request| request.json(init))
+    }
+
+    /// The state of the cluster.
+    pub fn status(&self) -> Result<Status, Error> {
+        self.get(&["status"])
+    }
+
+    /// The acknowledgement of the batch `id`, if it has been saved.
+    pub fn batch(&self, id: &str) -> Result<Option<Batch>, Error> {
+        match self.get(&["batches", id]) {
+            Err(error) if error.status() == Some(404) => Ok(None),
+            outcome => outcome.map(Some),
+        }
+    }
+
+    /// Leaves the batch `id` out from the next version on.
+    pub fn withdraw(&self, id: &str) -> Result<Withdrawal, Error> {
+        self.call(Method::DELETE, &["batches", id], |request| request)
+    }
+
+    /// Starts a run, or names the one in progress.
+    pub fn start_run(&self, rebuild: bool) -> Result<u64, Error> {
+        let parameters = [("rebuild", rebuild.then_some(true))];
+        let started: RunStarted = self.call(Method::POST, &["runs"], |request| request.query(&parameters))?;
+        Ok(started.run)
+    }
+
+    /// Waits until `run` has published or failed, showing `on_report` each report on the way and the last.
+    pub fn await_run(&self, run: u64, mut on_report: impl FnMut(&Run)) -> Result<Run, Error> {
+        let (run, wait) = (run.to_string(), [("wait_ms", REPORT_INTERVAL.as_millis() as u64)]);
+        loop {
+            let report: Run = self.call(Method::GET, &["runs", &run], |request| request.query(&wait))?;
+            on_report(&report);
+            if report.state != RunState::Running {
+                return Ok(report);
+            }
+        }
+    }
+
+    /// The record of `version`, or of the latest.
+    pub fn version(&self, version: Option<u64>) -> Result<Version, Error> {
+        self.get(&["versions", &version.map_or("latest".into(), |version| version.to_string())])
+    }
+
+    /// The closure of `version` as N-Triples.
+    pub fn export(&self, version: u64, form: Form) -> Result<Stream<'_>, Error> {
+        let path = ["versions", &version.to_string(), "triples"];
+        self.open(Method::GET, &path, |request| request.query(&[("form", form)]))
+    }
+
+    /// The answer to `query`, in a format that `accept` allows.
+    pub fn query(&self, query: &Query, accept: &str) -> Result<Stream<'_>, Error> {
+        self.open(Method::POST, &["sparql"], |request| request.header(ACCEPT, accept).form(query))
+    }
+
+    /// The JSON at `path`, which is given as its segments.
+    pub fn get<T: DeserializeOwned>(&self, path: &[&str]) -> Result<T, Error> {
+        self.call(Method::GET, path, |request| request)
+    }
+
+    /// Any request that is answered in JSON. `prepare` adds parameters or a body.
+    pub fn call<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &[&str],
+        prepare: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<T, Error> {
+        let body = self.retrying(self.preferred.load(Relaxed), |node| {
+            let request = prepare(self.request(node, method.clone(), path));
+            let exchange = async { Ok::<_, Failure>(self.send(request).await?.bytes().await?) };
+            self.runtime.block_on(self.while_alive(node, exchange))?
+        })?;
+        Ok(serde_json::from_slice(&body)?)
+    }
+
+    /// Any request whose answer is streamed. It is retried until the first bytes of that have come.
+    pub fn open(
+        &self,
+        method: Method,
+        path: &[&str],
+        prepare: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Stream<'_>, Error> {
+        self.retrying(self.preferred.load(Relaxed), |node| {
+            let request = prepare(self.request(node, method.clone(), path));
+            let response = self.runtime.block_on(self.while_alive(node, self.send(request)))??;
+            Stream::start(self, node, response)
+        })
+    }
+}

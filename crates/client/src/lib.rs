@@ -1,0 +1,117 @@
+//! A blocking client of the HTTP API that retries, and moves on from a node that fails.
+//!
+//! Every request of the API is safe to repeat, so a call returns only the cluster's answer, its refusal,
+//! or the news that it stayed out of reach. No part of an upload or a download ever passes for the whole.
+
+mod calls;
+mod error;
+mod retry;
+mod stream;
+mod upload;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+pub use calls::{Form, Query};
+pub use error::Error;
+pub use reqwest::Method;
+use reqwest::{Certificate, RequestBuilder, Url};
+pub use stream::Stream;
+pub use upload::{Saved, ZSTD_LEVEL};
+
+/// How to reach a cluster.
+#[derive(Clone)]
+pub struct Settings {
+    /// Some of its nodes, as `http://HOST:PORT`, `https://HOST:PORT` or `HOST:PORT`.
+    pub urls: Vec<String>,
+    /// The bearer token, if the cluster has a secret.
+    pub token: Option<String>,
+    /// Certificates to trust instead of the system's, in PEM.
+    pub authorities: Option<Vec<u8>>,
+    /// How long one call goes on retrying.
+    pub patience: Duration,
+    /// How long a node may be silent before it is asked whether it is alive, and then has to say so.
+    pub silence: Duration,
+    /// Is told why a call has to be tried again.
+    pub on_retry: Arc<dyn Fn(&str) + Send + Sync>,
+}
+
+impl Settings {
+    /// The usual settings for the nodes at `urls`.
+    pub fn new(urls: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        Self {
+            urls: urls.into_iter().map(Into::into).collect(),
+            token: None,
+            authorities: None,
+            patience: Duration::from_secs(300),
+            silence: Duration::from_secs(5),
+            on_retry: Arc::new(|_| {}),
+        }
+    }
+}
+
+/// A connection to a cluster, for any number of threads. It blocks, so async code must not call it.
+pub struct Client {
+    settings: Settings,
+    nodes: Vec<Url>,
+    /// The node to ask first. It changes when that node fails.
+    preferred: AtomicUsize,
+    /// The node for the next upload. Uploads take turns, as each is work for the node that receives it.
+    next_upload: AtomicUsize,
+    ever_answered: AtomicBool,
+    http: reqwest::Client,
+    runtime: tokio::runtime::Runtime,
+}
+
+impl Client {
+    /// Checks the settings. Nothing is sent yet.
+    pub fn new(settings: Settings) -> Result<Self, Error> {
+        let nodes = settings.urls.iter().map(|url| parse_url(url)).collect::<Result<Vec<_>, _>>()?;
+        if nodes.is_empty() {
+            return Err(Error::Settings("no node's URL was given".into()));
+        }
+        let unusable = |error: reqwest::Error| Error::Settings(error::root_cause(&error));
+        // This fails only if the process has chosen a provider already.
+        #[allow(deprecated, reason = "the post-quantum provider needs more than Rust to build")]
+        let _ = rustls::crypto::ring::default_provider().install_default();
+        let mut http = reqwest::Client::builder().no_proxy().connect_timeout(settings.silence);
+        if let Some(pem) = &settings.authorities {
+            http = http.tls_certs_only(Certificate::from_pem_bundle(pem).map_err(unusable)?);
+        } else if nodes.iter().all(|url| url.scheme() == "http") {
+            // The system's certificates take time to read, and a small machine may have none.
+            http = http.tls_certs_only([]);
+        }
+        Ok(Self {
+            settings,
+            nodes,
+            preferred: AtomicUsize::new(0),
+            next_upload: AtomicUsize::new(0),
+            ever_answered: AtomicBool::new(false),
+            // Nodes close idle connections after 30 s.
+            http: http.pool_idle_timeout(Duration::from_secs(15)).build().map_err(unusable)?,
+            runtime: tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?,
+        })
+    }
+
+    fn request(&self, node: usize, method: Method, path: &[&str]) -> RequestBuilder {
+        let mut url = self.nodes[node].clone();
+        url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().extend(path);
+        let request = self.http.request(method, url);
+        match &self.settings.token {
+            Some(token) => request.bearer_auth(token.trim()),
+            None => request,
+        }
+    }
+
+    fn avoid(&self, node: usize) {
+        let _ = self.preferred.compare_exchange(node, (node + 1) % self.nodes.len(), Relaxed, Relaxed);
+    }
+}
+
+fn parse_url(text: &str) -> Result<Url, Error> {
+    let text = text.trim();
+    let url = if text.contains("://") { Url::parse(text) } else { Url::parse(&format!("http://{text}")) };
+    let url = url.ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+    url.ok_or_else(|| Error::Settings(format!("{text:?} is not a URL such as http://HOST:PORT")))
+}

@@ -1,0 +1,129 @@
+//! Tries a call on one node after another until one gives a final answer.
+//!
+//! No request has a time limit, since an upload or a query may rightly take hours. Instead a node that
+//! is silent is asked whether it is alive, and given up on only if it does not say so.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use reqwest::header::RETRY_AFTER;
+use reqwest::{Method, RequestBuilder, Response};
+use tessera_api::Problem;
+
+use crate::error::root_cause;
+use crate::{Client, Error};
+
+/// For a cluster that has never answered, which is more likely a wrong URL than an outage.
+const FIRST_CONTACT_PATIENCE: Duration = Duration::from_secs(10);
+/// The wait after no node could be reached.
+const PAUSE: Duration = Duration::from_millis(250);
+
+/// Why one try failed.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Failure {
+    /// Another node, or the same one after `pause`, may do better.
+    #[error("{cause}")]
+    Passing { cause: String, pause: Duration },
+    #[error(transparent)]
+    Final(Error),
+}
+
+impl Failure {
+    fn passing(cause: impl Into<String>) -> Self {
+        Self::Passing { cause: cause.into(), pause: PAUSE }
+    }
+}
+
+impl From<reqwest::Error> for Failure {
+    fn from(error: reqwest::Error) -> Self {
+        let cause = root_cause(&error);
+        if error.is_builder() { Self::Final(Error::Settings(cause)) } else { Self::passing(cause) }
+    }
+}
+
+impl Client {
+    /// Gives `attempt` each node in turn, from `first` on, and pauses whenever all of them have failed.
+    pub(crate) fn retrying<T>(
+        &self,
+        first: usize,
+        mut attempt: impl FnMut(usize) -> Result<T, Failure>,
+    ) -> Result<T, Error> {
+        let (mut waited, mut longest_pause, mut node) = (Duration::ZERO, Duration::ZERO, first);
+        loop {
+            let started = Instant::now();
+            let (cause, pause) = match attempt(node) {
+                Ok(answer) => return Ok(answer),
+                Err(Failure::Final(error)) => return Err(error),
+                Err(Failure::Passing { cause, pause }) => (format!("{}: {cause}", self.name(node)), pause),
+            };
+            self.avoid(node);
+            // An upload that went well for an hour before it broke was not an hour of waiting.
+            waited += started.elapsed().min(2 * self.settings.silence);
+            longest_pause = longest_pause.max(pause);
+            node = (node + 1) % self.nodes.len();
+            if node == first && waited + longest_pause > self.patience() {
+                return Err(Error::Unavailable { seconds: waited.as_secs(), cause });
+            }
+            (self.settings.on_retry)(&cause);
+            if node == first {
+                waited += longest_pause;
+                std::thread::sleep(std::mem::take(&mut longest_pause));
+            }
+        }
+    }
+
+    /// The outcome of `work`, unless `node` shows no sign of life first.
+    pub(crate) async fn while_alive<T>(
+        &self,
+        node: usize,
+        work: impl Future<Output = T>,
+    ) -> Result<T, Failure> {
+        let silence = self.settings.silence;
+        let death = async {
+            loop {
+                tokio::time::sleep(silence).await;
+                let probe = self.request(node, Method::GET, &["healthz"]).timeout(silence).send().await;
+                // A refused probe proves nothing: a node that is stopping still finishes what it has begun.
+                if probe.is_err_and(|error| error.is_timeout()) {
+                    return Failure::passing("it has stopped answering");
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = work => Ok(outcome),
+            failure = death => Err(failure),
+        }
+    }
+
+    /// Sends `request`, and gives the response only if it says success.
+    pub(crate) async fn send(&self, request: RequestBuilder) -> Result<Response, Failure> {
+        let response = request.send().await?;
+        self.ever_answered.store(true, Relaxed);
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        let seconds = response.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
+        let plain = || Problem { detail: status.to_string(), ..Problem::default() };
+        let problem =
+            Problem { status: status.as_u16(), ..response.json().await.unwrap_or_else(|_| plain()) };
+        Err(match problem.status {
+            // 502 and 504 are how a load balancer says that its node failed.
+            502..=504 => {
+                let pause = seconds.map_or(PAUSE, |seconds: u16| Duration::from_secs(seconds.into()));
+                Failure::Passing { cause: problem.detail, pause: pause.max(PAUSE) }
+            }
+            _ => Failure::Final(Error::Refused(problem)),
+        })
+    }
+
+    pub(crate) fn name(&self, node: usize) -> String {
+        self.nodes[node].origin().ascii_serialization()
+    }
+
+    fn patience(&self) -> Duration {
+        let patience = self.settings.patience;
+        if self.ever_answered.load(Relaxed) { patience } else { patience.min(FIRST_CONTACT_PATIENCE) }
+    }
+}

@@ -1,0 +1,85 @@
+//! An answer that is read as it arrives.
+
+use std::io::{self, BufRead, Read};
+
+use bytes::{Buf, Bytes};
+use reqwest::Response;
+
+use crate::Client;
+use crate::retry::Failure;
+
+/// The body of an answer. It ends only if it is whole; otherwise reading fails, and goes on failing,
+/// with [`io::ErrorKind::ConnectionAborted`].
+pub struct Stream<'a> {
+    client: &'a Client,
+    node: usize,
+    response: Response,
+    unread: Result<Bytes, String>,
+}
+
+impl<'a> Stream<'a> {
+    pub(crate) fn start(client: &'a Client, node: usize, response: Response) -> Result<Self, Failure> {
+        let mut stream = Self { client, node, response, unread: Ok(Bytes::new()) };
+        stream.unread = Ok(stream.receive()?);
+        Ok(stream)
+    }
+
+    /// The format of the answer, without parameters.
+    pub fn media_type(&self) -> &str {
+        self.header("content-type").and_then(|value| value.split(';').next()).unwrap_or_default()
+    }
+
+    /// The version that answered.
+    pub fn version(&self) -> Option<u64> {
+        self.header(tessera_api::VERSION_HEADER)?.parse().ok()
+    }
+
+    fn header(&self, name: &str) -> Option<&str> {
+        self.response.headers().get(name)?.to_str().ok()
+    }
+
+    /// More bytes, or none at the end.
+    fn receive(&mut self) -> Result<Bytes, Failure> {
+        loop {
+            match self
+                .client
+                .runtime
+                .block_on(self.client.while_alive(self.node, self.response.chunk()))??
+            {
+                Some(bytes) if bytes.is_empty() => {}
+                bytes => return Ok(bytes.unwrap_or_default()),
+            }
+        }
+    }
+}
+
+impl BufRead for Stream<'_> {
+    fn fill_buf(&mut self) -> io::Result<&[u8]> {
+        if self.unread.as_ref().is_ok_and(Bytes::is_empty) {
+            self.unread = self.receive().map_err(|failure| {
+                self.client.avoid(self.node);
+                format!(
+                    "the answer from {} broke off, and is not whole: {failure}",
+                    self.client.name(self.node)
+                )
+            });
+        }
+        self.unread
+            .as_deref()
+            .map_err(|cause| io::Error::new(io::ErrorKind::ConnectionAborted, cause.clone()))
+    }
+
+    fn consume(&mut self, bytes: usize) {
+        if let Ok(unread) = &mut self.unread {
+            unread.advance(bytes);
+        }
+    }
+}
+
+impl Read for Stream<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let read = self.fill_buf()?.read(buffer)?;
+        self.consume(read);
+        Ok(read)
+    }
+}

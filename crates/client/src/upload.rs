@@ -1,0 +1,137 @@
+//! Streams a batch to the cluster, from the start again if a node fails on the way.
+
+use std::io::{self, BufWriter, Write};
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use reqwest::header::{CONTENT_ENCODING, CONTENT_TYPE};
+use reqwest::{Body, Method, StatusCode};
+use tessera_api::Batch;
+use tessera_rdf::{Compression, Format};
+use tokio::sync::mpsc;
+
+use crate::retry::Failure;
+use crate::{Client, Error};
+
+/// How hard text is compressed on its way: fast enough to keep ahead of a network.
+pub const ZSTD_LEVEL: i32 = 1;
+const BLOCK_BYTES: usize = 256 << 10;
+const BLOCKS_IN_FLIGHT: usize = 16;
+
+/// A batch that the cluster has acknowledged.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Saved {
+    /// The acknowledgement.
+    pub batch: Batch,
+    /// Whether the cluster had it already, perhaps from a try whose answer was lost.
+    pub already: bool,
+}
+
+impl Client {
+    /// As [`Client::upload`], for plain text. It is compressed on the way, unless the cluster is on this machine.
+    pub fn upload_text(
+        &self,
+        id: &str,
+        format: Format,
+        mut text: impl FnMut(&mut dyn Write) -> io::Result<()>,
+    ) -> Result<Saved, Error> {
+        let is_local = |host: &str| matches!(host, "localhost" | "[::1]") || host.starts_with("127.");
+        if self.nodes.iter().all(|url| url.host_str().is_some_and(is_local)) {
+            return self.upload(id, (format, Compression::None), text);
+        }
+        self.upload(id, (format, Compression::Zstd), |body| {
+            let mut encoder = zstd::Encoder::new(body, ZSTD_LEVEL)?;
+            encoder.include_checksum(true)?;
+            text(&mut encoder)?;
+            encoder.finish().map(drop)
+        })
+    }
+
+    /// Saves what `content` writes as the batch `id`. It is called once for each try, and must write the
+    /// same each time. If it fails, the request is broken off, so that nothing is saved.
+    pub fn upload(
+        &self,
+        id: &str,
+        (format, compression): (Format, Compression),
+        mut content: impl FnMut(&mut dyn Write) -> io::Result<()>,
+    ) -> Result<Saved, Error> {
+        let first = self.next_upload.fetch_add(1, Relaxed) % self.nodes.len();
+        let (status, body) = self.retrying(first, |node| {
+            let (blocks, body) = channel();
+            let request = self.request(node, Method::PUT, &["batches", id]).body(body);
+            let mut request = request.header(CONTENT_TYPE, format.media_type());
+            if compression != Compression::None {
+                request = request.header(CONTENT_ENCODING, compression.encoding());
+            }
+            let exchange = async {
+                let response = self.send(request).await?;
+                Ok::<_, Failure>((response.status(), response.bytes().await?))
+            };
+            let (answered, is_answered) = tokio::sync::watch::channel(());
+            std::thread::scope(|scope| {
+                let answer = scope.spawn(move || {
+                    let _closes_when_answered = answered;
+                    self.runtime.block_on(self.while_alive(node, exchange))?
+                });
+                let mut writer = BodyWriter { client: self, blocks, is_answered, refused: false };
+                let written = writer.write_whole(&mut content);
+                let failed_here = written.err().filter(|_| !writer.refused);
+                drop(writer);
+                let answer = answer.join().expect("no panic while sending");
+                failed_here.map_or(answer, |error| Err(Failure::Final(error.into())))
+            })
+        })?;
+        Ok(Saved { batch: serde_json::from_slice(&body)?, already: status != StatusCode::CREATED })
+    }
+}
+
+/// A body that ends cleanly only after an explicit `None`, never because its writer went away.
+fn channel() -> (mpsc::Sender<Option<Bytes>>, Body) {
+    let (blocks, mut received) = mpsc::channel::<Option<Bytes>>(BLOCKS_IN_FLIGHT);
+    let body = futures::stream::poll_fn(move |context| {
+        received.poll_recv(context).map(|block| match block {
+            Some(block_or_end) => block_or_end.map(Ok),
+            None => Some(Err(io::Error::other("the upload was broken off"))),
+        })
+    });
+    (blocks, Body::wrap_stream(body))
+}
+
+struct BodyWriter<'a> {
+    client: &'a Client,
+    blocks: mpsc::Sender<Option<Bytes>>,
+    is_answered: tokio::sync::watch::Receiver<()>,
+    /// Whether the other side stopped taking the body. Then its answer, not the writer's error, says why.
+    refused: bool,
+}
+
+impl BodyWriter<'_> {
+    fn write_whole(&mut self, content: impl FnOnce(&mut dyn Write) -> io::Result<()>) -> io::Result<()> {
+        let mut buffered = BufWriter::with_capacity(BLOCK_BYTES, self);
+        content(&mut buffered)?;
+        buffered.into_inner().map_err(io::IntoInnerError::into_error)?.send(None)
+    }
+
+    fn send(&mut self, block: Option<Bytes>) -> io::Result<()> {
+        self.refused |= self.client.runtime.block_on(async {
+            tokio::select! {
+                biased;
+                _ = self.is_answered.changed() => true,
+                sent = self.blocks.send(block) => sent.is_err(),
+            }
+        });
+        if self.refused { Err(io::ErrorKind::ConnectionAborted.into()) } else { Ok(()) }
+    }
+}
+
+impl Write for BodyWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let block = &bytes[..bytes.len().min(BLOCK_BYTES)];
+        self.send(Some(Bytes::copy_from_slice(block)))?;
+        Ok(block.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

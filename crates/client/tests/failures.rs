@@ -1,0 +1,130 @@
+//! The client against scripted nodes that fail in each way that a real one can.
+
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use tessera_client::{Client, Error, Form, Settings};
+use tessera_rdf::{Compression, Format};
+
+const BATCH: &str = r#"{"batch": "b", "triples": 1, "version": 7}"#;
+const N_TRIPLES: (Format, Compression) = (Format::NTriples, Compression::None);
+const END_OF_BODY: &[u8] = b"\r\n0\r\n\r\n";
+
+/// Serves each request, once its head has been read, with `script`.
+fn node(script: impl Fn(&mut BufReader<TcpStream>) + Send + Sync + 'static) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let script = &*Box::leak(Box::new(script));
+    std::thread::spawn(move || {
+        for socket in listener.incoming() {
+            let mut socket = BufReader::new(socket.unwrap());
+            std::thread::spawn(move || {
+                let head: Vec<_> =
+                    (&mut socket).lines().map_while(Result::ok).take_while(|l| !l.is_empty()).collect();
+                assert!(head.contains(&"authorization: Bearer token".into()));
+                script(&mut socket);
+                let _ = socket.get_ref().shutdown(std::net::Shutdown::Write);
+                let _ = io::copy(&mut socket, &mut io::sink());
+            });
+        }
+    });
+    address
+}
+
+fn answer(socket: &mut BufReader<TcpStream>, status: u16, body: &str) {
+    let head = format!(
+        "HTTP/1.1 {status} \r\nconnection: close\r\nretry-after: 1\r\ncontent-length: {}",
+        body.len()
+    );
+    let _ = write!(socket.get_mut(), "{head}\r\n\r\n{body}");
+}
+
+/// Whether the body of an upload came to its proper end.
+fn read_body(socket: &mut BufReader<TcpStream>) -> bool {
+    let mut body = Vec::new();
+    while !body.ends_with(END_OF_BODY) && socket.read_until(b'\n', &mut body).is_ok_and(|read| read > 0) {}
+    body.ends_with(END_OF_BODY)
+}
+
+/// Takes connections and then does nothing, like a paused process.
+fn paused() -> String {
+    Box::leak(Box::new(TcpListener::bind("127.0.0.1:0").unwrap())).local_addr().unwrap().to_string()
+}
+
+fn client(urls: &[String], patience_seconds: u64) -> Client {
+    let (silence, patience) = (Duration::from_secs(1), Duration::from_secs(patience_seconds));
+    Client::new(Settings { token: Some("token".into()), silence, patience, ..Settings::new(urls) }).unwrap()
+}
+
+fn large(body: &mut dyn Write) -> io::Result<()> {
+    io::copy(&mut io::repeat(b'#').take(64 << 20), body).map(drop)
+}
+
+#[test]
+fn a_call_moves_on_from_a_node_that_fails() {
+    let failing = [
+        ("dead", "127.0.0.1:1".into()),
+        ("paused", paused()),
+        ("busy", node(|socket| answer(socket, 503, "{}"))),
+        ("hangs up", node(|_| {})),
+        (
+            "half an answer",
+            node(|socket| drop(write!(socket.get_mut(), "HTTP/1.1 200 \r\ncontent-length: 9\r\n\r\n"))),
+        ),
+    ];
+    for (case, failing) in failing {
+        let reader = client(&[failing.clone(), node(|socket| answer(socket, 200, BATCH))], 0);
+        assert_eq!(reader.batch("b").unwrap().unwrap().version, 7, "{case}");
+
+        let saving = node(|socket| {
+            assert!(read_body(socket));
+            answer(socket, 201, BATCH);
+        });
+        assert!(
+            !client(&[failing.clone(), saving], 0).upload("b", N_TRIPLES, large).unwrap().already,
+            "{case}"
+        );
+        assert!(matches!(client(&[failing], 0).status(), Err(Error::Unavailable { .. })), "{case}");
+    }
+}
+
+#[test]
+fn a_retry_waits_as_long_as_it_is_told() {
+    let calls = AtomicUsize::new(0);
+    let url =
+        node(move |socket| answer(socket, if calls.fetch_add(1, SeqCst) < 2 { 503 } else { 200 }, BATCH));
+    let started = Instant::now();
+    assert!(client(&[url], 600).batch("b").unwrap().is_some());
+    assert!(started.elapsed() >= Duration::from_secs(2));
+}
+
+#[test]
+fn a_refusal_ends_an_upload_at_once() {
+    let url = node(|socket| answer(socket, 400, r#"{"detail": "no", "line": 3}"#));
+    let endless = |body: &mut dyn Write| io::copy(&mut io::repeat(b'#'), body).map(drop);
+    let error = client(&[url], 0).upload("b", N_TRIPLES, endless).unwrap_err();
+    assert!(error.is_bad_input() && matches!(error, Error::Refused(problem) if problem.line == Some(3)));
+}
+
+#[test]
+fn an_upload_whose_content_fails_never_ends_cleanly() {
+    let (ended, has_ended) = mpsc::channel();
+    let url = node(move |socket| ended.send(read_body(socket)).unwrap());
+    let failing = |body: &mut dyn Write| large(body).and(Err(io::Error::other("a bad disk")));
+    assert!(matches!(client(&[url], 600).upload("b", N_TRIPLES, failing), Err(Error::Local(_))));
+    assert!(!has_ended.recv().unwrap());
+}
+
+#[test]
+fn a_stream_that_breaks_never_ends_cleanly() {
+    let start = "HTTP/1.1 200 \r\ntransfer-encoding: chunked\r\n\r\n4\r\nsome\r\n";
+    let client = client(&[node(move |socket| drop(write!(socket.get_mut(), "{start}")))], 0);
+    let (mut stream, mut text) = (client.export(1, Form::Expanded).unwrap(), String::new());
+    for _ in 0..2 {
+        assert_eq!(stream.read_to_string(&mut text).unwrap_err().kind(), io::ErrorKind::ConnectionAborted);
+    }
+    assert_eq!(text, "some");
+}
