@@ -18,6 +18,7 @@ mod value_order;
 use std::io::Write;
 
 pub use budget::Limits;
+pub use compile::NAMED_GRAPHS_REFUSAL;
 pub use output::{Format, Shape};
 pub use screen::QUERY_BYTES_MAX;
 use spargebra::SparqlParser;
@@ -41,19 +42,19 @@ pub struct Query<'a> {
 impl Query<'_> {
     /// Streams the answer to `out`, in the format that `choose` picks once the shape of the answer is known.
     /// After an error, what was written is no answer.
-    pub fn answer(
+    pub fn answer<E: From<Error>>(
         self,
         closure: &Closure,
         limits: Limits,
-        choose: impl FnOnce(Shape) -> Result<Format>,
+        choose: impl FnOnce(Shape) -> std::result::Result<Format, E>,
         out: &mut dyn Write,
-    ) -> Result<()> {
+    ) -> std::result::Result<(), E> {
         stacker::grow(STACK_BYTES, || {
             let (query, budget) = (self.parse()?, budget::Budget::new(limits));
             let format = choose(Shape::of(&query))?;
             let program = compile::compile(&query, closure, self.view, &budget)?;
             let evaluator = evaluate::Evaluator::new(closure, self.view, &budget, program.names.len());
-            output::write(&evaluator, &program, format, out)
+            Ok(output::write(&evaluator, &program, format, out)?)
         })
     }
 

@@ -3,10 +3,10 @@
 use std::io::Write;
 
 use hashbrown::HashSet;
-use oxrdf::{BlankNode, Variable};
+use oxrdf::{BlankNode, Triple, Variable};
+use oxrdfio::{RdfFormat, RdfSerializer};
 use sparesults::{QueryResultsFormat, QueryResultsSerializer};
 use spargebra::Query;
-use tessera_rdf::Kind;
 
 use super::{
     evaluate::Evaluator,
@@ -40,22 +40,30 @@ impl Shape {
         use QueryResultsFormat::{Csv, Json, Tsv, Xml};
         match self {
             Self::Solutions => &[
-                ("application/sparql-results+json", Format(Some(Json))),
-                ("application/sparql-results+xml", Format(Some(Xml))),
-                ("text/tab-separated-values", Format(Some(Tsv))),
-                ("text/csv", Format(Some(Csv))),
-                ("application/json", Format(Some(Json))),
-                ("application/xml", Format(Some(Xml))),
+                ("application/sparql-results+json", Format::Solutions(Json)),
+                ("application/sparql-results+xml", Format::Solutions(Xml)),
+                ("text/tab-separated-values", Format::Solutions(Tsv)),
+                ("text/csv", Format::Solutions(Csv)),
+                ("application/json", Format::Solutions(Json)),
+                ("application/xml", Format::Solutions(Xml)),
             ],
-            // N-Triples is a part of Turtle, and the part that can be streamed.
-            Self::Graph => &[("text/turtle", Format(None)), ("application/n-triples", Format(None))],
+            Self::Graph => &[
+                ("text/turtle", Format::Graph(RdfFormat::Turtle)),
+                ("application/n-triples", Format::Graph(RdfFormat::NTriples)),
+                ("application/rdf+xml", Format::Graph(RdfFormat::RdfXml)),
+            ],
         }
     }
 }
 
 /// A way to write an answer, from [`Shape::formats`].
 #[derive(Clone, Copy, Debug)]
-pub struct Format(Option<QueryResultsFormat>);
+pub enum Format {
+    /// For [`Shape::Solutions`].
+    Solutions(QueryResultsFormat),
+    /// For [`Shape::Graph`].
+    Graph(RdfFormat),
+}
 
 pub(super) fn write(
     evaluator: &Evaluator,
@@ -63,15 +71,24 @@ pub(super) fn write(
     format: Format,
     out: &mut dyn Write,
 ) -> Result<()> {
-    let serializer = || QueryResultsSerializer::from_format(format.0.expect("a format for solutions"));
-    match &program.output {
-        Output::Ask => {
+    match (&program.output, format) {
+        (Output::Ask, Format::Solutions(format)) => {
             let found = evaluator.extensible(&program.plan, &[evaluator.unit()])?[0];
-            serializer().serialize_boolean_to_writer(out, found)?;
+            QueryResultsSerializer::from_format(format).serialize_boolean_to_writer(out, found)?;
             Ok(())
         }
-        Output::Select(columns) => select(evaluator, &program.plan, columns, serializer(), out),
-        Output::Construct { template, fresh } => construct(evaluator, &program.plan, template, fresh, out),
+        (Output::Select(columns), Format::Solutions(format)) => {
+            select(evaluator, &program.plan, columns, QueryResultsSerializer::from_format(format), out)
+        }
+        (Output::Construct { template, fresh }, Format::Graph(format)) => {
+            let mut writer = RdfSerializer::from_format(format).for_writer(out);
+            construct(evaluator, &program.plan, template, fresh, |triple| {
+                Ok(writer.serialize_triple(&triple)?)
+            })?;
+            writer.finish()?;
+            Ok(())
+        }
+        _ => panic!("{format:?} does not suit the query"),
     }
 }
 
@@ -103,7 +120,7 @@ fn construct(
     plan: &Plan,
     template: &[[Place; 3]],
     fresh: &[Var],
-    out: &mut dyn Write,
+    mut take: impl FnMut(Triple) -> Result<()>,
 ) -> Result<()> {
     let (mut written, mut written_bytes) = (HashSet::new(), 0);
     evaluator.for_each(plan, |mut row| {
@@ -114,20 +131,15 @@ fn construct(
             for places in template {
                 evaluator.budget.tick()?;
                 let terms = places.each_ref().map(|place| match place {
-                    Place::Constant(term) => Some(&*term.text),
-                    Place::Variable(variable) => row.values[*variable].term().map(|term| &*term.text),
+                    Place::Constant(term) => Some(term.clone()),
+                    Place::Variable(variable) => row.values[*variable].term().cloned(),
                 });
                 let [Some(subject), Some(predicate), Some(object)] = terms else { continue };
-                let line = [subject, predicate, object, b".\n"].join(&b' ');
-                if Kind::of(subject) == Kind::Literal
-                    || Kind::of(predicate) != Kind::Iri
-                    || written.contains(&line)
-                {
-                    continue;
+                let triple = Triple::from_terms(subject.parsed(), predicate.parsed(), object.parsed());
+                written_bytes += subject.text.len() + predicate.text.len() + object.text.len();
+                if let (Ok(triple), true) = (triple, written.insert([subject, predicate, object])) {
+                    take(triple)?;
                 }
-                out.write_all(&line)?;
-                written_bytes += line.len();
-                written.insert(line);
                 if written_bytes > REMEMBERED_BYTES_MAX {
                     (written, written_bytes) = (HashSet::new(), 0);
                 }

@@ -20,7 +20,8 @@ use crate::{
     statistics::Estimate,
 };
 
-pub(super) const NAMED_GRAPHS_REFUSAL: &str = "there are no named graphs: every batch is part of the one default \
+/// What to tell somebody who names a graph.
+pub const NAMED_GRAPHS_REFUSAL: &str = "there are no named graphs: every batch is part of the one default \
     graph, so leave out GRAPH, FROM and FROM NAMED";
 const SERVICE_REFUSAL: &str = "SERVICE is not supported: ingest the other endpoint's triples as a batch, or run \
     the query on a federating engine with this endpoint as one of its services";

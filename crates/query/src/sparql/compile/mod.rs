@@ -21,6 +21,7 @@ use spargebra::{
 };
 
 use self::facts::Facts;
+pub use self::facts::NAMED_GRAPHS_REFUSAL;
 use super::{
     algebra::{Part, certain, conjuncts, in_scope, positions},
     budget::Budget,
@@ -39,7 +40,7 @@ pub(super) fn compile(query: &Query, closure: &Closure, view: View, budget: &Bud
     | Query::Describe { pattern, base_iri, dataset }
     | Query::Ask { pattern, base_iri, dataset }) = query;
     if dataset.is_some() {
-        return Err(Error::BadQuery(facts::NAMED_GRAPHS_REFUSAL.to_owned()));
+        return Err(Error::BadQuery(NAMED_GRAPHS_REFUSAL.to_owned()));
     }
     let mut compiler = Compiler {
         facts: Facts::gather(pattern, closure, view)?,
