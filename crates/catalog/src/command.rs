@@ -16,10 +16,13 @@ pub enum Command {
     Create { nodes: Vec<Profile>, rules: Rules },
     /// A leader has begun its term, which ends the attempt of the one before.
     Elected { term: u64 },
+    /// An operator has made the cluster go on from a state that may be older than the last.
+    Overridden,
     /// A process has started. Its node is down until it has checked its files. Yields [`Outcome::Node`].
     Join { profile: Profile },
-    /// A node has caught up and checked its files, and has all but the `missing` ones.
-    Ready { holder: Holder, missing: Vec<FileId> },
+    /// A node has caught up and checked its files, and has all but the `missing` ones. It has also `found`
+    /// some that no node is on record as holding.
+    Ready { holder: Holder, missing: Vec<FileId>, found: Vec<FileId> },
     /// The leader no longer hears from a node.
     Silent { holder: Holder, health: Health },
     /// Starts, or calls off, moving all data away from a node.

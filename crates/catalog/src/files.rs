@@ -53,7 +53,9 @@ impl Catalog {
             let mut own = self.jobs.values().filter(|job| job.owner.node == node);
             own.any(|job| matches!(&job.purpose, Purpose::Fetch(files) if files.contains(&id)))
         };
-        !file.holders.contains(&node) && !self.homes(file).contains(&node) && !is_fetching()
+        let is_wanted = file.holders.contains(&node) || self.homes(file).contains(&node) || is_fetching();
+        // Even a copy that is not on record is kept while the file is short of them.
+        !is_wanted && self.has_copies(file)
     }
 
     /// The files that a node is on record as holding.
@@ -118,15 +120,19 @@ impl Catalog {
         let job = self.finish(job)?;
         let announced = |id| matches!(&job.purpose, Purpose::Fetch(planned) if planned.contains(id));
         require(files.iter().all(announced), "files that the job announced")?;
+        self.add_copies(job.owner.node, files);
+        Ok(())
+    }
+
+    pub(crate) fn add_copies(&mut self, node: NodeId, files: &[FileId]) {
         for id in files {
-            // The file may have been dropped while it was being copied.
+            // The file may have been dropped meanwhile.
             if let Some(file) = self.files.get_mut(id)
-                && !file.holders.contains(&job.owner.node)
+                && !file.holders.contains(&node)
             {
-                file.holders.push(job.owner.node);
+                file.holders.push(node);
             }
         }
-        Ok(())
     }
 
     pub(crate) fn lost(&mut self, holder: Holder, files: &[FileId]) -> Result<(), Refusal> {

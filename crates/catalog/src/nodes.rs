@@ -138,9 +138,26 @@ impl Catalog {
         id
     }
 
-    pub(crate) fn ready(&mut self, holder: Holder, missing: &[FileId]) -> Result<(), Refusal> {
+    pub(crate) fn ready(
+        &mut self,
+        holder: Holder,
+        missing: &[FileId],
+        found: &[FileId],
+    ) -> Result<(), Refusal> {
         self.lost(holder, missing)?;
+        self.add_copies(holder.node, found);
         self.node_mut(holder.node)?.health = Health::Up;
+        Ok(())
+    }
+
+    /// Files may have been made and deleted in the history that was lost, so every node checks its own
+    /// again, and new ones get names far from any that were used.
+    pub(crate) fn overridden(&mut self) -> Result<(), Refusal> {
+        self.next_job += 1 << 32;
+        for node in Vec::from_iter(self.nodes.keys().copied()) {
+            self.abandon_work_of(node, "was overridden");
+            self.node_mut(node)?.health = Health::Down;
+        }
         Ok(())
     }
 

@@ -1,0 +1,279 @@
+//! What the rest of a node sees of consensus.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tessera_catalog::{Catalog, Command, Holder, JobId, NodeId, Outcome, Profile, Refusal};
+use tessera_faults::planted;
+use tessera_peer::Network;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::calls::Request;
+use crate::identity::Identity;
+use crate::leader::{self, Propose, ReadIndex};
+use crate::member::{Leader, Push};
+use crate::read::SharedRead;
+use crate::recovery::Probe;
+use crate::replica::{Position, Proposal, Replica};
+use crate::seat::{self, Fence, Found, Keeper, Seat, TakeSeat, Vacate};
+use crate::{Config, Error, blocking, random};
+
+/// Long enough to outlast an election.
+const PATIENCE: Duration = Duration::from_secs(5);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// An attempt that holds the seal for this long without a checkpoint is ended by whoever waits for it.
+const SEAL_PATIENCE: Duration = Duration::from_secs(60);
+
+/// One node's access to the catalog. Clones share it.
+#[derive(Clone)]
+pub struct Consensus(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub config: Config,
+    pub profile: Profile,
+    pub network: Network,
+    pub identity: Mutex<Identity>,
+    pub saving_identity: tokio::sync::Mutex<()>,
+    /// Who has probed this node, and whether as a member of a cluster.
+    pub callers: Mutex<BTreeMap<String, bool>>,
+
+    pub keeper: tokio::sync::Mutex<Keeper>,
+    pub seat: watch::Sender<Option<Arc<Seat>>>,
+    pub leadership: watch::Sender<Option<u64>>,
+    pub reads_as_leader: SharedRead,
+
+    pub leader: watch::Sender<Option<Leader>>,
+    pub pushed_at: Mutex<Option<Instant>>,
+    pub replica: watch::Sender<Replica>,
+    /// The catalog of `replica`, and never older than it.
+    pub catalog: watch::Sender<Arc<Catalog>>,
+    pub ready: watch::Sender<Option<Holder>>,
+    pub waiting_for: Mutex<String>,
+    pub reads: SharedRead,
+
+    pub held_jobs: Mutex<BTreeSet<JobId>>,
+    pub opening_jobs: tokio::sync::RwLock<()>,
+    tasks: Mutex<JoinSet<()>>,
+}
+
+/// How consensus looks from one node.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Status {
+    /// The leader, if it has just been heard from.
+    pub leader: Option<NodeId>,
+    /// The nodes that vote.
+    pub voters: Vec<NodeId>,
+    /// Why the node is not ready, if it is not.
+    pub waiting_for: Option<String>,
+}
+
+impl Consensus {
+    /// Starts taking part, and returns without waiting for any other node.
+    pub async fn start(config: Config, network: Network) -> Result<Self, Error> {
+        let dir = config.dir.clone();
+        let load = move || Ok::<_, Error>((Identity::load_or_create(&dir)?, Keeper::load(&dir)?));
+        let (identity, keeper) = blocking(load).await??;
+        let profile = Profile {
+            address: config.address.clone(),
+            machine: config.machine.clone(),
+            workers: config.workers,
+            disk: identity.disk,
+            incarnation: random(),
+        };
+        let node = Self(Arc::new(Shared {
+            config,
+            profile,
+            network,
+            identity: identity.into(),
+            saving_identity: Default::default(),
+            callers: Default::default(),
+            keeper: keeper.into(),
+            seat: Default::default(),
+            leadership: Default::default(),
+            reads_as_leader: Default::default(),
+            leader: Default::default(),
+            pushed_at: Default::default(),
+            replica: Default::default(),
+            catalog: Default::default(),
+            ready: Default::default(),
+            waiting_for: Mutex::new("the leader".into()),
+            reads: Default::default(),
+            held_jobs: Default::default(),
+            opening_jobs: Default::default(),
+            tasks: Default::default(),
+        }));
+        node.serve_peers();
+        let mut tasks = JoinSet::new();
+        tasks.spawn(node.clone().seek_leader());
+        tasks.spawn(node.clone().take_part());
+        tasks.spawn(node.clone().keep_house());
+        tasks.spawn(node.clone().close_dropped_jobs());
+        tasks.spawn(node.clone().lead_when_elected());
+        *node.0.tasks.lock() = tasks;
+        Ok(node)
+    }
+
+    fn serve_peers(&self) {
+        self.serve::<Probe>();
+        self.serve::<Push>();
+        self.serve::<Propose>();
+        self.serve::<ReadIndex>();
+        self.serve::<TakeSeat>();
+        self.serve::<Vacate>();
+        self.serve::<Fence>();
+        self.serve::<Found>();
+        seat::serve(self);
+    }
+
+    /// Stops taking part. To the others this looks like a crash.
+    pub async fn shutdown(&self) {
+        let mut tasks = std::mem::take(&mut *self.0.tasks.lock());
+        tasks.shutdown().await;
+        self.leave_for_good().await;
+        self.0.leadership.send_replace(None);
+        self.0.ready.send_replace(None);
+    }
+
+    /// Has a command applied, at most once, and returns when this node's copy shows it. A command that
+    /// finds the log of batches sealed waits until it is not.
+    pub async fn propose(&self, command: Command) -> Result<Outcome, Error> {
+        loop {
+            match self.propose_after(self.position(), command.clone()).await {
+                Err(Error::Refused(Refusal::Sealed)) => self.outwait_seal().await?,
+                result => return result,
+            }
+        }
+    }
+
+    /// The catalog, with everything that was committed before this call.
+    pub async fn read(&self) -> Result<Arc<Catalog>, Error> {
+        if !(planted("stale-read") && self.local().is_created()) {
+            self.catch_up(self.committed().await?).await?;
+        }
+        Ok(self.local())
+    }
+
+    /// This node's copy of the catalog, which may lag. Until the node has heard from a leader it is not
+    /// [created](Catalog::is_created).
+    pub fn local(&self) -> Arc<Catalog> {
+        self.0.catalog.borrow().clone()
+    }
+
+    /// This node's copy, as it changes.
+    pub fn watch(&self) -> watch::Receiver<Arc<Catalog>> {
+        self.0.catalog.subscribe()
+    }
+
+    /// The term, while this node leads, has lately heard from a quorum, and has that term in its copy.
+    pub fn leadership(&self) -> watch::Receiver<Option<u64>> {
+        self.0.leadership.subscribe()
+    }
+
+    /// The address of the latest leader that this node knows of.
+    pub fn leader_address(&self) -> Option<String> {
+        self.0.leader.borrow().as_ref().map(|leader| leader.address.clone())
+    }
+
+    /// This process as the catalog knows it, once it has joined.
+    pub fn holder(&self) -> Option<Holder> {
+        let (catalog, incarnation) = (self.local(), self.0.profile.incarnation);
+        let (node, _) = catalog.nodes.iter().find(|(_, node)| node.profile.incarnation == incarnation)?;
+        Some(Holder { node: *node, incarnation })
+    }
+
+    /// Whether this node has joined, caught up and checked its files, and is in touch with a leader.
+    pub fn is_ready(&self) -> bool {
+        self.0.ready.borrow().is_some()
+    }
+
+    /// Waits until this node is ready.
+    pub async fn ready(&self) -> Holder {
+        let ready = self.0.ready.subscribe().wait_for(Option::is_some).await.map(|ready| *ready);
+        ready.ok().flatten().expect("the sender lives as long as the node")
+    }
+
+    /// How things look from here.
+    pub fn status(&self) -> Status {
+        let replica = self.0.replica.borrow().clone();
+        let at = |leader: Leader| {
+            replica.catalog.nodes.iter().find(|(_, it)| it.profile.address == leader.address)
+        };
+        Status {
+            leader: self.recent_leader().and_then(at).map(|(id, _)| *id),
+            voters: leader::voters(&replica).into_keys().collect(),
+            waiting_for: (!self.is_ready()).then(|| self.0.waiting_for.lock().clone()),
+        }
+    }
+
+    pub(crate) async fn propose_after(&self, after: Position, command: Command) -> Result<Outcome, Error> {
+        let proposal = Proposal::new(after.index, command);
+        let is_join = matches!(*proposal.command, Command::Join { .. });
+        let (position, verdict) =
+            self.ask_leader(|cluster| Propose { cluster, proposal: proposal.clone() }).await?;
+        let result = verdict.ok_or(Error::unavailable("this node's copy is too far behind"))?;
+        // Nothing is pushed to a node that was turned away.
+        if !(is_join && result.is_err()) {
+            self.catch_up(position).await?;
+        }
+        Ok(result?)
+    }
+
+    /// How far the log is committed.
+    pub(crate) async fn committed(&self) -> Result<Position, Error> {
+        let read = self.0.reads.join(self.ask_leader(|cluster| ReadIndex { cluster }));
+        timeout(PATIENCE, read).await.unwrap_or_else(|_| Err(Error::unavailable("no leader answers")))
+    }
+
+    async fn catch_up(&self, position: Position) -> Result<(), Error> {
+        let mut replica = self.0.replica.subscribe();
+        let reached = timeout(PATIENCE, replica.wait_for(|replica| replica.position() >= position)).await;
+        reached.map(drop).map_err(|_| Error::unavailable("this node's copy is behind"))
+    }
+
+    /// Repeats a request until a leader answers, turning to a new leader as soon as there is one.
+    async fn ask_leader<R: Request>(&self, request: impl Fn(u64) -> R) -> Result<R::Reply, Error> {
+        let (mut leaders, mut failure) = (self.0.leader.subscribe(), None);
+        let asking = async {
+            loop {
+                let leader = leaders.borrow_and_update().clone();
+                let attempt = async {
+                    if let Some(Leader { address, epoch, .. }) = leader {
+                        match self.call(&address, request(epoch.cluster), PATIENCE).await {
+                            Ok(reply) => return Some(reply),
+                            Err(error) => failure = Some(error),
+                        }
+                    }
+                    sleep(RETRY_PAUSE).await;
+                    None
+                };
+                tokio::select! {
+                    reply = attempt => if let Some(reply) = reply { return reply },
+                    _ = leaders.changed() => {}
+                }
+            }
+        };
+        let reply = timeout(PATIENCE, asking).await;
+        let waiting = || Error::unavailable(format!("waiting for {}", self.0.waiting_for.lock()));
+        reply.map_err(|_| failure.unwrap_or_else(waiting))
+    }
+
+    async fn outwait_seal(&self) -> Result<(), Error> {
+        let progress =
+            |catalog: &Catalog| catalog.attempt().filter(|it| it.sealed).map(|it| (it.id, it.checkpoints));
+        let mut catalog = self.watch();
+        while let Some(before @ (attempt, _)) = progress(&self.local()) {
+            let moved =
+                timeout(SEAL_PATIENCE, catalog.wait_for(|now| progress(now) != Some(before))).await.is_ok();
+            if !moved {
+                let reason = "it kept batches waiting without making progress".into();
+                self.propose_after(self.position(), Command::EndAttempt { attempt, last_round: 0, reason })
+                    .await?;
+            }
+        }
+        Ok(())
+    }
+}

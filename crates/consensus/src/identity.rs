@@ -1,0 +1,53 @@
+//! The little that a node remembers about itself across restarts.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+use crate::recovery::Epoch;
+use crate::{checked, random};
+
+/// Kept twice, so that one flipped bit does not turn a full disk into an unknown one.
+const FILES: [&str; 2] = ["identity", "identity.copy"];
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    /// Names this data directory.
+    pub disk: u64,
+    /// The cluster that it belongs to, once it does. It never deals with another.
+    pub cluster: Option<u64>,
+    /// It helps to found no group below this one.
+    pub promised: Epoch,
+    /// Where the voters last were, in case the seeds are no more.
+    pub voters: Vec<String>,
+}
+
+impl Identity {
+    pub fn load_or_create(dir: &Path) -> io::Result<Self> {
+        fs::create_dir_all(dir)?;
+        for name in FILES {
+            match fs::read(dir.join(name)).and_then(|bytes| checked::decode(&bytes)) {
+                Err(error)
+                    if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData) => {}
+                loaded => return loaded,
+            }
+        }
+        let identity = Self { disk: random(), ..Self::default() };
+        identity.save(dir)?;
+        File::open(dir.join(".."))?.sync_all()?;
+        Ok(identity)
+    }
+
+    pub fn save(&self, dir: &Path) -> io::Result<()> {
+        let draft = dir.join("identity.draft");
+        for name in FILES {
+            let mut file = File::create(&draft)?;
+            file.write_all(&checked::encode(self))?;
+            file.sync_all()?;
+            fs::rename(&draft, dir.join(name))?;
+        }
+        File::open(dir)?.sync_all()
+    }
+}

@@ -1,0 +1,65 @@
+//! Jobs that close themselves. The catalog closes those of a process that has ended; this closes those that
+//! a live process has dropped, or opened without ever hearing of it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tessera_catalog::{Command, JobId, Outcome, Purpose};
+
+use crate::{Consensus, Error};
+
+const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
+
+/// An open job, which is closed soon after this is dropped.
+pub struct OpenJob {
+    node: Consensus,
+    id: JobId,
+}
+
+impl OpenJob {
+    /// The job.
+    pub fn id(&self) -> JobId {
+        self.id
+    }
+}
+
+impl Drop for OpenJob {
+    fn drop(&mut self) {
+        self.node.0.held_jobs.lock().remove(&self.id);
+    }
+}
+
+impl Consensus {
+    /// Opens a job of this node.
+    pub async fn open(&self, purpose: Purpose) -> Result<OpenJob, Error> {
+        let _opening = self.0.opening_jobs.read().await;
+        let owner = self.holder().ok_or(Error::unavailable("the node has not joined yet"))?;
+        let Outcome::Job(id) = self.propose(Command::Open { owner, purpose }).await? else {
+            unreachable!("opening yields a job")
+        };
+        self.0.held_jobs.lock().insert(id);
+        Ok(OpenJob { node: self.clone(), id })
+    }
+
+    pub(crate) async fn close_dropped_jobs(self) {
+        loop {
+            tokio::time::sleep(SWEEP_INTERVAL).await;
+            if self.unheld_jobs().is_empty() {
+                continue;
+            }
+            // A job that is being opened is in the catalog a moment before it is held.
+            let dropped = {
+                let _none_opening = self.0.opening_jobs.write().await;
+                self.unheld_jobs()
+            };
+            join_all(dropped.into_iter().map(|job| self.propose(Command::Close { job }))).await;
+        }
+    }
+
+    fn unheld_jobs(&self) -> BTreeSet<JobId> {
+        let (catalog, held) = (self.local(), self.0.held_jobs.lock());
+        let own = catalog.jobs.iter().filter(|(_, job)| job.owner.incarnation == self.0.profile.incarnation);
+        own.map(|(id, _)| *id).filter(|id| !held.contains(id)).collect()
+    }
+}

@@ -1,0 +1,125 @@
+//! The leader's dealings with one node: pushing the log to it, and noticing when it stops answering.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
+
+use tessera_catalog::{Command, Health, Holder, NodeId};
+use tessera_peer::PeerError;
+use tokio::time::{sleep, timeout};
+
+use super::Reign;
+use crate::member::{News, Pulse, Push};
+use crate::replica::Proposal;
+
+const HEARTBEAT: Duration = Duration::from_millis(250);
+const PUSH_TIME_MAX: Duration = Duration::from_secs(4);
+const REPLICA_TIME_MAX: Duration = Duration::from_secs(15);
+
+/// Silence is counted in ticks that the leader has lived through, so time in which the leader itself was
+/// paused or starved is not held against anyone.
+const TICK: Duration = Duration::from_millis(100);
+const TICKS_UNTIL_DOWN: u32 = 30;
+/// The leader before had been silent for about so long when the election began.
+const TICKS_OF_ELECTION: u32 = 20;
+
+impl Reign {
+    /// Ends once the node has been removed.
+    pub(super) async fn serve_follower(self: Arc<Self>, node: NodeId) {
+        let silence = AtomicU32::new(0);
+        tokio::select! {
+            () = self.push(node, &silence) => {}
+            () = self.judge(node, &silence) => {}
+        }
+        self.set_pulse(node, None);
+    }
+
+    async fn push(&self, node: NodeId, silence: &AtomicU32) {
+        let mut applied = self.seat.applied.clone();
+        let Some(mut member) = applied.borrow().replica.catalog.nodes.get(&node).cloned() else { return };
+        if self.predecessor.as_ref() == Some(&member.profile.address) {
+            silence.store(TICKS_OF_ELECTION, Relaxed);
+        }
+        let mut position = None;
+        loop {
+            let state = applied.borrow_and_update().clone();
+            let current = state.replica.catalog.nodes.get(&node);
+            member = current.cloned().unwrap_or(member);
+            let (news, limit) = match position.map_or(Some(Vec::new()), |position| state.since(position)) {
+                Some(entries) => (News::Entries(entries), PUSH_TIME_MAX),
+                None => (News::Replica(state.replica.clone()), REPLICA_TIME_MAX),
+            };
+            let push = Push { leader: self.leader.clone(), news };
+            let answer = self.node.deliver(&member.profile.address, push, limit).await;
+            let is_dead = match &answer {
+                Ok(Ok(pulse)) => {
+                    pulse.incarnation != member.profile.incarnation && member.health == Health::Up
+                }
+                Err(PeerError::Unreachable(error)) => error.kind() == io::ErrorKind::ConnectionRefused,
+                _ => false,
+            };
+            let pulse = answer.ok().and_then(Result::ok);
+            position = pulse.map(|pulse| pulse.position);
+            let pulse = pulse.filter(|pulse| pulse.incarnation == member.profile.incarnation);
+            self.set_pulse(node, pulse);
+            if pulse.is_some() {
+                silence.store(0, Relaxed);
+            } else if is_dead {
+                // A closed port or another process is no sign of mere slowness, so there is no need to wait.
+                silence.fetch_max(TICKS_UNTIL_DOWN, Relaxed);
+            }
+            match position {
+                Some(position) if position < state.replica.position() => {}
+                // A removed node has now been told, if it can be.
+                _ if current.is_none() => return,
+                Some(_) if matches!(timeout(HEARTBEAT, applied.changed()).await, Ok(Ok(())) | Err(_)) => {}
+                _ => sleep(TICK).await,
+            }
+        }
+    }
+
+    async fn judge(&self, node: NodeId, silence: &AtomicU32) {
+        let mut judged: Option<Holder> = None;
+        loop {
+            sleep(TICK).await;
+            let catalog = self.seat.applied.borrow().replica.catalog.clone();
+            let Some(holder) = catalog.holder(node) else { continue };
+            // A new process does not answer for the silence of the last.
+            if judged.replace(holder).is_some_and(|before| before != holder) {
+                silence.store(0, Relaxed);
+            }
+            let ticks = silence.fetch_add(1, Relaxed);
+            let health = match catalog.nodes[&node].health {
+                Health::Up if ticks >= TICKS_UNTIL_DOWN => Health::Down,
+                Health::Down
+                    if TICK * ticks.saturating_sub(TICKS_UNTIL_DOWN) > self.node.0.config.gone_after =>
+                {
+                    Health::Gone
+                }
+                _ => continue,
+            };
+            tracing::warn!(%node, ?health, "a node does not answer");
+            // Through this seat alone: the verdict must not outlive the term.
+            self.write(Command::Silent { holder, health }).await;
+        }
+    }
+
+    fn set_pulse(&self, node: NodeId, pulse: Option<Pulse>) {
+        self.pulses.send_if_modified(|pulses| {
+            let before = match pulse {
+                Some(pulse) => pulses.insert(node, pulse),
+                None => pulses.remove(&node),
+            };
+            before.map(|it| it.seat) != pulse.map(|it| it.seat)
+        });
+    }
+
+    async fn write(&self, command: Command) {
+        let after = self.seat.applied.borrow().replica.position().index;
+        let proposal = Proposal::new(after, command);
+        if let Err(error) = self.seat.raft.client_write(proposal).await {
+            tracing::debug!(%error, "the leader could not write");
+        }
+    }
+}

@@ -1,0 +1,226 @@
+//! What every node does: follow the leader's pushes, join, check its files, and say when it is ready.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tessera_catalog::{Command, Holder, NodeId, plan};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::calls::Request;
+use crate::identity::Identity;
+use crate::recovery::{Epoch, SeatId};
+use crate::replica::{Position, Replica};
+use crate::seat::Entry;
+use crate::{Consensus, Error, blocking, leader};
+
+/// A leader that has been silent for this long is looked for.
+const LEADER_RECENT: Duration = Duration::from_secs(1);
+/// A node that has heard from no leader for this long stops saying that it is ready.
+const LEADER_LOST: Duration = Duration::from_secs(4);
+const PAUSE: Duration = Duration::from_millis(100);
+
+/// A later leader is greater.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Leader {
+    pub epoch: Epoch,
+    pub term: u64,
+    pub address: String,
+}
+
+/// The leader's heartbeat, with whatever it has committed that the node lacks.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Push {
+    pub leader: Leader,
+    pub news: News,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum News {
+    Entries(Vec<Entry>),
+    Replica(Replica),
+}
+
+/// A node's answer to a push.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Pulse {
+    pub incarnation: u64,
+    pub position: Position,
+    /// Its live seat in the leader's group.
+    pub seat: Option<SeatId>,
+}
+
+impl Request for Push {
+    const NAME: &'static str = "catalog.push";
+    type Reply = Pulse;
+
+    async fn answer(self, node: Consensus) -> Result<Pulse, Error> {
+        let epoch = self.leader.epoch;
+        node.follow(self.leader).await?;
+        *node.0.pushed_at.lock() = Some(Instant::now());
+        node.0.replica.send_if_modified(|replica| {
+            let before = replica.position();
+            match self.news {
+                News::Replica(whole) if whole.position() > before => *replica = whole,
+                News::Entries(entries) if epoch == before.epoch => {
+                    for entry in &entries {
+                        if entry.log_id.index == replica.position().index + 1 {
+                            replica.apply(entry);
+                        }
+                    }
+                }
+                _ => {}
+            }
+            let changed = replica.position() != before;
+            if changed {
+                node.0.catalog.send_replace(replica.catalog.clone());
+            }
+            changed
+        });
+        let seat = node.seat().filter(|seat| seat.epoch == epoch).map(|seat| seat.id);
+        Ok(Pulse { incarnation: node.0.profile.incarnation, position: node.position(), seat })
+    }
+}
+
+impl Consensus {
+    pub(crate) fn position(&self) -> Position {
+        self.0.replica.borrow().position()
+    }
+
+    /// The leader, if it has just been heard from.
+    pub(crate) fn recent_leader(&self) -> Option<Leader> {
+        self.0.leader.borrow().clone().filter(|_| self.was_pushed_within(LEADER_RECENT))
+    }
+
+    fn was_pushed_within(&self, time: Duration) -> bool {
+        self.0.pushed_at.lock().is_some_and(|at| at.elapsed() < time)
+    }
+
+    /// Sends requests to this leader from now on, unless a later one is known.
+    pub(crate) async fn follow(&self, leader: Leader) -> Result<(), Error> {
+        self.belong_to(leader.epoch.cluster).await?;
+        let leader = Some(leader);
+        self.0.leader.send_if_modified(|known| {
+            let is_later = leader > *known;
+            if is_later {
+                known.clone_from(&leader);
+            }
+            is_later
+        });
+        if *self.0.leader.borrow() == leader {
+            Ok(())
+        } else {
+            Err(Error::unavailable("a later leader is known"))
+        }
+    }
+
+    pub(crate) fn identity(&self) -> Identity {
+        self.0.identity.lock().clone()
+    }
+
+    /// Changes the identity, on disk first.
+    pub(crate) async fn remember(&self, change: impl FnOnce(&mut Identity)) -> Result<(), Error> {
+        let _saving = self.0.saving_identity.lock().await;
+        let mut identity = self.identity();
+        change(&mut identity);
+        if identity != self.identity() {
+            let dir = self.0.config.dir.clone();
+            *self.0.identity.lock() = blocking(move || identity.save(&dir).map(|()| identity)).await??;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn check_cluster(&self, cluster: u64) -> Result<(), Error> {
+        match self.0.identity.lock().cluster {
+            Some(own) if own != cluster => Err(Error::unavailable("the node belongs to another cluster")),
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) async fn belong_to(&self, cluster: u64) -> Result<(), Error> {
+        if self.0.identity.lock().cluster.is_none() {
+            self.remember(|identity| identity.cluster = identity.cluster.or(Some(cluster))).await?;
+        }
+        self.check_cluster(cluster)
+    }
+
+    /// Says what stands between the node and being ready.
+    pub(crate) fn wait_for(&self, what: String) {
+        let mut waiting_for = self.0.waiting_for.lock();
+        if *waiting_for != what {
+            tracing::info!("waiting for {what}");
+            *waiting_for = what;
+        }
+    }
+
+    /// Keeps the catalog's record of this node true, and `ready` up to date.
+    pub(crate) async fn take_part(self) {
+        let (mut replica, mut was_ready) = (self.0.replica.subscribe(), false);
+        loop {
+            replica.mark_unchanged();
+            let ready = self.holder().filter(|holder| {
+                self.local().is_up(holder.node)
+                    && self.was_pushed_within(LEADER_LOST)
+                    && (was_ready || self.has_due_seat(holder.node))
+            });
+            was_ready |= ready.is_some();
+            self.0.ready.send_if_modified(|before| std::mem::replace(before, ready) != ready);
+            if let Err(error) = self.report_in().await {
+                self.wait_for(format!("the catalog to accept this node: {error}"));
+                sleep(5 * PAUSE).await;
+            }
+            timeout(PAUSE, replica.changed()).await.ok();
+        }
+    }
+
+    /// A restarted voter is not ready before it votes again, so that nodes can be restarted in turn.
+    fn has_due_seat(&self, node: NodeId) -> bool {
+        let replica = self.0.replica.borrow().clone();
+        let voters = replica.seating.membership().get_joint_config();
+        let votes = self.seat().is_some_and(|seat| matches!(&voters[..], [only] if only.contains(&seat.id)));
+        votes
+            || !plan::voters(&replica.catalog, &leader::voters(&replica).into_keys().collect())
+                .contains(&node)
+    }
+
+    async fn report_in(&self) -> Result<(), Error> {
+        match self.holder() {
+            None if self.0.leader.borrow().is_some() => self.join().await,
+            Some(holder) if !self.local().is_up(holder.node) && self.recent_leader().is_some() => {
+                self.check_files(holder).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn join(&self) -> Result<(), Error> {
+        // The leader pushes nothing to a node that it does not know, so ask it how far the log is.
+        let after = self.committed().await?;
+        self.propose_after(after, Command::Join { profile: self.0.profile.clone() }).await.map(drop)
+    }
+
+    async fn check_files(&self, holder: Holder) -> Result<(), Error> {
+        let (catalog, holds) = (self.local(), self.0.config.holds.clone());
+        let ready = blocking(move || {
+            let missing = catalog.files_on(holder.node).map(|(id, _)| id).filter(|id| !holds(*id)).collect();
+            let lost = catalog.files.iter().filter(|(_, file)| file.holders.is_empty()).map(|(id, _)| *id);
+            Command::Ready { holder, missing, found: lost.filter(|id| holds(*id)).collect() }
+        });
+        self.propose(ready.await?).await.map(drop)
+    }
+
+    /// Chores that touch the disk, apart from anything that must be prompt.
+    pub(crate) async fn keep_house(self) {
+        loop {
+            sleep(2 * PAUSE).await;
+            let seating = self.0.replica.borrow().seating.clone();
+            let voters: Vec<_> = seating.membership().nodes().map(|(_, it)| it.address.clone()).collect();
+            if !voters.is_empty() {
+                // Only a hint for the next start, so a full disk may go without.
+                self.remember(|identity| identity.voters = voters).await.ok();
+            }
+            if let Err(error) = self.tend_seat().await {
+                tracing::warn!(%error, "cannot tend the seat");
+            }
+        }
+    }
+}

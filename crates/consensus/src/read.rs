@@ -1,0 +1,32 @@
+//! Lets many callers share one linearizable read.
+//!
+//! A read is good for a caller only if it began after the caller arrived. So those who arrive while one is
+//! under way all wait for the next, and however many they are, one read at a time is in flight.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use tokio::sync::Mutex;
+
+use crate::Error;
+use crate::replica::Position;
+
+#[derive(Default)]
+pub struct SharedRead {
+    begun: AtomicU64,
+    /// The number and result of the last read that was finished.
+    finished: Mutex<Option<(u64, Result<Position, Error>)>>,
+}
+
+impl SharedRead {
+    pub async fn join(&self, read: impl Future<Output = Result<Position, Error>>) -> Result<Position, Error> {
+        let begun_before = self.begun.load(Ordering::SeqCst);
+        let mut finished = self.finished.lock().await;
+        if let Some((_, result)) = finished.as_ref().filter(|(number, _)| *number > begun_before) {
+            return result.clone();
+        }
+        let number = self.begun.fetch_add(1, Ordering::SeqCst) + 1;
+        let result = read.await;
+        *finished = Some((number, result.clone()));
+        result
+    }
+}

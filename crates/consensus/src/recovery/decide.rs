@@ -1,0 +1,144 @@
+//! The decisions of recovery, free of sockets and clocks so that a model can explore them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+/// Names a seat within its group.
+pub type SeatId = u64;
+
+/// Names one Raft group. A group that succeeds another has a greater epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Epoch {
+    /// One more than any that its founder knew of.
+    pub count: u64,
+    /// Tells apart two that were founded at the same time.
+    pub nonce: u64,
+    /// Drawn at random when the cluster was created.
+    pub cluster: u64,
+}
+
+/// Who has a seat.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Sitter {
+    /// The disk that holds its log.
+    pub disk: u64,
+    /// Where it is reached.
+    pub address: String,
+}
+
+/// The voters of a group: one set, or two while they are being changed.
+pub type Voters = Vec<BTreeMap<SeatId, Sitter>>;
+
+/// Where a log ends.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Standing {
+    /// The group that it belongs to.
+    pub epoch: Epoch,
+    /// The term and index of its last entry. Term 0 means that the cluster has never had a leader.
+    pub last: (u64, u64),
+    /// The latest voters in it, committed or not.
+    pub voters: Voters,
+}
+
+impl Standing {
+    /// Of two logs, the one of higher rank holds every committed entry of the other.
+    pub fn rank(&self) -> (Epoch, (u64, u64)) {
+        (self.epoch, self.last)
+    }
+}
+
+/// What one process says about itself.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Witness {
+    /// Who it is.
+    pub sitter: Sitter,
+    /// Names the process, and the seat that it will have if it becomes a founder.
+    pub incarnation: u64,
+    /// The greatest epoch that it has been fenced for.
+    pub promised: Epoch,
+    /// Its live seat.
+    pub seat: Option<(Epoch, SeatId)>,
+    /// Its best log.
+    pub standing: Option<Standing>,
+}
+
+/// How a new group would be founded, given what some processes say.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Plan {
+    /// The best log that any of them has.
+    pub best: Standing,
+    /// Those of them that stand for a voter of that log, in a fixed order.
+    pub founders: Vec<Witness>,
+    /// The voters of the new group: the founders in new seats, and the absent in their old ones.
+    pub voters: Voters,
+    /// How many more voters must answer before it is safe.
+    pub missing: usize,
+    /// Whether enough of the old seats are live to elect a leader, so that no new group is needed.
+    pub has_live_quorum: bool,
+}
+
+/// How many of so many voters must be heard. An entry is committed on a majority, and one of those may have
+/// lost it, so the witnesses must share two with every majority: 4 of 5, 3 of 4, and all of 3 or fewer.
+pub fn witnesses_needed(voters: usize) -> usize {
+    (voters - majority(voters) + 2).min(voters)
+}
+
+fn majority(voters: usize) -> usize {
+    voters / 2 + 1
+}
+
+impl Plan {
+    /// `None` if no witness has a log. `needed` is [`witnesses_needed`], except to show that less fails.
+    pub fn new(witnesses: &[Witness], needed: fn(usize) -> usize) -> Option<Self> {
+        let best = witnesses.iter().filter_map(|it| it.standing.as_ref()).max_by_key(|it| it.rank())?.clone();
+        let (mut founders, mut voters) = (BTreeSet::new(), Voters::new());
+        let (mut missing, mut has_live_quorum) = (0, true);
+        for old in &best.voters {
+            let (mut new, mut intact, mut emptied, mut live) = (BTreeMap::new(), 0, 0, 0);
+            for (id, sitter) in old {
+                let Some(witness) = stand_in(sitter, old, witnesses) else {
+                    new.insert(*id, sitter.clone());
+                    continue;
+                };
+                // Before its first leader a voter has no log to lose.
+                let has_log = witness.standing.is_some() || best.last.0 == 0;
+                *(if has_log && witness.sitter.disk == sitter.disk { &mut intact } else { &mut emptied }) +=
+                    1;
+                live += usize::from(witness.seat == Some((best.epoch, *id)));
+                new.insert(witness.incarnation, witness.sitter.clone());
+                founders.insert(witness.clone());
+            }
+            // An emptied disk is known to be stale, and only one stale disk is allowed for.
+            missing = missing.max(needed(old.len()).saturating_sub(intact + usize::min(emptied, 1)));
+            has_live_quorum &= live >= majority(old.len());
+            voters.push(new);
+        }
+        voters.dedup();
+        Some(Self { best, founders: Vec::from_iter(founders), voters, missing, has_live_quorum })
+    }
+
+    /// An epoch above all that the founders know of.
+    pub fn epoch(&self, nonce: u64) -> Epoch {
+        let promised = self.founders.iter().map(|founder| founder.promised.count);
+        Epoch { count: promised.fold(self.best.epoch.count, u64::max) + 1, nonce, ..self.best.epoch }
+    }
+
+    /// Whether `fenced`, made from what the founders said once they were fenced, allows the founding.
+    /// If the voters have changed since the survey, one may have a seat that it took after its fence.
+    pub fn is_confirmed_by(&self, fenced: &Self) -> bool {
+        fenced.missing == 0
+            && (fenced.best.epoch, &fenced.best.voters) == (self.best.epoch, &self.best.voters)
+    }
+}
+
+/// The witness with a sitter's disk or, if none has it, the one with a new disk at its address.
+fn stand_in<'a>(
+    sitter: &Sitter,
+    voters: &BTreeMap<SeatId, Sitter>,
+    all: &'a [Witness],
+) -> Option<&'a Witness> {
+    let is_new = |disk| voters.values().all(|voter| voter.disk != disk);
+    (all.iter().find(|witness| witness.sitter.disk == sitter.disk))
+        .or_else(|| all.iter().find(|it| it.sitter.address == sitter.address && is_new(it.sitter.disk)))
+}

@@ -1,0 +1,228 @@
+//! Founding a Raft group: the first, on `init`, and a successor when too few seats are left to elect a leader.
+//!
+//! A founder *surveys* the voters, *fences* them for a new epoch, and *founds* the group on the best log that
+//! they show. This is one round of Paxos, with the epoch as its ballot and a larger quorum for reading.
+//! It loses nothing that was committed, **provided at most one disk is stale**:
+//!
+//! 1. A fenced seat never acts again, and no message for it reaches its successor. The fenced are more than
+//!    a minority of the old group, so whatever that group commits, even later, one of them acknowledged first.
+//! 2. In fact two of them did, by [`witnesses_needed`], and at most one of the two has lost its log. So the
+//!    best log among them holds every committed entry, by the argument of Raft's own elections.
+//! 3. Witnesses are counted among the voters of that best log. Had the group moved on to other voters, the
+//!    change would be a committed entry, which by 2 is in that log. All its seats existed before the survey,
+//!    so the fence has ended those of the witnesses.
+//! 4. The new group commits nothing until a majority of the same voters has stored its starting state, and
+//!    from then on 2 holds for it. Promises are durable, so a founder who comes later has a greater epoch.
+//!
+//! With fewer witnesses the cluster answers nothing until they return, or an operator accepts the loss.
+
+mod decide;
+mod survey;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use openraft::Membership;
+use tessera_catalog::{Command, Refusal, Rules, plan};
+use tokio::time::{Instant, sleep};
+
+pub use decide::{Epoch, Plan, SeatId, Sitter, Standing, Voters, Witness, witnesses_needed};
+pub(crate) use survey::Probe;
+use survey::Sighting;
+
+use crate::replica::Replica;
+use crate::seat::{Fence, Found, LogId, Seating};
+use crate::{Consensus, Error, random};
+
+const STEP_TIME_MAX: Duration = Duration::from_secs(10);
+const INIT_PATIENCE: Duration = Duration::from_secs(10);
+const PAUSE: Duration = Duration::from_millis(100);
+const PAUSE_MAX: Duration = Duration::from_millis(500);
+/// Founders take turns, so that they seldom undo each other's work.
+const TURN: Duration = Duration::from_secs(2);
+/// Live seats that have elected nobody for this long are replaced all the same.
+const ELECTION_PATIENCE: Duration = Duration::from_secs(15);
+/// Asking all the seeds each time would cost the square of the nodes.
+const SEEDS_ASKED: usize = 3;
+/// A group founded by force outranks any that the missing voters might found among themselves.
+const FORCED_EPOCHS: u64 = 1 << 32;
+
+impl Standing {
+    pub(crate) fn new(epoch: Epoch, last: LogId, seats: &Membership<SeatId, Sitter>) -> Self {
+        let sitter = |id: &SeatId| Some((*id, seats.get_node(id)?.clone()));
+        let voters = seats.get_joint_config().iter().map(|ids| ids.iter().filter_map(sitter).collect());
+        Self { epoch, last: (last.leader_id.term, last.index), voters: voters.collect() }
+    }
+
+    pub(crate) fn of(replica: &Replica) -> Self {
+        Self::new(
+            replica.epoch,
+            replica.applied.expect("a log starts with an entry"),
+            replica.seating.membership(),
+        )
+    }
+}
+
+impl Consensus {
+    /// Creates the cluster from the nodes that have appeared, if there are at least so many and none of them
+    /// has ever been part of one.
+    pub async fn init(&self, nodes: usize, rules: Rules) -> Result<(), Error> {
+        let started = Instant::now();
+        let mut sightings = loop {
+            let sightings = self.survey(Vec::new(), true).await;
+            if sightings.iter().any(|sighting| sighting.cluster.is_some()) {
+                return Err(Refusal::AlreadyCreated.into());
+            } else if sightings.len() >= nodes {
+                break sightings;
+            } else if started.elapsed() > INIT_PATIENCE {
+                return Err(Error::unavailable(format!(
+                    "{} of {nodes} nodes have appeared",
+                    sightings.len()
+                )));
+            }
+            sleep(PAUSE).await;
+        };
+        sightings.sort_by(|a, b| a.profile.address.cmp(&b.profile.address));
+        let mut replica = Replica::default();
+        replica.applied = Some(LogId::new_term_index(0, 1));
+        replica.command(&Command::Create {
+            nodes: sightings.iter().map(|it| it.profile.clone()).collect(),
+            rules,
+        })?;
+
+        let everyone = witnesses(sightings);
+        let promised = everyone.iter().map(|witness| witness.promised.count).max().unwrap_or(0);
+        let epoch = Epoch { count: promised + 1, nonce: random(), cluster: random() };
+        // Every node is fenced, so of two attempts at once that share a node, at most one goes ahead.
+        if self.fence(&everyone, epoch).await.0.len() < everyone.len() {
+            return Err(Error::unavailable("a node failed, or another `init` is under way"));
+        }
+        let voters = plan::voters(&replica.catalog, &[].into());
+        let founders: Vec<_> = voters.iter().map(|node| everyone[node.0 as usize].clone()).collect();
+        self.found(replica, epoch, &vec![seats_of(&founders)], &founders).await?;
+        self.read().await.map(drop)
+    }
+
+    /// An operator's override: goes on from the best log that can be reached, with only the voters that
+    /// answer. Whatever only the others knew is lost, acknowledged or not. Does nothing if there is a leader.
+    pub async fn force_recovery(&self) -> Result<(), Error> {
+        let sightings = self.survey(self.0.config.seeds.clone(), true).await;
+        if sightings.iter().any(|sighting| sighting.leader.is_some()) && self.read().await.is_ok() {
+            return Ok(());
+        }
+        let witnesses = witnesses(sightings);
+        let no_log = || Error::unavailable("no node that answers has a log of the catalog");
+        let mut plan = Plan::new(&witnesses, witnesses_needed).ok_or_else(no_log)?;
+        // The best log may be that of a node that no longer votes.
+        let has_best = witnesses.into_iter().find(|witness| witness.standing.as_ref() == Some(&plan.best));
+        plan.founders.extend(has_best.filter(|witness| !plan.founders.contains(witness)));
+        let mut epoch = plan.epoch(random());
+        epoch.count += FORCED_EPOCHS;
+        let (founders, best) = self.fence(&plan.founders, epoch).await;
+        let mut replica = best.ok_or_else(no_log)?;
+        replica.command(&Command::Overridden)?;
+        tracing::warn!(voters = founders.len(), "recovering by force");
+        self.found(replica, epoch, &vec![seats_of(&founders)], &founders).await?;
+        self.read().await.map(drop)
+    }
+
+    /// Whenever no leader is heard from: looks for one, and founds a new group if none can be elected.
+    pub(crate) async fn seek_leader(self) {
+        let (mut lost_at, mut possible_since) = (Instant::now(), None);
+        for turn in 0.. {
+            if self.recent_leader().is_some() {
+                (lost_at, possible_since) = (Instant::now(), None);
+            } else if let Some(plan) = self.look_around(turn).await
+                && (!plan.has_live_quorum || lost_at.elapsed() > ELECTION_PATIENCE)
+                && let Some(place) = plan.founders.iter().position(|it| it.sitter.disk == self.0.profile.disk)
+            {
+                if possible_since.get_or_insert_with(Instant::now).elapsed() >= TURN * place as u32 {
+                    if let Err(error) = self.recover(&plan).await {
+                        tracing::warn!(%error, "could not found a new group of voters");
+                    }
+                    (lost_at, possible_since) = (Instant::now(), None);
+                }
+            } else {
+                possible_since = None;
+            }
+            sleep((lost_at.elapsed() / 10).clamp(PAUSE, PAUSE_MAX)).await;
+        }
+    }
+
+    /// Follows any leader that the others know of. Failing that, returns a plan if it is safe.
+    async fn look_around(&self, turn: usize) -> Option<Plan> {
+        let seeds = &self.0.config.seeds;
+        let asked = seeds.iter().take(SEEDS_ASKED).chain(seeds.get(turn % seeds.len().max(1)));
+        let sightings = self.survey(asked.cloned().collect(), false).await;
+        let is_created = sightings.iter().any(|sighting| sighting.cluster.is_some());
+        if let Some(leader) = sightings.iter().filter_map(|sighting| sighting.leader.clone()).max() {
+            self.wait_for("the leader".into());
+            self.follow(leader).await.ok();
+            return None;
+        }
+        let plan = Plan::new(&witnesses(sightings), witnesses_needed);
+        self.wait_for(match &plan {
+            None if !is_created => "`tessera init`, or a seed that is part of a cluster".into(),
+            None => "a voter".into(),
+            Some(plan) if plan.missing > 0 && !plan.has_live_quorum => {
+                format!("{} more of the voters with their disks, or an operator's override", plan.missing)
+            }
+            Some(_) => "an election".into(),
+        });
+        plan.filter(|plan| plan.missing == 0)
+    }
+
+    async fn recover(&self, plan: &Plan) -> Result<(), Error> {
+        let epoch = plan.epoch(random());
+        tracing::info!(epoch = epoch.count, founders = plan.founders.len(), "founding a new group of voters");
+        let (fenced, best) = self.fence(&plan.founders, epoch).await;
+        let confirmed = Plan::new(&fenced, witnesses_needed).filter(|fenced| plan.is_confirmed_by(fenced));
+        let (plan, replica) =
+            confirmed.zip(best).ok_or(Error::unavailable("the voters changed meanwhile"))?;
+        self.found(replica, epoch, &plan.voters, &plan.founders).await
+    }
+
+    /// Returns the witnesses that let themselves be fenced, as they stand now, and the best of their logs.
+    async fn fence(&self, witnesses: &[Witness], epoch: Epoch) -> (Vec<Witness>, Option<Replica>) {
+        let fence = async |witness: &Witness| {
+            let fence = Fence { epoch, incarnation: witness.incarnation };
+            let log = self.call(&witness.sitter.address, fence, STEP_TIME_MAX).await.ok()?;
+            Some((Witness { seat: None, standing: log.as_ref().map(Standing::of), ..witness.clone() }, log))
+        };
+        let (fenced, logs): (Vec<_>, Vec<_>) =
+            join_all(witnesses.iter().map(fence)).await.into_iter().flatten().unzip();
+        (fenced, logs.into_iter().flatten().max_by_key(|log| (log.epoch, log.applied)))
+    }
+
+    async fn found(
+        &self,
+        mut replica: Replica,
+        epoch: Epoch,
+        voters: &Voters,
+        founders: &[Witness],
+    ) -> Result<(), Error> {
+        let ids = voters.iter().map(|seats| seats.keys().copied().collect()).collect();
+        let sitters: BTreeMap<_, _> =
+            voters.iter().flatten().map(|(id, sitter)| (*id, sitter.clone())).collect();
+        replica.epoch = epoch;
+        replica.seating =
+            Seating::new(replica.applied, Membership::new(ids, sitters).expect("all have sitters"));
+        let found =
+            founders.iter().map(|it| self.call(&it.sitter.address, Found(replica.clone()), STEP_TIME_MAX));
+        let results = join_all(found).await;
+        // Only a short cut: the seats would hold an election by themselves.
+        if let Some(seat) = self.seat() {
+            seat.raft.trigger().elect(false).await.ok();
+        }
+        results.into_iter().collect()
+    }
+}
+
+fn witnesses(sightings: Vec<Sighting>) -> Vec<Witness> {
+    sightings.into_iter().map(|sighting| sighting.witness).collect()
+}
+
+fn seats_of(founders: &[Witness]) -> BTreeMap<SeatId, Sitter> {
+    founders.iter().map(|founder| (founder.incarnation, founder.sitter.clone())).collect()
+}

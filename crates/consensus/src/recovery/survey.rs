@@ -1,0 +1,92 @@
+//! Finding other nodes and asking them what they know. A survey changes nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tessera_catalog::Profile;
+
+use super::{Sitter, Witness};
+use crate::calls::Request;
+use crate::member::Leader;
+use crate::{Consensus, Error};
+
+const PROBE_TIME_MAX: Duration = Duration::from_secs(1);
+const MEMBERS_NAMED: usize = 3;
+const CALLERS_MAX: usize = 10_000;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Probe {
+    from: String,
+    is_member: bool,
+    /// Whether to name everyone who has called, which only `init` needs.
+    everyone: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Sighting {
+    pub profile: Profile,
+    pub cluster: Option<u64>,
+    pub witness: Witness,
+    /// The leader, if it has been heard from just now.
+    pub leader: Option<Leader>,
+    /// Who else is worth asking.
+    others: Vec<String>,
+}
+
+impl Request for Probe {
+    const NAME: &'static str = "cluster.probe";
+    type Reply = Sighting;
+
+    async fn answer(self, node: Consensus) -> Result<Sighting, Error> {
+        let (standing, identity, profile) = (node.standing().await, node.identity(), node.0.profile.clone());
+        let mut others = identity.voters;
+        let voters = standing.iter().flat_map(|it| &it.voters).flat_map(BTreeMap::values);
+        others.extend(voters.map(|voter| voter.address.clone()));
+        {
+            let mut callers = node.0.callers.lock();
+            if callers.len() < CALLERS_MAX {
+                callers.insert(self.from, self.is_member);
+            }
+            if self.everyone {
+                others.extend(callers.keys().chain(&node.0.config.seeds).cloned());
+            } else if identity.cluster.is_none() {
+                // An emptied node may know of its cluster in no other way.
+                let members = callers.iter().filter(|(_, is_member)| **is_member);
+                others.extend(members.take(MEMBERS_NAMED).map(|(address, _)| address.clone()));
+            }
+        }
+        let witness = Witness {
+            sitter: Sitter { disk: profile.disk, address: profile.address.clone() },
+            incarnation: profile.incarnation,
+            promised: identity.promised,
+            seat: node.seat().map(|seat| (seat.epoch, seat.id)),
+            standing,
+        };
+        Ok(Sighting { profile, cluster: identity.cluster, witness, leader: node.recent_leader(), others })
+    }
+}
+
+impl Consensus {
+    /// Asks this node, `first`, and whoever their answers lead to. Nodes of other clusters are left out.
+    pub(super) async fn survey(&self, first: Vec<String>, everyone: bool) -> Vec<Sighting> {
+        let mut cluster = self.identity().cluster;
+        let probe = Probe { from: self.0.profile.address.clone(), is_member: cluster.is_some(), everyone };
+        let mut next: BTreeSet<_> = first.into_iter().chain([probe.from.clone()]).collect();
+        let (mut asked, mut sightings) = (BTreeSet::new(), BTreeMap::new());
+        while !next.is_empty() {
+            let answers = join_all(next.iter().map(|to| self.call(to, probe.clone(), PROBE_TIME_MAX))).await;
+            asked.append(&mut next);
+            for sighting in answers.into_iter().flatten() {
+                cluster = cluster.or(sighting.cluster);
+                if sighting.cluster.is_none() || sighting.cluster == cluster {
+                    next.extend(sighting.others.iter().filter(|other| !asked.contains(*other)).cloned());
+                    // A process may answer under several addresses.
+                    sightings.insert(sighting.profile.incarnation, sighting);
+                }
+            }
+        }
+        sightings.into_values().collect()
+    }
+}

@@ -1,0 +1,101 @@
+//! The replicated state: the catalog, the seats, and enough history to apply each proposal only once.
+
+use std::fmt;
+use std::sync::Arc;
+
+use imbl::{OrdMap, Vector};
+use openraft::EntryPayload;
+use serde::{Deserialize, Serialize};
+use tessera_catalog::{Catalog, Command, Outcome, Refusal};
+
+use crate::recovery::Epoch;
+use crate::seat::{Entry, LogId, Seating};
+
+/// For how many entries of the log a proposal is remembered, and may be repeated.
+const WINDOW: u64 = 4096;
+
+/// How far a replica has come. Later is greater, across groups too.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    pub epoch: Epoch,
+    pub index: u64,
+}
+
+/// A command that can safely be sent again.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Proposal {
+    pub id: u64,
+    /// An index that had been committed before the proposal was first sent.
+    pub after: u64,
+    pub command: Arc<Command>,
+}
+
+impl Proposal {
+    pub fn new(after: u64, command: Command) -> Self {
+        Self { id: crate::random(), after, command: Arc::new(command) }
+    }
+}
+
+impl fmt::Display for Proposal {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "proposal {:x}", self.id)
+    }
+}
+
+/// What became of a proposal. `None` if it came too late to tell whether it is a repetition.
+pub type Verdict = Option<Result<Outcome, Refusal>>;
+
+/// Cheap to clone.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Replica {
+    pub epoch: Epoch,
+    pub applied: Option<LogId>,
+    pub seating: Seating,
+    pub catalog: Arc<Catalog>,
+    verdicts: OrdMap<u64, Verdict>,
+    /// The keys of `verdicts`, oldest first.
+    proposals: Vector<u64>,
+}
+
+impl Replica {
+    pub fn position(&self) -> Position {
+        Position { epoch: self.epoch, index: self.applied.map_or(0, |applied| applied.index) }
+    }
+
+    pub fn apply(&mut self, entry: &Entry) -> Verdict {
+        self.applied = Some(entry.log_id);
+        match &entry.payload {
+            // Every leader begins its term with a blank entry.
+            EntryPayload::Blank => {
+                Some(self.command(&Command::Elected { term: entry.log_id.leader_id.term }))
+            }
+            EntryPayload::Membership(seats) => {
+                self.seating = Seating::new(Some(entry.log_id), seats.clone());
+                None
+            }
+            EntryPayload::Normal(proposal) => self.apply_once(proposal, entry.log_id.index),
+        }
+    }
+
+    pub fn command(&mut self, command: &Command) -> Result<Outcome, Refusal> {
+        Arc::make_mut(&mut self.catalog).apply(command)
+    }
+
+    fn apply_once(&mut self, proposal: &Proposal, index: u64) -> Verdict {
+        if let Some(verdict) = self.verdicts.get(&proposal.id) {
+            return verdict.clone();
+        }
+        if index > proposal.after + WINDOW {
+            return None;
+        }
+        let verdict = Some(self.command(&proposal.command));
+        self.verdicts.insert(proposal.id, verdict.clone());
+        self.proposals.push_back(proposal.id);
+        if self.proposals.len() as u64 > WINDOW
+            && let Some(oldest) = self.proposals.pop_front()
+        {
+            self.verdicts.remove(&oldest);
+        }
+        verdict
+    }
+}

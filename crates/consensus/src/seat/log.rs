@@ -1,0 +1,179 @@
+//! openraft's log store. It is read from memory, and nothing is acknowledged before it is on disk.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::io;
+use std::ops::RangeBounds;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
+use openraft::{EntryPayload, LogIdOptionExt};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use super::disk::{Done, Write, Writer};
+use super::{Entry, LogId, Types, Vote};
+use crate::blocking;
+use crate::recovery::{SeatId, Standing};
+use crate::replica::Replica;
+
+#[derive(Clone)]
+pub struct Log {
+    pub path: PathBuf,
+    contents: Arc<Mutex<Contents>>,
+}
+
+#[derive(Default)]
+struct Contents {
+    vote: Option<Vote>,
+    purged: Option<LogId>,
+    entries: BTreeMap<u64, Entry>,
+    snapshot: Option<Replica>,
+    writer: Option<Writer>,
+}
+
+impl Contents {
+    fn write(&self, write: Write, done: Done) {
+        match &self.writer {
+            Some(writer) => writer.write(write, done),
+            None => done(Err(io::Error::other("the seat has been given up"))),
+        }
+    }
+
+    /// Queues the write at once; the future only waits for it.
+    fn written(&self, write: Write) -> impl Future<Output = io::Result<()>> + use<> {
+        let (sender, receiver) = oneshot::channel();
+        self.write(write, Box::new(|result| drop(sender.send(result))));
+        async { receiver.await.map_err(io::Error::other)? }
+    }
+}
+
+impl Log {
+    pub async fn create(path: PathBuf) -> io::Result<Self> {
+        let file = path.clone();
+        let writer = Some(blocking(move || Writer::create(&file)).await??);
+        Ok(Self { path, contents: Arc::new(Mutex::new(Contents { writer, ..Contents::default() })) })
+    }
+
+    /// Makes an empty log start after `replica`.
+    pub async fn found(&self, id: SeatId, replica: Replica) -> io::Result<()> {
+        let term = replica.applied.map_or(0, |applied| applied.leader_id.term);
+        self.contents.lock().vote = Some(Vote::new(term + 1, id));
+        self.contents.lock().purged = replica.applied;
+        self.save_snapshot(replica).await
+    }
+
+    pub fn snapshot(&self) -> Option<Replica> {
+        self.contents.lock().snapshot.clone()
+    }
+
+    pub async fn save_snapshot(&self, replica: Replica) -> io::Result<()> {
+        let written = {
+            let mut contents = self.contents.lock();
+            // One that was being built must not replace a later one that was installed meanwhile.
+            if contents.snapshot.as_ref().is_some_and(|saved| saved.applied > replica.applied) {
+                return Ok(());
+            }
+            contents.snapshot = Some(replica.clone());
+            contents.written(Write::Snapshot(replica))
+        };
+        written.await
+    }
+
+    /// Where the log ends, including what is still on its way to the disk.
+    pub fn standing(&self) -> Option<Standing> {
+        let contents = self.contents.lock();
+        let snapshot = contents.snapshot.as_ref()?;
+        let later = contents.entries.range(snapshot.applied.next_index()..).map(|(_, entry)| entry);
+        let last = later.clone().next_back().map(|entry| entry.log_id).or(snapshot.applied)?;
+        let seats = later.rev().find_map(|entry| match &entry.payload {
+            EntryPayload::Membership(seats) => Some(seats),
+            _ => None,
+        });
+        Some(Standing::new(snapshot.epoch, last, seats.unwrap_or(snapshot.seating.membership())))
+    }
+
+    /// The state after every entry, committed or not.
+    pub fn replay(&self) -> Option<Replica> {
+        let contents = self.contents.lock();
+        let mut replica = contents.snapshot.clone()?;
+        for (_, entry) in contents.entries.range(replica.applied.next_index()..) {
+            replica.apply(entry);
+        }
+        Some(replica)
+    }
+
+    /// Waits until all that is in memory now is on disk.
+    pub async fn flush(&self) -> io::Result<()> {
+        let written = self.contents.lock().written(Write::Append(Vec::new()));
+        written.await
+    }
+
+    pub async fn close(&self) {
+        let writer = self.contents.lock().writer.take();
+        blocking(|| writer.map(Writer::close)).await.ok();
+    }
+}
+
+impl RaftLogReader<Types> for Log {
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
+    where
+        R: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        let from = (range.start_bound().cloned(), std::ops::Bound::Unbounded);
+        let contents = self.contents.lock();
+        let entries = contents.entries.range(from).take_while(|(index, _)| range.contains(index));
+        Ok(entries.map(|(_, entry)| entry.clone()).collect())
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.contents.lock().vote)
+    }
+}
+
+impl RaftLogStorage<Types> for Log {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let contents = self.contents.lock();
+        let last = contents.entries.values().next_back().map(|entry| entry.log_id);
+        Ok(LogState { last_purged_log_id: contents.purged, last_log_id: last.or(contents.purged) })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        // openraft takes a saved vote to mean that every earlier write is durable too.
+        self.flush().await?;
+        self.contents.lock().vote = Some(*vote);
+        Ok(())
+    }
+
+    async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+    {
+        let entries = Vec::from_iter(entries);
+        let mut contents = self.contents.lock();
+        contents.entries.extend(entries.iter().map(|entry| (entry.log_id.index, entry.clone())));
+        contents.write(Write::Append(entries), Box::new(|result| flushed.io_completed(result)));
+        Ok(())
+    }
+
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        self.contents.lock().entries.split_off(&last.next_index());
+        let written = self.contents.lock().written(Write::Truncate(last.next_index()));
+        written.await
+    }
+
+    /// The disk dropped these entries when it stored the snapshot.
+    async fn purge(&mut self, last: LogId) -> io::Result<()> {
+        let mut contents = self.contents.lock();
+        contents.entries = contents.entries.split_off(&(last.index + 1));
+        contents.purged = Some(last);
+        Ok(())
+    }
+}

@@ -1,0 +1,130 @@
+//! openraft's state machine: a [`Replica`], published together with its latest entries for the followers.
+
+use std::io;
+
+use futures::{Stream, TryStreamExt};
+use imbl::Vector;
+use openraft::alias::{SnapshotMetaOf, SnapshotOf};
+use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
+use tokio::sync::watch;
+
+use super::{Entry, Log, LogId, Seating, Types};
+use crate::replica::{Position, Replica};
+
+/// A follower that is further behind than this is sent the whole replica.
+const RECENT_MAX: usize = 256;
+
+#[derive(Clone, Default)]
+pub struct Applied {
+    pub replica: Replica,
+    recent: Vector<Entry>,
+}
+
+impl Applied {
+    /// The entries that a follower lacks, if they are all at hand.
+    pub fn since(&self, follower: Position) -> Option<Vec<Entry>> {
+        let here = self.replica.position();
+        let had = self.recent.len().checked_sub(here.index.saturating_sub(follower.index) as usize)?;
+        (follower.epoch == here.epoch).then(|| self.recent.skip(had).into_iter().collect())
+    }
+}
+
+#[derive(Clone)]
+pub struct Machine {
+    applied: watch::Sender<Applied>,
+    log: Log,
+}
+
+impl Machine {
+    pub fn new(log: Log) -> Self {
+        let applied = Applied { replica: log.snapshot().unwrap_or_default(), recent: Vector::new() };
+        Self { applied: watch::Sender::new(applied), log }
+    }
+
+    pub fn watch(&self) -> watch::Receiver<Applied> {
+        self.applied.subscribe()
+    }
+}
+
+pub fn snapshot(replica: Replica) -> SnapshotOf<Types, Replica> {
+    let meta =
+        SnapshotMetaOf::<Types> { last_log_id: replica.applied, last_membership: replica.seating.clone() };
+    SnapshotOf::<Types, _> { meta, snapshot: replica }
+}
+
+impl RaftSnapshotBuilder<Types> for Machine {
+    type SnapshotData = Replica;
+
+    async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Replica>> {
+        let replica = self.applied.borrow().replica.clone();
+        self.log.save_snapshot(replica.clone()).await?;
+        Ok(snapshot(replica))
+    }
+}
+
+impl RaftStateMachine<Types> for Machine {
+    type SnapshotData = Replica;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Seating)> {
+        let replica = &self.applied.borrow().replica;
+        Ok((replica.applied, replica.seating.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            let mut applied = self.applied.borrow().clone();
+            let verdict = applied.replica.apply(&entry);
+            applied.recent.push_back(entry);
+            if applied.recent.len() > RECENT_MAX {
+                applied.recent.pop_front();
+            }
+            self.applied.send_replace(applied);
+            if let Some(responder) = responder {
+                responder.send(verdict);
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(&mut self, _: &SnapshotMetaOf<Types>, replica: Replica) -> io::Result<()> {
+        self.log.save_snapshot(replica.clone()).await?;
+        self.applied.send_replace(Applied { replica, recent: Vector::new() });
+        Ok(())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, Replica>>> {
+        Ok(self.log.snapshot().map(snapshot))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use openraft::StorageError;
+    use openraft::testing::log::{StoreBuilder, Suite};
+    use tempfile::TempDir;
+
+    use super::*;
+
+    struct Builder;
+
+    impl StoreBuilder<Types, Log, Machine, TempDir> for Builder {
+        async fn build(&self) -> Result<(TempDir, Log, Machine), StorageError<Types>> {
+            let dir = tempfile::tempdir().unwrap();
+            let log = Log::create(dir.path().join("seat")).await.unwrap();
+            Ok((dir, log.clone(), Machine::new(log)))
+        }
+    }
+
+    #[tokio::test]
+    async fn the_stores_pass_the_suite_of_openraft() {
+        Suite::test_all(Builder).await.unwrap();
+    }
+}

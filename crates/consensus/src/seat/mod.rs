@@ -1,0 +1,96 @@
+//! A seat: one openraft node, which lives no longer than its process and whose id is never used again.
+//! What it leaves on disk is read only by [`recovery`](crate::recovery).
+
+mod disk;
+mod keeper;
+mod log;
+mod machine;
+mod transport;
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use openraft::{SnapshotPolicy, alias};
+use tessera_peer::Network;
+use tokio::sync::watch;
+
+pub use keeper::{Fence, Found, Keeper, TakeSeat, Vacate};
+use log::Log;
+pub use machine::Applied;
+use machine::Machine;
+pub use transport::serve;
+
+use crate::Error;
+use crate::recovery::{Epoch, SeatId, Sitter};
+use crate::replica::{Proposal, Replica, Verdict};
+
+openraft::declare_raft_types!(
+    pub Types:
+        D = Proposal,
+        R = Verdict,
+        Node = Sitter,
+        // One leader a term, so that a term can name a coordinator.
+        LeaderId = openraft::impls::leader_id_std::LeaderId<u64, SeatId>,
+);
+
+pub type Entry = alias::EntryOf<Types>;
+pub type LogId = alias::LogIdOf<Types>;
+pub type Seating = alias::StoredMembershipOf<Types>;
+type Vote = alias::VoteOf<Types>;
+
+pub struct Seat {
+    pub epoch: Epoch,
+    pub id: SeatId,
+    pub raft: openraft::Raft<Types, Machine>,
+    pub applied: watch::Receiver<Applied>,
+    log: Log,
+}
+
+impl Seat {
+    /// A founder starts from the state that it is given. Any other seat starts empty, as a learner.
+    async fn start(
+        path: PathBuf,
+        (epoch, id): (Epoch, SeatId),
+        founding: Option<Replica>,
+        network: Network,
+    ) -> Result<Self, Error> {
+        let log = Log::create(path).await?;
+        if let Some(replica) = founding {
+            log.found(id, replica).await?;
+        }
+        let machine = Machine::new(log.clone());
+        let applied = machine.watch();
+        let transport = transport::Transport { network, epoch };
+        let raft = openraft::Raft::new(id, config(), transport, log.clone(), machine).await;
+        Ok(Self { epoch, id, raft: raft.map_err(io::Error::other)?, applied, log })
+    }
+
+    /// Afterwards the seat acknowledges nothing, and all that it has acknowledged is in its file.
+    async fn stop(&self) {
+        if let Err(error) = self.raft.shutdown().await {
+            tracing::warn!(%error, "a seat had failed");
+        }
+        self.log.close().await;
+    }
+}
+
+fn config() -> Arc<openraft::Config> {
+    // A follower waits for the leader's lease, which is the longest timeout, and then for a timeout:
+    // an election starts after 1.8 to 2.4 s of silence.
+    let config = openraft::Config {
+        heartbeat_interval: 150,
+        election_timeout_min: 600,
+        election_timeout_max: 1200,
+        // Between them, these keep a node that can only send, or only receive, from blocking the others.
+        enable_pre_vote: Some(true),
+        quorum_loss_probe_interval: Some(2400),
+        install_snapshot_timeout: 60_000,
+        max_payload_entries: 64,
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(1000),
+        max_in_snapshot_log_to_keep: 200,
+        backoff: Some("20ms 40ms ...300ms".into()),
+        ..openraft::Config::default()
+    };
+    Arc::new(config.validate().expect("the timeouts fit together"))
+}

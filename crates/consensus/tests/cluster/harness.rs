@@ -1,0 +1,184 @@
+//! Nodes that are only consensus, in one process, with real sockets and disks.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tempfile::TempDir;
+use tessera_catalog::{Command, Purpose, Rules};
+use tessera_consensus::{Config, Consensus, Error};
+use tessera_peer::Network;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+
+pub struct Cluster {
+    dir: TempDir,
+    /// Bound and never listened on, so that nobody else gets a node's port while it is down.
+    ports: Vec<TcpSocket>,
+    running: Vec<Option<(Consensus, JoinHandle<()>)>>,
+    saved: Vec<String>,
+}
+
+pub async fn eventually(what: &str, mut condition: impl FnMut() -> bool) {
+    let waiting = async {
+        while !condition() {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(Duration::from_secs(90), waiting).await.unwrap_or_else(|_| panic!("never saw {what}"));
+}
+
+fn bind(port: u16) -> TcpSocket {
+    let socket = TcpSocket::new_v4().unwrap();
+    if port != 0 {
+        socket.set_reuseport(true).unwrap();
+    }
+    socket.bind(([127, 0, 0, 1], port).into()).unwrap();
+    socket.set_reuseport(true).unwrap();
+    socket
+}
+
+fn copy_dir(from: &Path, to: &Path) {
+    fs::remove_dir_all(to).ok();
+    fs::create_dir(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), to.join(entry.file_name())).unwrap();
+    }
+}
+
+impl Cluster {
+    /// Room for so many nodes, none of them started.
+    pub fn new(nodes: usize) -> Self {
+        let filter = tracing_subscriber::EnvFilter::from_default_env();
+        tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init().ok();
+        Self {
+            dir: tempfile::tempdir().unwrap(),
+            ports: (0..nodes).map(|_| bind(0)).collect(),
+            running: (0..nodes).map(|_| None).collect(),
+            saved: Vec::new(),
+        }
+    }
+
+    pub async fn created(nodes: usize) -> Self {
+        let mut cluster = Self::new(nodes);
+        cluster.start(0..nodes).await;
+        cluster.node(nodes - 1).init(nodes, Rules::default()).await.unwrap();
+        cluster.ready().await;
+        cluster
+    }
+
+    pub fn node(&self, index: usize) -> &Consensus {
+        &self.running[index].as_ref().expect("the node is running").0
+    }
+
+    fn nodes(&self) -> impl Iterator<Item = &Consensus> {
+        self.running.iter().flatten().map(|(node, _)| node)
+    }
+
+    /// The running nodes that vote, as the first running node sees it.
+    pub fn voters(&self) -> Vec<usize> {
+        let voters = self.nodes().next().unwrap().status().voters;
+        let votes = |node: &Consensus| node.holder().is_some_and(|holder| voters.contains(&holder.node));
+        (0..self.running.len())
+            .filter(|index| self.running[*index].as_ref().is_some_and(|it| votes(&it.0)))
+            .collect()
+    }
+
+    pub fn disk(&self, index: usize) -> PathBuf {
+        self.dir.path().join(index.to_string())
+    }
+
+    fn peer_port(&self, index: usize) -> u16 {
+        self.ports[index].local_addr().unwrap().port()
+    }
+
+    fn address(&self, index: usize) -> String {
+        format!("127.0.0.1:{}", self.peer_port(index) - 1)
+    }
+
+    pub async fn start(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        for index in nodes {
+            let config = Config {
+                dir: self.disk(index),
+                address: self.address(index),
+                seeds: vec![self.address(0)],
+                machine: format!("machine-{index}"),
+                workers: 1,
+                gone_after: Duration::from_secs(3),
+                holds: Arc::new(|_| true),
+            };
+            let network = Network::new(None);
+            let listener: TcpListener = bind(self.peer_port(index)).listen(1024).unwrap();
+            let node = Consensus::start(config, network.clone()).await.unwrap();
+            self.running[index] = Some((node, tokio::spawn(network.serve(listener))));
+        }
+    }
+
+    pub async fn kill(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        let killed: Vec<_> = nodes.into_iter().map(|index| self.running[index].take().unwrap()).collect();
+        killed.iter().for_each(|(_, server)| server.abort());
+        for (node, server) in killed {
+            server.await.ok();
+            node.shutdown().await;
+        }
+    }
+
+    pub fn back_up(&self, index: usize) {
+        copy_dir(&self.disk(index), &self.disk(index).with_extension("old"));
+    }
+
+    pub fn roll_back(&self, index: usize) {
+        copy_dir(&self.disk(index).with_extension("old"), &self.disk(index));
+    }
+
+    pub fn wipe(&self, index: usize) {
+        fs::remove_dir_all(self.disk(index)).unwrap();
+    }
+
+    pub async fn ready(&self) {
+        eventually("every node ready", || self.nodes().all(Consensus::is_ready)).await;
+    }
+
+    /// Saves an empty batch, trying until it is acknowledged.
+    pub async fn save(&mut self, through: usize) {
+        let (node, batch) = (self.node(through), format!("batch-{:04}", self.saved.len()));
+        retry(async || {
+            let job = node.open(Purpose::Write).await?;
+            let (batch, content_hash) = (batch.clone(), [0; 32]);
+            node.propose(Command::SaveBatch { job: job.id(), batch, content_hash, chunks: Vec::new() }).await
+        })
+        .await;
+        self.saved.push(batch);
+    }
+
+    /// The first answer of every running node shows everything that was acknowledged.
+    pub async fn check_nothing_lost(&self) {
+        for node in self.nodes() {
+            let catalog = retry(async || node.read().await).await;
+            assert_eq!(Vec::from_iter(catalog.batches.keys().cloned()), self.saved);
+        }
+    }
+
+    /// Every running node refuses to answer, and says what it lacks.
+    pub async fn check_waiting_for_voters(&self) {
+        let waits = |node: &Consensus| node.status().waiting_for.is_some_and(|it| it.contains("override"));
+        eventually("every node waiting for voters", || self.nodes().all(waits)).await;
+        let reads = futures::future::join_all(self.nodes().map(Consensus::read)).await;
+        assert!(reads.iter().all(|read| matches!(read, Err(Error::Unavailable(_)))));
+    }
+}
+
+async fn retry<T>(request: impl AsyncFn() -> Result<T, Error>) -> T {
+    let trying = async {
+        loop {
+            match request().await {
+                Ok(answer) => return answer,
+                Err(error) => assert!(error.retry_may_help(), "{error}"),
+            }
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(Duration::from_secs(90), trying).await.expect("the cluster answers in the end")
+}

@@ -1,0 +1,171 @@
+//! Creation, restarts with every kind of disk, and recovery.
+
+mod harness;
+
+use harness::{Cluster, eventually};
+use tessera_catalog::{Command, Health, Purpose, Refusal, Rules};
+use tessera_consensus::Error;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_whole_cluster_comes_back_from_its_disks() {
+    for nodes in [1, 2, 3, 7] {
+        let mut cluster = Cluster::created(nodes).await;
+        assert_eq!(cluster.voters().len(), nodes.min(5));
+        for _ in 0..2 {
+            cluster.save(nodes - 1).await;
+            cluster.kill(0..nodes).await;
+            cluster.start(0..nodes).await;
+            cluster.check_nothing_lost().await;
+            cluster.ready().await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn any_one_of_three_can_be_lost_as_soon_as_the_last_is_ready() {
+    let mut cluster = Cluster::created(3).await;
+    for (turn, victim) in [0, 1, 2, 0, 1, 2].into_iter().enumerate() {
+        cluster.kill([victim]).await;
+        cluster.save((victim + 1) % 3).await;
+        match turn {
+            0..3 => cluster.back_up(victim),
+            3 => cluster.wipe(victim),
+            _ => cluster.roll_back(victim),
+        }
+        cluster.start([victim]).await;
+        cluster.check_nothing_lost().await;
+        cluster.ready().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_disk_and_a_lagging_one_do_not_make_a_quorum() {
+    let mut cluster = Cluster::created(3).await;
+    cluster.kill([1]).await;
+    cluster.back_up(1);
+    cluster.start([1]).await;
+    cluster.ready().await;
+    cluster.kill([2]).await;
+    cluster.save(0).await;
+    cluster.kill([0, 1]).await;
+    cluster.roll_back(1);
+    // Plain Raft would elect one of these two, and neither has the batch.
+    cluster.start([1, 2]).await;
+    cluster.check_waiting_for_voters().await;
+    cluster.start([0]).await;
+    cluster.check_nothing_lost().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn four_of_five_recover_though_only_one_has_the_last_entry() {
+    let mut cluster = Cluster::created(5).await;
+    cluster.kill([3, 4]).await;
+    cluster.save(0).await;
+    cluster.kill([0, 1, 2]).await;
+    cluster.wipe(1);
+    cluster.start([1, 3, 4]).await;
+    cluster.check_waiting_for_voters().await;
+    cluster.start([2]).await;
+    cluster.check_nothing_lost().await;
+    cluster.save(4).await;
+    cluster.start([0]).await;
+    cluster.check_nothing_lost().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_logs_count_as_lost_ones() {
+    let mut cluster = Cluster::created(3).await;
+    cluster.save(0).await;
+    cluster.kill(0..3).await;
+    for path in std::fs::read_dir(cluster.disk(1)).unwrap().map(|entry| entry.unwrap().path()) {
+        let mut bytes = std::fs::read(&path).unwrap();
+        if !path.ends_with("identity.copy") {
+            bytes.iter_mut().skip(20).step_by(97).for_each(|byte| *byte ^= 4);
+            std::fs::write(path, bytes).unwrap();
+        }
+    }
+    cluster.start(0..3).await;
+    cluster.check_nothing_lost().await;
+    cluster.ready().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn with_two_empty_disks_only_an_operator_can_go_on() {
+    let mut cluster = Cluster::created(3).await;
+    cluster.save(2).await;
+    cluster.kill([0, 1]).await;
+    cluster.kill([2]).await;
+    (0..2).for_each(|node| cluster.wipe(node));
+    cluster.start(0..3).await;
+    cluster.check_waiting_for_voters().await;
+    assert_eq!(cluster.node(0).init(2, Rules::default()).await, Err(Refusal::AlreadyCreated.into()));
+    cluster.node(1).force_recovery().await.unwrap();
+    cluster.check_nothing_lost().await;
+    cluster.ready().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_voters_are_replaced() {
+    let mut cluster = Cluster::created(7).await;
+    for _ in 0..2 {
+        cluster.kill([cluster.voters()[0]]).await;
+        eventually("five voters again", || cluster.voters().len() == 5).await;
+    }
+    let voters = cluster.voters();
+    let catalog = cluster.node(voters[0]).local();
+    assert_eq!(catalog.nodes.values().filter(|node| node.health == Health::Gone).count(), 2);
+    cluster.kill([voters[0], voters[1]]).await;
+    cluster.save(voters[2]).await;
+    cluster.check_nothing_lost().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_grows_from_one_node_and_then_lets_that_node_go() {
+    let mut cluster = Cluster::new(4);
+    cluster.start([0]).await;
+    cluster.node(0).init(1, Rules::default()).await.unwrap();
+    cluster.save(0).await;
+    cluster.start(1..4).await;
+    cluster.ready().await;
+    eventually("four voters", || cluster.voters().len() == 4).await;
+
+    let node = cluster.node(0).holder().unwrap().node;
+    cluster.node(0).propose(Command::Remove { node }).await.unwrap();
+    let says_so = || cluster.node(0).status().waiting_for.is_some_and(|it| it.contains("removed"));
+    eventually("the node turned away", says_so).await;
+    cluster.kill([0]).await;
+    cluster.save(1).await;
+    cluster.check_nothing_lost().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_several_attempts_to_create_a_cluster_one_succeeds() {
+    let mut cluster = Cluster::new(3);
+    cluster.start(0..3).await;
+    let init = async |node| loop {
+        match cluster.node(node).init(3, Rules::default()).await {
+            Err(Error::Unavailable(_)) => {}
+            result => return result.is_ok(),
+        }
+    };
+    let created = futures::future::join_all((0..3).map(init)).await;
+    assert!(created.iter().filter(|created| **created).count() <= 1);
+    cluster.ready().await;
+    cluster.save(0).await;
+    cluster.check_nothing_lost().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn jobs_stay_open_until_dropped_and_the_log_survives_its_snapshots() {
+    let mut cluster = Cluster::created(3).await;
+    let node = cluster.node(1).clone();
+    let kept = node.open(Purpose::Write).await.unwrap();
+    for _ in 0..30 {
+        futures::future::join_all((0..40).map(|_| node.open(Purpose::Write))).await;
+    }
+    eventually("one job left", || node.local().jobs.keys().eq([&kept.id()])).await;
+    cluster.save(0).await;
+    cluster.kill(0..3).await;
+    cluster.start(0..3).await;
+    cluster.check_nothing_lost().await;
+}
