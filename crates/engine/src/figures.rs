@@ -42,6 +42,22 @@ pub struct Phases {
     pub upkeep: f64,
 }
 
+impl Phases {
+    /// Each phase with its name.
+    pub fn named(self) -> [(&'static str, f64); 5] {
+        let Self { load, join, absorb, equality, upkeep } = self;
+        [("load", load), ("join", join), ("absorb", absorb), ("equality", equality), ("upkeep", upkeep)]
+    }
+}
+
+/// The most memory that this process has had resident, or 0 if the system does not say.
+pub fn peak_memory_bytes() -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let kibibytes =
+        status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB")?.parse().ok());
+    kibibytes.unwrap_or(0_u64) << 10
+}
+
 impl Figures {
     /// Takes in another worker's account of the same round: counts add up, and the longer time stands.
     pub fn add(&mut self, other: &Self) {

@@ -26,6 +26,22 @@ pub struct Job {
     pub tuning: Tuning,
 }
 
+/// One worker's share of the memory. What is left of it is for sorting a partition's candidates.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Budget {
+    pub wave_bytes: usize,
+    pub inbox_bytes: usize,
+    pub segment_bytes: u64,
+}
+
+impl Job {
+    pub(crate) fn budget(&self) -> Budget {
+        let share = self.tuning.memory_bytes.unwrap_or(u64::MAX) / self.workers as u64;
+        let wave_bytes = self.tuning.wave_bytes.min((share / 32).max(1 << 20) as usize);
+        Budget { wave_bytes, inbox_bytes: (share / 4) as usize, segment_bytes: share / 4 }
+    }
+}
+
 /// All the state of a closure that is not in its partitions' segments.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {

@@ -115,6 +115,13 @@ impl Blocks {
         }
     }
 
+    /// Takes `bytes` as the blocks. Returns whether they are those that the table of contents describes.
+    pub fn fill(&mut self, bytes: &[u8]) -> bool {
+        self.place = Place::Memory(bytes.to_vec());
+        let sound = |index| xxh3_64(&self.get(index)) as u32 == self.ends[index].1;
+        self.is_ordered() && self.bytes() == bytes.len() as u64 && (0..self.len()).all(sound)
+    }
+
     /// Says that the blocks are in `source`, from `offset` on.
     pub fn attach(&mut self, source: Arc<Source>, offset: u64) {
         self.place = Place::File { source, offset };

@@ -58,6 +58,19 @@ impl Run {
         self.blocks.spill(directory)
     }
 
+    /// The run as a message.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = postcard::to_stdvec(self).expect("a run is plain data");
+        self.blocks.write_to(&mut bytes).expect("writing to memory succeeds");
+        bytes
+    }
+
+    /// The run that [`Run::to_bytes`] wrote, unless the bytes plainly are not one.
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (mut run, blocks) = postcard::take_from_bytes::<Self>(bytes).ok()?;
+        (run.blocks.fill(blocks) && run.is_consistent()).then_some(run)
+    }
+
     pub(crate) fn amends_any(&self) -> bool {
         self.amendments > 0
     }

@@ -7,6 +7,7 @@ mod ingest;
 mod init;
 mod problem;
 mod query;
+mod reason;
 mod reference;
 mod run;
 mod status;
@@ -16,6 +17,8 @@ mod withdraw;
 #[derive(clap::Parser)]
 #[command(name = "tessera", version)]
 pub enum Command {
+    /// Compute a closure on this machine, with the cluster's own engine
+    Reason(reason::Args),
     /// Compute a closure with the plain single-threaded reasoner that the engine is checked against
     Reference(reference::Args),
     /// Write a synthetic graph of universities and biology as N-Triples
@@ -42,6 +45,7 @@ impl Command {
     /// Carries the command out.
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Reason(args) => reason::run(args),
             Self::Reference(args) => reference::run(args),
             Self::Generate(args) => generate::run(args),
             Self::Init(args) => init::run(args),

@@ -1,0 +1,130 @@
+//! `tessera reason`
+
+use std::io::Write;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Instant;
+
+use anyhow::anyhow;
+use tessera_api::{Attempt, Phase, Round, Run, RunState};
+use tessera_engine::{Closure, Error, Figures, Tuning};
+use tessera_query::Form;
+use tessera_store::PARTITIONS_MAX;
+
+use super::problem::Problem;
+use crate::output::Output;
+use crate::progress::Progress;
+use crate::units::{count, parse_size};
+
+/// Small partitions are sorted within a core's cache.
+const PARTITIONS: usize = 64;
+/// Each worker has one partition's candidates in memory at a time, whatever the budget.
+const PARTITIONS_WITHIN_BUDGET: usize = 512;
+/// What a worker needs for parsing and for its buffers.
+const WORKER_BYTES_MIN: u64 = 256 << 20;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    problem: Problem,
+    /// Reasoning threads [default: one for each core, as far as the memory goes]
+    #[arg(long, value_name = "N")]
+    workers: Option<NonZeroUsize>,
+    /// Keep within about this much memory, such as 4GiB, by using files in TMPDIR
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    memory: Option<u64>,
+    /// Write the figures of the run as JSON
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let problem = &args.problem;
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let affordable = args.memory.map_or(cores, |bytes| (bytes / WORKER_BYTES_MIN).max(1) as usize);
+    let workers = args.workers.map_or(cores.min(affordable), usize::from);
+    let mut output = Output::create(&problem.output)?;
+    let report_file = args.report.as_deref().map(Output::create).transpose()?;
+
+    let (Closure { header, partitions }, report) = close(problem, workers, args.memory)?;
+    let closure = tessera_query::Closure::local(header.layout, partitions);
+    let form = if problem.canonical { Form::Canonical } else { Form::Expanded };
+    if problem.count {
+        writeln!(output, "{}", closure.count(form, workers)?)?;
+    }
+    if problem.fingerprint {
+        writeln!(output, "{}", closure.fingerprint(&closure.all_partitions(), workers)?)?;
+    }
+    if !problem.count && !problem.fingerprint {
+        closure.export(form, workers, &mut output)?;
+    }
+    output.finish()?;
+    // The process is about to end, which frees the closure faster than dropping it would.
+    std::mem::forget(closure);
+
+    let Some(mut file) = report_file else { return Ok(()) };
+    writeln!(file, "{}", serde_json::to_string_pretty(&report)?)?;
+    file.finish()
+}
+
+fn close(problem: &Problem, workers: usize, memory_bytes: Option<u64>) -> anyhow::Result<(Closure, Run)> {
+    let (rules, source, progress) = (problem.rules()?, problem.source()?, Progress::start());
+    let partitions = if memory_bytes.is_some() { PARTITIONS_WITHIN_BUDGET } else { PARTITIONS };
+    let partitions = partitions.next_multiple_of(workers).min(PARTITIONS_MAX);
+    let tuning = Tuning { memory_bytes, compress_terms: false, ..Tuning::default() };
+    let input = || {
+        progress.show("reading", source.fraction_read());
+        Ok(source.next_chunk()?)
+    };
+
+    let (started, mut report, mut busy_seconds) = (Instant::now(), Run::default(), vec![0.0; workers]);
+    let outcome = Closure::empty(partitions).extend(&rules, workers, tuning, input, |round, by_worker, _| {
+        let mut figures = Figures::default();
+        for (worker, busy_seconds) in by_worker.iter().zip(&mut busy_seconds) {
+            figures.add(worker);
+            *busy_seconds += worker.busy_seconds;
+        }
+        let Figures { derived, new, seconds, .. } = figures;
+        progress.line(format!(
+            "round {round}: {} derived, {} new, {seconds:.2} s",
+            count(derived),
+            count(new)
+        ));
+        progress.show(format!("round {}", round + 1), None);
+        record(&mut report, round.into(), &figures);
+    });
+    let closure = outcome.map_err(|error| match error {
+        Error::Host(error) => {
+            error.downcast::<tessera_rdf::Error>().map_or_else(|other| anyhow!(other), |bad| (*bad).into())
+        }
+        other => other.into(),
+    })?;
+    source.notices().iter().for_each(|notice| progress.line(notice));
+
+    let mean = busy_seconds.iter().sum::<f64>() / workers as f64;
+    let segments = closure.partitions.iter().flat_map(|partition| &partition.segments);
+    let report = Run {
+        run: 1,
+        state: RunState::Published,
+        rebuild: true,
+        version: 1,
+        seconds: started.elapsed().as_secs_f64(),
+        attempts: vec![Attempt { last_round: report.round, ..Attempt::default() }],
+        work_max_over_mean: busy_seconds.into_iter().fold(0.0, f64::max) / mean,
+        peak_memory_bytes: tessera_engine::peak_memory_bytes(),
+        closure_bytes: segments.map(|segment| segment.bytes()).sum(),
+        ..report
+    };
+    Ok((closure, report))
+}
+
+fn record(report: &mut Run, round: u64, figures: &Figures) {
+    let &Figures { derived, new, seconds, bytes_shipped, .. } = figures;
+    report.round = round;
+    report.rounds.push(Round { round, derived, new, seconds, bytes_shipped });
+    let phases = figures.phases.named();
+    report.phases.resize(phases.len(), Phase::default());
+    for (sum, (name, seconds)) in report.phases.iter_mut().zip(phases) {
+        *sum = Phase { phase: name.to_owned(), seconds: sum.seconds + seconds };
+    }
+}

@@ -1,0 +1,136 @@
+//! Connected components of links that are spread over all workers, in a logarithmic number of exchanges.
+//!
+//! Each term hooks onto its least neighbour, pointer jumping flattens the trees that result, and the links
+//! between different trees are the next, smaller problem. Once that is small, one worker finishes it.
+
+use hashbrown::HashMap;
+use tessera_store::{Entry, Id};
+
+use crate::{
+    Job,
+    absorb::Link,
+    mesh::{Channel, Inbox, Mesh, Outbox, Votes},
+};
+
+type Parents = HashMap<Id, Id>;
+
+/// An order that has nothing to do with how the links were written, so that trees are shallow.
+fn scrambled(id: Id) -> u64 {
+    let mixed = id.bits().wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    (mixed ^ mixed >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93)
+}
+
+pub(super) struct Search<'a, 'm> {
+    mesh: &'a mut Mesh<'m>,
+    job: &'a Job,
+    /// What arrived on other channels meanwhile.
+    inbox: Inbox,
+}
+
+impl<'a, 'm> Search<'a, 'm> {
+    pub fn new(mesh: &'a mut Mesh<'m>, job: &'a Job) -> Self {
+        Self { mesh, job, inbox: Inbox::default() }
+    }
+
+    pub fn into_inbox(self) -> Inbox {
+        self.inbox
+    }
+
+    /// Pairs each linked term that this worker owns with the one term that stands for its component.
+    pub fn roots(&mut self, links: Vec<Link>, total: u64) -> Vec<(Id, Id)> {
+        if total <= self.job.tuning.gathered_links_max {
+            let gathered = self.exchange(links.into_iter().map(|(a, b)| (0, a, b)), 0).0;
+            let roots = union_find(&gathered).into_iter().map(|(term, root)| (term.partition(), term, root));
+            return self.exchange(roots, 0).0;
+        }
+
+        let both_ways = links.into_iter().flat_map(|(a, b)| [(a.partition(), a, b), (b.partition(), b, a)]);
+        let links = self.exchange(both_ways, 0).0;
+        let least =
+            |around: &[Link]| around.iter().flat_map(|&(a, b)| [a, b]).min_by_key(|&id| scrambled(id));
+        let mut parents: Parents = links
+            .chunk_by(|a, b| a.0 == b.0)
+            .filter_map(|around| Some((around[0].0, least(around)?)))
+            .collect();
+        self.flatten(&mut parents);
+
+        let halfway = links.iter().filter(|(a, b)| a < b).map(|(a, b)| (b.partition(), *b, parents[a]));
+        let halfway = self.exchange(halfway, 0).0;
+        let mut between: Vec<Link> =
+            halfway.into_iter().map(|(b, a)| (a, parents[&b])).filter(|(a, b)| a != b).collect();
+        between.sort_unstable();
+        between.dedup();
+        let remaining = self.exchange([], between.len() as u64).1;
+        if remaining > 0 {
+            let above: Parents = self.roots(between, remaining).into_iter().collect();
+            let (answers, _) = self.ask(parents.values().copied(), &above, 0);
+            parents.values_mut().for_each(|parent| *parent = answers.get(parent).copied().unwrap_or(*parent));
+        }
+        parents.into_iter().collect()
+    }
+
+    /// Replaces each parent by its own parent until all are roots.
+    fn flatten(&mut self, parents: &mut Parents) {
+        let mut climbing: Vec<Id> =
+            parents.iter().filter(|(term, parent)| term != parent).map(|(term, _)| *term).collect();
+        loop {
+            let (above, anywhere) =
+                self.ask(climbing.iter().map(|term| parents[term]), parents, climbing.len() as u64);
+            if anywhere == 0 {
+                return;
+            }
+            climbing.retain(|term| {
+                above.get(&parents[term]).map(|&grandparent| parents.insert(*term, grandparent)).is_some()
+            });
+        }
+    }
+
+    /// Asks the owners of `terms` for their parents, of which only those that differ from the term come back.
+    /// Also returns the sum of the votes.
+    fn ask(&mut self, terms: impl Iterator<Item = Id>, own: &Parents, vote: u64) -> (Parents, u64) {
+        // A worker without a partition has no terms to ask about.
+        let home = self.job.owners.iter().position(|&owner| owner == self.mesh.index()).unwrap_or(0);
+        let questions = terms.map(|term| (term.partition(), term, Id::from_bits(home as u64)));
+        let (questions, votes) = self.exchange(questions, vote);
+        let answer = |(term, home): Link| {
+            Some((home.bits() as usize, term, *own.get(&term).filter(|&&up| up != term)?))
+        };
+        (self.exchange(questions.into_iter().filter_map(answer), 0).0.into_iter().collect(), votes)
+    }
+
+    /// Sends pairs to partitions. Returns the distinct pairs that came, sorted within each partition, and
+    /// the sum of the votes.
+    fn exchange(&mut self, pairs: impl IntoIterator<Item = (usize, Id, Id)>, vote: u64) -> (Vec<Link>, u64) {
+        let mut outbox = Outbox::new(Channel::Links, self.mesh);
+        pairs
+            .into_iter()
+            .for_each(|(partition, a, b)| outbox.push_to(self.mesh, partition, Entry::new(Id::MIN, a, b)));
+        outbox.flush(self.mesh);
+        let (arrived, votes) = self.mesh.meet(Votes { links: vote, ..Votes::default() });
+        self.inbox.append(arrived);
+        let pairs = self.inbox.take_all_entries(Channel::Links);
+        (pairs.iter().map(|pair| (pair.key(), pair.value())).collect(), votes.links)
+    }
+}
+
+/// Each term of `links` with its component's root.
+fn union_find(links: &[Link]) -> Vec<(Id, Id)> {
+    fn root(parents: &mut Parents, mut term: Id) -> Id {
+        loop {
+            let parent = *parents.entry(term).or_insert(term);
+            if parent == term {
+                return term;
+            }
+            let grandparent = parents[&parent];
+            parents.insert(term, grandparent);
+            term = grandparent;
+        }
+    }
+    let mut parents = Parents::new();
+    for &(a, b) in links {
+        let (a, b) = (root(&mut parents, a), root(&mut parents, b));
+        parents.insert(a, b);
+    }
+    let terms: Vec<Id> = parents.keys().copied().collect();
+    terms.into_iter().map(|term| (term, root(&mut parents, term))).collect()
+}

@@ -1,0 +1,120 @@
+//! Retires each triple that mentions a replaced term, and proposes it again in the new terms.
+//!
+//! No worker knows all the replacements. So first the holders of by-object entries replace the objects and
+//! tell the subjects' owners, who then replace subjects and predicates.
+
+use tessera_store::{Entry, Flags, Id, Order, Partition, Span};
+
+use super::{Replacements, for_each_key};
+use crate::{
+    mesh::{Address, Channel, Inbox, Mesh, Outbox, Votes},
+    worker::Worker,
+};
+
+impl Worker<'_> {
+    /// Returns the candidates that do so.
+    pub(super) fn rewrite(&mut self, replacements: &Replacements) -> Inbox {
+        let mut replaced = vec![Vec::new(); self.job.owners.len()];
+        replacements.keys().for_each(|term| replaced[term.partition()].push(*term));
+        replaced.iter_mut().for_each(|terms| terms.sort_unstable());
+        let replaced_hubs: Vec<Id> =
+            replacements.keys().copied().filter(|term| self.hubs.contains(term)).collect();
+
+        let [mut retired, mut moved] =
+            [Channel::Retired, Channel::Moved].map(|channel| Outbox::new(channel, &self.mesh));
+        for stored in self.partitions.iter().map(|owned| &owned.stored) {
+            let mut objects = [&replaced[stored.index][..], &replaced_hubs].concat();
+            objects.sort_unstable();
+            objects.dedup();
+            for_each_live(stored, Order::ByObject, &objects, |entry| {
+                let (predicate, subject, object) = (entry.predicate(), entry.value(), entry.key());
+                retired.push(&mut self.mesh, Entry::new(predicate, subject, object));
+                moved.push(
+                    &mut self.mesh,
+                    Entry::new(predicate, subject, replacements[&object]).with(directness(entry)),
+                );
+            });
+        }
+        retired.flush(&mut self.mesh);
+        moved.flush(&mut self.mesh);
+        let (mut inbox, _) = self.mesh.meet(Votes::default());
+
+        let mut rewriter = Rewriter {
+            replacements,
+            candidates: Outbox::new(Channel::Candidates, &self.mesh),
+            mesh: &mut self.mesh,
+        };
+        for stored in self.partitions.iter().map(|owned| &owned.stored) {
+            rewriter.rewrite_partition(stored, &replaced[stored.index], &mut inbox);
+        }
+        rewriter.candidates.flush(rewriter.mesh);
+        rewriter.mesh.meet(Votes::default()).0
+    }
+}
+
+struct Rewriter<'a, 'm> {
+    replacements: &'a Replacements,
+    candidates: Outbox,
+    mesh: &'a mut Mesh<'m>,
+}
+
+impl Rewriter<'_, '_> {
+    fn rewrite_partition(&mut self, stored: &Partition, subjects: &[Id], inbox: &mut Inbox) {
+        let address = Address::Partition(stored.index);
+        let by_object = inbox.take_entries(Channel::Retired, address);
+        by_object.iter().for_each(|&triple| self.retire(triple));
+        inbox.take_entries(Channel::Moved, address).into_iter().for_each(|entry| self.propose(entry));
+
+        let replacements = self.replacements;
+        let mut replace = |entry: Entry| {
+            if by_object.binary_search(&entry.bare()).is_err() {
+                self.retire(entry);
+                self.propose(entry);
+            }
+        };
+        for_each_live(stored, Order::BySubject, subjects, &mut replace);
+        let mut reader = stored.reader(Order::BySubject);
+        for predicate in reader
+            .predicates(Span::FACTS)
+            .into_iter()
+            .filter(|predicate| replacements.contains_key(predicate))
+        {
+            reader.for_each(Span::predicate(predicate), |entry| {
+                if entry.is_live() {
+                    replace(entry);
+                }
+            });
+        }
+        for subject in subjects {
+            self.candidates.push(self.mesh, Entry::new(Id::ALIAS_OF, *subject, replacements[subject]));
+        }
+    }
+
+    fn retire(&mut self, entry: Entry) {
+        self.candidates.push(self.mesh, entry.bare().with(Flags::RETIRED));
+    }
+
+    /// Proposes a triple whose object is a representative, with its subject and predicate replaced.
+    fn propose(&mut self, entry: Entry) {
+        let [predicate, subject] = [entry.predicate(), entry.key()]
+            .map(|term| self.replacements.get(&term).copied().unwrap_or(term));
+        // Under another predicate, the chain that the triple came from may not apply.
+        let flags = if predicate == entry.predicate() { directness(entry) } else { Flags::DIRECT };
+        // It insists, since it may meet a triple that was carried along a chain from this very one.
+        self.candidates
+            .push(self.mesh, Entry::new(predicate, subject, entry.value()).with(flags | Flags::AMENDS));
+    }
+}
+
+fn directness(entry: Entry) -> Flags {
+    if entry.flags().has(Flags::DIRECT) { Flags::DIRECT } else { Flags::NONE }
+}
+
+fn for_each_live(stored: &Partition, order: Order, keys: &[Id], mut take: impl FnMut(Entry)) {
+    let mut entries = Vec::new();
+    for_each_key(&mut stored.reader(order), keys, |reader, _, mut span| {
+        while reader.read(&mut span, &mut entries) {
+            entries.iter().copied().filter(|entry| entry.is_live()).for_each(&mut take);
+        }
+    });
+}

@@ -1,0 +1,286 @@
+//! Runs one plan at one partition, depth first.
+//!
+//! Triggers come sorted by the key that the next atom is looked up by, so the look-ups only move forward
+//! and amount to a merge join.
+
+use hashbrown::HashSet;
+use tessera_rules::Test;
+use tessera_store::{Entry, Id, Order, Reader, Span};
+
+use super::output::{Output, Stage};
+use crate::{
+    mirror::Mirror,
+    plan::{Age, Plan, Probe, Step},
+    worker::Owned,
+};
+
+/// All that can be looked up without a message.
+pub(super) struct Site<'a> {
+    pub owned: &'a Owned,
+    /// That of the delta.
+    pub generation: u64,
+    pub hubs: &'a HashSet<Id>,
+    pub mirror: &'a Mirror,
+}
+
+impl<'a> Site<'a> {
+    pub fn reader(&self, order: Order, age: Age) -> Reader<'a> {
+        let (old, delta) = self.owned.split_at(self.generation);
+        let [old, delta] =
+            [old, delta].map(|segments| segments.iter().map(move |segment| segment.run(order)));
+        match age {
+            Age::Delta => Reader::new(delta),
+            Age::Old => Reader::new(old).amended_by(delta),
+            Age::All => Reader::new(old.chain(delta)),
+        }
+    }
+
+    fn route(&self, probe: &Probe, [predicate, key, _]: Wanted) -> Route {
+        let Some(key) = key else { return Route::Away(None) };
+        match probe.order {
+            Order::ByObject if self.hubs.contains(&key) => Route::Away(None),
+            _ if key.partition() == self.owned.stored.index => Route::Here,
+            Order::BySubject if !key.is_resource() => Route::Here,
+            Order::BySubject if predicate.is_some_and(|predicate| self.mirror.holds(predicate, key)) => {
+                Route::Mirror
+            }
+            _ => Route::Away(Some(key.partition())),
+        }
+    }
+}
+
+/// Predicate, key and value, as far as they are known.
+type Wanted = [Option<Id>; 3];
+
+fn wanted(probe: &Probe, registers: &[Id]) -> Wanted {
+    [0, 1, 2].map(|column| probe.given[column].then(|| registers[probe.registers[column]]))
+}
+
+/// Where the entries for a look-up lie.
+#[derive(Clone, Copy, Default)]
+enum Route {
+    #[default]
+    Here,
+    Mirror,
+    /// In one other partition, or in all.
+    Away(Option<usize>),
+}
+
+/// A step's latest look-up, which the next row is likely to repeat.
+#[derive(Default)]
+struct Lookup<'a> {
+    wanted: Option<Wanted>,
+    route: Route,
+    matches: Vec<Entry>,
+    stored: Option<Reader<'a>>,
+    mirrored: Option<Reader<'a>>,
+    /// The partition's predicates, if the atom does not say which.
+    predicates: Option<Vec<Id>>,
+    buffer: Vec<Entry>,
+}
+
+impl<'a> Lookup<'a> {
+    fn fetch(&mut self, site: &Site<'a>, probe: &Probe, wanted: Wanted, route: Route) {
+        (self.wanted, self.route) = (Some(wanted), route);
+        self.matches.clear();
+        let reader = match route {
+            Route::Here => self.stored.get_or_insert_with(|| site.reader(probe.order, probe.age)),
+            Route::Mirror => self.mirrored.get_or_insert_with(|| site.mirror.reader()),
+            Route::Away(_) => return,
+        };
+        let predicates = match &wanted[0] {
+            Some(predicate) => std::slice::from_ref(predicate),
+            None => self.predicates.get_or_insert_with(|| reader.predicates(Span::FACTS)),
+        };
+        for &predicate in predicates {
+            let mut span = match wanted {
+                [_, Some(key), Some(value)] => Span::triple(Entry::new(predicate, key, value)),
+                [_, Some(key), None] => Span::key(predicate, key),
+                [_, None, _] => Span::predicate(predicate),
+            };
+            while reader.read(&mut span, &mut self.buffer) {
+                self.matches.extend(
+                    self.buffer.iter().filter(|entry| entry.is_live() && entry.flags().has(probe.flags)),
+                );
+            }
+        }
+    }
+}
+
+/// Fills in the atom's variables from `entry`, if it agrees with those that are set.
+#[inline(always)]
+fn bind(probe: &Probe, entry: Entry, registers: &mut [Id]) -> bool {
+    for (column, id) in [entry.predicate(), entry.key(), entry.value()].into_iter().enumerate() {
+        let register = &mut registers[probe.registers[column]];
+        if probe.checked[column] && *register != id {
+            return false;
+        }
+        *register = id;
+    }
+    true
+}
+
+/// Whether other trigger entries with the same key could still match.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Key {
+    Open,
+    Exhausted,
+}
+
+pub(super) struct Matcher<'a> {
+    search: Search<'a>,
+    /// One for each step.
+    lookups: Vec<Lookup<'a>>,
+    /// A key that needs no more trigger entries, which may go on in the next stretch.
+    finished_key: Option<Id>,
+}
+
+struct Search<'a> {
+    number: usize,
+    plan: &'a Plan,
+    site: &'a Site<'a>,
+    registers: Vec<Id>,
+}
+
+impl<'a> Matcher<'a> {
+    pub fn new(number: usize, plan: &'a Plan, site: &'a Site<'a>) -> Self {
+        let lookups = plan.steps.iter().map(|_| Lookup::default()).collect();
+        Self {
+            search: Search { number, plan, site, registers: plan.registers.clone() },
+            lookups,
+            finished_key: None,
+        }
+    }
+
+    /// For a rule with an empty body.
+    pub fn conclude_unconditionally(&mut self, output: &mut Output) {
+        self.search.conclude(output);
+    }
+
+    /// Starts from the next of one predicate's live entries.
+    pub fn trigger(&mut self, entries: &[Entry], output: &mut Output) {
+        let plan = self.search.plan;
+        let trigger = plan.trigger.as_ref().expect("only plans with a trigger are triggered");
+        for &entry in entries {
+            if Some(entry.key()) != self.finished_key
+                && entry.flags().has(trigger.flags)
+                && bind(trigger, entry, &mut self.search.registers)
+                && (self.search.extend(&mut self.lookups, output) == Key::Exhausted || plan.once_per_key)
+            {
+                self.finished_key = Some(entry.key());
+            }
+        }
+    }
+
+    /// Goes on with rows that were shipped here for `step`.
+    pub fn resume(&mut self, step: usize, rows: &[&[Id]], output: &mut Output) {
+        let Step::Data(probe) = &self.search.plan.steps[step].0 else { unreachable!("only probes defer") };
+        let (lookup, later) = self.lookups[step..].split_first_mut().expect("a look-up for each step");
+        for row in rows {
+            self.search.registers.copy_from_slice(row);
+            let wanted = wanted(probe, row);
+            if lookup.wanted != Some(wanted) {
+                lookup.fetch(self.search.site, probe, wanted, Route::Here);
+            }
+            self.search.try_each(probe, &lookup.matches, later, output);
+        }
+    }
+}
+
+impl<'a> Search<'a> {
+    /// Carries out the remaining steps, which are those that `lookups` belong to.
+    #[inline]
+    fn extend(&mut self, lookups: &mut [Lookup<'a>], output: &mut Output) -> Key {
+        if lookups.is_empty() {
+            self.conclude(output);
+            return Key::Open;
+        }
+        self.step(lookups, output)
+    }
+
+    fn step(&mut self, lookups: &mut [Lookup<'a>], output: &mut Output) -> Key {
+        let position = self.plan.steps.len() - lookups.len();
+        let (lookup, later) = lookups.split_first_mut().expect("a step is left");
+        let (step, keyed) = &self.plan.steps[position];
+        let nothing = if *keyed { Key::Exhausted } else { Key::Open };
+        match step {
+            Step::Schema(index) => {
+                let rows = index.find(&self.registers);
+                let mut key = if rows.len() == 0 { nothing } else { Key::Open };
+                for row in rows {
+                    index.outputs.iter().zip(row).for_each(|(&register, &id)| self.registers[register] = id);
+                    key = self.extend(later, output);
+                }
+                key
+            }
+            Step::Data(probe) => {
+                let wanted = wanted(probe, &self.registers);
+                if lookup.wanted != Some(wanted) {
+                    lookup.fetch(self.site, probe, wanted, self.site.route(probe, wanted));
+                }
+                match lookup.route {
+                    Route::Away(partition) => {
+                        output.defer(Stage { plan: self.number, step: position }, partition, &self.registers);
+                        Key::Open
+                    }
+                    _ if lookup.matches.is_empty() => nothing,
+                    _ => self.try_each(probe, &lookup.matches, later, output),
+                }
+            }
+        }
+    }
+
+    #[inline]
+    fn try_each(
+        &mut self,
+        probe: &Probe,
+        matches: &[Entry],
+        later: &mut [Lookup<'a>],
+        output: &mut Output,
+    ) -> Key {
+        for &entry in matches {
+            if bind(probe, entry, &mut self.registers) {
+                self.extend(later, output);
+            }
+        }
+        Key::Open
+    }
+
+    #[inline]
+    fn conclude(&self, output: &mut Output) {
+        let registers = &self.registers;
+        let holds = |test: &Test| match *test {
+            Test::Resource(variable) => registers[variable].is_resource(),
+            Test::Different(left, right) => registers[left] != registers[right],
+        };
+        if self.plan.tests.iter().all(holds) {
+            for atom in &self.plan.head {
+                let [subject, predicate, object] = atom.map(|register| registers[register]);
+                if subject.is_resource() && predicate.is_resource() {
+                    output.derive(
+                        self.number,
+                        Entry::new(predicate, subject, object).with(self.plan.head_flags),
+                    );
+                }
+            }
+        }
+    }
+}
+
+/// Cuts `cells` into rows, and sorts them by what they look up at `step`.
+///
+/// Of the rows for a shared key only the least is kept. It is the same at every partition, so it links
+/// all their matches together.
+pub(super) fn in_probe_order<'c>(plan: &Plan, step: usize, cells: &'c [Id]) -> Vec<&'c [Id]> {
+    let Step::Data(probe) = &plan.steps[step].0 else { unreachable!("only probes defer") };
+    let keyed = |row: &'c [Id]| {
+        let [predicate, key, value] = wanted(probe, row).map(Option::unwrap_or_default);
+        (Entry::new(predicate, key, value), row)
+    };
+    let mut rows: Vec<_> = cells.chunks_exact(plan.registers.len()).map(keyed).collect();
+    rows.sort_unstable();
+    if plan.shared_key {
+        rows.dedup_by_key(|(key, _)| *key);
+    }
+    rows.into_iter().map(|(_, row)| row).collect()
+}

@@ -1,0 +1,131 @@
+//! Carries out a round's plans over each partition, and ships what they derive to its subject's owner.
+//!
+//! A match that needs an atom from elsewhere is shipped there as a *row* and carried on after an exchange.
+//! The join is over when an exchange ends in which no worker shipped a row.
+
+mod matcher;
+mod output;
+
+use std::collections::BTreeMap;
+
+use tessera_store::{Id, Order, Span};
+
+pub(crate) use self::output::SentFilter;
+use self::{
+    matcher::{Matcher, Site},
+    output::{Output, Stage},
+};
+use crate::{
+    mesh::{Address, Channel, Delivery, Inbox},
+    plan::{Age, Plan},
+    worker::Worker,
+};
+
+/// How many cells of shipped rows are sorted and matched at a time.
+const ROW_CELLS_MAX: usize = 1 << 21;
+
+impl Worker<'_> {
+    /// Returns the candidates for this worker's partitions.
+    pub fn join(&mut self) -> Inbox {
+        let (rules, plans): (Vec<usize>, Vec<&Plan>) = self.program.plans().unzip();
+        let site = |owned| Site {
+            owned,
+            generation: self.header.generation,
+            hubs: &self.hubs,
+            mirror: &self.mirror,
+        };
+        let sites: Vec<Site> = self.partitions.iter().map(site).collect();
+        let mut output =
+            Output::new(&mut self.mesh, &mut self.sent, plans.len(), self.job.budget().wave_bytes);
+
+        let triggers = Triggers::new(&plans);
+        sites.iter().for_each(|site| triggers.fire(site, &mut output));
+        let mut inbox = Inbox::default();
+        while output.meet(&mut inbox) {
+            for site in &sites {
+                let rows = inbox.take(Channel::Rows, Address::Partition(site.owned.stored.index));
+                carry_on(rows, &plans, std::slice::from_ref(site), &mut output);
+            }
+            carry_on(inbox.take(Channel::Rows, Address::Everyone), &plans, &sites, &mut output);
+        }
+
+        self.figures.derived_by_rule = vec![0; self.job.rules.rules.len()];
+        for (rule, derived) in rules.into_iter().zip(&output.derived_by_plan) {
+            self.figures.derived_by_rule[rule] += derived;
+            self.figures.derived += derived;
+        }
+        self.figures.shipped += output.shipped;
+        inbox
+    }
+}
+
+/// The plans by what sets them off, so that each stretch of entries is unpacked once for all of them.
+struct Triggers<'a> {
+    plans: &'a [&'a Plan],
+    /// By whether they read all triples or only the delta, by order, and by predicate if they name it.
+    index: BTreeMap<(bool, bool, Option<Id>), Vec<usize>>,
+}
+
+impl<'a> Triggers<'a> {
+    fn new(plans: &'a [&'a Plan]) -> Self {
+        let mut index = BTreeMap::<_, Vec<usize>>::new();
+        for (number, plan) in plans.iter().enumerate() {
+            let Some(trigger) = &plan.trigger else { continue };
+            let key = |predicate| (trigger.age == Age::All, trigger.order == Order::ByObject, predicate);
+            match &plan.predicates {
+                Some(named) => named
+                    .iter()
+                    .for_each(|&predicate| index.entry(key(Some(predicate))).or_default().push(number)),
+                None => index.entry(key(None)).or_default().push(number),
+            }
+        }
+        Self { plans, index }
+    }
+
+    fn fire(&self, site: &Site, output: &mut Output) {
+        if site.owned.stored.index == 0 {
+            for (number, plan) in self.plans.iter().enumerate().filter(|(_, plan)| plan.trigger.is_none()) {
+                Matcher::new(number, plan, site).conclude_unconditionally(output);
+            }
+        }
+        let mut entries = Vec::new();
+        for (age, order) in [Age::Delta, Age::All]
+            .into_iter()
+            .flat_map(|age| [(age, Order::BySubject), (age, Order::ByObject)])
+        {
+            let key = |predicate| (age == Age::All, order == Order::ByObject, predicate);
+            if self.index.range(key(None)..=key(Some(Id::MAX))).next().is_none() {
+                continue;
+            }
+            let mut reader = site.reader(order, age);
+            for predicate in site.reader(order, age).predicates(Span::FACTS) {
+                let numbers = [key(Some(predicate)), key(None)]
+                    .into_iter()
+                    .filter_map(|key| self.index.get(&key))
+                    .flatten();
+                let mut matchers: Vec<_> =
+                    numbers.map(|&number| Matcher::new(number, self.plans[number], site)).collect();
+                let mut span = Span::predicate(predicate);
+                while !matchers.is_empty() && reader.read(&mut span, &mut entries) {
+                    entries.retain(|entry| entry.is_live());
+                    matchers.iter_mut().for_each(|matcher| matcher.trigger(&entries, output));
+                }
+            }
+        }
+    }
+}
+
+/// Matches shipped rows at `sites`. Workers that get the same parcels cut them into the same portions.
+fn carry_on(mut parcels: Vec<Delivery>, plans: &[&Plan], sites: &[Site], output: &mut Output) {
+    parcels.sort_by_key(|parcel| parcel.tag);
+    let mut parcels = parcels.into_iter().peekable();
+    while let Some(tag) = parcels.peek().map(|parcel| parcel.tag) {
+        let mut cells = Vec::new();
+        while let Some(parcel) = parcels.next_if(|parcel| parcel.tag == tag && cells.len() < ROW_CELLS_MAX) {
+            cells.extend(parcel.open().into_words().into_iter().map(Id::from_bits));
+        }
+        let Stage { plan: number, step } = Stage::from_tag(tag);
+        let rows = matcher::in_probe_order(plans[number], step, &cells);
+        sites.iter().for_each(|site| Matcher::new(number, plans[number], site).resume(step, &rows, output));
+    }
+}

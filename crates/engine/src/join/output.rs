@@ -1,0 +1,122 @@
+//! Where a join puts what it finds: candidates, and rows that must go on elsewhere.
+
+use hashbrown::HashMap;
+use tessera_store::{Entry, Id};
+
+use crate::mesh::{Address, Body, Channel, Inbox, Mesh, Outbox, Votes};
+
+/// Small enough to stay in a core's own cache.
+const FILTER_BITS: u32 = 16;
+
+/// Remembers some of the triples that this worker has sent. It forgets, but it never errs: it holds whole
+/// triples, and what was sent once in a job is known from then on.
+#[derive(Debug)]
+pub(crate) struct SentFilter(Box<[Entry; 1 << FILTER_BITS]>);
+
+impl Default for SentFilter {
+    fn default() -> Self {
+        let never_sent = Entry::new(Id::MAX, Id::MAX, Id::MAX);
+        Self(vec![never_sent; 1 << FILTER_BITS].try_into().expect("the length just given"))
+    }
+}
+
+impl SentFilter {
+    /// Whether `triple` may not have been sent before.
+    #[inline]
+    fn admit(&mut self, triple: Entry) -> bool {
+        let folded = (triple.bits() as u64)
+            .wrapping_add(((triple.bits() >> 64) as u64).wrapping_mul(0xd6e8_feb8_6659_fd93));
+        let hash = (folded ^ folded >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        std::mem::replace(&mut self.0[(hash >> (64 - FILTER_BITS)) as usize], triple) != triple
+    }
+}
+
+/// The step of a plan at which a row goes on.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Stage {
+    pub plan: usize,
+    pub step: usize,
+}
+
+impl Stage {
+    fn tag(self) -> u64 {
+        (self.plan as u64) << 32 | self.step as u64
+    }
+
+    pub fn from_tag(tag: u64) -> Self {
+        Self { plan: (tag >> 32) as usize, step: tag as u32 as usize }
+    }
+}
+
+pub(super) struct Output<'a, 'm> {
+    mesh: &'a mut Mesh<'m>,
+    sent: &'a mut SentFilter,
+    candidates: Outbox,
+    /// By stage and partition, where `None` is all of them.
+    rows: HashMap<(u64, Option<usize>), Vec<u8>>,
+    row_bytes: usize,
+    row_bytes_max: usize,
+    rows_deferred: u64,
+    pub derived_by_plan: Vec<u64>,
+    pub shipped: u64,
+}
+
+impl<'a, 'm> Output<'a, 'm> {
+    pub fn new(mesh: &'a mut Mesh<'m>, sent: &'a mut SentFilter, plans: usize, row_bytes_max: usize) -> Self {
+        let candidates = Outbox::new(Channel::Candidates, mesh);
+        let (rows, derived_by_plan) = (HashMap::new(), vec![0; plans]);
+        Self {
+            mesh,
+            sent,
+            candidates,
+            rows,
+            row_bytes: 0,
+            row_bytes_max,
+            rows_deferred: 0,
+            derived_by_plan,
+            shipped: 0,
+        }
+    }
+
+    #[inline]
+    pub fn derive(&mut self, plan: usize, candidate: Entry) {
+        self.derived_by_plan[plan] += 1;
+        if self.sent.admit(candidate.bare()) {
+            self.shipped += 1;
+            self.candidates.push(self.mesh, candidate);
+        }
+    }
+
+    /// Ships a row to one partition, or to all.
+    pub fn defer(&mut self, stage: Stage, partition: Option<usize>, row: &[Id]) {
+        let bytes = self.rows.entry((stage.tag(), partition)).or_default();
+        bytes.extend(row.iter().flat_map(|id| id.bits().to_le_bytes()));
+        self.rows_deferred += 1;
+        self.row_bytes += size_of_val(row);
+        if self.row_bytes >= self.row_bytes_max {
+            self.flush_rows();
+        }
+    }
+
+    /// Ends an exchange, adding what came to `inbox`. Returns whether any worker has rows to go on with.
+    pub fn meet(&mut self, inbox: &mut Inbox) -> bool {
+        self.flush_rows();
+        self.candidates.flush(self.mesh);
+        let deferred = std::mem::take(&mut self.rows_deferred);
+        let (arrived, votes) = self.mesh.meet(Votes { deferred, ..Votes::default() });
+        inbox.append(arrived);
+        votes.deferred > 0
+    }
+
+    fn flush_rows(&mut self) {
+        for ((tag, partition), bytes) in self.rows.drain() {
+            self.mesh.send(
+                Channel::Rows,
+                partition.map_or(Address::Everyone, Address::Partition),
+                tag,
+                Body::Bytes(bytes),
+            );
+        }
+        self.row_bytes = 0;
+    }
+}

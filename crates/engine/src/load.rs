@@ -1,0 +1,193 @@
+//! Turns chunks of text into candidates, by having each term's owner number it.
+//!
+//! An owner answers each parcel of terms with a parcel of ids in the same order, so a worker only has to
+//! remember to which partition each term went. The owner also knows the term's representative, which is why
+//! input, like everything derived, reaches the store in canonical terms.
+
+use std::{mem, vec};
+
+use tessera_rdf::{Chunk, Interner, Kind, Terms};
+use tessera_store::{Dictionary, Entry, Flags, Id};
+
+use crate::{
+    Error,
+    mesh::{Address, Body, Channel, Delivery, Inbox, Outbox, Parcel, Votes},
+    worker::Worker,
+};
+
+/// Marks an id that is followed by that of its representative.
+const ALIASED: u64 = 1 << 63;
+
+/// A term's own id, and its representative's.
+type Numbered = (Id, Id);
+
+impl Worker<'_> {
+    /// Numbers the rules' constants and, if `has_input`, the host's open feed. Returns the candidates.
+    pub fn load(&mut self, has_input: bool) -> Result<Inbox, Error> {
+        let mut requests = Requests { by_partition: vec![Vec::new(); self.job.owners.len()], bytes: 0 };
+        let constants = Chunk { terms: self.program.constants.terms(), triples: Vec::new() };
+        self.request_ids(&constants, &mut requests);
+        while has_input && let Some(chunk) = self.host.next_chunk().map_err(Error::Host)? {
+            self.request_ids(&chunk, &mut requests);
+        }
+        self.flush_requests(&mut requests);
+        let (mut inbox, _) = self.mesh.meet(Votes::default());
+
+        (0..self.partitions.len()).for_each(|partition| self.answer_requests(partition, &mut inbox));
+        inbox.append(self.mesh.meet(Votes::default()).0);
+
+        let answers = |partition| Answers::new(inbox.take(Channel::Ids, Address::Partition(partition)));
+        let mut answers: Vec<_> = (0..self.job.owners.len()).map(answers).collect();
+        let mut chunks = inbox.take(Channel::Chunks, Address::Everyone).into_iter();
+        let (constants, _) = number(chunks.next().expect("the constants come first"), &mut answers);
+        self.program.constants.ids =
+            constants.into_iter().map(|(_, representative)| representative).collect();
+        if !has_input {
+            return Ok(Inbox::default());
+        }
+        let mut candidates = Outbox::new(Channel::Candidates, &self.mesh);
+        for chunk in chunks {
+            let (terms, triples) = number(chunk, &mut answers);
+            self.assert_triples(&terms, &triples, &mut candidates);
+        }
+        candidates.flush(&mut self.mesh);
+        Ok(self.mesh.meet(Votes::default()).0)
+    }
+
+    /// Sends the terms to their owners, and the triples to this worker itself, to wait within its budget.
+    fn request_ids(&mut self, chunk: &Chunk, requests: &mut Requests) {
+        let mut waiting = Vec::with_capacity(size_of_val(chunk.triples.as_slice()) + 2 * chunk.terms.len());
+        for term in chunk.terms.iter() {
+            let partition = self.header.layout.partition_of(term);
+            requests.by_partition[partition].extend_from_slice(term);
+            requests.by_partition[partition].push(b'\n');
+            waiting.extend((partition as u16).to_le_bytes());
+        }
+        waiting.extend(chunk.triples.as_flattened().iter().flat_map(|position| position.to_le_bytes()));
+        let (tag, body) = (chunk.terms.len() as u64, Body::Bytes(waiting));
+        self.mesh.post(
+            self.mesh.index(),
+            Parcel { channel: Channel::Chunks, address: Address::Everyone, tag, body },
+        );
+
+        requests.bytes += chunk.terms.text_bytes();
+        if requests.bytes >= self.job.budget().wave_bytes {
+            self.flush_requests(requests);
+        }
+    }
+
+    fn flush_requests(&mut self, requests: &mut Requests) {
+        for (partition, lines) in
+            requests.by_partition.iter_mut().enumerate().filter(|(_, lines)| !lines.is_empty())
+        {
+            let mut lines = mem::replace(lines, Vec::with_capacity(lines.len() * 9 / 8));
+            lines.shrink_to_fit();
+            self.mesh.send(Channel::Terms, Address::Partition(partition), 0, Body::Bytes(lines));
+        }
+        requests.bytes = 0;
+    }
+
+    fn answer_requests(&mut self, partition: usize, inbox: &mut Inbox) {
+        let address = Address::Partition(self.partitions[partition].stored.index);
+        let (mut distinct, mut requests) = (Interner::default(), Vec::new());
+        for request in inbox.take(Channel::Terms, address) {
+            let (from, lines, mut start) = (request.from, request.open().into_bytes(), 0);
+            let positions = memchr::memchr_iter(b'\n', &lines)
+                .map(|end| distinct.intern(&lines[mem::replace(&mut start, end + 1)..end]));
+            requests.push((from, positions.collect::<Vec<u32>>()));
+        }
+        let numbered = self.number_terms(partition, distinct.into_terms());
+        for (from, positions) in requests {
+            let mut words = Vec::with_capacity(positions.len());
+            for position in positions {
+                match numbered[position as usize] {
+                    (id, representative) if id == representative => words.push(id.bits()),
+                    (id, representative) => words.extend([id.bits() | ALIASED, representative.bits()]),
+                }
+            }
+            self.mesh
+                .post(from, Parcel { channel: Channel::Ids, address, tag: 0, body: Body::from_words(words) });
+        }
+    }
+
+    /// Looks up distinct terms, and gives those that are new the next sequence numbers.
+    fn number_terms(&mut self, partition: usize, terms: Terms) -> Vec<Numbered> {
+        let stored = &self.partitions[partition].stored;
+        let known = stored.ids(&terms);
+        let mut representatives =
+            stored.representatives(&known.iter().flatten().copied().collect::<Vec<_>>()).into_iter();
+        let (first_sequence, mut new_terms) = (stored.term_count(), Terms::default());
+        let number = |(term, known): (&[u8], Option<Id>)| match known {
+            Some(id) => (id, representatives.next().expect("one for each known term")),
+            None => {
+                let id = Id::new(Kind::of(term), stored.index, first_sequence + new_terms.len() as u32);
+                new_terms.push(term);
+                (id, id)
+            }
+        };
+        let numbered = terms.iter().zip(known).map(number).collect();
+        drop(terms);
+        let mut dictionary = Dictionary::new(first_sequence, &new_terms, self.job.tuning.compress_terms);
+        self.fit(dictionary.memory_bytes(), |scratch| dictionary.spill(scratch));
+        self.partitions[partition].new_terms = dictionary;
+        numbered
+    }
+
+    fn assert_triples(&mut self, terms: &[Numbered], triples: &[[u32; 3]], candidates: &mut Outbox) {
+        for triple in triples {
+            let [subject, predicate, object] = triple.map(|position| terms[position as usize]);
+            let as_written = Entry::new(predicate.0, subject.0, object.0);
+            let canonical = Entry::new(predicate.1, subject.1, object.1);
+            if as_written == canonical {
+                candidates.push(&mut self.mesh, as_written.with(Flags::ASSERTED | Flags::DIRECT));
+            } else {
+                candidates.push(&mut self.mesh, as_written.with(Flags::ASSERTED | Flags::RETIRED));
+                candidates.push(&mut self.mesh, canonical.with(Flags::DIRECT));
+            }
+        }
+        self.figures.derived += triples.len() as u64;
+        self.figures.shipped += triples.len() as u64;
+    }
+}
+
+/// Terms that are about to go to their owners, one to a line.
+struct Requests {
+    by_partition: Vec<Vec<u8>>,
+    bytes: usize,
+}
+
+/// The ids that one partition sent back, opened a parcel at a time.
+struct Answers {
+    parcels: vec::IntoIter<Delivery>,
+    words: vec::IntoIter<u64>,
+}
+
+impl Answers {
+    fn new(parcels: Vec<Delivery>) -> Self {
+        Self { parcels: parcels.into_iter(), words: vec::IntoIter::default() }
+    }
+
+    #[inline]
+    fn next(&mut self) -> Numbered {
+        if self.words.len() == 0 {
+            self.words =
+                self.parcels.next().expect("an answer to each request").open().into_words().into_iter();
+        }
+        let id = self.words.next().expect("an id for each term");
+        let representative =
+            if id & ALIASED == 0 { id } else { self.words.next().expect("a representative") };
+        (Id::from_bits(id), Id::from_bits(representative))
+    }
+}
+
+/// Opens a chunk that was waiting for its ids.
+fn number(chunk: Delivery, answers: &mut [Answers]) -> (Vec<Numbered>, Vec<[u32; 3]>) {
+    let term_count = chunk.tag as usize;
+    let bytes = chunk.open().into_bytes();
+    let (owners, triples) = bytes.split_at(2 * term_count);
+    let terms =
+        owners.as_chunks().0.iter().map(|&owner| answers[usize::from(u16::from_le_bytes(owner))].next());
+    let triples =
+        triples.as_chunks::<4>().0.as_chunks::<3>().0.iter().map(|triple| triple.map(u32::from_le_bytes));
+    (terms.collect(), triples.collect())
+}

@@ -1,0 +1,116 @@
+//! The second, independent check that an exchange is over. It only counts.
+//!
+//! Each worker closes an exchange by telling every other how much it sent there. The exchange may end only
+//! if all have closed and each count equals what was received. Since votes travel with those closings, every
+//! worker sees the same sums, and all take the same decisions.
+
+use serde::{Deserialize, Serialize};
+
+use super::Parcel;
+
+/// What a worker knows that all must know. Summed over the workers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Votes {
+    /// Entries that were added or amended.
+    pub changed: u64,
+    /// Links between terms that are yet to be merged.
+    pub links: u64,
+    /// Work that was handed to another worker and needs a further exchange.
+    pub deferred: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Count {
+    parcels: u64,
+    bytes: u64,
+}
+
+impl Count {
+    fn add(&mut self, parcels: &[Parcel]) {
+        self.parcels += parcels.len() as u64;
+        self.bytes += parcels.iter().map(|parcel| parcel.body.bytes() as u64).sum::<u64>();
+    }
+}
+
+/// A worker's last word to another in one exchange.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Closing {
+    sent: Count,
+    votes: Votes,
+}
+
+/// One worker's books for one exchange, by the other worker.
+#[derive(Debug)]
+pub(super) struct Tally {
+    sent: Vec<Count>,
+    received: Vec<Count>,
+    closings: Vec<Option<Closing>>,
+}
+
+impl Tally {
+    pub fn new(workers: usize) -> Self {
+        let nothing = vec![Count::default(); workers];
+        Self { sent: nothing.clone(), received: nothing, closings: vec![None; workers] }
+    }
+
+    /// With `votes`, these are the last parcels, and the closing that goes with them is returned.
+    pub fn count_sent(&mut self, to: usize, parcels: &[Parcel], votes: Option<Votes>) -> Option<Closing> {
+        self.sent[to].add(parcels);
+        votes.map(|votes| Closing { sent: self.sent[to], votes })
+    }
+
+    pub fn count_received(&mut self, from: usize, parcels: &[Parcel], closing: Option<Closing>) {
+        self.received[from].add(parcels);
+        self.closings[from] = self.closings[from].or(closing);
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.closings.iter().all(Option::is_some)
+    }
+
+    /// The sum of the votes, or what does not add up.
+    pub fn close(self) -> Result<Votes, String> {
+        let mut sum = Votes::default();
+        for (worker, (closing, received)) in self.closings.into_iter().zip(self.received).enumerate() {
+            let Closing { sent, votes } = closing.ok_or_else(|| format!("worker {worker} has not closed"))?;
+            if sent != received {
+                return Err(format!("worker {worker} sent {sent:?} and {received:?} arrived"));
+            }
+            sum.changed += votes.changed;
+            sum.links += votes.links;
+            sum.deferred += votes.deferred;
+        }
+        Ok(sum)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::mesh::{Address, Body, Channel};
+
+    #[test]
+    fn an_exchange_closes_only_when_all_that_was_sent_has_arrived() {
+        let parcel = [Parcel {
+            channel: Channel::Rows,
+            address: Address::Everyone,
+            tag: 0,
+            body: Body::Bytes(vec![1]),
+        }];
+        let votes = Votes { changed: 3, ..Votes::default() };
+        // (case, copies of the parcel that arrive, whether the closing does, the outcome)
+        let cases = [
+            ("all there", 1, true, Some(votes)),
+            ("parcel in flight", 0, true, None),
+            ("parcel repeated", 2, true, None),
+            ("a silent worker", 0, false, None),
+        ];
+        for (case, copies, closed, expected) in cases {
+            let mut tally = Tally::new(1);
+            let closing = tally.count_sent(0, &parcel, Some(votes));
+            (0..copies).for_each(|_| tally.count_received(0, &parcel, None));
+            tally.count_received(0, &[], closing.filter(|_| closed));
+            assert_eq!(tally.close().ok(), expected, "{case}");
+        }
+    }
+}

@@ -1,0 +1,256 @@
+//! Orders a rule's atoms so that it is joined where the data lies, as far as that is possible.
+//!
+//! A plan starts from a *trigger*, one data atom that is read in full, in the order whose key the next atom
+//! is filed under. So a join of two atoms needs no message, whichever positions it joins. A settled rule has
+//! one plan for each atom's delta; atoms before the trigger see only older triples, so that no combination
+//! is found twice.
+
+use std::collections::BTreeSet;
+
+use tessera_rules::Test;
+use tessera_store::{Flags, Id, Order};
+
+use super::{
+    shape::{Atom, Form, Register, Shape},
+    table::{Index, Table},
+};
+
+/// Which triples an atom ranges over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Age {
+    Delta,
+    Old,
+    All,
+}
+
+/// A data atom, as one order sees it.
+#[derive(Debug)]
+pub(crate) struct Probe {
+    pub order: Order,
+    pub age: Age,
+    /// Predicate, key and value.
+    pub registers: [Register; 3],
+    /// Which of them are known beforehand.
+    pub given: [bool; 3],
+    /// Which of them an entry must agree with: those given, and the repeats of a variable.
+    pub checked: [bool; 3],
+    /// The flags that an entry needs.
+    pub flags: Flags,
+}
+
+#[derive(Debug)]
+pub(crate) enum Step {
+    Schema(Index),
+    Data(Probe),
+}
+
+/// One way to find matches of a rule.
+#[derive(Debug)]
+pub(crate) struct Plan {
+    /// The registers to start with.
+    pub registers: Vec<Id>,
+    /// Absent if the rule's body is empty.
+    pub trigger: Option<Probe>,
+    /// The predicates that can trigger it, if not all.
+    pub predicates: Option<BTreeSet<Id>>,
+    /// Whether one trigger entry does for all with the same predicate and key.
+    pub once_per_key: bool,
+    /// Each with whether it depends only on the trigger's predicate and key, so that if it finds nothing,
+    /// it will find nothing for the rest of that key.
+    pub steps: Vec<(Step, bool)>,
+    pub tests: Vec<Test>,
+    pub head: Vec<Atom>,
+    pub head_flags: Flags,
+    /// Whether shipped rows that probe for the same thing are interchangeable.
+    pub shared_key: bool,
+    fixed: BTreeSet<Register>,
+}
+
+impl Plan {
+    /// The fixed predicates under which the plan may look up a hub away from the hub's own partition.
+    pub(super) fn predicates_asked_of_hubs(&self) -> impl Iterator<Item = Id> {
+        let at_home = self.trigger.as_ref().filter(|trigger| trigger.order == Order::BySubject);
+        let home = at_home.map(|trigger| trigger.registers[1]);
+        self.steps.iter().filter_map(move |(step, _)| match step {
+            Step::Data(Probe { order: Order::BySubject, registers: [predicate, key, _], .. })
+                if self.fixed.contains(predicate) && Some(*key) != home =>
+            {
+                Some(self.registers[*predicate])
+            }
+            _ => None,
+        })
+    }
+}
+
+/// A rule together with the rows of its table that are to be planned for.
+pub(super) struct Instance<'a> {
+    form: &'a Form,
+    registers: &'a [Id],
+    /// The registers that never change.
+    fixed: BTreeSet<Register>,
+    /// The rows, and the variables that come from them.
+    table: Option<&'a Table>,
+    columns: BTreeSet<Register>,
+    /// Whether the first atom needs only [`Flags::DIRECT`] triples, and the head's are not.
+    linear: bool,
+}
+
+impl<'a> Instance<'a> {
+    pub fn of_table(form: &'a Form, registers: &'a [Id], table: &'a Table) -> Self {
+        let fixed = (0..registers.len()).filter(|&register| form.is_constant(register)).collect();
+        Self { form, registers, fixed, table: Some(table), columns: form.schema_variables(), linear: false }
+    }
+
+    pub fn of_row(form: &'a Form, row: &'a [Id], linear: bool) -> Self {
+        let constants = (0..row.len()).filter(|&register| form.is_constant(register));
+        let fixed = constants.chain(form.schema_variables()).collect();
+        Self { form, registers: row, fixed, table: None, columns: BTreeSet::new(), linear }
+    }
+
+    pub fn plans(&self, settled: bool) -> Vec<Plan> {
+        let data = &self.form.data;
+        if !settled {
+            // A predicate that the schema names is usually the narrowest place to start.
+            let narrowest = data.iter().position(|atom| self.columns.contains(&atom[1]));
+            return vec![self.plan(narrowest.or((!data.is_empty()).then_some(0)), Age::All)];
+        }
+        let triggers = if self.form.shape == Shape::SharedKey { 1 } else { data.len() };
+        (0..triggers).map(|trigger| self.plan(Some(trigger), Age::Delta)).collect()
+    }
+
+    fn plan(&self, first: Option<usize>, age: Age) -> Plan {
+        let data = &self.form.data;
+        let mut remaining: Vec<usize> = (0..data.len()).filter(|&atom| Some(atom) != first).collect();
+        let mut bound = self.fixed.clone();
+        let trigger =
+            first.map(|first| self.probe(first, self.trigger_order(first, &remaining), age, &mut bound));
+        let [predicate, key, value] = trigger.as_ref().map_or([usize::MAX; 3], |trigger| trigger.registers);
+        let by_key =
+            |register: &Register| self.fixed.contains(register) || [predicate, key].contains(register);
+
+        let (mut steps, mut here) = (Vec::new(), key);
+        // The choice of triggering predicates has already checked that column.
+        let mut checked: BTreeSet<Register> = &self.columns & &BTreeSet::from([predicate]);
+        loop {
+            let next =
+                (0..remaining.len()).max_by_key(|&place| self.promise(data[remaining[place]], &bound, here));
+            let next = next.map(|place| remaining.remove(place));
+            if let Some(index) = self.consult_table(next, &mut bound, &mut checked) {
+                let keyed = index.inputs.iter().all(by_key);
+                steps.push((Step::Schema(index), keyed));
+            }
+            let Some(atom) = next else { break };
+            let age = if age == Age::Delta && Some(atom) < first { Age::Old } else { Age::All };
+            let probe = self.probe(atom, self.probe_order(data[atom], &bound, here), age, &mut bound);
+            let keyed =
+                probe.registers.iter().zip(probe.given).all(|(register, given)| !given || by_key(register));
+            here = probe.registers[1];
+            steps.push((Step::Data(probe), keyed));
+        }
+
+        let shared_key = self.form.shape == Shape::SharedKey;
+        let mentions = data.iter().flatten().filter(|&&register| register == value).count();
+        let value_matters = mentions > 1
+            || self.fixed.contains(&value)
+            || self.columns.contains(&value)
+            || self.concludes_from(value);
+        let predicates = match self.table {
+            _ if self.fixed.contains(&predicate) => Some(BTreeSet::from([self.registers[predicate]])),
+            Some(table) if self.columns.contains(&predicate) => {
+                Some(table.iter().map(|row| row[predicate]).collect())
+            }
+            _ => None,
+        };
+        Plan {
+            registers: self.registers.to_vec(),
+            trigger,
+            predicates,
+            once_per_key: shared_key || !value_matters,
+            steps,
+            tests: self.form.tests.clone(),
+            head: self.form.head.clone(),
+            head_flags: if self.linear { Flags::NONE } else { Flags::DIRECT },
+            shared_key,
+            fixed: self.fixed.clone(),
+        }
+    }
+
+    /// The order that puts the trigger beside the next atom or, failing that, beside the head's subject.
+    fn trigger_order(&self, trigger: usize, others: &[usize]) -> Order {
+        let [subject, _, object] = self.form.data[trigger];
+        let joins = |register: Register, position: usize| {
+            !self.fixed.contains(&register)
+                && others.iter().any(|&other| self.form.data[other][position] == register)
+        };
+        let concerns = |register| self.form.head.first().is_some_and(|head| head[0] == register);
+        let by_object = match () {
+            () if joins(subject, 0) => false,
+            () if joins(object, 0) => true,
+            () if joins(subject, 2) => false,
+            () if joins(object, 2) => true,
+            () => self.fixed.contains(&object) || concerns(object),
+        };
+        if by_object { Order::ByObject } else { Order::BySubject }
+    }
+
+    /// How good an atom is to join next: better a check than a look-up, better here than elsewhere, and
+    /// better by a variable than by a constant, which all rows would share.
+    fn promise(&self, [subject, _, object]: Atom, bound: &BTreeSet<Register>, here: Register) -> [bool; 5] {
+        let joined = |register| bound.contains(&register) && !self.fixed.contains(&register);
+        let local = [subject, object].contains(&here) && joined(here);
+        let known = [subject, object].map(|register| bound.contains(&register));
+        [joined(subject) || joined(object), local, known == [true; 2], known[0], known[1]]
+    }
+
+    fn probe_order(&self, [subject, _, object]: Atom, bound: &BTreeSet<Register>, here: Register) -> Order {
+        let object_is_here = object == here && subject != here && !self.fixed.contains(&object);
+        let by_object = bound.contains(&object) && (object_is_here || !bound.contains(&subject));
+        if by_object { Order::ByObject } else { Order::BySubject }
+    }
+
+    fn probe(&self, atom: usize, order: Order, age: Age, bound: &mut BTreeSet<Register>) -> Probe {
+        let [subject, predicate, object] = self.form.data[atom];
+        let registers = match order {
+            Order::BySubject => [predicate, subject, object],
+            Order::ByObject => [predicate, object, subject],
+        };
+        let given = registers.map(|register| bound.contains(&register));
+        let checked = registers.map(|register| !bound.insert(register));
+        let flags = if self.linear && atom == 0 { Flags::DIRECT } else { Flags::NONE };
+        Probe { order, age, registers, given, checked, flags }
+    }
+
+    /// Checks what is bound against the table, and takes from it no more than the `next` atom needs to be
+    /// looked up, or the head if there is none. A table can be large, and the data narrows it better.
+    fn consult_table(
+        &self,
+        next: Option<usize>,
+        bound: &mut BTreeSet<Register>,
+        checked: &mut BTreeSet<Register>,
+    ) -> Option<Index> {
+        let needed = |register: Register| match next.map(|atom| self.form.data[atom]) {
+            Some([subject, predicate, object]) if bound.contains(&subject) || bound.contains(&object) => {
+                register == predicate
+            }
+            Some(atom) => atom.contains(&register),
+            None => self.concludes_from(register),
+        };
+        let inputs = &self.columns & bound;
+        let outputs: Vec<Register> =
+            (&self.columns - bound).into_iter().filter(|&register| needed(register)).collect();
+        if outputs.is_empty() && inputs == *checked {
+            return None;
+        }
+        bound.extend(&outputs);
+        *checked = &self.columns & bound;
+        Some(Index::new(self.table?, inputs.into_iter().collect(), outputs))
+    }
+
+    fn concludes_from(&self, register: Register) -> bool {
+        let tested = |test: &Test| match *test {
+            Test::Resource(variable) => variable == register,
+            Test::Different(left, right) => left == register || right == register,
+        };
+        self.form.head.iter().flatten().any(|&used| used == register) || self.form.tests.iter().any(tested)
+    }
+}

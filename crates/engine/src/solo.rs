@@ -1,0 +1,97 @@
+//! A whole closure in one process, for `tessera reason` and for tests.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+};
+
+use tessera_rdf::Chunk;
+use tessera_rules::RuleSet;
+use tessera_store::{Partition, Segment};
+
+use crate::{Error, Figures, Header, Host, HostError, Job, RoundEnd, Tuning, run_alone};
+
+/// All the partitions of a closure, complete or at a checkpoint. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Closure {
+    /// The state outside the partitions.
+    pub header: Header,
+    /// By index.
+    pub partitions: Vec<Partition>,
+}
+
+impl Closure {
+    /// The closure of nothing.
+    pub fn empty(partitions: usize) -> Self {
+        let empty = |index| Partition { index, segments: Vec::new() };
+        Self { header: Header::empty(partitions), partitions: (0..partitions).map(empty).collect() }
+    }
+
+    /// Completes this closure, and extends it with the chunks that `input` gives, to all workers at once.
+    /// After each round, `report` gets its number, each worker's figures, and the checkpoint.
+    pub fn extend(
+        self,
+        rules: &RuleSet,
+        workers: usize,
+        tuning: Tuning,
+        input: impl Fn() -> Result<Option<Chunk>, HostError> + Sync,
+        report: impl FnMut(u32, &[Figures], &Self) + Send,
+    ) -> Result<Self, Error> {
+        let owners = (0..self.partitions.len()).map(|partition| partition % workers).collect();
+        let job =
+            Job { rules: rules.clone(), start: self.header.clone(), first_round: 0, workers, owners, tuning };
+        let state = Mutex::new(State { closure: self, report, unfinished: BTreeMap::new() });
+        let host = Solo { workers, input, state };
+        run_alone(&job, &host)?;
+        Ok(host.state.into_inner().expect("no worker panicked").closure)
+    }
+}
+
+struct Solo<I, R> {
+    workers: usize,
+    input: I,
+    state: Mutex<State<R>>,
+}
+
+struct State<R> {
+    closure: Closure,
+    report: R,
+    /// Rounds that only some workers have ended.
+    unfinished: BTreeMap<u32, Vec<RoundEnd>>,
+}
+
+impl<I, R> Host for Solo<I, R>
+where
+    I: Fn() -> Result<Option<Chunk>, HostError> + Sync,
+    R: FnMut(u32, &[Figures], &Closure) + Send,
+{
+    fn segments(&self, partition: usize) -> Result<Vec<Arc<Segment>>, HostError> {
+        Ok(self.state.lock().expect("no worker panicked").closure.partitions[partition].segments.clone())
+    }
+
+    fn open_feed(&self, feed: u32) -> Result<bool, HostError> {
+        Ok(feed == 0)
+    }
+
+    fn next_chunk(&self) -> Result<Option<Chunk>, HostError> {
+        (self.input)()
+    }
+
+    fn round_ended(&self, end: RoundEnd) -> Result<(), HostError> {
+        let State { closure, report, unfinished } = &mut *self.state.lock().expect("no worker panicked");
+        let round = end.round;
+        unfinished.entry(round).or_default().push(end);
+        if unfinished[&round].len() == self.workers {
+            let mut figures = vec![Figures::default(); self.workers];
+            for end in unfinished.remove(&round).into_iter().flatten() {
+                (figures[end.worker], closure.header) = (end.figures, end.header);
+                for partition in end.partitions {
+                    let index = partition.index;
+                    closure.partitions[index] = partition;
+                }
+            }
+            report(round, &figures, closure);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,15 @@
+//! Puts candidates in order, which is how duplicates meet.
+
+use tessera_store::Entry;
+
+/// Sorts `entries` and leaves one for each triple, with the flags of all.
+pub(crate) fn consolidate(entries: &mut Vec<Entry>) {
+    entries.sort_unstable();
+    entries.dedup_by(|later, kept| {
+        let same = later.bare() == kept.bare();
+        if same {
+            *kept = kept.with(later.flags());
+        }
+        same
+    });
+}
