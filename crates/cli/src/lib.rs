@@ -5,6 +5,7 @@
 pub mod commands;
 pub mod connection;
 pub mod exit;
+pub mod host;
 pub mod output;
 pub mod parallel;
 pub mod progress;

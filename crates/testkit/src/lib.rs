@@ -3,6 +3,8 @@
 //! Both are optional, so a fresh clone passes its tests. A suite that goes without says so, and with
 //! `TESSERA_REQUIRE_SHARED=1` it fails instead, so that continuous integration cannot skip it unnoticed.
 
+pub mod cluster;
+
 use std::fs::File;
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -51,6 +53,10 @@ impl Suite {
 fn skip<T>(reason: &str) -> Option<T> {
     let required = std::env::var_os("TESSERA_REQUIRE_SHARED").is_some_and(|value| value == "1");
     assert!(!required, "TESSERA_REQUIRE_SHARED=1, but {reason}");
+    say_skipped(reason)
+}
+
+fn say_skipped<T>(reason: &str) -> Option<T> {
     let thread = std::thread::current();
     // Not `eprintln!`, which the test harness hides when a test passes.
     let _ = writeln!(std::io::stderr(), "SKIPPED {}: {reason}", thread.name().unwrap_or("a test"));

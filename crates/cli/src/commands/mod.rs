@@ -1,16 +1,20 @@
 //! The commands. Each module has its `Args` and a `run` that takes them.
 
+mod admin;
 mod completions;
 mod export;
 mod generate;
 mod ingest;
 mod init;
+mod node;
 mod problem;
 mod query;
 mod reason;
 mod reference;
 mod run;
 mod status;
+mod token;
+mod up;
 mod withdraw;
 
 /// A distributed reasoner: computes every fact that a rule set implies over an RDF graph.
@@ -23,6 +27,10 @@ pub enum Command {
     Reference(reference::Args),
     /// Write a synthetic graph of universities and biology as N-Triples
     Generate(generate::Args),
+    /// Start a whole cluster on this machine, and stay in the foreground
+    Up(up::Args),
+    /// Run one node of a cluster
+    Node(Box<node::Args>),
     /// Create a cluster, once its nodes have appeared
     Init(init::Args),
     /// Save files in a cluster, each as one batch
@@ -37,6 +45,11 @@ pub enum Command {
     Export(export::Args),
     /// Leave a batch out from the next version on
     Withdraw(withdraw::Args),
+    /// Make a token for a cluster that has a secret
+    Token(token::Args),
+    /// Drain or remove a node, or change the rules or the numbers of copies
+    #[command(subcommand)]
+    Admin(admin::Args),
     /// Print a script that completes these commands in a shell
     Completions(completions::Args),
 }
@@ -48,6 +61,8 @@ impl Command {
             Self::Reason(args) => reason::run(args),
             Self::Reference(args) => reference::run(args),
             Self::Generate(args) => generate::run(args),
+            Self::Up(args) => up::run(args),
+            Self::Node(args) => node::run(*args),
             Self::Init(args) => init::run(args),
             Self::Ingest(args) => ingest::run(args),
             Self::Run(args) => run::run(args),
@@ -55,6 +70,8 @@ impl Command {
             Self::Query(args) => query::run(args),
             Self::Export(args) => export::run(args),
             Self::Withdraw(args) => withdraw::run(args),
+            Self::Token(args) => token::run(args),
+            Self::Admin(args) => admin::run(args),
             Self::Completions(args) => completions::run(args),
         }
     }

@@ -1,0 +1,90 @@
+//! `tessera admin`: changes to the cluster itself. Each prints the status that results.
+
+use tessera_api::{CopyCounts, Status};
+use tessera_client::{Client, Method};
+
+use crate::connection::Connection;
+use crate::exit::bad_input;
+use crate::output::print;
+
+#[derive(clap::Subcommand)]
+pub enum Args {
+    /// Begin moving a node's data and work to the others
+    Drain {
+        /// The node's address or number
+        node: String,
+        /// Call it off
+        #[arg(long)]
+        cancel: bool,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// Drain a node, wait until its data has its copies elsewhere, and forget it
+    Remove {
+        /// The node's address or number
+        node: String,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// Change the rules from the next version on, which makes its run a rebuild
+    Rules {
+        /// rdfs, equality, owl-horst or .n3 files
+        #[arg(required = true)]
+        rules: Vec<String>,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// Change the numbers of copies
+    Copies {
+        /// Copies of each batch
+        #[arg(long, value_name = "N")]
+        batch: Option<usize>,
+        /// Copies of each segment of a closure
+        #[arg(long, value_name = "N")]
+        segment: Option<usize>,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// Go on without voters that will never return. What only they knew is lost, even if acknowledged
+    Recover {
+        /// Required: the missing voters are gone for good, and the loss is accepted
+        #[arg(long, required = true)]
+        accept_data_loss: bool,
+        #[command(flatten)]
+        connection: Connection,
+    },
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let status: Status = match args {
+        Args::Drain { node, cancel, connection } => {
+            let (client, method) = (connection.client()?, if cancel { Method::DELETE } else { Method::PUT });
+            client.call(method, &["admin", "nodes", &number(&client, &node)?, "drain"], |it| it)?
+        }
+        Args::Remove { node, connection } => {
+            let client = connection.client()?;
+            client.call(Method::DELETE, &["admin", "nodes", &number(&client, &node)?], |it| it)?
+        }
+        Args::Rules { rules, connection } => {
+            let sets = super::init::rule_sets(&rules)?;
+            connection.client()?.call(Method::PUT, &["admin", "rules"], |it| it.json(&sets))?
+        }
+        Args::Copies { batch, segment, connection } => {
+            let counts = CopyCounts { batch, segment };
+            connection.client()?.call(Method::PUT, &["admin", "copies"], |it| it.json(&counts))?
+        }
+        Args::Recover { connection, .. } => {
+            connection.client()?.call(Method::POST, &["admin", "recover"], |it| it)?
+        }
+    };
+    print(super::status::describe(&status))
+}
+
+fn number(client: &Client, name: &str) -> anyhow::Result<String> {
+    let nodes = client.status()?.nodes;
+    let node = nodes.iter().find(|node| node.address == name || node.id.to_string() == name);
+    Ok(node
+        .ok_or_else(|| bad_input(format!("there is no node {name}; see `tessera status`")))?
+        .id
+        .to_string())
+}

@@ -1,0 +1,176 @@
+//! `tessera node`: runs one node. A flag wins over its environment variable, and that over the file.
+
+use std::io::{self, IsTerminal};
+use std::num::NonZero;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Context;
+use clap::{CommandFactory, FromArgMatches};
+use humantime::parse_duration;
+use tessera_node::{Config, TlsFiles};
+use tracing_subscriber::EnvFilter;
+
+use super::Command;
+use crate::exit::bad_input;
+use crate::host;
+use crate::units::parse_size;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A TOML file with any of these options, such as `data = "/var/lib/tessera"`
+    #[arg(long, env = "TESSERA_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// Where the node keeps its files and its copy of the catalog
+    #[arg(long, env = "TESSERA_DATA", value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// Clients use PORT; PORT+1 to PORT+9 are the node's own
+    #[arg(long, env = "TESSERA_LISTEN", value_name = "HOST:PORT", default_value = "127.0.0.1:7400", value_parser = parse_address)]
+    listen: String,
+    /// Some of the cluster's nodes, the same on all of them [default: this node]
+    #[arg(long, env = "TESSERA_SEEDS", value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = parse_address)]
+    seeds: Vec<String>,
+    /// Where others reach this node [default: --listen, with the host name for 0.0.0.0]
+    #[arg(long, env = "TESSERA_ADVERTISE", value_name = "HOST:PORT", value_parser = parse_address)]
+    advertise: Option<String>,
+    /// Copies of the same data go to different machines [default: the host name]
+    #[arg(long, env = "TESSERA_MACHINE", value_name = "NAME")]
+    machine: Option<String>,
+    /// Reasoning threads [default: one for each core]
+    #[arg(long, env = "TESSERA_WORKERS", value_name = "N")]
+    workers: Option<NonZero<usize>>,
+    /// The memory budget [default: three quarters of the machine's]
+    #[arg(long, env = "TESSERA_MEMORY", value_name = "SIZE", value_parser = parse_size)]
+    memory: Option<u64>,
+    /// The cluster's secret: nodes prove it to each other, and clients need tokens
+    #[arg(long, env = "TESSERA_SECRET_FILE", value_name = "FILE")]
+    secret_file: Option<PathBuf>,
+    /// Listen beyond loopback without a secret, open to all who can reach the node
+    #[arg(long, env = "TESSERA_INSECURE")]
+    insecure: bool,
+    /// Serve clients over HTTPS, with this certificate chain (PEM)
+    #[arg(long, env = "TESSERA_TLS_CERT", value_name = "FILE")]
+    tls_cert: Option<PathBuf>,
+    /// The private key of --tls-cert (PEM)
+    #[arg(long, env = "TESSERA_TLS_KEY", value_name = "FILE")]
+    tls_key: Option<PathBuf>,
+    /// Start a run at this interval, such as 24h, if there is anything new
+    #[arg(long, env = "TESSERA_RUN_EVERY", value_name = "TIME", value_parser = parse_duration)]
+    run_every: Option<Duration>,
+    /// Disk space to leave free for the catalog [default: 5% of the disk, at most 1GiB]
+    #[arg(long, env = "TESSERA_DISK_RESERVE", value_name = "SIZE", value_parser = parse_size)]
+    disk_reserve: Option<u64>,
+    /// How long a node may be silent before its copies are made anew elsewhere
+    #[arg(long, env = "TESSERA_GONE_AFTER", value_name = "TIME", default_value = "15s", value_parser = parse_duration)]
+    gone_after: Duration,
+    /// How long a file stays after it has ceased to be needed
+    #[arg(long, env = "TESSERA_COLLECT_AFTER", value_name = "TIME", default_value = "10s", value_parser = parse_duration)]
+    collect_after: Duration,
+    /// The pause between two checks of all files on the disk
+    #[arg(long, env = "TESSERA_SCRUB_EVERY", value_name = "TIME", default_value = "1m", value_parser = parse_duration)]
+    scrub_every: Duration,
+    /// What to log: a level, or filters such as `info,tessera_node=debug`
+    #[arg(
+        long,
+        env = "TESSERA_LOG",
+        value_name = "FILTER",
+        default_value = "warn,tessera=info,openraft=off"
+    )]
+    log: String,
+    /// Log one JSON object a line
+    #[arg(long, env = "TESSERA_LOG_JSON")]
+    log_json: bool,
+    /// Stop when stdin is closed, so as not to outlive whoever started the node
+    #[arg(long, hide = true)]
+    stop_with_stdin: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let args = match &args.config {
+        Some(file) => {
+            with_defaults_from(file).with_context(|| format!("in {}", file.display())).map_err(bad_input)?
+        }
+        None => args,
+    };
+    let filter = EnvFilter::try_new(&args.log).map_err(bad_input)?;
+    // A log on a full disk must not take the node with it.
+    let logger =
+        tracing_subscriber::fmt().with_env_filter(filter).log_internal_errors(false).with_writer(io::stderr);
+    if args.log_json {
+        logger.json().init();
+    } else {
+        logger.with_ansi(io::stderr().is_terminal()).init();
+    }
+    // Every open segment and every call under way takes a descriptor.
+    rlimit::increase_nofile_limit(u64::MAX)?;
+
+    let runtime = tokio::runtime::Runtime::new()?;
+    let outcome = runtime.block_on(async {
+        let (signalled, stop_with_stdin) = (host::stop_signal()?, args.stop_with_stdin);
+        let stop = async {
+            let orphaned = async { tokio::io::copy(&mut tokio::io::stdin(), &mut tokio::io::sink()).await };
+            tokio::select! {
+                () = signalled => {}
+                _ = orphaned, if stop_with_stdin => {}
+            }
+        };
+        tessera_node::run_until(args.into_config()?, stop).await
+    });
+    runtime.shutdown_background();
+    outcome
+}
+
+/// Reads the command line again, with the file's values in place of the built-in defaults.
+fn with_defaults_from(file: &Path) -> anyhow::Result<Args> {
+    let mut node = Command::command().find_subcommand("node").expect("this is that command").clone();
+    for (key, value) in std::fs::read_to_string(file)?.parse::<toml::Table>()? {
+        let id = key.replace('-', "_");
+        anyhow::ensure!(node.get_arguments().any(|it| it.get_id() == &id), "there is no option {key}");
+        let text = |value: &toml::Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+        let values =
+            value.as_array().map_or_else(|| vec![text(&value)], |list| list.iter().map(text).collect());
+        node = node.mut_arg(id, |argument| argument.default_values(values));
+    }
+    Ok(Args::from_arg_matches(&node.try_get_matches_from(std::env::args_os().skip(1))?)?)
+}
+
+impl Args {
+    fn into_config(self) -> anyhow::Result<Config> {
+        let advertise = self.advertise.unwrap_or_else(|| match self.listen.rsplit_once(':') {
+            Some(("0.0.0.0" | "[::]", port)) => format!("{}:{port}", host::name()),
+            _ => self.listen.clone(),
+        });
+        let tls = match (self.tls_cert, self.tls_key) {
+            (Some(certificate), Some(key)) => Some(TlsFiles { certificate, key }),
+            (None, None) => None,
+            _ => return Err(bad_input("--tls-cert and --tls-key go together")),
+        };
+        if self.secret_file.is_none() && !self.insecure && !is_loopback(&self.listen) {
+            return Err(bad_input("a node that listens beyond loopback needs --secret-file, or --insecure"));
+        }
+        Ok(Config {
+            data: self.data.ok_or_else(|| bad_input("--data is required"))?,
+            listen: self.listen,
+            seeds: if self.seeds.is_empty() { vec![advertise.clone()] } else { self.seeds },
+            advertise,
+            machine: self.machine.unwrap_or_else(host::name),
+            workers: self.workers.map_or_else(host::cores, NonZero::get),
+            memory_bytes: self.memory.unwrap_or_else(host::memory_budget_bytes),
+            secret_file: self.secret_file,
+            tls,
+            disk_reserve_bytes: self.disk_reserve,
+            gone_after: self.gone_after,
+            collect_after: self.collect_after,
+            scrub_every: self.scrub_every,
+            run_every: self.run_every,
+        })
+    }
+}
+
+fn is_loopback(address: &str) -> bool {
+    std::net::ToSocketAddrs::to_socket_addrs(address).is_ok_and(|mut all| all.all(|it| it.ip().is_loopback()))
+}
+
+fn parse_address(text: &str) -> io::Result<String> {
+    tessera_peer::offset_port(text, 9).map(|_| text.to_owned())
+}

@@ -1,0 +1,32 @@
+//! `tessera token`: makes a token from the cluster's secret, without asking the cluster.
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use tessera_node::http::{Role, issue_token};
+use tessera_peer::Secret;
+
+use crate::exit::bad_input;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The file that the nodes were given
+    #[arg(long, env = "TESSERA_SECRET_FILE", value_name = "FILE")]
+    secret_file: PathBuf,
+    /// What the token allows
+    #[arg(long)]
+    role: Role,
+    /// How long it is accepted, such as 12h or 90d
+    #[arg(long, value_name = "TIME", default_value = "30d", value_parser = humantime::parse_duration)]
+    expires_in: Duration,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let secret = Secret::read(&args.secret_file)
+        .map_err(|error| bad_input(format!("{}: {error}", args.secret_file.display())))?;
+    let mut output = Output::stdout();
+    writeln!(output, "{}", issue_token(&secret, args.role, args.expires_in))?;
+    output.finish()
+}

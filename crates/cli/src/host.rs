@@ -1,0 +1,36 @@
+//! What commands need to know about the machine that they run on.
+
+use std::io;
+use std::num::NonZero;
+
+use sysinfo::System;
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Its host name.
+pub fn name() -> String {
+    System::host_name().unwrap_or_else(|| "localhost".to_owned())
+}
+
+/// How many threads can run at once.
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZero::get)
+}
+
+/// Three quarters of its memory, or of the container's. The rest is for the page cache.
+pub fn memory_budget_bytes() -> u64 {
+    let mut system = System::new();
+    system.refresh_memory();
+    let limit = system.cgroup_limits().map_or(u64::MAX, |limits| limits.total_memory);
+    system.total_memory().min(limit) / 4 * 3
+}
+
+/// Catches SIGINT and SIGTERM from now on, and completes at the first.
+pub fn stop_signal() -> io::Result<impl Future<Output = ()>> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}

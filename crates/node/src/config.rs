@@ -1,0 +1,57 @@
+//! How a node is set up. The same values reach its attempts' child processes.
+
+use std::io;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tessera_peer::Secret;
+
+/// One node's settings. `tessera node --help` gives the defaults.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Config {
+    /// The data directory.
+    pub data: PathBuf,
+    /// `HOST:PORT` to bind. Clients use PORT, peers PORT + 1, the dataflow what follows.
+    pub listen: String,
+    /// `HOST:PORT` at which others reach this node.
+    pub advertise: String,
+    /// Advertised addresses of some of the cluster's nodes.
+    pub seeds: Vec<String>,
+    /// Nodes with the same machine may fail together.
+    pub machine: String,
+    /// Reasoning threads.
+    pub workers: usize,
+    /// The memory budget.
+    pub memory_bytes: u64,
+    /// Holds the cluster's secret.
+    pub secret_file: Option<PathBuf>,
+    /// With it, clients must use HTTPS.
+    pub tls: Option<TlsFiles>,
+    /// Space that files leave free for the catalog's log; by default 5% of the disk, at most 1 GiB.
+    pub disk_reserve_bytes: Option<u64>,
+    /// How long a node may be silent before its copies are made anew elsewhere.
+    pub gone_after: Duration,
+    /// How long a file stays after it has ceased to be needed.
+    pub collect_after: Duration,
+    /// The pause between two checks of all local files.
+    pub scrub_every: Duration,
+    /// Starts a run this long after the last one, if there is anything to do.
+    pub run_every: Option<Duration>,
+}
+
+/// What clients are shown, as PEM files.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TlsFiles {
+    /// The certificate, followed by its chain.
+    pub certificate: PathBuf,
+    /// Its private key.
+    pub key: PathBuf,
+}
+
+impl Config {
+    /// Reads the secret, if there is one.
+    pub fn secret(&self) -> io::Result<Option<Secret>> {
+        self.secret_file.as_deref().map(Secret::read).transpose()
+    }
+}

@@ -1,0 +1,69 @@
+//! Deletes the files that nothing needs: those of failed uploads and attempts, of dropped versions,
+//! and copies that have moved elsewhere.
+//!
+//! Whether a file may go is the catalog's word, and needs no clock. A long reader keeps its version
+//! in the catalog, and an open segment outlives its name. The delay here only spares a short query
+//! the retry that it would need if a segment went between its looking at the catalog and opening it.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tessera_catalog::{Catalog, FileId, NodeId};
+
+use super::{FileError, FileStore};
+use crate::Node;
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// A transfer that has not moved for this long has lost its sender.
+const STALLED_AFTER: Duration = Duration::from_secs(120);
+
+/// Since when each file has been garbage.
+type Condemned = HashMap<FileId, Instant>;
+
+pub(super) async fn keep_collecting(node: Arc<Node>) {
+    let mut condemned = Condemned::new();
+    loop {
+        tokio::time::sleep(LOOK_EVERY).await;
+        let me = node.consensus.ready().await.node;
+        let _collecting = node.files.collecting.lock().await;
+        let (catalog, delay) = (node.consensus.local(), node.config.collect_after);
+        let collected = node.files.on_disk(move |store| collect(store, &catalog, me, &condemned, delay));
+        condemned = collected.await.unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot collect files");
+            Condemned::new()
+        });
+    }
+}
+
+fn collect(
+    store: &FileStore,
+    catalog: &Catalog,
+    me: NodeId,
+    before: &Condemned,
+    delay: Duration,
+) -> Result<Condemned, FileError> {
+    // A copy that is not on record may still be the last good one.
+    let is_short = |id: FileId| {
+        let file = catalog.files.get(&id);
+        file.is_some_and(|file| {
+            catalog.machines_up(file.holders.iter().copied()) < catalog.copies_needed(file)
+        })
+    };
+    let mut condemned = Condemned::new();
+    for id in store.list()?.into_iter().filter(|id| catalog.is_garbage(*id, me) && !is_short(*id)) {
+        let since = before.get(&id).copied().unwrap_or_else(Instant::now);
+        if since.elapsed() >= delay {
+            store.remove(id)?;
+        } else {
+            condemned.insert(id, since);
+        }
+    }
+    store.clear_staging(|id| catalog.is_closed(id.job))?;
+    let is_unreported =
+        |id| catalog.files.get(&id).is_some_and(|file| file.holders.contains(&me)) && !store.has(id);
+    store.clear_damaged(|id| !is_short(id) && !is_unreported(id))?;
+    store.clear_incoming(STALLED_AFTER)?;
+    Ok(condemned)
+}

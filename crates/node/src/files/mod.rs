@@ -1,0 +1,94 @@
+//! Everything durable outside the catalog is an immutable, checksummed file: a chunk of a batch
+//! or a segment. The catalog says which nodes should hold each; this module makes it so.
+
+mod collect;
+mod repair;
+mod scrub;
+mod store;
+mod stored;
+#[cfg(test)]
+mod tests;
+mod transfer;
+
+use std::io;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tessera_catalog::FileId;
+use tessera_peer::{Network, PeerError};
+
+pub use self::store::FileStore;
+use crate::Node;
+
+/// Why a file could not be read or written. Repair or time may mend any of these.
+#[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
+pub enum FileError {
+    /// No node that was asked has a good copy.
+    #[error("file {0} is missing")]
+    Missing(FileId),
+    /// The copy failed its checksum.
+    #[error("file {0} is corrupt")]
+    Corrupt(FileId),
+    /// There is no room for it.
+    #[error("the disk is full")]
+    Full,
+    /// The disk failed.
+    #[error("disk error: {0}")]
+    Io(String),
+    /// The other node did not answer.
+    #[error("{0}")]
+    Peer(String),
+}
+
+impl From<io::Error> for FileError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
+            _ => Self::Io(error.to_string()),
+        }
+    }
+}
+
+impl From<PeerError> for FileError {
+    fn from(error: PeerError) -> Self {
+        Self::Peer(error.to_string())
+    }
+}
+
+/// This node's files, and the way to other nodes' files.
+#[derive(Clone)]
+pub struct Files {
+    /// The local ones.
+    pub store: FileStore,
+    network: Network,
+    address: String,
+    /// Held by the collector from looking at the catalog until it has deleted what it found.
+    collecting: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Files {
+    /// The files of the node that advertises `address`, served to its peers from now on.
+    pub(crate) fn new(store: FileStore, network: Network, address: String) -> Self {
+        let files = Self { store, network, address, collecting: Arc::default() };
+        files.serve();
+        files
+    }
+
+    /// Runs blocking work on the store without holding up other tasks.
+    pub fn on_disk<T, W>(&self, work: W) -> impl Future<Output = Result<T, FileError>> + use<T, W>
+    where
+        T: Send + 'static,
+        W: FnOnce(&FileStore) -> Result<T, FileError> + Send + 'static,
+    {
+        let store = self.store.clone();
+        let task = tokio::task::spawn_blocking(move || work(&store));
+        async { task.await.map_err(io::Error::from)? }
+    }
+}
+
+/// Starts keeping the disk in step with the catalog.
+pub(crate) fn start(node: &Arc<Node>) {
+    node.spawn("repair", repair::keep_repairing(node.clone()));
+    node.spawn("collection", collect::keep_collecting(node.clone()));
+    node.spawn("scrub", scrub::keep_scrubbing(node.clone()));
+}

@@ -1,0 +1,126 @@
+//! Brings this node's disk into line with the catalog.
+//!
+//! A lost machine, an old or empty disk, a corrupt file, a drain and a join all come to the same:
+//! tell the catalog what is not here after all, fetch what belongs here, give up what does not.
+//! Each node does so for itself, so all of them share the work of restoring a lost one.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use tessera_catalog::{Catalog, Command, FileId, Holder, Purpose, plan};
+use tessera_consensus::Error;
+
+use super::FileError;
+use crate::Node;
+use crate::http::Problem;
+
+/// A look costs time in proportion to the catalog's files, so it is not taken at every change.
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+const FETCHES_AT_ONCE: usize = 16;
+/// Progress is recorded after this many files.
+const FILES_PER_JOB_MAX: usize = 256;
+
+pub(super) async fn keep_repairing(node: Arc<Node>) {
+    loop {
+        let me = node.consensus.ready().await;
+        if let Err(problem) = repair(&node, me).await {
+            tracing::warn!(%problem, "repair is held up");
+            tokio::time::sleep(2 * LOOK_EVERY).await;
+        }
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+}
+
+async fn repair(node: &Node, me: Holder) -> Result<(), Problem> {
+    // The catalog is read before the disk, so whatever it says is here had arrived by then.
+    let catalog = node.consensus.local();
+    let look = node.files.on_disk(move |store| {
+        let present = store.list()?;
+        let held = catalog.files_on(me.node).map(|(id, _)| id);
+        let lost: Vec<_> = held.filter(|id| !present.contains(id)).collect();
+        let mut plan = plan::repair(&catalog, me.node);
+        plan.fetch.extend(rediscovered(&catalog, me, &present));
+        Ok((lost, plan))
+    });
+    let (lost, plan) = look.await?;
+    if !lost.is_empty() {
+        tracing::warn!(files = lost.len(), "copies are missing from this disk");
+        node.counters.copies_lost.add(lost.len() as u64);
+        node.propose(Command::Lost { holder: me, files: lost }).await?;
+    }
+    if !plan.release.is_empty() {
+        node.propose(Command::Release { node: me.node, files: plan.release }).await?;
+    }
+    let mut outcome = Ok(());
+    for ids in plan.fetch.chunks(FILES_PER_JOB_MAX) {
+        outcome = outcome.and(node.fetch_copies(ids.to_vec()).await);
+    }
+    outcome
+}
+
+/// Files that are on no node that is up as far as the catalog knows, yet lie here: on a disk that
+/// has come back, or put back by an operator.
+fn rediscovered(catalog: &Catalog, me: Holder, present: &HashSet<FileId>) -> Vec<FileId> {
+    let is_wanted = |id: &FileId| {
+        let holders = catalog.files.get(id).map(|file| &file.holders);
+        holders.is_some_and(|all| all.iter().all(|node| *node != me.node && !catalog.is_up(*node)))
+    };
+    present.iter().copied().filter(is_wanted).collect()
+}
+
+impl Node {
+    /// Makes this node a holder of the files, on its disk and in the catalog. If some cannot be had,
+    /// the others are still recorded. A file that the catalog has dropped meanwhile is passed over.
+    pub async fn fetch_copies(&self, mut ids: Vec<FileId>) -> Result<(), Problem> {
+        let me = self.consensus.holder().ok_or_else(|| Error::Unavailable("this node is starting".into()))?;
+        let catalog = self.consensus.local();
+        let is_held = |id: &FileId| catalog.files.get(id).is_none_or(|file| file.holders.contains(&me.node));
+        ids.retain(|id| !(is_held(id) && self.files.store.has(*id)));
+        if ids.is_empty() {
+            return Ok(());
+        }
+        let job = self.consensus.open(Purpose::Fetch(ids.clone())).await?;
+        // Waits out a collection that began before the job was open. Later ones spare its files.
+        drop(self.files.collecting.lock().await);
+        let fetches = futures::stream::iter(ids).map(|id| async move { (id, self.fetch_copy(id).await) });
+        let (mut files, mut outcome) = (Vec::new(), Ok(()));
+        for (id, fetched) in fetches.buffer_unordered(FETCHES_AT_ONCE).collect::<Vec<_>>().await {
+            match fetched {
+                Ok(()) => files.push(id),
+                Err(error) if self.consensus.local().files.contains_key(&id) => outcome = Err(error),
+                Err(_) => {}
+            }
+        }
+        self.files.on_disk(|store| Ok(store.sync_names()?)).await?;
+        self.counters.copies_fetched.add(files.len() as u64);
+        self.propose(Command::Fetched { job: job.id(), files }).await?;
+        Ok(outcome?)
+    }
+
+    async fn fetch_copy(&self, id: FileId) -> Result<(), FileError> {
+        let mut outcome = self.files.on_disk(move |store| store.verify(id)).await.map(drop);
+        let catalog = self.consensus.local();
+        for source in sources(&catalog, id) {
+            if matches!(outcome, Ok(()) | Err(FileError::Full)) {
+                break;
+            }
+            let fetch = self.files.fetch(&catalog.nodes[&source].profile.address, id);
+            outcome = self.while_up(source, fetch).await.and_then(|fetched| fetched);
+        }
+        outcome
+    }
+
+    /// The addresses of the file's holders that are up, in random order.
+    pub fn addresses(&self, catalog: &Catalog, id: FileId) -> Vec<String> {
+        sources(catalog, id).iter().map(|node| catalog.nodes[node].profile.address.clone()).collect()
+    }
+}
+
+fn sources(catalog: &Catalog, id: FileId) -> Vec<tessera_catalog::NodeId> {
+    let mut holders = catalog.files.get(&id).map(|file| file.holders.clone()).unwrap_or_default();
+    holders.retain(|node| catalog.is_up(*node));
+    fastrand::shuffle(&mut holders);
+    holders
+}

@@ -1,0 +1,27 @@
+//! Reads every local file now and then, so that decay is found while other copies are still good.
+//! A bad file is set aside, and repair does the rest.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::Node;
+
+/// A small share of one disk, and still 100 GB in an hour.
+const BYTES_PER_SECOND: f64 = 32e6;
+
+pub(super) async fn keep_scrubbing(node: Arc<Node>) {
+    loop {
+        let listed = node.files.on_disk(|store| Ok(store.list()?)).await;
+        for id in listed.unwrap_or_default() {
+            // Slows to a crawl during a run, which has better uses for the disk.
+            let mut catalog = node.consensus.watch();
+            let idle = async { drop(catalog.wait_for(|catalog| catalog.attempt().is_none()).await) };
+            let _ = tokio::time::timeout(Duration::from_secs(1), idle).await;
+            if let Ok(bytes) = node.files.on_disk(move |store| store.verify(id)).await {
+                node.counters.scrubbed_bytes.add(bytes);
+                tokio::time::sleep(Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND)).await;
+            }
+        }
+        tokio::time::sleep(node.config.scrub_every).await;
+    }
+}

@@ -1,0 +1,248 @@
+//! One node's immutable files.
+//!
+//! A file is written elsewhere, synced, renamed into `files/`, and that folder is synced. So a
+//! name in `files/` stands for a whole file, and a finished write survives a power loss.
+//! The directory is the only state: any number of processes may open it at once.
+
+use std::collections::HashSet;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tessera_catalog::FileId;
+use tessera_store::Segment;
+
+use super::FileError;
+use super::stored::{Label, PART_BYTES_MAX, Part};
+
+const FILES: &str = "files";
+/// Transfers under way.
+const INCOMING: &str = "incoming";
+/// What jobs on this node have written, but not handed over yet.
+const STAGING: &str = "staging";
+/// Corrupt files wait here for a good copy: if there is none, they are all that an operator has.
+const DAMAGED: &str = "damaged";
+
+/// Files are synced side by side, so that the file system can commit them together.
+const SYNC_THREADS_MAX: usize = 16;
+
+/// The files in a data directory. Every method blocks.
+#[derive(Clone, Debug)]
+pub struct FileStore {
+    root: PathBuf,
+    reserve_bytes: u64,
+}
+
+impl FileStore {
+    /// Opens the files under `root`. Writes will leave `reserve_bytes` of the disk free.
+    pub fn open(root: &Path, reserve_bytes: Option<u64>) -> io::Result<Self> {
+        for folder in [FILES, INCOMING, STAGING, DAMAGED] {
+            fs::create_dir_all(root.join(folder))?;
+        }
+        File::open(root)?.sync_all()?;
+        let reserve_bytes = reserve_bytes.unwrap_or((fs4::total_space(root)? / 20).min(1 << 30));
+        Ok(Self { root: root.to_owned(), reserve_bytes })
+    }
+
+    /// Where a job may write a file's content, for [`FileStore::adopt`].
+    pub fn staging_path(&self, id: FileId) -> PathBuf {
+        self.path(STAGING, id)
+    }
+
+    /// Makes staged files durable. Several at once cost little more waiting than one.
+    pub fn adopt(&self, ids: &[FileId]) -> Result<(), FileError> {
+        self.check_room(0)?;
+        side_by_side(ids, |id| {
+            let path = self.staging_path(*id);
+            let file = File::options().read(true).write(true).open(&path)?;
+            self.install(&path, &file, Label::of_file(*id, &file, file.metadata()?.len())?)
+        })?;
+        Ok(self.sync_names()?)
+    }
+
+    /// Opens a segment, which checks each block as it is read.
+    pub fn open_segment(&self, id: FileId) -> Result<Segment, FileError> {
+        let (file, label) = self.open_file(id)?;
+        Segment::from_file(file, &self.path(FILES, id), label.bytes).map_err(|error| match error {
+            tessera_store::Error::Corrupt { .. } => self.discard_corrupt(id),
+            other => FileError::Io(other.to_string()),
+        })
+    }
+
+    /// A file's content, checked. A corrupt file is discarded.
+    pub fn read(&self, id: FileId) -> Result<Bytes, FileError> {
+        let (file, label) = self.open_file(id)?;
+        let mut content = vec![0; label.bytes as usize];
+        file.read_exact_at(&mut content, 0).map_err(|error| self.unreadable(id, error))?;
+        if Label::of_content(id, &content) != label {
+            return Err(self.discard_corrupt(id));
+        }
+        Ok(content.into())
+    }
+
+    /// Checks a whole file and returns its size. A corrupt file is discarded.
+    pub fn verify(&self, id: FileId) -> Result<u64, FileError> {
+        let (file, label) = self.open_file(id)?;
+        if Label::of_file(id, &file, label.bytes).map_err(|error| self.unreadable(id, error))? != label {
+            return Err(self.discard_corrupt(id));
+        }
+        Ok(label.bytes)
+    }
+
+    /// Whether the file is here.
+    pub fn has(&self, id: FileId) -> bool {
+        self.path(FILES, id).exists()
+    }
+
+    /// Deletes a file, if it is here. Whoever has it open can go on reading.
+    pub fn remove(&self, id: FileId) -> io::Result<()> {
+        remove_if_present(&self.path(FILES, id))
+    }
+
+    /// Sets a corrupt file aside, so that the node fetches a good copy. Returns the error to report.
+    pub fn discard_corrupt(&self, id: FileId) -> FileError {
+        let moved = fs::rename(self.path(FILES, id), self.path(DAMAGED, id));
+        tracing::error!(file = %id, set_aside = moved.is_ok(), "a file is corrupt");
+        FileError::Corrupt(id)
+    }
+
+    /// How much more may be written.
+    pub fn room_bytes(&self) -> io::Result<u64> {
+        Ok(fs4::available_space(&self.root)?.saturating_sub(self.reserve_bytes))
+    }
+
+    /// Every file that is here.
+    pub(super) fn list(&self) -> io::Result<HashSet<FileId>> {
+        self.list_folder(FILES)
+    }
+
+    /// Removes the staged files for which `abandoned` holds.
+    pub(super) fn clear_staging(&self, abandoned: impl Fn(FileId) -> bool) -> io::Result<()> {
+        self.clear(STAGING, abandoned)
+    }
+
+    /// Removes the damaged files for which `replaced` holds.
+    pub(super) fn clear_damaged(&self, replaced: impl Fn(FileId) -> bool) -> io::Result<()> {
+        self.clear(DAMAGED, replaced)
+    }
+
+    /// Removes the transfers that have not moved for `age`.
+    pub(crate) fn clear_incoming(&self, age: Duration) -> io::Result<()> {
+        for entry in fs::read_dir(self.root.join(INCOMING))? {
+            let entry = entry?;
+            let modified = entry.metadata().and_then(|metadata| metadata.modified());
+            if modified.is_ok_and(|time| time.elapsed().unwrap_or_default() >= age) {
+                remove_if_present(&entry.path())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The part of a file that starts at `offset`, unchecked.
+    pub(super) fn read_part(&self, id: FileId, offset: u64, transfer: u64) -> Result<Part, FileError> {
+        let (file, label) = self.open_file(id)?;
+        let mut bytes = vec![0; label.bytes.saturating_sub(offset).min(PART_BYTES_MAX) as usize];
+        file.read_exact_at(&mut bytes, offset).map_err(|error| self.unreadable(id, error))?;
+        Ok(Part { label, transfer, offset, bytes: bytes.into() })
+    }
+
+    /// Writes parts of different files. Each whose last part is among them is then checked and durable.
+    pub(super) fn write(&self, parts: &[Part]) -> Result<(), FileError> {
+        let rest_bytes = parts.iter().map(|part| part.label.bytes.saturating_sub(part.offset)).sum();
+        let written =
+            self.check_room(rest_bytes).and_then(|()| side_by_side(parts, |part| self.write_part(part)));
+        if written.is_err() {
+            parts.iter().try_for_each(|part| remove_if_present(&self.incoming_path(part)))?;
+        } else if parts.iter().any(Part::is_last) {
+            self.sync_names()?;
+        }
+        written
+    }
+
+    /// Makes durable every name that is in `files/` now, even if its writer has not got that far.
+    pub(super) fn sync_names(&self) -> io::Result<()> {
+        File::open(self.root.join(FILES))?.sync_all()
+    }
+
+    fn write_part(&self, part: &Part) -> Result<(), FileError> {
+        let (path, label) = (self.incoming_path(part), part.label);
+        let file = File::options().read(true).write(true).create(part.offset == 0).open(&path)?;
+        file.write_all_at(&part.bytes, part.offset)?;
+        if !part.is_last() {
+            return Ok(());
+        }
+        if Label::of_file(label.id, &file, label.bytes)? != label {
+            return Err(FileError::Corrupt(label.id));
+        }
+        self.install(&path, &file, label)
+    }
+
+    fn install(&self, path: &Path, file: &File, label: Label) -> Result<(), FileError> {
+        label.write(file)?;
+        tessera_faults::failpoint("file-before-sync");
+        file.sync_data()?;
+        Ok(fs::rename(path, self.path(FILES, label.id))?)
+    }
+
+    fn open_file(&self, id: FileId) -> Result<(File, Label), FileError> {
+        let file = File::open(self.path(FILES, id)).map_err(|error| self.unreadable(id, error))?;
+        let label = Label::read(id, &file).map_err(|error| self.unreadable(id, error))?;
+        Ok((file, label.ok_or_else(|| self.discard_corrupt(id))?))
+    }
+
+    /// A bad sector is as bad as a wrong checksum. Running out of descriptors is not.
+    fn unreadable(&self, id: FileId, error: io::Error) -> FileError {
+        const EIO: i32 = 5;
+        match error.kind() {
+            io::ErrorKind::NotFound => FileError::Missing(id),
+            _ if error.raw_os_error() == Some(EIO) => self.discard_corrupt(id),
+            _ => error.into(),
+        }
+    }
+
+    fn check_room(&self, bytes: u64) -> Result<(), FileError> {
+        if bytes < self.room_bytes()? { Ok(()) } else { Err(FileError::Full) }
+    }
+
+    fn clear(&self, folder: &str, unwanted: impl Fn(FileId) -> bool) -> io::Result<()> {
+        let mut ids = self.list_folder(folder)?.into_iter().filter(|id| unwanted(*id));
+        ids.try_for_each(|id| remove_if_present(&self.path(folder, id)))
+    }
+
+    fn list_folder(&self, folder: &str) -> io::Result<HashSet<FileId>> {
+        let mut ids = HashSet::new();
+        for entry in fs::read_dir(self.root.join(folder))? {
+            ids.extend(entry?.file_name().to_str().and_then(|name| name.parse::<FileId>().ok()));
+        }
+        Ok(ids)
+    }
+
+    fn path(&self, folder: &str, id: FileId) -> PathBuf {
+        self.root.join(format!("{folder}/{id}"))
+    }
+
+    fn incoming_path(&self, part: &Part) -> PathBuf {
+        self.root.join(format!("{INCOMING}/{}.{:x}", part.label.id, part.transfer))
+    }
+}
+
+fn remove_if_present(path: &Path) -> io::Result<()> {
+    fs::remove_file(path)
+        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+fn side_by_side<T: Sync>(
+    items: &[T],
+    work: impl Fn(&T) -> Result<(), FileError> + Sync,
+) -> Result<(), FileError> {
+    let mut shares = items.chunks(items.len().div_ceil(SYNC_THREADS_MAX).max(1));
+    let own = shares.next().unwrap_or_default();
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = shares.map(|share| scope.spawn(|| share.iter().try_for_each(&work))).collect();
+        own.iter().try_for_each(&work)?;
+        threads.into_iter().try_for_each(|thread| thread.join().expect("writing does not panic"))
+    })
+}

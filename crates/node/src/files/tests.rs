@@ -1,0 +1,81 @@
+//! Stores and transfers, between two directories over real sockets.
+
+use std::fs;
+
+use bytes::Bytes;
+use tempfile::TempDir;
+use tessera_catalog::{FileId, JobId};
+use tessera_peer::Network;
+
+use super::stored::PART_BYTES_MAX;
+use super::{FileError, FileStore, Files};
+
+async fn node(reserve_bytes: u64) -> (Files, TempDir) {
+    let (directory, network) = (TempDir::new().unwrap(), Network::new(None));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = format!("127.0.0.1:{}", listener.local_addr().unwrap().port() - 1);
+    tokio::spawn(network.clone().serve(listener));
+    let store = FileStore::open(directory.path(), Some(reserve_bytes)).unwrap();
+    (Files::new(store, network, address), directory)
+}
+
+fn file(bytes: u64) -> (FileId, Bytes) {
+    (FileId { job: JobId(1), number: bytes }, (0..bytes).map(|at| (at % 251) as u8).collect())
+}
+
+#[tokio::test]
+async fn files_of_any_size_arrive_whole_by_every_way() {
+    let ((a, _a), (b, _b), (c, _c), (d, _d)) = (node(0).await, node(0).await, node(0).await, node(0).await);
+    let files = [0, 1, PART_BYTES_MAX, 2 * PART_BYTES_MAX + 1, 1000].map(file);
+    let ids: Vec<_> = files.iter().map(|(id, _)| *id).collect();
+    for (id, content) in &files {
+        fs::write(a.store.staging_path(*id), content).unwrap();
+    }
+    a.store.adopt(&ids).unwrap();
+    a.copy(&b.address, ids).await.unwrap();
+    for (id, content) in files {
+        assert!(c.get(id, std::slice::from_ref(&b.address)).await.unwrap() == content);
+        assert!(!c.store.has(id));
+        c.fetch(&b.address, id).await.unwrap();
+        c.put(&d.address, id, content.clone()).await.unwrap();
+        assert!([&a, &b, &c, &d].iter().all(|node| node.store.read(id).unwrap() == content));
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_file_is_never_passed_on_and_is_set_aside() {
+    let damages: [fn(&mut Vec<u8>); 5] = [
+        |stored| stored[7] ^= 1,
+        |stored| *stored.last_mut().unwrap() ^= 1,
+        |stored| stored.truncate(500),
+        |stored| stored.push(0),
+        Vec::clear,
+    ];
+    let ((a, directory), (b, _b)) = (node(0).await, node(0).await);
+    let (id, content) = file(1000);
+    let path = directory.path().join(format!("files/{id}"));
+    for damage in damages {
+        for way in ["read", "verify", "get", "fetch", "copy"] {
+            a.put(&a.address, id, content.clone()).await.unwrap();
+            let mut stored = fs::read(&path).unwrap();
+            damage(&mut stored);
+            fs::write(&path, stored).unwrap();
+            let outcome = match way {
+                "read" => a.store.read(id).map(drop),
+                "verify" => b.verify(&a.address, id).await.map(drop),
+                "get" => b.get(id, std::slice::from_ref(&a.address)).await.map(drop),
+                "fetch" => b.fetch(&a.address, id).await,
+                _ => a.copy(&b.address, vec![id]).await,
+            };
+            assert!(matches!(outcome, Err(FileError::Corrupt(_))), "{way}: {outcome:?}");
+            assert!(!a.store.has(id) && !b.store.has(id), "{way}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_reserve_is_left_free() {
+    let ((a, _a), (full, _full)) = (node(0).await, node(u64::MAX).await);
+    let (id, content) = file(10);
+    assert!(matches!(a.put(&full.address, id, content).await, Err(FileError::Full)));
+}

@@ -1,0 +1,179 @@
+//! Moves files between nodes, in parts of bounded size.
+//!
+//! A file's checksum travels with it and is checked where it lands, so neither the network nor
+//! a corrupt source can make a bad copy look good. A source that sent a bad copy checks its own.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tessera_catalog::FileId;
+use tessera_peer::Call;
+
+use super::stored::{Label, PART_BYTES_MAX, Part};
+use super::{FileError, FileStore, Files};
+
+/// For one part. Generous: callers that have somewhere else to go stop waiting sooner.
+const CALL_TIME_MAX: Duration = Duration::from_secs(30);
+/// For reading a whole file of many gigabytes.
+const VERIFY_TIME_MAX: Duration = Duration::from_secs(300);
+
+#[derive(Serialize, Deserialize)]
+struct Write(Vec<Part>);
+
+impl Call for Write {
+    const NAME: &'static str = "files.write";
+    type Reply = Result<(), FileError>;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Read {
+    id: FileId,
+    offset: u64,
+    transfer: u64,
+}
+
+impl Call for Read {
+    const NAME: &'static str = "files.read";
+    type Reply = Result<Part, FileError>;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Verify(FileId);
+
+impl Call for Verify {
+    const NAME: &'static str = "files.verify";
+    type Reply = Result<u64, FileError>;
+}
+
+impl Files {
+    /// Answers other nodes' requests for this node's files.
+    pub(super) fn serve(&self) {
+        self.answer(|store, Write(parts)| store.write(&parts));
+        self.answer(|store, Read { id, offset, transfer }| store.read_part(id, offset, transfer));
+        self.answer(|store, Verify(id)| store.verify(id));
+    }
+
+    /// Makes a new file durable on the node at `address`, which may be this one.
+    pub async fn put(&self, address: &str, id: FileId, content: Bytes) -> Result<(), FileError> {
+        let whole = Part::whole(id, content);
+        for offset in (0..whole.label.bytes.max(1)).step_by(PART_BYTES_MAX as usize) {
+            let end = whole.label.bytes.min(offset + PART_BYTES_MAX);
+            let bytes = whole.bytes.slice(offset as usize..end as usize);
+            self.write(address, vec![Part { offset, bytes, ..whole }]).await?;
+        }
+        Ok(())
+    }
+
+    /// Makes local files durable on the node at `address`. Small ones share a call, and so a wait for its disk.
+    pub async fn copy(&self, address: &str, ids: Vec<FileId>) -> Result<(), FileError> {
+        let transfer = fastrand::u64(..);
+        let mut left: Vec<_> = ids.into_iter().map(|id| (id, 0)).collect();
+        while !left.is_empty() {
+            let parts;
+            (parts, left) = self.on_disk(move |store| next_call(store, left, transfer)).await?;
+            let written = self.write(address, parts).await;
+            if let Err(FileError::Corrupt(id)) = written {
+                self.on_disk(move |store| store.verify(id)).await?;
+            }
+            written?;
+        }
+        Ok(())
+    }
+
+    /// A file's checked content: the local copy, or else one from `sources`, which is not kept.
+    pub async fn get(&self, id: FileId, sources: &[String]) -> Result<Bytes, FileError> {
+        let mut outcome = self.on_disk(move |store| store.read(id)).await;
+        for source in sources.iter().filter(|source| **source != self.address) {
+            if outcome.is_ok() {
+                break;
+            }
+            outcome = self.blaming(source, self.get_from(source, id)).await;
+        }
+        outcome
+    }
+
+    /// Has the node at `address` check its whole copy, and returns the size.
+    pub(super) async fn verify(&self, address: &str, id: FileId) -> Result<u64, FileError> {
+        self.network.call(address, &Verify(id), VERIFY_TIME_MAX).await?
+    }
+
+    /// Makes a durable local copy of the one at `source`.
+    pub(super) async fn fetch(&self, source: &str, id: FileId) -> Result<(), FileError> {
+        let mut next = Read { id, offset: 0, transfer: fastrand::u64(..) };
+        let fetch = async {
+            loop {
+                let part = self.network.call(source, &next, CALL_TIME_MAX).await??;
+                let is_last = part.is_last();
+                next.offset = part.end();
+                self.write(&self.address, vec![part]).await?;
+                if is_last {
+                    return Ok(());
+                }
+            }
+        };
+        self.blaming(source, fetch).await
+    }
+
+    async fn get_from(&self, source: &str, id: FileId) -> Result<Bytes, FileError> {
+        let mut content = Vec::new();
+        loop {
+            let next = Read { id, offset: content.len() as u64, transfer: 0 };
+            let part = self.network.call(source, &next, CALL_TIME_MAX).await??;
+            content.extend_from_slice(&part.bytes);
+            if part.is_last() {
+                let intact = Label::of_content(id, &content) == part.label;
+                return intact.then(|| content.into()).ok_or(FileError::Corrupt(id));
+            }
+        }
+    }
+
+    /// Runs a transfer from `source`, and has the source check its copy if what arrives is bad.
+    async fn blaming<T>(
+        &self,
+        source: &str,
+        transfer: impl Future<Output = Result<T, FileError>>,
+    ) -> Result<T, FileError> {
+        let outcome = transfer.await;
+        if let Err(FileError::Corrupt(id)) = outcome {
+            // The verdict is the source's own business.
+            let _ = self.verify(source, id).await;
+        }
+        outcome
+    }
+
+    async fn write(&self, address: &str, parts: Vec<Part>) -> Result<(), FileError> {
+        if address == self.address {
+            return self.on_disk(move |store| store.write(&parts)).await;
+        }
+        self.network.call(address, &Write(parts), CALL_TIME_MAX).await?
+    }
+
+    fn answer<C, T>(&self, work: fn(&FileStore, C) -> Result<T, FileError>)
+    where
+        C: Call<Reply = Result<T, FileError>>,
+        T: Send + 'static,
+    {
+        let files = self.clone();
+        self.network.handle(move |call: C| files.on_disk(move |store| work(store, call)));
+    }
+}
+
+/// Files that are still to be sent, each with the offset that it has reached.
+type Left = Vec<(FileId, u64)>;
+
+/// Reads the parts for one call. Only a part that fills the call can be followed by more of its file.
+fn next_call(store: &FileStore, mut left: Left, transfer: u64) -> Result<(Vec<Part>, Left), FileError> {
+    let (mut parts, mut bytes) = (Vec::new(), 0);
+    while bytes < PART_BYTES_MAX
+        && let Some((id, offset)) = left.pop()
+    {
+        let part = store.read_part(id, offset, transfer)?;
+        if !part.is_last() {
+            left.push((id, part.end()));
+        }
+        bytes += part.bytes.len() as u64;
+        parts.push(part);
+    }
+    Ok((parts, left))
+}

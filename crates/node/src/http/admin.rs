@@ -1,0 +1,101 @@
+//! Creating and changing the cluster. Each request may be repeated, and answers with the new status.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use tessera_api::{CopyCounts, Init, RuleSet, Status};
+use tessera_catalog::{Command, Copies, NodeId, Refusal, Rules};
+use tessera_consensus::Error;
+use tessera_rules::RuleFile;
+
+use super::Problem;
+use super::status::describe;
+use crate::Node;
+
+type Answer = Result<Json<Status>, Problem>;
+
+pub(super) async fn init(State(node): State<Arc<Node>>, Json(init): Json<Init>) -> Answer {
+    if init.nodes == 0 || init.batch_copies == Some(0) || init.segment_copies == Some(0) {
+        return Err(Problem::bad_request("the numbers of nodes and copies must be at least 1"));
+    }
+    let rules = resolve(init.rules)?;
+    match node.consensus.init(init.nodes, rules.clone()).await {
+        Ok(()) | Err(Error::Refused(Refusal::AlreadyCreated)) => {}
+        Err(error) => return Err(error.into()),
+    }
+    let catalog = node.catalog().await?;
+    let copies =
+        copies(catalog.copies, CopyCounts { batch: init.batch_copies, segment: init.segment_copies });
+    if catalog.versions[0].rules != rules || (copies != catalog.copies && !catalog.batches.is_empty()) {
+        return Err(Problem::conflict(
+            "the cluster exists already, with other settings; see `tessera admin`",
+        ));
+    }
+    if copies == catalog.copies {
+        Ok(Json(describe(&node, &catalog)))
+    } else {
+        change(&node, Command::SetCopies { copies }).await
+    }
+}
+
+pub(super) async fn set_rules(State(node): State<Arc<Node>>, Json(sets): Json<Vec<RuleSet>>) -> Answer {
+    change(&node, Command::SetRules { rules: resolve(sets)? }).await
+}
+
+pub(super) async fn set_copies(State(node): State<Arc<Node>>, Json(counts): Json<CopyCounts>) -> Answer {
+    let copies = copies(node.catalog().await?.copies, counts);
+    change(&node, Command::SetCopies { copies }).await
+}
+
+pub(super) async fn drain(State(node): State<Arc<Node>>, Path(id): Path<u32>) -> Answer {
+    change(&node, Command::Drain { node: NodeId(id), draining: true }).await
+}
+
+pub(super) async fn undrain(State(node): State<Arc<Node>>, Path(id): Path<u32>) -> Answer {
+    change(&node, Command::Drain { node: NodeId(id), draining: false }).await
+}
+
+/// Answers 503 until the node's data has moved.
+pub(super) async fn remove(State(node): State<Arc<Node>>, Path(id): Path<u32>) -> Answer {
+    node.propose(Command::Drain { node: NodeId(id), draining: true }).await?;
+    change(&node, Command::Remove { node: NodeId(id) }).await
+}
+
+/// The operator's override for a cluster that has lost too many voters to recover by itself.
+pub(super) async fn recover(State(node): State<Arc<Node>>) -> Answer {
+    tracing::warn!("an operator is forcing recovery");
+    node.consensus.force_recovery().await?;
+    super::status::cluster(State(node)).await
+}
+
+async fn change(node: &Node, command: Command) -> Answer {
+    node.propose(command).await?;
+    Ok(Json(describe(node, &node.consensus.local())))
+}
+
+fn copies(now: Copies, counts: CopyCounts) -> Copies {
+    Copies { batch: counts.batch.unwrap_or(now.batch), segment: counts.segment.unwrap_or(now.segment) }
+}
+
+/// The rule files that a client means, checked. A name is never taken for a path on this node.
+fn resolve(mut sets: Vec<RuleSet>) -> Result<Rules, Problem> {
+    if sets.is_empty() {
+        sets.push(RuleSet { name: "owl-horst".into(), text: None });
+    }
+    let mut files = Vec::new();
+    for RuleSet { name, text } in sets {
+        let named = match text {
+            Some(text) => vec![RuleFile { name, text }],
+            None => RuleFile::built_in_set(&name)
+                .ok_or_else(|| Problem::bad_request(format!("there is no built-in rule set {name}")))?,
+        };
+        for file in named {
+            if !files.contains(&file) {
+                files.push(file);
+            }
+        }
+    }
+    tessera_rules::RuleSet::parse(&files).map_err(Problem::bad_request)?;
+    Ok(Arc::new(files))
+}

@@ -1,0 +1,67 @@
+//! `/metrics`, in Prometheus's text format. It reads this node's own copy of the catalog, so it
+//! still answers when the cluster cannot.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use tessera_catalog::{Catalog, RunState};
+
+use super::status::describe;
+use crate::Node;
+
+/// A name, what it means, and its value. Counters are those whose name ends in `_total`.
+type Metric = (&'static str, &'static str, u64);
+
+pub(super) async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
+    let catalog = node.consensus.local();
+    let mut metrics = of_node(&node);
+    if catalog.is_created() {
+        metrics.extend(of_cluster(&node, &catalog));
+    }
+    let lines = metrics.into_iter().map(|(name, help, value)| {
+        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+        format!("# HELP tessera_{name} {help}\n# TYPE tessera_{name} {kind}\ntessera_{name} {value}\n")
+    });
+    ([(CONTENT_TYPE, "text/plain; version=0.0.4")], lines.collect::<String>())
+}
+
+fn of_node(node: &Node) -> Vec<Metric> {
+    let counters = &node.counters;
+    vec![
+        ("ready", "Whether this node has caught up.", node.consensus.is_ready().into()),
+        (
+            "leader",
+            "Whether this node leads the catalog.",
+            node.consensus.leadership().borrow().is_some().into(),
+        ),
+        ("disk_room_bytes", "How much more this node may store.", node.files.store.room_bytes().unwrap_or(0)),
+        ("requests_total", "Requests answered.", counters.requests.get()),
+        ("retry_answers_total", "Requests answered with 503.", counters.retry_answers.get()),
+        ("received_bytes_total", "Bytes of batches received.", counters.received_bytes.get()),
+        ("parsed_triples_total", "Triples of batches parsed on this node.", counters.parsed_triples.get()),
+        ("copies_lost_total", "Files found missing or corrupt here.", counters.copies_lost.get()),
+        ("copies_fetched_total", "Files copied here from other nodes.", counters.copies_fetched.get()),
+        ("scrubbed_bytes_total", "Bytes checked by the scrub.", counters.scrubbed_bytes.get()),
+    ]
+}
+
+fn of_cluster(node: &Node, catalog: &Catalog) -> Vec<Metric> {
+    let status = describe(node, catalog);
+    let published = catalog.reports.values().rfind(|report| report.state == RunState::Published);
+    let published_ms = published.and_then(|report| report.ended_ms).unwrap_or(0);
+    let round = catalog.run.as_ref().and_then(|run| run.round).unwrap_or(0);
+    vec![
+        ("version", "The latest published version.", status.version),
+        ("version_published_timestamp_seconds", "When it was published.", published_ms / 1000),
+        ("version_triples", "The lines of its canonical form.", status.triples),
+        ("batches", "Saved batches.", status.batches),
+        ("pending_batches", "Saved batches that no version holds yet.", status.pending_batches),
+        ("run_in_progress", "Whether a run is in progress.", status.run.is_some().into()),
+        ("run_round", "The last round of that run that has a checkpoint.", round.into()),
+        ("under_replicated_files", "Files that are short of copies.", status.under_replicated),
+        ("nodes", "Members of the cluster.", status.nodes.len() as u64),
+        ("nodes_up", "Members that are up.", status.nodes.iter().filter(|node| node.live).count() as u64),
+    ]
+}

@@ -1,0 +1,63 @@
+//! The HTTP API's common ground: the server, access, errors, and the routes about the cluster itself.
+
+mod access;
+mod admin;
+mod metrics;
+mod problem;
+mod server;
+mod status;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use axum::Router;
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use axum::middleware::{self, Next};
+use axum::response::Response;
+use axum::routing::{delete, get, post, put};
+use tessera_peer::Secret;
+
+pub use self::access::{Role, issue_token};
+pub use self::problem::Problem;
+pub(crate) use self::server::{serve, tls_acceptor};
+use crate::Node;
+
+pub(crate) fn routes() -> Router<Arc<Node>> {
+    Router::new()
+        .route("/healthz", get(async || "alive\n"))
+        .route("/readyz", get(status::ready))
+        .route("/status", get(status::cluster))
+        .route("/metrics", get(metrics::metrics))
+        .route("/versions/latest", get(status::latest_version))
+        .route("/versions/{version}", get(status::version))
+        .route("/admin/init", post(admin::init))
+        .route("/admin/rules", put(admin::set_rules))
+        .route("/admin/copies", put(admin::set_copies))
+        .route("/admin/nodes/{node}", delete(admin::remove))
+        .route("/admin/nodes/{node}/drain", put(admin::drain).delete(admin::undrain))
+        .route("/admin/recover", post(admin::recover))
+}
+
+/// Puts all routes behind the check of tokens, and logs what they answer.
+pub(crate) fn guarded(routes: Router<Arc<Node>>, node: &Arc<Node>, secret: Option<&Secret>) -> Router {
+    routes
+        .layer(middleware::from_fn_with_state(access::Gate::new(secret), access::guard))
+        .layer(middleware::map_response(problem::dress_plain_errors))
+        .layer(middleware::from_fn_with_state(node.clone(), log))
+        .with_state(node.clone())
+}
+
+async fn log(State(node): State<Arc<Node>>, request: Request, next: Next) -> Response {
+    let (method, uri, started) = (request.method().clone(), request.uri().clone(), Instant::now());
+    let response = next.run(request).await;
+    let (path, status, seconds) = (uri.path(), response.status().as_u16(), started.elapsed().as_secs_f32());
+    node.counters.requests.add(1);
+    node.counters.retry_answers.add((status == StatusCode::SERVICE_UNAVAILABLE).into());
+    if method.is_safe() || path == "/sparql" {
+        tracing::debug!(%method, path, status, seconds, "answered");
+    } else {
+        tracing::info!(%method, path, status, seconds, "answered");
+    }
+    response
+}

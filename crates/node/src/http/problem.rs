@@ -1,0 +1,134 @@
+//! Errors as clients see them: `application/problem+json` (RFC 9457).
+//!
+//! Whatever may succeed later is a 503 with `Retry-After`, and nothing else is.
+
+use std::fmt::Display;
+
+use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use tessera_catalog::Refusal;
+
+use crate::files::FileError;
+
+const MEDIA_TYPE: &str = "application/problem+json";
+
+/// Why a request failed.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{detail}")]
+pub struct Problem {
+    status: StatusCode,
+    detail: String,
+    line_and_column: Option<(u64, u64)>,
+}
+
+impl Problem {
+    /// Any status; the usual ones have constructors of their own.
+    pub fn new(status: StatusCode, detail: impl Display) -> Self {
+        Self { status, detail: detail.to_string(), line_and_column: None }
+    }
+
+    /// 503: the same request may succeed later, or on another node.
+    pub fn retry(detail: impl Display) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, detail)
+    }
+
+    /// 400.
+    pub fn bad_request(detail: impl Display) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, detail)
+    }
+
+    /// 404.
+    pub fn not_found(detail: impl Display) -> Self {
+        Self::new(StatusCode::NOT_FOUND, detail)
+    }
+
+    /// 409.
+    pub fn conflict(detail: impl Display) -> Self {
+        Self::new(StatusCode::CONFLICT, detail)
+    }
+
+    /// 410.
+    pub fn gone(detail: impl Display) -> Self {
+        Self::new(StatusCode::GONE, detail)
+    }
+
+    /// 500: a bug.
+    pub fn internal(detail: impl Display) -> Self {
+        tracing::error!(%detail, "internal error");
+        Self::new(StatusCode::INTERNAL_SERVER_ERROR, detail)
+    }
+
+    /// Says where in the request's text the mistake is, counting from 1.
+    #[must_use]
+    pub fn at(self, line: u64, column: u64) -> Self {
+        Self { line_and_column: Some((line, column)), ..self }
+    }
+
+    /// Whether trying again may help.
+    pub fn is_retry(&self) -> bool {
+        self.status == StatusCode::SERVICE_UNAVAILABLE
+    }
+}
+
+impl From<FileError> for Problem {
+    fn from(error: FileError) -> Self {
+        Self::retry(error)
+    }
+}
+
+impl From<Refusal> for Problem {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            _ if refusal.retry_may_help() => Self::retry(refusal),
+            Refusal::UnknownBatch(_) | Refusal::UnknownNode(_) => Self::not_found(refusal),
+            Refusal::VersionDropped(_) => Self::gone(refusal),
+            Refusal::Invalid(_) => Self::bad_request(refusal),
+            _ => Self::conflict(refusal),
+        }
+    }
+}
+
+impl From<tessera_consensus::Error> for Problem {
+    fn from(error: tessera_consensus::Error) -> Self {
+        match error {
+            tessera_consensus::Error::Refused(refusal) => refusal.into(),
+            other => Self::retry(other),
+        }
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        let status = self.status;
+        let (line, column) = self.line_and_column.unzip();
+        let title = status.canonical_reason().unwrap_or_default().to_owned();
+        let body = tessera_api::Problem {
+            status: status.as_u16(),
+            title,
+            detail: self.detail.clone(),
+            line,
+            column,
+        };
+        let mut response = (status, [(CONTENT_TYPE, MEDIA_TYPE)], axum::Json(body)).into_response();
+        if self.is_retry() {
+            response.headers_mut().insert(RETRY_AFTER, HeaderValue::from(1));
+        } else if status == StatusCode::UNAUTHORIZED {
+            response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        response
+    }
+}
+
+/// Gives the errors that axum makes by itself, such as for an unknown path, the same form as ours.
+pub(super) async fn dress_plain_errors(response: Response) -> Response {
+    let is_problem = response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == MEDIA_TYPE);
+    if is_problem || !response.status().is_client_error() {
+        return response;
+    }
+    let (head, body) = response.into_parts();
+    let text = axum::body::to_bytes(body, 64 << 10).await.unwrap_or_default();
+    let detail = str::from_utf8(&text).ok().filter(|text| !text.is_empty());
+    let detail = detail.or(head.status.canonical_reason()).unwrap_or_default();
+    Problem::new(head.status, detail).into_response()
+}

@@ -1,0 +1,85 @@
+//! What the cluster says about itself: readiness, status and the records of versions.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use tessera_api::{NodeStatus, Status, Version};
+use tessera_catalog::{Catalog, Health, NodeId, Rules};
+
+use super::Problem;
+use crate::Node;
+
+/// Ready means caught up, with its files checked, and in touch with a quorum at this moment.
+pub(super) async fn ready(State(node): State<Arc<Node>>) -> Result<&'static str, Problem> {
+    if !node.consensus.is_ready() {
+        let reason = node.consensus.status().waiting_for;
+        return Err(Problem::retry(format!("waiting for {}", reason.as_deref().unwrap_or("the cluster"))));
+    }
+    node.catalog().await.map(|_| "ready\n")
+}
+
+pub(super) async fn cluster(State(node): State<Arc<Node>>) -> Result<Json<Status>, Problem> {
+    let catalog = node.catalog().await?;
+    Ok(Json(describe(&node, &catalog)))
+}
+
+pub(super) fn describe(node: &Node, catalog: &Catalog) -> Status {
+    let (latest, consensus) = (catalog.latest(), node.consensus.status());
+    let mut stored_bytes = BTreeMap::<NodeId, u64>::new();
+    for file in catalog.files.values() {
+        file.holders.iter().for_each(|holder| *stored_bytes.entry(*holder).or_default() += file.bytes);
+    }
+    let nodes = catalog.nodes.iter().map(|(id, member)| NodeStatus {
+        id: id.0,
+        address: member.profile.address.clone(),
+        machine: member.profile.machine.clone(),
+        workers: member.profile.workers as usize,
+        live: member.health == Health::Up,
+        gone: member.health == Health::Gone,
+        voter: consensus.voters.contains(id),
+        leader: consensus.leader == Some(*id),
+        draining: member.draining,
+        stored_bytes: stored_bytes.get(id).copied().unwrap_or(0),
+    });
+    Status {
+        version: latest.version,
+        triples: latest.triples,
+        rules: names(&catalog.rules),
+        batches: catalog.batches.len() as u64,
+        pending_batches: catalog.batches.values().filter(|batch| batch.version > latest.version).count()
+            as u64,
+        run: catalog.run.as_ref().map(|run| run.id),
+        under_replicated: catalog.under_replicated() as u64,
+        batch_copies: catalog.copies.batch,
+        segment_copies: catalog.copies.segment,
+        nodes: nodes.collect(),
+    }
+}
+
+pub(super) async fn latest_version(State(node): State<Arc<Node>>) -> Result<Json<Version>, Problem> {
+    Ok(record(node.catalog().await?.latest()))
+}
+
+pub(super) async fn version(
+    State(node): State<Arc<Node>>,
+    Path(number): Path<u64>,
+) -> Result<Json<Version>, Problem> {
+    let found = node.catalog().await?.version(number).map(record);
+    found.ok_or_else(|| Problem::not_found(format!("version {number} has not been published")))
+}
+
+fn record(version: &tessera_catalog::Version) -> Json<Version> {
+    Json(Version {
+        version: version.version,
+        batches: version.batches.clone(),
+        withdrawn: version.withdrawn.clone(),
+        rules: names(&version.rules),
+        triples: version.triples,
+    })
+}
+
+fn names(rules: &Rules) -> Vec<String> {
+    rules.iter().map(|file| file.name.clone()).collect()
+}

@@ -1,0 +1,110 @@
+//! Takes batches in: `PUT`, `GET` and `DELETE /batches/{id}`.
+//!
+//! An upload is cut into pieces as it arrives. Each is parsed into a chunk, which is synced on as many
+//! machines as a batch needs. Only then is the catalog asked to record the batch, and only its yes is
+//! an acknowledgement. Until then the chunks belong to the upload's job and are collected with it,
+//! so an upload that fails at any point leaves nothing behind.
+//!
+//! One core parses text faster than a network carries it, so that is done where the text arrives.
+//! The chunks are spread over the whole cluster, and with them all further work.
+
+mod content_hash;
+mod copies;
+mod upload;
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::{Path, State};
+use axum::http::header::{CONTENT_ENCODING, CONTENT_TYPE};
+use axum::http::{HeaderMap, StatusCode};
+use axum::routing::put;
+use axum::{Extension, Json, Router};
+use tessera_api::{Batch, Withdrawal};
+use tessera_catalog::{Command, Outcome, Refusal};
+use tessera_rdf::{Compression, Format};
+use tokio::sync::Semaphore;
+
+use self::copies::Laggards;
+use crate::Node;
+use crate::http::Problem;
+
+const ID_BYTES_MAX: usize = 255;
+
+/// Each holds a piece of its text in memory. Further ones wait.
+const UPLOADS_MAX: usize = 64;
+
+/// What all uploads to this node share, which bounds their memory and their threads.
+struct Intake {
+    node: Arc<Node>,
+    uploads: Semaphore,
+    /// Pieces between being cut and having their copies.
+    pieces: Arc<Semaphore>,
+    /// Pieces being parsed.
+    cores: Arc<Semaphore>,
+    laggards: Laggards,
+}
+
+pub(crate) fn routes(node: &Arc<Node>) -> Router<Arc<Node>> {
+    let intake = Arc::new(Intake {
+        node: node.clone(),
+        uploads: Semaphore::new(UPLOADS_MAX),
+        pieces: Arc::new(Semaphore::new(2 * node.config.workers + 16)),
+        cores: Arc::new(Semaphore::new(node.config.workers)),
+        laggards: Laggards::default(),
+    });
+    Router::new().route("/batches/{id}", put(save).get(look_up).delete(withdraw)).layer(Extension(intake))
+}
+
+async fn save(
+    Extension(intake): Extension<Arc<Intake>>,
+    Path(id): Path<String>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<(StatusCode, Json<Batch>), Problem> {
+    if id.len() > ID_BYTES_MAX || id.contains(char::is_control) {
+        let rule = format!("a batch's id has at most {ID_BYTES_MAX} bytes, and no control characters");
+        return Err(Problem::bad_request(rule));
+    }
+    let (format, compression) = encoding(&headers)?;
+    let (created, batch) = intake.upload(id, format, compression, body).await?;
+    Ok((if created { StatusCode::CREATED } else { StatusCode::OK }, Json(batch)))
+}
+
+fn encoding(headers: &HeaderMap) -> Result<(Format, Compression), Problem> {
+    let header = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
+    let unsupported = |detail: String| Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, detail);
+    let format = header(CONTENT_TYPE).and_then(Format::from_media_type).ok_or_else(|| {
+        unsupported(format!("Content-Type must be one of {}", Format::ALL.map(Format::media_type).join(", ")))
+    })?;
+    let compression = header(CONTENT_ENCODING).map_or(Some(Compression::None), Compression::from_encoding);
+    Ok((format, compression.ok_or_else(|| unsupported("Content-Encoding may be gzip or zstd".into()))?))
+}
+
+async fn look_up(State(node): State<Arc<Node>>, Path(id): Path<String>) -> Result<Json<Batch>, Problem> {
+    let catalog = node.catalog().await?;
+    let batch = catalog.batches.get(&id).ok_or_else(|| Refusal::UnknownBatch(id.clone()))?;
+    Ok(Json(Batch { triples: batch.triples(), version: batch.version, batch: id }))
+}
+
+async fn withdraw(
+    State(node): State<Arc<Node>>,
+    Path(batch): Path<String>,
+) -> Result<(StatusCode, Json<Withdrawal>), Problem> {
+    match node.propose(Command::Withdraw { batch }).await? {
+        Outcome::Version(version) => Ok((StatusCode::ACCEPTED, Json(Withdrawal { version }))),
+        other => Err(Problem::internal(format!("a withdrawal yielded {other:?}"))),
+    }
+}
+
+impl From<tessera_rdf::Error> for Problem {
+    fn from(error: tessera_rdf::Error) -> Self {
+        match error.in_file("batch") {
+            error @ tessera_rdf::Error::Syntax { line, column, .. } => {
+                Self::bad_request(error).at(line, column)
+            }
+            error if error.is_bad_input() => Self::bad_request(error),
+            error => Self::retry(error),
+        }
+    }
+}

@@ -1,0 +1,18 @@
+//! One node of a cluster: a process with a disk, a copy of the catalog, and the HTTP API.
+//!
+//! Each subsystem gets the [`Node`], and adds its background tasks and peer calls in `start` and
+//! its part of the API in `routes`. What the cluster has agreed on lives in the catalog and nowhere
+//! else, so a node may be killed at any moment and needs no state of its own beyond its files.
+
+mod config;
+mod counters;
+mod data_directory;
+pub mod files;
+pub mod http;
+mod ingest;
+mod life;
+mod node;
+
+pub use config::{Config, TlsFiles};
+pub use life::run_until;
+pub use node::Node;

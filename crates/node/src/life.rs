@@ -1,0 +1,80 @@
+//! Starts a node, and stops it.
+//!
+//! An orderly stop is only a courtesy to clients. Nothing is saved on the way out, so there is
+//! one way to start, and it is the one that follows a crash.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use tessera_consensus::Consensus;
+use tessera_peer::{Network, offset_port};
+use tokio::net::{TcpListener, TcpSocket, lookup_host};
+use tokio_util::sync::CancellationToken;
+
+use crate::counters::Counters;
+use crate::files::{self, FileStore, Files};
+use crate::{Config, Node, data_directory, http, ingest};
+
+/// How long the requests under way may take to finish when the node is told to stop.
+const FAREWELL_TIME_MAX: Duration = Duration::from_secs(3);
+
+/// Runs a node until `stop` completes.
+pub async fn run_until(config: Config, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
+    let secret = config.secret().context("cannot read the secret")?;
+    let tls = config.tls.as_ref().map(http::tls_acceptor).transpose().context("cannot set up TLS")?;
+    let _claim = data_directory::claim(&config.data)
+        .with_context(|| format!("cannot use the data directory {}", config.data.display()))?;
+    let clients = listen(&config.listen).await?;
+    let peers = listen(&offset_port(&config.listen, 1)?).await?;
+
+    let node = assemble(config, Network::new(secret.as_ref())).await?;
+    files::start(&node);
+    let routes = http::routes().merge(ingest::routes(&node));
+    node.spawn("peers", node.network.clone().serve(peers));
+
+    let closing = CancellationToken::new();
+    let routes = http::guarded(routes, &node, secret.as_ref());
+    let server = tokio::spawn(http::serve(clients, tls, routes, closing.clone()));
+    tracing::info!(listen = node.config.listen, machine = node.config.machine, "started");
+
+    stop.await;
+    tracing::info!("stopping");
+    closing.cancel();
+    if tokio::time::timeout(FAREWELL_TIME_MAX, server).await.is_err() {
+        tracing::warn!("breaking off the requests that are still under way");
+    }
+    node.stopped.cancel();
+    node.consensus.shutdown().await;
+    Ok(())
+}
+
+async fn assemble(config: Config, network: Network) -> anyhow::Result<Arc<Node>> {
+    let store = FileStore::open(&config.data, config.disk_reserve_bytes)?;
+    store.clear_incoming(Duration::ZERO)?;
+    let files = Files::new(store.clone(), network.clone(), config.advertise.clone());
+    let membership = tessera_consensus::Config {
+        dir: config.data.join("catalog"),
+        address: config.advertise.clone(),
+        seeds: config.seeds.clone(),
+        machine: config.machine.clone(),
+        workers: config.workers.try_into()?,
+        gone_after: config.gone_after,
+        holds: Arc::new(move |id| store.has(id)),
+    };
+    let consensus = Consensus::start(membership, network.clone()).await?;
+    let (counters, stopped) = (Counters::default(), CancellationToken::new());
+    Ok(Arc::new(Node { config, network, consensus, files, counters, stopped }))
+}
+
+async fn listen(address: &str) -> anyhow::Result<TcpListener> {
+    let bind = async {
+        let resolved = lookup_host(address).await?.next().context("the name has no address")?;
+        let socket = if resolved.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(resolved)?;
+        // Every node of a large cluster may dial at the same moment.
+        anyhow::Ok(socket.listen(4096)?)
+    };
+    bind.await.with_context(|| format!("cannot listen on {address}"))
+}

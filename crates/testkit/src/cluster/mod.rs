@@ -1,0 +1,230 @@
+//! A cluster of real node processes on loopback, each counting as a machine of its own.
+//!
+//! The processes end with the [`Cluster`], or with the test's process if that is killed. When a test
+//! fails, the end of each node's log is printed; with `TESSERA_KEEP=1` the directory is kept too.
+
+mod http;
+mod ports;
+mod small_disk;
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+
+pub use rustix::process::Signal;
+use rustix::process::{Pid, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+pub use self::http::{Answer, request, retried, wait_until};
+use self::ports::Ports;
+pub use self::small_disk::SmallDisk;
+
+/// Small nodes that tidy up promptly.
+const SETTINGS: [(&str, &str); 5] = [
+    ("TESSERA_WORKERS", "2"),
+    ("TESSERA_MEMORY", "1GiB"),
+    ("TESSERA_GONE_AFTER", "5s"),
+    ("TESSERA_COLLECT_AFTER", "1s"),
+    ("TESSERA_SCRUB_EVERY", "1s"),
+];
+
+/// Nodes are numbered from 0, in the order of their ports. The catalog's numbers may differ.
+pub struct Cluster {
+    binary: PathBuf,
+    directory: TempDir,
+    ports: Ports,
+    seeds: usize,
+    processes: Vec<Option<Child>>,
+    /// The environment of every process started from now on, such as `TESSERA_WORKERS`.
+    pub environment: Vec<(String, String)>,
+}
+
+impl Cluster {
+    /// A cluster that is created and ready. `binary` is `env!("CARGO_BIN_EXE_tessera")`.
+    pub fn start(binary: impl AsRef<Path>, nodes: usize) -> Self {
+        let mut cluster = Self::stopped(binary, nodes);
+        cluster.start_all();
+        cluster.init();
+        cluster
+    }
+
+    /// A cluster of which nothing runs yet.
+    pub fn stopped(binary: impl AsRef<Path>, nodes: usize) -> Self {
+        Self {
+            binary: binary.as_ref().to_owned(),
+            directory: TempDir::with_prefix("tessera-").expect("a temporary folder"),
+            ports: Ports::reserve(),
+            seeds: nodes,
+            processes: (0..nodes).map(|_| None).collect(),
+            environment: SETTINGS.map(|(name, value)| (name.to_owned(), value.to_owned())).into(),
+        }
+    }
+
+    /// Creates the cluster with the default rules, and waits until its nodes are ready.
+    pub fn init(&self) {
+        let body = format!(r#"{{"nodes": {}}}"#, self.seeds);
+        let answer = retried(|| self.send(0, "POST", "/admin/init", "application/json", &body));
+        assert_eq!(answer.status, 200, "{answer:?}");
+        self.wait_ready();
+    }
+
+    /// Starts every node that is not running.
+    pub fn start_all(&mut self) {
+        for node in 0..self.processes.len() {
+            if self.processes[node].is_none() {
+                self.start_node(node, &[]);
+            }
+        }
+    }
+
+    /// Starts a node with more in its environment, such as failpoints. The next number adds a node.
+    pub fn start_node(&mut self, node: usize, environment: &[(&str, &str)]) {
+        self.processes.resize_with(self.processes.len().max(node + 1), || None);
+        assert!(self.processes[node].is_none(), "node {node} is running");
+        let seeds: Vec<_> = (0..self.seeds).map(|seed| self.address(seed)).collect();
+        let log = File::options().append(true).create(true).open(self.log_path(node)).expect("a log file");
+        let mut command = self.command(&["node", "--stop-with-stdin", "--seeds", &seeds.join(",")]);
+        command.args(["--listen", &self.address(node), "--machine", &format!("machine-{node}")]);
+        command.arg("--data").arg(self.data(node)).envs(environment.iter().copied());
+        self.processes[node] = Some(command.stdin(Stdio::piped()).stderr(log).spawn().expect("the binary"));
+    }
+
+    /// Waits until every running node is ready.
+    pub fn wait_ready(&self) {
+        for node in self.running() {
+            assert_eq!(retried(|| self.get(node, "/readyz")).status, 200);
+        }
+    }
+
+    /// Sends a signal, such as `STOP` or `CONT`, to a node's own process.
+    pub fn signal(&self, node: usize, signal: Signal) {
+        let process = self.processes[node].as_ref().expect("a running node");
+        kill_process(Pid::from_child(process), signal).expect("our own child");
+    }
+
+    /// Kills a node as a crash would.
+    pub fn kill(&mut self, node: usize) {
+        self.signal(node, Signal::KILL);
+        self.wait_for_exit(node);
+    }
+
+    /// Waits until a node's process has ended, as after a signal or at a failpoint.
+    pub fn wait_for_exit(&mut self, node: usize) -> ExitStatus {
+        let process = self.processes[node].as_mut().expect("a running node");
+        wait_until("the node has exited", || process.try_wait().expect("our own child").is_some());
+        self.processes[node].take().and_then(|mut process| process.wait().ok()).expect("it has exited")
+    }
+
+    /// The nodes that have been started, and not been seen to end.
+    pub fn running(&self) -> Vec<usize> {
+        (0..self.processes.len()).filter(|node| self.processes[*node].is_some()).collect()
+    }
+
+    /// The node that leads the catalog.
+    pub fn leader(&self) -> usize {
+        let leads = |node: &usize| self.get(*node, "/metrics").text.contains("\ntessera_leader 1");
+        let mut leader = None;
+        wait_until("a node leads", || {
+            leader = self.running().into_iter().find(leads);
+            leader.is_some()
+        });
+        leader.expect("one was found")
+    }
+
+    /// A node's `HOST:PORT`.
+    pub fn address(&self, node: usize) -> String {
+        format!("127.0.0.1:{}", self.ports.of_node(node))
+    }
+
+    /// A node's URL, with `path` appended.
+    pub fn url(&self, node: usize, path: &str) -> String {
+        format!("http://{}{path}", self.address(node))
+    }
+
+    /// A folder for the test's own files, which holds the nodes' too.
+    pub fn directory(&self) -> &Path {
+        self.directory.path()
+    }
+
+    /// A node's data directory.
+    pub fn data(&self, node: usize) -> PathBuf {
+        self.directory().join(format!("node-{node}"))
+    }
+
+    /// The chunks and segments on a node's disk.
+    pub fn files(&self, node: usize) -> Vec<PathBuf> {
+        let entries = fs::read_dir(self.data(node).join("files")).into_iter().flatten().flatten();
+        entries.map(|entry| entry.path()).collect()
+    }
+
+    /// All that a node has logged.
+    pub fn log(&self, node: usize) -> String {
+        fs::read_to_string(self.log_path(node)).unwrap_or_default()
+    }
+
+    /// A `tessera` command that knows the URLs of all nodes.
+    pub fn command(&self, arguments: &[&str]) -> Command {
+        let urls: Vec<_> = (0..self.processes.len()).map(|node| self.url(node, "")).collect();
+        let mut command = Command::new(&self.binary);
+        command.args(arguments).env("TESSERA_URL", urls.join(",")).envs(self.environment.iter().cloned());
+        command
+    }
+
+    /// Runs a `tessera` command that must succeed, and returns its stdout.
+    pub fn tessera(&self, arguments: &[&str]) -> String {
+        let output = self.command(arguments).output().expect("the binary");
+        assert!(output.status.success(), "{arguments:?}: {}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).expect("text")
+    }
+
+    /// One request to a node.
+    pub fn send(
+        &self,
+        node: usize,
+        method: &str,
+        path: &str,
+        content_type: &str,
+        body: impl AsRef<[u8]>,
+    ) -> Answer {
+        request(method, &self.url(node, path), &[("content-type", content_type)], body.as_ref())
+    }
+
+    /// One `GET`.
+    pub fn get(&self, node: usize, path: &str) -> Answer {
+        request("GET", &self.url(node, path), &[], &[])
+    }
+
+    /// One upload of N-Triples.
+    pub fn put_batch(&self, node: usize, id: &str, text: impl AsRef<[u8]>) -> Answer {
+        self.send(node, "PUT", &format!("/batches/{id}"), "application/n-triples", text)
+    }
+
+    /// The cluster's status, once the node gives it.
+    pub fn status(&self, node: usize) -> Value {
+        retried(|| self.get(node, "/status")).json()
+    }
+
+    fn log_path(&self, node: usize) -> PathBuf {
+        self.directory().join(format!("node-{node}.log"))
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for process in self.processes.iter_mut().flatten() {
+            let _ = process.kill().and_then(|()| process.wait());
+        }
+        if std::thread::panicking() {
+            for node in 0..self.processes.len() {
+                let log = self.log(node);
+                let lines: Vec<_> = log.lines().collect();
+                eprintln!("--- node {node}\n{}", lines[lines.len().saturating_sub(25)..].join("\n"));
+            }
+            if std::env::var_os("TESSERA_KEEP").is_some() {
+                self.directory.disable_cleanup(true);
+                eprintln!("kept {}", self.directory().display());
+            }
+        }
+    }
+}

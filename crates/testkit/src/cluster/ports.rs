@@ -1,0 +1,38 @@
+//! Ports for test clusters, which many processes start at once.
+
+use std::fs::File;
+use std::net::TcpListener;
+
+/// Below the ports that the system hands out to outgoing connections, which could otherwise take
+/// that of a node while it restarts.
+const FIRST: u16 = 10_000;
+const BLOCKS: u16 = 100;
+const BLOCK_PORTS: u16 = 200;
+
+/// Ports for 20 nodes, which no other test takes while this value lives.
+pub struct Ports {
+    first: u16,
+    _lock: File,
+}
+
+impl Ports {
+    /// Takes a block that is free.
+    pub fn reserve() -> Self {
+        let start = fastrand::u16(..BLOCKS);
+        let mut firsts = (0..BLOCKS).map(|block| FIRST + (start + block) % BLOCKS * BLOCK_PORTS);
+        firsts.find_map(Self::try_block).expect("a free block of ports")
+    }
+
+    /// The client port of a node. The nine after it are the node's too.
+    pub fn of_node(&self, node: usize) -> u16 {
+        assert!(10 * node < BLOCK_PORTS.into(), "too many nodes");
+        self.first + 10 * node as u16
+    }
+
+    fn try_block(first: u16) -> Option<Self> {
+        let lock = File::create(std::env::temp_dir().join(format!("tessera-ports-{first}.lock"))).ok()?;
+        lock.try_lock().ok()?;
+        let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
+        (first..first + BLOCK_PORTS).all(is_free).then_some(Self { first, _lock: lock })
+    }
+}

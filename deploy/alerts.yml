@@ -1,0 +1,17 @@
+# Prometheus rules. docs/operations.md says what to do about each.
+groups:
+  - name: tessera
+    rules:
+      - alert: TesseraNodeNotReady
+        expr: tessera_ready == 0 or up{job="tessera"} == 0
+        for: 2m
+      - alert: TesseraFilesShortOfCopies
+        expr: max(tessera_under_replicated_files) > 0
+        for: 10m
+      - alert: TesseraDiskFillingUp
+        expr: tessera_disk_room_bytes < 10e9
+        for: 5m
+      - alert: TesseraRunStalled
+        expr: max(min_over_time(tessera_run_in_progress[20m])) == 1 and max(changes(tessera_run_round[20m])) == 0
+      - alert: TesseraVersionOld
+        expr: time() - max(tessera_version_published_timestamp_seconds) > 26 * 3600 and max(tessera_pending_batches) > 0
