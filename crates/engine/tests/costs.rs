@@ -1,0 +1,91 @@
+//! Shapes that are quadratic, slow or lopsided when handled plainly. Costs are counted, never timed.
+
+mod common;
+
+use std::sync::Mutex;
+
+use common::{assert_exact, owl_horst, turtle};
+use tessera_engine::{Closure, Figures, Tuning};
+use tessera_rdf::Chunk;
+
+const MEMBERS: u64 = 50_000;
+
+/// Extends `closure`, and returns it with the figures of each round.
+fn extend(closure: Closure, chunk: &Chunk, tuning: Tuning) -> (Closure, Vec<Figures>) {
+    let (input, mut rounds) = (Mutex::new(Some(chunk.clone())), Vec::new());
+    let report = |_, workers: &[Figures], _: &Closure| {
+        let mut round = Figures::default();
+        workers.iter().for_each(|worker| round.add(worker));
+        rounds.push(round);
+    };
+    (closure.extend(&owl_horst(), 4, tuning, || Ok(input.lock().unwrap().take()), report).unwrap(), rounds)
+}
+
+fn entries_by_partition(closure: &Closure) -> Vec<u64> {
+    let entries =
+        |segment: &std::sync::Arc<tessera_store::Segment>| segment.by_subject.len() + segment.by_object.len();
+    closure.partitions.iter().map(|partition| partition.segments.iter().map(entries).sum()).collect()
+}
+
+fn sum(rounds: &[Figures], figure: fn(&Figures) -> u64) -> u64 {
+    rounds.iter().map(figure).sum()
+}
+
+/// Visits every number below [`MEMBERS`], far from in order.
+fn shuffled(step: u64, multiplier: u64) -> u64 {
+    step * multiplier % MEMBERS
+}
+
+#[test]
+fn a_giant_clique_takes_linear_space_and_few_rounds() {
+    let link = |step| format!(":m{} owl:sameAs :m{} .\n", shuffled(step, 7919), shuffled(step + 1, 7919));
+    let chain =
+        turtle((0..MEMBERS).map(|line| shuffled(line, 10_007)).filter(|step| step + 1 < MEMBERS).map(link));
+    let star = turtle((1..MEMBERS).map(|member| format!(":m0 owl:sameAs :m{member} .\n")));
+    let schema = ":key a owl:InverseFunctionalProperty .".to_owned();
+    let shared_key = turtle((0..MEMBERS).map(|member| format!(":m{member} :key 'k' .\n")).chain([schema]));
+
+    for (case, chunk) in [("chain", chain), ("star", star), ("shared key", shared_key)] {
+        for gathered_links_max in [0, u64::MAX] {
+            let (closure, rounds) =
+                extend(Closure::empty(16), &chunk, Tuning { gathered_links_max, ..Tuning::default() });
+            assert_exact(&closure, std::slice::from_ref(&chunk), case);
+            assert_eq!(sum(&rounds, |round| round.merged), MEMBERS - 1, "{case}");
+            assert!(rounds.len() <= 4, "{case}: {} rounds", rounds.len());
+            assert!(sum(&rounds, |round| round.exchanges) < 150, "{case}: {rounds:?}");
+            assert!(sum(&rounds, |round| round.derived) < 3 * MEMBERS, "{case}: {rounds:?}");
+            assert!(entries_by_partition(&closure).iter().sum::<u64>() < 12 * MEMBERS, "{case}");
+        }
+    }
+}
+
+#[test]
+fn a_merge_moves_the_smaller_side() {
+    let old =
+        turtle((1..2000).map(|member| format!(":m0 owl:sameAs :m{member} . :m{member} :p {member} .\n")));
+    let (before, _) = extend(Closure::empty(16), &old, Tuning::default());
+    let night = turtle([":a owl:sameAs :m7 . :a :p 0 .".to_owned()]);
+    let (after, _) = extend(before.clone(), &night, Tuning::default());
+    assert_exact(&after, &[old, night], "one more member");
+    let [before, after] = [before, after].map(|closure| entries_by_partition(&closure).iter().sum::<u64>());
+    assert!(after - before < 20, "{before} entries became {after}");
+}
+
+#[test]
+fn a_hierarchy_is_not_applied_to_its_own_output() {
+    let classes = (0..30).map(|class| format!(":c{class} rdfs:subClassOf :c{} .\n", class + 1));
+    let chunk = turtle(classes.chain((0..500).map(|instance| format!(":i{instance} a :c0 .\n"))));
+    let (closure, rounds) = extend(Closure::empty(16), &chunk, Tuning::default());
+    assert_exact(&closure, &[chunk], "a deep hierarchy");
+    assert_eq!(sum(&rounds, |round| round.derived), sum(&rounds, |round| round.new));
+}
+
+#[test]
+fn a_giant_class_is_spread_over_all_partitions() {
+    let schema = ":Gene rdfs:subClassOf :Locus .".to_owned();
+    let chunk = turtle((0..MEMBERS).map(|gene| format!(":g{gene} a :Gene .\n")).chain([schema]));
+    let (closure, _) = extend(Closure::empty(16), &chunk, Tuning::default());
+    assert_exact(&closure, &[chunk], "a giant class");
+    let entries = entries_by_partition(&closure);
+    assert!(entries.iter().max().unwrap() * 16 < entries.iter().sum::<u64>() * 11 / 10, "{entries:?}");
+}

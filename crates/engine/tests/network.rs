@@ -1,0 +1,126 @@
+//! The engine over TCP. Each "process" is a call of its own that shares nothing with the others but sockets.
+
+mod common;
+
+use std::{
+    io::{Read, Write},
+    net::{Shutdown, TcpListener, TcpStream},
+    sync::{Arc, Mutex},
+    thread,
+    time::Duration,
+};
+
+use common::{assert_exact, owl_horst, turtle};
+use tessera_engine::{Closure, Header, Host, HostError, Job, Peers, RoundEnd, Tuning, run};
+use tessera_rdf::Chunk;
+use tessera_store::Segment;
+
+const PROCESSES: usize = 3;
+const WORKERS: usize = 2;
+const PARTITIONS: usize = 6;
+
+struct Process<'a> {
+    input: Mutex<Option<Chunk>>,
+    closure: &'a Mutex<Closure>,
+}
+
+impl Host for Process<'_> {
+    fn segments(&self, _: usize) -> Result<Vec<Arc<Segment>>, HostError> {
+        Ok(Vec::new())
+    }
+
+    fn open_feed(&self, feed: u32) -> Result<bool, HostError> {
+        Ok(feed == 0)
+    }
+
+    fn next_chunk(&self) -> Result<Option<Chunk>, HostError> {
+        Ok(self.input.lock().unwrap().take())
+    }
+
+    fn round_ended(&self, end: RoundEnd) -> Result<(), HostError> {
+        if end.header.fixpoint {
+            let mut closure = self.closure.lock().unwrap();
+            closure.header = end.header;
+            end.partitions
+                .iter()
+                .for_each(|partition| closure.partitions[partition.index] = partition.clone());
+        }
+        Ok(())
+    }
+}
+
+fn connection() -> (TcpStream, TcpStream) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let ends = (TcpStream::connect(listener.local_addr().unwrap()).unwrap(), listener.accept().unwrap().0);
+    [&ends.0, &ends.1].iter().for_each(|end| end.set_nodelay(true).unwrap());
+    ends
+}
+
+/// A connection on which all bytes arrive late.
+fn delayed_connection(delay: Duration) -> (TcpStream, TcpStream) {
+    let ((left, near_left), (near_right, right)) = (connection(), connection());
+    for (from, to) in [(&near_left, &near_right), (&near_right, &near_left)] {
+        let (mut from, mut to, mut buffer) =
+            (from.try_clone().unwrap(), to.try_clone().unwrap(), vec![0; 1 << 20]);
+        thread::spawn(move || {
+            while let bytes @ 1.. = from.read(&mut buffer).unwrap() {
+                thread::sleep(delay);
+                to.write_all(&buffer[..bytes]).unwrap();
+            }
+            to.shutdown(Shutdown::Write).unwrap();
+        });
+    }
+    (left, right)
+}
+
+/// The closure of one chunk for each process. The link between the first two processes is slow by `delay`.
+fn close(chunks: &[Chunk; PROCESSES], delay: Duration) -> Closure {
+    let mut sockets: [[Option<TcpStream>; PROCESSES]; PROCESSES] = Default::default();
+    for (a, b) in [(0, 1), (0, 2), (1, 2)] {
+        let ends = if (a, b) == (0, 1) { delayed_connection(delay) } else { connection() };
+        (sockets[a][b], sockets[b][a]) = (Some(ends.0), Some(ends.1));
+    }
+    let job = &Job {
+        rules: owl_horst(),
+        start: Header::empty(PARTITIONS),
+        first_round: 0,
+        workers: WORKERS,
+        owners: (0..PARTITIONS).collect(),
+        tuning: Tuning { wave_bytes: 64 << 10, gathered_links_max: 100, ..Tuning::default() },
+    };
+    let closure = Mutex::new(Closure::empty(PARTITIONS));
+    thread::scope(|scope| {
+        for (process, (sockets, chunk)) in sockets.into_iter().zip(chunks).enumerate() {
+            let host = Process { input: Mutex::new(Some(chunk.clone())), closure: &closure };
+            scope.spawn(move || run(job, &host, Peers { process, sockets: sockets.into() }).unwrap());
+        }
+    });
+    closure.into_inner().unwrap()
+}
+
+#[test]
+fn processes_reach_the_same_closure_over_tcp() {
+    let schema = ":partOf a owl:TransitiveProperty ; owl:inverseOf :hasPart ; rdfs:domain :Part .
+                  :Part rdfs:subClassOf :Thing . :code a owl:InverseFunctionalProperty .";
+    let chunks = [
+        turtle((1..5000).map(|n| format!(":n{n} :partOf :n{} .\n", n / 4))),
+        turtle((2000..5000).map(|n| format!(":n{n} :code {} .\n", n / 3))),
+        turtle([schema.to_owned()]),
+    ];
+    assert_exact(&close(&chunks, Duration::ZERO), &chunks, "three processes");
+}
+
+/// Each round derives exactly one triple. Whenever that one is on the slow link, every worker is idle and
+/// has received nothing, so an engine that took silence for the end would lose the rest of the path.
+#[test]
+fn a_round_that_looks_empty_is_not_over_while_its_message_is_in_flight() {
+    let schema = ":Reached owl:onProperty :after ; owl:someValuesFrom :Reached . :n0 a :Reached .";
+    let path = turtle((0..24).map(|n| format!(":n{} :after :n{n} .\n", n + 1)));
+    let chunks = [path, turtle([schema.to_owned()]), Chunk::default()];
+    let closure = close(&chunks, Duration::from_millis(80));
+    assert_exact(&closure, &chunks, "a delayed link");
+
+    let process =
+        |n| closure.header.layout.partition_of(format!("<http://example.org/n{n}>").as_bytes()) / WORKERS;
+    assert!((0..23).any(|n| process(n) + process(n + 1) == 1), "the path must cross the slow link");
+}
