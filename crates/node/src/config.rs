@@ -34,7 +34,7 @@ pub struct Config {
     pub gone_after: Duration,
     /// How long a file stays after it has ceased to be needed.
     pub collect_after: Duration,
-    /// The pause between two checks of all local files.
+    /// The least pause between two checks of all local files.
     pub scrub_every: Duration,
     /// Starts a run this long after the last one, if there is anything to do.
     pub run_every: Option<Duration>,

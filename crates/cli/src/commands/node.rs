@@ -66,7 +66,7 @@ pub struct Args {
     /// How long a file stays after it has ceased to be needed
     #[arg(long, env = "TESSERA_COLLECT_AFTER", value_name = "TIME", default_value = "10s", value_parser = parse_duration)]
     collect_after: Duration,
-    /// The pause between two checks of all files on the disk
+    /// The least pause between two checks of all files on the disk
     #[arg(long, env = "TESSERA_SCRUB_EVERY", value_name = "TIME", default_value = "1m", value_parser = parse_duration)]
     scrub_every: Duration,
     /// What to log: a level, or filters such as `info,tessera_node=debug`

@@ -2,15 +2,18 @@
 //! A bad file is set aside, and repair does the rest.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::Node;
 
-/// A small share of one disk, and still 100 GB in an hour.
+/// A small share of one disk.
 const BYTES_PER_SECOND: f64 = 32e6;
+/// However much there is to read, the pause is this many times as long as the pass: 100 GB in nine hours.
+const PAUSE_OVER_PASS: u32 = 9;
 
 pub(super) async fn keep_scrubbing(node: Arc<Node>) {
     loop {
+        let started = Instant::now();
         let listed = node.files.on_disk(|store| Ok(store.list()?)).await;
         for id in listed.unwrap_or_default() {
             // Slows to a crawl during a run, which has better uses for the disk.
@@ -22,6 +25,6 @@ pub(super) async fn keep_scrubbing(node: Arc<Node>) {
                 tokio::time::sleep(Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND)).await;
             }
         }
-        tokio::time::sleep(node.config.scrub_every).await;
+        tokio::time::sleep(node.config.scrub_every.max(PAUSE_OVER_PASS * started.elapsed())).await;
     }
 }

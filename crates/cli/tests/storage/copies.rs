@@ -1,0 +1,145 @@
+//! Copies stay at full strength, with no operator, whatever happens to machines and disks.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use tessera_testkit::cluster::{Cluster, Signal, retried, wait_until};
+
+use crate::{TESSERA, await_three_copies, copies_on_disk, lines, save_batches};
+
+#[test]
+fn five_nodes_take_batches_without_one_and_restore_its_copies() {
+    let mut cluster = Cluster::start(TESSERA, 5);
+    save_batches(&cluster, "before", 20);
+    assert!((0..5).all(|node| (1..20).contains(&cluster.files(node).len())), "the chunks are spread");
+    cluster.signal(4, Signal::STOP);
+    save_batches(&cluster, "paused", 10);
+    cluster.kill(4);
+    save_batches(&cluster, "dead", 10);
+    await_three_copies(&cluster, 40);
+
+    // It returns with copies that others have taken over.
+    cluster.start_all();
+    cluster.wait_ready();
+    await_three_copies(&cluster, 40);
+}
+
+#[test]
+fn three_nodes_refuse_batches_without_one() {
+    let mut cluster = Cluster::start(TESSERA, 3);
+    save_batches(&cluster, "before", 1);
+    cluster.kill(2);
+    wait_until("the loss is noticed", || {
+        let answer = cluster.put_batch(0, "short", lines(0..10));
+        assert_eq!(answer.status, 503, "{answer:?}");
+        assert!(answer.headers.contains_key("retry-after"));
+        cluster.status(0)["under_replicated"] == 1
+    });
+    assert_eq!(retried(|| cluster.put_batch(1, "before-0", lines(0..10))).status, 200);
+    cluster.start_all();
+    assert_eq!(retried(|| cluster.put_batch(0, "short", lines(0..10))).status, 201);
+    await_three_copies(&cluster, 2);
+}
+
+#[test]
+fn damaged_and_deleted_files_are_repaired() {
+    let cluster = Cluster::start(TESSERA, 3);
+    save_batches(&cluster, "batch", 3);
+    await_three_copies(&cluster, 3);
+    let sound = copies_on_disk(&cluster);
+    let damages: [fn(&Path); 3] = [
+        |path| {
+            let mut stored = fs::read(path).unwrap();
+            stored[20] ^= 4;
+            fs::write(path, stored).unwrap();
+        },
+        |path| fs::File::options().write(true).open(path).unwrap().set_len(30).unwrap(),
+        |path| fs::remove_file(path).unwrap(),
+    ];
+    // Two of the three copies of each file.
+    for (kind, name) in sound.keys().enumerate() {
+        for node in [kind, (kind + 1) % 3] {
+            damages[kind](&cluster.data(node).join("files").join(name));
+        }
+    }
+    wait_until("all is as it was", || copies_on_disk(&cluster) == sound);
+    await_three_copies(&cluster, 3);
+}
+
+#[test]
+fn a_last_copy_that_an_operator_puts_back_is_taken_up() {
+    let cluster = Cluster::start(TESSERA, 1);
+    save_batches(&cluster, "batch", 1);
+    let path = cluster.files(0).remove(0);
+    let backup = cluster.directory().join("backup");
+    fs::rename(&path, &backup).unwrap();
+    wait_until("the loss is noticed", || cluster.status(0)["under_replicated"] == 1);
+    fs::rename(&backup, &path).unwrap();
+    wait_until("the file counts again", || cluster.status(0)["under_replicated"] == 0);
+}
+
+#[test]
+fn a_node_with_an_old_or_empty_disk_gets_its_copies_back() {
+    let mut cluster = Cluster::start(TESSERA, 3);
+    save_batches(&cluster, "old", 3);
+    cluster.kill(1);
+    let (disk, old_disk) = (cluster.data(1), cluster.directory().join("old"));
+    assert!(Command::new("cp").arg("-R").args([&disk, &old_disk]).status().unwrap().success());
+    cluster.start_all();
+    save_batches(&cluster, "new", 3);
+    for replacement in [Some(old_disk), None] {
+        cluster.kill(1);
+        fs::remove_dir_all(&disk).unwrap();
+        replacement.inspect(|old_disk| fs::rename(old_disk, &disk).unwrap());
+        cluster.start_all();
+        assert_eq!(retried(|| cluster.get(1, "/batches/new-2")).status, 200);
+        await_three_copies(&cluster, 6);
+    }
+}
+
+#[test]
+fn a_disk_that_fills_up_gives_a_retry_signal_until_there_is_room() {
+    let mut cluster = Cluster::stopped(TESSERA, 3);
+    let Some(_disk) = tessera_testkit::cluster::SmallDisk::mount(&cluster.data(2), "64m") else { return };
+    cluster.start_all();
+    cluster.init();
+    save_batches(&cluster, "before", 1);
+    let ballast = cluster.data(2).join("ballast");
+    fs::write(&ballast, vec![1; 64 << 20]).unwrap_err();
+    for node in 0..3 {
+        assert_eq!(cluster.put_batch(node, "squeezed", lines(0..10)).status, 503);
+    }
+    assert_eq!(retried(|| cluster.get(0, "/batches/squeezed")).status, 404);
+    fs::remove_file(ballast).unwrap();
+    assert_eq!(retried(|| cluster.put_batch(2, "squeezed", lines(0..10))).status, 201);
+    await_three_copies(&cluster, 2);
+}
+
+#[test]
+fn a_node_with_no_room_is_passed_over() {
+    let mut cluster = Cluster::stopped(TESSERA, 4);
+    cluster.start_node(0, &[("TESSERA_DISK_RESERVE", "1000TiB")]);
+    cluster.start_all();
+    cluster.init();
+    save_batches(&cluster, "batch", 10);
+    await_three_copies(&cluster, 10);
+    assert!(cluster.files(0).is_empty());
+}
+
+#[test]
+fn a_node_joins_and_another_is_drained_and_removed() {
+    let mut cluster = Cluster::start(TESSERA, 3);
+    save_batches(&cluster, "before", 5);
+    let leaving = cluster.address(1);
+    let refused = cluster.command(&["admin", "remove", &leaving]).output().unwrap();
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("only 2 machines"), "{refused:?}");
+    cluster.start_node(3, &[]);
+    cluster.wait_ready();
+    cluster.tessera(&["admin", "remove", &leaving]);
+    cluster.kill(1);
+    assert!(copies_on_disk(&cluster).values().all(|copies| copies.len() == 3));
+    save_batches(&cluster, "after", 5);
+    await_three_copies(&cluster, 10);
+    assert_eq!(cluster.status(3)["nodes"].as_array().unwrap().len(), 3);
+}

@@ -1,0 +1,109 @@
+//! Starting, configuring, watching and stopping nodes.
+
+use std::fs;
+use std::net::TcpStream;
+use std::process::{Child, Stdio};
+
+use rustix::process::{Pid, kill_process};
+use serde_json::json;
+use tessera_testkit::cluster::{Cluster, Signal, retried, wait_until};
+
+use crate::{TESSERA, await_three_copies, lines, save_batches};
+
+/// Stops a process even if the test fails.
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+#[test]
+fn nodes_serve_only_once_the_cluster_is_created() {
+    let mut cluster = Cluster::stopped(TESSERA, 2);
+    cluster.start_all();
+    assert_eq!(retried(|| cluster.get(0, "/healthz")).status, 200);
+    for path in ["/readyz", "/status", "/versions/latest", "/batches/a"] {
+        assert_eq!(cluster.get(0, path).status, 503, "{path}");
+    }
+    assert!(cluster.get(0, "/metrics").text.contains("\ntessera_ready 0\n"));
+    let init =
+        |body: &str| retried(|| cluster.send(1, "POST", "/admin/init", "application/json", body)).status;
+    let cases = [
+        (r#"{"nodes": 2, "rules": [{"name": "/etc/passwd"}]}"#, 400),
+        (r#"{"nodes": 2, "rules": [{"name": "mine.n3", "text": "{ oops"}]}"#, 400),
+        (r#"{"nodes": 2, "rules": [{"name": "rdfs"}]}"#, 200),
+        (r#"{"nodes": 2, "rules": [{"name": "rdfs"}]}"#, 200),
+        (r#"{"nodes": 2}"#, 409),
+    ];
+    for (body, status) in cases {
+        assert_eq!(init(body), status, "{body}");
+    }
+    let empty = json!({"version": 0, "batches": [], "withdrawn": [], "rules": ["rdfs"], "triples": 0});
+    assert_eq!(retried(|| cluster.get(0, "/versions/latest")).json(), empty);
+    assert_eq!(retried(|| cluster.get(1, "/versions/0")).json(), empty);
+    for (path, status) in [("/versions/1", 404), ("/versions/one", 400), ("/nowhere", 404)] {
+        assert_eq!(retried(|| cluster.get(0, path)).json()["status"], status, "{path}");
+    }
+    cluster.tessera(&["admin", "rules", "equality"]);
+    cluster.tessera(&["admin", "copies", "--batch", "1"]);
+    let status = cluster.status(1);
+    assert_eq!(
+        json!([status["rules"], status["batch_copies"], status["segment_copies"]]),
+        json!([["equality"], 1, 2])
+    );
+}
+
+#[test]
+fn batches_outlast_a_stop_of_everything() {
+    let mut cluster = Cluster::start(TESSERA, 3);
+    for (round, signal) in [Signal::TERM, Signal::KILL].into_iter().enumerate() {
+        save_batches(&cluster, &format!("round-{round}"), 2);
+        (0..3).for_each(|node| cluster.signal(node, signal));
+        for node in 0..3 {
+            assert_eq!(cluster.wait_for_exit(node).success(), signal == Signal::TERM);
+        }
+        cluster.start_all();
+        assert_eq!(cluster.status(2)["pending_batches"], 2 * round + 2);
+        await_three_copies(&cluster, 2 * round + 2);
+    }
+}
+
+#[test]
+fn up_starts_a_cluster_finds_it_again_and_leaves_no_process_behind() {
+    let cluster = Cluster::stopped(TESSERA, 3);
+    let port = cluster.address(0).replace("127.0.0.1:", "");
+    for (signal, status) in [(Signal::INT, 201), (Signal::TERM, 200), (Signal::KILL, 200)] {
+        let mut command = cluster.command(&["up", "--port", &port, "--data"]);
+        let mut up = Running(command.arg(cluster.directory()).stderr(Stdio::null()).spawn().unwrap());
+        assert_eq!(retried(|| cluster.put_batch(2, "a", lines(0..1))).status, status);
+        kill_process(Pid::from_child(&up.0), signal).unwrap();
+        assert_eq!(up.0.wait().unwrap().success(), signal != Signal::KILL);
+        wait_until("the nodes are gone", || {
+            (0..3).all(|node| TcpStream::connect(cluster.address(node)).is_err())
+        });
+    }
+}
+
+#[test]
+fn a_flag_wins_over_the_environment_and_that_over_the_file() {
+    let cluster = Cluster::stopped(TESSERA, 1);
+    let (file, address) = (cluster.directory().join("node.toml"), cluster.address(0));
+    let settings = format!(
+        "data = {:?}\nlisten = 'localhost:1'\nseeds = ['{address}']\nmachine = 'from-file'\nworkers = 7\nlog-json = true",
+        cluster.data(0)
+    );
+    fs::write(&file, settings).unwrap();
+    let mut command = cluster.command(&["node", "--listen", &address, "--config"]);
+    command.arg(&file).env("TESSERA_LISTEN", "localhost:2").env("TESSERA_WORKERS", "3");
+    let log = cluster.directory().join("node-0.log");
+    let _node = Running(command.stderr(fs::File::create(log).unwrap()).spawn().unwrap());
+    cluster.init();
+    let node = &cluster.status(0)["nodes"][0];
+    assert_eq!(json!([node["machine"], node["workers"]]), json!(["from-file", 3]));
+    assert!(cluster.log(0).starts_with('{'));
+
+    fs::write(&file, "wrokers = 7").unwrap();
+    assert_eq!(command.output().unwrap().status.code(), Some(2));
+}
