@@ -131,18 +131,20 @@ impl<'a> Evaluator<'a> {
         }
     }
 
-    fn optional(&self, plan: &Plan, mut rows: Vec<Row>, sink: Sink) -> Result<()> {
-        let mut extended = vec![false; rows.len()];
-        self.run(plan, numbered(&rows), &mut |mut found| {
-            for row in &mut found {
-                extended[row.origin] = true;
-                row.origin = rows[row.origin].origin;
-            }
-            sink(found)
-        })?;
-        let mut extended = extended.into_iter();
-        rows.retain(|_| extended.next() == Some(false));
-        sink(rows)
+    fn optional(&self, plan: &Plan, rows: Vec<Row>, sink: Sink) -> Result<()> {
+        self.batched(sink, |out| {
+            let mut extended = vec![false; rows.len()];
+            self.run(plan, numbered(&rows), &mut |found| {
+                found.into_iter().try_for_each(|row| {
+                    extended[row.origin] = true;
+                    out.push(Row { origin: rows[row.origin].origin, ..row })
+                })
+            })?;
+            rows.into_iter()
+                .zip(extended)
+                .filter(|(_, extended)| !extended)
+                .try_for_each(|(row, _)| out.push(row))
+        })
     }
 
     /// Lets `make` produce rows one by one, and passes them to `sink` in batches.

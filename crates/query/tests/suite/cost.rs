@@ -1,0 +1,87 @@
+//! What queries cost in round trips and bytes, which unlike time can be asserted.
+
+use std::{fmt::Write, sync::atomic::Ordering::Relaxed};
+
+use tessera_query::{Form, View};
+
+use crate::fixture::{LIMITS, Metered, ask, chunk};
+
+/// (query, lines of the answer, the first of them if it is known, most round trips, most kB of replies)
+type Case<'a> = (&'a str, usize, &'a str, usize, usize);
+
+fn check(shards: &std::sync::Arc<Metered>, cases: &[Case]) {
+    for &(query, lines, first, round_trips_max, kilobytes_max) in cases {
+        let answer = ask(&shards.reader(), View::Expanded, LIMITS, query).unwrap();
+        let (round_trips, kilobytes) =
+            (shards.round_trips.load(Relaxed), shards.reply_bytes.load(Relaxed) / 1000);
+        println!("{round_trips:3} round trips {kilobytes:5} kB  {query}");
+        assert_eq!(answer.len(), lines, "{query}");
+        assert!(answer[0].starts_with(first), "{query}: {}", answer[0]);
+        assert!(round_trips <= round_trips_max, "{query}: {round_trips} round trips");
+        assert!(kilobytes <= kilobytes_max, "{query}: {kilobytes} kB");
+    }
+}
+
+#[test]
+fn bindings_drive_the_look_ups_and_owners_do_the_counting() {
+    let mut text = String::new();
+    for n in 0..50_000 {
+        let (group, parent) = (n % 500, n / 10);
+        write!(text, ":n{n} a :Node ; :size {n} ; :name 'node {n}' ; :in :g{group} ; :under :n{parent} . ")
+            .unwrap();
+    }
+    (0..500).for_each(|group| write!(text, ":g{group} :name 'group {group}' . ").unwrap());
+    check(
+        &Metered::build(&[chunk(&text)], 8, 256),
+        &[
+            ("SELECT ?size ?name { :n7 :size ?size ; :name ?name }", 1, "7\t\"node 7\"", 4, 1),
+            ("SELECT ?name { ?n a :Node ; :in ?g ; :size 7 . ?g :name ?name }", 1, "\"group 7\"", 7, 1),
+            ("SELECT ?name { ?n :name ?name ; :in :g7 }", 100, "", 6, 10),
+            ("SELECT ?name { ?n :name ?name VALUES ?n { :n1 :n2 } }", 2, "", 5, 1),
+            ("SELECT ?name { ?n :name ?name FILTER(?n = :n3) }", 1, "\"node 3\"", 5, 1),
+            ("SELECT ?name { ?n :in :g7 OPTIONAL { ?child :under ?n ; :name ?name } }", 190, "", 8, 20),
+            ("SELECT ?n { ?n :in :g7 FILTER NOT EXISTS { ?child :under ?n } }", 90, "", 8, 10),
+            ("SELECT ?n { ?n :in :g7 MINUS { ?child :under ?n } }", 90, "", 8, 10),
+            ("SELECT ?up { :n49999 :under* ?up }", 6, "", 10, 1),
+            ("SELECT (COUNT(*) AS ?n) { ?down :under+ :n1 }", 1, "11110", 12, 400),
+            ("SELECT ?n { ?n a :Node } LIMIT 5", 5, "", 5, 1),
+            ("ASK { ?n a :Node ; :name ?name }", 1, "true", 4, 1),
+            ("SELECT (COUNT(?n) AS ?count) { ?n a :Node ; :size ?size }", 1, "50000", 8, 100),
+            ("SELECT ?g (COUNT(*) AS ?count) { ?n :in ?g } GROUP BY ?g", 500, "", 6, 100),
+            ("SELECT ?size { ?n :size ?size } ORDER BY DESC(?size) LIMIT 3", 3, "49999", 40, 5000),
+            ("SELECT ?n ?name { ?n :in ?g . ?g :name ?name }", 50_000, "", 60, 6000),
+        ],
+    );
+}
+
+#[test]
+fn a_giant_clique_is_counted_without_listing_its_pairs() {
+    let links: String = (1..50_000).map(|n| format!(":m{n} owl:sameAs :m{} . ", n / 2)).collect();
+    let shards = Metered::build(&[chunk(&(links + ":m9 :mass 3 . :x :binds :m77 ."))], 8, 256);
+    check(
+        &shards,
+        &[
+            ("SELECT (COUNT(*) AS ?n) { ?a owl:sameAs ?b }", 1, "2500000000", 12, 4000),
+            ("SELECT (COUNT(*) AS ?n) { ?s ?p ?o }", 1, "2500100000", 12, 4000),
+            ("SELECT (COUNT(DISTINCT *) AS ?n) { ?a owl:sameAs ?b }", 1, "2500000000", 12, 4000),
+            ("SELECT (SUM(?mass) AS ?n) { ?a owl:sameAs ?b . ?b :mass ?mass }", 1, "7500000000", 14, 4000),
+            ("SELECT ?mass { :m12345 :mass ?mass }", 1, "3", 3, 1),
+            ("SELECT ?a ?b { ?a owl:sameAs ?b } LIMIT 2", 2, "", 12, 4000),
+            ("SELECT ?b { :x :binds ?b FILTER STRENDS(STR(?b), '4999') }", 5, "", 12, 4000),
+        ],
+    );
+    assert_eq!(shards.reader().count(Form::Expanded, 2).unwrap(), 2_500_100_000);
+    assert_eq!(shards.reader().count(Form::Canonical, 2).unwrap(), 50_002);
+}
+
+#[test]
+fn a_hub_subject_is_read_in_pages_without_loss() {
+    let text: String = (0..100_000).map(|n| format!(":hub :has :v{n} . ")).collect();
+    check(
+        &Metered::build(&[chunk(&(text + ":hub a :Panel ."))], 3, 256),
+        &[
+            ("SELECT DISTINCT ?v { ?hub a :Panel ; :has ?v }", 100_000, "", 60, 8000),
+            ("SELECT (COUNT(*) AS ?n) { :hub ?p ?v }", 1, "100001", 60, 4000),
+        ],
+    );
+}

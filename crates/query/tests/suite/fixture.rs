@@ -1,0 +1,80 @@
+//! Builds closures and asks them questions.
+
+use std::sync::{
+    Arc, Mutex,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+use tessera_engine::Tuning;
+use tessera_query::{
+    Closure, Error, LocalShards, Reply, Request, Shards, View,
+    sparql::{Limits, Query, Shape},
+};
+use tessera_rdf::{Chunk, Format, parse_document};
+use tessera_rules::{RuleFile, RuleSet};
+
+pub const PREFIXES: &str = "PREFIX : <http://e/> PREFIX owl: <http://www.w3.org/2002/07/owl#> \
+    PREFIX xsd: <http://www.w3.org/2001/XMLSchema#> ";
+
+pub fn equality() -> RuleSet {
+    RuleSet::parse(&RuleFile::resolve_all(&["equality".to_owned()]).unwrap()).unwrap()
+}
+
+pub fn chunk(turtle: &str) -> Chunk {
+    parse_document(&format!("{PREFIXES}{turtle}"), Format::Turtle).unwrap()
+}
+
+/// Partitions that send everything through the wire format, and count it.
+pub struct Metered {
+    local: LocalShards,
+    pub round_trips: AtomicUsize,
+    pub reply_bytes: AtomicUsize,
+}
+
+impl Shards for Metered {
+    fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error> {
+        let requests = postcard::from_bytes(&postcard::to_stdvec(&requests).unwrap()).unwrap();
+        let replies = postcard::to_stdvec(&self.local.ask(requests)?).unwrap();
+        self.round_trips.fetch_add(1, Relaxed);
+        self.reply_bytes.fetch_add(replies.len(), Relaxed);
+        Ok(postcard::from_bytes(&replies).unwrap())
+    }
+}
+
+impl Metered {
+    /// The closure of `nights` under equality, each night extending the last.
+    pub fn build(nights: &[Chunk], partitions: usize, hub_entries_min: usize) -> Arc<Self> {
+        let mut closure = tessera_engine::Closure::empty(partitions);
+        for night in nights {
+            let (input, tuning) =
+                (Mutex::new(Some(night.clone())), Tuning { hub_entries_min, ..Tuning::default() });
+            closure = closure
+                .extend(&equality(), 1, tuning, || Ok(input.lock().unwrap().take()), |_, _, _| {})
+                .unwrap();
+        }
+        let local = LocalShards { layout: closure.header.layout, partitions: closure.partitions };
+        Arc::new(Self { local, round_trips: 0.into(), reply_bytes: 0.into() })
+    }
+
+    /// A reader that has nothing cached.
+    pub fn reader(self: &Arc<Self>) -> Closure {
+        self.round_trips.store(0, Relaxed);
+        self.reply_bytes.store(0, Relaxed);
+        Closure::new(self.local.layout.clone(), self.clone())
+    }
+}
+
+pub const LIMITS: Limits = Limits { memory_bytes: 64 << 20, proceed: &|| Ok(()) };
+
+/// The lines of the answer in TSV, without the heading, or in N-Triples.
+pub fn ask(closure: &Closure, view: View, limits: Limits, query: &str) -> Result<Vec<String>, Error> {
+    let choose = |shape: Shape| {
+        let wanted = ["text/tab-separated-values", "application/n-triples"];
+        Ok::<_, Error>(shape.formats().iter().find(|(name, _)| wanted.contains(name)).unwrap().1)
+    };
+    let mut out = Vec::new();
+    Query { text: &format!("{PREFIXES}{query}"), base_iri: None, view }
+        .answer(closure, limits, choose, &mut out)?;
+    let heading = usize::from(query.starts_with("SELECT"));
+    Ok(String::from_utf8(out).unwrap().lines().skip(heading).map(str::to_owned).collect())
+}

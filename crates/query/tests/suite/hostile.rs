@@ -1,0 +1,92 @@
+//! Queries that would take a careless server down, and corners that the random ones do not reach.
+
+use std::cell::Cell;
+
+use tessera_query::{Error, View, sparql::Limits};
+
+use crate::fixture::{LIMITS, Metered, ask, chunk};
+
+fn nested(open: &str, core: &str, close: &str, depth: usize) -> String {
+    format!("{}{core}{}", open.repeat(depth), close.repeat(depth))
+}
+
+#[test]
+fn every_query_ends_in_an_answer_or_a_reason() {
+    let text: String = (0..300).map(|n| format!(":s{n} :p {n} . ")).collect();
+    let closure = Metered::build(&[chunk(&text)], 2, 256).reader();
+    let filter = |test: String| format!("ASK {{ FILTER({test}) }}");
+    let doubling: String = (0..40).map(|n| format!("BIND(CONCAT(?v{n}, ?v{n}) AS ?v{})", n + 1)).collect();
+    let product = "{ ?a :p ?b . ?c :p ?d . ?e :p ?f . ?g :p ?h }";
+    let cases = [
+        (filter(nested("(", "1", ")", 50)), "true"),
+        (filter(nested("(", "1", ")", 100_000)), "nests too deeply"),
+        (filter(nested("!(", "1", ")", 40)), "nests too deeply"),
+        (filter(nested("REGEX(", "1", ", 1)", 40)), "nests too deeply"),
+        (filter(nested("(", "1", " IN (true, 1, 2))", 50)), "true"),
+        (filter(format!("1<{}&&2>1", nested("(", "2", ")", 100_000))), "put a space"),
+        (filter(format!("1<'>'||{}", nested("(", "2", ")", 100_000))), "put a space"),
+        (filter(format!("'{}' != '#'", "(".repeat(1000))), "true"),
+        (filter(format!("{}1", "!".repeat(49_000))), "error at"),
+        (filter(format!("1{}", "+1".repeat(49_000))), "too many parts"),
+        (filter(format!("1<1{}&&2>1", "+1".repeat(400_000))), "too many parts"),
+        (filter(format!("1{} = 901", "+1".repeat(900))), "true"),
+        (filter(format!("7 IN (0{})", ", 7".repeat(50_000))), "true"),
+        (
+            filter(nested("REPLACE(", "'aaaaaaaa'", ", 'a', 'aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa')", 9)),
+            "MiB of memory",
+        ),
+        (format!("ASK {{ BIND('a' AS ?v0) {doubling} }}"), "MiB of memory"),
+        (format!("ASK {{ {} }}", "OPTIONAL { :s1 :p ?o } ".repeat(900)), "true"),
+        (format!("ASK {{ {} }}", "{}UNION".repeat(49_000) + "{}"), "too many parts"),
+        (format!("ASK {{ ?s :p ({}) }}", "1 ".repeat(100_000)), "too many parts"),
+        (format!("ASK {{ ?s :p{} ?o }}", "/:p".repeat(49_000)), "too many parts"),
+        (format!("ASK {{ ?s (:p{})* ?o }}", "|:p".repeat(400)), "true"),
+        (format!("ASK {{ {} }}", " ".repeat(2 << 20)), "longer than"),
+        (format!("SELECT * {product} ORDER BY ?a"), "MiB of memory"),
+        (format!("SELECT DISTINCT ?b ?d ?f ?h {product} OFFSET 1000000000"), "MiB of memory"),
+        (format!("SELECT (GROUP_CONCAT(?b) AS ?all) {product}"), "MiB of memory"),
+        (format!("SELECT * {product} OFFSET 1000000000"), "cancelled"),
+        ("SELECT * { SERVICE <http://e/> { ?s ?p ?o } }".to_owned(), "SERVICE is not supported"),
+        ("SELECT * { GRAPH ?g { ?s ?p ?o } }".to_owned(), "no named graphs"),
+        ("INSERT DATA { :a :b :c }".to_owned(), "PUT /batches"),
+        (filter(":unknown(1)".to_owned()), "not supported"),
+    ];
+    for (query, expected) in cases {
+        let chances = Cell::new(0);
+        let proceed =
+            || if chances.replace(chances.get() + 1) < 20_000 { Ok(()) } else { Err(Error::Cancelled) };
+        let limits = Limits { memory_bytes: 16 << 20, proceed: &proceed };
+        let outcome = ask(&closure, View::Expanded, limits, &query)
+            .map_or_else(|error| error.to_string(), |lines| lines.concat());
+        assert!(outcome.contains(expected), "{query:.80}: {outcome:.200}");
+    }
+}
+
+#[test]
+fn literals_keep_their_form_and_sort_whatever_their_types() {
+    let text = ":a :n '01'^^xsd:integer ; :small '2'^^xsd:int ; owl:sameAs :b ; :knows _:x . _:x :n 5 .
+        :c :mixed 10, 9.5, 1e0, '5', 'z'@en, true, 'x'^^xsd:integer, '2020-01-01T00:00:00Z'^^xsd:dateTime, :iri .";
+    let closure = Metered::build(&[chunk(text)], 2, 256).reader();
+    let cases = [
+        ("SELECT ?n (STR(?n) AS ?text) (?n + 0 AS ?value) { :a :n ?n }", "01\t\"01\"\t1"),
+        ("ASK { :a :n 1 }", "false"),
+        ("ASK { :a :n ?n FILTER(?n = 1 && !sameTerm(?n, 1)) }", "true"),
+        ("ASK { :a :small ?n FILTER(DATATYPE(?n) = xsd:int) }", "true"),
+        (
+            "SELECT (STR(?m) AS ?s) { :c :mixed ?m } ORDER BY ?m",
+            r#""http://e/iri" "1e0" "9.5" "10" "true" "2020-01-01T00:00:00Z" "5" "x" "z""#,
+        ),
+        ("SELECT (COUNT(DISTINCT ?id) AS ?n) { :a owl:sameAs ?x BIND(STRUUID() AS ?id) }", "2"),
+        ("SELECT (COUNT(*) AS ?n) { :a :n|:n ?x }", "2"),
+        ("SELECT (COUNT(*) AS ?n) { :a !owl:sameAs ?x }", "3"),
+        ("DESCRIBE ?x { :b :knows ?x }", "<http://e/n> \"5\"^^<http://www.w3.org/2001/XMLSchema#integer> ."),
+    ];
+    for (query, expected) in cases {
+        let answer = ask(&closure, View::Expanded, LIMITS, query).unwrap().join(" ");
+        assert_eq!(
+            answer.split_once(' ').filter(|_| answer.starts_with("_:")).map_or(&*answer, |it| it.1),
+            expected,
+            "{query}"
+        );
+    }
+}

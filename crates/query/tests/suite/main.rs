@@ -1,0 +1,7 @@
+//! Reads closures that the engine has built, all in one process.
+
+mod cost;
+mod fixture;
+mod hostile;
+mod random;
+mod random_query;

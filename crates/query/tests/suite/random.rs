@@ -1,0 +1,107 @@
+//! Random queries and exports over random graphs with cliques, against plain evaluation over the graphs that the
+//! reference reasoner writes out.
+
+use oxrdf::{Dataset, GraphName};
+use sparesults::{QueryResultsFormat, QueryResultsSerializer};
+use spareval::{QueryEvaluator, QueryResults};
+use spargebra::SparqlParser;
+use tessera_query::{Closure, Form, View};
+use tessera_rdf::Chunk;
+
+use crate::{
+    fixture::{LIMITS, Metered, PREFIXES, ask, chunk, equality},
+    random_query::{ANCHORS, Draw},
+};
+
+#[test]
+fn answers_are_those_of_the_plain_graph() {
+    (0..150).for_each(check);
+}
+
+#[test]
+#[ignore = "takes a minute"]
+fn many_more_answers_are_those_of_the_plain_graph() {
+    (150..5000).for_each(check);
+}
+
+fn check(seed: u64) {
+    let mut draw = Draw(fastrand::Rng::with_seed(seed));
+    let texts = [draw.triples() + ANCHORS, draw.triples(), draw.triples()];
+    let nights = texts.each_ref().map(|text| chunk(text));
+    let closure = Metered::build(&nights, draw.0.usize(1..6), if draw.0.bool() { 2 } else { 1000 }).reader();
+    let graphs = check_exports(&closure, &nights, &format!("seed {seed}: {texts:?}"));
+    for (view, queries, lines) in graphs {
+        let quads = oxttl::NTriplesParser::new()
+            .for_slice(&lines)
+            .map(|it| it.unwrap().in_graph(GraphName::DefaultGraph));
+        let dataset: Dataset = quads.collect();
+        for query in (0..queries).map(|_| draw.query()) {
+            let Some(mut expected) = plainly(&dataset, &query) else { continue };
+            let mut found =
+                ask(&closure, view, LIMITS, &query).unwrap_or_else(|error| panic!("{query}: {error}"));
+            expected.sort();
+            found.sort();
+            assert_eq!(found, expected, "seed {seed}, {view:?}: {query}\nover {texts:?}");
+        }
+    }
+}
+
+/// Returns each view, how many queries to ask of it, and its graph.
+fn check_exports(closure: &Closure, nights: &[Chunk], case: &str) -> [(View, usize, String); 3] {
+    let reference = tessera_reference::Closure::of(&equality(), nights);
+    assert_eq!(closure.fingerprint(&closure.all_partitions(), 2).unwrap(), reference.fingerprint(), "{case}");
+    let forms = [
+        (Form::Expanded, tessera_reference::Form::Expanded),
+        (Form::Canonical, tessera_reference::Form::Canonical),
+    ];
+    let [expanded, canonical] = forms.map(|(form, reference_form)| {
+        let mut out = Vec::new();
+        let count = closure.export(form, 2, &mut out).unwrap();
+        let text = String::from_utf8(out).unwrap();
+        // Which member stands for a clique of blank nodes is free.
+        let comparable = |lines: Vec<&str>| {
+            let free = |line: &str| {
+                if form == Form::Canonical { line.replace("_n ", "_m ") } else { line.to_owned() }
+            };
+            let mut lines: Vec<String> = lines.into_iter().map(free).collect();
+            lines.sort();
+            lines
+        };
+        let expected = reference.sorted_lines(reference_form);
+        assert_eq!(
+            comparable(text.lines().collect()),
+            comparable(expected.iter().map(|line| line.trim_end()).collect()),
+            "{case}"
+        );
+        assert_eq!([count, closure.count(form, 2).unwrap()], [expected.len() as u64; 2], "{case}");
+        text
+    });
+    let line = |triple: [&[u8]; 3]| String::from_utf8(triple.join(&b' ')).unwrap() + " .\n";
+    let asserted = nights.iter().flat_map(Chunk::iter).map(line).collect();
+    [(View::Expanded, 30, expanded), (View::Canonical, 8, canonical), (View::Asserted, 8, asserted)]
+}
+
+/// The answer by `spareval` alone, unless the query is invalid or the answer huge.
+fn plainly(dataset: &Dataset, query: &str) -> Option<Vec<String>> {
+    let query = SparqlParser::new().parse_query(&format!("{PREFIXES}{query}")).ok()?;
+    let lines: Vec<String> = match QueryEvaluator::new()
+        .without_optimizations()
+        .prepare(&query)
+        .execute(dataset)
+        .unwrap()
+    {
+        QueryResults::Boolean(holds) => vec![holds.to_string()],
+        QueryResults::Graph(triples) => {
+            let lines = triples.map(|triple| format!("{} .", triple.unwrap()));
+            lines.collect::<std::collections::BTreeSet<_>>().into_iter().collect()
+        }
+        QueryResults::Solutions(solutions) => {
+            let serializer = QueryResultsSerializer::from_format(QueryResultsFormat::Tsv);
+            let mut writer =
+                serializer.serialize_solutions_to_writer(Vec::new(), solutions.variables().to_vec()).unwrap();
+            solutions.take(20_001).for_each(|solution| writer.serialize(&solution.unwrap()).unwrap());
+            String::from_utf8(writer.finish().unwrap()).unwrap().lines().skip(1).map(str::to_owned).collect()
+        }
+    };
+    (lines.len() <= 20_000).then_some(lines)
+}
