@@ -96,7 +96,7 @@ impl Worker<'_> {
                 .map(|end| distinct.intern(&lines[mem::replace(&mut start, end + 1)..end]));
             requests.push((from, positions.collect::<Vec<u32>>()));
         }
-        let numbered = self.number_terms(partition, distinct.into_terms());
+        let numbered = self.number_terms(partition, distinct.terms());
         for (from, positions) in requests {
             let mut words = Vec::with_capacity(positions.len());
             for position in positions {
@@ -111,13 +111,13 @@ impl Worker<'_> {
     }
 
     /// Looks up distinct terms, and gives those that are new the next sequence numbers.
-    fn number_terms(&mut self, partition: usize, terms: Terms) -> Vec<Numbered> {
+    fn number_terms(&mut self, partition: usize, terms: &Terms) -> Vec<Numbered> {
         let stored = &self.partitions[partition].stored;
-        let known = stored.ids(&terms);
+        let known = stored.ids(terms);
         let mut representatives =
             stored.representatives(&known.iter().flatten().copied().collect::<Vec<_>>()).into_iter();
-        let (first_sequence, mut new_terms) = (stored.term_count(), Terms::default());
-        let number = |(term, known): (&[u8], Option<Id>)| match known {
+        let (first_sequence, mut new_terms) = (stored.term_count(), Vec::new());
+        let number = |(term, known): (_, Option<Id>)| match known {
             Some(id) => (id, representatives.next().expect("one for each known term")),
             None => {
                 let id = Id::new(Kind::of(term), stored.index, first_sequence + new_terms.len() as u32);
@@ -126,7 +126,6 @@ impl Worker<'_> {
             }
         };
         let numbered = terms.iter().zip(known).map(number).collect();
-        drop(terms);
         let mut dictionary = Dictionary::new(first_sequence, &new_terms, self.job.tuning.compress_terms);
         self.fit(dictionary.memory_bytes(), |scratch| dictionary.spill(scratch));
         self.partitions[partition].new_terms = dictionary;

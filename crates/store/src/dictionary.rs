@@ -6,7 +6,7 @@
 use std::{borrow::Cow, cell::RefCell, ops::Range, path::Path};
 
 use serde::{Deserialize, Serialize};
-use tessera_rdf::{Terms, term_hash};
+use tessera_rdf::term_hash;
 
 use crate::{Entry, Error, Id, Reader, Run, RunWriter, Span, blocks::Blocks};
 
@@ -42,7 +42,7 @@ pub(crate) fn index_span(term: &[u8]) -> Span {
 
 impl Dictionary {
     /// Numbers `terms` from `first_sequence`. Compressing pays only if the text is to leave memory.
-    pub fn new(first_sequence: u32, terms: &Terms, compress: bool) -> Self {
+    pub fn new(first_sequence: u32, terms: &[&[u8]], compress: bool) -> Self {
         let sequences = first_sequence..first_sequence + terms.len() as u32;
         let mut dictionary = Self { sequences: sequences.clone(), ..Self::default() };
         let mut compressor =

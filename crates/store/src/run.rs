@@ -3,7 +3,7 @@
 //! A block holds up to 256 entries of one predicate. Each entry is a record of fixed width: its key, value
 //! and flags, each as the distance from the block's least, without the low bits that all of them share.
 
-use std::{borrow::Cow, path::Path};
+use std::{borrow::Cow, hint::select_unpredictable, path::Path};
 
 use serde::{Deserialize, Serialize};
 
@@ -122,35 +122,42 @@ impl RunWriter {
 
     fn close_block(&mut self) {
         let first = self.pending[0].columns();
-        let (mut least, mut most, mut varying) = (first, first, [0; 3]);
-        let mut weight_through = self.run.headers.last().map_or(0, |header| header.weight_through);
+        let (mut least, mut most, mut varying, mut amendments, mut live) = (first, first, [0; 3], 0, 0);
         for entry in &self.pending {
-            for (column, field) in entry.columns().into_iter().enumerate() {
-                least[column] = least[column].min(field);
-                most[column] = most[column].max(field);
-                varying[column] |= field ^ first[column];
+            let fields = entry.columns();
+            for column in 0..3 {
+                least[column] = least[column].min(fields[column]);
+                most[column] = most[column].max(fields[column]);
+                varying[column] |= fields[column] ^ first[column];
             }
-            weight_through += entry.weight();
-            self.run.amendments += u64::from(entry.flags().has(Flags::AMENDS));
+            live += i64::from(entry.is_live());
+            amendments += i64::from(entry.flags().has(Flags::AMENDS));
         }
+        self.run.amendments += amendments as u64;
+        let weight_through =
+            self.run.headers.last().map_or(0, |header| header.weight_through) + live - amendments;
         let shifts = varying.map(|bits| (bits.trailing_zeros() % u64::BITS) as u8);
         let widths =
             [0, 1, 2].map(|c| (u64::BITS - ((most[c] - least[c]) >> shifts[c]).leading_zeros()) as u8);
 
-        // Each field is written as a whole word, of which the next overwrites all that was not needed.
+        // Bits are written a whole word at a time, and the next word overwrites all that were not needed.
         let record_bits: usize = widths.iter().map(|&width| usize::from(width)).sum();
         self.packed.clear();
         self.packed.resize((record_bits * self.pending.len()).div_ceil(8) + PADDING_BYTES, 0);
-        let (mut at, mut word, mut filled) = (0, 0_u64, 0_u8);
+        let (packed, mut at, mut word, mut filled) = (&mut self.packed[..], 0, 0_u64, 0_u8);
+        let mut write = |bits: u64, width: u8| {
+            word |= bits << filled;
+            filled += width;
+            packed[at..at + 8].copy_from_slice(&word.to_le_bytes());
+            at += usize::from(filled / 8);
+            word >>= filled & !7;
+            filled %= 8;
+        };
         for entry in &self.pending {
-            for (column, field) in entry.columns().into_iter().enumerate() {
-                word |= (field - least[column]) >> shifts[column] << filled;
-                filled += widths[column];
-                self.packed[at..at + 8].copy_from_slice(&word.to_le_bytes());
-                at += usize::from(filled / 8);
-                word >>= filled & !7;
-                filled %= 8;
-            }
+            let fields = entry.columns();
+            let packed = |column: usize| (fields[column] - least[column]) >> shifts[column];
+            write(packed(0), widths[0]);
+            write(packed(1) | packed(2) << widths[1], widths[1] + widths[2]);
         }
 
         let (value_base, flags_base, entries) = (least[1], least[2] as u8, self.pending.len() as u16);
@@ -193,13 +200,29 @@ impl<'a> Block<'a> {
     }
 
     #[inline(always)]
+    fn field(&self, index: usize, column: usize) -> u64 {
+        let bit = index * self.record_bits + self.offsets[column];
+        let word = u64::from_le_bytes(self.bytes[bit / 8..bit / 8 + 8].try_into().expect("eight bytes"));
+        self.bases[column] + ((word >> (bit % 8) & self.masks[column]) << self.shifts[column])
+    }
+
+    #[inline(always)]
     fn entry(&self, index: usize) -> Entry {
-        let field = |column: usize| {
-            let bit = index * self.record_bits + self.offsets[column];
-            let word = u64::from_le_bytes(self.bytes[bit / 8..bit / 8 + 8].try_into().expect("eight bytes"));
-            self.bases[column] + ((word >> (bit % 8) & self.masks[column]) << self.shifts[column])
-        };
-        Entry::from_columns(self.predicate, [field(0), field(1), field(2)])
+        Entry::from_columns(
+            self.predicate,
+            [self.field(index, 0), self.field(index, 1), self.field(index, 2)],
+        )
+    }
+
+    /// The first entry from `from` on that is at or after the bare `target`, which is not before the block.
+    #[inline]
+    fn find(&self, from: usize, target: Entry) -> usize {
+        if target.predicate() != self.predicate {
+            return self.entries;
+        }
+        let [key, value, _] = target.columns();
+        let first = gallop(from, self.entries, |index| self.field(index, 0) < key);
+        gallop(first, self.entries, |index| self.field(index, 0) == key && self.field(index, 1) < value)
     }
 }
 
@@ -213,9 +236,8 @@ fn gallop(mut from: usize, to: usize, below: impl Fn(usize) -> bool) -> usize {
     }
     while step > 1 {
         step /= 2;
-        if from + step <= to && below(from + step - 1) {
-            from += step;
-        }
+        let further = (from + step).min(to);
+        from = select_unpredictable(below(further - 1), further, from);
     }
     from
 }
@@ -260,7 +282,7 @@ impl<'a> Cursor<'a> {
         if begun != self.blocks_begun {
             self.enter(begun);
         }
-        self.index = gallop(self.index, self.block.entries, |index| self.block.entry(index) < target);
+        self.index = self.block.find(self.index, target);
         self.floor = target;
         self.find_head();
     }
@@ -288,8 +310,14 @@ impl<'a> Cursor<'a> {
                 self.enter(self.blocks_begun + 1);
                 self.find_head();
             }
-            take(self.head);
-            self.index += 1;
+            // Where the next block starts before `end`, all the rest of this one is wanted.
+            if self.horizon(0) <= end {
+                (self.index..self.block.entries).for_each(|index| take(self.block.entry(index)));
+                self.index = self.block.entries;
+            } else {
+                take(self.head);
+                self.index += 1;
+            }
             self.find_head();
         }
         self.floor = self.floor.max(end);

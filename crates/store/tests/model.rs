@@ -88,7 +88,7 @@ fn terms(numbers: std::ops::Range<u32>) -> Terms {
 
 fn with_terms(first: u32, count: u32, compress: bool) -> Segment {
     Segment {
-        dictionary: Dictionary::new(first, &terms(first..first + count), compress),
+        dictionary: Dictionary::new(first, &Vec::from_iter(terms(first..first + count).iter()), compress),
         ..Segment::default()
     }
 }

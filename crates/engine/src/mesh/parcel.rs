@@ -78,7 +78,7 @@ pub(crate) enum Packing {
 
 impl Body {
     pub fn from_words(words: impl IntoIterator<Item = u64>) -> Self {
-        Self::Bytes(words.into_iter().flat_map(u64::to_le_bytes).collect())
+        Self::Bytes(words.into_iter().map(u64::to_le_bytes).collect::<Vec<_>>().into_flattened())
     }
 
     pub fn bytes(&self) -> usize {
@@ -111,6 +111,7 @@ impl Body {
 
     pub fn append_entries_to(self, all: &mut Vec<Entry>) {
         match self {
+            Self::Entries(entries) if all.is_empty() => *all = entries,
             Self::Entries(entries) => all.extend(entries),
             Self::Packed(Packing::Run, bytes) => {
                 let run = Run::from_bytes(&bytes).expect("a run as it was packed");
