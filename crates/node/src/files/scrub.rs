@@ -2,7 +2,7 @@
 //! A bad file is set aside, and repair does the rest.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use crate::Node;
 
@@ -13,7 +13,7 @@ const PAUSE_OVER_PASS: u32 = 9;
 
 pub(super) async fn keep_scrubbing(node: Arc<Node>) {
     loop {
-        let started = Instant::now();
+        let mut pass = Duration::ZERO;
         let listed = node.files.on_disk(|store| Ok(store.list()?)).await;
         for id in listed.unwrap_or_default() {
             // Slows to a crawl during a run, which has better uses for the disk.
@@ -22,9 +22,11 @@ pub(super) async fn keep_scrubbing(node: Arc<Node>) {
             let _ = tokio::time::timeout(Duration::from_secs(1), idle).await;
             if let Ok(bytes) = node.files.on_disk(move |store| store.verify(id)).await {
                 node.counters.scrubbed_bytes.add(bytes);
-                tokio::time::sleep(Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND)).await;
+                let share = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND);
+                pass += share;
+                tokio::time::sleep(share).await;
             }
         }
-        tokio::time::sleep(node.config.scrub_every.max(PAUSE_OVER_PASS * started.elapsed())).await;
+        tokio::time::sleep(node.config.scrub_every.max(PAUSE_OVER_PASS * pass)).await;
     }
 }
