@@ -12,6 +12,7 @@ pub mod http;
 mod ingest;
 mod life;
 mod node;
+pub mod read;
 
 pub use config::{Config, TlsFiles};
 pub use life::run_until;

@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::counters::Counters;
 use crate::files::{self, FileStore, Files};
-use crate::{Config, Node, data_directory, http, ingest};
+use crate::{Config, Node, data_directory, http, ingest, read};
 
 /// How long the requests under way may take to finish when the node is told to stop.
 const FAREWELL_TIME_MAX: Duration = Duration::from_secs(3);
@@ -30,7 +30,8 @@ pub async fn run_until(config: Config, stop: impl Future<Output = ()>) -> anyhow
 
     let node = assemble(config, Network::new(secret.as_ref())).await?;
     files::start(&node);
-    let routes = http::routes().merge(ingest::routes(&node));
+    read::start(&node);
+    let routes = http::routes().merge(ingest::routes(&node)).merge(read::routes());
     node.spawn("peers", node.network.clone().serve(peers));
 
     let closing = CancellationToken::new();
@@ -64,7 +65,8 @@ async fn assemble(config: Config, network: Network) -> anyhow::Result<Arc<Node>>
     };
     let consensus = Consensus::start(membership, network.clone()).await?;
     let (counters, stopped) = (Counters::default(), CancellationToken::new());
-    Ok(Arc::new(Node { config, network, consensus, files, counters, stopped }))
+    let reads = read::Reads::new(&config);
+    Ok(Arc::new(Node { config, reads, network, consensus, files, counters, stopped }))
 }
 
 async fn listen(address: &str) -> anyhow::Result<TcpListener> {

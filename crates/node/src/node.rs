@@ -13,6 +13,7 @@ use crate::Config;
 use crate::counters::Counters;
 use crate::files::{FileError, Files};
 use crate::http::Problem;
+use crate::read::Reads;
 
 /// A running node.
 pub struct Node {
@@ -24,6 +25,7 @@ pub struct Node {
     pub consensus: Consensus,
     /// Its files, and the way to others'.
     pub files: Files,
+    pub(crate) reads: Reads,
     pub(crate) counters: Counters,
     pub(crate) stopped: CancellationToken,
 }

@@ -21,7 +21,7 @@ pub fn equality() -> RuleSet {
 }
 
 pub fn chunk(turtle: &str) -> Chunk {
-    parse_document(&format!("{PREFIXES}{turtle}"), Format::Turtle).unwrap()
+    parse_document(format!("{PREFIXES}{turtle}"), Format::Turtle).unwrap()
 }
 
 /// Partitions that send everything through the wire format, and count it.

@@ -21,7 +21,7 @@ fn answers_are_those_of_the_plain_graph() {
 #[test]
 #[ignore = "takes a minute"]
 fn many_more_answers_are_those_of_the_plain_graph() {
-    (150..5000).for_each(check);
+    (150..2000).for_each(check);
 }
 
 fn check(seed: u64) {

@@ -1,0 +1,163 @@
+//! Keeps heavy reads from starving look-ups and the run.
+//!
+//! What a query will cost cannot be told from its text. So each starts as a look-up, and one that turns out
+//! not to be gives its place back and waits for one of a few heavy ones. Its requests then also queue apart at
+//! the owners, where they get at most half of the cores.
+
+use std::{
+    cell::{Cell, RefCell},
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use rustix::time::{ClockId, clock_gettime};
+use tessera_catalog::Purpose;
+use tessera_consensus::OpenJob;
+use tessera_query::Error;
+use tokio::{
+    runtime::Handle,
+    sync::{OwnedSemaphorePermit as Permit, Semaphore},
+    time::{timeout, timeout_at},
+};
+
+use super::Reading;
+use crate::{Config, Node, http::Problem};
+
+/// Each has a thread, which mostly waits for the network.
+const LOOK_UPS_MAX: usize = 128;
+const HEAVY_QUERIES_WAITING_MAX: usize = 32;
+const EXPORTS_MAX: usize = 8;
+const QUEUE_TIME_MAX: Duration = Duration::from_secs(2);
+const QUERY_MEMORY_BYTES_MIN: usize = 32 << 20;
+
+/// A query is heavy once it passes any of these. Elapsed time alone would blame it for a busy machine.
+const LOOK_UP_CPU_TIME_MAX: Duration = Duration::from_millis(50);
+const LOOK_UP_ROUND_TRIPS_MAX: usize = 48;
+const LOOK_UP_TIME_MAX: Duration = Duration::from_secs(2);
+
+pub(super) struct Admission {
+    look_ups: Arc<Semaphore>,
+    heavy_queries: Arc<Semaphore>,
+    heavy_queue: Arc<Semaphore>,
+    exports: Arc<Semaphore>,
+    /// For answering as an owner: light requests, and heavy ones.
+    turns: [Arc<Semaphore>; 2],
+    /// Together, the heavy queries get a quarter of the node's memory.
+    pub query_memory_bytes: usize,
+}
+
+impl Admission {
+    pub fn new(config: &Config) -> Self {
+        let places = |count| Arc::new(Semaphore::new(count));
+        let heavy = (config.workers / 2).max(2);
+        Self {
+            look_ups: places(LOOK_UPS_MAX),
+            heavy_queries: places(heavy),
+            heavy_queue: places(HEAVY_QUERIES_WAITING_MAX),
+            exports: places(EXPORTS_MAX),
+            turns: [places((4 * config.workers).clamp(16, LOOK_UPS_MAX)), places(config.workers.div_ceil(2))],
+            query_memory_bytes: (config.memory_bytes as usize / 4 / heavy).max(QUERY_MEMORY_BYTES_MIN),
+        }
+    }
+
+    pub async fn owner_turn(&self, heavy: bool) -> Permit {
+        acquire(&self.turns[usize::from(heavy)]).await
+    }
+
+    pub async fn look_up(&self) -> Result<Permit, Problem> {
+        timeout(QUEUE_TIME_MAX, acquire(&self.look_ups))
+            .await
+            .map_err(|_| Problem::retry("too many queries at once"))
+    }
+
+    pub async fn export(&self) -> Result<Permit, Problem> {
+        timeout(QUEUE_TIME_MAX, acquire(&self.exports))
+            .await
+            .map_err(|_| Problem::retry("too many exports at once"))
+    }
+}
+
+async fn acquire(places: &Arc<Semaphore>) -> Permit {
+    places.clone().acquire_owned().await.expect("nobody closes the semaphore")
+}
+
+/// Watches over one query, on the query's own thread.
+pub(super) struct Supervisor<'a> {
+    node: &'a Node,
+    reading: &'a Reading,
+    time_limit: Duration,
+    started: Instant,
+    cpu_time_before: Duration,
+    /// When it is next worth asking the system for the CPU time.
+    look_again_after: Cell<Duration>,
+    place: RefCell<Place>,
+}
+
+enum Place {
+    LookUp { _permit: Permit },
+    Waiting,
+    Heavy { _permit: Permit, _keeps_version: Option<OpenJob> },
+}
+
+impl<'a> Supervisor<'a> {
+    pub fn new(node: &'a Node, reading: &'a Reading, permit: Permit, time_limit: Duration) -> Self {
+        Self {
+            node,
+            reading,
+            time_limit,
+            started: Instant::now(),
+            cpu_time_before: cpu_time(),
+            look_again_after: Cell::new(LOOK_UP_CPU_TIME_MAX),
+            place: RefCell::new(Place::LookUp { _permit: permit }),
+        }
+    }
+
+    /// Returns when the query may go on.
+    pub fn proceed(&self) -> Result<(), Error> {
+        let elapsed = self.started.elapsed();
+        if self.reading.replicas.cancelled.is_cancelled() {
+            return Err(Error::Cancelled);
+        }
+        if elapsed > self.time_limit {
+            return Err(Error::OverLimit(format!(
+                "the query took more than {:?}: make it more selective, or ask for longer with timeout=SECONDS",
+                self.time_limit
+            )));
+        }
+        if matches!(*self.place.borrow(), Place::LookUp { .. }) && self.has_become_heavy(elapsed) {
+            let promotion = self.reading.replicas.cancelled.run_until_cancelled(self.promote());
+            return Handle::current().block_on(promotion).ok_or(Error::Cancelled)?;
+        }
+        Ok(())
+    }
+
+    fn has_become_heavy(&self, elapsed: Duration) -> bool {
+        if elapsed < self.look_again_after.get() {
+            return false;
+        }
+        self.look_again_after.set(elapsed + LOOK_UP_CPU_TIME_MAX / 10);
+        elapsed > LOOK_UP_TIME_MAX
+            || self.reading.replicas.round_trips.load(Relaxed) > LOOK_UP_ROUND_TRIPS_MAX
+            || cpu_time() - self.cpu_time_before > LOOK_UP_CPU_TIME_MAX
+    }
+
+    async fn promote(&self) -> Result<(), Error> {
+        let busy = || Error::Unavailable("too many heavy queries at once".to_owned());
+        let admission = &self.node.reads.admission;
+        self.place.replace(Place::Waiting);
+        let _queueing = admission.heavy_queue.try_acquire().map_err(|_| busy())?;
+        let give_up_at = self.started + self.time_limit / 2;
+        let permit =
+            timeout_at(give_up_at.into(), acquire(&admission.heavy_queries)).await.map_err(|_| busy())?;
+        // Without the job the query fails, rather than errs, if its version is dropped.
+        let job =
+            timeout(QUEUE_TIME_MAX, self.node.consensus.open(Purpose::Read(self.reading.version))).await;
+        self.place.replace(Place::Heavy { _permit: permit, _keeps_version: job.ok().and_then(Result::ok) });
+        self.reading.mark_heavy();
+        Ok(())
+    }
+}
+
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}

@@ -1,0 +1,128 @@
+//! Reading published versions: `/sparql`, exports, and this node's partitions for other nodes' readers.
+//!
+//! A read learns its version once, by a linearizable read of the catalog, and names it in every request.
+//! A version's contents never change, so any node that holds a partition of it may answer, and one that cannot
+//! says so. Nothing here can turn a missing reply into an empty one.
+
+mod admission;
+mod export;
+mod negotiate;
+mod owner;
+mod shards;
+mod sparql;
+mod stream;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use axum::{Router, http::StatusCode, routing::get};
+use parking_lot::Mutex;
+use tessera_catalog::Catalog;
+use tessera_query::{Closure, Error};
+use tessera_store::{Layout, Partition};
+
+pub use self::export::fingerprint;
+use self::shards::{Replicas, Routes};
+use crate::{Config, Node, http::Problem};
+
+/// What the reads on one node share.
+pub(crate) struct Reads {
+    versions: Mutex<BTreeMap<u64, Arc<Version>>>,
+    segments: owner::Segments,
+    suspects: shards::Suspects,
+    admission: admission::Admission,
+}
+
+impl Reads {
+    pub fn new(config: &Config) -> Self {
+        let (versions, segments, suspects) = Default::default();
+        Self { versions, segments, suspects, admission: admission::Admission::new(config) }
+    }
+
+    /// What this node has learnt of `number`, which `catalog` must still keep.
+    fn version(&self, catalog: &Catalog, number: u64) -> Option<Arc<Version>> {
+        let files = catalog.closure(number)?;
+        let version =
+            self.versions.lock().entry(number).or_insert_with(|| Version::new(number, &files)).clone();
+        Some(version)
+    }
+}
+
+struct Version {
+    number: u64,
+    /// Holds the caches. Each read gives it shards of its own.
+    closure: Closure,
+    routes: Mutex<Arc<Routes>>,
+}
+
+impl Version {
+    fn new(number: u64, files: &tessera_catalog::Closure) -> Arc<Self> {
+        let layout = match number {
+            0 => Layout::new(1),
+            _ => {
+                postcard::from_bytes::<tessera_engine::Header>(&files.header).expect("a run's header").layout
+            }
+        };
+        let empty = (0..layout.partitions).map(|index| Partition { index, segments: Vec::new() }).collect();
+        Arc::new(Self { number, closure: Closure::local(layout, empty), routes: Mutex::default() })
+    }
+
+    fn read_through(&self, replicas: Arc<Replicas>) -> Closure {
+        if self.number == 0 { self.closure.clone() } else { self.closure.through(replicas) }
+    }
+}
+
+/// One version, open for reading.
+pub struct Reading {
+    /// Its number.
+    pub version: u64,
+    /// Its contents. Every method blocks, so async code must use it within `spawn_blocking`.
+    pub closure: Closure,
+    replicas: Arc<Replicas>,
+}
+
+/// Opens `version`, or the latest that any client can have seen.
+pub async fn open(node: &Arc<Node>, version: Option<u64>) -> Result<Reading, Problem> {
+    let catalog = node.catalog().await?;
+    let number = version.unwrap_or(catalog.latest().version);
+    if catalog.version(number).is_none() {
+        return Err(Problem::not_found(format!("version {number} has not been published")));
+    }
+    let dropped = || Problem::gone(format!("version {number} has been dropped"));
+    let version = node.reads.version(&catalog, number).ok_or_else(dropped)?;
+    Ok(Reading::new(node, version))
+}
+
+impl Reading {
+    fn new(node: &Arc<Node>, version: Arc<Version>) -> Self {
+        let replicas = Arc::new(Replicas::new(node.clone(), version.clone()));
+        Self { version: version.number, closure: version.read_through(replicas.clone()), replicas }
+    }
+
+    /// From now on its requests yield to those of look-ups, and wait longer for a partition to come back.
+    pub fn mark_heavy(&self) {
+        self.replicas.mark_heavy();
+    }
+}
+
+pub(crate) fn start(node: &Arc<Node>) {
+    owner::start(node);
+    export::start(node);
+}
+
+pub(crate) fn routes() -> Router<Arc<Node>> {
+    Router::new()
+        .route("/sparql", get(sparql::endpoint).post(sparql::endpoint))
+        .route("/versions/{version}/triples", get(export::triples))
+}
+
+impl From<Error> for Problem {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::BadQuery(_) => Self::bad_request(error),
+            Error::OverLimit(_) => Self::new(StatusCode::UNPROCESSABLE_ENTITY, error),
+            Error::Unavailable(_) | Error::Cancelled | Error::Store(_) | Error::Output(_) => {
+                Self::retry(error)
+            }
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! Answers other nodes' requests from the segments on this node.
+//!
+//! A reader names a version and a partition, never files, because merging replaces a version's files by others
+//! with the same contents. A segment that is open stays readable after its file has been collected.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+use tessera_catalog::{Catalog, FileId};
+use tessera_peer::Call;
+use tessera_query::{Reply, Request};
+use tessera_store::{Layout, Partition, Segment};
+
+use crate::{Node, files::FileError};
+
+/// How long to wait for this node's catalog to learn of a version that a reader already knows.
+const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(1);
+const CLOSE_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Ask {
+    pub version: u64,
+    pub heavy: bool,
+    pub requests: Vec<Arc<(usize, Request)>>,
+}
+
+impl Call for Ask {
+    const NAME: &'static str = "read.ask";
+    /// A reply to each request, unless none can be given.
+    type Reply = Result<Vec<Result<Reply, String>>, String>;
+}
+
+/// The segments that are open.
+#[derive(Default)]
+pub(super) struct Segments(RwLock<HashMap<FileId, Arc<Segment>>>);
+
+pub(super) fn start(node: &Arc<Node>) {
+    let owner = node.clone();
+    node.network.handle(move |ask| answer(owner.clone(), ask));
+    node.spawn("closing segments", close_unused(node.clone()));
+}
+
+pub(super) async fn answer(node: Arc<Node>, ask: Ask) -> <Ask as Call>::Reply {
+    if !node.consensus.is_ready() {
+        return Err("the node is catching up".to_owned());
+    }
+    let mut changes = node.consensus.watch();
+    let known = changes.wait_for(|catalog| catalog.version(ask.version).is_some());
+    drop(tokio::time::timeout(CATCH_UP_TIME_MAX, known).await);
+    let turn = node.reads.admission.owner_turn(ask.heavy).await;
+    let work = move || {
+        let (catalog, _turn) = (node.consensus.local(), turn);
+        let version =
+            node.reads.version(&catalog, ask.version).ok_or("the node does not have the version")?;
+        let layout = version.closure.layout();
+        let reply = |request: &Arc<_>| answer_one(&node, &catalog, ask.version, layout, request);
+        Ok(ask.requests.iter().map(|request| reply(request).map_err(|error| error.to_string())).collect())
+    };
+    tokio::task::spawn_blocking(work).await.map_err(|error| error.to_string())?
+}
+
+fn answer_one(
+    node: &Node,
+    catalog: &Catalog,
+    version: u64,
+    layout: &Layout,
+    (index, request): &(usize, Request),
+) -> Result<Reply, FileError> {
+    let (files, Segments(open)) = (&catalog.closures[&version].partitions[*index], &node.reads.segments);
+    let segment = |id: &FileId| {
+        if let Some(segment) = open.read().get(id) {
+            return Ok(segment.clone());
+        }
+        let segment = Arc::new(node.files.store.open_segment(*id)?);
+        open.write().insert(*id, segment.clone());
+        Ok(segment)
+    };
+    let partition =
+        Partition { index: *index, segments: files.iter().map(segment).collect::<Result<_, FileError>>()? };
+    tessera_query::answer(layout, &partition, request).map_err(|error| {
+        // The file under that name may be a repaired one by now, so it is checked again before it is discarded.
+        files.iter().for_each(|id| drop(open.write().remove(id)));
+        let (tessera_store::Error::Corrupt { path, .. }
+        | tessera_store::Error::Io { path, .. }
+        | tessera_store::Error::Format { path, .. }) = &error;
+        let failed = files.iter().find(|id| path.ends_with(id.to_string()));
+        failed.and_then(|&id| node.files.store.verify(id).err()).unwrap_or(FileError::Io(error.to_string()))
+    })
+}
+
+/// Lets go of the segments and versions that the catalog has dropped, so that their space is freed.
+async fn close_unused(node: Arc<Node>) {
+    let mut changes = node.consensus.watch();
+    while changes.changed().await.is_ok() {
+        tokio::time::sleep(CLOSE_EVERY).await;
+        let (catalog, me) =
+            (changes.borrow_and_update().clone(), node.consensus.holder().map(|holder| holder.node));
+        let is_held =
+            |id: &FileId| catalog.files.get(id).zip(me).is_some_and(|(file, me)| file.holders.contains(&me));
+        node.reads.segments.0.write().retain(|id, _| is_held(id));
+        node.reads.versions.lock().retain(|&number, _| catalog.closure(number).is_some());
+    }
+}
