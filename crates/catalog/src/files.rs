@@ -138,6 +138,7 @@ impl Catalog {
     pub(crate) fn lost(&mut self, holder: Holder, files: &[FileId]) -> Result<(), Refusal> {
         self.check_current(holder)?;
         files.iter().for_each(|id| self.forget_copy(*id, holder.node));
+        self.drop_old_versions();
         Ok(())
     }
 

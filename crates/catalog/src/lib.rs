@@ -15,8 +15,15 @@ pub mod plan;
 mod refusal;
 mod report;
 mod runs;
+#[cfg(test)]
+mod simulation;
 mod state;
 mod versions;
+
+#[cfg(test)]
+use simulation::planted;
+#[cfg(not(test))]
+use tessera_faults::planted;
 
 pub use batches::{Batch, Chunk, NewChunk};
 pub use command::{Command, Outcome};

@@ -115,11 +115,11 @@ impl Catalog {
             .or_else(|| self.nodes.iter().find(|(_, node)| node.profile.address == profile.address))
             .map(|(id, node)| (*id, node.clone()));
         let Some((id, before)) = known else { return Ok(self.admit(profile)) };
+        if before.health == Health::Up && before.profile.address != profile.address {
+            return Err(Refusal::DiskInUse(id));
+        }
         if before.profile != *profile {
             self.abandon_work_of(id, "restarted");
-            if before.profile.disk != profile.disk {
-                self.forget_copies_on(id);
-            }
             let node = self.node_mut(id)?;
             node.profile = profile.clone();
             node.health = Health::Down;
@@ -165,10 +165,11 @@ impl Catalog {
         require(health != Health::Up, "the node itself to say that it is up")?;
         self.check_current(holder)?;
         self.node_mut(holder.node)?.health = health;
-        match health {
-            Health::Gone => self.abandon_work_of(holder.node, "is gone"),
-            // A long upload should outlive a short silence.
-            _ => self.end_attempt_with(holder.node, "fell silent"),
+        self.end_attempt_with(holder.node, "fell silent");
+        // A long upload should outlive a short silence.
+        if health == Health::Gone {
+            self.abandon_work_of(holder.node, "is gone");
+            self.drop_old_versions();
         }
         Ok(())
     }
@@ -193,6 +194,7 @@ impl Catalog {
         self.abandon_work_of(id, "was removed");
         self.forget_copies_on(id);
         self.nodes.remove(&id);
+        self.drop_old_versions();
         self.removed_disks.insert(node.profile.disk);
         Ok(())
     }

@@ -16,6 +16,8 @@ pub enum Refusal {
     UnknownNode(NodeId),
     #[error("this disk was removed from the cluster; empty it to join as a new node")]
     Removed,
+    #[error("node {0} is running on this data directory, or on a copy of it")]
+    DiskInUse(NodeId),
     #[error("node {0} is down or has restarted")]
     NodeLost(NodeId),
     #[error("node {0} still holds data; drain it first")]

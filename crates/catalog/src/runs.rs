@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::refusal::require;
 use crate::{
     AttemptReport, Catalog, Closure, Content, File, FileId, JobId, LayoutId, NodeId, Placement, Refusal,
-    Report, Round, RunState,
+    Report, Round, RunState, planted,
 };
 
 /// The log is sealed with an attempt's third feed, so a steady stream of batches cannot keep it going.
@@ -89,6 +89,9 @@ impl Catalog {
     pub(crate) fn elected(&mut self, term: u64) {
         if term > self.term {
             self.term = term;
+            if planted("superseded-publication") && self.attempt().is_some() {
+                self.record_version(0, "", 0);
+            }
             self.end_attempt("the coordinator changed");
         }
     }
@@ -150,7 +153,7 @@ impl Catalog {
         let (attempt, feed) = (self.open_attempt(id)?, feed as usize);
         require(feed <= attempt.feeds.len(), "feeds to be asked for in order")?;
         if feed == attempt.feeds.len() && !attempt.sealed {
-            let batches = self.unfed_batches();
+            let batches = if planted("omitted-batch") { Vec::new() } else { self.unfed_batches() };
             let attempt = self.attempt_mut();
             attempt.sealed = batches.is_empty() || feed + 1 == FEEDS_MAX;
             attempt.feeds.extend((!batches.is_empty()).then_some(batches));

@@ -11,7 +11,10 @@ use serde::{Deserialize, Serialize};
 use tessera_rules::RuleFile;
 
 use crate::refusal::require;
-use crate::{Batch, Catalog, Content, FileId, JobId, LayoutId, NewFile, NodeId, Purpose, Refusal, RunState};
+use crate::{
+    Batch, Catalog, Content, FileId, Health, JobId, LayoutId, NewFile, NodeId, Purpose, Refusal, RunState,
+    planted,
+};
 
 /// How many of the latest versions keep their files.
 const VERSIONS_KEPT: u64 = 3;
@@ -128,7 +131,9 @@ impl Catalog {
     ) -> Result<u64, Refusal> {
         let attempt = self.open_attempt(id)?;
         let closure = self.checkpointed();
-        if let Some(omitted) = self.live_batches().find(|batch| !closure.batches.contains(*batch)) {
+        if let Some(omitted) = self.live_batches().find(|batch| !closure.batches.contains(*batch))
+            && !planted("omitted-batch")
+        {
             return Err(Refusal::OmitsBatch(omitted.clone()));
         }
         if self.is_outdated(closure) {
@@ -140,6 +145,10 @@ impl Catalog {
         if let Some(partition) = self.partition_short_of_copies(closure) {
             return Err(Refusal::PartitionShortOfCopies(partition));
         }
+        Ok(self.record_version(triples, details, at_ms))
+    }
+
+    pub(crate) fn record_version(&mut self, triples: u64, details: &str, at_ms: u64) -> u64 {
         let version = self.next_version();
         let listed = |is_listed: &dyn Fn(&Batch) -> bool| {
             self.batches.iter().filter(|(_, batch)| is_listed(batch)).map(|(id, _)| id.clone()).collect()
@@ -151,20 +160,22 @@ impl Catalog {
             rules: self.rules.clone(),
             triples,
         };
-        self.closures.insert(version, Arc::new(closure.clone()));
+        self.closures.insert(version, Arc::new(self.checkpointed().clone()));
         self.versions.push_back(Arc::new(record));
         self.report_mut().details = details.to_owned();
         self.end_run("fixpoint", RunState::Published, at_ms);
         self.drop_old_versions();
-        Ok(version)
+        version
     }
 
     pub(crate) fn place(&mut self, layout: LayoutId, placement: &Placement) -> Result<(), Refusal> {
         if self.attempt().is_some() && self.checkpointed().layout == layout {
             return Err(Refusal::Busy);
         }
-        let partitions = self.layouts.get(&layout).ok_or(Refusal::Superseded)?.homes.len();
-        require(partitions > 0 && placement.homes.len() == partitions, "homes for each partition")?;
+        require(!placement.homes.is_empty(), "a partition")?;
+        if self.layouts.get(&layout).is_none_or(|current| current.homes.len() != placement.homes.len()) {
+            return Err(Refusal::Superseded);
+        }
         if let Some(node) = placement.nodes().into_iter().find(|node| !self.nodes.contains_key(node)) {
             return Err(Refusal::NodeLost(node));
         }
@@ -195,14 +206,23 @@ impl Catalog {
         Ok(())
     }
 
+    /// Drops the versions that nobody is reading and that are old, or superseded and beyond repair.
     pub(crate) fn drop_old_versions(&mut self) {
-        let oldest_kept = self.next_version().saturating_sub(VERSIONS_KEPT);
-        for version in self.closures.range(..oldest_kept).map(|(version, _)| *version).collect::<Vec<_>>() {
-            if self.jobs.values().all(|job| job.purpose != Purpose::Read(version)) {
-                let closure = self.closures.remove(&version);
+        let latest = self.latest().version;
+        for (version, closure) in self.closures.clone().range(..latest) {
+            if (version + VERSIONS_KEPT <= latest || self.is_lost(closure))
+                && self.jobs.values().all(|job| job.purpose != Purpose::Read(*version))
+            {
+                let closure = self.closures.remove(version);
                 self.drop_closure(closure);
             }
         }
+    }
+
+    /// Whether some segment of a closure is on no node, or only on nodes that are gone.
+    pub(crate) fn is_lost(&self, closure: &Closure) -> bool {
+        let is_gone = |node: &NodeId| self.nodes[node].health == Health::Gone;
+        closure.partitions.iter().flatten().any(|id| self.files[id].holders.iter().all(is_gone))
     }
 
     /// Forgets whatever only this closure, which has been taken out of the catalog, referred to.

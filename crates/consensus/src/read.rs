@@ -30,3 +30,23 @@ impl SharedRead {
         result
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn those_who_arrive_during_a_read_share_the_next() {
+        let (shared, reads) = (SharedRead::default(), Cell::new(0));
+        let read = || async {
+            reads.set(reads.get() + 1);
+            let index = reads.get();
+            tokio::task::yield_now().await;
+            Ok(Position { index, ..Position::default() })
+        };
+        let results = futures::future::join_all((0..4).map(|_| shared.join(read()))).await;
+        assert_eq!(Vec::from_iter(results.into_iter().map(|result| result.unwrap().index)), [1, 2, 2, 2]);
+    }
+}

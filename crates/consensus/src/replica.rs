@@ -99,3 +99,28 @@ impl Replica {
         verdict
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tessera_catalog::Rules;
+
+    use super::*;
+
+    #[test]
+    fn a_proposal_is_applied_at_most_once_however_late_it_is_repeated() {
+        let (mut replica, mut index) = (Replica::default(), 0);
+        let mut apply = |proposal: &Proposal| {
+            index += 1;
+            let payload = EntryPayload::Normal(proposal.clone());
+            let verdict = replica.apply(&Entry { log_id: LogId::new_term_index(1, index), payload });
+            (verdict, replica.catalog.revision)
+        };
+        let first = Proposal::new(0, Command::Elected { term: 1 });
+        assert_eq!(apply(&first), (Some(Ok(Outcome::Done)), 1));
+        assert_eq!(apply(&first), (Some(Ok(Outcome::Done)), 1));
+        for after in 0..WINDOW {
+            apply(&Proposal::new(after, Command::SetRules { rules: Rules::default() }));
+        }
+        assert_eq!(apply(&first), (None, 1));
+    }
+}

@@ -44,9 +44,7 @@ pub fn repair(catalog: &Catalog, node: NodeId) -> Repair {
 
 /// Whether the latest version has lost a segment for good, so that only a run can bring answers back.
 pub fn needs_recomputing(catalog: &Catalog) -> bool {
-    let is_gone = |node: &NodeId| catalog.nodes[node].health == Health::Gone;
-    let is_lost = |id: &FileId| catalog.files[id].holders.iter().all(is_gone);
-    catalog.closures.values().next_back().is_some_and(|it| it.partitions.iter().flatten().any(is_lost))
+    catalog.closures.values().next_back().is_some_and(|latest| catalog.is_lost(latest))
 }
 
 /// Chunks are not moved for balance: a chunk stays on its holders while they stay, and gains the best

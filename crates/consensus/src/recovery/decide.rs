@@ -96,8 +96,9 @@ impl Plan {
         let (mut missing, mut has_live_quorum) = (0, true);
         for old in &best.voters {
             let (mut new, mut intact, mut emptied, mut live) = (BTreeMap::new(), 0, 0, 0);
+            let stand_ins = stand_ins(old, witnesses);
             for (id, sitter) in old {
-                let Some(witness) = stand_in(sitter, old, witnesses) else {
+                let Some(witness) = stand_ins.get(id).copied() else {
                     new.insert(*id, sitter.clone());
                     continue;
                 };
@@ -132,13 +133,21 @@ impl Plan {
     }
 }
 
-/// The witness with a sitter's disk or, if none has it, the one with a new disk at its address.
-fn stand_in<'a>(
-    sitter: &Sitter,
-    voters: &BTreeMap<SeatId, Sitter>,
-    all: &'a [Witness],
-) -> Option<&'a Witness> {
-    let is_new = |disk| voters.values().all(|voter| voter.disk != disk);
-    (all.iter().find(|witness| witness.sitter.disk == sitter.disk))
-        .or_else(|| all.iter().find(|it| it.sitter.address == sitter.address && is_new(it.sitter.disk)))
+/// For each seat, the witness that is its sitter; failing that, one that has its disk at a new address, or a
+/// new disk at its address. None stands for two seats, not even with a copy of another's disk.
+fn stand_ins<'a>(
+    seats: &BTreeMap<SeatId, Sitter>,
+    witnesses: &'a [Witness],
+) -> BTreeMap<SeatId, &'a Witness> {
+    let likenesses: [fn(&Sitter, &Sitter) -> bool; 3] =
+        [|a, b| a == b, |a, b| a.disk == b.disk, |a, b| a.address == b.address];
+    let (mut free, mut chosen) = (Vec::from_iter(witnesses), BTreeMap::new());
+    for is_like in likenesses {
+        for (id, sitter) in seats {
+            if let Some(index) = free.iter().position(|witness| is_like(&witness.sitter, sitter)) {
+                chosen.entry(*id).or_insert_with(|| free.remove(index));
+            }
+        }
+    }
+    chosen
 }

@@ -1,0 +1,81 @@
+//! The real catalog and its plans, driven by a simulated cluster in an order that a seed decides.
+//!
+//! Nodes act on stale copies of the catalog. Commands arrive late, or never. Processes pause, and restart on
+//! old or empty disks. Coordinators and attempts go on long after they were superseded. Files have contents,
+//! so [`promises`] can tell a wrong closure from a right one without asking the catalog.
+//!
+//! `TESSERA_SEEDS=FROM..TO` chooses the seeds.
+
+mod attempt;
+mod node;
+mod outside;
+mod promises;
+mod world;
+
+use std::cell::Cell;
+use std::ops::Range;
+
+use world::{Broken, Sim};
+
+const STEPS_WITH_FAULTS: usize = 12_000;
+const STEPS_TO_SETTLE_MAX: usize = 200_000;
+
+thread_local! {
+    static PLANTED: Cell<&'static str> = const { Cell::new("") };
+}
+
+pub fn planted(bug: &str) -> bool {
+    PLANTED.get() == bug
+}
+
+/// Faults; then only a steady stream of batches, which must not keep runs from ending; then quiet.
+fn simulate(seed: u64) -> Result<u64, Broken> {
+    let mut sim = Sim::new(seed);
+    (0..STEPS_WITH_FAULTS).try_for_each(|_| sim.step())?;
+
+    sim.world.stop_faults();
+    let version = sim.world.catalog().latest().version;
+    sim.run_until("progress", STEPS_TO_SETTLE_MAX, |world| world.catalog().latest().version > version + 1)?;
+
+    sim.world.stop_clients();
+    sim.run_until("settling", STEPS_TO_SETTLE_MAX, promises::is_settled)?;
+    Ok(version)
+}
+
+fn seeds() -> Range<u64> {
+    let Ok(range) = std::env::var("TESSERA_SEEDS") else { return 0..150 };
+    let (from, to) = range.split_once("..").expect("TESSERA_SEEDS is FROM..TO");
+    from.parse().unwrap()..to.parse().unwrap()
+}
+
+#[test]
+fn no_order_of_events_breaks_a_promise() {
+    let published =
+        seeds().map(|seed| simulate(seed).unwrap_or_else(|broken| panic!("seed {seed}: {broken:?}")));
+    let published: u64 = published.sum();
+    println!("{published} versions were published amid faults");
+    assert!(published >= seeds().count() as u64, "the faults must leave room for something to happen");
+}
+
+#[test]
+fn planted_bugs_are_caught() {
+    // (bug, the promise that it breaks)
+    let bugs = [
+        ("superseded-publication", "exact"),
+        ("superseded-checkpoint", "exact"),
+        ("omitted-batch", "exact"),
+        ("resume-without-delta", "exact"),
+        ("early-acknowledgement", "copies"),
+        ("unchecked-disk", "copies"),
+        ("collect-while-open", "copies"),
+        ("fetch-without-job", "copies"),
+        ("unpinned-reader", "reader"),
+        ("unclosed-job", "settling"),
+    ];
+    for (bug, promise) in bugs {
+        PLANTED.set(bug);
+        let caught = (0..1000).find(|seed| simulate(*seed).is_err_and(|broken| broken.promise == promise));
+        println!("{bug}: caught with seed {caught:?}");
+        assert!(caught.is_some(), "{bug} went unnoticed");
+    }
+}

@@ -1,0 +1,159 @@
+//! What each process does by itself: join, repair, collect, take uploads, merge and read.
+
+use super::world::{World, give_way};
+use super::{planted, promises};
+use crate::{Command, FileId, Holder, JobId, NewChunk, NewFile, NodeId, Outcome, Purpose, plan};
+
+#[derive(Clone)]
+struct Process {
+    world: World,
+    me: Holder,
+}
+
+pub fn start(world: &World, node: NodeId) {
+    world.computer(node).is_running = true;
+    world.catch_up(node);
+    let me = Holder { node, incarnation: world.computer(node).profile.incarnation };
+    let process = Process { world: world.clone(), me };
+    process.repeat(4, Process::report_in);
+    process.repeat(6, Process::collect);
+    process.repeat(2, Process::repair);
+    process.repeat(150, Process::upload);
+    process.repeat(60, Process::merge);
+    process.repeat(200, Process::read);
+}
+
+impl Process {
+    fn repeat<F: Future + 'static>(&self, pause: usize, activity: fn(Self) -> F) {
+        let process = self.clone();
+        self.world.spawn(Some(self.me), async move {
+            loop {
+                process.world.idle(pause).await;
+                activity(process.clone()).await;
+            }
+        });
+    }
+
+    async fn propose(&self, command: Command) -> Option<Outcome> {
+        let outcome = self.world.propose(command).await?;
+        self.world.catch_up(self.me.node);
+        Some(outcome)
+    }
+
+    /// Does some work under a job, and closes it if the work did not.
+    async fn with_job(
+        &self,
+        purpose: Purpose,
+        work: impl AsyncFnOnce(JobId) -> Option<Outcome>,
+    ) -> Option<()> {
+        // The real node sweeps up the jobs that it never heard of; here opening cannot time out.
+        let Outcome::Job(job) = self.world.apply(Command::Open { owner: self.me, purpose }).ok()? else {
+            unreachable!()
+        };
+        self.world.catch_up(self.me.node);
+        give_way().await;
+        if work(job).await.is_none() && !planted("unclosed-job") {
+            self.propose(Command::Close { job }).await;
+        }
+        Some(())
+    }
+
+    async fn report_in(self) {
+        let (Self { world, me }, view) = (&self, self.world.view(self.me.node));
+        let has = |id: &FileId| world.computer(me.node).files.contains(id);
+        if view.holder(me.node) != Some(*me) {
+            let profile = world.computer(me.node).profile.clone();
+            self.propose(Command::Join { profile }).await;
+        } else if !view.is_up(me.node) {
+            let recorded = view.files_on(me.node).map(|(id, _)| id);
+            let missing = recorded.filter(|id| !has(id) && !planted("unchecked-disk")).collect();
+            let lost = view.files.iter().filter(|(_, file)| file.holders.is_empty()).map(|(id, _)| *id);
+            self.propose(Command::Ready { holder: *me, missing, found: lost.filter(has).collect() }).await;
+        }
+    }
+
+    async fn collect(self) {
+        let (view, node) = (self.world.view(self.me.node), self.me.node);
+        let is_unknown = |id: &FileId| planted("collect-while-open") && !view.files.contains_key(id);
+        self.world.computer(node).files.retain(|id| !view.is_garbage(*id, node) && !is_unknown(id));
+        promises::check_disks(&mut self.world.state());
+    }
+
+    async fn repair(self) {
+        let (Self { world, me }, view) = (&self, self.world.view(self.me.node));
+        let plan::Repair { mut fetch, release } = plan::repair(&view, me.node);
+        if !release.is_empty() {
+            self.propose(Command::Release { node: me.node, files: release }).await;
+        }
+        if planted("fetch-without-job") {
+            fetch.retain(|id| world.can_read(*id) && world.put(me.node, *id));
+            world.idle(10).await;
+        }
+        if !fetch.is_empty() {
+            let work = async |job| {
+                let mut files = fetch.clone();
+                files.retain(|id| {
+                    planted("fetch-without-job") || (world.can_read(*id) && world.put(me.node, *id))
+                });
+                self.propose(Command::Fetched { job, files }).await
+            };
+            self.with_job(Purpose::Fetch(fetch.clone()), work).await;
+        }
+    }
+
+    /// Copies a new file to those of the nodes that take it.
+    async fn spread(&self, id: FileId, nodes: &[NodeId]) -> NewFile {
+        let mut holders = Vec::new();
+        for node in nodes {
+            let holder = self.world.view(self.me.node).holder(*node);
+            give_way().await;
+            let is_skipped = planted("early-acknowledgement") && !holders.is_empty();
+            holders.extend(holder.filter(|_| is_skipped || self.world.put(*node, id)));
+        }
+        NewFile { id, bytes: 1, holders }
+    }
+
+    async fn upload(self) {
+        let work = async |job: JobId| {
+            let (view, id) = (self.world.view(self.me.node), FileId { job, number: 0 });
+            let mut nodes = plan::chunk_holders(&view, id, &view.usable_nodes());
+            nodes.truncate(view.copies.batch);
+            let chunks = vec![NewChunk { file: self.spread(id, &nodes).await, triples: 1 }];
+            // Now and then a client repeats an id, with the same content or not.
+            let batch = format!("{:04}", job.0 - self.world.one_in(8) as u64 * (job.0 % 16));
+            let content_hash = [self.world.one_in(4).into(); 32];
+            self.propose(Command::SaveBatch { job, batch, content_hash, chunks }).await
+        };
+        if self.world.has_clients() {
+            self.with_job(Purpose::Write, work).await;
+        }
+    }
+
+    async fn merge(self) -> Option<()> {
+        let (world, view) = (&self.world, self.world.view(self.me.node));
+        let closure = view.closures.values().next_back().filter(|_| world.has_clients())?;
+        let segments = world.pick(closure.partitions.iter().filter(|segments| segments.len() > 1))?;
+        let replaced = segments[world.below(segments.len() - 1)..][..2].to_vec();
+        let work = async |job| {
+            let id = FileId { job, number: 0 };
+            let facts = replaced.iter().flat_map(|id| world.state().contents[id].clone()).collect();
+            world.state().contents.insert(id, facts);
+            let merged = self.spread(id, view.homes(&view.files[&replaced[0]])).await;
+            self.propose(Command::Merge { job, replaced: replaced.clone(), merged }).await
+        };
+        self.with_job(Purpose::Write, work).await
+    }
+
+    async fn read(self) -> Option<()> {
+        let world = &self.world;
+        let version = *world.view(self.me.node).closures.keys().next().filter(|_| world.has_clients())?;
+        let work = async |job| {
+            world.state().being_read.push((job, version));
+            world.idle(100).await;
+            world.state().being_read.retain(|(reader, _)| *reader != job);
+            None
+        };
+        self.with_job(if planted("unpinned-reader") { Purpose::Write } else { Purpose::Read(version) }, work)
+            .await
+    }
+}

@@ -1,0 +1,137 @@
+//! What happens to the cluster: faults, elections, the leader's verdicts, curators and operators.
+
+use std::sync::Arc;
+
+use tessera_rules::RuleFile;
+
+use super::world::World;
+use super::{attempt, node};
+use crate::{Catalog, Command, Content, Health, NodeId, Profile};
+
+pub fn add_computer(world: &World, machine: usize) -> Profile {
+    let node = world.state().computers.len();
+    let profile = Profile {
+        address: format!("node-{node}"),
+        machine: format!("machine-{machine}"),
+        workers: 1,
+        disk: world.below(usize::MAX) as u64,
+        incarnation: 0,
+    };
+    let (files, backup, view) = Default::default();
+    let computer = super::world::Computer {
+        profile: profile.clone(),
+        is_running: false,
+        is_removed: false,
+        files,
+        backup,
+        view,
+    };
+    world.state().computers.push(computer);
+    profile
+}
+
+pub fn start(world: &World) {
+    world.spawn(None, attempt::coordinate(world.clone(), 1));
+    world.spawn(None, cause_faults(world.clone()));
+    world.spawn(None, judge(world.clone()));
+    world.spawn(None, operate(world.clone()));
+}
+
+async fn cause_faults(world: World) {
+    let (mut term, calm) = (1, 10 + world.below(60));
+    while world.has_faults() {
+        let node = world.pick(world.catalog().nodes.keys().copied()).unwrap();
+        match world.below(4) {
+            0 => {
+                term += 1;
+                world.spawn(None, attempt::coordinate(world.clone(), term));
+            }
+            1 if world.computer(node).is_running => {
+                world.computer(node).is_running = false;
+                world.spawn(None, restart(world.clone(), node));
+            }
+            2 => {
+                let files = world.computer(node).files.clone();
+                world.computer(node).backup = files;
+            }
+            // A mistaken verdict on a node that is merely slow.
+            _ => {
+                let health = if world.one_in(3) { Health::Gone } else { Health::Down };
+                let holder = world.catalog().holder(node).unwrap();
+                world.apply(Command::Silent { holder, health }).unwrap();
+            }
+        }
+        world.idle(calm).await;
+    }
+}
+
+async fn restart(world: World, node: NodeId) {
+    world.idle(60).await;
+    let (fate, disk, catalog) = (world.below(3), world.below(usize::MAX) as u64, world.catalog());
+    // Segments may lose every copy. Nothing could save a batch that did, so one of those is spared.
+    let holds_last_chunk = catalog.files_on(node).any(|(id, file)| {
+        let has = |other: &&NodeId| **other != node && world.computer(**other).files.contains(&id);
+        file.content == Content::Chunk && file.holders.iter().filter(has).count() < 2
+    });
+    {
+        let mut computer = world.computer(node);
+        computer.profile.incarnation += 1;
+        match fate {
+            0 if !holds_last_chunk => computer.files = computer.backup.clone(),
+            1 if !holds_last_chunk => {
+                (computer.files, computer.backup, computer.profile.disk) = ([].into(), [].into(), disk)
+            }
+            _ => {}
+        }
+    }
+    if catalog.nodes.contains_key(&node) {
+        node::start(&world, node);
+    }
+}
+
+/// Notices, in time, the processes that have ended.
+async fn judge(world: World) {
+    loop {
+        world.idle(10).await;
+        let catalog = world.catalog();
+        let dead =
+            catalog.nodes.keys().filter_map(|node| catalog.holder(*node)).filter(|it| !world.lives(*it));
+        if let Some(holder) = world.pick(dead) {
+            let health = if catalog.is_up(holder.node) { Health::Down } else { Health::Gone };
+            world.propose(Command::Silent { holder, health }).await;
+        }
+    }
+}
+
+async fn operate(world: World) {
+    while world.has_faults() {
+        if let Some(command) = operation(&world, &world.catalog()) {
+            let removed = if let Command::Remove { node } = command { Some(node) } else { None };
+            if let (Ok(_), Some(node)) = (world.apply(command), removed) {
+                world.computer(node).is_running = false;
+                world.computer(node).is_removed = true;
+            }
+        }
+        world.idle(50).await;
+    }
+}
+
+fn operation(world: &World, catalog: &Catalog) -> Option<Command> {
+    let draining = catalog.nodes.iter().filter(|(_, node)| node.draining).map(|(id, _)| *id);
+    Some(match world.below(6) {
+        0 | 1 => Command::Withdraw { batch: world.pick(catalog.batches.keys())?.clone() },
+        2 => {
+            let file = RuleFile { name: String::new(), text: String::new() };
+            Command::SetRules { rules: Arc::new(vec![file; world.below(2)]) }
+        }
+        3 => Command::Drain { node: *world.pick(catalog.nodes.keys())?, draining: true },
+        4 => Command::Remove { node: world.pick(draining)? },
+        _ => {
+            let node = NodeId(world.state().computers.len() as u32);
+            let profile = add_computer(world, world.below(7));
+            world.apply(Command::Join { profile }).unwrap();
+            node::start(world, node);
+            return None;
+        }
+    })
+}

@@ -1,0 +1,123 @@
+//! The promises, judged by what is really on the disks and in the files.
+
+use std::collections::BTreeSet;
+
+use super::attempt::{DEPTH, touches};
+use super::world::{Broken, Fact, State, World};
+use crate::{Catalog, Command, FileId, NodeId, Outcome, Refusal, plan};
+
+fn ensure(holds: bool, promise: &'static str, detail: impl FnOnce() -> String) -> Result<(), Broken> {
+    if holds { Ok(()) } else { Err(Broken { promise, detail: detail() }) }
+}
+
+pub fn check_command(
+    state: &State,
+    before: &Catalog,
+    command: &Command,
+    result: &Result<Outcome, Refusal>,
+) -> Result<(), Broken> {
+    let now = &state.catalog;
+    ensure(!matches!(result, Err(Refusal::Invalid(_))), "sense", || format!("{command:?}: {result:?}"))?;
+    if result.is_err() || !before.is_created() {
+        return Ok(());
+    }
+    for (reader, version) in state.being_read.iter().filter(|(job, _)| !now.is_closed(*job)) {
+        ensure(now.closure(*version).is_some(), "reader", || format!("{reader} lost version {version}"))?;
+    }
+    if let (Command::SaveBatch { batch, .. }, Ok(Outcome::Saved { created: true, version, .. })) =
+        (command, result)
+    {
+        ensure(*version == before.latest().version + 1, "saved", || {
+            format!("{batch} is promised for {version}")
+        })?;
+        let files: Vec<_> = now.batches[batch].chunks.iter().map(|chunk| chunk.file).collect();
+        ensure(machines_with(state, &files) >= 3, "copies", || format!("{batch} was acknowledged early"))?;
+    }
+    if now.versions.len() > before.versions.len() {
+        check_exact(state, now.latest().version)?;
+        check_listed(now)?;
+        for segments in &now.closures[&now.latest().version].partitions {
+            ensure(machines_with(state, segments) >= 2, "copies", || format!("{segments:?} is not durable"))?;
+        }
+    }
+    if matches!(command, Command::Merge { .. }) {
+        now.closures.keys().try_for_each(|version| check_exact(state, *version))?;
+    }
+    check_records(state)
+}
+
+/// A version holds exactly what follows from the batches that the records list, less the withdrawn.
+fn check_exact(state: &State, version: u64) -> Result<(), Broken> {
+    let records = state.catalog.versions.iter().take(version as usize + 1);
+    let withdrawn: BTreeSet<_> = records.clone().flat_map(|record| &record.withdrawn).collect();
+    let batches: BTreeSet<_> = records.flat_map(|record| &record.batches).collect();
+    let rules = state.catalog.version(version).unwrap().rules.len();
+    for (partition, segments) in state.catalog.closures[&version].partitions.iter().enumerate() {
+        let touching = batches.difference(&withdrawn).filter(|batch| touches(batch, partition));
+        let expected = touching.flat_map(|batch| {
+            (0..DEPTH).map(|depth| Fact { batch: batch.to_string(), rules, partition, depth })
+        });
+        let mut found: Vec<_> = segments.iter().flat_map(|id| state.contents[id].clone()).collect();
+        found.sort();
+        ensure(expected.eq(found), "exact", || format!("version {version}, partition {partition}"))?;
+    }
+    Ok(())
+}
+
+/// Every batch saved and every withdrawal made so far is in a record.
+fn check_listed(catalog: &Catalog) -> Result<(), Broken> {
+    catalog.batches.iter().try_for_each(|(id, batch)| {
+        let is_listed = catalog.version(batch.version).is_some_and(|it| it.batches.contains(id))
+            && batch
+                .withdrawn
+                .is_none_or(|from| catalog.version(from).is_some_and(|it| it.withdrawn.contains(id)));
+        ensure(is_listed, "saved", || format!("{id} is not in the version that it was promised"))
+    })
+}
+
+/// Whether the node has the file, or might until a restart that the catalog has yet to hear of.
+fn had(state: &State, node: NodeId, file: FileId) -> bool {
+    let computer = &state.computers[node.0 as usize];
+    computer.files.contains(&file) || state.catalog.nodes[&node].profile != computer.profile
+}
+
+fn machines_with(state: &State, files: &[FileId]) -> usize {
+    let nodes =
+        state.catalog.nodes.keys().copied().filter(|node| files.iter().all(|id| had(state, *node, *id)));
+    state.catalog.machines_up(nodes)
+}
+
+/// Every file that is referred to is on record, and every copy that counts exists.
+fn check_records(state: &State) -> Result<(), Broken> {
+    let catalog = &state.catalog;
+    let segments = catalog.closures_in_use().flat_map(|closure| closure.partitions.iter().flatten().copied());
+    let chunks = catalog.batches.values().flat_map(|batch| batch.chunks.iter().map(|chunk| chunk.file));
+    let used: BTreeSet<_> = segments.chain(chunks).collect();
+    ensure(catalog.files.keys().eq(&used), "records", || "the files differ from those in use".into())?;
+    catalog.files.iter().try_for_each(|(id, file)| {
+        let phantom = file.holders.iter().find(|node| catalog.is_up(**node) && !had(state, **node, *id));
+        ensure(phantom.is_none(), "copies", || format!("{id} is not on node {phantom:?}"))
+    })
+}
+
+/// After a collection.
+pub fn check_disks(state: &mut State) {
+    if let Err(broken) = check_records(state) {
+        state.broken.get_or_insert(broken);
+    }
+}
+
+/// Everything is published, whole and in its place, and no disk has anything else.
+pub fn is_settled(world: &World) -> bool {
+    let catalog = world.catalog();
+    let is_tidy = |node: &NodeId| {
+        let recorded = catalog.files_on(*node).map(|(id, _)| id);
+        plan::repair(&catalog, *node) == plan::Repair::default()
+            && recorded.eq(world.computer(*node).files.clone())
+    };
+    let is_drained =
+        |node: &NodeId| !catalog.nodes[node].draining || catalog.files_on(*node).next().is_none();
+    (catalog.run.is_none() && catalog.jobs.is_empty() && !catalog.has_news())
+        && (catalog.under_replicated() == 0 && plan::rebalance(&catalog).is_none())
+        && catalog.nodes.keys().all(|node| is_tidy(node) && is_drained(node))
+}

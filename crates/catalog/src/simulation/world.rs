@@ -1,0 +1,274 @@
+//! Machines, the network and a scheduler. Each activity is a future that gives way wherever it could be
+//! overtaken in real life, and the scheduler picks the next one at random.
+
+use std::cell::{Cell, RefCell, RefMut};
+use std::collections::{BTreeMap, BTreeSet};
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker};
+
+use super::{node, outside, planted, promises};
+use crate::{Catalog, Command, FileId, Holder, JobId, NodeId, Outcome, Profile, Refusal, Rules};
+
+/// Stands for the triples that one partition derives from one batch in one step of reasoning.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Fact {
+    pub batch: String,
+    pub rules: usize,
+    pub partition: usize,
+    pub depth: u32,
+}
+
+#[derive(Debug)]
+pub struct Broken {
+    pub promise: &'static str,
+    #[expect(dead_code, reason = "it is printed")]
+    pub detail: String,
+}
+
+/// One node's computer. Its position is the node's id.
+pub struct Computer {
+    pub profile: Profile,
+    pub is_running: bool,
+    pub is_removed: bool,
+    pub files: BTreeSet<FileId>,
+    pub backup: BTreeSet<FileId>,
+    /// Its copy of the catalog.
+    pub view: Catalog,
+}
+
+#[derive(Default)]
+pub struct State {
+    pub catalog: Catalog,
+    pub computers: Vec<Computer>,
+    /// What is in every segment that was ever written.
+    pub contents: BTreeMap<FileId, Vec<Fact>>,
+    pub broken: Option<Broken>,
+    /// The versions that jobs are reading.
+    pub being_read: Vec<(JobId, u64)>,
+    spawned: Vec<Task>,
+}
+
+struct Task {
+    /// It dies with this process.
+    process: Option<Holder>,
+    paused_until: usize,
+    future: Pin<Box<dyn Future<Output = ()>>>,
+}
+
+pub struct Shared {
+    state: RefCell<State>,
+    random: RefCell<fastrand::Rng>,
+    has_faults: Cell<bool>,
+    has_clients: Cell<bool>,
+}
+
+#[derive(Clone)]
+pub struct World(Rc<Shared>);
+
+/// Lets anything else happen.
+pub async fn give_way() {
+    let mut is_first = true;
+    poll_fn(|_| if std::mem::take(&mut is_first) { Poll::Pending } else { Poll::Ready(()) }).await;
+}
+
+impl World {
+    pub fn state(&self) -> RefMut<'_, State> {
+        self.0.state.borrow_mut()
+    }
+
+    pub fn computer(&self, node: NodeId) -> RefMut<'_, Computer> {
+        RefMut::map(self.state(), |state| &mut state.computers[node.0 as usize])
+    }
+
+    /// The true, latest state.
+    pub fn catalog(&self) -> Catalog {
+        self.state().catalog.clone()
+    }
+
+    /// A node's copy, which catches up only now and then.
+    pub fn view(&self, node: NodeId) -> Catalog {
+        if self.one_in(3) {
+            self.catch_up(node);
+        }
+        self.computer(node).view.clone()
+    }
+
+    pub fn catch_up(&self, node: NodeId) {
+        let catalog = self.catalog();
+        self.computer(node).view = catalog;
+    }
+
+    pub fn below(&self, bound: usize) -> usize {
+        self.0.random.borrow_mut().u64(..bound as u64) as usize
+    }
+
+    pub fn one_in(&self, odds: usize) -> bool {
+        self.below(odds) == 0
+    }
+
+    pub fn pick<T>(&self, items: impl IntoIterator<Item = T>) -> Option<T> {
+        let mut items = Vec::from_iter(items);
+        (!items.is_empty()).then(|| items.swap_remove(self.below(items.len())))
+    }
+
+    pub async fn idle(&self, turns_max: usize) {
+        for _ in 0..=self.below(turns_max) {
+            give_way().await;
+        }
+    }
+
+    pub fn has_faults(&self) -> bool {
+        self.0.has_faults.get()
+    }
+
+    pub fn has_clients(&self) -> bool {
+        self.0.has_clients.get()
+    }
+
+    pub fn stop_faults(&self) {
+        self.0.has_faults.set(false);
+    }
+
+    pub fn stop_clients(&self) {
+        self.0.has_clients.set(false);
+    }
+
+    pub fn spawn(&self, process: Option<Holder>, future: impl Future<Output = ()> + 'static) {
+        self.state().spawned.push(Task { process, paused_until: 0, future: Box::pin(future) });
+    }
+
+    pub fn lives(&self, process: Holder) -> bool {
+        let computer = self.computer(process.node);
+        computer.is_running && computer.profile.incarnation == process.incarnation
+    }
+
+    /// Stores a file on a node, if it is running.
+    pub fn put(&self, node: NodeId, file: FileId) -> bool {
+        let mut computer = self.computer(node);
+        computer.is_running && (computer.files.insert(file) || computer.files.contains(&file))
+    }
+
+    pub fn can_read(&self, file: FileId) -> bool {
+        self.state().computers.iter().any(|computer| computer.is_running && computer.files.contains(&file))
+    }
+
+    /// Sends a command on its way, where it outlives its sender. `None` is a timeout: it may yet arrive.
+    pub async fn propose(&self, command: Command) -> Option<Outcome> {
+        let answer = Rc::new(Cell::new(None));
+        let (world, reply) = (self.clone(), answer.clone());
+        let times_out = self.has_faults() && self.one_in(40);
+        self.spawn(None, async move {
+            if times_out {
+                world.idle(100).await;
+            }
+            reply.set(Some(world.apply(command)));
+        });
+        loop {
+            give_way().await;
+            match answer.take() {
+                _ if times_out => return None,
+                Some(result) => return result.ok(),
+                None => {}
+            }
+        }
+    }
+
+    pub fn apply(&self, mut command: Command) -> Result<Outcome, Refusal> {
+        let mut state = self.state();
+        if planted("superseded-checkpoint")
+            && let (Command::Checkpoint { attempt, checkpoint }, Some(open)) =
+                (&mut command, state.catalog.attempt())
+            && checkpoint.changes.is_empty()
+        {
+            (*attempt, checkpoint.number, checkpoint.feeds_taken) =
+                (open.id, open.checkpoints, open.feeds.len() as u32);
+            let (attempt, checkpoint) = (*attempt, checkpoint.clone());
+            state.catalog.apply(&Command::Checkpoint { attempt, checkpoint })?;
+            command = Command::Publish { attempt, triples: 0, details: String::new(), at_ms: 0 };
+        }
+        // It would be admitted as a new node that never answers, for which there is no computer here.
+        if let Command::Join { profile } = &command
+            && state.computers.iter().any(|it| it.profile.address == profile.address && it.is_removed)
+        {
+            return Err(Refusal::Removed);
+        }
+        let before = state.catalog.clone();
+        let result = state.catalog.apply(&command);
+        if let Err(broken) = promises::check_command(&state, &before, &command, &result) {
+            state.broken.get_or_insert(broken);
+        }
+        result
+    }
+}
+
+pub struct Sim {
+    pub world: World,
+    tasks: Vec<Task>,
+    steps: usize,
+}
+
+impl Sim {
+    pub fn new(seed: u64) -> Self {
+        let world = World(Rc::new(Shared {
+            state: RefCell::default(),
+            random: fastrand::Rng::with_seed(seed).into(),
+            has_faults: true.into(),
+            has_clients: true.into(),
+        }));
+        let machines = 3 + world.below(3);
+        let nodes = machines + world.below(2);
+        let nodes: Vec<_> = (0..nodes).map(|node| outside::add_computer(&world, node % machines)).collect();
+        world.apply(Command::Create { nodes: nodes.clone(), rules: Rules::default() }).unwrap();
+        (0..nodes.len()).for_each(|node| node::start(&world, NodeId(node as u32)));
+        outside::start(&world);
+        Self { world, tasks: Vec::new(), steps: 0 }
+    }
+
+    pub fn step(&mut self) -> Result<(), Broken> {
+        let world = &self.world;
+        self.steps += 1;
+        self.tasks.append(&mut world.state().spawned);
+        let index = world.below(self.tasks.len());
+        let task = &mut self.tasks[index];
+        if world.has_faults() && world.one_in(400) {
+            task.paused_until = self.steps + world.below(3000);
+        }
+        let is_dead = task.process.is_some_and(|process| !world.lives(process));
+        let mut context = Context::from_waker(Waker::noop());
+        if is_dead || (task.paused_until <= self.steps && task.future.as_mut().poll(&mut context).is_ready())
+        {
+            self.tasks.swap_remove(index);
+        }
+        let mut state = world.state();
+        state.broken.take().map_or(Ok(()), Err)
+    }
+
+    pub fn run_until(
+        &mut self,
+        promise: &'static str,
+        steps: usize,
+        done: impl Fn(&World) -> bool,
+    ) -> Result<(), Broken> {
+        for step in 0..steps {
+            if step % 100 == 0 && done(&self.world) {
+                return Ok(());
+            }
+            self.step()?;
+        }
+        let catalog = self.world.catalog();
+        let report = catalog.reports.get_max().map(|(_, report)| report.attempts.last());
+        Err(Broken {
+            promise,
+            detail: format!("{:?}", (report, &catalog.nodes, &catalog.jobs, &catalog.layouts)),
+        })
+    }
+}
+
+impl Drop for Sim {
+    fn drop(&mut self) {
+        // Tasks hold the world that holds them.
+        let _spawned = std::mem::take(&mut self.world.state().spawned);
+    }
+}

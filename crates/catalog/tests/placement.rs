@@ -1,0 +1,108 @@
+//! Placement is balanced, keeps copies apart, and moves little.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tessera_catalog::{Catalog, Command, NodeId, Placement, Profile, Rules, plan};
+
+fn profile(node: usize, machine: usize, workers: u32) -> Profile {
+    let (address, machine) = (format!("node-{node}"), format!("machine-{machine}"));
+    Profile { address, machine, workers, disk: node as u64, incarnation: 0 }
+}
+
+/// A cluster whose first attempt has started on all nodes but the last.
+fn cluster(machines: usize, nodes_each: usize, workers: &[u32]) -> Catalog {
+    let nodes = (0..machines * nodes_each)
+        .map(|node| profile(node, node / nodes_each, workers[node % workers.len()]));
+    let mut catalog = Catalog::default();
+    catalog.apply(&Command::Create { nodes: nodes.collect(), rules: Rules::default() }).unwrap();
+    catalog.apply(&Command::StartRun { rebuild: false, at_ms: 0 }).unwrap();
+    let mut nodes = catalog.usable_nodes();
+    nodes.pop_last();
+    attempt(&mut catalog, &nodes);
+    catalog
+}
+
+fn attempt(catalog: &mut Catalog, nodes: &BTreeSet<NodeId>) -> Placement {
+    catalog.apply(&plan::next_attempt(catalog, nodes, 0).unwrap()).unwrap();
+    let placement = current(catalog);
+    let total: u32 = nodes.iter().map(|node| catalog.nodes[node].profile.workers).sum();
+    for node in nodes {
+        let due =
+            placement.homes.len() as f64 * f64::from(catalog.nodes[node].profile.workers) / f64::from(total);
+        let given = placement.homes.iter().filter(|homes| homes[0] == *node).count() as f64;
+        assert!((given - due).abs() < 1.0, "node {node} works on {given} partitions, not {due}");
+    }
+    assert!(placement.homes.iter().all(|homes| catalog.machines(homes.iter().copied()) == 2));
+    let closure = catalog.run.as_ref().unwrap().closure.as_deref();
+    assert_eq!(plan::place(catalog, closure, nodes).unwrap(), placement, "a placement must come to rest");
+    placement
+}
+
+fn current(catalog: &Catalog) -> Placement {
+    Placement::clone(catalog.layouts.values().next().unwrap())
+}
+
+/// How many copies of partitions must be made, and how many partitions are worked on where they are not.
+fn movement(before: &Placement, after: &Placement) -> (usize, usize) {
+    let pairs = before.homes.iter().zip(&after.homes);
+    let copied = pairs.clone().map(|(old, new)| new.iter().filter(|node| !old.contains(node)).count()).sum();
+    (copied, pairs.filter(|(old, new)| !old.contains(&new[0])).count())
+}
+
+/// (machines, nodes on each, workers of the nodes in turn)
+const SHAPES: [(usize, usize, &[u32]); 8] = [
+    (4, 1, &[2]),
+    (6, 1, &[4]),
+    (9, 1, &[1]),
+    (4, 3, &[2]),
+    (12, 1, &[1, 4, 16]),
+    (17, 1, &[4]),
+    (51, 1, &[4]),
+    (50, 4, &[1]),
+];
+
+#[test]
+fn the_work_of_a_lost_node_goes_where_its_copies_are() {
+    for (machines, nodes_each, workers) in SHAPES {
+        let mut catalog = cluster(machines, nodes_each, workers);
+        let before = current(&catalog);
+        let mut nodes = before.nodes();
+        let lost = nodes.pop_first().unwrap();
+        let held = before.homes.iter().filter(|homes| homes.contains(&lost)).count();
+        let (copied, cold) = movement(&before, &attempt(&mut catalog, &nodes));
+        println!("{machines} x {nodes_each}: {held} copies lost, {copied} made, {cold} cold");
+        assert!(copied <= held + held / 4 + 1 && cold <= held / 8, "{machines} x {nodes_each}");
+    }
+}
+
+#[test]
+fn a_new_node_takes_little_more_than_its_share() {
+    for (machines, nodes_each, workers) in SHAPES {
+        let mut catalog = cluster(machines, nodes_each, workers);
+        let (before, nodes) = (current(&catalog), catalog.usable_nodes());
+        let after = attempt(&mut catalog, &nodes);
+        let held = after.homes.iter().filter(|homes| homes.contains(nodes.last().unwrap())).count();
+        let (copied, _) = movement(&before, &after);
+        println!("{machines} x {nodes_each}: {held} copies taken, {copied} made");
+        assert!(copied <= held + held / 2 + 1, "{machines} x {nodes_each}");
+    }
+}
+
+#[test]
+fn the_backups_of_a_node_are_spread_over_the_others() {
+    let placement = current(&cluster(51, 1, &[4]));
+    let mut pairs = BTreeMap::<_, usize>::new();
+    placement.homes.iter().for_each(|homes| *pairs.entry(homes).or_default() += 1);
+    assert!(pairs.values().all(|shared| *shared <= 2));
+    assert!(pairs.len() + 8 >= placement.homes.len());
+}
+
+#[test]
+fn voters_are_on_different_machines_and_keep_their_seats() {
+    let mut catalog = cluster(7, 2, &[1]);
+    let ids = |ids: [u32; 5]| BTreeSet::from(ids.map(NodeId));
+    assert_eq!(plan::voters(&catalog, &BTreeSet::new()), ids([0, 2, 4, 6, 8]));
+    assert_eq!(plan::voters(&catalog, &ids([1, 5, 9, 11, 13])), ids([1, 5, 9, 11, 13]));
+    catalog.apply(&Command::Drain { node: NodeId(5), draining: true }).unwrap();
+    assert_eq!(plan::voters(&catalog, &ids([1, 5, 9, 11, 13])), ids([1, 2, 9, 11, 13]));
+}

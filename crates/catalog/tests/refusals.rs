@@ -1,0 +1,124 @@
+//! What the catalog refuses. The simulation shows that these refusals suffice; this names each of them.
+
+use std::sync::Arc;
+
+use tessera_catalog::Command::{self, *};
+use tessera_catalog::{
+    Catalog, Change, FileId, Health, Holder, JobId, NewChunk, NewFile, NodeId, Outcome, Placement, Profile,
+    Purpose, Refusal, Rules,
+};
+use tessera_rules::RuleFile;
+
+const ATTEMPT: JobId = JobId(3);
+
+/// Nodes 2 and 3 share a machine.
+fn profile(node: u32, incarnation: u64) -> Profile {
+    let (address, machine) = (format!("node-{node}"), format!("machine-{}", node.min(2)));
+    Profile { address, machine, workers: 1, disk: node.into(), incarnation }
+}
+
+fn holder(node: u32) -> Holder {
+    Holder { node: NodeId(node), incarnation: 0 }
+}
+
+fn file(job: u64) -> FileId {
+    FileId { job: JobId(job), number: 0 }
+}
+
+fn save(job: u64, batch: &str, holders: &[u32]) -> Command {
+    let file = NewFile { id: file(job), bytes: 1, holders: holders.iter().copied().map(holder).collect() };
+    let chunks = vec![NewChunk { file, triples: 7 }];
+    SaveBatch { job: JobId(job), batch: batch.into(), content_hash: [job as u8; 32], chunks }
+}
+
+fn start_attempt(term: u64) -> Command {
+    let placement = Placement { homes: vec![vec![NodeId(0), NodeId(1)]] };
+    StartAttempt { term, run: 1, placement, afresh: false, at_ms: 0 }
+}
+
+fn checkpoint(fixpoint: bool, holders: &[u32]) -> Command {
+    let holders = holders.iter().copied().map(NodeId).collect();
+    let changes = vec![Change { partition: 0, keep: 0, segments: vec![(file(ATTEMPT.0), 1)], holders }];
+    let checkpoint = tessera_catalog::Checkpoint { feeds_taken: 1, fixpoint, changes, ..Default::default() };
+    Checkpoint { attempt: ATTEMPT, checkpoint }
+}
+
+/// Batch `a` is saved, jobs 1 and 2 are open, and an attempt has just started.
+fn running() -> Catalog {
+    let mut catalog = Catalog::default();
+    let open = Open { owner: holder(2), purpose: Purpose::Write };
+    let create = Create { nodes: (0..4).map(|node| profile(node, 0)).collect(), rules: Rules::default() };
+    let run = StartRun { rebuild: false, at_ms: 0 };
+    for command in [create, open.clone(), open.clone(), open, save(0, "a", &[0, 1, 2]), run, start_attempt(0)]
+    {
+        catalog.apply(&command).unwrap();
+    }
+    catalog
+}
+
+fn publish() -> Command {
+    Publish { attempt: ATTEMPT, triples: 9, details: String::new(), at_ms: 0 }
+}
+
+#[test]
+fn what_would_break_a_promise_is_refused_and_changes_nothing() {
+    use Refusal::*;
+    let done = || checkpoint(true, &[0, 1]);
+    let save_b = || save(1, "b", &[0, 1, 2]);
+    let seal = || NextFeed { attempt: ATTEMPT, feed: 1 };
+    let withdraw = || Withdraw { batch: "a".into() };
+    let set_rules =
+        || SetRules { rules: Arc::new(vec![RuleFile { name: "new".into(), text: String::new() }]) };
+    let restart = |node| Join { profile: profile(node, 1) };
+    let silence = |node| Silent { holder: holder(node), health: Health::Down };
+    let lose = Lost { holder: holder(1), files: vec![file(ATTEMPT.0)] };
+    // (case, commands of which only the last is refused, why)
+    let cases = [
+        ("a second creation", vec![Create { nodes: vec![], rules: Rules::default() }], AlreadyCreated),
+        ("two copies on one machine", vec![save(1, "b", &[0, 2, 3])], ShortOfCopies(file(1))),
+        ("a copy from before a restart", vec![restart(1), save_b()], ShortOfCopies(file(1))),
+        ("a copy on a silent node", vec![silence(1), save_b()], ShortOfCopies(file(1))),
+        ("an upload from before a restart", vec![restart(2), save_b()], Closed(JobId(1))),
+        ("other content", vec![save(1, "a", &[0, 1, 2])], Conflict("a".into())),
+        ("a batch under the seal", vec![seal(), save_b()], Sealed),
+        ("a withdrawal under the seal", vec![seal(), withdraw()], Sealed),
+        ("new rules under the seal", vec![seal(), set_rules()], Sealed),
+        ("an old coordinator", vec![Elected { term: 1 }, start_attempt(0)], Superseded),
+        ("a checkpoint with one copy", vec![checkpoint(true, &[0])], ShortOfCopies(file(3))),
+        ("a checkpoint after a restart", vec![restart(1), done()], Superseded),
+        ("publishing after an election", vec![done(), Elected { term: 1 }, publish()], Superseded),
+        ("publishing after a successor", vec![done(), start_attempt(0), publish()], Superseded),
+        ("publishing after a withdrawal", vec![done(), withdraw(), publish()], Superseded),
+        ("publishing after new rules", vec![done(), set_rules(), publish()], Superseded),
+        ("publishing without a batch", vec![done(), save_b(), publish()], OmitsBatch("b".into())),
+        ("publishing half way", vec![checkpoint(false, &[0, 1]), publish()], Unfinished),
+        ("publishing one copy", vec![done(), lose, publish()], PartitionShortOfCopies(0)),
+        ("removing a needed copy", vec![Remove { node: NodeId(2) }], NotDrained(NodeId(2))),
+        ("a cloned disk", vec![Join { profile: Profile { disk: 0, ..profile(4, 0) } }], DiskInUse(NodeId(0))),
+        ("a removed disk", vec![Remove { node: NodeId(3) }, restart(3)], Removed),
+        ("too few machines", vec![Remove { node: NodeId(0) }], TooFewMachines { machines: 2, copies: 3 }),
+    ];
+    for (case, mut commands, refusal) in cases {
+        let (mut catalog, last) = (running(), commands.pop().unwrap());
+        commands.iter().for_each(|command| assert!(catalog.apply(command).is_ok(), "{case}"));
+        let before = catalog.clone();
+        assert_eq!(catalog.apply(&last), Err(refusal), "{case}");
+        assert_eq!(catalog, before, "{case}");
+    }
+}
+
+#[test]
+fn a_batch_that_waited_for_the_seal_belongs_to_the_version_after() {
+    let saved = |created, version| Outcome::Saved { created, triples: 7, version };
+    let mut catalog = running();
+    for (command, outcome) in [
+        (checkpoint(true, &[0, 1]), Outcome::Done),
+        (NextFeed { attempt: ATTEMPT, feed: 1 }, Outcome::Feed(None)),
+        (save(0, "a", &[]), saved(false, 1)),
+        (publish(), Outcome::Version(1)),
+        (save(1, "b", &[0, 1, 3]), saved(true, 2)),
+    ] {
+        assert_eq!(catalog.apply(&command), Ok(outcome), "{command:?}");
+    }
+    assert_eq!(catalog.latest().batches, ["a"]);
+}

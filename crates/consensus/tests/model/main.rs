@@ -1,0 +1,297 @@
+//! The real decisions of recovery, among modelled nodes that crash, change voters and found groups at once,
+//! one of them on a stale disk. Nothing that was committed may ever be contradicted.
+//!
+//! `TESSERA_SEEDS=FROM..TO` chooses the seeds.
+
+mod raft;
+
+use std::rc::Rc;
+
+use fastrand::Rng;
+use raft::{Log, Seat};
+use tessera_consensus::recovery::{Epoch, Plan, Sitter, Witness, witnesses_needed};
+
+const STEPS: usize = 3000;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Bug {
+    MajorityOfWitnesses,
+    SeatOutlivesFence,
+    SeatOutlivesRestart,
+    PromiseNotDurable,
+    EarlierLogDeletedAtOnce,
+    SurveyedLogIsUsed,
+    SecondStaleDisk,
+}
+
+#[derive(Clone, Default)]
+struct Disk {
+    id: u64,
+    promised: Epoch,
+    earlier: Option<Log>,
+    seat: Option<Seat>,
+}
+
+#[derive(Default)]
+struct Node {
+    disk: Disk,
+    /// A node that starts without a seat has, until it takes a backup, a blank disk with the id of node 0's.
+    backup: Disk,
+    incarnation: u64,
+    fenced_for: Option<Epoch>,
+}
+
+impl Node {
+    fn best_log(&self) -> Option<Log> {
+        let live = self.disk.seat.iter().flat_map(|seat| &seat.log);
+        self.disk.earlier.iter().chain(live).max_by_key(|log| log.rank()).cloned()
+    }
+
+    fn vacate(&mut self) {
+        (self.disk.earlier, self.disk.seat) = (self.best_log(), None);
+    }
+
+    fn latest_epoch(&self) -> Option<Epoch> {
+        self.disk.seat.as_ref().map(|seat| seat.epoch).max(self.disk.earlier.as_ref().map(|log| log.epoch))
+    }
+
+    fn sit(&mut self, seat: Seat) {
+        self.vacate();
+        (self.disk.seat, self.fenced_for) = (Some(seat), None);
+    }
+}
+
+/// One founder's progress. It deals with one node at a time, and anything may happen in between.
+enum Founder {
+    Surveying { seen: Vec<Witness>, logs: Vec<Log> },
+    Fencing { plan: Plan, epoch: Epoch, fenced: Vec<Witness>, logs: Vec<Log> },
+    Founding { plan: Plan, log: Log },
+}
+
+struct Model {
+    random: Rng,
+    bug: Option<Bug>,
+    nodes: Vec<Node>,
+    founders: Vec<(Founder, Vec<usize>)>,
+    stale_disks_left: usize,
+    committed: Vec<(u64, u64)>,
+    groups: u64,
+}
+
+impl Model {
+    fn new(seed: u64, bug: Option<Bug>) -> Self {
+        let mut random = Rng::with_seed(seed);
+        let voters = [2, 3, 3, 3, 4, 5, 5][random.usize(..7)];
+        let node = |id| Node { disk: Disk { id, ..Disk::default() }, incarnation: id, ..Node::default() };
+        let nodes = (0..voters + random.u64(..2)).map(node).collect();
+        let stale_disks_left = 1 + usize::from(bug == Some(Bug::SecondStaleDisk));
+        let (founders, committed) = Default::default();
+        let mut model = Self { random, bug, nodes, founders, stale_disks_left, committed, groups: 0 };
+        let seats = (0..voters).map(|id| (id, model.witness(id as usize).sitter)).collect();
+        let log = Log {
+            epoch: Epoch::default(),
+            entries: Vec::new(),
+            voters: Rc::new(vec![seats]),
+            voters_since: 0,
+        };
+        for (id, node) in (0..voters).zip(&mut model.nodes) {
+            node.sit(Seat::new(log.epoch, id, Some(log.clone())));
+            node.backup = node.disk.clone();
+        }
+        model
+    }
+
+    fn witness(&self, index: usize) -> Witness {
+        let node = &self.nodes[index];
+        Witness {
+            sitter: Sitter { disk: node.disk.id, address: index.to_string() },
+            incarnation: node.incarnation,
+            promised: node.disk.promised,
+            seat: node.disk.seat.as_ref().map(|seat| (seat.epoch, seat.id)),
+            standing: node.best_log().as_ref().map(Log::standing),
+        }
+    }
+
+    /// Each seed has its own mix of events, since no one mix finds every bug.
+    fn run(&mut self) -> Result<(), usize> {
+        let weights = [150, 150, 8, 20, 30, 5, 2, 3, 60].map(|weight| 1 + self.random.usize(..weight));
+        let events: Vec<_> = (0..weights.len()).flat_map(|event| vec![event; weights[event]]).collect();
+        for step in 0..STEPS {
+            let [node, other] = [(); 2].map(|()| self.random.usize(..self.nodes.len()));
+            let value = self.random.u64(100..);
+            match events[self.random.usize(..events.len())] {
+                0 | 1 => self.send(node, other),
+                2 => self.nodes[node].disk.seat.iter_mut().for_each(Seat::campaign),
+                3 => self.nodes[node].disk.seat.iter_mut().for_each(|seat| seat.append(value, None)),
+                4 => drop(self.change_voters(node, other)),
+                5 => self.restart(node),
+                6 => self.nodes[node].backup = self.nodes[node].disk.clone(),
+                7 if self.founders.len() < 3 => {
+                    let mut order = Vec::from_iter(0..self.nodes.len());
+                    self.random.shuffle(&mut order);
+                    self.founders.push((Founder::Surveying { seen: Vec::new(), logs: Vec::new() }, order));
+                }
+                _ => self.advance_a_founder(),
+            }
+            if let Some(entries) = self.nodes[node].disk.seat.as_mut().and_then(|seat| seat.count(value)) {
+                if entries.iter().zip(&self.committed).any(|(new, old)| new != old) {
+                    return Err(step);
+                }
+                self.committed.extend(entries.iter().skip(self.committed.len()));
+            }
+        }
+        Ok(())
+    }
+
+    fn send(&mut self, from: usize, to: usize) {
+        if let Ok([from, to]) = self.nodes.get_disjoint_mut([from, to])
+            && let (Some(from), Some(to)) = (&mut from.disk.seat, &mut to.disk.seat)
+        {
+            from.send_to(to);
+        }
+    }
+
+    fn restart(&mut self, index: usize) {
+        let node = &mut self.nodes[index];
+        if self.stale_disks_left > 0 && self.random.usize(..4) == 0 {
+            self.stale_disks_left -= 1;
+            let empty = Disk { id: self.random.u64(100..), ..Disk::default() };
+            node.disk = if self.random.usize(..4) == 0 { empty } else { node.backup.clone() };
+        }
+        (node.incarnation, node.fenced_for) = (self.random.u64(100..), None);
+        match (self.bug, &mut node.disk.seat) {
+            (Some(Bug::SeatOutlivesRestart), Some(seat)) => seat.role = raft::Role::Follower,
+            _ => node.vacate(),
+        }
+        if self.bug == Some(Bug::PromiseNotDurable) {
+            node.disk.promised = Epoch::default();
+        }
+    }
+
+    /// The leader finishes a change, or begins to seat a node: in its own place if it has one.
+    fn change_voters(&mut self, leader: usize, chosen: usize) -> Option<()> {
+        let seat = self.nodes[leader].disk.seat.as_ref()?;
+        let (mut voters, epoch, value) = (seat.settled_voters()?, seat.epoch, self.random.u64(100..));
+        if voters.len() == 2 {
+            voters.remove(0);
+        } else {
+            let (sitter, node) = (self.witness(chosen).sitter, &mut self.nodes[chosen]);
+            (node.latest_epoch() <= Some(epoch)).then_some(())?;
+            if node.disk.seat.as_ref().is_none_or(|seat| seat.epoch != epoch) {
+                node.sit(Seat::new(epoch, value, None));
+                node.disk.earlier.take_if(|_| self.bug == Some(Bug::EarlierLogDeletedAtOnce));
+            }
+            let (id, mut seats) = (node.disk.seat.as_ref()?.id, voters[0].clone());
+            let own = seats.iter().find(|(_, it)| it.address == sitter.address).map(|(id, _)| *id);
+            (own != Some(id)).then_some(())?;
+            seats.remove(&own.or(seats.keys().nth(self.random.usize(..seats.len())).copied())?);
+            seats.insert(id, sitter);
+            voters.push(seats);
+        }
+        self.nodes[leader].disk.seat.as_mut()?.append(value, Some(voters));
+        Some(())
+    }
+
+    /// The oldest founders are the slowest, and each finds some nodes out of reach.
+    fn advance_a_founder(&mut self) {
+        let Some(last) = self.founders.len().checked_sub(1) else { return };
+        let chosen = if self.random.usize(..6) == 0 { self.random.usize(..=last) } else { last };
+        let (mut founder, mut to_visit) = self.founders.remove(chosen);
+        if let Some(node) = to_visit.pop() {
+            if self.random.usize(..8) > 0 {
+                self.visit(&mut founder, node);
+            }
+            self.founders.insert(chosen, (founder, to_visit));
+        } else if let Some(next) = self.next_phase(founder) {
+            to_visit.extend(0..self.nodes.len());
+            self.random.shuffle(&mut to_visit);
+            self.founders.insert(chosen, (next, to_visit));
+        }
+    }
+
+    fn visit(&mut self, founder: &mut Founder, index: usize) {
+        let (witness, node) = (self.witness(index), &mut self.nodes[index]);
+        let is_in =
+            |plan: &Plan| plan.founders.iter().any(|founder| founder.incarnation == witness.incarnation);
+        match founder {
+            Founder::Surveying { seen, logs } => {
+                logs.extend(node.best_log());
+                seen.push(witness);
+            }
+            Founder::Fencing { plan, epoch, fenced, logs }
+                if is_in(plan) && node.latest_epoch().max(Some(node.disk.promised)) < Some(*epoch) =>
+            {
+                (node.disk.promised, node.fenced_for) = (*epoch, Some(*epoch));
+                if self.bug != Some(Bug::SeatOutlivesFence) {
+                    node.vacate();
+                }
+                logs.extend(node.best_log().filter(|_| self.bug != Some(Bug::SurveyedLogIsUsed)));
+                fenced.push(Witness { seat: None, ..witness });
+            }
+            Founder::Founding { plan, log } if is_in(plan) && node.fenced_for == Some(log.epoch) => {
+                node.sit(Seat::new(log.epoch, node.incarnation, Some(log.clone())));
+            }
+            _ => {}
+        }
+    }
+
+    fn next_phase(&mut self, founder: Founder) -> Option<Founder> {
+        let is_careless = self.bug == Some(Bug::MajorityOfWitnesses);
+        let needed = if is_careless { |voters| voters / 2 + 1 } else { witnesses_needed };
+        match founder {
+            Founder::Surveying { seen, mut logs } => {
+                let plan = Plan::new(&seen, needed).filter(|plan| plan.missing == 0)?;
+                // A real founder goes ahead despite a live quorum only when it has lost patience.
+                (!plan.has_live_quorum || self.random.usize(..4) == 0).then_some(())?;
+                logs.retain(|_| self.bug == Some(Bug::SurveyedLogIsUsed));
+                Some(Founder::Fencing {
+                    epoch: plan.epoch(self.random.u64(..)),
+                    plan,
+                    fenced: Vec::new(),
+                    logs,
+                })
+            }
+            Founder::Fencing { plan, epoch, fenced, logs } => {
+                let plan = Plan::new(&fenced, needed).filter(|fenced| plan.is_confirmed_by(fenced))?;
+                let best = logs.into_iter().max_by_key(Log::rank)?;
+                self.groups += 1;
+                Some(Founder::Founding {
+                    log: Log { epoch, voters: Rc::new(plan.voters.clone()), ..best },
+                    plan,
+                })
+            }
+            Founder::Founding { .. } => None,
+        }
+    }
+}
+
+#[test]
+fn nothing_committed_is_ever_lost() {
+    let seeds = std::env::var("TESSERA_SEEDS").unwrap_or("0..10000".into());
+    let (from, to) = seeds.split_once("..").expect("TESSERA_SEEDS is FROM..TO");
+    let (mut entries, mut groups) = (0, 0);
+    for seed in from.parse().unwrap()..to.parse().unwrap() {
+        let mut model = Model::new(seed, None);
+        model.run().unwrap_or_else(|step| panic!("seed {seed} contradicts a committed entry in step {step}"));
+        (entries, groups) = (entries + model.committed.len(), groups + model.groups);
+    }
+    println!("{entries} entries were committed, and {groups} groups founded");
+}
+
+#[test]
+fn each_precaution_is_needed() {
+    use Bug::*;
+    for bug in [
+        MajorityOfWitnesses,
+        SeatOutlivesFence,
+        SeatOutlivesRestart,
+        EarlierLogDeletedAtOnce,
+        SurveyedLogIsUsed,
+        SecondStaleDisk,
+        PromiseNotDurable,
+    ] {
+        let caught = (0..200_000).find(|seed| Model::new(*seed, Some(bug)).run().is_err());
+        println!("{bug:?}: caught with seed {caught:?}");
+        assert!(caught.is_some(), "{bug:?} went unnoticed");
+    }
+}
