@@ -13,7 +13,7 @@ pub fn bad_input(error: impl Display) -> anyhow::Error {
 /// Prints the error, if any, and gives the exit status.
 pub fn report(outcome: anyhow::Result<()>) -> ExitCode {
     let Err(error) = outcome else { return ExitCode::SUCCESS };
-    if error.chain().any(is_closed_pipe) {
+    if crate::output::reader_has_left() {
         return ExitCode::SUCCESS;
     }
     let _ = writeln!(io::stderr(), "error: {error:#}");
@@ -24,13 +24,6 @@ fn is_bad_input(error: &(dyn Error + 'static)) -> bool {
     error.is::<BadInput>()
         || error.downcast_ref().is_some_and(tessera_rdf::Error::is_bad_input)
         || error.downcast_ref().is_some_and(tessera_client::Error::is_bad_input)
-}
-
-/// Whether the reader of stdout has had enough, as in `tessera generate | head`.
-/// Only `Output` may say so: a socket's broken pipe is a failure.
-fn is_closed_pipe(error: &(dyn Error + 'static)) -> bool {
-    let inner = error.downcast_ref::<io::Error>().and_then(io::Error::get_ref);
-    inner.is_some_and(|inner| inner.is::<crate::output::StdoutClosed>())
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -4,6 +4,7 @@ use std::fs::{File, Permissions};
 use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::Context;
 use flate2::write::GzEncoder;
@@ -14,13 +15,19 @@ use crate::progress::above_the_bar;
 
 const BUFFER_BYTES: usize = 256 << 10;
 
-/// Writes `text` and a line end to stdout, at once.
+static STDOUT_CLOSED: AtomicBool = AtomicBool::new(false);
+
+/// Whether an [`Output`] failed because its reader had had enough, as in `tessera generate | head`.
+pub fn reader_has_left() -> bool {
+    STDOUT_CLOSED.load(Relaxed)
+}
+
+/// Tells on stdout what has been done. If nobody reads it, the work still goes on.
 pub fn print(text: impl std::fmt::Display) -> anyhow::Result<()> {
-    let mut output = Output::stdout();
-    above_the_bar(|| {
-        writeln!(output, "{text}")?;
-        output.finish()
-    })
+    match above_the_bar(|| writeln!(io::stdout(), "{text}")) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        outcome => Ok(outcome?),
+    }
 }
 
 /// A buffered writer. Dropped without [`Output::finish`], it leaves no file and keeps any older one.
@@ -99,11 +106,6 @@ fn open(path: &Path) -> io::Result<(File, Option<(TempPath, PathBuf)>)> {
     Ok((file, Some((partial, path))))
 }
 
-/// The reader of stdout has gone away.
-#[derive(Debug, thiserror::Error)]
-#[error("stdout is closed")]
-pub(crate) struct StdoutClosed;
-
 enum Sink {
     Stdout(io::Stdout),
     Plain(File),
@@ -114,9 +116,8 @@ enum Sink {
 impl Sink {
     fn with<T>(&mut self, action: impl FnOnce(&mut dyn Write) -> io::Result<T>) -> io::Result<T> {
         match self {
-            Self::Stdout(stdout) => action(stdout).map_err(|error| match error.kind() {
-                kind @ io::ErrorKind::BrokenPipe => io::Error::new(kind, StdoutClosed),
-                _ => error,
+            Self::Stdout(stdout) => action(stdout).inspect_err(|error| {
+                STDOUT_CLOSED.fetch_or(error.kind() == io::ErrorKind::BrokenPipe, Relaxed);
             }),
             Self::Plain(file) => action(file),
             Self::Gzip(encoder) => action(encoder),

@@ -55,7 +55,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     output.finish()
 }
 
-fn parse_triples(text: &str) -> Result<u64, String> {
+pub fn parse_triples(text: &str) -> Result<u64, String> {
     let triples = parse_count(text)?;
     if triples > Graph::TRIPLES_MAX {
         return Err(format!("at most {} triples can be generated", Graph::TRIPLES_MAX));
@@ -63,7 +63,7 @@ fn parse_triples(text: &str) -> Result<u64, String> {
     Ok(triples)
 }
 
-fn parse_hard(text: &str) -> Result<(Option<u32>, Hard), String> {
+pub fn parse_hard(text: &str) -> Result<(Option<u32>, Hard), String> {
     let Some((night, hard)) = text.split_once(':') else { return Ok((None, text.parse()?)) };
     Ok((Some(night.parse().map_err(|_| "expected a night's number before the colon")?), hard.parse()?))
 }

@@ -1,7 +1,9 @@
 //! The commands. Each module has its `Args` and a `run` that takes them.
 
 mod admin;
+mod bench;
 mod completions;
+mod demo;
 mod export;
 mod generate;
 mod ingest;
@@ -50,6 +52,8 @@ pub enum Command {
     /// Drain or remove a node, or change the rules or the numbers of copies
     #[command(subcommand)]
     Admin(admin::Args),
+    /// Time the nightly job on a generated graph, here or on a running cluster, and check its answers
+    Bench(bench::Args),
     /// Print a script that completes these commands in a shell
     Completions(completions::Args),
 }
@@ -72,6 +76,7 @@ impl Command {
             Self::Withdraw(args) => withdraw::run(args),
             Self::Token(args) => token::run(args),
             Self::Admin(args) => admin::run(args),
+            Self::Bench(args) => bench::run(args),
             Self::Completions(args) => completions::run(args),
         }
     }

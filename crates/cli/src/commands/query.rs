@@ -91,13 +91,14 @@ pub fn show(client: &Client, query: &Query) -> anyhow::Result<()> {
     }
     let (headings, prefixes) = (Vec::from_iter(headings.split('\t')), prefixes(&query.query));
     let cells = |line: &String| line.split('\t').map(|term| abbreviate(term, &prefixes)).collect();
-    let mut rows = 0;
+    let (mut output, mut rows) = (Output::stdout(), 0);
     loop {
         let page: Vec<String> = lines.by_ref().take(TABLE_ROWS).collect::<Result<_, _>>()?;
         if page.is_empty() && rows > 0 {
             break;
         }
-        print(table(&headings, page.iter().map(cells)))?;
+        writeln!(output, "{}", table(&headings, page.iter().map(cells)))?;
+        output.flush()?;
         rows += page.len() as u64;
         if page.len() < TABLE_ROWS {
             break;

@@ -5,6 +5,7 @@
 
 use std::net::TcpListener;
 use std::num::NonZero;
+use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -26,27 +27,46 @@ const STOP_TIME_MAX: Duration = Duration::from_secs(10);
 pub struct Args {
     /// How many nodes [default: as many as DIR has, or 3]
     #[arg(long, value_name = "N")]
-    nodes: Option<NonZero<usize>>,
+    pub nodes: Option<NonZero<usize>>,
     /// Node i keeps its data in DIR/node-i
     #[arg(long, value_name = "DIR", default_value = "tessera-data")]
-    data: PathBuf,
+    pub data: PathBuf,
     /// Node i serves clients on port P + 10i
     #[arg(long, value_name = "P", default_value_t = 7400)]
-    port: u16,
+    pub port: u16,
     /// Reasoning threads for each node [default: an equal share of the cores]
     #[arg(long, value_name = "N")]
-    workers: Option<NonZero<usize>>,
+    pub workers: Option<NonZero<usize>>,
     /// For a new cluster: rdfs, equality, owl-horst (the default) or an .n3 file; may be repeated
     #[arg(long, value_name = "R")]
-    rules: Vec<String>,
+    pub rules: Vec<String>,
+    /// Load a generated graph, publish it, add a night, publish again, and ask for an inferred fact
+    #[arg(long, conflicts_with = "rules")]
+    pub demo: bool,
 }
 
-enum Event {
+enum Event<T> {
     Signalled,
-    Prepared(anyhow::Result<()>),
+    Prepared(anyhow::Result<ControlFlow<T>>),
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    let demo = args.demo;
+    let stay_up = move |addresses: &[String]| {
+        if demo {
+            super::demo::show(addresses)?;
+        }
+        Ok(ControlFlow::<()>::Continue(()))
+    };
+    serve(&args, stay_up).map(drop)
+}
+
+/// Runs a cluster, and gives `work` its addresses once it is ready. It stops at a signal, with `None`,
+/// or when `work` fails or breaks with a value.
+pub fn serve<T: Send + 'static>(
+    args: &Args,
+    work: impl FnOnce(&[String]) -> anyhow::Result<ControlFlow<T>> + Send + 'static,
+) -> anyhow::Result<Option<T>> {
     let existing = (0..).take_while(|node| directory(&args.data, *node).exists()).count();
     let count = args.nodes.map_or(if existing > 0 { existing } else { NODES_BY_DEFAULT }, NonZero::get);
     if count < existing {
@@ -60,14 +80,22 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     forward_signal(events.clone())?;
     let mut nodes = Nodes(Vec::new());
     for node in 0..count {
-        nodes.0.push((node, start_node(&args, &addresses, node)?));
+        nodes.0.push((node, start_node(args, &addresses, node)?));
     }
-    std::thread::spawn(move || events.send(Event::Prepared(prepare(&addresses, &init))));
+    std::thread::spawn(move || {
+        let _ = events.send(Event::Prepared(prepare(&addresses, &init).and_then(|()| work(&addresses))));
+    });
     nodes.supervise(&next_event)
 }
 
 fn directory(data: &Path, node: usize) -> PathBuf {
     data.join(format!("node-{node}"))
+}
+
+/// The first port from `lowest` on at which a cluster of `count` nodes would fit.
+pub fn free_port(lowest: u16, count: usize) -> anyhow::Result<u16> {
+    let mut ports = (lowest..u16::MAX).step_by(PORTS_PER_NODE);
+    ports.find(|&port| addresses(port, count).is_ok()).context("there are not enough free ports")
 }
 
 /// Checked beforehand, lest we take somebody else's cluster on these ports for ours.
@@ -83,7 +111,7 @@ fn addresses(port: u16, count: usize) -> anyhow::Result<Vec<String>> {
     (0..count).map(free).collect()
 }
 
-fn forward_signal(events: Sender<Event>) -> anyhow::Result<()> {
+fn forward_signal<T: Send + 'static>(events: Sender<Event<T>>) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
     let signal = runtime.block_on(async { host::stop_signal() })?;
     std::thread::spawn(move || {
@@ -139,14 +167,17 @@ fn prepare(addresses: &[String], init: &Init) -> anyhow::Result<()> {
 struct Nodes(Vec<(usize, Child)>);
 
 impl Nodes {
-    fn supervise(mut self, next_event: &Receiver<Event>) -> anyhow::Result<()> {
+    fn supervise<T>(mut self, next_event: &Receiver<Event<T>>) -> anyhow::Result<Option<T>> {
         let mut is_prepared = false;
         loop {
             // A Ctrl-C reaches the nodes too. Looking before waiting keeps that from counting as their failure.
             let ended = self.take_ended();
             match next_event.recv_timeout(Duration::from_millis(100)) {
-                Ok(Event::Signalled) => return Ok(()),
-                Ok(Event::Prepared(outcome)) => is_prepared = outcome.map(|()| true)?,
+                Ok(Event::Signalled) => return Ok(None),
+                Ok(Event::Prepared(outcome)) => match outcome? {
+                    ControlFlow::Continue(()) => is_prepared = true,
+                    ControlFlow::Break(value) => return Ok(Some(value)),
+                },
                 Err(_) => {}
             }
             if let Some(ended) = ended {

@@ -87,7 +87,8 @@ impl<'a> Parser<'a> {
 
     #[inline]
     fn plain_line(&mut self, line: &[u8]) -> Option<[u32; 3]> {
-        let line = line.strip_suffix(b" .").or_else(|| line.strip_suffix(b" .\r"))?;
+        let line = line.strip_suffix(b".").or_else(|| line.strip_suffix(b".\r"))?;
+        let line = line.strip_suffix(b" ").unwrap_or(line);
         let (subject, rest) = match self.subject_above(line) {
             Some(found) => found,
             None => {

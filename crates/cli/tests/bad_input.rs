@@ -1,0 +1,78 @@
+//! Bad input gives exit status 2 and a message with the file, the line and what to do, and no output file.
+
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+const GOOD: &str = "<e:s> <e:p> <e:o> .\n";
+
+fn tessera(folder: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tessera"));
+    command.current_dir(folder).args(arguments.split(' '));
+    command
+}
+
+#[test]
+fn bad_input_is_explained_and_leaves_no_output() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = zstd::encode_all(GOOD.repeat(100_000).as_bytes(), 1).unwrap();
+    let files: [(&str, &[u8]); 8] = [
+        ("good.nt", GOOD.as_bytes()),
+        ("syntax.nt", b"<e:s> <e:p> <e:o> .\n<e:s> <e:p> .\n"),
+        ("relative.ttl", b"\n\n<e:s> <e:p> <o> ."),
+        ("latin.nt", b"<e:s> <e:p> \"caf\xe9\" .\n"),
+        ("short.nt.zst", &archive[..archive.len() - 5]),
+        ("table.csv", b""),
+        ("unsafe.n3", b"\n{ ?a <e:p> ?b } => { ?a <e:p> ?c } ."),
+        ("sum.n3", b"{ ?a <http://www.w3.org/2000/10/swap/math#sum> ?b } => { ?a <e:p> ?b } ."),
+    ];
+    for (name, content) in files {
+        std::fs::write(folder.path().join(name), content).unwrap();
+    }
+    // (arguments, where, what to do)
+    let cases = [
+        ("good.nt syntax.nt", "syntax.nt:2:13: ", "--skip-bad-lines"),
+        ("relative.ttl", "relative.ttl:3:13: ", "a base"),
+        ("latin.nt", "latin.nt:1:17: ", "UTF-8"),
+        ("short.nt.zst --skip-bad-lines", "short.nt.zst: ", "whole copy"),
+        ("good.nt missing.nt", "missing.nt: ", "Check its name"),
+        ("table.csv", "table.csv: ", ".ttl"),
+        (".", ".: ", "Name the files"),
+        ("good.nt --rules unsafe.n3", "unsafe.n3:2", "?c"),
+        ("good.nt --rules sum.n3", "sum.n3:1", "math#sum"),
+        ("good.nt --rules missing.n3", "missing.n3", "owl-horst"),
+    ];
+    for command in ["reason --workers 3", "reference"] {
+        for (arguments, place, advice) in cases {
+            let output =
+                tessera(folder.path(), &format!("{command} {arguments} -o out.nt")).output().unwrap();
+            let message = String::from_utf8_lossy(&output.stderr);
+            let case = format!("{command} {arguments}: {message}");
+            assert_eq!(output.status.code(), Some(2), "{case}");
+            assert!(
+                message.contains(place) && message.contains(advice) && !message.contains("panic"),
+                "{case}"
+            );
+            assert_eq!(folder.path().read_dir().unwrap().count(), files.len(), "{case}");
+        }
+        let skipping =
+            tessera(folder.path(), &format!("{command} syntax.nt --skip-bad-lines")).output().unwrap();
+        assert!(skipping.status.success() && skipping.stdout == GOOD.as_bytes());
+        assert!(String::from_utf8_lossy(&skipping.stderr).contains("skipped syntax.nt:2:13: "));
+    }
+}
+
+#[test]
+fn a_reader_that_has_had_enough_is_no_error() {
+    let folder = tempfile::tempdir().unwrap();
+    let many: String = (0..200_000).map(|number| format!("<e:s> <e:p> <e:{number}> .\n")).collect();
+    std::fs::write(folder.path().join("many.nt"), many).unwrap();
+    for arguments in ["generate --triples 1M", "reason many.nt --workers 3", "reference many.nt"] {
+        let mut command = tessera(folder.path(), arguments);
+        let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        BufReader::new(child.stdout.take().unwrap()).read_line(&mut String::new()).unwrap();
+        let output = child.wait_with_output().unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() && !message.contains("error"), "{arguments}: {message}");
+    }
+}
