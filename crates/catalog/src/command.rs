@@ -20,9 +20,8 @@ pub enum Command {
     Overridden,
     /// A process has started. Its node is down until it has checked its files. Yields [`Outcome::Node`].
     Join { profile: Profile },
-    /// A node has caught up and checked its files, and has all but the `missing` ones. It has also `found`
-    /// some that no node is on record as holding.
-    Ready { holder: Holder, missing: Vec<FileId>, found: Vec<FileId> },
+    /// A node has caught up and checked its files, and has all but the `missing` ones.
+    Ready { holder: Holder, missing: Vec<FileId> },
     /// The leader no longer hears from a node.
     Silent { holder: Holder, health: Health },
     /// Starts, or calls off, moving all data away from a node.

@@ -120,11 +120,7 @@ impl Catalog {
         let job = self.finish(job)?;
         let announced = |id| matches!(&job.purpose, Purpose::Fetch(planned) if planned.contains(id));
         require(files.iter().all(announced), "files that the job announced")?;
-        self.add_copies(job.owner.node, files);
-        Ok(())
-    }
-
-    pub(crate) fn add_copies(&mut self, node: NodeId, files: &[FileId]) {
+        let node = job.owner.node;
         for id in files {
             // The file may have been dropped meanwhile.
             if let Some(file) = self.files.get_mut(id)
@@ -133,6 +129,7 @@ impl Catalog {
                 file.holders.push(node);
             }
         }
+        Ok(())
     }
 
     pub(crate) fn lost(&mut self, holder: Holder, files: &[FileId]) -> Result<(), Refusal> {

@@ -138,14 +138,8 @@ impl Catalog {
         id
     }
 
-    pub(crate) fn ready(
-        &mut self,
-        holder: Holder,
-        missing: &[FileId],
-        found: &[FileId],
-    ) -> Result<(), Refusal> {
+    pub(crate) fn ready(&mut self, holder: Holder, missing: &[FileId]) -> Result<(), Refusal> {
         self.lost(holder, missing)?;
-        self.add_copies(holder.node, found);
         self.node_mut(holder.node)?.health = Health::Up;
         Ok(())
     }

@@ -69,7 +69,7 @@ impl Catalog {
             C::Elected { term } => self.elected(*term),
             _ if !self.is_created() => return Err(Refusal::NotCreated),
             C::Join { profile } => return self.join(profile).map(Outcome::Node),
-            C::Ready { holder, missing, found } => self.ready(*holder, missing, found)?,
+            C::Ready { holder, missing } => self.ready(*holder, missing)?,
             C::Overridden => self.overridden()?,
             C::Silent { holder, health } => self.silent(*holder, *health)?,
             C::Drain { node, draining } => self.drain(*node, *draining)?,

@@ -202,8 +202,7 @@ impl Consensus {
         let (catalog, holds) = (self.local(), self.0.config.holds.clone());
         let ready = blocking(move || {
             let missing = catalog.files_on(holder.node).map(|(id, _)| id).filter(|id| !holds(*id)).collect();
-            let lost = catalog.files.iter().filter(|(_, file)| file.holders.is_empty()).map(|(id, _)| *id);
-            Command::Ready { holder, missing, found: lost.filter(|id| holds(*id)).collect() }
+            Command::Ready { holder, missing }
         });
         self.propose(ready.await?).await.map(drop)
     }

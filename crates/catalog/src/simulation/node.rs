@@ -67,8 +67,7 @@ impl Process {
         } else if !view.is_up(me.node) {
             let recorded = view.files_on(me.node).map(|(id, _)| id);
             let missing = recorded.filter(|id| !has(id) && !planted("unchecked-disk")).collect();
-            let lost = view.files.iter().filter(|(_, file)| file.holders.is_empty()).map(|(id, _)| *id);
-            self.propose(Command::Ready { holder: *me, missing, found: lost.filter(has).collect() }).await;
+            self.propose(Command::Ready { holder: *me, missing }).await;
         }
     }
 

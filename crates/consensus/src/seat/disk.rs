@@ -89,6 +89,7 @@ fn commit(database: &Database, writes: &[Write]) -> Result<(), redb::Error> {
         }
     }
     drop((entries, snapshot));
+    tessera_faults::failpoint("catalog-before-sync");
     Ok(transaction.commit()?)
 }
 

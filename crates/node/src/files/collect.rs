@@ -44,7 +44,7 @@ fn collect(
     before: &Condemned,
     delay: Duration,
 ) -> Result<Condemned, FileError> {
-    // A copy that is not on record may still be the last good one.
+    // A damaged copy may still be the best there is.
     let is_short = |id: FileId| {
         let file = catalog.files.get(&id);
         file.is_some_and(|file| {
@@ -52,7 +52,7 @@ fn collect(
         })
     };
     let mut condemned = Condemned::new();
-    for id in store.list()?.into_iter().filter(|id| catalog.is_garbage(*id, me) && !is_short(*id)) {
+    for id in store.list()?.into_iter().filter(|id| catalog.is_garbage(*id, me)) {
         let since = before.get(&id).copied().unwrap_or_else(Instant::now);
         if since.elapsed() >= delay {
             store.remove(id)?;

@@ -1,0 +1,173 @@
+//! Voters that are paused, lost, rolled back or slow, against real processes.
+
+use std::fs;
+use std::process::Command;
+
+use tessera_testkit::cluster::{Cluster, Signal, retried, wait_until};
+
+const TESSERA: &str = env!("CARGO_BIN_EXE_tessera");
+
+fn save(cluster: &Cluster, node: usize, batch: &str) {
+    let triple = format!("<http://example.org/{batch}> <http://example.org/p> \"o\" .\n");
+    let answer = retried(|| cluster.put_batch(node, batch, &triple));
+    assert!(matches!(answer.status, 200 | 201), "{answer:?}");
+}
+
+/// The first answer of each node that is not a 503 must know the batch.
+#[track_caller]
+fn check_known(cluster: &Cluster, batch: &str) {
+    for node in cluster.running() {
+        assert_eq!(retried(|| cluster.get(node, &format!("/batches/{batch}"))).status, 200, "node {node}");
+    }
+}
+
+#[track_caller]
+fn check_waiting_for_voters(cluster: &Cluster) {
+    let waits = |node: usize| cluster.get(node, "/readyz").text.contains("override");
+    wait_until("every node waits for voters", || cluster.running().into_iter().all(waits));
+    std::thread::scope(|scope| {
+        for node in cluster.running() {
+            scope.spawn(move || assert_eq!(cluster.get(node, "/versions/latest").status, 503));
+        }
+    });
+}
+
+/// The running nodes that vote.
+fn voters(cluster: &Cluster) -> Vec<usize> {
+    let status = cluster.status(cluster.running()[0]);
+    let nodes = status["nodes"].as_array().unwrap();
+    let votes =
+        |node: &usize| nodes.iter().any(|it| it["address"] == cluster.address(*node) && it["voter"] == true);
+    cluster.running().into_iter().filter(votes).collect()
+}
+
+fn kill_all(cluster: &mut Cluster) {
+    let running = cluster.running();
+    running.iter().for_each(|node| cluster.signal(*node, Signal::KILL));
+    for node in running {
+        cluster.wait_for_exit(node);
+    }
+}
+
+#[test]
+fn a_paused_leader_wakes_to_answer_nothing_old() {
+    let cluster = Cluster::start(TESSERA, 4);
+    for batch in ["a", "b"] {
+        let leader = cluster.leader();
+        cluster.signal(leader, Signal::STOP);
+        save(&cluster, (leader + 1) % 4, batch);
+        // With the others paused in turn, it wakes still believing that it leads.
+        let others = || (0..4).filter(|node| *node != leader);
+        others().for_each(|node| cluster.signal(node, Signal::STOP));
+        cluster.signal(leader, Signal::CONT);
+        assert_eq!(cluster.get(leader, &format!("/batches/{batch}")).status, 503);
+        others().for_each(|node| cluster.signal(node, Signal::CONT));
+        check_known(&cluster, batch);
+        cluster.wait_ready();
+    }
+}
+
+#[test]
+fn four_of_five_come_back_from_a_power_loss_with_one_disk_rolled_back() {
+    let mut cluster = Cluster::start(TESSERA, 5);
+    let old_disk = cluster.directory().join("old");
+    cluster.kill(1);
+    assert!(Command::new("cp").arg("-R").args([&cluster.data(1), &old_disk]).status().unwrap().success());
+    cluster.start_all();
+    cluster.wait_ready();
+    (3..5).for_each(|node| cluster.kill(node));
+    save(&cluster, 0, "on-three-disks");
+    kill_all(&mut cluster);
+    fs::remove_dir_all(cluster.data(1)).unwrap();
+    fs::rename(old_disk, cluster.data(1)).unwrap();
+
+    // A majority, none of which knows the batch.
+    [1, 3, 4].into_iter().for_each(|node| cluster.start_node(node, &[]));
+    check_waiting_for_voters(&cluster);
+    cluster.start_node(2, &[]);
+    check_known(&cluster, "on-three-disks");
+    save(&cluster, 4, "later");
+    wait_until("the copies are restored", || cluster.status(1)["under_replicated"] == 0);
+}
+
+#[test]
+fn a_crash_in_recovery_itself_costs_only_time() {
+    for moment in ["recovery-fenced", "recovery-founded", "catalog-before-sync"] {
+        let mut cluster = Cluster::start(TESSERA, 3);
+        save(&cluster, 0, "a");
+        kill_all(&mut cluster);
+        let failpoint = format!("{moment}=crash");
+        (1..3).for_each(|node| cluster.start_node(node, &[("TESSERA_FAILPOINTS", &failpoint)]));
+        cluster.start_all();
+        // The second may never get that far, if the first was the founder.
+        wait_until("one has crashed", || (1..3).any(|node| cluster.log(node).contains("failpoint")));
+        (1..3).for_each(|node| cluster.kill(node));
+        cluster.start_all();
+        check_known(&cluster, "a");
+        save(&cluster, 1, "b");
+    }
+}
+
+#[test]
+fn all_nodes_can_be_restarted_in_turn() {
+    let mut cluster = Cluster::start(TESSERA, 3);
+    for node in [0, 1, 2, 2, 1, 0] {
+        save(&cluster, node, &format!("before-{node}"));
+        cluster.kill(node);
+        check_known(&cluster, &format!("before-{node}"));
+        cluster.start_node(node, &[("TESSERA_FAILPOINTS", "seat-taken=crash")]);
+        cluster.wait_for_exit(node);
+        cluster.start_all();
+        cluster.wait_ready();
+    }
+}
+
+#[test]
+fn voters_that_are_gone_are_replaced_and_can_be_forgotten() {
+    let mut cluster = Cluster::start(TESSERA, 7);
+    save(&cluster, 0, "a");
+    for _ in 0..2 {
+        let leader = cluster.leader();
+        cluster.kill(leader);
+        wait_until("five nodes vote", || voters(&cluster).len() == 5);
+        cluster.tessera(&["admin", "remove", &cluster.address(leader)]);
+    }
+    voters(&cluster)[..2].iter().for_each(|node| cluster.kill(*node));
+    check_known(&cluster, "a");
+    save(&cluster, cluster.running()[0], "b");
+}
+
+#[test]
+fn only_an_operator_goes_on_without_the_voters() {
+    let mut cluster = Cluster::start(TESSERA, 3);
+    save(&cluster, 0, "a");
+    kill_all(&mut cluster);
+    cluster.start_node(2, &[]);
+    check_waiting_for_voters(&cluster);
+    cluster.tessera(&["admin", "recover", "--accept-data-loss"]);
+    check_known(&cluster, "a");
+    cluster.tessera(&["withdraw", "a"]);
+
+    // The others return after all, and must give up their history for the operator's.
+    cluster.start_all();
+    cluster.wait_ready();
+    save(&cluster, 0, "b");
+    assert_eq!(voters(&cluster), [0, 1, 2]);
+    check_known(&cluster, "b");
+}
+
+#[test]
+fn a_voter_whose_disk_hangs_is_worked_around() {
+    for hanging in 0..3 {
+        let mut cluster = Cluster::stopped(TESSERA, 3);
+        // One of the three turns is the leader's: the node that takes `init` leads first.
+        cluster.start_node(hanging, &[("TESSERA_FAILPOINTS", "catalog-before-sync=sleep:600000@12")]);
+        cluster.start_all();
+        cluster.init();
+        for batch in 0..12 {
+            save(&cluster, batch % 3, &format!("batch-{batch}"));
+        }
+        assert!(cluster.log(hanging).contains("failpoint"));
+        check_known(&cluster, "batch-11");
+    }
+}
