@@ -59,7 +59,9 @@ pub fn run<S: Stream + 'static>(job: &Job, host: &dyn Host, peers: Peers<S>) -> 
     let work = |builder| {
         let outcome = panic::catch_unwind(AssertUnwindSafe(|| {
             let allocator = Allocator::Tcp(TcpBuilder::build(builder));
-            let timely = timely::worker::Worker::new(timely::WorkerConfig::default(), allocator, None);
+            // Without a clock, timely never parks a waiting worker but lets it spin.
+            let clock = Some(std::time::Instant::now());
+            let timely = timely::worker::Worker::new(timely::WorkerConfig::default(), allocator, clock);
             Worker::start(Mesh::new(timely, job, &abandoned), job, host)?.run(&feeds)
         }));
         abandoned.fetch_or(!matches!(outcome, Ok(Ok(()))), Ordering::Relaxed);
