@@ -38,6 +38,8 @@ pub struct Run {
     pub peak_memory_bytes: u64,
     /// The size of one copy of the closure's segments.
     pub closure_bytes: u64,
+    /// The size of one copy of the segments that its last attempt wrote, those merged away included.
+    pub written_bytes: u64,
     /// Why it failed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,

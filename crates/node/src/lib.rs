@@ -13,7 +13,9 @@ mod ingest;
 mod life;
 mod node;
 pub mod read;
+mod run;
 
 pub use config::{Config, TlsFiles};
 pub use life::run_until;
 pub use node::Node;
+pub use run::reason_for_parent;

@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::counters::Counters;
 use crate::files::{self, FileStore, Files};
-use crate::{Config, Node, data_directory, http, ingest, read};
+use crate::{Config, Node, data_directory, http, ingest, read, run};
 
 /// How long the requests under way may take to finish when the node is told to stop.
 const FAREWELL_TIME_MAX: Duration = Duration::from_secs(3);
@@ -31,7 +31,7 @@ pub async fn run_until(config: Config, stop: impl Future<Output = ()>) -> anyhow
     let node = assemble(config, Network::new(secret.as_ref())).await?;
     files::start(&node);
     read::start(&node);
-    let routes = http::routes().merge(ingest::routes(&node)).merge(read::routes());
+    let routes = http::routes().merge(ingest::routes(&node)).merge(run::start(&node)).merge(read::routes());
     node.spawn("peers", node.network.clone().serve(peers));
 
     let closing = CancellationToken::new();

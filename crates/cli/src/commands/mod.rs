@@ -1,6 +1,7 @@
 //! The commands. Each module has its `Args` and a `run` that takes them.
 
 mod admin;
+mod attempt;
 mod bench;
 mod completions;
 mod demo;
@@ -56,6 +57,9 @@ pub enum Command {
     Bench(bench::Args),
     /// Print a script that completes these commands in a shell
     Completions(completions::Args),
+    /// Reason for the node that started this process
+    #[command(hide = true)]
+    Attempt,
 }
 
 impl Command {
@@ -78,6 +82,7 @@ impl Command {
             Self::Admin(args) => admin::run(args),
             Self::Bench(args) => bench::run(args),
             Self::Completions(args) => completions::run(args),
+            Self::Attempt => attempt::run(),
         }
     }
 }

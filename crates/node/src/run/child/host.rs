@@ -1,0 +1,113 @@
+//! The engine's [`Host`] on a cluster.
+//!
+//! Invariant: no worker begins a round unless at most [`UNSAVED_ROUNDS_MAX`] rounds, that one included,
+//! lack a checkpoint. So no crash makes the run redo more than that many.
+
+use std::sync::Arc;
+use std::sync::mpsc::Sender;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use tessera_engine::{Host, HostError, RoundEnd};
+use tessera_rdf::Chunk;
+use tessera_store::Segment;
+
+use super::parent::Parent;
+use super::writer::{Unwritten, Writer};
+use crate::files::FileStore;
+use crate::run::calls::Fault;
+use crate::run::pipe::{Event, Plan};
+
+const UNSAVED_ROUNDS_MAX: u32 = 3;
+
+pub struct ClusterHost {
+    parent: Parent,
+    start: Vec<Vec<Arc<Segment>>>,
+    input: Mutex<Input>,
+    /// For each worker of this process.
+    workers: Vec<Mutex<Worker>>,
+}
+
+#[derive(Default)]
+struct Input {
+    feeds_taken: u32,
+    chunks_left: usize,
+    /// The latest round that a worker has finished, and how many feeds had been taken then.
+    latest: Option<(u32, u32)>,
+}
+
+struct Worker {
+    writer: Sender<Unwritten>,
+    held_seconds: f64,
+}
+
+impl ClusterHost {
+    /// Opens the segments to start with, and starts a writer for each worker.
+    pub fn new(plan: &Plan, parent: &Parent, store: &FileStore) -> Result<Self, Fault> {
+        let open = |id: &_| store.open_segment(*id).map(Arc::new);
+        let start = plan.segments.iter().map(|ids| ids.iter().map(open).collect());
+        let start = start
+            .collect::<Result<Vec<Vec<_>>, _>>()
+            .map_err(|error| Fault::of_files(plan.member(), &error))?;
+        let worker = |worker| {
+            let writer = Writer::new(plan, worker, &start, store.clone()).spawn(parent.clone());
+            Mutex::new(Worker { writer, held_seconds: 0.0 })
+        };
+        let workers = (0..plan.workers).map(worker).collect();
+        Ok(Self { parent: parent.clone(), start, input: Mutex::default(), workers })
+    }
+
+    /// The first worker out of a round decides, as it may open another feed before the last is out.
+    fn feeds_in(&self, round: u32) -> u32 {
+        let mut input = self.input.lock();
+        match input.latest {
+            Some((latest, feeds)) if latest == round => feeds,
+            latest => {
+                assert!(latest.is_none_or(|(latest, _)| latest < round), "a worker is a whole round behind");
+                assert_eq!(input.chunks_left, 0, "a round has ended with part of its feed unread");
+                input.latest = Some((round, input.feeds_taken));
+                input.feeds_taken
+            }
+        }
+    }
+}
+
+impl Host for ClusterHost {
+    fn segments(&self, partition: usize) -> Result<Vec<Arc<Segment>>, HostError> {
+        Ok(self.start[partition].clone())
+    }
+
+    fn open_feed(&self, feed: u32) -> Result<bool, HostError> {
+        let mut input = self.input.lock();
+        let Some(chunks) = self.parent.feed(feed) else { return Ok(false) };
+        (input.feeds_taken, input.chunks_left) = (feed + 1, chunks);
+        if let Some((round, _)) = input.latest {
+            self.parent.tell(&Event::Reached(round + 1));
+        }
+        Ok(true)
+    }
+
+    fn next_chunk(&self) -> Result<Option<Chunk>, HostError> {
+        let mut input = self.input.lock();
+        let Some(left) = input.chunks_left.checked_sub(1) else { return Ok(None) };
+        input.chunks_left = left;
+        drop(input);
+        Ok(Some(Chunk::decode(&self.parent.chunk())?))
+    }
+
+    fn round_ended(&self, end: RoundEnd) -> Result<(), HostError> {
+        let (next_round, fixpoint) = (end.round + 1, end.header.fixpoint);
+        let feeds_taken = self.feeds_in(end.round);
+        let mut worker = self.workers[end.worker % self.workers.len()].lock();
+        let unwritten = Unwritten { end, feeds_taken, held_seconds: worker.held_seconds };
+        worker.writer.send(unwritten).map_err(|_| "segments can no longer be written")?;
+
+        let held_since = Instant::now();
+        self.parent.wait_for_checkpoints_before((next_round + 1).saturating_sub(UNSAVED_ROUNDS_MAX));
+        worker.held_seconds = held_since.elapsed().as_secs_f64();
+        if !fixpoint {
+            self.parent.tell(&Event::Reached(next_round));
+        }
+        Ok(())
+    }
+}

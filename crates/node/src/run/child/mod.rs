@@ -1,0 +1,72 @@
+//! The process in which one member's workers reason during one attempt.
+//!
+//! The dataflow cannot be cancelled and does not survive a broken link, so it gets a process that the
+//! node can kill. That process knows nothing of the catalog, and the only trace that it leaves is files
+//! named after its attempt. It ends as soon as its node does.
+
+mod host;
+mod mesh;
+mod parent;
+mod system;
+mod writer;
+
+use std::io;
+use std::thread;
+
+use tessera_engine::{Job, Peers, Tuning};
+use tessera_peer::Network;
+use tessera_rules::RuleSet;
+
+use self::host::ClusterHost;
+use self::parent::Parent;
+pub(super) use self::system::lower_priority;
+use super::calls::Fault;
+use super::file_error;
+use super::pipe::{Event, Plan};
+use crate::files::FileStore;
+
+/// The share of `--memory` that reasoning may use. The rest is for copying, uploads and queries.
+const MEMORY_PERCENT: u64 = 75;
+
+/// The whole life of `tessera attempt`, which a node starts and talks to over stdin and stdout.
+pub fn reason_for_parent() -> io::Result<()> {
+    system::tie_to_parent()?;
+    let (plan, parent) = Parent::connect()?;
+    if let Err(fault) = reason(&plan, &parent) {
+        parent.tell(&Event::Failed(fault));
+    }
+    // Segments may still be on their way to the disk. The node knows when the attempt is over.
+    loop {
+        thread::park();
+    }
+}
+
+fn reason(plan: &Plan, parent: &Parent) -> Result<(), Fault> {
+    let config = &plan.config;
+    let local = |error: io::Error| Fault::Disk(plan.member(), error.to_string());
+    let store = FileStore::open(&config.data, config.disk_reserve_bytes).map_err(local)?;
+    let network = Network::new(config.secret().map_err(local)?.as_ref());
+    let job = Job {
+        rules: RuleSet::parse(&plan.rules).map_err(|error| Fault::Stopped(error.to_string()))?,
+        start: plan.start.clone(),
+        first_round: plan.first_round,
+        workers: plan.workers,
+        owners: plan.owners.clone(),
+        tuning: Tuning {
+            memory_bytes: Some(config.memory_bytes / 100 * MEMORY_PERCENT),
+            scratch: config.data.clone(),
+            ..Tuning::default()
+        },
+    };
+    let sockets = mesh::connect(plan, &network)?;
+    parent.wait_to_begin();
+    let host = ClusterHost::new(plan, parent, &store)?;
+
+    // Threads inherit this. Those that talk to the node and write segments have been started already.
+    lower_priority();
+    parent.tell(&Event::Reached(plan.first_round));
+    tessera_engine::run(&job, &host, Peers { process: plan.process, sockets }).map_err(|error| match error {
+        tessera_engine::Error::Store(error) => Fault::of_files(plan.member(), &file_error(&store, &error)),
+        other => Fault::Stopped(other.to_string()),
+    })
+}

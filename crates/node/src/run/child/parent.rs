@@ -1,0 +1,109 @@
+//! The reasoning process's end of the pipes to its node. When they break, the process exits.
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::io;
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{process, thread};
+
+use bytes::Bytes;
+use parking_lot::{Condvar, Mutex};
+
+use crate::run::pipe::{self, Event, Order, Plan};
+
+const ALIVE_EVERY: Duration = Duration::from_millis(500);
+
+/// The node, as any thread may talk to it.
+#[derive(Clone)]
+pub struct Parent(Arc<Shared>);
+
+struct Shared {
+    events: Mutex<File>,
+    heard: Mutex<Heard>,
+    news: Condvar,
+}
+
+/// What the node has said so far.
+#[derive(Default)]
+struct Heard {
+    begin: bool,
+    feeds: VecDeque<Option<usize>>,
+    chunks: VecDeque<Bytes>,
+    first_unsaved_round: u32,
+}
+
+impl Parent {
+    /// Reads the plan, and starts listening and showing signs of life.
+    pub fn connect() -> io::Result<(Plan, Self)> {
+        let plan: Plan = pipe::read(&mut io::stdin())?;
+        let parent = Self(Arc::new(Shared {
+            // The standard library's stdout would cut messages at every newline byte.
+            events: Mutex::new(io::stdout().as_fd().try_clone_to_owned()?.into()),
+            heard: Mutex::new(Heard { first_unsaved_round: plan.first_round, ..Heard::default() }),
+            news: Condvar::new(),
+        }));
+        let (listener, beater) = (parent.clone(), parent.clone());
+        thread::spawn(move || listener.listen());
+        thread::spawn(move || {
+            loop {
+                beater.tell(&Event::Alive);
+                thread::sleep(ALIVE_EVERY);
+            }
+        });
+        Ok((plan, parent))
+    }
+
+    pub fn tell(&self, event: &Event) {
+        if pipe::write(&mut *self.0.events.lock(), event).is_err() {
+            process::exit(1);
+        }
+    }
+
+    /// Waits until the segments to start with are on the disk.
+    pub fn wait_to_begin(&self) {
+        self.wait(|heard| heard.begin.then_some(()));
+    }
+
+    /// How many chunks this process has to load for a feed, if there is one.
+    pub fn feed(&self, feed: u32) -> Option<usize> {
+        self.tell(&Event::FeedWanted(feed));
+        self.wait(|heard| heard.feeds.pop_front())
+    }
+
+    /// One more chunk of the feed.
+    pub fn chunk(&self) -> Bytes {
+        self.tell(&Event::ChunkWanted);
+        self.wait(|heard| heard.chunks.pop_front())
+    }
+
+    /// Waits until every round before `round` is checkpointed.
+    pub fn wait_for_checkpoints_before(&self, round: u32) {
+        self.wait(|heard| (heard.first_unsaved_round >= round).then_some(()));
+    }
+
+    fn wait<T>(&self, mut take: impl FnMut(&mut Heard) -> Option<T>) -> T {
+        let mut heard = self.0.heard.lock();
+        loop {
+            match take(&mut heard) {
+                Some(taken) => return taken,
+                None => self.0.news.wait(&mut heard),
+            }
+        }
+    }
+
+    fn listen(&self) {
+        while let Ok(order) = pipe::read(&mut io::stdin()) {
+            let mut heard = self.0.heard.lock();
+            match order {
+                Order::Begin => heard.begin = true,
+                Order::Feed(chunks) => heard.feeds.push_back(chunks),
+                Order::Chunk(bytes) => heard.chunks.push_back(bytes),
+                Order::Checkpointed(round) => heard.first_unsaved_round = round + 1,
+            }
+            self.0.news.notify_all();
+        }
+        process::exit(1);
+    }
+}

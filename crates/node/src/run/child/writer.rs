@@ -1,0 +1,162 @@
+//! Writes one worker's new segments while that worker goes on to the next round.
+//!
+//! A segment is written once, however many checkpoints it is part of.
+
+use std::collections::HashMap;
+use std::sync::mpsc::{self, Sender};
+use std::sync::{Arc, Weak};
+use std::time::Instant;
+use std::{panic, process, thread};
+
+use tessera_catalog::{Change, FileId, NodeId};
+use tessera_engine::{RoundEnd, peak_memory_bytes};
+use tessera_rdf::Kind;
+use tessera_store::{Entry, Id, Order, Partition, Segment, Span, guarded};
+
+use super::parent::Parent;
+use crate::files::{FileError, FileStore};
+use crate::run::calls::{Fault, RoundState};
+use crate::run::pipe::{Event, Plan, Written};
+use crate::run::{file_error, stage};
+
+/// A worker's state after a round, on its way to the disk.
+pub struct Unwritten {
+    pub end: RoundEnd,
+    pub feeds_taken: u32,
+    pub held_seconds: f64,
+}
+
+pub struct Writer {
+    member: NodeId,
+    worker: usize,
+    store: FileStore,
+    /// Workers number their files in turn, so no two of an attempt use the same number.
+    next_file: FileId,
+    all_workers: u64,
+    /// Each of the worker's partitions as of the round before.
+    partitions: HashMap<usize, Vec<Filed>>,
+}
+
+#[derive(Clone)]
+struct Filed {
+    /// Keeps the address from being used again, but not the content from being freed.
+    segment: Weak<Segment>,
+    id: FileId,
+    /// Known only for the attempt's own files. The others never move in their list.
+    bytes: u64,
+}
+
+impl Filed {
+    fn is(&self, segment: &Arc<Segment>) -> bool {
+        self.segment.as_ptr() == Arc::as_ptr(segment)
+    }
+}
+
+impl Writer {
+    /// For this process's `worker`, whose partitions begin as in `start`.
+    pub fn new(plan: &Plan, worker: usize, start: &[Vec<Arc<Segment>>], store: FileStore) -> Self {
+        let owner = plan.process * plan.workers + worker;
+        let filed = |partition: usize| {
+            let files = start[partition].iter().zip(&plan.segments[partition]);
+            files.map(|(segment, &id)| Filed { segment: Arc::downgrade(segment), id, bytes: 0 }).collect()
+        };
+        let owned = (0..plan.owners.len()).filter(|partition| plan.owners[*partition] == owner);
+        Self {
+            member: plan.member(),
+            worker,
+            store,
+            next_file: FileId { job: plan.attempt, number: owner as u64 },
+            all_workers: (plan.members.len() * plan.workers) as u64,
+            partitions: owned.map(|partition| (partition, filed(partition))).collect(),
+        }
+    }
+
+    /// Writes the rounds that it is sent, in order, and tells the node of each.
+    pub fn spawn(mut self, parent: Parent) -> Sender<Unwritten> {
+        let (sender, rounds) = mpsc::channel();
+        let write_all = move || {
+            for round in rounds {
+                match self.write_round(round) {
+                    Ok(written) => parent.tell(&Event::Written(Box::new(written))),
+                    Err(error) => return parent.tell(&Event::Failed(Fault::of_files(self.member, &error))),
+                }
+            }
+        };
+        // Without its writer, the attempt would wait for ever.
+        thread::spawn(|| {
+            panic::catch_unwind(panic::AssertUnwindSafe(write_all)).map_err(|_| process::abort())
+        });
+        sender
+    }
+
+    fn write_round(
+        &mut self,
+        Unwritten { end, feeds_taken, held_seconds }: Unwritten,
+    ) -> Result<Written, FileError> {
+        assert_eq!(
+            end.partitions.len(),
+            self.partitions.len(),
+            "a round ends in all of a worker's partitions"
+        );
+        let started = Instant::now();
+        let (mut changes, mut new) = (Vec::new(), Vec::new());
+        for partition in &end.partitions {
+            changes.extend(self.write_partition(partition, &mut new)?);
+        }
+        let count = || if end.header.fixpoint { end.partitions.iter().map(canonical_lines).sum() } else { 0 };
+        Ok(Written {
+            worker: self.worker,
+            round: end.round,
+            lines: guarded(count).map_err(|error| file_error(&self.store, &error))?,
+            state: RoundState { header: end.header, feeds_taken },
+            changes,
+            new_bytes: new.iter().map(|(_, file)| file.bytes).sum(),
+            new: new.into_iter().map(|(partition, file)| (partition, file.id)).collect(),
+            figures: end.figures,
+            held_seconds,
+            write_seconds: started.elapsed().as_secs_f64(),
+            peak_memory_bytes: peak_memory_bytes(),
+        })
+    }
+
+    fn write_partition(
+        &mut self,
+        partition: &Partition,
+        new: &mut Vec<(u32, Filed)>,
+    ) -> Result<Option<Change>, FileError> {
+        let mut files = self.partitions.remove(&partition.index).expect("a partition of this worker");
+        let keep = files.iter().zip(&partition.segments).take_while(|(file, it)| file.is(it)).count();
+        let replaced = files.split_off(keep);
+        for segment in &partition.segments[keep..] {
+            files.push(match replaced.iter().find(|file| file.is(segment)) {
+                Some(moved) => moved.clone(),
+                None => {
+                    let file = self.write_segment(segment)?;
+                    new.push((partition.index as u32, file.clone()));
+                    file
+                }
+            });
+        }
+        let change = (keep < files.len() || !replaced.is_empty()).then(|| Change {
+            partition: partition.index as u32,
+            keep: keep as u32,
+            segments: files[keep..].iter().map(|file| (file.id, file.bytes)).collect(),
+            holders: Vec::new(),
+        });
+        self.partitions.insert(partition.index, files);
+        Ok(change)
+    }
+
+    fn write_segment(&mut self, segment: &Arc<Segment>) -> Result<Filed, FileError> {
+        let id = self.next_file;
+        self.next_file.number += self.all_workers;
+        Ok(Filed { segment: Arc::downgrade(segment), id, bytes: stage(&self.store, id, segment)? })
+    }
+}
+
+/// The partition's live facts whose predicate is an IRI, and a line for each of its aliases.
+fn canonical_lines(partition: &Partition) -> u64 {
+    let first_blank = Entry::new(Id::new(Kind::Blank, 0, 0), Id::MIN, Id::MIN);
+    let mut reader = partition.reader(Order::BySubject);
+    reader.count(Span { end: first_blank, ..Span::FACTS }) + reader.count(Span::predicate(Id::ALIAS_OF))
+}

@@ -1,0 +1,66 @@
+//! Which member loads which chunk of a feed.
+//!
+//! Loading ends when the last member is done, and fetching a chunk costs less than loading it. So balance
+//! comes first, and a chunk is read from a local copy where that costs no balance.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use tessera_catalog::{Catalog, FileId, NodeId};
+
+/// A share for every member. Each chunk of `batches` is in exactly one.
+pub fn share_out(catalog: &Catalog, members: &[NodeId], batches: &[String]) -> BTreeMap<NodeId, Vec<FileId>> {
+    let chunks = batches.iter().flat_map(|batch| &catalog.batches[batch].chunks);
+    let chunks =
+        chunks.map(|chunk| (chunk.file, chunk.triples, catalog.files[&chunk.file].holders.as_slice()));
+    let workers = members.iter().map(|member| (*member, catalog.nodes[member].profile.workers.into()));
+    deal(chunks.collect(), &workers.collect())
+}
+
+/// The largest chunks go first, each to the least loaded of its holders unless that would put the holder
+/// over its due, and otherwise to the least loaded of all.
+fn deal(
+    mut chunks: Vec<(FileId, u64, &[NodeId])>,
+    workers: &BTreeMap<NodeId, u64>,
+) -> BTreeMap<NodeId, Vec<FileId>> {
+    chunks.sort_by_key(|(_, triples, _)| Reverse(*triples));
+    let all_triples: u64 = chunks.iter().map(|(_, triples, _)| triples).sum();
+    let due = all_triples.div_ceil(workers.values().sum());
+    let mut shares: BTreeMap<_, _> = workers.keys().map(|member| (*member, (0, Vec::new()))).collect();
+    for (file, triples, holders) in chunks {
+        let load_with = |member: &&NodeId| (shares[*member].0 + triples) / workers[*member];
+        let holder = holders
+            .iter()
+            .filter(|it| workers.contains_key(it) && load_with(it) <= due)
+            .min_by_key(load_with);
+        let lightest = || workers.keys().min_by_key(|it| (load_with(it), !holders.contains(it)));
+        let member = *holder.or_else(lightest).expect("an attempt has members");
+        let (load, files) = shares.get_mut(&member).expect("every member has a share");
+        *load += triples;
+        files.push(file);
+    }
+    shares.into_iter().map(|(member, (_, files))| (member, files)).collect()
+}
+
+#[test]
+fn each_chunk_is_dealt_once_evenly_and_mostly_to_a_holder() {
+    // (members, nodes that hold chunks, chunks, least percentage read locally)
+    for (members, nodes, count, local_percent) in
+        [(1, 1, 5, 100), (50, 50, 6_000, 95), (50, 50, 75, 50), (2, 8, 64, 50)]
+    {
+        let mut random = fastrand::Rng::with_seed(7);
+        let holders: Vec<_> = (0..count).map(|_| random.choose_multiple((0..nodes).map(NodeId), 3)).collect();
+        let file = |number| FileId { job: tessera_catalog::JobId(0), number };
+        let chunks =
+            holders.iter().zip(0..).map(|(holders, number)| (file(number), 1_000, holders.as_slice()));
+        let shares = deal(chunks.collect(), &(0..members).map(|member| (NodeId(member), 4)).collect());
+
+        let mut dealt: Vec<_> = shares.values().flatten().copied().collect();
+        dealt.sort();
+        assert_eq!(dealt, Vec::from_iter((0..count).map(file)));
+        assert!(shares.values().all(|share| share.len() as u64 <= count.div_ceil(members.into())));
+        let is_local = |(member, file): &(&NodeId, &FileId)| holders[file.number as usize].contains(member);
+        let local = shares.iter().flat_map(|(member, share)| share.iter().map(move |file| (member, file)));
+        assert!(local.filter(is_local).count() as u64 * 100 >= count * local_percent, "{members} members");
+    }
+}

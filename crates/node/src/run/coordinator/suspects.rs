@@ -1,0 +1,109 @@
+//! Which nodes to leave out of attempts although they are up. Does no I/O and reads no clock.
+//!
+//! A wrong suspicion costs only speed: it expires, and it is ignored when the run cannot do without the node.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use tessera_catalog::NodeId;
+
+use crate::run::calls::Fault;
+
+const FAULT_REMEMBERED: Duration = Duration::from_secs(30);
+const SLOWNESS_REMEMBERED: Duration = Duration::from_secs(300);
+
+/// At most one member in so many is left out for slowness. More would point at the data, not at machines.
+const MEMBERS_PER_SLOW_ONE: usize = 10;
+
+/// Each suspicion, and when it expires.
+#[derive(Default)]
+pub struct Suspects {
+    bad_disks: BTreeMap<NodeId, Instant>,
+    slow: BTreeMap<NodeId, Instant>,
+    /// The first of each pair could not reach the second.
+    cuts: BTreeMap<(NodeId, NodeId), Instant>,
+}
+
+impl Suspects {
+    pub fn add_fault(&mut self, member: NodeId, fault: &Fault, now: Instant) {
+        match fault {
+            Fault::Unreachable(peer) => _ = self.cuts.insert((member, *peer), now + FAULT_REMEMBERED),
+            Fault::Disk(node, _) => _ = self.bad_disks.insert(*node, now + FAULT_REMEMBERED),
+            Fault::Lacks(_) | Fault::Stopped(_) => {}
+        }
+    }
+
+    /// Whether leaving out this one of `members` is worth ending the attempt.
+    pub fn add_slow(&mut self, node: NodeId, members: usize, now: Instant) -> bool {
+        self.expire(now);
+        self.slow.len() < members.div_ceil(MEMBERS_PER_SLOW_ONE)
+            && self.slow.insert(node, now + SLOWNESS_REMEMBERED).is_none()
+    }
+
+    pub fn are_cleared(&mut self, now: Instant) -> bool {
+        self.expire(now);
+        self.bad_disks.is_empty() && self.slow.is_empty() && self.cuts.is_empty()
+    }
+
+    /// Those of the `present` nodes that the next attempt should use, so long as they are `enough`.
+    pub fn choose(
+        &mut self,
+        present: BTreeSet<NodeId>,
+        enough: impl Fn(&BTreeSet<NodeId>) -> bool,
+        now: Instant,
+    ) -> BTreeSet<NodeId> {
+        self.expire(now);
+        // If the coordinator cannot reach a node either, the node was at fault and not the link.
+        self.cuts.retain(|(from, to), _| present.contains(from) && present.contains(to));
+        let mut chosen = present;
+        let leave_out = |chosen: &mut BTreeSet<NodeId>, node: NodeId| {
+            chosen.remove(&node) && (enough(chosen) || !chosen.insert(node))
+        };
+        self.bad_disks.keys().for_each(|node| _ = leave_out(&mut chosen, *node));
+        while self.ends_of_cuts(&chosen).into_iter().any(|node| leave_out(&mut chosen, node)) {}
+        self.slow.keys().for_each(|node| _ = leave_out(&mut chosen, *node));
+        chosen
+    }
+
+    /// The ends of the cuts within `nodes`: first those of the most, then those that were not reached.
+    fn ends_of_cuts(&self, nodes: &BTreeSet<NodeId>) -> Vec<NodeId> {
+        let mut weights = BTreeMap::<NodeId, usize>::new();
+        for (from, to) in self.cuts.keys().filter(|(from, to)| nodes.contains(from) && nodes.contains(to)) {
+            *weights.entry(*from).or_default() += 2;
+            *weights.entry(*to).or_default() += 3;
+        }
+        let mut ends = Vec::from_iter(weights.keys().copied());
+        ends.sort_by_key(|node| Reverse(weights[node]));
+        ends
+    }
+
+    fn expire(&mut self, now: Instant) {
+        self.bad_disks.retain(|_, until| *until > now);
+        self.slow.retain(|_, until| *until > now);
+        self.cuts.retain(|_, until| *until > now);
+    }
+}
+
+#[test]
+fn as_few_nodes_are_left_out_as_will_do_and_only_for_a_while() {
+    let cut = |from, to| (NodeId(from), Fault::Unreachable(NodeId(to)));
+    let full = |node| (NodeId(0), Fault::Disk(NodeId(node), String::new()));
+    let cases = [
+        ("one cut", vec![0, 1, 2], vec![cut(0, 1)], vec![0, 2]),
+        ("both ends complain", vec![0, 1, 2], vec![cut(0, 1), cut(1, 0)], vec![1, 2]),
+        ("one node reaches nobody", vec![0, 1, 2, 3], vec![cut(3, 0), cut(3, 1), cut(3, 2)], vec![0, 1, 2]),
+        ("the unreached node is absent", vec![0, 2, 3], vec![cut(0, 1)], vec![0, 2, 3]),
+        ("a full disk", vec![0, 1, 2], vec![full(2)], vec![0, 1]),
+        ("a full disk settles a cut", vec![0, 1, 2, 3], vec![cut(2, 1), full(2)], vec![0, 1, 3]),
+        ("too few would be left", vec![0, 1, 2], vec![full(1), full(2)], vec![0, 2]),
+    ];
+    for (case, present, faults, expected) in cases {
+        let nodes = |ids: Vec<u32>| BTreeSet::from_iter(ids.into_iter().map(NodeId));
+        let (mut suspects, now, present) = (Suspects::default(), Instant::now(), nodes(present));
+        faults.iter().for_each(|(member, fault)| suspects.add_fault(*member, fault, now));
+        let mut choose = |now| suspects.choose(present.clone(), |nodes| nodes.len() >= 2, now);
+        assert_eq!(choose(now), nodes(expected), "{case}");
+        assert_eq!(choose(now + FAULT_REMEMBERED), present, "{case}, later");
+    }
+}

@@ -1,0 +1,116 @@
+//! `POST /runs` and `GET /runs/{run}`, on any node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use serde::Deserialize;
+use tessera_api as api;
+use tessera_catalog::{Catalog, Command, Outcome, Report, RunState};
+use tokio::time::timeout;
+
+use super::calls::Progress;
+use super::{call_coordinator, now_ms};
+use crate::Node;
+use crate::http::Problem;
+
+const WAIT_MAX: Duration = Duration::from_secs(60);
+
+/// After this long a report goes out without the figures that only the coordinator has.
+const DETAILS_TIME_MAX: Duration = Duration::from_millis(250);
+
+pub fn routes() -> Router<Arc<Node>> {
+    Router::new().route("/runs", post(start)).route("/runs/{run}", get(report))
+}
+
+#[derive(Deserialize)]
+struct Start {
+    #[serde(default)]
+    rebuild: bool,
+}
+
+async fn start(
+    State(node): State<Arc<Node>>,
+    Query(Start { rebuild }): Query<Start>,
+) -> Result<(StatusCode, Json<api::RunStarted>), Problem> {
+    match node.propose(Command::StartRun { rebuild, at_ms: now_ms() }).await? {
+        Outcome::Run(run) => Ok((StatusCode::ACCEPTED, Json(api::RunStarted { run }))),
+        other => Err(Problem::internal(format!("starting a run yielded {other:?}"))),
+    }
+}
+
+#[derive(Deserialize)]
+struct Wait {
+    #[serde(default)]
+    wait_ms: u64,
+}
+
+async fn report(
+    State(node): State<Arc<Node>>,
+    Path(run): Path<u64>,
+    Query(Wait { wait_ms }): Query<Wait>,
+) -> Result<Json<api::Run>, Problem> {
+    let is_running = |catalog: &Arc<Catalog>| catalog.run.as_ref().is_some_and(|it| it.id == run);
+    let mut catalog = node.catalog().await?;
+    if wait_ms > 0 && is_running(&catalog) {
+        let mut catalogs = node.consensus.watch();
+        _ = timeout(Duration::from_millis(wait_ms).min(WAIT_MAX), catalogs.wait_for(|it| !is_running(it)))
+            .await;
+        catalog = node.consensus.local();
+    }
+    let report =
+        catalog.reports.get(&run).ok_or_else(|| Problem::not_found(format!("no report of run {run}")))?;
+    let details = match catalog.attempt().filter(|_| is_running(&catalog)) {
+        Some(attempt) => call_coordinator(&node, &Progress(attempt.id), DETAILS_TIME_MAX).await,
+        None => Some(report.details.clone()),
+    };
+    let details = details.and_then(|json| serde_json::from_str(&json).ok());
+    Ok(Json(describe(run, report, details.unwrap_or_default())))
+}
+
+/// The catalog's record of a run, with the `details` that the coordinator of its last attempt gathered.
+fn describe(run: u64, report: &Report, mut details: api::Run) -> api::Run {
+    let seconds_until = |ms: u64| ms.saturating_sub(report.started_ms) as f64 / 1e3;
+    let (state, error) = match &report.state {
+        RunState::Running => (api::RunState::Running, None),
+        RunState::Published => (api::RunState::Published, None),
+        RunState::Failed(reason) => (api::RunState::Failed, Some(reason.clone())),
+    };
+    if let Some(last) = report.attempts.back().filter(|_| report.attempts.len() > 1) {
+        let earlier =
+            api::Phase { phase: "earlier attempts".into(), seconds: seconds_until(last.started_ms) };
+        details.phases.insert(0, earlier);
+    }
+    let rounds = report.rounds.iter().map(|round| api::Round {
+        round: round.round.into(),
+        derived: round.derived,
+        new: round.new,
+        seconds: round.micros as f64 / 1e6,
+        bytes_shipped: round.shipped_bytes,
+    });
+    let attempts = report.attempts.iter().map(|attempt| api::Attempt {
+        from_round: attempt.from_round.into(),
+        last_round: attempt.last_round.into(),
+        ended_by: attempt.ended_by.clone(),
+    });
+    let round = report.attempts.back().map_or(0, |attempt| attempt.last_round.into());
+    api::Run {
+        run,
+        state,
+        error,
+        rebuild: report.rebuild,
+        version: report.version,
+        seconds: seconds_until(report.ended_ms.unwrap_or_else(now_ms)),
+        round: report
+            .rounds
+            .back()
+            .filter(|_| state == api::RunState::Published)
+            .map_or(round, |it| it.round.into()),
+        rounds: rounds.collect(),
+        attempts: attempts.collect(),
+        ..details
+    }
+}

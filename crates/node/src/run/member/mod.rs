@@ -1,0 +1,194 @@
+//! A node's part in attempts.
+//!
+//! Every node follows its own copy of the catalog: while that shows an open attempt with the node in it,
+//! the node runs a reasoning process, feeds it, and copies what it writes. A node whose copy is stale may
+//! go on for a while, but the catalog refuses all that comes of it.
+
+mod plan;
+mod process;
+mod saving;
+mod supply;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use tessera_catalog::{Catalog, Command, JobId, NodeId, Placement};
+use tessera_faults::failpoint;
+use tessera_peer::Call;
+use tokio::sync::mpsc::{self, UnboundedSender};
+use tokio::time::sleep;
+
+use self::process::Process;
+use super::calls::{Failed, Fault, Ping};
+use super::pipe::{Event, Order};
+use super::{attempt_ended, call_coordinator};
+use crate::Node;
+
+const CALL_TIME_MAX: Duration = Duration::from_secs(3);
+const CALL_AGAIN_AFTER: Duration = Duration::from_millis(50);
+
+/// A round that goes on for this long makes a member check that it can still reach the others.
+const QUIET_MAX: Duration = Duration::from_secs(1);
+const PING_TIME_MAX: Duration = Duration::from_secs(2);
+
+/// One node in one attempt.
+struct Member {
+    node: Arc<Node>,
+    id: NodeId,
+    attempt: JobId,
+    /// The catalog as it was before the attempt's first checkpoint, which cannot be made without this member.
+    catalog: Arc<Catalog>,
+    placement: Arc<Placement>,
+    /// To the reasoning process.
+    orders: UnboundedSender<Order>,
+    pace: Mutex<Pace>,
+}
+
+/// How far the member's workers have got.
+struct Pace {
+    /// The latest round that one of them has begun.
+    round: Option<u32>,
+    /// When that was; before the first round, when the member heard of the attempt.
+    since: Instant,
+    start_seconds: f64,
+}
+
+/// Takes part in every attempt that names this node, one after the other.
+pub async fn take_part(node: Arc<Node>) {
+    let id = node.consensus.ready().await.node;
+    let (mut catalogs, mut last) = (node.consensus.watch(), None);
+    loop {
+        let is_new = |catalog: &Arc<Catalog>| {
+            catalog.attempt().is_some_and(|it| Some(it.id) > last && it.participants.contains(&id))
+        };
+        let Ok(catalog) = catalogs.wait_for(is_new).await.map(|catalog| catalog.clone()) else { return };
+        let attempt = catalog.attempt().expect("it was waited for").id;
+        last = Some(attempt);
+        let placement = catalog.layouts[&plan::start(&catalog).layout].clone();
+        let (orders, pending) = mpsc::unbounded_channel();
+        let pace = Mutex::new(Pace { round: None, since: Instant::now(), start_seconds: 0.0 });
+        let member = Member { node: node.clone(), id, attempt, catalog, placement, orders, pace };
+
+        let mut process = None;
+        tokio::select! {
+            () = attempt_ended(&node, attempt) => {}
+            never = async {
+                let Err(fault) = member.work(&mut process, pending).await;
+                member.give_up(fault).await
+            } => match never {},
+        }
+        if let Some(process) = process {
+            process.kill().await;
+        }
+        member.note_last_round();
+    }
+}
+
+impl Member {
+    /// Goes on until something fails. The process is left in `process`, for the caller to kill.
+    async fn work(
+        &self,
+        process: &mut Option<Process>,
+        orders: mpsc::UnboundedReceiver<Order>,
+    ) -> Result<Infallible, Fault> {
+        let plan = plan::plan(&self.node.config, &self.catalog, self.id)?;
+        if plan.first_round > 0 {
+            failpoint("attempt-resuming");
+        }
+        let (feeds, feeds_wanted) = mpsc::unbounded_channel();
+        let (chunks, chunks_wanted) = mpsc::unbounded_channel();
+        let (written, unsaved) = mpsc::unbounded_channel();
+        let on_event = |event| {
+            // A receiver is dropped only together with this closure.
+            match event {
+                Event::Alive => {}
+                Event::FeedWanted(feed) => _ = feeds.send(feed),
+                Event::ChunkWanted => _ = chunks.send(()),
+                Event::Reached(round) => self.reach(round),
+                Event::Written(round) => _ = written.send(*round),
+                Event::Failed(fault) => return Err(fault),
+            }
+            Ok(())
+        };
+        let process = process.insert(Process::start().map_err(|error| Fault::Stopped(error.to_string()))?);
+        tokio::try_join!(
+            process.converse(&plan, orders, on_event),
+            self.fetch_segments(),
+            self.supply_chunks(feeds_wanted, chunks_wanted),
+            self.save_rounds(plan.workers, unsaved),
+            self.follow_checkpoints(),
+            self.watch_links(),
+        )
+        .map(|(never, ..)| never)
+    }
+
+    /// The process stays until the attempt is over, so that the coordinator hears of the cause before it
+    /// hears from others that their links broke.
+    async fn give_up(&self, fault: Fault) -> Infallible {
+        tracing::warn!(attempt = %self.attempt, "this node {fault}");
+        self.ask(&Failed { attempt: self.attempt, member: self.id, fault }).await;
+        std::future::pending().await
+    }
+
+    fn reach(&self, round: u32) {
+        let mut pace = self.pace.lock();
+        if pace.round.is_none() {
+            pace.start_seconds = pace.since.elapsed().as_secs_f64();
+        }
+        if pace.round < Some(round) {
+            (pace.round, pace.since) = (Some(round), Instant::now());
+            failpoint(&format!("round-{round}"));
+        }
+    }
+
+    /// Lets the report show how far an attempt got beyond its last checkpoint.
+    fn note_last_round(&self) {
+        let (attempt, Some(last_round)) = (self.attempt, self.pace.lock().round) else { return };
+        let catalog = self.node.consensus.local();
+        let mut reports = catalog.reports.values().rev().flat_map(|report| &report.attempts);
+        if reports.any(|report| report.id == attempt && report.last_round < last_round) {
+            let consensus = self.node.consensus.clone();
+            let command = Command::EndAttempt { attempt, last_round, reason: String::new() };
+            tokio::spawn(async move { consensus.propose(command).await });
+        }
+    }
+
+    /// The coordinator may reach two members that do not reach each other. They would wait for ever.
+    async fn watch_links(&self) -> Result<(), Fault> {
+        let ping =
+            async |peer| self.node.network.call(self.address(peer), &Ping, PING_TIME_MAX).await.is_ok();
+        let check = async |peer| match ping(peer).await || ping(peer).await {
+            true => Ok(()),
+            false => Err(Fault::Unreachable(peer)),
+        };
+        loop {
+            sleep(QUIET_MAX / 2).await;
+            if self.pace.lock().since.elapsed() >= QUIET_MAX {
+                try_join_all(self.placement.nodes().into_iter().filter(|it| *it != self.id).map(check))
+                    .await?;
+            }
+        }
+    }
+
+    /// Calls the coordinator until it answers.
+    async fn ask<T>(&self, call: &impl Call<Reply = Option<T>>) -> T {
+        loop {
+            match call_coordinator(&self.node, call, CALL_TIME_MAX).await {
+                Some(reply) => return reply,
+                None => sleep(CALL_AGAIN_AFTER).await,
+            }
+        }
+    }
+
+    fn order(&self, order: Order) {
+        // If the process is gone, `converse` says so.
+        _ = self.orders.send(order);
+    }
+
+    fn address(&self, member: NodeId) -> &str {
+        &self.catalog.nodes[&member].profile.address
+    }
+}

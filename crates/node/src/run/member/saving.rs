@@ -1,0 +1,129 @@
+//! From a round's segments on this node's disk to this member's part of a checkpoint.
+//!
+//! Invariant: the coordinator hears of a round only once every home has fsynced its new segments.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
+
+use futures::future::try_join_all;
+use futures::{TryStreamExt, stream};
+use tessera_catalog::{Catalog, FileId, NodeId};
+use tessera_faults::failpoint;
+use tokio::sync::mpsc::UnboundedReceiver;
+
+use super::Member;
+use crate::run::calls::{Costs, Fault, Saved};
+use crate::run::pipe::{Order, Written};
+
+impl Member {
+    /// Saves each round that all `workers` have written. The rounds that lack a checkpoint are few, and
+    /// are saved side by side.
+    pub(super) async fn save_rounds(
+        &self,
+        workers: usize,
+        mut written: UnboundedReceiver<Written>,
+    ) -> Result<(), Fault> {
+        let mut rounds = BTreeMap::<u32, Vec<Written>>::new();
+        let whole_rounds = stream::poll_fn(|context| written.poll_recv(context).map(|part| part.map(Ok)));
+        let whole_rounds = whole_rounds.try_filter_map(|part| {
+            let round = part.round;
+            rounds.entry(round).or_default().push(part);
+            std::future::ready(Ok(if rounds[&round].len() == workers { rounds.remove(&round) } else { None }))
+        });
+        whole_rounds.try_for_each_concurrent(None, |parts| self.save_round(parts)).await
+    }
+
+    async fn save_round(&self, mut parts: Vec<Written>) -> Result<(), Fault> {
+        parts.sort_by_key(|part| part.worker);
+        let mut by_backup = BTreeMap::<NodeId, Vec<FileId>>::new();
+        for &(partition, id) in parts.iter().flat_map(|part| &part.new) {
+            for backup in &self.placement.homes[partition as usize][1..] {
+                by_backup.entry(*backup).or_default().push(id);
+            }
+        }
+        let (started, ids) =
+            (Instant::now(), Vec::from_iter(parts.iter().flat_map(|it| &it.new).map(|new| new.1)));
+        if !ids.is_empty() {
+            let adopted = self.node.files.on_disk(move |store| store.adopt(&ids)).await;
+            adopted.map_err(|error| Fault::of_files(self.id, &error))?;
+        }
+        let write_seconds = parts.iter().map(|part| part.write_seconds).fold(0.0, f64::max);
+        let own = (self.id, write_seconds + started.elapsed().as_secs_f64());
+        failpoint("checkpoint-before-copies");
+        let mut copies =
+            try_join_all(by_backup.into_iter().map(|(backup, ids)| self.copy(backup, ids))).await?;
+        copies.push(own);
+        failpoint("checkpoint-after-copies");
+
+        let (round, state) = (parts[0].round, parts[0].state.clone());
+        if parts.iter().any(|part| part.state != state) {
+            return Err(Fault::Stopped(format!("its workers disagree about round {round}")));
+        }
+        let (lines, costs) = (parts.iter().map(|part| part.lines).sum(), self.costs(&parts, copies));
+        let mut changes: Vec<_> = parts.into_iter().flat_map(|part| part.changes).collect();
+        for change in &mut changes {
+            change.holders.clone_from(&self.placement.homes[change.partition as usize]);
+        }
+        self.ask(&Saved { attempt: self.attempt, member: self.id, round, state, changes, lines, costs })
+            .await;
+        Ok(())
+    }
+
+    /// Returns how long the backup took.
+    async fn copy(&self, backup: NodeId, ids: Vec<FileId>) -> Result<(NodeId, f64), Fault> {
+        let started = Instant::now();
+        self.node
+            .files
+            .copy(self.address(backup), ids)
+            .await
+            .map_err(|error| Fault::of_files(backup, &error))?;
+        Ok((backup, started.elapsed().as_secs_f64()))
+    }
+
+    fn costs(&self, parts: &[Written], save_seconds: Vec<(NodeId, f64)>) -> Costs {
+        let mut costs =
+            Costs { save_seconds, start_seconds: self.pace.lock().start_seconds, ..Costs::default() };
+        for part in parts {
+            costs.figures.add(&part.figures);
+            costs.held_seconds = costs.held_seconds.max(part.held_seconds);
+            costs.written_bytes += part.new_bytes;
+            costs.peak_memory_bytes = costs.peak_memory_bytes.max(part.peak_memory_bytes);
+        }
+        let own_workers = parts.iter().take(self.node.config.workers);
+        costs.busy_seconds = own_workers.map(|part| part.figures.busy_seconds).collect();
+        costs
+    }
+
+    /// Lets the workers move on as checkpoints are recorded, and removes the files that these replace.
+    /// Collection would leave them until the attempt is over, and a rebuild would need twice the disk.
+    pub(super) async fn follow_checkpoints(&self) -> Result<(), Fault> {
+        let mut catalogs = self.node.consensus.watch();
+        let (mut round, mut held) = (None, BTreeSet::new());
+        loop {
+            let catalog = catalogs.borrow_and_update().clone();
+            let checkpointed = catalog.run.as_ref().and_then(|run| run.round);
+            if checkpointed > round && !catalog.is_closed(self.attempt) {
+                round = checkpointed;
+                self.order(Order::Checkpointed(round.expect("it is above none")));
+                let replaced: Vec<_> =
+                    held.into_iter().filter(|id| !catalog.files.contains_key(id)).collect();
+                held = self.held_of_attempt(&catalog);
+                // Nobody waits for this: what is left is collected later.
+                drop(
+                    self.node
+                        .files
+                        .on_disk(|store| Ok(replaced.into_iter().try_for_each(|id| store.remove(id))?)),
+                );
+            }
+            if catalogs.changed().await.is_err() {
+                return Ok(());
+            }
+        }
+    }
+
+    fn held_of_attempt(&self, catalog: &Catalog) -> BTreeSet<FileId> {
+        let file = |number| FileId { job: self.attempt, number };
+        let made = catalog.files.range(file(0)..=file(u64::MAX));
+        made.filter(|(_, file)| file.holders.contains(&self.id)).map(|(id, _)| *id).collect()
+    }
+}

@@ -1,0 +1,76 @@
+//! Brings a member's process its input: the segments to start from, and the chunks of each feed.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use tessera_catalog::FileId;
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{Member, plan};
+use crate::Node;
+use crate::files::FileError;
+use crate::run::calls::{Fault, NextShare, Share};
+use crate::run::pipe::Order;
+
+/// How many chunks are read or fetched before a worker asks for them.
+const CHUNKS_AHEAD: usize = 4;
+
+impl Member {
+    /// Fetches what this node lacks of the partitions that it works on, lets the workers begin, and then
+    /// fetches those that it backs up, which only publication has to wait for.
+    pub(super) async fn fetch_segments(&self) -> Result<(), Fault> {
+        self.fetch_partitions(|position| position == 0).await?;
+        self.order(Order::Begin);
+        self.fetch_partitions(|position| position > 0).await
+    }
+
+    /// `wanted` is asked about this node's position among a partition's homes.
+    async fn fetch_partitions(&self, wanted: fn(usize) -> bool) -> Result<(), Fault> {
+        let partitions = plan::start(&self.catalog).partitions.iter().zip(&self.placement.homes);
+        let partitions =
+            partitions.filter(|(_, homes)| homes.iter().position(|it| *it == self.id).is_some_and(wanted));
+        let ids: Vec<FileId> = partitions.flat_map(|(segments, _)| segments).copied().collect();
+        let Err(problem) = self.node.fetch_copies(ids.clone()).await else { return Ok(()) };
+
+        let store = &self.node.files.store;
+        let lacking_bytes =
+            ids.iter().filter(|id| !store.has(**id)).map(|id| self.catalog.files[id].bytes).sum();
+        match store.room_bytes() {
+            Ok(room) if room > lacking_bytes => Err(Fault::Lacks(problem.to_string())),
+            _ => Err(Fault::Disk(self.id, problem.to_string())),
+        }
+    }
+
+    /// Answers the process's requests for feeds and for their chunks.
+    pub(super) async fn supply_chunks(
+        &self,
+        mut feeds_wanted: UnboundedReceiver<u32>,
+        mut chunks_wanted: UnboundedReceiver<()>,
+    ) -> Result<(), Fault> {
+        while let Some(feed) = feeds_wanted.recv().await {
+            let Share::Chunks(ids) =
+                self.ask(&NextShare { attempt: self.attempt, member: self.id, feed }).await
+            else {
+                self.order(Order::Feed(None));
+                break;
+            };
+            self.order(Order::Feed(Some(ids.len())));
+            // Each read is a task, so that it goes on while this one waits for the workers.
+            let start = |id| AbortOnDropHandle::new(tokio::spawn(read_chunk(self.node.clone(), id)));
+            let mut chunks = stream::iter(ids).map(start).buffer_unordered(CHUNKS_AHEAD);
+            while let Some(chunk) = chunks.next().await {
+                let chunk = chunk.expect("reading does not panic");
+                let chunk = chunk.map_err(|error| Fault::Lacks(error.to_string()))?;
+                chunks_wanted.recv().await;
+                self.order(Order::Chunk(chunk));
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn read_chunk(node: Arc<Node>, id: FileId) -> Result<Bytes, FileError> {
+    node.files.get(id, &node.addresses(&node.consensus.local(), id)).await
+}

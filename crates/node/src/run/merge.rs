@@ -1,0 +1,125 @@
+//! Merges the segments of the latest version, so that night 100 reads as few as night 2.
+//!
+//! Each node merges the partitions that it works on, one at a time and at low priority. A merge changes
+//! how a partition is filed and never what it holds, so it may be given up at any moment.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use tessera_catalog::{Catalog, Command, FileId, NewFile, NodeId, Purpose};
+use tessera_faults::failpoint;
+use tessera_store::{Segment, guarded, segments_to_merge};
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+
+use super::child::lower_priority;
+use super::{file_error, stage};
+use crate::Node;
+use crate::files::{FileError, FileStore};
+use crate::http::Problem;
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+const TRY_AGAIN_AFTER: Duration = Duration::from_secs(5);
+
+/// A look-up visits every segment, however small. So one counts as at least this part of its partition.
+const SMALLEST_PART: u64 = 64;
+
+/// Merging waits for a run to end, unless runs follow so closely that a stack has grown to this.
+const URGENT_SEGMENTS: usize = 32;
+
+/// Some consecutive segments of a partition.
+struct Merge {
+    replaced: Vec<FileId>,
+    backups: Vec<NodeId>,
+}
+
+pub async fn keep_merging(node: Arc<Node>) {
+    loop {
+        let me = node.consensus.ready().await.node;
+        match next_merge(&node.consensus.local(), me) {
+            None => sleep(LOOK_EVERY).await,
+            Some(merge) => {
+                if let Err(problem) = carry_out(&node, me, merge).await {
+                    tracing::warn!(%problem, "a merge was given up");
+                    sleep(TRY_AGAIN_AFTER).await;
+                }
+            }
+        }
+    }
+}
+
+/// The merge that shortens one of this node's stacks the most.
+fn next_merge(catalog: &Catalog, me: NodeId) -> Option<Merge> {
+    let closure = catalog.closures.values().next_back()?;
+    let partitions = closure.partitions.iter().zip(&catalog.layouts[&closure.layout].homes);
+    let merges = partitions.filter(|(_, homes)| homes[0] == me).filter_map(|(segments, homes)| {
+        let sizes: Vec<_> = segments.iter().map(|id| catalog.files[id].bytes).collect();
+        let replaced = segments[worth_merging(&sizes)?].to_vec();
+        let is_due = catalog.run.is_none() || segments.len() >= URGENT_SEGMENTS;
+        let is_here = replaced.iter().all(|id| catalog.files[id].holders.contains(&me));
+        let has_homes = catalog.machines_up(homes.iter().copied()) == homes.len();
+        (is_due && is_here && has_homes).then(|| Merge { replaced, backups: homes[1..].to_vec() })
+    });
+    merges.max_by_key(|merge| merge.replaced.len())
+}
+
+fn worth_merging(sizes: &[u64]) -> Option<Range<usize>> {
+    let floor = sizes.iter().sum::<u64>() / SMALLEST_PART;
+    segments_to_merge(&sizes.iter().map(|bytes| floor.max(*bytes)).collect::<Vec<_>>(), 2)
+}
+
+async fn carry_out(node: &Node, me: NodeId, Merge { replaced, backups }: Merge) -> Result<(), Problem> {
+    let job = node.consensus.open(Purpose::Write).await?;
+    let (catalog, id) = (node.consensus.local(), FileId { job: job.id(), number: 0 });
+    // Named before the copies are made, so that a node which restarts meanwhile does not count.
+    let holders = backups.iter().chain([&me]).filter_map(|home| catalog.holder(*home)).collect();
+
+    let (store, parts, (done, written)) = (node.files.store.clone(), replaced.clone(), oneshot::channel());
+    thread::spawn(move || {
+        lower_priority();
+        done.send(write_merged(&store, &parts, id))
+    });
+    let bytes = written.await.map_err(Problem::internal)??;
+    failpoint("merge-before-copies");
+    let copy = async |backup: &NodeId| {
+        let address = &catalog.nodes.get(backup).ok_or(FileError::Missing(id))?.profile.address;
+        node.while_up(*backup, node.files.copy(address, vec![id])).await?
+    };
+    try_join_all(backups.iter().map(copy)).await?;
+
+    // A run has its own list of these segments. Once it has published, the merge applies to that too.
+    _ = node.consensus.watch().wait_for(|catalog| catalog.run.is_none()).await;
+    failpoint("merge-before-commit");
+    node.propose(Command::Merge { job: job.id(), replaced, merged: NewFile { id, bytes, holders } }).await?;
+    failpoint("merge-after-commit");
+    Ok(())
+}
+
+fn write_merged(store: &FileStore, parts: &[FileId], id: FileId) -> Result<u64, FileError> {
+    let parts =
+        parts.iter().map(|part| store.open_segment(*part).map(Arc::new)).collect::<Result<Vec<_>, _>>()?;
+    let merged = guarded(|| Segment::merge(&parts)).map_err(|error| file_error(store, &error))?;
+    let bytes = stage(store, id, &merged)?;
+    store.adopt(&[id])?;
+    Ok(bytes)
+}
+
+#[test]
+fn a_thousand_nights_keep_the_stack_short_and_rewrite_little() {
+    const NIGHT: [u64; 8] = [9_000, 2_000, 900, 300, 200, 50, 30, 20];
+    let (mut stack, mut rewritten) = (vec![1_000_000], 0);
+    for night in 1..=1_000 {
+        stack.extend(NIGHT);
+        while let Some(range) = worth_merging(&stack) {
+            let merged: u64 = stack.drain(range).sum();
+            stack.push(merged);
+            rewritten += merged;
+        }
+        assert!(stack.len() <= 7, "night {night} leaves {stack:?}");
+    }
+    let added = 1_000 * NIGHT.iter().sum::<u64>();
+    assert!(rewritten < 12 * added, "{rewritten} bytes were rewritten for {added} added");
+}

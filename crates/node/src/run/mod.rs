@@ -1,0 +1,79 @@
+//! The main job: from the published closure and the saved batches to the next version.
+//!
+//! ```text
+//! coordinator (on the catalog's leader)    starts attempts, shares out feeds, checkpoints, publishes
+//!   └─ member (on each node in an attempt)   fetches input, makes new segments durable and copies them
+//!        └─ child (a process of its own)       runs the engine, writes new segments
+//! ```
+//!
+//! None of this is trusted with a promise. The catalog says which attempt is open and refuses anything
+//! from another, so timeouts here only ever end an attempt, and the next one goes on from the last
+//! checkpoint. Between runs, [`merge`] keeps the stacks of segments short.
+
+mod calls;
+mod child;
+mod coordinator;
+mod http;
+mod member;
+mod merge;
+mod pipe;
+
+use std::fs::File;
+use std::io::{BufWriter, Seek};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use axum::Router;
+use tessera_catalog::{FileId, JobId};
+use tessera_peer::Call;
+use tessera_store::Segment;
+
+pub use self::child::reason_for_parent;
+use crate::Node;
+use crate::files::{FileError, FileStore};
+
+/// Starts this node's part in runs, and returns their routes.
+pub(crate) fn start(node: &Arc<Node>) -> Router<Arc<Node>> {
+    node.network.handle(async |calls::Ping| ());
+    node.spawn("coordinator", coordinator::start(node));
+    node.spawn("member", member::take_part(node.clone()));
+    node.spawn("merge", merge::keep_merging(node.clone()));
+    http::routes()
+}
+
+/// Waits until this node's copy of the catalog shows that the attempt is over.
+async fn attempt_ended(node: &Node, attempt: JobId) {
+    _ = node.consensus.watch().wait_for(|catalog| catalog.is_closed(attempt)).await;
+}
+
+/// `None` if there is no coordinator, or it does not answer, or it does not know of the attempt.
+async fn call_coordinator<T>(node: &Node, call: &impl Call<Reply = Option<T>>, limit: Duration) -> Option<T> {
+    node.network.call(&node.consensus.leader_address()?, call, limit).await.ok()?
+}
+
+/// Writes a segment where [`FileStore::adopt`] will find it, and returns its size.
+fn stage(store: &FileStore, id: FileId, segment: &Segment) -> Result<u64, FileError> {
+    if store.room_bytes()? <= segment.bytes() {
+        return Err(FileError::Full);
+    }
+    let buffer_bytes = segment.bytes().clamp(4 << 10, 1 << 20) as usize;
+    let mut file = BufWriter::with_capacity(buffer_bytes, File::create(store.staging_path(id))?);
+    segment.write_to(&mut file)?;
+    // Seeking flushes.
+    Ok(file.stream_position()?)
+}
+
+/// A segment that turned out to be corrupt is set aside, so that a good copy is fetched.
+fn file_error(store: &FileStore, error: &tessera_store::Error) -> FileError {
+    if let tessera_store::Error::Corrupt { path, .. } = error
+        && let Some(id) = path.file_name().and_then(|name| name.to_str()?.parse().ok())
+    {
+        return store.discard_corrupt(id);
+    }
+    FileError::Io(error.to_string())
+}
+
+/// Unix time, for reports only.
+fn now_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}

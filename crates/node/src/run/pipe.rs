@@ -1,0 +1,116 @@
+//! What a member and its reasoning process say to each other, over that process's stdin and stdout.
+//!
+//! A message is its length, then its encoding. Both ends are the same executable.
+
+use std::io::{self, Read, Write};
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tessera_catalog::{Change, FileId, JobId, NodeId, Rules};
+use tessera_engine::{Figures, Header};
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+use super::calls::{Fault, RoundState};
+use crate::Config;
+
+/// The first message to the process: all that it knows of the attempt.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Plan {
+    pub config: Config,
+    pub attempt: JobId,
+    /// Each member and its advertised address, in the order of their processes.
+    pub members: Vec<(NodeId, String)>,
+    /// The position of this process in `members`.
+    pub process: usize,
+    pub rules: Rules,
+    pub start: Header,
+    pub first_round: u32,
+    /// How many workers each process has.
+    pub workers: usize,
+    /// The worker that owns each partition.
+    pub owners: Vec<usize>,
+    /// The segments that each partition starts with; none are listed for those of other processes.
+    pub segments: Vec<Vec<FileId>>,
+}
+
+impl Plan {
+    /// The member that the process belongs to.
+    pub fn member(&self) -> NodeId {
+        self.members[self.process].0
+    }
+}
+
+/// The further messages to the process.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Order {
+    /// The segments that it starts with are on the disk.
+    Begin,
+    /// Answers [`Event::FeedWanted`]: how many chunks are in its share, if there is such a feed.
+    Feed(Option<usize>),
+    /// Answers [`Event::ChunkWanted`].
+    Chunk(Bytes),
+    /// The catalog has recorded this round.
+    Checkpointed(u32),
+}
+
+/// A message from the process.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Event {
+    /// Sent steadily, however long a round takes.
+    Alive,
+    FeedWanted(u32),
+    ChunkWanted,
+    /// A worker is in this round.
+    Reached(u32),
+    Written(Box<Written>),
+    Failed(Fault),
+}
+
+/// One worker has finished a round, and its new segments are staged.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Written {
+    /// Which of the process's workers.
+    pub worker: usize,
+    pub round: u32,
+    pub state: RoundState,
+    /// Their holders are for the member to fill in.
+    pub changes: Vec<Change>,
+    /// Each new segment, with its partition.
+    pub new: Vec<(u32, FileId)>,
+    pub new_bytes: u64,
+    pub lines: u64,
+    pub figures: Figures,
+    pub held_seconds: f64,
+    pub write_seconds: f64,
+    pub peak_memory_bytes: u64,
+}
+
+/// A message as it goes down the pipe.
+pub fn frame(message: &impl Serialize) -> Vec<u8> {
+    let mut frame = postcard::to_io(message, vec![0; 8]).expect("a vector takes any message");
+    let length = frame.len() as u64 - 8;
+    frame[..8].copy_from_slice(&length.to_be_bytes());
+    frame
+}
+
+/// Sends a message from the process.
+pub fn write(pipe: &mut impl Write, event: &Event) -> io::Result<()> {
+    pipe.write_all(&frame(event))
+}
+
+/// Waits for a message in the process.
+pub fn read<T: DeserializeOwned>(pipe: &mut impl Read) -> io::Result<T> {
+    let mut length = [0; 8];
+    pipe.read_exact(&mut length)?;
+    let mut message = vec![0; u64::from_be_bytes(length) as usize];
+    pipe.read_exact(&mut message)?;
+    postcard::from_bytes(&message).map_err(io::Error::other)
+}
+
+/// Waits for a message in the node.
+pub async fn receive(pipe: &mut (impl AsyncRead + Unpin)) -> io::Result<Event> {
+    let mut message = vec![0; pipe.read_u64().await? as usize];
+    pipe.read_exact(&mut message).await?;
+    postcard::from_bytes(&message).map_err(io::Error::other)
+}
