@@ -11,6 +11,9 @@ use crate::{Catalog, Content, File, FileId, Health, NodeId};
 pub struct Repair {
     /// Files to copy here from holders that are up, those with the fewest copies first.
     pub fetch: Vec<FileId>,
+    /// Chunks that other nodes should fetch, with this node's place in the line behind them, from 1.
+    /// The catalog cannot know that one of them has no room.
+    pub stand_in: Vec<(FileId, u32)>,
     /// Copies here that are no longer needed.
     pub release: Vec<FileId>,
 }
@@ -24,7 +27,13 @@ pub fn repair(catalog: &Catalog, node: NodeId) -> Repair {
     for (id, file) in &catalog.files {
         let reachable = file.holders.iter().any(|holder| catalog.is_up(*holder));
         let wanted = match file.content {
-            Content::Chunk => chunk_homes(catalog, *id, file, &usable),
+            Content::Chunk => {
+                let mut homes = chunk_homes(catalog, *id, file, &usable);
+                let line = homes.split_off(catalog.copies.batch.min(homes.len()));
+                let place = (1..).zip(line).find(|(_, it)| *it == node && !file.holders.contains(it));
+                plan.stand_in.extend(place.filter(|_| reachable).map(|(place, _)| (*id, place)));
+                homes
+            }
             Content::Segment { .. } => catalog.homes(file).to_vec(),
         };
         let settled = wanted.iter().all(|home| catalog.is_up(*home) && file.holders.contains(home));
@@ -48,7 +57,7 @@ pub fn needs_recomputing(catalog: &Catalog) -> bool {
 }
 
 /// Chunks are not moved for balance: a chunk stays on its holders while they stay, and gains the best
-/// ranked others when it is short of copies.
+/// ranked others when it is short of copies. Best first, and perhaps more than are needed.
 fn chunk_homes(catalog: &Catalog, id: FileId, file: &File, usable: &BTreeSet<NodeId>) -> Vec<NodeId> {
     let stays = |node: &NodeId| catalog.nodes[node].health != Health::Gone && !catalog.nodes[node].draining;
     let mut machines = BTreeSet::new();
@@ -58,6 +67,5 @@ fn chunk_homes(catalog: &Catalog, id: FileId, file: &File, usable: &BTreeSet<Nod
         let apart = usable.iter().copied().filter(|node| !machines.contains(catalog.machine(*node)));
         homes.extend(chunk_holders(catalog, id, &apart.collect()));
     }
-    homes.truncate(catalog.copies.batch);
     homes
 }

@@ -117,13 +117,15 @@ fn a_disk_that_fills_up_gives_a_retry_signal_until_there_is_room() {
 }
 
 #[test]
-fn a_node_with_no_room_is_passed_over() {
-    let mut cluster = Cluster::stopped(TESSERA, 4);
+fn a_node_with_no_room_is_passed_over_by_uploads_and_by_repair() {
+    let mut cluster = Cluster::stopped(TESSERA, 5);
     cluster.start_node(0, &[("TESSERA_DISK_RESERVE", "1000TiB")]);
     cluster.start_all();
     cluster.init();
-    save_batches(&cluster, "batch", 10);
-    await_three_copies(&cluster, 10);
+    save_batches(&cluster, "batch", 20);
+    await_three_copies(&cluster, 20);
+    cluster.kill(4);
+    await_three_copies(&cluster, 20);
     assert!(cluster.files(0).is_empty());
 }
 

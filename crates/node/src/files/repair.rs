@@ -4,9 +4,9 @@
 //! tell the catalog what is not here after all, fetch what belongs here, give up what does not.
 //! Each node does so for itself, so all of them share the work of restoring a lost one.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use tessera_catalog::{Catalog, Command, FileId, Holder, Purpose, plan};
@@ -22,10 +22,17 @@ const FETCHES_AT_ONCE: usize = 16;
 /// Progress is recorded after this many files.
 const FILES_PER_JOB_MAX: usize = 256;
 
+/// How long a chunk may stay short of copies before the next node in line fetches it too.
+const STAND_IN_AFTER: Duration = Duration::from_secs(10);
+
+/// Since when this node has been in line for each chunk.
+type InLine = HashMap<FileId, Instant>;
+
 pub(super) async fn keep_repairing(node: Arc<Node>) {
+    let mut in_line = InLine::new();
     loop {
         let me = node.consensus.ready().await;
-        if let Err(problem) = repair(&node, me).await {
+        if let Err(problem) = repair(&node, me, &mut in_line).await {
             tracing::warn!(%problem, "repair is held up");
             tokio::time::sleep(2 * LOOK_EVERY).await;
         }
@@ -33,7 +40,7 @@ pub(super) async fn keep_repairing(node: Arc<Node>) {
     }
 }
 
-async fn repair(node: &Node, me: Holder) -> Result<(), Problem> {
+async fn repair(node: &Node, me: Holder, in_line: &mut InLine) -> Result<(), Problem> {
     // The catalog is read before the disk, so whatever it says is here had arrived by then.
     let catalog = node.consensus.local();
     let look = node.files.on_disk(move |store| {
@@ -44,7 +51,11 @@ async fn repair(node: &Node, me: Holder) -> Result<(), Problem> {
         plan.fetch.extend(rediscovered(&catalog, me, &present));
         Ok((lost, plan))
     });
-    let (lost, plan) = look.await?;
+    let (lost, mut plan) = look.await?;
+    let since = |id| in_line.get(id).copied().unwrap_or_else(Instant::now);
+    *in_line = plan.stand_in.iter().map(|(id, _)| (*id, since(id))).collect();
+    let overdue = plan.stand_in.iter().filter(|(id, place)| in_line[id].elapsed() > *place * STAND_IN_AFTER);
+    plan.fetch.extend(overdue.map(|(id, _)| *id));
     if !lost.is_empty() {
         tracing::warn!(files = lost.len(), "copies are missing from this disk");
         node.counters.copies_lost.add(lost.len() as u64);
