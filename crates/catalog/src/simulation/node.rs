@@ -80,7 +80,9 @@ impl Process {
 
     async fn repair(self) {
         let (Self { world, me }, view) = (&self, self.world.view(self.me.node));
-        let plan::Repair { mut fetch, release } = plan::repair(&view, me.node);
+        let plan::Repair { mut fetch, release, stand_in } = plan::repair(&view, me.node);
+        // As if the first in line were always late.
+        fetch.extend(stand_in.iter().filter(|(_, place)| *place == 1).map(|(id, _)| *id));
         if !release.is_empty() {
             self.propose(Command::Release { node: me.node, files: release }).await;
         }
