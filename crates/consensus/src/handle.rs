@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::calls::Request;
 use crate::identity::Identity;
 use crate::leader::{self, Propose, ReadIndex};
-use crate::member::{Leader, Push};
+use crate::member::{Leader, Ping, Push};
 use crate::read::SharedRead;
 use crate::recovery::Probe;
 use crate::replica::{Position, Proposal, Replica};
@@ -48,6 +48,7 @@ pub(crate) struct Shared {
 
     pub leader: watch::Sender<Option<Leader>>,
     pub pushed_at: Mutex<Option<Instant>>,
+    pub unreachable_leader: Mutex<Option<Leader>>,
     pub replica: watch::Sender<Replica>,
     /// The catalog of `replica`, and never older than it.
     pub catalog: watch::Sender<Arc<Catalog>>,
@@ -97,6 +98,7 @@ impl Consensus {
             reads_as_leader: Default::default(),
             leader: Default::default(),
             pushed_at: Default::default(),
+            unreachable_leader: Default::default(),
             replica: Default::default(),
             catalog: Default::default(),
             ready: Default::default(),
@@ -109,6 +111,7 @@ impl Consensus {
         node.serve_peers();
         let mut tasks = JoinSet::new();
         tasks.spawn(node.clone().seek_leader());
+        tasks.spawn(node.clone().ping_leader());
         tasks.spawn(node.clone().take_part());
         tasks.spawn(node.clone().keep_house());
         tasks.spawn(node.clone().close_dropped_jobs());
@@ -119,6 +122,7 @@ impl Consensus {
 
     fn serve_peers(&self) {
         self.serve::<Probe>();
+        self.serve::<Ping>();
         self.serve::<Push>();
         self.serve::<Propose>();
         self.serve::<ReadIndex>();

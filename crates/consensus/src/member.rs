@@ -17,6 +17,8 @@ use crate::{Consensus, Error, blocking, leader};
 const LEADER_RECENT: Duration = Duration::from_secs(1);
 /// A node that has heard from no leader for this long stops saying that it is ready.
 const LEADER_LOST: Duration = Duration::from_secs(4);
+const PING_INTERVAL: Duration = Duration::from_millis(500);
+const PING_TIME_MAX: Duration = Duration::from_secs(2);
 const PAUSE: Duration = Duration::from_millis(100);
 
 /// A later leader is greater.
@@ -47,6 +49,8 @@ pub struct Pulse {
     pub position: Position,
     /// Its live seat in the leader's group.
     pub seat: Option<SeatId>,
+    /// It can be called by the leader, but cannot call it.
+    pub is_mute: bool,
 }
 
 impl Request for Push {
@@ -55,6 +59,7 @@ impl Request for Push {
 
     async fn answer(self, node: Consensus) -> Result<Pulse, Error> {
         let epoch = self.leader.epoch;
+        let is_mute = node.0.unreachable_leader.lock().as_ref() == Some(&self.leader);
         node.follow(self.leader).await?;
         *node.0.pushed_at.lock() = Some(Instant::now());
         node.0.replica.send_if_modified(|replica| {
@@ -77,11 +82,33 @@ impl Request for Push {
             changed
         });
         let seat = node.seat().filter(|seat| seat.epoch == epoch).map(|seat| seat.id);
-        Ok(Pulse { incarnation: node.0.profile.incarnation, position: node.position(), seat })
+        Ok(Pulse { incarnation: node.0.profile.incarnation, position: node.position(), seat, is_mute })
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Ping;
+
+impl Request for Ping {
+    const NAME: &'static str = "cluster.ping";
+    type Reply = ();
+
+    async fn answer(self, _: Consensus) -> Result<(), Error> {
+        Ok(())
     }
 }
 
 impl Consensus {
+    /// Pushes show that the leader can call this node. A firewall may still bar the other way.
+    pub(crate) async fn ping_leader(self) {
+        loop {
+            sleep(PING_INTERVAL).await;
+            let Some(leader) = self.recent_leader() else { continue };
+            let is_reached = self.call(&leader.address, Ping, PING_TIME_MAX).await.is_ok();
+            *self.0.unreachable_leader.lock() = (!is_reached).then_some(leader);
+        }
+    }
+
     pub(crate) fn position(&self) -> Position {
         self.0.replica.borrow().position()
     }

@@ -63,7 +63,7 @@ impl Reign {
             position = pulse.map(|pulse| pulse.position);
             let pulse = pulse.filter(|pulse| pulse.incarnation == member.profile.incarnation);
             self.set_pulse(node, pulse);
-            if pulse.is_some() {
+            if pulse.is_some_and(|pulse| !pulse.is_mute) {
                 silence.store(0, Relaxed);
             } else if is_dead {
                 // A closed port or another process is no sign of mere slowness, so there is no need to wait.

@@ -51,6 +51,15 @@ impl Reign {
         let profile = |node: &NodeId| &replica.catalog.nodes[node].profile;
         let wanted = plan::voters(&replica.catalog, &current.keys().copied().collect());
 
+        let mute = current.iter().filter(|(node, _)| pulses.get(node).is_some_and(|pulse| pulse.is_mute));
+        // If most voters cannot call the leader, the fault is the leader's.
+        if let Some((node, heir)) = mute.clone().next().filter(|_| 2 * mute.count() > current.len()) {
+            self.seat.raft.trigger().transfer_leader(*heir).await.map_err(Error::unavailable)?;
+            return Err(Error::unavailable(format!(
+                "the leader cannot be called, and hands over to node {node}"
+            )));
+        }
+
         let seat_for = async |node: &NodeId| match (current.get(node), pulses.get(node)) {
             (seat, Some(pulse)) if seat.is_none() || pulse.seat.as_ref() != seat => {
                 self.new_seat(profile(node)).await

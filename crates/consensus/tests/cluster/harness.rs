@@ -125,6 +125,11 @@ impl Cluster {
         }
     }
 
+    /// The node can still call the others, but they cannot call it.
+    pub fn close_port(&self, index: usize) {
+        self.running[index].as_ref().unwrap().1.abort();
+    }
+
     pub fn back_up(&self, index: usize) {
         copy_dir(&self.disk(index), &self.disk(index).with_extension("old"));
     }

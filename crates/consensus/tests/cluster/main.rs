@@ -120,6 +120,16 @@ async fn lost_voters_are_replaced() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_cannot_be_called_hands_over() {
+    let mut cluster = Cluster::created(3).await;
+    let leader = (0..3).find(|node| cluster.node(*node).leadership().borrow().is_some()).unwrap();
+    cluster.close_port(leader);
+    cluster.save((leader + 1) % 3).await;
+    cluster.kill([leader]).await;
+    cluster.check_nothing_lost().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_cluster_grows_from_one_node_and_then_lets_that_node_go() {
     let mut cluster = Cluster::new(4);
     cluster.start([0]).await;
