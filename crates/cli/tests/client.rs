@@ -1,8 +1,8 @@
 //! The client commands, the benchmark and the demo, against real nodes.
 
 use std::fs;
-use std::io::Write;
-use std::process::Stdio;
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Command, Stdio};
 
 use serde_json::Value;
 use tessera_testkit::cluster::{Cluster, Signal};
@@ -24,6 +24,12 @@ fn failure(cluster: &Cluster, arguments: &[&str]) -> (i32, String) {
 
 fn json(text: &str) -> Value {
     serde_json::from_str(text).unwrap()
+}
+
+fn sorted(text: &str) -> Vec<&str> {
+    let mut lines: Vec<&str> = text.lines().collect();
+    lines.sort_unstable();
+    lines
 }
 
 #[test]
@@ -71,5 +77,85 @@ fn stdin_is_saved_whole_though_its_node_dies_or_pauses_halfway() {
         // 200 says that what was saved is this very content.
         let again = tessera_testkit::cluster::retried(|| cluster.put_batch(1, "piped", &text));
         assert_eq!(again.status, 200);
+    }
+}
+
+#[test]
+fn a_curator_goes_from_files_to_answers_and_back() {
+    let cluster = Cluster::start(TESSERA, 3);
+    let (schema, genes) = (file(&cluster, "a.nt", SCHEMA), file(&cluster, "b.ttl", "<e:tp53> a <e:Gene> ."));
+    cluster.tessera(&["ingest", &genes]);
+    cluster.tessera(&["ingest", &schema, "--id", "schema"]);
+    assert!(cluster.tessera(&["run"]).starts_with("published version 1 "));
+    assert_eq!(
+        sorted(&cluster.tessera(&["export"])),
+        sorted(&cluster.tessera(&["reference", &schema, &genes]))
+    );
+
+    cluster.tessera(&["withdraw", "schema"]);
+    assert_eq!(json(&cluster.tessera(&["run", "--rebuild", "--json"]))["version"], 2);
+    let (select, ask) = ("SELECT ?x { ?x a <e:Locus> }", "ASK { ?x a <e:Locus> }");
+    let cases: [(&[&str], &str); 8] = [
+        (&[select], "?x\n"),
+        (&[select, "--version=1"], "?x\n<e:tp53>\n"),
+        (&[select, "--version=1", "--no-infer"], "?x\n"),
+        (&[select, "--version=1", "--canonical", "--format=csv"], "x\r\ne:tp53\r\n"),
+        (&[&format!("PREFIX g: <e:> {select}"), "--version=1", "--format=table"], "?x\n──────\ng:tp53\n"),
+        (&[ask, "--version=1", "--format=table"], "true\n"),
+        (&[ask, "--format=table"], "false\n"),
+        (&["CONSTRUCT { ?x <e:is> ?c } { ?x a ?c }"], "<e:tp53> <e:is> <e:Gene> .\n"),
+    ];
+    for (arguments, expected) in cases {
+        assert_eq!(cluster.tessera(&[&["query"], arguments].concat()), expected, "{arguments:?}");
+    }
+    assert!(cluster.tessera(&["query", "--plan", select]).contains("e:Locus"));
+    assert_eq!(failure(&cluster, &["query", "SELECT"]).0, 2);
+}
+
+#[test]
+fn the_benchmark_starts_its_own_cluster_and_leaves_nothing() {
+    let folder = tempfile::tempdir().unwrap();
+    let arguments = "bench --triples 50k --nights 2 --hard 2:merge --rebuild --workers 1 --json --data";
+    let mut bench = Command::new(TESSERA);
+    let output =
+        bench.args(arguments.split(' ')).arg(folder.path()).env_remove("TESSERA_URL").output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let report = json(str::from_utf8(&output.stdout).unwrap());
+    let steps = report["steps"].as_array().unwrap();
+    let names: Vec<_> = steps.iter().map(|step| &step["name"]).collect();
+    assert_eq!(names, ["full closure", "night 1", "night 2", "rebuild"]);
+    assert_eq!(steps[2]["closure_triples"], steps[3]["closure_triples"]);
+    assert_eq!(folder.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn the_benchmark_times_what_others_ingested_and_notices_wrong_answers() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let bench = |more: &'static str| Vec::from_iter("bench --triples 50k".split(' ').chain(more.split(' ')));
+    cluster
+        .tessera(&["ingest", &file(&cluster, "base.nt", cluster.tessera(&["generate", "--triples", "50k"]))]);
+    assert_eq!(failure(&cluster, &bench("--nights 1")).0, 2, "the cluster is not new");
+    assert!(cluster.tessera(&bench("--ingested --nights 1")).contains("answers were right"));
+
+    let (status, message) = failure(&cluster, &bench("--ingested --from-night 2 --nights 2"));
+    assert!(status == 1 && message.contains("WRONG ANSWERS"), "night 2 was never sent: {message}");
+}
+
+#[test]
+fn the_demo_shows_an_inferred_answer_and_can_be_started_again() {
+    let cluster = Cluster::stopped(TESSERA, 3);
+    let port = cluster.address(0).rsplit(':').next().unwrap().to_owned();
+    for start in 0..2 {
+        let mut up = cluster.command(&["up", "--demo", "--port", &port, "--data"]);
+        let mut up = up.arg(cluster.directory()).stdout(Stdio::piped()).spawn().unwrap();
+        let lines = BufReader::new(up.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
+        let told: Vec<String> = lines.take_while(|line| !line.contains("stays up")).collect();
+        let version = cluster.command(&["status", "--json"]).output().unwrap().stdout;
+        rustix::process::kill_process(rustix::process::Pid::from_child(&up), Signal::TERM).unwrap();
+        assert!(up.wait().unwrap().success(), "start {start}: {told:#?}");
+
+        assert_eq!(json(str::from_utf8(&version).unwrap())["version"], 2);
+        let answers: Vec<u64> = told.iter().filter_map(|line| line.trim().parse().ok()).collect();
+        assert!(matches!(answers[..], [0, inferred] if inferred > 0), "{told:#?}");
     }
 }
