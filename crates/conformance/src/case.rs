@@ -1,7 +1,10 @@
 //! One reasoning problem, and the search for a smallest one on which a check fails.
 
-use std::fmt;
+use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::{fmt, thread};
 
 use tessera_rdf::{Chunk, Interner};
 use tessera_reference::Closure;
@@ -104,8 +107,8 @@ pub fn compare(what: &str, expected: &[String], found: &[String]) -> Result<(), 
 /// Runs `check` on the cases with the given seeds, or with those in `TESSERA_SEEDS` (`FROM..TO`).
 ///
 /// # Panics
-/// With the first case that fails, shrunk until nothing more can be taken out.
-pub fn check_random_cases(seeds: std::ops::Range<u64>, check: impl Fn(&Case) -> Result<(), String>) {
+/// With a case that fails, shrunk until nothing more can be taken out.
+pub fn check_random_cases(seeds: Range<u64>, check: impl Fn(&Case) -> Result<(), String> + Sync) {
     let seeds = std::env::var("TESSERA_SEEDS").map_or(seeds, |range| {
         let (from, to) = range.split_once("..").expect("TESSERA_SEEDS=FROM..TO");
         from.parse().expect("a first seed")..to.parse().expect("a seed to stop at")
@@ -114,21 +117,32 @@ pub fn check_random_cases(seeds: std::ops::Range<u64>, check: impl Fn(&Case) -> 
         Ok(outcome) => outcome.err(),
         Err(_) => Some("it panicked".to_owned()),
     };
-    for seed in seeds {
-        let mut case = Case::random(seed);
-        let Some(mut reason) = failure(&case) else { continue };
-        // Carry on from the last success rather than from the start, until a whole pass has had none.
-        let (mut next, mut tried) = (0, 0);
-        let mut candidates = case.smaller();
-        while tried < candidates.len() {
-            next %= candidates.len();
-            if let Some(still) = failure(&candidates[next]) {
-                (case, reason, tried) = (candidates.swap_remove(next), still, 0);
-                candidates = case.smaller();
-            } else {
-                (next, tried) = (next + 1, tried + 1);
+    let (next, failed) = (AtomicU64::new(seeds.start), OnceLock::new());
+    let work = || {
+        while let (seed, None) = (next.fetch_add(1, Relaxed), failed.get())
+            && seed < seeds.end
+        {
+            let case = Case::random(seed);
+            if let Some(reason) = failure(&case) {
+                failed.get_or_init(|| (case, reason));
             }
         }
-        panic!("TESSERA_SEEDS={seed}..{} fails, and shrinks to\n{case}\n{reason}", seed + 1);
+    };
+    // The engine's workers mostly wait for each other on inputs this small, so several cases run at once.
+    thread::scope(|scope| (0..8).for_each(|_| drop(scope.spawn(work))));
+
+    let Some((mut case, mut reason)) = failed.into_inner() else { return };
+    // Carry on from the last success rather than from the start, until a whole pass has had none.
+    let (mut next, mut tried) = (0, 0);
+    let mut candidates = case.smaller();
+    while tried < candidates.len() {
+        next %= candidates.len();
+        if let Some(still) = failure(&candidates[next]) {
+            (case, reason, tried) = (candidates.swap_remove(next), still, 0);
+            candidates = case.smaller();
+        } else {
+            (next, tried) = (next + 1, tried + 1);
+        }
     }
+    panic!("TESSERA_SEEDS={}..{} fails, and shrinks to\n{case}\n{reason}", case.seed, case.seed + 1);
 }

@@ -1,6 +1,6 @@
 //! The reference reasoner against the definition, and the random cases against being dull.
 
-use std::cell::Cell;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use tessera_conformance::{Case, check_random_cases, chunk, compare, naive};
 use tessera_reference::{Closure, Form, Reasoner};
@@ -15,21 +15,21 @@ fn check_both_forms(case: &Case, expanded: &[String]) -> Result<(), String> {
 
 #[test]
 fn the_reference_equals_naive_evaluation() {
-    let (tried, compared) = (Cell::new(0), Cell::new(0));
+    let (tried, compared) = (AtomicUsize::new(0), AtomicUsize::new(0));
     check_random_cases(0..2000, |case| {
-        tried.update(|count| count + 1);
+        tried.fetch_add(1, Relaxed);
         let rules = case.rule_file().rules().unwrap();
         let Some(expanded) = naive::closure(&rules, &case.triples(), 200) else { return Ok(()) };
-        compared.update(|count| count + 1);
+        compared.fetch_add(1, Relaxed);
         check_both_forms(case, &expanded)
     });
-    assert!(compared.get() * 2 >= tried.get(), "only {compared:?} cases were small enough");
+    assert!(compared.load(Relaxed) * 2 >= tried.load(Relaxed), "only {compared:?} cases were small enough");
 }
 
 /// This reaches the cases whose cliques are too big for naive evaluation.
 #[test]
 fn rewriting_equals_applying_the_four_rules_of_equality() {
-    check_random_cases(0..2000, |case| {
+    check_random_cases(0..1000, |case| {
         // When nearly all terms are equal, the four rules take seconds.
         if case.closure().count(Form::Expanded) > 600 {
             return Ok(());

@@ -1,0 +1,91 @@
+//! `tessera reason`, `tessera reference` and an outside Datalog engine agree, in both forms.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use tempfile::TempDir;
+use tessera_testkit::{python, shared};
+
+const REASONERS: [&[&str]; 2] = [&["reference"], &["reason", "--workers", "3"]];
+
+#[test]
+fn real_data() {
+    for name in ["biopax-reactome", "go-nucleus", "ro-gocam", "sio", "uniprot", "wine-food"] {
+        let Some(input) = shared(&format!("data/real/{name}.nt.gz")) else { return };
+        check(&[input], "owl-horst");
+    }
+}
+
+#[test]
+#[ignore = "the oracle takes a minute"]
+fn lubm() {
+    let Some(inputs) = lubm_files() else { return };
+    ["rdfs", "owl-horst"].iter().for_each(|rules| check(&inputs, rules));
+}
+
+#[test]
+#[ignore = "the oracle takes minutes"]
+fn generated_data() {
+    let folder = TempDir::new().unwrap();
+    let nights = ["0", "1"].map(|night| {
+        let path = folder.path().join(format!("night-{night}.nt"));
+        std::fs::write(&path, tessera(&["generate", "--triples", "100000", "--night", night], &[])).unwrap();
+        path
+    });
+    check(&nights, "owl-horst");
+}
+
+#[test]
+fn lubm_has_its_known_size_and_answers() {
+    let Some(inputs) = lubm_files() else { return };
+    let example = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/intersection-of.n3");
+    for reasoner in REASONERS {
+        assert_eq!(tessera(&[reasoner, &["--count"]].concat(), &inputs), "147530\n");
+        let rules = ["--rules", "owl-horst", "--rules", example.to_str().unwrap()];
+        let closure = tessera(&[reasoner, &rules].concat(), &inputs);
+        // The published answers to queries 6 and 12, which need the intersections.
+        for (class, instances) in [("Student", 7790), ("Chair", 15)] {
+            let ending = format!("#type> <http://swat.cse.lehigh.edu/onto/univ-bench.owl#{class}> .");
+            assert_eq!(closure.lines().filter(|line| line.ends_with(&ending)).count(), instances);
+        }
+    }
+}
+
+/// This needs nothing from outside.
+#[test]
+fn the_engine_and_the_reference_print_one_fingerprint_for_generated_data() {
+    let folder = TempDir::new().unwrap();
+    let input = [folder.path().join("graph.nt")];
+    std::fs::write(&input[0], tessera(&["generate", "--triples", "300000"], &[])).unwrap();
+    let summary = ["--count", "--fingerprint"];
+    let [reference, engine] = REASONERS.map(|reasoner| tessera(&[reasoner, &summary].concat(), &input));
+    assert_eq!(reference, engine);
+}
+
+fn lubm_files() -> Option<[PathBuf; 2]> {
+    Some([shared("data/lubm/univ-bench.nt")?, shared("data/lubm/lubm1.nt.gz")?])
+}
+
+fn check(inputs: &[PathBuf], rules: &str) {
+    let Some((python, oracle)) = python().zip(shared("tools/oracle.py")) else { return };
+    let folder = TempDir::new().unwrap();
+    let closure = folder.path().join("closure.nt");
+    for options in [&["--rules", rules][..], &["--rules", rules, "--canonical"]] {
+        for reasoner in REASONERS {
+            tessera(&[reasoner, options, &["-o", closure.to_str().unwrap()]].concat(), inputs);
+            let mut check = Command::new(&python);
+            succeed(check.arg(&oracle).args(["check", "--closure"]).arg(&closure).args(options).args(inputs));
+        }
+    }
+}
+
+fn tessera(arguments: &[&str], inputs: &[PathBuf]) -> String {
+    succeed(Command::new(env!("CARGO_BIN_EXE_tessera")).args(arguments).args(inputs))
+}
+
+fn succeed(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    let [stdout, stderr] = [output.stdout, output.stderr].map(|text| String::from_utf8(text).unwrap());
+    assert!(output.status.success(), "{command:?}\n{stdout}{stderr}");
+    stdout
+}

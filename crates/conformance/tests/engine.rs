@@ -1,0 +1,133 @@
+//! The engine against the reference reasoner, on random graphs and random rules.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use fastrand::Rng;
+use tessera_conformance::engine::{Checkpoint, Setting, with_least_labels};
+use tessera_conformance::{Case, check_random_cases, chunk, compare, naive};
+use tessera_query::{Form, View};
+use tessera_rdf::Chunk;
+use tessera_store::{Order, Span};
+
+#[test]
+fn in_one_go() {
+    check_in_one_go(0..150);
+}
+
+#[test]
+fn in_increments_with_low_limits() {
+    check_in_increments(1000..1100);
+}
+
+#[test]
+fn resumed_from_any_round() {
+    check_resumed(2000..2100);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn thousands_more() {
+    check_in_one_go(10_000..12_000);
+    check_in_increments(20_000..21_500);
+    check_resumed(30_000..31_500);
+}
+
+fn check_in_one_go(seeds: Range<u64>) {
+    check_random_cases(seeds, |case| {
+        let mut rng = Rng::with_seed(!case.seed);
+        let workers = workers(&mut rng);
+        let start = Checkpoint::empty(rng.usize(1..=workers * 3));
+        let setting = if rng.bool() { Setting::usual(workers) } else { Setting::cramped(workers, &mut rng) };
+        check(case, &setting, &setting.finish(&case.rule_set(), &start, &[feeds(case).concat()])?)
+    });
+}
+
+/// Each increment is a job of its own, with its own workers, as nights are.
+fn check_in_increments(seeds: Range<u64>) {
+    check_random_cases(seeds, |case| {
+        let mut rng = Rng::with_seed(!case.seed);
+        let mut closure = Checkpoint::empty(rng.usize(1..=12));
+        for (number, feed) in feeds(case).into_iter().enumerate() {
+            let setting = Setting::cramped(workers(&mut rng), &mut rng);
+            closure = setting.finish(&case.rule_set(), &closure, &[feed])?;
+            check(
+                &Case { increments: case.increments[..=number].to_vec(), ..case.clone() },
+                &setting,
+                &closure,
+            )?;
+        }
+        Ok(())
+    });
+}
+
+/// The increments are feeds of one run, which loses its workers twice. The result is then doubted.
+fn check_resumed(seeds: Range<u64>) {
+    check_random_cases(seeds, |case| {
+        let mut rng = Rng::with_seed(!case.seed);
+        let (rules, mut feeds) = (case.rule_set(), feeds(case));
+        let mut checkpoint = Checkpoint::empty(rng.usize(1..=12));
+        for _ in 0..2 {
+            let mut checkpoints =
+                Setting::cramped(workers(&mut rng), &mut rng).run(&rules, &checkpoint, &feeds)?;
+            checkpoint = checkpoints.swap_remove((rng.f64() * checkpoints.len() as f64) as usize);
+            feeds.drain(..checkpoint.feeds);
+        }
+        let setting = Setting::cramped(workers(&mut rng), &mut rng);
+        let closure = setting.finish(&rules, &checkpoint, &feeds)?;
+        check(case, &setting, &closure)?;
+
+        let doubted = Checkpoint { header: closure.header.clone().doubted(&rules), ..closure };
+        match setting.run(&rules, &doubted, &[])?[1..].iter().map(|round| round.figures.new).sum() {
+            0 => Ok(()),
+            new => Err(format!("{setting:?}: applying the rules once more gave {new} new triples")),
+        }
+    });
+}
+
+/// From 1 to 16, but mostly few, since tests may have only two cores.
+fn workers(rng: &mut Rng) -> usize {
+    let most = [2, 4, 4, 16][rng.usize(..4)];
+    rng.usize(1..=most)
+}
+
+fn feeds(case: &Case) -> Vec<Vec<Chunk>> {
+    case.increments.iter().map(|triples| triples.chunks(7).map(chunk).collect()).collect()
+}
+
+fn check(case: &Case, setting: &Setting, found: &Checkpoint) -> Result<(), String> {
+    let expected = case.closure();
+    let what = |form| format!("{setting:?}, {:?}, {form}", found.header);
+    let mut canonical = found.sorted_lines(Form::Canonical);
+    if case.rule_set().equality {
+        canonical = with_least_labels(&canonical);
+    }
+    compare(&what("canonical"), &expected.sorted_lines(tessera_reference::Form::Canonical), &canonical)?;
+    let expanded = found.sorted_lines(Form::Expanded);
+    compare(&what("expanded"), &expected.sorted_lines(tessera_reference::Form::Expanded), &expanded)?;
+
+    let closure = found.closure();
+    let asserted = closure.triples(View::Asserted, &[[None; 3]], None).unwrap().remove(0);
+    let names = closure.names(View::Asserted, asserted.concat()).unwrap();
+    let asserted = asserted.iter().map(|triple| triple.map(|id| str::from_utf8(names.one(id)).unwrap()));
+    let triples = case.triples();
+    let given: BTreeSet<_> = triples.iter().map(|triple| triple.each_ref().map(String::as_str)).collect();
+    compare(&what("asserted"), &naive::lines(given), &naive::lines(asserted))?;
+
+    if closure.fingerprint(&closure.all_partitions(), 1).unwrap() != expected.fingerprint() {
+        return Err(what("the fingerprint differs"));
+    }
+    compare(&what("the order by object"), &entries(found, Order::BySubject), &entries(found, Order::ByObject))
+}
+
+/// Exports read only the order by subject, so the other is held against that.
+fn entries(checkpoint: &Checkpoint, order: Order) -> Vec<String> {
+    let mut triples = Vec::new();
+    for partition in &checkpoint.partitions {
+        partition.reader(order).for_each(Span::ALL, |entry| {
+            triples.extend(entry.is_live().then(|| format!("{:?}", entry.triple(order))));
+        });
+    }
+    triples.sort_unstable();
+    triples
+}

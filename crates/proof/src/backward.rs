@@ -1,0 +1,169 @@
+//! One step backwards from many stored triples at once: the asserted triples that each stands for, and the
+//! premises from which some rule gives it. Round trips grow with the length of a rule, not with the triples.
+
+use hashbrown::HashMap;
+use tessera_query::{Closure, Error, View};
+use tessera_rules::Test;
+use tessera_store::Id;
+
+use crate::rules::{Atom, Rule, Rules, Values};
+use crate::{Pattern, Triple};
+
+/// Beyond this many spellings of a triple, it is cheaper to read all that its subjects say.
+const SPELLINGS_MAX: usize = 4096;
+
+/// How a triple may have been derived.
+#[derive(Clone, Default)]
+pub(crate) struct Ways {
+    /// The premises of each way, which are all in the closure.
+    pub premises: Vec<Vec<Triple>>,
+    /// Whether a higher limit might find more.
+    pub cut_short: bool,
+}
+
+/// A rule whose head is matched to a goal, and part of whose body is matched too.
+struct Partial<'a> {
+    goal: usize,
+    rule: &'a Rule,
+    values: Values,
+    unmatched: Vec<Atom>,
+}
+
+pub(crate) struct Backward {
+    closure: Closure,
+    /// For a pattern, some stored triples, and whether that is all of them.
+    matches: HashMap<Pattern, (Vec<Triple>, bool)>,
+    /// The sorted members of each representative's clique.
+    members: HashMap<Id, Vec<Id>>,
+}
+
+impl Backward {
+    pub fn new(closure: Closure) -> Self {
+        Self { closure, matches: HashMap::new(), members: HashMap::new() }
+    }
+
+    /// For each of `triples`, itself if it is asserted in these very terms.
+    pub fn asserted(&self, triples: &[Triple]) -> Result<Vec<Vec<Triple>>, Error> {
+        let patterns: Vec<Pattern> = triples.iter().map(|triple| triple.map(Some)).collect();
+        self.closure.triples(View::Asserted, &patterns, None)
+    }
+
+    /// For each of `triples`, all the asserted triples that differ from it only by equal terms.
+    pub fn spellings(&mut self, triples: &[Triple]) -> Result<Vec<Vec<Triple>>, Error> {
+        let mut unknown: Vec<Id> = triples.as_flattened().to_vec();
+        unknown.sort_unstable();
+        unknown.dedup();
+        unknown.retain(|term| !self.members.contains_key(term));
+        for (&term, mut members) in unknown.iter().zip(self.closure.members(&unknown)?) {
+            members.sort_unstable();
+            self.members.insert(term, members);
+        }
+
+        let (mut patterns, mut askers) = (Vec::new(), Vec::new());
+        for (asker, triple) in triples.iter().enumerate() {
+            let [subjects, predicates, objects] = triple.map(|term| &self.members[&term]);
+            let is_few =
+                subjects.len() * objects.len() <= SPELLINGS_MAX.max(subjects.len()).max(objects.len());
+            let objects = if is_few { objects.iter().copied().map(Some).collect() } else { vec![None] };
+            for (&subject, &predicate) in subjects.iter().flat_map(|s| predicates.iter().map(move |p| (s, p)))
+            {
+                patterns.extend(objects.iter().map(|&object| [Some(subject), Some(predicate), object]));
+            }
+            askers.resize(patterns.len(), asker);
+        }
+        let mut spellings = vec![Vec::new(); triples.len()];
+        for (asker, found) in askers.into_iter().zip(self.closure.triples(View::Asserted, &patterns, None)?) {
+            let objects = &self.members[&triples[asker][2]];
+            spellings[asker]
+                .extend(found.into_iter().filter(|triple| objects.binary_search(&triple[2]).is_ok()));
+        }
+        Ok(spellings)
+    }
+
+    /// The ways to each of `goals`, reading about `limit` matches of any one pattern.
+    pub fn ways(&mut self, rules: &Rules, goals: &[Triple], limit: usize) -> Result<Vec<Ways>, Error> {
+        let mut partials = Vec::new();
+        for rule in &rules.list {
+            let constants = rule.values.map(|constant| rules.representatives[&constant]);
+            for (goal, &triple) in goals.iter().enumerate() {
+                let matches = rule.head.iter().filter_map(|&head| constants.matching(head, triple));
+                partials.extend(matches.map(|values| Partial {
+                    goal,
+                    rule,
+                    values,
+                    unmatched: rule.body.clone(),
+                }));
+            }
+        }
+        let mut ways = vec![Ways::default(); goals.len()];
+        while !partials.is_empty() {
+            for Partial { goal, rule, values, .. } in
+                partials.extract_if(.., |rule| rule.unmatched.is_empty())
+            {
+                let may_hold = |test: &Test| match *test {
+                    Test::Resource(x) => values.get(x).is_resource(),
+                    // One representative may stand for two terms.
+                    Test::Different(x, y) => rules.same_as.is_some() || values.get(x) != values.get(y),
+                };
+                if rule.tests.iter().all(may_hold) {
+                    ways[goal].premises.push(rule.body.iter().map(|&atom| values.triple(atom)).collect());
+                }
+            }
+            partials = self.match_one_more_atom(&partials, limit, &mut ways)?;
+        }
+        Ok(ways)
+    }
+
+    fn match_one_more_atom<'a>(
+        &mut self,
+        partials: &[Partial<'a>],
+        limit: usize,
+        ways: &mut [Ways],
+    ) -> Result<Vec<Partial<'a>>, Error> {
+        let patterns = |partial: &Partial| -> Vec<Pattern> {
+            partial.unmatched.iter().map(|&atom| partial.values.pattern(atom)).collect()
+        };
+        // Patterns that one partition can answer come first. The rest are asked only if none of those is narrow.
+        let layout = self.closure.layout();
+        let is_local = |[s, _, o]: &Pattern| s.is_some() || o.is_some_and(|object| !layout.is_hub(object));
+        self.read(partials.iter().flat_map(patterns).filter(is_local).collect(), limit)?;
+        let is_narrow = |pattern: &Pattern| self.matches.get(pattern).is_some_and(|&(_, is_all)| is_all);
+        let wide = partials.iter().map(patterns).filter(|patterns| !patterns.iter().any(is_narrow));
+        self.read(wide.flatten().collect(), limit)?;
+
+        let mut longer = Vec::new();
+        let mut counts = HashMap::new();
+        for partial @ &Partial { goal, rule, .. } in partials {
+            let known = patterns(partial).into_iter().enumerate();
+            let known = known.filter_map(|(position, pattern)| Some((position, self.matches.get(&pattern)?)));
+            let (position, (triples, is_all)) =
+                known.min_by_key(|(_, (triples, is_all))| (!is_all, triples.len())).expect("some were read");
+            let mut unmatched = partial.unmatched.clone();
+            let atom = unmatched.swap_remove(position);
+            // The matches of successive atoms multiply, so each rule has an allowance for each goal.
+            let count = counts.entry((goal, &rule.name)).or_insert(0);
+            let allowed = triples.len().min(limit * 4 - *count);
+            *count += allowed;
+            ways[goal].cut_short |= !is_all || allowed < triples.len();
+            let matches =
+                triples[..allowed].iter().filter_map(|&triple| partial.values.matching(atom, triple));
+            longer.extend(matches.map(|values| Partial { goal, rule, values, unmatched: unmatched.clone() }));
+        }
+        Ok(longer)
+    }
+
+    fn read(&mut self, mut patterns: Vec<Pattern>, limit: usize) -> Result<(), Error> {
+        patterns.sort_unstable();
+        patterns.dedup();
+        patterns.retain(|pattern| {
+            self.matches.get(pattern).is_none_or(|(some, is_all)| !is_all && some.len() < limit)
+        });
+        for (&pattern, triples) in
+            patterns.iter().zip(self.closure.triples(View::Stored, &patterns, Some(limit))?)
+        {
+            let is_all = triples.len() < limit;
+            self.matches.insert(pattern, (triples, is_all));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,74 @@
+//! Finds out why a fact is in a closure. Shares no code with the engine, and needs no record from it.
+//!
+//! A closure says what holds, but not what came first, so following rules backwards can go round in circles.
+//! The work is therefore split. The [`search`] goes backwards through the closure and only *guesses* which
+//! asserted triples matter. A small reasoner then goes [`forward`] from just those, recording each step.
+//! Whatever is wrong with the closure or the guess, a proof that comes out is a real one.
+
+pub mod audit;
+mod backward;
+mod forward;
+mod proof;
+mod rules;
+mod search;
+mod steps;
+
+use tessera_query::{Closure, Error, View};
+use tessera_rules::RuleSet;
+use tessera_store::Id;
+
+use backward::Backward;
+pub use proof::{Fact, Proof, Reason, Step};
+use rules::Rules;
+use search::Search;
+
+/// Subject, predicate and object.
+type Triple = [Id; 3];
+
+/// The terms that a triple must have; `None` matches any.
+type Pattern = [Option<Id>; 3];
+
+/// What became of a question.
+#[derive(Debug)]
+pub enum Verdict {
+    /// The fact is in the closure, and this is why.
+    Proved(Proof),
+    /// The fact is not in the closure.
+    Absent,
+    /// The fact is in the closure but does not follow from its asserted triples: the closure is wrong.
+    Unfounded,
+}
+
+/// Proves facts of one closure, remembering what it has read.
+pub struct Prover {
+    closure: Closure,
+    rules: Rules,
+    backward: Backward,
+}
+
+impl Prover {
+    /// A prover for a `closure` that was computed with `rules`.
+    pub fn new(closure: &Closure, rules: &RuleSet) -> Result<Self, Error> {
+        let backward = Backward::new(closure.clone());
+        Ok(Self { closure: closure.clone(), rules: Rules::new(closure, rules)?, backward })
+    }
+
+    /// Looks for a proof of `fact`, in its very terms. Fails with [`Error::OverLimit`] rather than search for ever.
+    pub fn prove(&mut self, fact: &Fact) -> Result<Verdict, Error> {
+        let terms = fact.each_ref().map(String::as_bytes);
+        let ids = |view| -> Result<Option<Triple>, Error> {
+            let [Some(s), Some(p), Some(o)] = self.closure.keys(view, &terms)?[..] else { return Ok(None) };
+            Ok(Some([s, p, o]))
+        };
+        let Some((goal, stored)) = ids(View::Asserted)?.zip(ids(View::Stored)?) else {
+            return Ok(Verdict::Absent);
+        };
+        if self.closure.triples(View::Stored, &[stored.map(Some)], None)?[0].is_empty() {
+            return Ok(Verdict::Absent);
+        }
+        match Search::new(&self.rules, &mut self.backward, goal, stored).run()? {
+            Some(steps) => Ok(Verdict::Proved(steps.into_proof(&self.closure)?)),
+            None => Ok(Verdict::Unfounded),
+        }
+    }
+}

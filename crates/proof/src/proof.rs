@@ -1,0 +1,151 @@
+//! A finished proof, and how it is shown to programs and to people.
+
+use std::collections::HashMap;
+use std::fmt::Write;
+
+use serde_json::json;
+
+/// Subject, predicate and object in canonical text.
+pub type Fact = [String; 3];
+
+/// A lemma that is used twice at each of 40 levels would be written 2^40 times, so beyond this many steps as a
+/// tree, each is written in full only once.
+const TREE_STEPS_MAX: u64 = 100_000;
+
+/// Why a fact holds.
+#[derive(Clone, Debug)]
+pub struct Proof {
+    /// Each fact once, after its premises. The last is the one that was asked about.
+    pub steps: Vec<Step>,
+}
+
+/// One fact of a proof.
+#[derive(Clone, Debug)]
+pub struct Step {
+    /// The fact.
+    pub fact: Fact,
+    /// Why it holds.
+    pub reason: Reason,
+}
+
+/// Why one fact of a proof holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Reason {
+    /// A batch has it.
+    Asserted,
+    /// A rule concludes it.
+    Rule {
+        /// Which rule.
+        name: String,
+        /// The step for each atom of the rule's body.
+        premises: Vec<usize>,
+    },
+}
+
+impl Proof {
+    /// The asserted triples that it rests on.
+    pub fn leaves(&self) -> impl Iterator<Item = &Fact> {
+        self.steps.iter().filter(|step| step.reason == Reason::Asserted).map(|step| &step.fact)
+    }
+
+    /// The proof as nested `{"triple", "rule", "premises"}` down to `{"triple", "batch"}`, given the batch of each
+    /// leaf. In a very large proof, a step that was written before has `"repeated": true` for its premises.
+    pub fn to_json(&self, batches: &HashMap<Fact, String>) -> String {
+        let mut sizes: Vec<u64> = Vec::new();
+        for step in 0..self.steps.len() {
+            sizes.push(
+                self.premises(step).iter().fold(1, |size, &premise| sizes[premise].saturating_add(size)),
+            );
+        }
+        let (mut text, mut open) = (String::new(), 0);
+        for (depth, step, is_repeat) in self.as_tree(sizes[sizes.len() - 1] > TREE_STEPS_MAX) {
+            text += &"]}".repeat(open - depth);
+            text += if depth > 0 && !text.ends_with('[') { "," } else { "" };
+            let triple = json!(step.fact.join(" ") + " .");
+            open = depth;
+            text += &match &step.reason {
+                Reason::Asserted => {
+                    format!(r#"{{"triple":{triple},"batch":{}}}"#, json!(batches.get(&step.fact)))
+                }
+                Reason::Rule { name, .. } if is_repeat => {
+                    format!(r#"{{"triple":{triple},"rule":{},"repeated":true}}"#, json!(name))
+                }
+                Reason::Rule { name, .. } => {
+                    open += 1;
+                    format!(r#"{{"triple":{triple},"rule":{},"premises":["#, json!(name))
+                }
+            };
+        }
+        text + &"]}".repeat(open)
+    }
+
+    /// The proof as indented lines, each premise below its conclusion, given the batch of each leaf.
+    pub fn to_text(&self, batches: &HashMap<Fact, String>) -> String {
+        let mut text = String::new();
+        for (depth, step, is_repeat) in self.as_tree(true) {
+            let why = match &step.reason {
+                Reason::Asserted => {
+                    format!("in batch {}", batches.get(&step.fact).map_or("?", String::as_str))
+                }
+                Reason::Rule { .. } if is_repeat => "shown above".to_owned(),
+                Reason::Rule { name, .. } => format!("by {name}"),
+            };
+            writeln!(text, "{}{} .  # {why}", "  ".repeat(depth), step.fact.join(" "))
+                .expect("writing to memory");
+        }
+        text
+    }
+
+    /// Each step before its premises, with its depth, and whether those are left out because they came earlier.
+    fn as_tree(&self, abridged: bool) -> impl Iterator<Item = (usize, &Step, bool)> {
+        let (mut seen, mut waiting) = (vec![false; self.steps.len()], vec![(0, self.steps.len() - 1)]);
+        std::iter::from_fn(move || {
+            let (depth, step) = waiting.pop()?;
+            let is_repeat = std::mem::replace(&mut seen[step], true) && abridged;
+            if !is_repeat {
+                waiting.extend(self.premises(step).iter().rev().map(|&premise| (depth + 1, premise)));
+            }
+            Some((depth, &self.steps[step], is_repeat))
+        })
+    }
+
+    fn premises(&self, step: usize) -> &[usize] {
+        match &self.steps[step].reason {
+            Reason::Asserted => &[],
+            Reason::Rule { premises, .. } => premises,
+        }
+    }
+}
+
+#[test]
+fn a_proof_is_written_as_a_tree_unless_that_is_too_large() {
+    let doubling = |levels: usize| {
+        let rule = |level: usize| Reason::Rule { name: "twice".into(), premises: vec![level - 1; 2] };
+        let step = |level| Step {
+            fact: ["<s>".into(), "<p>".into(), format!("\"{level}\"")],
+            reason: if level == 0 { Reason::Asserted } else { rule(level) },
+        };
+        Proof { steps: (0..=levels).map(step).collect() }
+    };
+    let batches = HashMap::from([(doubling(0).steps[0].fact.clone(), "b".to_owned())]);
+    let parsed =
+        |levels| serde_json::from_str::<serde_json::Value>(&doubling(levels).to_json(&batches)).unwrap();
+
+    let leaf = json!({"triple": "<s> <p> \"0\" .", "batch": "b"});
+    let lemma = json!({"triple": "<s> <p> \"1\" .", "rule": "twice", "premises": [leaf, leaf]});
+    assert_eq!(parsed(0), leaf);
+    assert_eq!(parsed(2), json!({"triple": "<s> <p> \"2\" .", "rule": "twice", "premises": [lemma, lemma]}));
+    assert_eq!(
+        parsed(40)["premises"][1],
+        json!({"triple": "<s> <p> \"39\" .", "rule": "twice", "repeated": true})
+    );
+
+    let lines = [
+        r#"<s> <p> "2" .  # by twice"#,
+        r#"  <s> <p> "1" .  # by twice"#,
+        r#"    <s> <p> "0" .  # in batch b"#,
+        r#"    <s> <p> "0" .  # in batch b"#,
+        r#"  <s> <p> "1" .  # shown above"#,
+    ];
+    assert!(doubling(2).to_text(&batches).lines().eq(lines));
+}

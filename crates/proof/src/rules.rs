@@ -1,0 +1,101 @@
+//! Rules in the ids of one closure.
+
+use hashbrown::HashMap;
+use tessera_query::{Closure, Error, View};
+use tessera_rules::{RuleSet, SAME_AS, Slot, Test};
+use tessera_store::Id;
+
+use crate::{Pattern, Triple};
+
+/// Three positions in a rule's [`Values`].
+pub(crate) type Atom = [usize; 3];
+
+/// What a rule's variables stand for so far, followed by its constants.
+#[derive(Clone)]
+pub(crate) struct Values(Vec<Option<Id>>);
+
+impl Values {
+    pub fn pattern(&self, atom: Atom) -> Pattern {
+        atom.map(|slot| self.0[slot])
+    }
+
+    /// The triple for an atom whose variables all have values.
+    pub fn triple(&self, atom: Atom) -> Triple {
+        atom.map(|slot| self.get(slot))
+    }
+
+    pub fn get(&self, slot: usize) -> Id {
+        self.0[slot].expect("the body binds every variable")
+    }
+
+    /// Gives the atom's variables that have no value yet the terms of `triple`.
+    pub fn fill(&mut self, atom: Atom, triple: Triple) {
+        for (slot, term) in atom.into_iter().zip(triple) {
+            self.0[slot].get_or_insert(term);
+        }
+    }
+
+    /// These values extended so that `atom` is `triple`, if they can be.
+    pub fn matching(&self, atom: Atom, triple: Triple) -> Option<Self> {
+        let agrees = |(value, term): (Option<Id>, Id)| value.is_none_or(|value| value == term);
+        let mut values = self.pattern(atom).into_iter().zip(triple).all(agrees).then(|| self.clone())?;
+        values.fill(atom, triple);
+        (values.triple(atom) == triple).then_some(values)
+    }
+
+    pub fn map(&self, rename: impl Fn(Id) -> Id) -> Self {
+        Self(self.0.iter().map(|value| value.map(&rename)).collect())
+    }
+}
+
+pub(crate) struct Rule {
+    pub name: String,
+    /// The constants just as the rule spells them.
+    pub values: Values,
+    pub body: Vec<Atom>,
+    pub tests: Vec<Test>,
+    pub head: Vec<Atom>,
+}
+
+pub(crate) struct Rules {
+    /// Without the atoms that name a term which the closure lacks, and the rules that need them.
+    pub list: Vec<Rule>,
+    /// The id of `owl:sameAs`, if it equates terms.
+    pub same_as: Option<Id>,
+    /// The closure's representative of each constant.
+    pub representatives: HashMap<Id, Id>,
+}
+
+impl Rules {
+    pub fn new(closure: &Closure, rules: &RuleSet) -> Result<Self, Error> {
+        let slots = rules.rules.iter().flat_map(|rule| rule.body.iter().chain(&rule.head)).flatten();
+        let mut texts = vec![SAME_AS.as_bytes()];
+        for slot in slots {
+            if let Slot::Constant(text) = slot {
+                texts.push(text.as_bytes());
+            }
+        }
+        let (own, stored) = (closure.keys(View::Asserted, &texts)?, closure.keys(View::Stored, &texts)?);
+        let ids = texts.into_iter().zip(&own).filter_map(|(text, &id)| Some((text, id?))).collect();
+        Ok(Self {
+            list: rules.rules.iter().filter_map(|rule| number(rule, &ids)).collect(),
+            same_as: own[0].filter(|_| rules.equality),
+            representatives: own.into_iter().flatten().zip(stored.into_iter().flatten()).collect(),
+        })
+    }
+}
+
+fn number(rule: &tessera_rules::Rule, ids: &HashMap<&[u8], Id>) -> Option<Rule> {
+    let mut values = vec![None; rule.variables.len()];
+    let mut position = |slot: &Slot| match slot {
+        Slot::Variable(variable) => Some(*variable),
+        Slot::Constant(text) => {
+            values.push(Some(*ids.get(text.as_bytes())?));
+            Some(values.len() - 1)
+        }
+    };
+    let mut atom = |[s, p, o]: &[Slot; 3]| Some([position(s)?, position(p)?, position(o)?]);
+    let body = rule.body.iter().map(&mut atom).collect::<Option<_>>()?;
+    let head = rule.head.iter().filter_map(atom).collect();
+    Some(Rule { name: rule.name.clone(), values: Values(values), body, tests: rule.tests.clone(), head })
+}

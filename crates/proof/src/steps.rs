@@ -1,0 +1,165 @@
+//! Turns records into steps that each apply one rule to the letter, replacing equal terms explicitly.
+//!
+//! Two terms are shown to be equal by the path between them in the forest of links. It is the only path, so it
+//! was there already when a rule relied on it, and no step comes to rest on itself.
+
+use hashbrown::{HashMap, HashSet};
+use tessera_query::{Closure, Error, View};
+use tessera_store::Id;
+
+use crate::forward::Forward;
+use crate::{Proof, Reason, Step, Triple};
+
+const REPLACEMENTS: [&str; 3] = ["eq-rep-s", "eq-rep-p", "eq-rep-o"];
+
+/// Shown triples, with the rule and the premises of those that are not asserted.
+type Shown<'a> = HashMap<Triple, Option<(&'a str, Vec<Triple>)>>;
+
+/// A link that is followed from one term to another.
+type Hop = (Id, usize, Id);
+
+pub(crate) struct Steps<'a> {
+    goal: Triple,
+    shown: Shown<'a>,
+}
+
+impl<'a> Steps<'a> {
+    /// The steps to a `goal` that holds in `forward`.
+    pub fn of(forward: Forward<'a>, goal: Triple) -> Self {
+        let asserted = forward.records.iter().filter(|record| record.derivation.is_none());
+        let shown = asserted.map(|record| (record.triple, None)).collect();
+        let mut writer = Writer { forward: &forward, upwards: root_forest(&forward), shown };
+        writer.show(goal, forward.record_of(goal).expect("the goal holds"));
+        Self { goal, shown: writer.shown }
+    }
+
+    /// The steps that the goal needs, premises first, and in text.
+    pub fn into_proof(self, closure: &Closure) -> Result<Proof, Error> {
+        let (mut numbers, mut order, mut waiting) = (HashMap::new(), Vec::new(), vec![self.goal]);
+        while let Some(&triple) = waiting.last() {
+            let mut premises = self.shown[&triple].iter().flat_map(|(_, premises)| premises);
+            if let Some(&premise) = premises.find(|&premise| !numbers.contains_key(premise)) {
+                waiting.push(premise);
+            } else {
+                numbers.insert(triple, order.len());
+                order.extend(waiting.pop());
+            }
+        }
+        let names = closure.names(View::Stored, order.concat())?;
+        let step = |triple: &Triple| Step {
+            fact: triple.map(|term| String::from_utf8_lossy(names.one(term)).into_owned()),
+            reason: self.shown[triple].as_ref().map_or(Reason::Asserted, |(rule, premises)| Reason::Rule {
+                name: (*rule).to_owned(),
+                premises: premises.iter().map(|premise| numbers[premise]).collect(),
+            }),
+        };
+        Ok(Proof { steps: order.iter().map(step).collect() })
+    }
+}
+
+struct Writer<'a, 'f> {
+    forward: &'f Forward<'a>,
+    /// For each term but the root of its tree, its depth and the hop towards that root.
+    upwards: HashMap<Id, (usize, Hop)>,
+    shown: Shown<'a>,
+}
+
+impl<'a> Writer<'a, '_> {
+    /// Shows `wanted`, given a `record` that differs from it only by equal terms.
+    fn show(&mut self, wanted: Triple, record: usize) {
+        if self.shown.contains_key(&wanted) {
+            return;
+        }
+        let [subject, predicate, object] = wanted;
+        let is_equality = Some(predicate) == self.forward.rules.same_as && object.is_resource();
+        if is_equality && subject != object {
+            self.show_path(&self.path(subject, object));
+        } else {
+            self.show_by_replacing(wanted, record);
+        }
+    }
+
+    fn show_by_replacing(&mut self, wanted: Triple, record: usize) {
+        let record = &self.forward.records[record];
+        if let (Some(derivation), false) = (&record.derivation, self.shown.contains_key(&record.triple)) {
+            let premises: Vec<Triple> =
+                derivation.rule.body.iter().map(|&atom| derivation.values.triple(atom)).collect();
+            for (&premise, &record) in premises.iter().zip(&derivation.premises) {
+                // A proof can be thousands of steps deep.
+                stacker::maybe_grow(64 << 10, 1 << 20, || self.show(premise, record));
+            }
+            self.step(record.triple, &derivation.rule.name, premises);
+        }
+        let mut triple = record.triple;
+        for position in (0..3).filter(|&position| record.triple[position] != wanted[position]) {
+            let premises = vec![self.show_path(&self.path(triple[position], wanted[position])), triple];
+            triple[position] = wanted[position];
+            self.step(triple, REPLACEMENTS[position], premises);
+        }
+    }
+
+    /// Shows that the first term of `path` is the same as its last. Halving keeps a long chain's proof shallow.
+    fn show_path(&mut self, path: &[Hop]) -> Triple {
+        let same_as = self.forward.rules.same_as.expect("terms are linked only under equality");
+        let (from, to) = (path[0].0, path[path.len() - 1].2);
+        let triple = [from, same_as, to];
+        if self.shown.contains_key(&triple) {
+            return triple;
+        }
+        if let [(_, link, _)] = *path {
+            let [subject, _, object] = self.forward.records[link].triple;
+            stacker::maybe_grow(64 << 10, 1 << 20, || {
+                self.show_by_replacing([subject, same_as, object], link)
+            });
+            self.step(triple, "eq-sym", vec![[to, same_as, from]]);
+        } else {
+            let (first, second) = path.split_at(path.len() / 2);
+            let premises = vec![self.show_path(second), self.show_path(first)];
+            self.step(triple, "eq-rep-o", premises);
+        }
+        triple
+    }
+
+    /// A triple keeps its first reason, whose premises were all shown before it.
+    fn step(&mut self, triple: Triple, rule: &'a str, premises: Vec<Triple>) {
+        self.shown.entry(triple).or_insert(Some((rule, premises)));
+    }
+
+    fn path(&self, mut from: Id, mut to: Id) -> Vec<Hop> {
+        let (mut up, mut down) = (Vec::new(), Vec::new());
+        let depth = |term: Id| self.upwards.get(&term).map_or(0, |&(depth, _)| depth);
+        while from != to {
+            if depth(from) >= depth(to) {
+                let (_, hop) = self.upwards[&from];
+                up.push(hop);
+                from = hop.2;
+            } else {
+                let (_, (child, link, parent)) = self.upwards[&to];
+                down.push((parent, link, child));
+                to = parent;
+            }
+        }
+        up.extend(down.into_iter().rev());
+        up
+    }
+}
+
+fn root_forest(forward: &Forward) -> HashMap<Id, (usize, Hop)> {
+    let mut neighbours = HashMap::<Id, Vec<(usize, Id)>>::new();
+    for &link in &forward.links {
+        let [subject, _, object] = forward.records[link].triple;
+        neighbours.entry(subject).or_default().push((link, object));
+        neighbours.entry(object).or_default().push((link, subject));
+    }
+    let (mut upwards, mut reached) = (HashMap::new(), HashSet::new());
+    for &root in neighbours.keys() {
+        let mut waiting = Vec::from_iter(reached.insert(root).then_some((root, 0)));
+        while let Some((parent, depth)) = waiting.pop() {
+            for &(link, child) in neighbours[&parent].iter().filter(|(_, child)| reached.insert(*child)) {
+                upwards.insert(child, (depth + 1, (child, link, parent)));
+                waiting.push((child, depth + 1));
+            }
+        }
+    }
+    upwards
+}

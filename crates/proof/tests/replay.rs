@@ -1,0 +1,169 @@
+//! Every proof is replayed against the rules, by code that knows nothing of how it was found.
+
+use std::collections::HashSet;
+
+use tessera_conformance::engine::{Checkpoint, Setting};
+use tessera_conformance::{check_random_cases, chunk, naive};
+use tessera_generate::{Graph, Part};
+use tessera_proof::{Fact, Proof, Prover, Reason, Verdict};
+use tessera_query::Form;
+use tessera_rdf::{Format, parse_document};
+use tessera_rules::{Rule, RuleFile, RuleSet, SAME_AS, Slot, Test};
+
+const TYPE: &str = "<http://www.w3.org/1999/02/22-rdf-syntax-ns#type>";
+
+#[test]
+fn every_fact_of_a_random_closure_has_a_proof() {
+    check_random_cases(0..500, |case| {
+        // Where nearly every triple follows from every other, a search takes seconds.
+        if case.closure().count(tessera_reference::Form::Canonical) > 500 {
+            return Ok(());
+        }
+        let mut rng = fastrand::Rng::with_seed(!case.seed);
+        let (rules, triples) = (case.rule_set(), case.triples());
+        let closure =
+            Setting::cramped(2, &mut rng).finish(&rules, &Checkpoint::empty(3), &[vec![chunk(&triples)]])?;
+        let mut lines = case.closure().sorted_lines(tessera_reference::Form::Expanded);
+        rng.shuffle(&mut lines);
+        let mut judge = Judge::new(&closure, &rules, &triples);
+        for fact in lines.iter().take(40).map(|line| fact(line)) {
+            judge.prove(&fact).map_err(|reason| format!("{}: {reason}", fact.join(" ")))?;
+            let reversed = [2, 1, 0].map(|position| fact[position].clone());
+            let is_absent = matches!(judge.prover.prove(&reversed).unwrap(), Verdict::Absent);
+            assert_eq!(is_absent, !lines.contains(&(reversed.join(" ") + " .")));
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn generated_facts_have_proofs_even_forty_rounds_deep() {
+    let mut text = Vec::new();
+    Graph::new(200_000, 1).write(0, Part::WHOLE, &mut text).unwrap();
+    let graph = parse_document(text, Format::NTriples).unwrap();
+    let triples: Vec<Fact> =
+        graph.iter().map(|triple| triple.map(|term| String::from_utf8_lossy(term).into())).collect();
+    let rounds = Setting::usual(2).run(&owl_horst(), &Checkpoint::empty(4), &[vec![graph]]).unwrap();
+    let closure = &rounds[rounds.len() - 1];
+    let early: HashSet<String> = rounds[rounds.len() - 4].sorted_lines(Form::Canonical).into_iter().collect();
+    let (early, late): (Vec<_>, Vec<_>) =
+        closure.sorted_lines(Form::Canonical).into_iter().partition(|line| early.contains(line));
+
+    let mut judge = Judge::new(closure, &owl_horst(), &triples);
+    let mut longest_proof = |lines: &[String], sample| {
+        let sample = lines.iter().step_by(lines.len() / sample + 1);
+        sample.map(|line| judge.prove(&fact(line)).expect(line).steps.len()).max().unwrap()
+    };
+    longest_proof(&early, 500);
+    assert!(longest_proof(&late, 10) > 40);
+}
+
+#[test]
+fn equality_is_shown_by_just_the_links_between_two_terms() {
+    let term = |number: usize| format!("<x:{number}>");
+    let key = "<x:key>".to_owned();
+    let chain = (0..20_000).map(|number| [term(number), SAME_AS.into(), term(number + 1)]);
+    let keyed = (20_000..40_000).map(|number| [term(number), key.clone(), "\"1\"".into()]);
+    let unique = "<http://www.w3.org/2002/07/owl#InverseFunctionalProperty>";
+    let triples: Vec<Fact> = chain.chain(keyed).chain([[key.clone(), TYPE.into(), unique.into()]]).collect();
+    let closure =
+        Setting::usual(2).finish(&owl_horst(), &Checkpoint::empty(4), &[vec![chunk(&triples)]]).unwrap();
+    let mut judge = Judge::new(&closure, &owl_horst(), &triples);
+    // (from, to, the most leaves that it takes: the links, and perhaps a go-between's key and the schema)
+    for (from, to, leaves) in [(107, 100, 7), (0, 20_000, 20_000), (25_000, 35_000, 4), (19_990, 39_999, 14)]
+    {
+        let proof = judge.prove(&[term(from), SAME_AS.into(), term(to)]).unwrap();
+        assert!(proof.leaves().count() <= leaves, "{from} to {to}: {}", proof.leaves().count());
+    }
+}
+
+#[test]
+fn cycles_and_a_wide_fan_in_do_not_hide_a_deep_proof() {
+    let (layers, width, mut rng) = (40, 200, fastrand::Rng::with_seed(1));
+    let step = |layer: usize, place: usize| format!("<x:{layer}/{place}>");
+    let owl = |name| format!("<http://www.w3.org/2002/07/owl#{name}>");
+    let marked = |step| [step, TYPE.into(), "<x:Marked>".into()];
+    let mut triples: Vec<Fact> = (0..width).map(|place| marked(step(0, place))).collect();
+    triples.push(["<x:Marked>".into(), owl("allValuesFrom"), "<x:Marked>".into()]);
+    triples.push(["<x:Marked>".into(), owl("onProperty"), "<x:next>".into()]);
+    for (layer, place) in (1..=layers).flat_map(|layer| (0..width).map(move |place| (layer, place))) {
+        let sources = [layer - 1; 20].into_iter().chain([layer, layers.min(layer + 1)].repeat(5));
+        triples.extend(
+            sources.map(|from| [step(from, rng.usize(..width)), "<x:next>".into(), step(layer, place)]),
+        );
+    }
+    let closure =
+        Setting::usual(2).finish(&owl_horst(), &Checkpoint::empty(4), &[vec![chunk(&triples)]]).unwrap();
+    let proof = Judge::new(&closure, &owl_horst(), &triples).prove(&marked(step(layers, 0))).unwrap();
+    assert!(proof.leaves().count() > layers);
+}
+
+fn owl_horst() -> RuleSet {
+    RuleSet::parse(&RuleFile::resolve("owl-horst").unwrap()).unwrap()
+}
+
+fn fact(line: &str) -> Fact {
+    naive::terms(line).map(String::from)
+}
+
+struct Judge<'a> {
+    prover: Prover,
+    rules: Vec<Rule>,
+    asserted: HashSet<&'a Fact>,
+}
+
+impl<'a> Judge<'a> {
+    fn new(closure: &Checkpoint, rules: &RuleSet, asserted: &'a [Fact]) -> Self {
+        let equality = if rules.equality { Rule::equality() } else { Vec::new() };
+        Self {
+            prover: Prover::new(&closure.closure(), rules).unwrap(),
+            rules: [rules.rules.clone(), equality].concat(),
+            asserted: asserted.iter().collect(),
+        }
+    }
+
+    fn prove(&mut self, fact: &Fact) -> Result<Proof, String> {
+        let proof = match self.prover.prove(fact) {
+            Ok(Verdict::Proved(proof)) => proof,
+            other => return Err(format!("{other:?}")),
+        };
+        assert_eq!(&proof.steps[proof.steps.len() - 1].fact, fact);
+        for (number, step) in proof.steps.iter().enumerate() {
+            let holds = match &step.reason {
+                Reason::Asserted => self.asserted.contains(&step.fact),
+                Reason::Rule { name, premises } => {
+                    let premises: Vec<_> =
+                        premises.iter().map(|&step| &proof.steps[..number][step].fact).collect();
+                    self.rules.iter().any(|rule| rule.name == *name && concludes(rule, &premises, &step.fact))
+                }
+            };
+            if !holds {
+                return Err(format!("{step:?} does not hold"));
+            }
+        }
+        Ok(proof)
+    }
+}
+
+fn concludes(rule: &Rule, premises: &[&Fact], conclusion: &Fact) -> bool {
+    let mut values = vec![""; rule.variables.len()];
+    for (slot, term) in rule.body.iter().flatten().zip(premises.iter().copied().flatten()) {
+        if let Slot::Variable(variable) = slot {
+            values[*variable] = term;
+        }
+    }
+    let fact = |atom: &[Slot; 3]| {
+        atom.each_ref().map(|slot| match slot {
+            Slot::Variable(variable) => values[*variable].to_owned(),
+            Slot::Constant(text) => text.clone(),
+        })
+    };
+    let holds = |test: &Test| match *test {
+        Test::Resource(x) => !values[x].starts_with('"'),
+        Test::Different(x, y) => values[x] != values[y],
+    };
+    rule.body.iter().map(fact).eq(premises.iter().copied().cloned())
+        && rule.tests.iter().all(holds)
+        && rule.head.iter().any(|atom| fact(atom) == *conclusion)
+        && !conclusion[..2].iter().any(|term| term.starts_with('"'))
+}
