@@ -50,6 +50,13 @@ fn each_role_may_do_its_part_and_no_more() {
     }
     wait_until("the brief token has expired", || status("GET", "/status", &brief) == 401);
 
+    // The dataflow's connections are secured too.
+    let batch = format!("{}/batch.nt", cluster.directory().display());
+    fs::write(&batch, crate::lines(0..1000)).unwrap();
+    cluster.tessera(&["ingest", &batch]);
+    cluster.tessera(&["run"]);
+    assert_eq!(cluster.tessera(&["export"]).lines().count(), 1000);
+
     cluster.start_node(2, &[("TESSERA_SECRET_FILE", &wrong)]);
     wait_until("the stranger is turned away", || {
         (0..3).any(|node| cluster.log(node).contains("secrets differ"))

@@ -2,6 +2,7 @@
 
 mod access;
 mod batches;
+mod closures;
 mod copies;
 mod operations;
 
