@@ -1,0 +1,1 @@
+"""Holds tessera to its promises while machines fail. See README.md."""

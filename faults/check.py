@@ -1,0 +1,267 @@
+"""Holds a history against the promises of PROMISES.md. It knows nothing of faults: none of them excuses anything.
+
+Each check yields `(what is wrong, the events that show it)`.
+"""
+
+import bisect
+import itertools
+import math
+from collections import defaultdict
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass
+
+from . import reference
+
+STATUSES = {
+    "put": {200, 201, 400, 409},
+    "batch": {200, 404},
+    "withdraw": {202},
+    "start-run": {202},
+    "run": {200},
+    "version": {200, 404},
+    "export": {200, 404, 410},
+    "query": {200, 404, 410},
+    "status": {200},
+}
+
+
+@dataclass
+class Violation:
+    promise: str
+    what: str
+    events: list
+
+
+def shown(event):
+    """The version that an answer shows to have been published, if any."""
+    if event.get("status") != 200:
+        return None
+    kind, body = event["kind"], event.get("body", {})
+    if kind in ("version", "status") or kind == "run" and body["state"] == "published":
+        return body["version"]
+    return {"query": event.get("version"), "export": event.get("pinned")}.get(kind)
+
+
+def asks_for_latest(event):
+    return event["kind"] in ("version", "query") and event["pinned"] is None and shown(event) is not None
+
+
+class Record:
+    """A history, indexed."""
+
+    def __init__(self, events):
+        self.events = events
+        self.versions = {event["body"]["version"]: event["body"] for event in self.of("version", 200)}
+        self.puts, self.deletes = defaultdict(list), defaultdict(list)
+        for event in self.of("put"):
+            self.puts[event["batch"]].append(event)
+        for event in self.of("withdraw"):
+            self.deletes[event["batch"]].append(event)
+        # Version n can be judged only with the records of all before it.
+        self.known = next(n for n in itertools.count() if n not in self.versions)
+        self.held, batches = [], set()
+        withdrawn = set()
+        for n in range(self.known):
+            withdrawn |= set(self.versions[n]["withdrawn"])
+            batches = (batches | set(self.versions[n]["batches"])) - withdrawn
+            self.held.append(batches)
+
+        sightings = sorted((event for event in events if shown(event) is not None), key=lambda event: event["end"])
+        self._ends = [event["end"] for event in sightings]
+        self._highest = list(itertools.accumulate(sightings, lambda a, b: max(a, b, key=shown)))
+        reads = sorted(filter(asks_for_latest, events), key=lambda event: event["start"])
+        self._starts = [event["start"] for event in reads]
+        self._lowest = list(itertools.accumulate(reversed(reads), lambda a, b: min(a, b, key=shown)))[::-1]
+
+    def of(self, kind, *statuses):
+        return [event for event in self.events if event["kind"] == kind and (not statuses or event["status"] in statuses)]
+
+    def floor(self, time):
+        """The highest version that any client had seen before `time`, and the events that show it."""
+        i = bisect.bisect_left(self._ends, time)
+        return (shown(self._highest[i - 1]), [self._highest[i - 1]]) if i else (0, [])
+
+    def ceiling(self, time):
+        """The lowest version that was called the latest after `time`, and the events that show it."""
+        i = bisect.bisect_right(self._starts, time)
+        return (shown(self._lowest[i]), [self._lowest[i]]) if i < len(self._starts) else (math.inf, [])
+
+    def acknowledgements(self, batch):
+        return [put for put in self.puts[batch] if put["status"] in (200, 201)]
+
+    def possible_contents(self, batch):
+        acknowledged = {put["content"] for put in self.acknowledgements(batch)}
+        return acknowledged or {put["content"] for put in self.puts[batch] if not put["flaw"] and put["status"] != 409}
+
+
+def answers_are_documented(record):
+    for kind, statuses in STATUSES.items():
+        for event in record.of(kind):
+            status = event["status"]
+            if status not in statuses | {None, 503}:
+                yield f"{kind} got {status}", [event]
+            elif status == 503 and not event["retry_after"]:
+                yield "503 without Retry-After", [event]
+            elif status and status >= 400 and event["type"] != "application/problem+json":
+                yield "an error that is not problem+json", [event]
+    for event in record.of("run", 200):
+        if event["body"]["state"] == "failed":
+            yield "a run gave up", [event]
+
+
+def uploads_are_idempotent(record):
+    for puts in record.puts.values():
+        for put in puts:
+            status = put["status"]
+            earlier = [p for p in puts if p is not put and p["start"] < put["end"] and not p["flaw"] and p["status"] != 409]
+            if put["flaw"] and status in (200, 201):
+                yield f"a {put['flaw']} upload was acknowledged", [put]
+            elif status == 400 and not put["flaw"]:
+                yield "a good upload was refused", [put]
+            elif status == 400 and put["flaw"] == "bad" and (put["body"].get("line") != put["lines"] or "column" not in put["body"]):
+                yield "bad input was refused without its position", [put]
+            elif status == 409 and all(p["content"] == put["content"] for p in earlier):
+                yield "a conflict with nothing", puts
+            elif status == 200 and all(p["content"] != put["content"] for p in earlier):
+                yield "a first upload was called a repeat", puts
+        taken = [put for put in puts if put["status"] in (200, 201)]
+        if len({put["content"] for put in taken}) > 1:
+            yield "one id was acknowledged with two contents", taken
+        if sum(put["status"] == 201 for put in taken) > 1:
+            yield "one id was created twice", taken
+
+
+def acknowledgements_stand(record):
+    reads = defaultdict(list)
+    for event in record.of("batch"):
+        reads[event["batch"]].append(event)
+    for batch in sorted(set(record.puts) | set(reads)):
+        told = sorted((e for e in record.puts[batch] + reads[batch] if e["status"] in (200, 201)), key=lambda e: e["end"])
+        if not told:
+            continue
+        first, version = told[0], told[0]["body"]["version"]
+        sent = [put for put in record.puts[batch] if not put["flaw"] and put["start"] < first["end"]]
+        if first["body"]["batch"] != batch or first["body"]["triples"] not in [put["lines"] for put in sent]:
+            yield "a saved batch is not one that was sent whole", [first, *record.puts[batch]]
+            continue
+        for event in told:
+            if event["body"] != first["body"]:
+                yield "an acknowledgement changed", [first, event]
+        for event in reads[batch]:
+            if event["status"] == 404 and event["start"] > first["end"]:
+                yield "a saved batch was forgotten", [first, event]
+        yield from names_the_next_version(record, min(put["start"] for put in sent), first)
+        if version < record.known and batch not in record.held[version]:
+            if not any(may_have_withdrawn(record, delete, version) for delete in record.deletes[batch]):
+                yield f"a saved batch is not in version {version}", [first, record.versions[version]]
+        if 0 < version <= record.known and batch in record.held[version - 1]:
+            yield "a batch is in a version before the one it was promised", [first]
+
+
+def names_the_next_version(record, first_sent, answer):
+    version = answer["body"]["version"]
+    floor, before = record.floor(first_sent)
+    ceiling, after = record.ceiling(answer["end"])
+    if version <= floor:
+        yield "the version named was published already", [*before, answer]
+    if version > ceiling + 1:
+        yield "the version named is not the next", [answer, *after]
+
+
+def may_have_withdrawn(record, delete, version):
+    if delete["status"] == 202:
+        return delete["body"]["version"] <= version
+    return record.floor(delete["start"])[0] < version
+
+
+def withdrawals_take_effect(record):
+    for batch, deletes in record.deletes.items():
+        for delete in (delete for delete in deletes if delete["status"] == 202):
+            yield from names_the_next_version(record, min(other["start"] for other in deletes), delete)
+            if any(batch in held for held in record.held[delete["body"]["version"] :]):
+                yield "a withdrawn batch is still held", [delete]
+    for version, body in record.versions.items():
+        for batch in body["withdrawn"]:
+            if not any(may_have_withdrawn(record, delete, version) for delete in record.deletes[batch]):
+                yield f"{batch} was left out unasked", [body, *record.deletes[batch]]
+
+
+def records_are_kept(record):
+    for event in record.of("version", 200):
+        version = event["body"]["version"]
+        if event["body"] != record.versions[version] or event["pinned"] not in (None, version):
+            yield f"version {version} has two records", [event, record.versions[version]]
+    listed = {}
+    for body in record.versions.values():
+        for batch in body["batches"]:
+            if batch in listed:
+                yield f"{batch} is first held twice", [listed[batch], body]
+            if not record.possible_contents(batch):
+                yield f"{batch} is listed, but was never sent whole", [body, *record.puts[batch]]
+            listed[batch] = body
+    highest, sightings = record.floor(math.inf)
+    if highest >= record.known:
+        yield f"there is no record of version {record.known}", sightings
+
+
+def versions_only_rise(record):
+    for event in record.of("version") + record.of("export") + record.of("query"):
+        floor, before = record.floor(event["start"])
+        status, pinned = event["status"], event["pinned"]
+        if status == 200 and (shown(event) is None or pinned not in (None, shown(event))):
+            yield "an answer does not name the version asked for", [event]
+        elif asks_for_latest(event) and shown(event) < floor:
+            yield f"version {shown(event)} was served after version {floor}", [*before, event]
+        elif status == 404 and (pinned is None or pinned <= floor):
+            yield "a published version was denied", [*before, event]
+        elif status == 410 and (pinned is None or pinned >= record.ceiling(event["end"])[0]):
+            yield "the latest version was dropped", [event, *record.ceiling(event["end"])[1]]
+
+
+def contents_are_exact(record, expected):
+    """`expected` maps a list of (contents, rules, questions) to a list of {question: digest}."""
+    answers = defaultdict(list)
+    for event in record.of("export", 200) + record.of("query", 200):
+        answers[shown(event)].append(event)
+    tasks = {}
+    for version, held in enumerate(record.held):
+        contents = [record.possible_contents(batch) for batch in sorted(held)]
+        # A doubt is left only if the test broke off or an id was abused, and both are reported by other checks.
+        if all(len(choices) == 1 for choices in contents):
+            questions = {"canonical"} | {event["question"] for event in answers[version]}
+            tasks[version] = ([min(choices) for choices in contents], record.versions[version]["rules"], questions)
+    for version, digests in zip(tasks, expected(list(tasks.values()))):
+        if str(record.versions[version]["triples"]) != digests["canonical"].split("-")[0]:
+            yield f"version {version} counts its triples wrongly: expected {digests['canonical']}", [record.versions[version]]
+        for event in answers[version]:
+            if event.get("digest") != digests[event["question"]]:
+                yield f"version {version} is not the reference's closure: expected {digests[event['question']]}", [event]
+
+
+def demands_are_met(record):
+    for event in record.of("demand"):
+        if not event["met"]:
+            yield f"not so: {event['what']}", [event]
+
+
+def by_reference(binary, folder, processes):
+    def expected(tasks):
+        with ProcessPoolExecutor(processes) as pool:
+            return [job.result() for job in [pool.submit(reference.expected, binary, folder, *task) for task in tasks]]
+
+    return expected
+
+
+def check(events, expected):
+    record = Record(events)
+    checks = [
+        ("exact", contents_are_exact(record, expected)),
+        ("saved", acknowledgements_stand(record)),
+        ("rising", versions_only_rise(record)),
+        ("idempotent", uploads_are_idempotent(record)),
+        ("withdrawn", withdrawals_take_effect(record)),
+        ("on record", records_are_kept(record)),
+        ("delayed, never wrong", answers_are_documented(record)),
+        ("progress", demands_are_met(record)),
+    ]
+    return [Violation(promise, what, shown_by) for promise, found in checks for what, shown_by in found]

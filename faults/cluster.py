@@ -1,0 +1,198 @@
+"""Real node processes, each with a small disk, a clock and a network namespace of its own.
+
+A node that dies unbidden is started again a second later, as its service manager would, and the history notes it.
+"""
+
+import errno
+import glob
+import os
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from collections import defaultdict
+from contextlib import contextmanager, suppress
+
+from .network import PORT, Network, host, shell
+
+SETTINGS = {"TESSERA_GONE_AFTER": "8s", "TESSERA_SCRUB_EVERY": "3s", "TESSERA_COLLECT_AFTER": "3s"}
+
+
+def make_token(binary, secret):
+    command = [binary, "token", "--secret-file", secret, "--role", "admin", "--expires-in", "3650d"]
+    return subprocess.run(command, check=True, capture_output=True, text=True).stdout.strip()
+
+
+class Node:
+    def __init__(self, cluster, number):
+        self.cluster, self.number = cluster, number
+        self.address = f"{host(number)}:{PORT}"
+        self.disk = cluster.scratch / f"disk-{number}"
+        self.data = self.disk / "data"
+        self.log = cluster.history.folder / f"node-{number}.log"
+        self.process = None
+        self._clock = cluster.scratch / f"clock-{number}"
+        self._lock = threading.RLock()
+        cluster.network.add(number)
+        shell(f"mkdir {self.disk}; mount -t tmpfs -o size=512m none {self.disk}")
+        self.set_clock(0)
+
+    def start(self, failpoints=None):
+        cluster = self.cluster
+        environment = os.environ | SETTINGS | ({"TESSERA_FAILPOINTS": failpoints} if failpoints else {})
+        if cluster.false_clocks:
+            (library,) = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
+            environment |= {
+                "LD_PRELOAD": library,
+                "FAKETIME_TIMESTAMP_FILE": str(self._clock),
+                "FAKETIME_CACHE_DURATION": "1",
+                "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+            }
+        command = [
+            *cluster.network.inside(self.number), cluster.binary, "node", "--data", self.data, "--listen", self.address,
+            "--seeds", cluster.seeds, "--machine", f"machine-{self.number}", "--workers", "2", "--memory", "1GiB",
+            "--secret-file", cluster.secret,
+        ]
+        with self._lock, open(self.log, "a") as log:
+            print(f"--- started at {cluster.history.now():.1f} s {failpoints or ''}", file=log, flush=True)
+            self.process = subprocess.Popen(command, env=environment, stdout=log, stderr=log, start_new_session=True)
+            threading.Thread(target=self._supervise, args=(self.process, failpoints), daemon=True).start()
+
+    def _supervise(self, process, failpoints):
+        code = process.wait()
+        with self._lock:
+            if self.process is not process:
+                return
+            self.cluster.history.add("exit", node=self.address, code=code, failpoints=failpoints)
+            self.signal(signal.SIGKILL)
+        time.sleep(1)
+        with self._lock:
+            if self.process is process:
+                self.start()
+
+    def signal(self, number):
+        """Reaches the node's child processes too."""
+        with self._lock, suppress(ProcessLookupError):
+            if self.process:
+                os.killpg(self.process.pid, number)
+
+    def kill(self):
+        with self._lock:
+            self.signal(signal.SIGKILL)
+            process, self.process = self.process, None
+        if process:
+            process.wait()
+
+    def terminate(self):
+        """Asks for an orderly stop, and returns the process for the caller to wait on."""
+        with self._lock:
+            process, self.process = self.process, None
+        process.terminate()
+        return process
+
+    @contextmanager
+    def crawling(self):
+        done = threading.Event()
+
+        def stutter():
+            while not done.wait(0.005):
+                self.signal(signal.SIGSTOP)
+                done.wait(0.5)
+                self.signal(signal.SIGCONT)
+
+        thread = threading.Thread(target=stutter, daemon=True)
+        thread.start()
+        try:
+            yield
+        finally:
+            done.set()
+            thread.join()
+
+    def set_clock(self, offset):
+        self._clock.with_suffix(".new").write_text(f"{offset:+d}\n")
+        self._clock.with_suffix(".new").replace(self._clock)
+
+    def wipe(self):
+        shutil.rmtree(self.data)
+
+    def back_up(self):
+        """Copies the disk as it is at one instant, and returns the function that puts the copy back."""
+        copy = self.disk.with_suffix(".old")
+        self.signal(signal.SIGSTOP)
+        time.sleep(0.1)
+        shutil.copytree(self.data, copy)
+        self.signal(signal.SIGCONT)
+
+        def roll_back():
+            self.wipe()
+            shutil.move(copy, self.data)
+
+        return roll_back
+
+    def fill_disk(self, leaving):
+        with open(self.disk / "ballast", "wb", buffering=0) as ballast:
+            try:
+                while shutil.disk_usage(self.disk).free > leaving:
+                    ballast.write(bytes(1 << 20))
+            except OSError as error:
+                if error.errno != errno.ENOSPC:
+                    raise
+
+    def make_room(self):
+        (self.disk / "ballast").unlink()
+
+    def files(self):
+        return sorted((self.data / "files").glob("*"))
+
+
+class Cluster:
+    def __init__(self, binary, history, size, false_clocks):
+        self.binary, self.history, self.false_clocks = binary, history, false_clocks
+        self.scratch = history.folder / "scratch"
+        shell(f"mkdir {self.scratch}; mount -t tmpfs none {self.scratch}")
+        self.secret = self.scratch / "secret"
+        self.secret.write_text(os.urandom(32).hex())
+        self.token = make_token(binary, self.secret)
+        self.network = Network()
+        self.seeds = ",".join(f"{host(number)}:{PORT}" for number in range(size))
+        self.nodes, self.addresses, self._made = [], [], 0
+        for _ in range(size):
+            self.add()
+
+    def add(self):
+        node = Node(self, self._made)
+        self._made += 1
+        self.nodes.append(node)
+        self.addresses.append(node.address)
+        node.start()
+        return node
+
+    def discard(self, node):
+        node.kill()
+        node.wipe()
+        self.nodes.remove(node)
+        self.addresses.remove(node.address)
+
+    def command(self, node, *arguments):
+        """Runs a client command against one node, and tells whether it succeeded."""
+        environment = os.environ | {"TESSERA_URL": f"http://{node}", "TESSERA_TOKEN": self.token, "TESSERA_PATIENCE": "60"}
+        with open(self.history.folder / "commands.log", "a") as log, suppress(subprocess.TimeoutExpired):
+            print(f"--- {self.history.now():.1f} s:", *arguments, file=log, flush=True)
+            return subprocess.run([self.binary, *arguments], env=environment, stdout=log, stderr=log, timeout=120).returncode == 0
+
+    def copies(self):
+        """The paths of all chunks and segments, by name."""
+        paths = defaultdict(list)
+        for node in self.nodes:
+            for path in node.files():
+                paths[path.name].append(path)
+        return paths
+
+    def keep_disks(self):
+        """Stops the nodes and saves their data beside the history, as the disks go with the namespace."""
+        for node in self.nodes:
+            node.kill()
+        for node in self.nodes:
+            with suppress(OSError):
+                shutil.copytree(node.data, self.history.folder / f"node-{node.number}")

@@ -1,0 +1,55 @@
+"""Crashes and pauses at the moments that docs/testing.md names. One that is added there is tested from then on."""
+
+import re
+import signal
+import threading
+from pathlib import Path
+
+
+def names():
+    text = (Path(__file__).parent.parent / "docs/testing.md").read_text()
+    return re.findall(r"^\| `([a-z-]+)` \|", text.split("## Failpoints")[1].split("\n## ")[0], re.MULTILINE)
+
+
+def restart_all(t, failpoints):
+    for node in t.nodes:
+        node.kill()
+    for node in t.nodes:
+        node.start(failpoints)
+
+
+def fault_at(name, action):
+    """Arms the failpoint on every node, as nobody can tell which will pass it. The first to do so is the victim.
+
+    The others may crash there too, and come back unarmed. If they stop there, they are woken at once.
+    """
+
+    def fault(t):
+        t.ranked()
+        marks = {node: node.log.stat().st_size for node in t.nodes}
+        restart_all(t, f"{name}={action}@1")
+
+        def first_struck(_):
+            return next((node for node in t.nodes if f"failpoint {name}".encode() in node.log.read_bytes()[marks[node] :]), None)
+
+        victim = t.progress.demand(f"the failpoint {name} is reached", [None], first_struck)
+        t.strike(f"{action} at a failpoint", victim, failpoint=name)
+        victim.signal(signal.SIGSTOP if action == "stop" else signal.SIGKILL)
+        over = threading.Event()
+
+        def wake_others():
+            while not over.wait(0.2):
+                for node in t.nodes:
+                    if node is not victim:
+                        node.signal(signal.SIGCONT)
+
+        threading.Thread(target=wake_others, daemon=True).start()
+        try:
+            t.carry_on(victim)
+            victim.signal(signal.SIGCONT)
+            t.progress.whole_job([victim.address])
+        finally:
+            over.set()
+        restart_all(t, None)
+
+    return fault

@@ -1,0 +1,74 @@
+"""Faults aimed at one moment of the job. They need a cluster with no other clients."""
+
+from . import data
+from .faults import expect_refusal
+
+
+def crash_in_round_30(rebuild, returns):
+    def fault(t):
+        victim = t.victim()
+        others = t.others(victim)
+        name = f"deep-{len(t.history.events)}"
+        t.progress.status("the earlier run ends", others, lambda status: status["run"] is None)
+        version = t.progress.save(others, name, data.deep(name, lanes=2000))["body"]["version"]
+        run = t.progress.start_run(others, rebuild)
+        before = t.progress.report("the run reaches round 30", others, run, lambda report: report["round"] >= 30)
+        t.strike("kill in round 30 of a " + ("rebuild" if rebuild else "night"), victim)
+        attempts = len(before["attempts"])
+        with t.timing("resume a run"):
+            victim.kill()
+            if returns:
+                victim.start()
+            t.progress.report("the run resumes", others, run, lambda report: len(report["attempts"]) > attempts)
+        after = t.progress.finish(others, run)
+        t.require("the crash fell within the run", len(after["attempts"]) > attempts, report=after)
+        for ended, resumed in zip(after["attempts"][attempts - 1 :], after["attempts"][attempts:]):
+            redone = max(before["round"], ended["last_round"]) - resumed["from_round"] + 1
+            t.require("a crash redoes at most three rounds", redone <= 3, before=before["round"], report=after)
+        t.require("the run publishes its version", after["version"] == version, report=after)
+        t.progress.export(others)
+        if not returns:
+            victim.start()
+
+    return fault
+
+
+def lose_disk_after_publication(t):
+    """That very version must still be whole, not a later one recomputed from the batches."""
+    victim = t.victim()
+    version = t.progress.save(t.others())["body"]["version"]
+    t.progress.publish(t.others(), version)
+    t.strike("disk lost after publication", victim)
+    victim.kill()
+    victim.wipe()
+    t.progress.answer("a version survives one machine", t.others(victim), lambda node: t.client.export(node, version, "expanded"))
+    victim.start()
+
+
+def lose_disks_after_acknowledgement(t):
+    """The node that took the batch goes, and with five machines another too."""
+    victims = t.rng.sample(t.ranked(), 2 if len(t.nodes) >= 5 else 1)
+    version = t.progress.save([victims[0].address])["body"]["version"]
+    t.strike("disks lost after acknowledgement", *victims)
+    for victim in victims:
+        victim.kill()
+    for victim in victims:
+        victim.wipe()
+    t.progress.publish(t.others(*victims), version)
+    t.progress.export(t.others(*victims))
+    for victim in victims:
+        victim.start()
+
+
+def one_of_three_down(t):
+    """A run completes, but no batch is taken."""
+    victim = t.victim()
+    version = t.progress.save(t.others())["body"]["version"]
+    t.strike("kill", victim)
+    victim.kill()
+    t.progress.publish(t.others(victim), version)
+    for node in t.nodes:
+        if node is not victim:
+            expect_refusal(t, node)
+    t.progress.export(t.others(victim))
+    victim.start()

@@ -1,0 +1,30 @@
+"""What a version should answer: `tessera reference` on its batches, and plain evaluation of queries over that."""
+
+import subprocess
+from functools import cache
+from pathlib import Path
+
+from .history import digest
+from .queries import QUERIES
+
+
+def expected(binary, folder, contents, rules, questions):
+    """Maps each question (a form of export, or a query's name) to the digest of its answer."""
+    files = [Path(folder) / "sent" / f"{content}.nt" for content in contents]
+
+    @cache
+    def text(graph):
+        if graph == "asserted" or not files:
+            return b"".join(dict.fromkeys(line for file in files for line in file.read_bytes().splitlines(keepends=True)))
+        options = [f"--rules={name}" for name in rules] + (["--canonical"] if graph == "canonical" else [])
+        return subprocess.run([binary, "reference", *options, *files], check=True, capture_output=True).stdout
+
+    @cache
+    def triples(graph):
+        return [line[:-2].split(" ", 2) for line in text(graph).decode().split("\n") if line]
+
+    def answer(question):
+        query = QUERIES.get(question)
+        return query.answer(triples(query.graph)) if query else text(question)
+
+    return {question: digest(answer(question)) for question in questions}

@@ -1,0 +1,76 @@
+"""Runs scenarios, each in namespaces of its own: they share no port or mount, and no process outlives its scenario."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+import threading
+import time
+import traceback
+from contextlib import suppress
+from dataclasses import asdict, dataclass
+from pathlib import Path
+
+from . import check, history, report
+from .progress import Stuck
+from .scenarios import SCENARIOS
+from .trial import Trial
+
+ROOT = Path(__file__).resolve().parent.parent
+
+
+@dataclass
+class Outcome:
+    events: list
+    violations: list
+
+
+def play(binary, folder, name, seed):
+    """The part inside the namespaces. It leaves a history and its violations in the folder."""
+    scenario, record = SCENARIOS[name], history.History(folder)
+    trial = Trial(binary, record, seed, scenario.nodes, scenario.false_clocks, pace=max(1, len(scenario.faults) / 8))
+
+    def client_broke(failure):
+        trial.require("the test itself works", False, error="".join(traceback.format_exception(failure.exc_value)))
+
+    threading.excepthook = client_broke
+    with suppress(Stuck):
+        trial.begin()
+        if scenario.load:
+            trial.workload.start()
+        for fault in trial.rng.sample(scenario.faults, len(scenario.faults)):
+            fault(trial)
+        trial.conclude()
+    trial.workload.stop()
+    with suppress(Stuck):
+        trial.progress.read_records(trial.others())
+    trial.cluster.keep_disks()
+    found = check.check(record.events, check.by_reference(binary, folder, processes=3))
+    (folder / "violations.json").write_text(json.dumps([asdict(violation) for violation in found]))
+
+
+def run(binary, out, name, seed, bug=None):
+    """Keeps the history, the logs and the disks only if a promise was broken and no planted bug explains it."""
+    folder = out / f"{bug or name}-{seed}"
+    shutil.rmtree(folder, ignore_errors=True)
+    user = [] if os.geteuid() == 0 else ["--map-root-user"]
+    command = [
+        "setpriv", "--pdeathsig", "KILL", "unshare", *user, "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc",
+        sys.executable, "-c", "from faults.runner import *; play(sys.argv[1], Path(sys.argv[2]), sys.argv[3], int(sys.argv[4]))",
+        binary, folder, name, str(seed),
+    ]
+    began = time.monotonic()
+    if subprocess.run(command, cwd=ROOT, env=os.environ | ({"TESSERA_PLANTED_BUG": bug} if bug else {})).returncode:
+        found = [check.Violation("the test itself", "it broke off", [])]
+    else:
+        found = [check.Violation(**violation) for violation in json.loads((folder / "violations.json").read_text())]
+    outcome = Outcome(history.load(folder), found)
+    title = f"{name}{f' with {bug}' if bug else ''}, seed {seed}, {time.monotonic() - began:.0f} s"
+    if found:
+        again = f"\n  again: python3 -m faults suite {name} --seed {seed}" * (not bug)
+        print(f"FAILED {title}\n{report.violations(found)}\n  kept: {folder}{again}", flush=True)
+    else:
+        print(f"ok     {title}", flush=True)
+        shutil.rmtree(folder)
+    return outcome

@@ -1,0 +1,135 @@
+"""The checker passes a good history, and names the right promise for each way of doctoring it."""
+
+import copy
+import unittest
+
+from .check import check
+from .history import digest
+from .queries import QUERIES, from_results
+
+
+def closure(*contents):
+    return f"{len(contents)}-" + "+".join(contents)
+
+
+def expected(tasks):
+    return [dict.fromkeys(questions, closure(*contents)) for contents, _, questions in tasks]
+
+
+def put(batch, content, status, version=None, flaw=None):
+    body = {"batch": batch, "triples": 9, "version": version} if version else {"line": 9, "column": 1}
+    return dict(kind="put", batch=batch, content=content, flaw=flaw, lines=9, status=status, body=body)
+
+
+def version(number, batches, withdrawn, triples, pinned=None):
+    body = dict(version=number, batches=batches, withdrawn=withdrawn, rules=["rdfs"], triples=triples)
+    return dict(kind="version", pinned=pinned, status=200, body=body)
+
+
+def good_history():
+    events = {
+        "v0": version(0, [], [], 0),
+        "put a": put("a", "A", 201, 1),
+        "unanswered b": put("b", "B", None),
+        "repeat b": put("b", "B", 200, 1),
+        "conflict": put("a", "X", 409),
+        "bad": put("c", "X", 400, flaw="bad"),
+        "half": put("c", "X", None, flaw="half"),
+        "still v0": version(0, [], [], 0),
+        "v1": version(1, ["a", "b"], [], 2),
+        "get a": dict(kind="batch", batch="a", status=200, body={"batch": "a", "triples": 9, "version": 1}),
+        "export": dict(kind="export", pinned=1, question="expanded", status=200, digest=closure("A", "B")),
+        "withdraw": dict(kind="withdraw", batch="a", status=202, body={"version": 2}),
+        "still v1": dict(kind="query", pinned=None, question="size", status=200, version=1, digest=closure("A", "B")),
+        "run": dict(kind="run", status=200, body={"state": "published", "version": 2}),
+        "v2": version(2, [], ["a"], 1),
+        "query": dict(kind="query", pinned=None, question="size", status=200, version=2, digest=closure("B")),
+        "pinned": dict(kind="query", pinned=1, question="size", status=200, version=1, digest=closure("A", "B")),
+        "dropped": dict(kind="export", pinned=0, question="expanded", status=410),
+        "busy": dict(kind="version", pinned=None, status=503, retry_after="1"),
+        "v1 again": version(1, ["a", "b"], [], 2, pinned=1),
+        "v2 again": version(2, [], ["a"], 1),
+        "demand": dict(kind="demand", what="it works", met=True),
+    }
+    for time, event in enumerate(events.values()):
+        event.update(start=time, end=time + 0.5, type="application/problem+json")
+    return events
+
+
+STALE = {"version": 1, "digest": closure("A", "B")}
+
+# (the promise, words of the finding, {event: changes}). A change to "body" is merged into it.
+DOCTORED = [
+    ("exact", "not the reference's", {"export": {"digest": closure("A")}}),
+    ("exact", "not the reference's", {"query": {"digest": closure("A", "B")}}),
+    ("exact", "counts its triples", {name: {"body": {"triples": 7}} for name in ("v2", "v2 again")}),
+    ("saved", "not in version 1", {name: {"body": {"batches": ["a"]}} for name in ("v1", "v1 again")}),
+    ("saved", "forgotten", {"get a": {"status": 404}}),
+    ("saved", "changed", {"get a": {"body": {"version": 2}}}),
+    ("saved", "not the next", {"repeat b": {"body": {"version": 2}}}),
+    ("saved", "published already", {"repeat b": {"body": {"version": 0}}}),
+    ("saved", "sent whole", {"repeat b": {"body": {"triples": 4}}}),
+    ("rising", "served after", {"query": STALE}),
+    ("rising", "does not name", {"pinned": {"pinned": 2}}),
+    ("rising", "does not name", {"query": {"version": None}}),
+    ("rising", "denied", {"dropped": {"status": 404}}),
+    ("rising", "latest version was dropped", {"dropped": {"pinned": 2}}),
+    ("idempotent", "two contents", {"conflict": put("a", "X", 200, 1)}),
+    ("idempotent", "created twice", {"conflict": put("a", "A", 201, 1)}),
+    ("idempotent", "conflict with nothing", {"conflict": {"batch": "c"}}),
+    ("idempotent", "called a repeat", {"put a": {"status": 200}}),
+    ("idempotent", "half upload", {"half": put("c", "X", 201, 1, "half")}),
+    ("idempotent", "position", {"bad": {"body": {"line": 1}}}),
+    ("idempotent", "good upload", {"bad": {"flaw": None}}),
+    ("withdrawn", "still held", {name: {"body": {"withdrawn": []}} for name in ("v2", "v2 again")}),
+    ("withdrawn", "unasked", {name: {"body": {"withdrawn": ["a", "b"]}} for name in ("v2", "v2 again")}),
+    ("withdrawn", "not the next", {"withdraw": {"body": {"version": 3}}}),
+    ("on record", "two records", {"v1 again": {"body": {"rules": []}}}),
+    ("on record", "never sent whole", {name: {"body": {"batches": ["c"]}} for name in ("v2", "v2 again")}),
+    ("on record", "held twice", {name: {"body": {"batches": ["b"]}} for name in ("v2", "v2 again")}),
+    ("on record", "no record", {"run": {"body": {"version": 3}}}),
+    ("delayed, never wrong", "got 500", {"busy": {"status": 500}}),
+    ("delayed, never wrong", "Retry-After", {"busy": {"retry_after": None}}),
+    ("delayed, never wrong", "problem+json", {"dropped": {"type": "text/plain"}}),
+    ("delayed, never wrong", "gave up", {"run": {"body": {"state": "failed"}}}),
+    ("progress", "it works", {"demand": {"met": False}}),
+]
+
+
+def findings(changes):
+    events = good_history()
+    for name, change in copy.deepcopy(changes).items():
+        events[name].get("body", {}).update(change.pop("body", {}))
+        events[name].update(change)
+    return [(violation.promise, violation.what) for violation in check(list(events.values()), expected)]
+
+
+class Checker(unittest.TestCase):
+    def test_a_good_history_passes(self):
+        self.assertEqual(findings({}), [])
+
+    def test_an_old_answer_to_a_request_that_began_early_passes(self):
+        self.assertEqual(findings({"query": STALE | {"start": 12.2}}), [])
+
+    def test_an_unanswered_withdrawal_may_take_effect(self):
+        self.assertEqual(findings({"withdraw": {"status": None}}), [])
+
+    def test_each_doctored_history_is_caught(self):
+        for promise, words, changes in DOCTORED:
+            with self.subTest(promise=promise, words=words):
+                found = findings(changes)
+                self.assertTrue(any(broken == promise and words in what for broken, what in found), found)
+
+
+class Answers(unittest.TestCase):
+    def test_a_digest_ignores_order_and_blank_labels_only(self):
+        plain = digest(b"<a> <p> _:x .\n_:x <p> <b> .\n")
+        self.assertEqual(plain, digest(b"_:y <p> <b> .\n<a> <p> _:y .\n"))
+        self.assertNotEqual(plain, digest(b"<a> <p> _:x .\n_:x <p> <b> .\n_:x <p> <b> .\n"))
+        self.assertNotEqual(plain, digest(b"<a> <p> _:x .\n_:x <p> <c> .\n"))
+
+    def test_a_join_is_evaluated_and_written_as_the_server_would(self):
+        (_, kind, reached), (_, within, _) = QUERIES["places"].terms()
+        triples = [["<a>", kind, reached], ["<a>", within, "<b>"], ["<b>", within, "<c>"]]
+        row = {"place": {"type": "uri", "value": "a"}, "around": {"type": "uri", "value": "b"}}
+        self.assertEqual(QUERIES["places"].answer(triples), from_results({"results": {"bindings": [row]}}))

@@ -1,0 +1,99 @@
+"""One cluster under test, with what every fault needs: choosing victims, noting faults, and waiting on conditions."""
+
+import random
+import time
+from contextlib import contextmanager, suppress
+
+from . import data
+from .cluster import Cluster
+from .progress import Progress
+from .workload import Workload
+
+
+def addresses(nodes):
+    return [node.address for node in nodes]
+
+
+def numbers(nodes):
+    return [node.number for node in nodes]
+
+
+class Trial:
+    def __init__(self, binary, history, seed, size, false_clocks, pace):
+        self.history = history
+        self.rng = random.Random(f"{seed}/faults")
+        self.cluster = Cluster(binary, history, size, false_clocks)
+        self.nodes, self.network = self.cluster.nodes, self.cluster.network
+        self.progress = Progress(history, self.cluster.token)
+        self.client = self.progress.client
+        self.workload = Workload(binary, history, self.cluster.token, self.cluster.addresses, seed, pace)
+
+    def begin(self):
+        everyone = self.others()
+        self.progress.demand("the cluster is created", everyone, lambda node: self.cluster.command(node, "init", f"--nodes={len(everyone)}"))
+        self.progress.publish(everyone, self.progress.save(everyone, "schema", data.SCHEMA)["body"]["version"])
+
+    def conclude(self):
+        self.workload.stop()
+        self.progress.conclude(self.others())
+        # The disks themselves, not what the cluster says of them.
+        self.progress.demand("no file is left with one copy", [None], lambda _: min(map(len, self.cluster.copies().values())) > 1, pause=0.5)
+
+    def repaired(self, spoiled):
+        """Waits until no spoiled file (a path, with its bytes) is left as it was."""
+
+        def unchanged(path):
+            with suppress(FileNotFoundError):
+                return path.read_bytes() == spoiled[path]
+
+        with self.timing("find spoiled files"):
+            self.progress.demand("spoiled files are found", [None], lambda _: not any(map(unchanged, spoiled)), pause=0.5)
+
+    def others(self, *victims):
+        return addresses(node for node in self.nodes if node not in victims)
+
+    def ranked(self):
+        """Waits until earlier faults are made good, and returns the coordinator, then the other voters, then the rest."""
+        status = self.progress.healthy(self.others())
+        roles = {node["address"]: (not node["leader"], not node["voter"]) for node in status["nodes"]}
+        return sorted(self.rng.sample(self.nodes, len(self.nodes)), key=lambda node: roles[node.address])
+
+    def victim(self):
+        """The coordinator half of the time."""
+        ranked = self.ranked()
+        self.linger(1)
+        return self.rng.choice([ranked[0], self.rng.choice(ranked[1:])])
+
+    def side_rng(self):
+        """For draws whose number depends on timing, which would otherwise shift the rest of the schedule."""
+        return random.Random(self.rng.random())
+
+    def linger(self, at_most):
+        time.sleep(self.rng.uniform(0, at_most))
+
+    def strike(self, fault, *victims, **details):
+        self.history.add("fault", fault=fault, nodes=addresses(victims), **details)
+
+    def require(self, what, holds, **details):
+        self.history.add("demand", what=what, met=bool(holds), **details)
+
+    @contextmanager
+    def timing(self, what):
+        start = self.history.now()
+        yield
+        self.history.add("timing", start=start, what=what)
+
+    def notice(self, victim):
+        def is_down(status):
+            return not any(node["live"] for node in status["nodes"] if node["address"] == victim.address)
+
+        with self.timing("notice a failure"):
+            self.progress.status("the failure is noticed", self.others(victim), is_down)
+
+    def carry_on(self, *victims):
+        """The whole job must go on without the victims: with three machines left, batches too."""
+        others = self.others(*victims)
+        if len(others) >= 3:
+            self.progress.whole_job(others)
+        else:
+            self.progress.export(others)

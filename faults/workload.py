@@ -1,0 +1,122 @@
+"""Concurrent clients that use a cluster without pause, whatever is happening to it."""
+
+import itertools
+import random
+import threading
+
+from . import data
+from .client import Client
+from .queries import QUERIES
+
+FORMS = ("expanded", "canonical")
+
+
+class Workload:
+    """`nodes` is a list of addresses, which may change. `pace` stretches the pauses between uploads, for long tests."""
+
+    def __init__(self, binary, history, token, nodes, seed, pace=1.0):
+        self.binary, self.history, self.nodes, self.seed, self.pace = binary, history, nodes, seed, pace
+        self.client = Client(history, token, timeout=5)
+        self.saved = []
+        self.latest = 0
+        self._numbers = itertools.count()
+        self._stopping = threading.Event()
+        self._threads = []
+
+    def start(self):
+        for client, pause in [(self.upload, 1.5)] * 3 + [(self.night, 6), (self.withdraw, 15)]:
+            self._repeat(client, pause * self.pace)
+        self._repeat(self.run, 0.5 * self.pace)
+        self._repeat(self.audit, 0.2)
+        for node in self.nodes:
+            self.watch(node)
+
+    def watch(self, node):
+        """Each node has a reader of its own, so that a request is waiting whenever a paused node wakes."""
+        self._repeat(lambda rng: self.read(rng, node), 0.2)
+
+    def stop(self):
+        self._stopping.set()
+        for thread in self._threads:
+            thread.join()
+
+    def _repeat(self, client, pause):
+        rng = random.Random(f"{self.seed}/client/{len(self._threads)}")
+
+        def loop():
+            while not self._stopping.wait(rng.uniform(0, 2 * pause)):
+                client(rng)
+
+        self._threads.append(threading.Thread(target=loop, daemon=True))
+        self._threads[-1].start()
+
+    def _save(self, rng, batch, text, repeat=1):
+        """Retries on other nodes, as a real client would."""
+        while not self._stopping.is_set():
+            status = self.client.put(rng.choice(self.nodes), batch, text, repeat=repeat)["status"]
+            if status not in (None, 503):
+                return status in (200, 201)
+            self._stopping.wait(0.3)
+        return False
+
+    def upload(self, rng):
+        number = next(self._numbers)
+        batch = f"batch-{number}"
+        text, other = data.linked(self.seed, number), data.linked(self.seed, number, "x")
+        repeat = 2000 if rng.random() < 0.05 else 1
+        manner = rng.choice(["plain"] * 4 + ["bad", "half", "twice", "race", "conflict", "abandon", "empty"])
+        if manner in ("bad", "half"):
+            self.client.put(rng.choice(self.nodes), batch, other, flaw=manner, repeat=repeat)
+            self.client.batch(rng.choice(self.nodes), batch)
+        if manner == "abandon":
+            self.client.put(rng.choice(self.nodes), batch, text)
+            return
+        if manner == "empty":
+            self._save(rng, f"empty-{number}", b"")
+        if manner == "race":
+            rival = threading.Thread(target=self.client.put, args=(rng.choice(self.nodes), batch, other))
+            rival.start()
+        if self._save(rng, batch, text, repeat):
+            self.saved.append(batch)
+        if manner == "race":
+            rival.join()
+        if manner in ("twice", "conflict"):
+            self._save(rng, batch, text if manner == "twice" else other, repeat)
+        self.client.batch(rng.choice(self.nodes), batch)
+
+    def night(self, rng):
+        night = sum(batch.startswith("night") for batch in self.saved)
+        if self._save(rng, f"night-{night}", data.generated(self.binary, self.seed, night)):
+            self.saved.append(f"night-{night}")
+
+    def withdraw(self, rng):
+        """Now an old batch, now one that no version holds yet."""
+        if self.saved:
+            self.client.withdraw(rng.choice(self.nodes), rng.choice([self.saved[-1], rng.choice(self.saved)]))
+
+    def run(self, rng):
+        started = self.client.start_run(rng.choice(self.nodes), rebuild=rng.random() < 0.04)
+        if started["status"] == 202:
+            self._stopping.wait(0.3)
+            self.client.run(rng.choice(self.nodes), started["body"]["run"])
+
+    def audit(self, rng):
+        """Exports every version that it can, since the next rebuild would hide a wrong one."""
+        node = rng.choice(self.nodes)
+        seen = self.client.version(node)
+        if seen["status"] == 200 and (latest := seen["body"]["version"]) > self.latest:
+            if self.client.export(node, latest, rng.choice(FORMS))["status"] == 200:
+                self.latest = latest
+
+    def read(self, rng, node):
+        recent = max(0, self.latest + rng.choice([-4, -2, -1, 0, 0, 1]))
+        reads = [
+            (12, lambda: self.client.version(node)),
+            (2, lambda: self.client.version(node, rng.randint(0, self.latest + 1))),
+            (6, lambda: self.client.query(node, rng.choice(list(QUERIES)))),
+            (2, lambda: self.client.query(node, rng.choice(list(QUERIES)), recent)),
+            (0.5, lambda: self.client.export(node, recent, rng.choice(FORMS))),
+            (3, lambda: self.client.batch(node, rng.choice(self.saved[-5:] or ["never-sent"]))),
+        ]
+        weights, requests = zip(*reads)
+        rng.choices(requests, weights)[0]()
