@@ -75,7 +75,7 @@ pub struct Batch {
     pub version: u64,
 }
 
-/// The answer to `DELETE /batches/{id}`.
+/// The answer to `DELETE /batches/{id}`, and from then on to `GET /batches/{id}/withdrawal`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Withdrawal {
     /// The first version that leaves the batch out.

@@ -29,6 +29,9 @@ pub struct Connection {
     /// For https, trust the certificates in this PEM file instead of the system's
     #[arg(long, env = "TESSERA_CA_FILE", value_name = "FILE")]
     ca_file: Option<PathBuf>,
+    /// Whether to compress plain files for upload [default: unless the cluster is on this machine]
+    #[arg(long, env = "TESSERA_COMPRESS", value_name = "BOOL")]
+    compress: Option<bool>,
     /// How long to go on retrying while the cluster is busy or out of reach
     #[arg(long, env = "TESSERA_PATIENCE", value_name = "SECONDS", default_value_t = 300)]
     patience: u64,
@@ -44,6 +47,7 @@ impl Connection {
         Ok(Client::new(Settings {
             token: self.token.clone(),
             authorities: self.ca_file.as_ref().map(read).transpose()?,
+            compress: self.compress,
             patience: Duration::from_secs(self.patience),
             on_retry: Arc::new(retry_printer()),
             ..Settings::new(urls)

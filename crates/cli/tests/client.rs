@@ -59,6 +59,35 @@ fn ingest_sends_only_what_is_missing_and_explains_refusals() {
         assert_eq!(failure(&cluster, arguments).0, status, "{arguments:?}");
     }
     assert_eq!(json(&cluster.tessera(&["status", "--json"]))["batches"], 3);
+
+    cluster.tessera(&["withdraw", "a/b c"]);
+    let (status, message) = failure(&cluster, &["ingest", &good, "--id", "a/b c"]);
+    assert!(status == 2 && message.contains("withdrawn"), "{message}");
+}
+
+#[test]
+fn every_format_is_taken_in_every_compression() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let xml = r#"<e:C xmlns:e="e:"/>"#;
+    let mut files = Vec::new();
+    for (format, text) in [("nt", SCHEMA), ("nq", SCHEMA), ("ttl", SCHEMA), ("trig", SCHEMA), ("owl", xml)] {
+        for compression in ["", ".gz", ".zst"] {
+            let path = cluster.directory().join(format!("a.{format}{compression}"));
+            let mut output = tessera_cli::output::Output::create(&path).unwrap();
+            output.write_all(text.as_bytes()).unwrap();
+            output.finish().unwrap();
+            files.push(path);
+        }
+    }
+    let printed = cluster
+        .command(&["ingest", "--json", "--compress=true", "--patience=30"])
+        .args(&files)
+        .output()
+        .unwrap()
+        .stdout;
+    let triples: Vec<Value> =
+        str::from_utf8(&printed).unwrap().lines().map(|line| json(line)["triples"].clone()).collect();
+    assert_eq!(triples, [1; 15]);
 }
 
 #[test]

@@ -55,10 +55,12 @@ impl Client {
 
     /// The acknowledgement of the batch `id`, if it has been saved.
     pub fn batch(&self, id: &str) -> Result<Option<Batch>, Error> {
-        match self.get(&["batches", id]) {
-            Err(error) if error.status() == Some(404) => Ok(None),
-            outcome => outcome.map(Some),
-        }
+        self.find(&["batches", id])
+    }
+
+    /// The withdrawal of the batch `id`, if there has been one.
+    pub fn withdrawal(&self, id: &str) -> Result<Option<Withdrawal>, Error> {
+        self.find(&["batches", id, "withdrawal"])
     }
 
     /// Leaves the batch `id` out from the next version on.
@@ -104,6 +106,13 @@ impl Client {
     /// The JSON at `path`, which is given as its segments.
     pub fn get<T: DeserializeOwned>(&self, path: &[&str]) -> Result<T, Error> {
         self.call(Method::GET, path, |request| request)
+    }
+
+    fn find<T: DeserializeOwned>(&self, path: &[&str]) -> Result<Option<T>, Error> {
+        match self.get(path) {
+            Err(error) if error.status() == Some(404) => Ok(None),
+            outcome => outcome.map(Some),
+        }
     }
 
     /// Any request that is answered in JSON. `prepare` adds parameters or a body.

@@ -29,6 +29,8 @@ pub struct Settings {
     pub token: Option<String>,
     /// Certificates to trust instead of the system's, in PEM.
     pub authorities: Option<Vec<u8>>,
+    /// Whether text is compressed for upload. By default it is, unless the cluster is on this machine.
+    pub compress: Option<bool>,
     /// How long one call goes on retrying.
     pub patience: Duration,
     /// How long a node may be silent before it is asked whether it is alive, and then has to say so.
@@ -44,6 +46,7 @@ impl Settings {
             urls: urls.into_iter().map(Into::into).collect(),
             token: None,
             authorities: None,
+            compress: None,
             patience: Duration::from_secs(300),
             silence: Duration::from_secs(5),
             on_retry: Arc::new(|_| {}),

@@ -28,7 +28,7 @@ pub struct Saved {
 }
 
 impl Client {
-    /// As [`Client::upload`], for plain text. It is compressed on the way, unless the cluster is on this machine.
+    /// As [`Client::upload`], for plain text. It is compressed on the way if the settings say so.
     pub fn upload_text(
         &self,
         id: &str,
@@ -36,7 +36,8 @@ impl Client {
         mut text: impl FnMut(&mut dyn Write) -> io::Result<()>,
     ) -> Result<Saved, Error> {
         let is_local = |host: &str| matches!(host, "localhost" | "[::1]") || host.starts_with("127.");
-        if self.nodes.iter().all(|url| url.host_str().is_some_and(is_local)) {
+        let is_remote = || !self.nodes.iter().all(|url| url.host_str().is_some_and(is_local));
+        if !self.settings.compress.unwrap_or_else(is_remote) {
             return self.upload(id, (format, Compression::None), text);
         }
         self.upload(id, (format, Compression::Zstd), |body| {

@@ -1,5 +1,6 @@
 //! Unpacks compressed input, and tells a damaged archive (bad input) from a failed read (worth a retry).
 
+use std::cell::LazyCell;
 use std::io::{self, BufReader, Read};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -38,16 +39,21 @@ impl Compression {
         }
     }
 
-    /// The content of `packed`. Its errors keep their kind when they are turned into an [`Error`].
+    /// The content of `packed`, which is not touched until it is read. Its errors keep their kind when they are turned into an [`Error`].
     pub fn unpack<'a>(self, packed: impl Read + Send + 'a) -> Box<dyn Read + Send + 'a> {
         let packed_bytes = Arc::new(AtomicU64::new(0));
         let packed = Counted { reader: packed, bytes: packed_bytes.clone() };
-        let buffered = |packed| BufReader::with_capacity(BUFFER_BYTES, packed);
-        let decoder: Box<dyn Read + Send> = match self {
-            Self::None => return Box::new(packed),
-            Self::Gzip => Box::new(flate2::bufread::MultiGzDecoder::new(buffered(packed))),
-            Self::Zstd => Box::new(zstd::Decoder::with_buffer(buffered(packed)).expect("memory for zstd")),
-        };
+        if self == Self::None {
+            return Box::new(packed);
+        }
+        // The gzip decoder reads as soon as it is made, and the caller may not be on a thread that can block.
+        let decoder = LazyCell::new(move || -> Box<dyn Read + Send + 'a> {
+            let packed = BufReader::with_capacity(BUFFER_BYTES, packed);
+            match self {
+                Self::Gzip => Box::new(flate2::bufread::MultiGzDecoder::new(packed)),
+                _ => Box::new(zstd::Decoder::with_buffer(packed).expect("memory for zstd")),
+            }
+        });
         Box::new(Unpacked { decoder, packed_bytes, unpacked_bytes: 0 })
     }
 }
@@ -71,13 +77,13 @@ impl<R: Read> Read for Counted<R> {
     }
 }
 
-struct Unpacked<'a> {
-    decoder: Box<dyn Read + Send + 'a>,
+struct Unpacked<R, F> {
+    decoder: LazyCell<R, F>,
     packed_bytes: Arc<AtomicU64>,
     unpacked_bytes: u64,
 }
 
-impl Read for Unpacked<'_> {
+impl<R: Read, F: FnOnce() -> R> Read for Unpacked<R, F> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         // An error that came from below the decoder is marked; any other is the decoder's own.
         let read = self.decoder.read(buffer).map_err(|error| {

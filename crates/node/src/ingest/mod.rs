@@ -18,7 +18,7 @@ use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
-use axum::routing::put;
+use axum::routing::{get, put};
 use axum::{Extension, Json, Router};
 use tessera_api::{Batch, Withdrawal};
 use tessera_catalog::{Command, Outcome, Refusal};
@@ -53,7 +53,10 @@ pub(crate) fn routes(node: &Arc<Node>) -> Router<Arc<Node>> {
         cores: Arc::new(Semaphore::new(node.config.workers)),
         laggards: Laggards::default(),
     });
-    Router::new().route("/batches/{id}", put(save).get(look_up).delete(withdraw)).layer(Extension(intake))
+    Router::new()
+        .route("/batches/{id}", put(save).get(look_up).delete(withdraw))
+        .route("/batches/{id}/withdrawal", get(look_up_withdrawal))
+        .layer(Extension(intake))
 }
 
 async fn save(
@@ -85,6 +88,14 @@ async fn look_up(State(node): State<Arc<Node>>, Path(id): Path<String>) -> Resul
     let catalog = node.catalog().await?;
     let batch = catalog.batches.get(&id).ok_or_else(|| Refusal::UnknownBatch(id.clone()))?;
     Ok(Json(Batch { triples: batch.triples(), version: batch.version, batch: id }))
+}
+
+async fn look_up_withdrawal(
+    State(node): State<Arc<Node>>,
+    Path(id): Path<String>,
+) -> Result<Json<Withdrawal>, Problem> {
+    let version = node.catalog().await?.batches.get(&id).and_then(|batch| batch.withdrawn);
+    Ok(Json(Withdrawal { version: version.ok_or_else(|| Problem::not_found("no such batch is withdrawn"))? }))
 }
 
 async fn withdraw(

@@ -129,6 +129,11 @@ impl Ingest {
     }
 
     fn report(&self, path: &Path, Saved { batch, already }: &Saved) -> anyhow::Result<()> {
+        if *already && self.client.withdrawal(&batch.batch)?.is_some() {
+            let (name, id) = (path.display(), &batch.batch);
+            let advice = "To have its triples back, ingest it under a new --id";
+            return Err(bad_input(format!("{name}: its batch {id} has been withdrawn, for good. {advice}")));
+        }
         if self.args.json {
             return print(serde_json::to_string(batch)?);
         }
