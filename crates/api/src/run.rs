@@ -78,6 +78,8 @@ pub struct Round {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Attempt {
+    /// How long after the run it started.
+    pub started_after_ms: u64,
     /// The round that it started with.
     pub from_round: u64,
     /// The last round that it is known to have reached.

@@ -92,6 +92,7 @@ fn describe(run: u64, report: &Report, mut details: api::Run) -> api::Run {
         bytes_shipped: round.shipped_bytes,
     });
     let attempts = report.attempts.iter().map(|attempt| api::Attempt {
+        started_after_ms: attempt.started_ms.saturating_sub(report.started_ms),
         from_round: attempt.from_round.into(),
         last_round: attempt.last_round.into(),
         ended_by: attempt.ended_by.clone(),

@@ -31,6 +31,7 @@ const MEMORY_PERCENT: u64 = 75;
 /// The whole life of `tessera attempt`, which a node starts and talks to over stdin and stdout.
 pub fn reason_for_parent() -> io::Result<()> {
     system::tie_to_parent()?;
+    system::hush_broken_links();
     let (plan, parent) = Parent::connect()?;
     if let Err(fault) = reason(&plan, &parent) {
         parent.tell(&Event::Failed(fault));

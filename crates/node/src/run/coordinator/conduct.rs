@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tessera_catalog::{Catalog, Closure, Command, FileId, JobId, NodeId, Outcome, Refusal, RunState};
 use tessera_consensus::Error;
-use tessera_faults::{failpoint, planted};
+use tessera_faults::failpoint;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
@@ -87,10 +87,7 @@ impl Conduct {
         if let Entry::Vacant(unshared) = feeds.entry(feed) {
             let outcome =
                 self.node.consensus.propose(Command::NextFeed { attempt: self.attempt, feed }).await;
-            let Ok(Outcome::Feed(mut batches)) = outcome else { return None };
-            if planted("batch-left-out") && feed > 0 {
-                batches.iter_mut().for_each(|batches| _ = batches.pop());
-            }
+            let Ok(Outcome::Feed(batches)) = outcome else { return None };
             let catalog = self.node.consensus.local();
             catalog.attempt().filter(|attempt| attempt.id == self.attempt)?;
             unshared.insert(batches.map(|batches| share_out(&catalog, &self.members, &batches)));

@@ -45,6 +45,9 @@ struct Member {
     /// To the reasoning process.
     orders: UnboundedSender<Order>,
     pace: Mutex<Pace>,
+    /// Whether to check all segments before they are used. Where one file was bad more may be, and to
+    /// find them by reasoning would cost an attempt each.
+    is_wary: bool,
 }
 
 /// How far the member's workers have got.
@@ -59,7 +62,7 @@ struct Pace {
 /// Takes part in every attempt that names this node, one after the other.
 pub async fn take_part(node: Arc<Node>) {
     let id = node.consensus.ready().await.node;
-    let (mut catalogs, mut last) = (node.consensus.watch(), None);
+    let (mut catalogs, mut last, mut is_wary) = (node.consensus.watch(), None, false);
     loop {
         let is_new = |catalog: &Arc<Catalog>| {
             catalog.attempt().is_some_and(|it| Some(it.id) > last && it.participants.contains(&id))
@@ -70,13 +73,15 @@ pub async fn take_part(node: Arc<Node>) {
         let placement = catalog.layouts[&plan::start(&catalog).layout].clone();
         let (orders, pending) = mpsc::unbounded_channel();
         let pace = Mutex::new(Pace { round: None, since: Instant::now(), start_seconds: 0.0 });
-        let member = Member { node: node.clone(), id, attempt, catalog, placement, orders, pace };
+        let member = Member { node: node.clone(), id, attempt, catalog, placement, orders, pace, is_wary };
 
         let mut process = None;
+        is_wary = false;
         tokio::select! {
             () = attempt_ended(&node, attempt) => {}
             never = async {
                 let Err(fault) = member.work(&mut process, pending).await;
+                is_wary = matches!(fault, Fault::Lacks(_));
                 member.give_up(fault).await
             } => match never {},
         }

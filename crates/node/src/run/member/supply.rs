@@ -32,6 +32,13 @@ impl Member {
         let partitions =
             partitions.filter(|(_, homes)| homes.iter().position(|it| *it == self.id).is_some_and(wanted));
         let ids: Vec<FileId> = partitions.flat_map(|(segments, _)| segments).copied().collect();
+        if self.is_wary {
+            // A corrupt file is set aside, and so is fetched below.
+            let ids = ids.clone();
+            let check = self.node.files.on_disk(move |store| Ok(ids.iter().filter(|id| store.verify(**id).is_err()).count()));
+            let bad = check.await.map_err(|error| Fault::of_files(self.id, &error))?;
+            tracing::info!(bad, "checked this node's segments");
+        }
         let Err(problem) = self.node.fetch_copies(ids.clone()).await else { return Ok(()) };
 
         let store = &self.node.files.store;

@@ -1,0 +1,194 @@
+//! Failures cost a run some time, and at most three rounds.
+
+use std::fs;
+
+use tessera_api::Run;
+use tessera_testkit::cluster::{Signal, wait_until};
+
+use crate::Site;
+
+const FAILPOINTS: &str = "TESSERA_FAILPOINTS";
+
+/// Waits until some node has taken the action of a failpoint, and returns that node.
+fn await_failpoint(site: &Site) -> usize {
+    let passed = || site.running().into_iter().find(|node| site.log(*node).contains("failpoint "));
+    wait_until("a node has come to its failpoint", || passed().is_some());
+    passed().unwrap()
+}
+
+/// Restarts a node that does not coordinate, with one more setting.
+fn restart_a_member(site: &mut Site, setting: (&str, &str)) -> usize {
+    let member = (site.leader() + 1) % site.running().len();
+    site.kill(member);
+    site.start_node(member, &[setting]);
+    site.wait_ready();
+    member
+}
+
+#[track_caller]
+fn assert_few_rounds_redone(report: &Run) {
+    let are_close = |pair: &[tessera_api::Attempt]| pair[0].last_round < pair[1].from_round + 3;
+    assert!(report.attempts.len() > 1 && report.attempts.windows(2).all(are_close), "{:?}", report.attempts);
+}
+
+#[track_caller]
+fn assert_an_attempt_ended_by(report: &Run, words: &str) {
+    let reasons = Vec::from_iter(report.attempts.iter().filter_map(|attempt| attempt.ended_by.as_ref()));
+    assert!(reasons.iter().any(|reason| reason.contains(words)), "{reasons:?}");
+}
+
+#[test]
+fn a_crash_in_round_30_redoes_at_most_three_rounds() {
+    for case in 0..8 {
+        let [rebuild, coordinator, returns] = [1, 2, 4].map(|bit| case & bit != 0);
+        eprintln!("rebuild: {rebuild}, the coordinator crashes: {coordinator}, it returns: {returns}");
+        let mut site = Site::before_a_night(3);
+        if coordinator {
+            site.restart(|_| vec![(FAILPOINTS, "checkpoint-before-commit=crash@31")]);
+        } else {
+            restart_a_member(&mut site, (FAILPOINTS, "round-30=crash"));
+        }
+        let run = site.start_run(rebuild);
+        let crashed = await_failpoint(&site);
+        site.wait_for_exit(crashed);
+        if returns {
+            site.start_all();
+        }
+        let report = site.await_publication(run);
+        eprintln!("{} s, {:?}", report.seconds, report.attempts);
+        assert_few_rounds_redone(&report);
+        assert!(report.attempts.last().unwrap().from_round >= 28, "{:?}", report.attempts);
+        assert_eq!((report.version, report.rebuild), (2, rebuild));
+        site.assert_exact(2, 2);
+    }
+}
+
+#[test]
+fn a_crash_in_a_checkpoint_or_beside_publication_publishes_once() {
+    // (failpoint, whether only the coordinator passes it)
+    let cases = [
+        ("checkpoint-before-copies=crash@5", false),
+        ("checkpoint-after-copies=crash@5", false),
+        ("checkpoint-after-commit=crash@30", true),
+        ("before-publication=crash", true),
+        ("after-publication=crash", true),
+    ];
+    for (failpoint, coordinator) in cases {
+        eprintln!("{failpoint}");
+        let mut site = Site::before_a_night(3);
+        if coordinator {
+            site.restart(|_| vec![(FAILPOINTS, failpoint)]);
+        } else {
+            restart_a_member(&mut site, (FAILPOINTS, failpoint));
+        }
+        let run = site.start_run(false);
+        let crashed = await_failpoint(&site);
+        site.wait_for_exit(crashed);
+        // The next coordinator would crash in the same place.
+        site.start_all();
+        site.restart(|_| vec![]);
+        assert!(!site.await_publication(run).rebuild);
+        assert_eq!(site.ask("GET", "/versions/latest", &[])["version"], 2);
+        site.assert_exact(2, 2);
+    }
+}
+
+#[test]
+fn a_second_crash_during_recovery_is_survived() {
+    let mut site = Site::before_a_night(5);
+    let failpoints = ["round-20=crash", "attempt-resuming=crash", "", "", ""];
+    site.restart(|node| vec![(FAILPOINTS, failpoints[node])]);
+    let run = site.start_run(false);
+    site.wait_for_exit(0);
+    site.wait_for_exit(1);
+    // Some partitions had both their copies on these two.
+    site.start_node(0, &[]);
+    site.assert_exact(site.await_publication(run).version, 2);
+}
+
+#[test]
+fn any_one_of_three_may_be_lost() {
+    for lost in 0..3 {
+        let mut site = Site::before_a_night(3);
+        site.kill(lost);
+        site.assert_exact(1, 1);
+        assert!(!site.run(false).rebuild);
+        site.assert_exact(2, 2);
+
+        // What two nodes published is whole on each of them.
+        site.start_all();
+        site.wait_ready();
+        site.kill((lost + 1) % 3);
+        site.assert_exact(2, 2);
+    }
+}
+
+#[test]
+fn a_paused_node_is_left_behind_and_spoils_nothing_when_it_wakes() {
+    for coordinator in [false, true] {
+        let mut site = Site::before_a_night(3);
+        if coordinator {
+            site.restart(|_| vec![(FAILPOINTS, "checkpoint-before-commit=stop@41")]);
+        } else {
+            restart_a_member(&mut site, (FAILPOINTS, "round-40=stop"));
+        }
+        let run = site.start_run(false);
+        let paused = await_failpoint(&site);
+        let other = (paused + 1) % 3;
+        wait_until("the others have published", || site.get(other, "/versions/2").status == 200);
+        site.signal(paused, Signal::CONT);
+        let report = site.await_publication(run);
+        eprintln!("{} s, {:?}", report.seconds, report.attempts);
+        assert_few_rounds_redone(&report);
+        site.assert_exact(2, 2);
+        assert_eq!(site.save_night(2), 3);
+        site.restart(|_| vec![]);
+        site.assert_exact(site.run(false).version, 3);
+    }
+}
+
+#[test]
+fn a_full_or_very_slow_disk_is_worked_around() {
+    let cases = [
+        (("TESSERA_DISK_RESERVE", "1000000GiB"), "the disk is full"),
+        ((FAILPOINTS, "file-before-sync=sleep:1500"), "too slow"),
+    ];
+    for (setting, reason) in cases {
+        let mut site = Site::before_a_night(3);
+        restart_a_member(&mut site, setting);
+        let report = site.run(false);
+        eprintln!("{} s, {:?}", report.seconds, report.attempts);
+        assert_an_attempt_ended_by(&report, reason);
+        site.assert_exact(2, 2);
+    }
+}
+
+#[test]
+fn corrupt_files_that_a_run_comes_upon_are_replaced() {
+    let mut site = Site::before_a_night(3);
+    // Without a scrub, it is the run that finds them.
+    site.restart(|_| vec![("TESSERA_SCRUB_EVERY", "1h")]);
+    for path in site.files(0) {
+        let Ok(mut stored) = fs::read(&path) else { continue };
+        let blocks = stored.len() / 2;
+        stored[..blocks].iter_mut().step_by(50).for_each(|byte| *byte ^= 1);
+        fs::write(path, stored).unwrap();
+    }
+    let report = site.run(false);
+    eprintln!("{} s, {:?}", report.seconds, report.attempts);
+    assert!(!report.rebuild && report.attempts.len() < 8, "{:?}", report.attempts);
+    site.assert_exact(2, 2);
+}
+
+#[test]
+fn a_closure_whose_segments_are_all_destroyed_is_recomputed_unasked() {
+    let mut site = Site::before_a_night(3);
+    site.run(false);
+    let before = site.export(2);
+    (0..3).for_each(|node| site.kill(node));
+    (0..3).flat_map(|node| site.segments(node)).for_each(|path| fs::remove_file(path).unwrap());
+    site.start_all();
+    wait_until("there is a new version", || site.ask("GET", "/versions/latest", &[])["version"] == 3);
+    assert!(site.report(3).rebuild);
+    assert!(site.assert_exact(3, 2) == before);
+}

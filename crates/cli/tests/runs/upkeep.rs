@@ -1,0 +1,51 @@
+//! Between runs segments are merged and moved, and no version changes.
+
+use tessera_testkit::cluster::wait_until;
+
+use crate::Site;
+
+/// Each node has two workers, and each worker four partitions.
+const PARTITIONS_PER_NODE: usize = 8;
+
+#[test]
+fn segments_do_not_pile_up() {
+    let site = Site::start(1);
+    for night in 0..10 {
+        site.save_night(night);
+        site.run(false);
+    }
+    // A night adds about ten segments to each partition, and three versions are kept.
+    wait_until("few segments are left", || site.segments(0).len() <= 3 * 7 * PARTITIONS_PER_NODE);
+    (8..=10).for_each(|version| _ = site.assert_exact(version, version as usize));
+}
+
+#[test]
+fn a_crash_in_a_merge_changes_no_version() {
+    for moment in ["merge-before-copies", "merge-before-commit", "merge-after-commit"] {
+        let mut site = Site::before_a_night(3);
+        site.kill(2);
+        site.start_node(2, &[("TESSERA_FAILPOINTS", &format!("{moment}=crash"))]);
+        wait_until("it is up, or has crashed", || {
+            site.get(2, "/readyz").status == 200 || site.log(2).contains(moment)
+        });
+        site.run(false);
+        site.wait_for_exit(2);
+        site.assert_exact(1, 1);
+        site.assert_exact(2, 2);
+    }
+}
+
+#[test]
+fn partitions_move_to_a_new_node_and_away_from_a_removed_one() {
+    let mut site = Site::before_a_night(3);
+    site.start_node(3, &[]);
+    wait_until("the new node holds segments", || !site.segments(3).is_empty());
+    site.assert_exact(1, 1);
+    site.tessera(&["admin", "remove", &site.address(0)]);
+    site.kill(0);
+    site.await_full_copies();
+    site.kill(1);
+    site.assert_exact(1, 1);
+    assert!(!site.run(false).rebuild);
+    site.assert_exact(2, 2);
+}
