@@ -10,8 +10,7 @@ mod parent;
 mod system;
 mod writer;
 
-use std::io;
-use std::thread;
+use std::{io, panic, thread};
 
 use tessera_engine::{Job, Peers, Tuning};
 use tessera_peer::Network;
@@ -31,8 +30,8 @@ const MEMORY_PERCENT: u64 = 75;
 /// The whole life of `tessera attempt`, which a node starts and talks to over stdin and stdout.
 pub fn reason_for_parent() -> io::Result<()> {
     system::tie_to_parent()?;
-    system::hush_broken_links();
     let (plan, parent) = Parent::connect()?;
+    report_panics(parent.clone());
     if let Err(fault) = reason(&plan, &parent) {
         parent.tell(&Event::Failed(fault));
     }
@@ -40,6 +39,18 @@ pub fn reason_for_parent() -> io::Result<()> {
     loop {
         thread::park();
     }
+}
+
+/// A panic in any thread ends the attempt, which would otherwise wait for that thread for ever.
+fn report_panics(parent: Parent) {
+    let print = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        parent.tell(&Event::Failed(Fault::Stopped(panic.payload_as_str().unwrap_or("a panic").to_owned())));
+        // This is how the dataflow's transport tells of a broken link, in several threads for each peer.
+        if !panic.location().is_some_and(|location| location.file().contains("timely_communication")) {
+            print(panic);
+        }
+    }));
 }
 
 fn reason(plan: &Plan, parent: &Parent) -> Result<(), Fault> {

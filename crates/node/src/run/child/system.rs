@@ -1,6 +1,6 @@
 //! What the reasoning process asks of the operating system.
 
-use std::{io, panic};
+use std::io;
 
 /// Reasoning gets about a tenth of a core that the node wants too, so queries and heartbeats go first.
 #[cfg(target_os = "linux")]
@@ -14,17 +14,6 @@ pub fn tie_to_parent() -> io::Result<()> {
         rustix::thread::set_name(c"tessera")?;
     }
     Ok(())
-}
-
-/// The dataflow's transport tells of a broken link by panicking, in several threads for each peer. That is
-/// no bug, and the node logs one line for it.
-pub fn hush_broken_links() {
-    let report = panic::take_hook();
-    panic::set_hook(Box::new(move |panic| {
-        if !panic.location().is_some_and(|location| location.file().contains("timely_communication")) {
-            report(panic);
-        }
-    }));
 }
 
 /// Lowers the priority of this thread and of those that it starts, where threads have one of their own.

@@ -5,8 +5,8 @@
 use std::collections::HashMap;
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Weak};
+use std::thread;
 use std::time::Instant;
-use std::{panic, process, thread};
 
 use tessera_catalog::{Change, FileId, NodeId};
 use tessera_engine::{RoundEnd, peak_memory_bytes};
@@ -74,17 +74,13 @@ impl Writer {
     /// Writes the rounds that it is sent, in order, and tells the node of each.
     pub fn spawn(mut self, parent: Parent) -> Sender<Unwritten> {
         let (sender, rounds) = mpsc::channel();
-        let write_all = move || {
+        thread::spawn(move || {
             for round in rounds {
                 match self.write_round(round) {
                     Ok(written) => parent.tell(&Event::Written(Box::new(written))),
                     Err(error) => return parent.tell(&Event::Failed(Fault::of_files(self.member, &error))),
                 }
             }
-        };
-        // Without its writer, the attempt would wait for ever.
-        thread::spawn(|| {
-            panic::catch_unwind(panic::AssertUnwindSafe(write_all)).map_err(|_| process::abort())
         });
         sender
     }

@@ -133,7 +133,7 @@ impl Member {
     /// The process stays until the attempt is over, so that the coordinator hears of the cause before it
     /// hears from others that their links broke.
     async fn give_up(&self, fault: Fault) -> Infallible {
-        tracing::warn!(attempt = %self.attempt, "this node {fault}");
+        tracing::debug!(attempt = %self.attempt, "this node {fault}");
         self.ask(&Failed { attempt: self.attempt, member: self.id, fault }).await;
         std::future::pending().await
     }

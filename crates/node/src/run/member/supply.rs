@@ -35,7 +35,10 @@ impl Member {
         if self.is_wary {
             // A corrupt file is set aside, and so is fetched below.
             let ids = ids.clone();
-            let check = self.node.files.on_disk(move |store| Ok(ids.iter().filter(|id| store.verify(**id).is_err()).count()));
+            let check = self
+                .node
+                .files
+                .on_disk(move |store| Ok(ids.iter().filter(|id| store.verify(**id).is_err()).count()));
             let bad = check.await.map_err(|error| Fault::of_files(self.id, &error))?;
             tracing::info!(bad, "checked this node's segments");
         }
