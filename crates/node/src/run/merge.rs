@@ -24,8 +24,9 @@ use crate::http::Problem;
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(5);
 
-/// A look-up visits every segment, however small. So one counts as at least this part of its partition.
-const SMALLEST_PART: u64 = 64;
+/// A look-up visits every segment, however small. So the newest are always merged, as far back as they
+/// add up to no more than this part of their partition.
+const TAIL_PART: u64 = 64;
 
 /// Merging waits for a run to end, unless runs follow so closely that a stack has grown to this.
 const URGENT_SEGMENTS: usize = 32;
@@ -67,8 +68,10 @@ fn next_merge(catalog: &Catalog, me: NodeId) -> Option<Merge> {
 }
 
 fn worth_merging(sizes: &[u64]) -> Option<Range<usize>> {
-    let floor = sizes.iter().sum::<u64>() / SMALLEST_PART;
-    segments_to_merge(&sizes.iter().map(|bytes| floor.max(*bytes)).collect::<Vec<_>>(), 2)
+    let tail_bytes_max = sizes.iter().sum::<u64>() / TAIL_PART;
+    let tail = (0..sizes.len()).find(|start| sizes[*start..].iter().sum::<u64>() <= tail_bytes_max);
+    let start = tail.into_iter().chain(segments_to_merge(sizes, 2).map(|range| range.start)).min()?;
+    Some(start..sizes.len()).filter(|range| range.len() > 1)
 }
 
 async fn carry_out(node: &Node, me: NodeId, Merge { replaced, backups }: Merge) -> Result<(), Problem> {
