@@ -40,6 +40,8 @@ pub struct Query {
     pub same_as: Option<Form>,
     /// `Some(true)` asks for the plan instead of the answer.
     pub plan: Option<bool>,
+    /// The time limit in seconds, if not the node's own.
+    pub timeout: Option<u32>,
 }
 
 impl Client {

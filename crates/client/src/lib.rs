@@ -18,6 +18,7 @@ pub use error::Error;
 pub use reqwest::Method;
 use reqwest::{Certificate, RequestBuilder, Url};
 pub use stream::Stream;
+use tokio::runtime::Runtime;
 pub use upload::{Saved, ZSTD_LEVEL};
 
 /// How to reach a cluster.
@@ -64,12 +65,23 @@ pub struct Client {
     next_upload: AtomicUsize,
     ever_answered: AtomicBool,
     http: reqwest::Client,
-    runtime: tokio::runtime::Runtime,
+    runtime: Arc<Runtime>,
 }
 
 impl Client {
     /// Checks the settings. Nothing is sent yet.
     pub fn new(settings: Settings) -> Result<Self, Error> {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
+        Self::on(Arc::new(runtime), settings, 0)
+    }
+
+    /// A client like this one with connections of its own, as another user would have. Successive `number`s
+    /// prefer successive nodes.
+    pub fn another_connection(&self, number: usize) -> Result<Self, Error> {
+        Self::on(self.runtime.clone(), self.settings.clone(), number % self.nodes.len())
+    }
+
+    fn on(runtime: Arc<Runtime>, settings: Settings, preferred: usize) -> Result<Self, Error> {
         let nodes = settings.urls.iter().map(|url| parse_url(url)).collect::<Result<Vec<_>, _>>()?;
         if nodes.is_empty() {
             return Err(Error::Settings("no node's URL was given".into()));
@@ -88,12 +100,12 @@ impl Client {
         Ok(Self {
             settings,
             nodes,
-            preferred: AtomicUsize::new(0),
+            preferred: AtomicUsize::new(preferred),
             next_upload: AtomicUsize::new(0),
             ever_answered: AtomicBool::new(false),
             // Nodes close idle connections after 30 s.
             http: http.pool_idle_timeout(Duration::from_secs(15)).build().map_err(unusable)?,
-            runtime: tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?,
+            runtime,
         })
     }
 

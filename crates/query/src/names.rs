@@ -7,7 +7,7 @@ use quick_cache::{Weighter, sync::Cache};
 use tessera_rdf::{Kind, Terms};
 use tessera_store::Id;
 
-use crate::{Closure, Reply, Request, View, error::Result, shards::expect_reply};
+use crate::{Closure, Reply, Request, View, error::Result, shards::expect_reply, sparql::Sieve};
 
 pub(crate) const SAME_AS: &[u8] = b"<http://www.w3.org/2002/07/owl#sameAs>";
 
@@ -106,16 +106,14 @@ impl Names {
 impl Closure {
     /// The terms that `keys` stand for in `view`. One round trip, and two more if there are new cliques.
     pub fn names(&self, view: View, keys: Vec<Id>) -> Result<Names> {
-        let (heads, members) = (matches!(view, View::Expanded | View::Canonical), view == View::Canonical);
-        let (asked, replies) = self.ask_owners(keys, |ids| Request::Texts { ids, heads, members })?;
+        let (asked, replies) = self.ask_owners(keys, |ids| Request::Texts(view, ids))?;
         let mut names = Names { lists: Vec::new(), places: HashMap::with_capacity(asked.len()) };
         let mut shared = Vec::new();
         for (list, reply) in (0..).zip(replies) {
             let (texts, terms) = expect_reply!(reply, Reply::Texts(texts, terms) => (texts, terms));
             for (position, (id, clique)) in (0..).zip(terms) {
                 names.places.insert(id, (list, position, position + 1));
-                let maybe_shared = || (heads && id.is_resource() && self.layout().is_hub(id)).then_some(id);
-                shared.extend(clique.or_else(maybe_shared).map(|representative| (id, representative)));
+                shared.extend(clique.map(|representative| (id, representative)));
             }
             names.lists.push(List::Fetched(texts));
         }
@@ -129,6 +127,12 @@ impl Closure {
             }
         }
         Ok(names)
+    }
+
+    /// Whether the term of each of `keys` passes `sieve`. Keys that may stand for a clique are left out.
+    pub(crate) fn sift(&self, view: View, keys: Vec<Id>, sieve: &Sieve) -> Result<HashMap<Id, bool>> {
+        let (_, replies) = self.ask_owners(keys, |ids| Request::Sift(view, sieve.clone(), ids))?;
+        Ok(replies.flat_map(|reply| expect_reply!(reply, Reply::Sift(verdicts) => verdicts)).collect())
     }
 
     /// The members of the clique of each of `representatives`, that one first.

@@ -93,6 +93,8 @@ pub struct Page {
     pub(crate) done: usize,
     /// Where the next one resumes.
     pub(crate) from: Entry,
+    /// How many entries were read and look-ups made.
+    pub(crate) work: usize,
 }
 
 /// The one partition that holds all matches of `pattern`, if there is one, and the order to read.

@@ -5,8 +5,9 @@ use tessera_rdf::Terms;
 use tessera_store::{Entry, Id, Layout, Order, Partition, Span};
 
 use crate::{
-    Error, answer,
+    Error, View, answer,
     search::{Page, PageRequest},
+    sparql::Sieve,
     statistics::Estimate,
 };
 
@@ -25,15 +26,10 @@ pub enum Request {
     Representatives(Vec<Id>),
     /// The sizes of the cliques of some representatives, none of them a hub.
     Sizes(Vec<Id>),
-    /// The text of some terms.
-    Texts {
-        /// The terms.
-        ids: Vec<Id>,
-        /// Whether to say which of them represent a clique.
-        heads: bool,
-        /// Whether to say which of them are represented by another term.
-        members: bool,
-    },
+    /// The text of some terms, and which of them a view names by their cliques.
+    Texts(View, Vec<Id>),
+    /// Which of some terms pass a test, as a view names them.
+    Sift(View, Sieve, Vec<Id>),
     /// The first page of some entries.
     Scan(Order, Span),
     /// How many live triples there are.
@@ -55,6 +51,8 @@ pub enum Reply {
     Sizes(Vec<u64>),
     /// The texts, each with its term, and with the representative if the term is in a clique.
     Texts(Terms, Vec<(Id, Option<Id>)>),
+    /// The verdict on each term that is alone in its clique.
+    Sift(Vec<(Id, bool)>),
     /// The entries, live or not, and what is left of the span.
     Scan(Vec<Entry>, Span),
     /// Counts for the subjects of this partition.
@@ -68,6 +66,22 @@ pub enum Reply {
     Estimate(Estimate),
     /// The matches, and where to go on.
     Search(Page),
+}
+
+impl Reply {
+    /// About how many entries and terms the owner had to look at.
+    pub fn work(&self) -> usize {
+        match self {
+            Self::Ids(items) => items.len(),
+            Self::Representatives(items) => items.len(),
+            Self::Sizes(items) => items.len(),
+            Self::Texts(_, items) => items.len(),
+            Self::Sift(items) => items.len(),
+            Self::Scan(items, _) => items.len(),
+            Self::Census { .. } | Self::Estimate(_) => 1,
+            Self::Search(page) => page.work,
+        }
+    }
 }
 
 /// Takes apart a reply, which is always of its request's kind.

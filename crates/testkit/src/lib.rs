@@ -28,6 +28,12 @@ pub fn python() -> Option<PathBuf> {
     python.or_else(|| skip("TESSERA_PYTHON names no Python with the packages that .ci/run installs"))
 }
 
+/// The folder of Apache Jena's jars named by `TESSERA_JENA`, or `None` if the calling test has to be skipped.
+pub fn jena() -> Option<PathBuf> {
+    let jars = std::env::var_os("TESSERA_JENA").map(PathBuf::from);
+    jars.or_else(|| skip("TESSERA_JENA names no folder with the jars that .ci/run fetches"))
+}
+
 /// A W3C suite, unpacked into a folder that lasts as long as this value.
 pub struct Suite {
     folder: PathBuf,

@@ -12,6 +12,7 @@ mod init;
 mod node;
 mod problem;
 mod query;
+mod query_load;
 mod reason;
 mod reference;
 mod run;
@@ -44,6 +45,8 @@ pub enum Command {
     Status(status::Args),
     /// Ask a SPARQL query
     Query(query::Args),
+    /// Measure latency under a steady load of checked queries, on a cluster that holds generated data
+    QueryLoad(query_load::Args),
     /// Write the closure of a version as N-Triples
     Export(export::Args),
     /// Leave a batch out from the next version on
@@ -76,6 +79,7 @@ impl Command {
             Self::Run(args) => run::run(args),
             Self::Status(args) => status::run(args),
             Self::Query(args) => query::run(args),
+            Self::QueryLoad(args) => query_load::run(args),
             Self::Export(args) => export::run(args),
             Self::Withdraw(args) => withdraw::run(args),
             Self::Token(args) => token::run(args),

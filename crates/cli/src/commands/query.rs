@@ -39,6 +39,9 @@ pub struct Args {
     /// Show how the query would be evaluated, instead of its answer
     #[arg(long, conflicts_with = "format")]
     plan: bool,
+    /// The time limit [default: 60]
+    #[arg(long, value_name = "SECONDS")]
+    timeout: Option<u32>,
     #[command(flatten)]
     connection: Connection,
 }
@@ -66,6 +69,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         infer: args.no_infer.then_some(false),
         same_as: args.canonical.then_some(Form::Canonical),
         plan: args.plan.then_some(true),
+        timeout: args.timeout,
     };
     let client = args.connection.client()?;
     let format = args.format.or_else(|| io::stdout().is_terminal().then_some(Format::Table));

@@ -32,7 +32,7 @@ const QUERY_MEMORY_BYTES_MIN: usize = 32 << 20;
 
 /// A query is heavy once it passes any of these. Elapsed time alone would blame it for a busy machine.
 const LOOK_UP_CPU_TIME_MAX: Duration = Duration::from_millis(50);
-const LOOK_UP_ROUND_TRIPS_MAX: usize = 48;
+const LOOK_UP_WORK_MAX: usize = 500_000;
 const LOOK_UP_TIME_MAX: Duration = Duration::from_secs(2);
 
 pub(super) struct Admission {
@@ -137,7 +137,7 @@ impl<'a> Supervisor<'a> {
         }
         self.look_again_after.set(elapsed + LOOK_UP_CPU_TIME_MAX / 10);
         elapsed > LOOK_UP_TIME_MAX
-            || self.reading.replicas.round_trips.load(Relaxed) > LOOK_UP_ROUND_TRIPS_MAX
+            || self.reading.replicas.work.load(Relaxed) > LOOK_UP_WORK_MAX
             || cpu_time() - self.cpu_time_before > LOOK_UP_CPU_TIME_MAX
     }
 

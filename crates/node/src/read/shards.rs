@@ -45,6 +45,9 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// How often a look-up goes through all copies of a partition that refuse it, before it gives up early.
 const LOOK_UP_TRIES_MAX: usize = 10;
 
+/// What any request costs, in the units of [`Reply::work`].
+const REQUEST_WORK: usize = 100;
+
 /// The nodes that have lately failed or been slow, and until when to avoid them.
 #[derive(Default)]
 pub(super) struct Suspects(Mutex<HashMap<NodeId, Instant>>);
@@ -62,7 +65,8 @@ pub(super) struct Replicas {
     version: Arc<Version>,
     runtime: Handle,
     heavy: AtomicBool,
-    pub round_trips: AtomicUsize,
+    /// What the read has cost the owners so far, in the units of [`Reply::work`].
+    pub work: AtomicUsize,
     pub cancelled: CancellationToken,
 }
 
@@ -77,17 +81,17 @@ struct Errand {
 
 impl Shards for Replicas {
     fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error> {
-        self.round_trips.fetch_add(1, Relaxed);
-        self.runtime
-            .block_on(self.cancelled.run_until_cancelled(self.gather(requests)))
-            .ok_or(Error::Cancelled)?
+        let gathered = self.runtime.block_on(self.cancelled.run_until_cancelled(self.gather(requests)));
+        let replies = gathered.ok_or(Error::Cancelled)??;
+        self.work.fetch_add(replies.iter().map(|reply| REQUEST_WORK + reply.work()).sum(), Relaxed);
+        Ok(replies)
     }
 }
 
 impl Replicas {
     pub fn new(node: Arc<Node>, version: Arc<Version>) -> Self {
-        let (heavy, round_trips, cancelled) = (false.into(), 0.into(), node.stopped.child_token());
-        Self { node, version, runtime: Handle::current(), heavy, round_trips, cancelled }
+        let (heavy, work, cancelled) = (false.into(), 0.into(), node.stopped.child_token());
+        Self { node, version, runtime: Handle::current(), heavy, work, cancelled }
     }
 
     pub fn mark_heavy(&self) {

@@ -15,8 +15,9 @@ use crate::{
     search::{Binding, Found, Page, PageRequest, Search, Slot, route},
 };
 
-/// Entries read and look-ups made for one page: some milliseconds.
-const WORK_MAX: usize = 1 << 16;
+/// Entries read and look-ups made for one page: in step with its size, and some milliseconds at most.
+const WORK_PER_ROW: usize = 64;
+const WORK_RANGE: (usize, usize) = (1 << 10, 1 << 16);
 /// A later pattern with more matches than this for one binding gets pages of its own.
 const FAN_OUT_MAX: usize = 256;
 
@@ -35,30 +36,29 @@ pub(super) fn page(layout: &Layout, partition: &Partition, request: &PageRequest
     let matches_max = search.matches_max_at(request.stage);
     for (done, binding) in request.bindings.iter().enumerate() {
         if done > 0 && matcher.is_full(work, 1) {
-            return matcher.into_page(done, from);
+            return matcher.into_page(done, from, work);
         }
-        let (mut extended, mut matches) = (binding.clone(), 0);
+        let (mut extended, mut taken, mut matches) = (binding.clone(), 0, 0);
         let pattern = binding.apply(patterns[0]);
         let stopped = first.scan(route(layout, pattern).1, pattern, from, &mut work, |triple, work| {
-            // A limited look-up is never split over pages, so that its limit needs no memory.
-            if matches_max.map_or_else(|| matches > 0 && matcher.is_full(*work, 1), |max| matches >= max) {
+            // A page always makes progress. A limited look-up is never split, so its limit needs no memory.
+            if matches_max.map_or_else(|| taken > 0 && matcher.is_full(*work, 1), |max| matches >= max) {
                 return ControlFlow::Break(());
             }
+            taken += 1;
             extended.ids.copy_from_slice(&binding.ids);
             if bind(&mut extended, patterns[0], triple) {
                 matcher.advance(request.stage + 1, &mut extended, later, work);
-                matches += 1;
-            } else if matches_max.is_none() {
                 matches += 1;
             }
             ControlFlow::Continue(())
         });
         if let (ControlFlow::Break(from), None) = (stopped, matches_max) {
-            return matcher.into_page(done, from);
+            return matcher.into_page(done, from, work);
         }
         from = Entry::default();
     }
-    matcher.into_page(request.bindings.len(), from)
+    matcher.into_page(request.bindings.len(), from, work)
 }
 
 struct Matcher<'a> {
@@ -73,7 +73,8 @@ struct Matcher<'a> {
 
 impl Matcher<'_> {
     fn is_full(&self, work: usize, slack: usize) -> bool {
-        work >= WORK_MAX * slack || self.found.len() + self.folded.len() >= self.request.found_max * slack
+        let work_max = (self.request.found_max * WORK_PER_ROW).clamp(WORK_RANGE.0, WORK_RANGE.1);
+        work >= work_max * slack || self.found.len() + self.folded.len() >= self.request.found_max * slack
     }
 
     /// Takes `binding`, which has passed `stage` patterns, as far as this partition can.
@@ -142,10 +143,10 @@ impl Matcher<'_> {
         }
     }
 
-    fn into_page(mut self, done: usize, from: Entry) -> Page {
+    fn into_page(mut self, done: usize, from: Entry, work: usize) -> Page {
         let stage = self.request.search.patterns.len();
         self.found.extend(self.folded.into_iter().map(|(binding, count)| Found { stage, binding, count }));
-        Page { found: self.found, done, from }
+        Page { found: self.found, done, from, work }
     }
 }
 

@@ -6,7 +6,7 @@ mod scanner;
 use tessera_rdf::{Kind, Terms};
 use tessera_store::{Entry, Id, Layout, Order, Partition, Reader, Span, guarded};
 
-use crate::{Reply, Request, statistics::Estimate};
+use crate::{Reply, Request, View, statistics::Estimate};
 
 /// Large, so that an export unpacks each block of text for many terms at once.
 const SCAN_ENTRIES_MAX: usize = 1 << 17;
@@ -34,7 +34,20 @@ pub fn answer(
             let mut cliques = CliqueSizes::new(partition);
             Reply::Sizes(ids.iter().map(|&id| cliques.of(id)).collect())
         }
-        Request::Texts { ids, heads, members } => texts(partition, ids, *heads, *members),
+        Request::Texts(view, ids) => {
+            let (texts, terms) = texts(layout, partition, *view, ids);
+            Reply::Texts(texts, terms)
+        }
+        Request::Sift(view, sieve, ids) => {
+            let (texts, terms) = texts(layout, partition, *view, ids);
+            let verdicts = terms.into_iter().zip(sieve.apply(texts.iter()));
+            Reply::Sift(
+                verdicts
+                    .filter(|((_, clique), _)| clique.is_none())
+                    .map(|((id, _), passes)| (id, passes))
+                    .collect(),
+            )
+        }
         Request::Scan(order, span) => {
             let (mut reader, mut rest) = (partition.reader(*order), *span);
             let (mut page, mut entries) = (Vec::new(), Vec::new());
@@ -53,11 +66,13 @@ pub fn answer(
     })
 }
 
-fn texts(partition: &Partition, ids: &[Id], heads: bool, members: bool) -> Reply {
-    let representatives = if members { partition.representatives(ids) } else { ids.to_vec() };
-    let mut sizes = heads.then(|| CliqueSizes::new(partition));
+/// The texts of `ids`, each with its id, and with its representative if `view` may name it by a clique.
+fn texts(layout: &Layout, partition: &Partition, view: View, ids: &[Id]) -> (Terms, Vec<(Id, Option<Id>)>) {
+    let representatives = if view == View::Canonical { partition.representatives(ids) } else { ids.to_vec() };
+    let mut sizes = matches!(view, View::Expanded | View::Canonical).then(|| CliqueSizes::new(partition));
     let clique = |(&id, representative): (&Id, Id)| {
-        let shared = representative != id || sizes.as_mut().is_some_and(|sizes| sizes.of(id) > 1);
+        let may_head = |sizes: &mut CliqueSizes| id.is_resource() && (layout.is_hub(id) || sizes.of(id) > 1);
+        let shared = representative != id || sizes.as_mut().is_some_and(may_head);
         shared.then_some(representative)
     };
     let cliques: Vec<_> = ids.iter().zip(representatives).map(clique).collect();
@@ -66,7 +81,7 @@ fn texts(partition: &Partition, ids: &[Id], heads: bool, members: bool) -> Reply
         texts.push(text);
         terms.push((ids[position], cliques[position]));
     });
-    Reply::Texts(texts, terms)
+    (texts, terms)
 }
 
 /// Counts the members of cliques whose representatives this partition owns and are not hubs.

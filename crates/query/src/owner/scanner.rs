@@ -59,8 +59,8 @@ impl<'a> Scanner<'a> {
             span.start = span.start.max(from);
             *work += 1;
             while reader.read(&mut span, &mut self.entries) {
-                *work += self.entries.len();
                 for entry in &self.entries {
+                    *work += 1;
                     let asserted = entry.flags().has(Flags::ASSERTED);
                     let seen = if self.view == View::Asserted { asserted } else { entry.is_live() };
                     let [subject, _, object] = entry.triple(order);

@@ -6,8 +6,9 @@
 use std::{convert::Infallible, sync::Arc};
 
 use oxiri::Iri;
-use oxrdf::{Dataset, NamedNode, Term, Variable};
+use oxrdf::{Dataset, Literal, NamedNode, Term, Variable};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use spareval::{QueryEvaluationError, QueryEvaluator, QueryResults, QuerySolutionIter, ServiceHandler};
 use spargebra::{
     Query,
@@ -21,12 +22,32 @@ const SERVICE: &str = "urn:tessera:inputs";
 /// The terms that a [`Formula`] is applied to, in order.
 pub(super) type Arguments = Vec<Option<Term>>;
 
+/// What an expression reads of a variable. `STR` and `DATATYPE` are among these because they must see a literal
+/// as it is written, and `spareval` would give them its value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Aspect {
+    Term,
+    Lexical,
+    Datatype,
+}
+
+impl Aspect {
+    pub fn of(self, term: Term) -> Option<Term> {
+        match (self, term) {
+            (Self::Term, term) => Some(term),
+            (Self::Lexical, Term::NamedNode(iri)) => Some(Literal::from(iri.into_string()).into()),
+            (Self::Lexical, Term::Literal(literal)) => Some(Literal::from(literal.value()).into()),
+            (Self::Datatype, Term::Literal(literal)) => Some(literal.datatype().into()),
+            _ => None,
+        }
+    }
+}
+
 /// An expression whose only variables are [`input`]s.
 pub(super) struct Formula {
     query: Query,
     inputs: Arc<[Variable]>,
-    /// Set if the formula is one call of a function whose result can be far longer than its arguments.
-    swelling: Option<Function>,
+    expression: Expression,
 }
 
 /// The variable that stands for the argument at `position`.
@@ -37,34 +58,38 @@ pub(super) fn input(position: usize) -> Variable {
 impl Formula {
     /// Fails if `expression` calls an unknown function.
     pub fn new(expression: Expression, inputs: usize, base_iri: Option<Iri<String>>) -> Result<Self> {
-        let swelling = match &expression {
-            Expression::FunctionCall(function @ (Function::Concat | Function::Replace), _) => {
-                Some(function.clone())
-            }
-            _ => None,
-        };
         let inputs: Arc<[Variable]> = (0..inputs).map(input).collect();
         let inner = Box::new(GraphPattern::Values { variables: inputs.to_vec(), bindings: Vec::new() });
         let name = NamedNode::new_unchecked(SERVICE).into();
         let inner = Box::new(GraphPattern::Service { name, inner, silent: false });
         let result = Variable::new_unchecked("result");
-        let inner = Box::new(GraphPattern::Extend { inner, variable: result.clone(), expression });
+        let inner = Box::new(GraphPattern::Extend {
+            inner,
+            variable: result.clone(),
+            expression: expression.clone(),
+        });
         let pattern = GraphPattern::Project { inner, variables: vec![result] };
-        let formula = Self { query: Query::Select { dataset: None, pattern, base_iri }, inputs, swelling };
+        let formula = Self { query: Query::Select { dataset: None, pattern, base_iri }, inputs, expression };
         formula.apply(Vec::new(), |_| Ok(()))?;
         Ok(formula)
     }
 
-    /// A bound on the memory needed for one result, where that is not obviously small.
+    pub fn expression(&self) -> &Expression {
+        &self.expression
+    }
+
+    /// A bound on one result of the functions that can make much more than they are given.
     pub fn result_bytes_max(&self, arguments: &Arguments) -> usize {
         let length = |argument: &Option<Term>| match argument {
             Some(Term::Literal(literal)) => literal.value().len() + 1,
             _ => 1,
         };
-        match self.swelling {
-            Some(Function::Replace) => length(&arguments[0]).saturating_mul(length(&arguments[2])),
-            Some(_) => arguments.iter().map(length).sum(),
-            None => 0,
+        match self.expression {
+            Expression::FunctionCall(Function::Replace, _) => {
+                length(&arguments[0]).saturating_mul(length(&arguments[2]))
+            }
+            Expression::FunctionCall(Function::Concat, _) => arguments.iter().map(length).sum(),
+            _ => 0,
         }
     }
 

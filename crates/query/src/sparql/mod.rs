@@ -13,6 +13,7 @@ mod output;
 mod plan;
 mod row;
 mod screen;
+mod sieve;
 mod value_order;
 
 use std::io::Write;
@@ -21,6 +22,7 @@ pub use budget::Limits;
 pub use compile::NAMED_GRAPHS_REFUSAL;
 pub use output::{Format, Shape};
 pub use screen::QUERY_BYTES_MAX;
+pub(crate) use sieve::Sieve;
 use spargebra::SparqlParser;
 
 use crate::{Closure, Error, View, error::Result};

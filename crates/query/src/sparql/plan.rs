@@ -9,8 +9,9 @@ use spargebra::algebra::AggregateFunction;
 use tessera_store::Id;
 
 use super::{
-    function::Formula,
+    function::{Aspect, Formula},
     row::{Term, Var},
+    sieve::Sieve,
 };
 
 pub(super) type Plan = Vec<Step>;
@@ -56,6 +57,12 @@ pub(super) enum Step {
     /// Keeps the rows that the plan cannot extend.
     Without(Plan),
     Filter(Computation),
+    /// A filter on one variable, for the owners of its terms. `otherwise` does the same here.
+    Sift {
+        variable: Var,
+        sieve: Sieve,
+        otherwise: Plan,
+    },
     Bind(Var, Computation),
     /// Replaces the keys of these variables by each of their terms.
     Spell(Vec<Var>),
@@ -167,11 +174,8 @@ pub(super) struct Computation {
 }
 
 pub(super) enum Input {
-    Value(Var),
+    Read(Var, Aspect),
     Bound(Var),
-    /// `STR` and `DATATYPE` of a variable, which must see the literal as written, not its value.
-    Lexical(Var),
-    Datatype(Var),
     /// A string that identifies the values of these variables.
     Identity(Vec<Var>),
     Exists(Plan),
@@ -237,6 +241,9 @@ impl Program {
             Step::Optional(plan) => return ("optionally".to_owned(), vec![plan]),
             Step::Without(plan) => return ("unless".to_owned(), vec![plan]),
             Step::Filter(test) => return (format!("filter {}", test.text), test.plans()),
+            Step::Sift { otherwise, .. } => {
+                return ("at the owners of the terms, if they are many".to_owned(), vec![otherwise]);
+            }
             Step::Bind(to, value) => {
                 return (format!("bind {} to {}", list(&[*to]), value.text), value.plans());
             }

@@ -8,9 +8,10 @@ use crate::{
     error::Result,
     sparql::{
         algebra::{Part, operands_mut},
-        function::{Formula, input},
+        function::{Aspect, Formula, input},
         plan::{Computation, Input, Step},
         row::Var,
+        sieve::Sieve,
     },
 };
 
@@ -23,10 +24,17 @@ struct Needs {
 
 impl Compiler<'_> {
     pub(super) fn filter(&mut self, line: &mut Line, test: &Expression) -> Result<()> {
-        // Double negation gives the effective boolean value.
-        let truth = Expression::Not(Box::new(Expression::Not(Box::new(test.clone()))));
+        let [yes, no] = [true, false].map(|value| Box::new(Literal::from(value).into()));
+        let truth = Expression::If(Box::new(test.clone()), yes, no);
+        let (steps_before, spelled_before) = (line.steps.len(), line.spelled.clone());
         let computation = Computation { text: test.to_string(), ..self.prepare(line, &truth)? };
+        let sieve = Sieve::of(&computation).filter(|_| line.steps.len() > steps_before);
         line.steps.push(Step::Filter(computation));
+        if let Some((variable, sieve)) = sieve {
+            let otherwise = line.steps.split_off(steps_before);
+            line.steps.push(Step::Sift { variable, sieve, otherwise });
+            line.spelled = spelled_before;
+        }
         Ok(())
     }
 
@@ -53,7 +61,7 @@ impl Compiler<'_> {
     }
 
     pub(super) fn copy(&self, variable: Var) -> Computation {
-        identity(Input::Value(variable), self.names[variable].clone())
+        identity(Input::Read(variable, Aspect::Term), self.names[variable].clone())
     }
 
     pub(super) fn is_bound(&self, variable: Var) -> Computation {
@@ -99,13 +107,13 @@ impl Compiler<'_> {
 
     /// Replaces each part of `expression` that `spareval` must not evaluate by an input.
     fn extract_inputs(&mut self, line: &Line, expression: &mut Expression, needs: &mut Needs) -> Result<()> {
-        let mut read = |variable| {
+        let mut read = |variable, aspect| {
             let variable = self.variable(variable);
             needs.spelled.insert(variable);
-            variable
+            Input::Read(variable, aspect)
         };
         let input = match &mut *expression {
-            Expression::Variable(variable) => Input::Value(read(variable)),
+            Expression::Variable(variable) => read(variable, Aspect::Term),
             Expression::Bound(variable) => Input::Bound(self.variable(variable)),
             Expression::Exists(pattern) => {
                 let mut inner = Line { substituted: line.maybe.clone(), ..line.branch() };
@@ -114,8 +122,8 @@ impl Compiler<'_> {
                 Input::Exists(inner.steps)
             }
             Expression::FunctionCall(function, arguments) => match (function, &mut arguments[..]) {
-                (Function::Str, [Expression::Variable(variable)]) => Input::Lexical(read(variable)),
-                (Function::Datatype, [Expression::Variable(variable)]) => Input::Datatype(read(variable)),
+                (Function::Str, [Expression::Variable(variable)]) => read(variable, Aspect::Lexical),
+                (Function::Datatype, [Expression::Variable(variable)]) => read(variable, Aspect::Datatype),
                 (Function::Concat | Function::Replace, _) => return self.stage(line, expression, needs),
                 (Function::Now, _) => {
                     *expression = Literal::from(self.now).into();
@@ -159,8 +167,7 @@ impl Compiler<'_> {
 
 impl Needs {
     fn add(&mut self, new: Input) -> Expression {
-        let same =
-            |known: &Input| matches!((known, &new), (Input::Value(one), Input::Value(other)) if one == other);
+        let same = |known: &Input| matches!((known, &new), (Input::Read(a, x), Input::Read(b, y)) if (a, x) == (b, y));
         let position = self.inputs.iter().position(same).unwrap_or_else(|| {
             self.inputs.push(new);
             self.inputs.len() - 1

@@ -11,7 +11,7 @@ use crate::{
         budget::Held,
         function::Arguments,
         plan::{Computation, Input},
-        row::{Row, Var},
+        row::Row,
     },
 };
 
@@ -40,7 +40,6 @@ impl<'a> Evaluator<'a> {
     }
 
     fn input(&self, input: &Input, rows: &[Row]) -> Result<Column<'a>> {
-        let value = |row: &Row, variable: &Var| row.values[*variable].term().map(|term| term.parsed());
         let found = match input {
             Input::Computed(computation) => return self.compute(computation, rows),
             Input::Exists(plan) => self.extensible(plan, rows)?,
@@ -49,17 +48,10 @@ impl<'a> Evaluator<'a> {
         let (mut column, mut held) = (Vec::with_capacity(rows.len()), self.budget.hold(0)?);
         for (position, row) in rows.iter().enumerate() {
             let term: Option<Term> = match input {
-                Input::Value(variable) => value(row, variable),
+                Input::Read(variable, aspect) => {
+                    row.values[*variable].term().and_then(|term| aspect.of(term.parsed()))
+                }
                 Input::Bound(variable) => Some(Literal::from(row.values[*variable].is_bound()).into()),
-                Input::Lexical(variable) => match value(row, variable) {
-                    Some(Term::NamedNode(iri)) => Some(Literal::from(iri.into_string()).into()),
-                    Some(Term::Literal(literal)) => Some(Literal::from(literal.value()).into()),
-                    _ => None,
-                },
-                Input::Datatype(variable) => match value(row, variable) {
-                    Some(Term::Literal(literal)) => Some(literal.datatype().into()),
-                    _ => None,
-                },
                 Input::Identity(variables) => {
                     let mut hasher = DefaultHasher::new();
                     row.pick(variables).hash(&mut hasher);

@@ -107,6 +107,7 @@ impl<'a> Evaluator<'a> {
                 rows.retain(|_| results.next().flatten() == Some(oxrdf::Literal::from(true).into()));
                 next(rows)
             }
+            Step::Sift { variable, sieve, otherwise } => self.sift(*variable, sieve, otherwise, rows, next),
             Step::Bind(variable, value) => {
                 let results = self.compute(value, &rows)?.0;
                 for (row, result) in rows.iter_mut().zip(results) {

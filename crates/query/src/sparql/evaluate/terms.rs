@@ -2,14 +2,21 @@
 
 use std::rc::Rc;
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use tessera_store::Id;
 
 use super::{Batcher, Evaluator, Sink};
 use crate::{
     error::Result,
-    sparql::row::{Row, Term, Value, Var},
+    sparql::{
+        Sieve,
+        plan::Plan,
+        row::{Row, Term, Value, Var},
+    },
 };
+
+/// For fewer, sending their text costs an owner less than compiling a filter.
+const SIFTED_PER_OWNER_MIN: usize = 8;
 
 impl Evaluator<'_> {
     /// Finds the key of every term that `variables` hold.
@@ -51,6 +58,29 @@ impl Evaluator<'_> {
         }
         drop(names);
         self.batched(sink, |out| rows.into_iter().try_for_each(|row| choose(row, variables, &terms, out)))
+    }
+
+    /// Filters by asking the owners, except about cliques and terms that are already spelled out.
+    pub(super) fn sift(
+        &self,
+        variable: Var,
+        sieve: &Sieve,
+        otherwise: &Plan,
+        rows: Vec<Row>,
+        sink: Sink,
+    ) -> Result<()> {
+        let keys: Vec<Id> = cells(&[variable], &rows).filter_map(bare_key).collect();
+        let owners: HashSet<usize> = keys.iter().map(|key| key.partition()).collect();
+        if keys.len() <= SIFTED_PER_OWNER_MIN * owners.len() {
+            return self.run(otherwise, rows, sink);
+        }
+        let verdicts = self.closure.sift(self.view, keys, sieve)?;
+        let verdict = |row: &Row| verdicts.get(&bare_key(&row.values[variable])?).copied();
+        let (mut decided, undecided): (Vec<_>, Vec<_>) =
+            rows.into_iter().partition(|row| verdict(row).is_some());
+        decided.retain(|row| verdict(row) == Some(true));
+        sink(decided)?;
+        self.run(otherwise, undecided, sink)
     }
 
     /// Unbinds `variables`. If `counted`, each row's count takes over the choices that their keys stood for.

@@ -1,0 +1,145 @@
+//! The W3C's SPARQL 1.0 and 1.1 query suites, through HTTP on three nodes.
+//!
+//! Each test wants a default graph of its own, without inference. So each set of data becomes a version, with the
+//! last one withdrawn, and is asked with `infer=false`. `w3c-exclusions.tsv` lists the tests that must fail, and
+//! why; one that passes after all is an error too.
+
+use std::{collections::BTreeMap, path::PathBuf};
+
+use oxrdf::vocab::rdf;
+use oxrdfio::RdfFormat;
+use sparesults::QueryResultsFormat;
+use tessera_testkit::{
+    Suite,
+    cluster::{Cluster, retried},
+};
+
+use crate::{
+    BINARY, ask,
+    manifest::{MF, Node, QT, for_each_test, iri_of, parse_graph, read_graph},
+    publish,
+    results::Results,
+};
+
+struct Test {
+    name: String,
+    query: PathBuf,
+    expected: Expected,
+}
+
+enum Expected {
+    Valid(bool),
+    Answer { file: PathBuf, counted: bool },
+}
+
+/// The reason for each excluded test, by `folder/name`.
+pub fn exclusions() -> BTreeMap<&'static str, &'static str> {
+    let lines = include_str!("w3c-exclusions.tsv").lines().filter(|line| !line.starts_with('#'));
+    let reasons = lines.filter_map(|line| line.split_once('\t'));
+    reasons.flat_map(|(reason, names)| names.split(' ').map(move |name| (name, reason))).collect()
+}
+
+/// Fails unless exactly the excluded tests have failed.
+pub fn judge(outcomes: Vec<(String, Result<(), String>)>) {
+    let (excluded, passed) = (exclusions(), outcomes.iter().filter(|(_, outcome)| outcome.is_ok()).count());
+    println!("{passed} of {} tests pass", outcomes.len());
+    let surprises =
+        outcomes.into_iter().filter_map(|(name, outcome)| match (outcome, excluded.contains_key(&*name)) {
+            (Err(why), false) => Some(format!("{name}: {why:.700}")),
+            (Ok(()), true) => Some(format!("{name}: passes, but is excluded")),
+            _ => None,
+        });
+    let surprises: Vec<String> = surprises.collect();
+    assert!(passed > 0 && surprises.is_empty(), "{}", surprises.join("\n"));
+}
+
+#[test]
+#[ignore = "publishes over a hundred versions"]
+fn the_query_suites_pass() {
+    let (Some(old), Some(new)) = (Suite::unpack("sparql10"), Suite::unpack("sparql11")) else { return };
+    let mut by_data = BTreeMap::<Vec<PathBuf>, Vec<Test>>::new();
+    let manifests =
+        ["query", "results", "fed"].map(|part| new.path().join(format!("manifest-sparql11-{part}.ttl")));
+    for manifest in [old.path().join("manifest.ttl")].iter().chain(&manifests) {
+        for_each_test(manifest, &mut |folder, entry| {
+            let data = entry.one(MF, "action").unwrap().all(QT, "data").into_iter().map(Node::path).collect();
+            by_data.entry(data).or_default().push(Test::read(folder, entry));
+        });
+    }
+
+    let (cluster, mut outcomes) = (Cluster::start(BINARY, 3), Vec::new());
+    for (number, (data, tests)) in by_data.iter().enumerate() {
+        if number > 0 {
+            cluster.tessera(&["withdraw", &format!("data-{}", number - 1)]);
+        }
+        publish(
+            &cluster,
+            &format!("data-{number}"),
+            &data.iter().map(|file| read_graph(file).to_string()).collect::<String>(),
+        );
+        for test in tests {
+            outcomes.push((test.name.clone(), test.run(&cluster, outcomes.len() % 3)));
+        }
+    }
+    judge(outcomes);
+}
+
+impl Test {
+    fn read(folder: &str, entry: Node) -> Self {
+        let (action, kind) =
+            (entry.one(MF, "action").unwrap(), entry.one(rdf::TYPE.as_str(), "").unwrap().fragment());
+        let expected = match entry.one(MF, "result") {
+            None => Expected::Valid(kind.starts_with("Positive")),
+            Some(file) => {
+                Expected::Answer { file: file.path(), counted: entry.one(MF, "resultCardinality").is_none() }
+            }
+        };
+        let query = action.one(QT, "query").unwrap_or(action).path();
+        Self { name: format!("{folder}/{}", entry.fragment()), query, expected }
+    }
+
+    fn run(&self, cluster: &Cluster, node: usize) -> Result<(), String> {
+        let query =
+            format!("BASE <{}> {}", iri_of(&self.query), std::fs::read_to_string(&self.query).unwrap());
+        let send = |accept: &str| retried(|| ask(cluster, node, "infer=false", accept, &query));
+        let (file, counted) = match &self.expected {
+            Expected::Answer { file, counted } => (file, *counted),
+            Expected::Valid(valid) => {
+                // Whatever is refused for what it asks has been parsed.
+                let answer = send("*/*");
+                let parsed = answer.status == 200
+                    || answer.text.contains("not supported")
+                    || answer.text.contains("no named");
+                return if parsed == *valid && answer.status < 500 { Ok(()) } else { Err(answer.text) };
+            }
+        };
+        let format = QueryResultsFormat::from_extension(file.extension().unwrap().to_str().unwrap());
+        let asked = format.unwrap_or(QueryResultsFormat::Json);
+        let answer = send(&format!("{}, text/turtle", asked.media_type()));
+        if answer.status != 200 {
+            return Err(answer.text);
+        }
+        let expected_text = std::fs::read_to_string(file).unwrap();
+        let (expected, found) = if asked == QueryResultsFormat::Csv {
+            let lines =
+                |text: &str| text.lines().map(|line| line.split("_:").next().unwrap().to_owned()).collect();
+            (lines(&expected_text), lines(&answer.text))
+        } else {
+            let expected = format
+                .map_or_else(|| Results::read_rdf(file), |format| Results::parse(&expected_text, format));
+            let found = match expected {
+                Results::Graph(_) => {
+                    Results::Graph(parse_graph(&answer.text, RdfFormat::Turtle, "http://e/").into())
+                }
+                _ => Results::parse(&answer.text, asked),
+            };
+            let ordered = query.rsplit('}').next().unwrap().to_uppercase().contains("ORDER BY");
+            (expected.canonical(ordered, counted), found.canonical(ordered, counted))
+        };
+        if expected == found {
+            Ok(())
+        } else {
+            Err(format!("a wrong answer: {}", answer.text.replace('\n', " ")))
+        }
+    }
+}
