@@ -27,6 +27,9 @@ use crate::{Node, http::Problem};
 const TIME_LIMIT: Duration = Duration::from_secs(60);
 const TIME_LIMIT_MAX: Duration = Duration::from_secs(1800);
 
+/// What forms, rdflib and Jena send when they mean the default graph.
+const DEFAULT_GRAPH_NAMES: [&str; 3] = ["", "urn:x-rdflib:default", "urn:x-arq:DefaultGraph"];
+
 const DESCRIPTION: &str = r#"@prefix sd: <http://www.w3.org/ns/sparql-service-description#> .
 @prefix formats: <http://www.w3.org/ns/formats/> .
 
@@ -174,7 +177,7 @@ impl Parameters {
             ("plan" | "infer", _) => return Err(must_be("true or false")),
             ("same-as", _) => return Err(must_be("expanded or canonical")),
             ("update", _) => return Err(Problem::bad_request(UPDATE_REFUSAL)),
-            ("default-graph-uri" | "named-graph-uri", graph) if !graph.is_empty() => {
+            ("default-graph-uri" | "named-graph-uri", graph) if !DEFAULT_GRAPH_NAMES.contains(&graph) => {
                 return Err(Problem::bad_request(NAMED_GRAPHS_REFUSAL));
             }
             // Clients add parameters of their own, such as `format`.

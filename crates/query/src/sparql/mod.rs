@@ -52,9 +52,14 @@ impl Query<'_> {
         out: &mut dyn Write,
     ) -> std::result::Result<(), E> {
         stacker::grow(STACK_BYTES, || {
-            let (query, budget) = (self.parse()?, budget::Budget::new(limits));
+            let (appearances, budget) = (screen::screen(self.text)?, budget::Budget::new(limits));
+            let query = self.parse()?;
             let format = choose(Shape::of(&query))?;
-            let program = compile::compile(&query, closure, self.view, &budget)?;
+            let mut program = compile::compile(&query, closure, self.view, &budget)?;
+            if let (plan::Output::Select(columns), Some(names)) = (&mut program.output, appearances) {
+                columns
+                    .sort_by_cached_key(|(column, _)| names.iter().position(|&name| name == column.as_str()));
+            }
             let evaluator = evaluate::Evaluator::new(closure, self.view, &budget, program.names.len());
             Ok(output::write(&evaluator, &program, format, out)?)
         })
@@ -64,12 +69,13 @@ impl Query<'_> {
     pub fn plan(self, closure: &Closure, limits: Limits) -> Result<String> {
         stacker::grow(STACK_BYTES, || {
             let budget = budget::Budget::new(limits);
+            screen::screen(self.text)?;
             Ok(compile::compile(&self.parse()?, closure, self.view, &budget)?.to_string())
         })
     }
 
+    /// Safe only on a text that has been screened.
     fn parse(self) -> Result<spargebra::Query> {
-        screen::screen(self.text)?;
         let mut parser = SparqlParser::new();
         if let Some(base_iri) = self.base_iri {
             parser = parser.with_base_iri(base_iri).map_err(|error| Error::BadQuery(error.to_string()))?;

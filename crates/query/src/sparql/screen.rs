@@ -15,7 +15,9 @@ const VARIABLE_MENTIONS_MAX: usize = 10_000;
 const READINGS_MAX: u64 = 1 << 22;
 const READ_TWICE: [&[u8]; 4] = [b"regex", b"substr", b"replace", b"group_concat"];
 
-pub(super) fn screen(query: &str) -> Result<()> {
+/// For `SELECT *`, returns the variables as they appear, which is the order that people expect of its columns
+/// and one that the parser forgets.
+pub(super) fn screen(query: &str) -> Result<Option<Vec<&str>>> {
     let refuse = |why: &str| Err(Error::BadQuery(why.to_owned()));
     let text = query.as_bytes();
     if text.len() > QUERY_BYTES_MAX {
@@ -25,6 +27,7 @@ pub(super) fn screen(query: &str) -> Result<()> {
     let mut open = vec![(b'{', 1_u64)];
     let (mut negated, mut ambiguous_call, mut previous) = (false, false, b'(');
     let (mut at, mut readings, mut operators, mut mentions) = (0, 0, 0, 0);
+    let (mut selects_all, mut variables) = (false, Vec::new());
     while let Some(&byte) = text.get(at) {
         let (rest, (bracket, times)) = (&text[at..], open[open.len() - 1]);
         let mut length = 1;
@@ -47,6 +50,10 @@ pub(super) fn screen(query: &str) -> Result<()> {
                 (negated, ambiguous_call) = (false, false);
             }
             b')' | b']' | b'}' if open.len() > 1 => drop(open.pop()),
+            b'*' => selects_all |= open.len() == 1,
+            b'?' | b'$' => {
+                variables.extend(query[at + 1..].split(|it: char| !it.is_alphanumeric() && it != '_').next())
+            }
             b'!' => negated |= rest.get(1) != Some(&b'='),
             _ => ambiguous_call |= READ_TWICE.iter().any(|name| starts_with_ignoring_case(rest, name)),
         }
@@ -66,7 +73,7 @@ pub(super) fn screen(query: &str) -> Result<()> {
         }
         at += length;
     }
-    Ok(())
+    Ok(selects_all.then_some(variables))
 }
 
 fn starts_with_ignoring_case(text: &[u8], word: &[u8]) -> bool {
