@@ -239,9 +239,8 @@ def contents_are_exact(record, expected):
 
 
 def demands_are_met(record):
-    for event in record.of("demand"):
-        if not event["met"]:
-            yield f"not so: {event['what']}", [event]
+    unmet = [event for event in record.of("demand") if not event["met"]]
+    return [Violation(event.get("promise", "progress"), f"not so: {event['what']}", [event]) for event in unmet]
 
 
 def by_reference(binary, folder, processes):
@@ -262,6 +261,5 @@ def check(events, expected):
         ("withdrawn", withdrawals_take_effect(record)),
         ("on record", records_are_kept(record)),
         ("delayed, never wrong", answers_are_documented(record)),
-        ("progress", demands_are_met(record)),
     ]
-    return [Violation(promise, what, shown_by) for promise, found in checks for what, shown_by in found]
+    return [Violation(promise, what, shown_by) for promise, found in checks for what, shown_by in found] + demands_are_met(record)

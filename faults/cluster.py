@@ -92,13 +92,13 @@ class Node:
         return process
 
     @contextmanager
-    def crawling(self):
+    def crawling(self, seconds):
         done = threading.Event()
 
         def stutter():
             while not done.wait(0.005):
                 self.signal(signal.SIGSTOP)
-                done.wait(0.5)
+                done.wait(seconds)
                 self.signal(signal.SIGCONT)
 
         thread = threading.Thread(target=stutter, daemon=True)

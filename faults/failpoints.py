@@ -27,12 +27,18 @@ def fault_at(name, action):
     def fault(t):
         t.ranked()
         marks = {node: node.log.stat().st_size for node in t.nodes}
-        restart_all(t, f"{name}={action}@1")
+        armed, returning = f"{name}={action}@1", t.rng.choice(t.nodes)
+        restart_all(t, armed)
 
-        def first_struck(_):
-            return next((node for node in t.nodes if f"failpoint {name}".encode() in node.log.read_bytes()[marks[node] :]), None)
+        def first_struck(turn):
+            struck = [node for node in t.nodes if f"failpoint {name}".encode() in node.log.read_bytes()[marks[node] :]]
+            # Some moments come only when a single node returns.
+            if not struck and turn == "restart one":
+                returning.kill()
+                returning.start(armed)
+            return struck and struck[0]
 
-        victim = t.progress.demand(f"the failpoint {name} is reached", [None], first_struck)
+        victim = t.progress.demand(f"the failpoint {name} is reached", ["wait"] * 100 + ["restart one"], first_struck)
         t.strike(f"{action} at a failpoint", victim, failpoint=name)
         victim.signal(signal.SIGSTOP if action == "stop" else signal.SIGKILL)
         over = threading.Event()

@@ -13,6 +13,8 @@ from . import data
 from .network import PORT
 from .trial import numbers
 
+STUTTER = 0.5
+
 # Processes
 
 
@@ -58,9 +60,14 @@ def slow_node(t):
     """Runs for a hundredth of the time, but often enough to answer a heartbeat."""
     victim = t.victim()
     t.strike("slow node", victim)
-    with victim.crawling():
+    with victim.crawling(STUTTER):
         with t.timing("do the whole job beside a slow node"):
             t.carry_on(victim)
+        # The first job gave the cluster time to notice. The next has forty rounds, and must not wait out a stutter in each.
+        start = t.history.now()
+        t.carry_on(victim)
+        seconds = t.history.now() - start
+        t.require("progress", "a very slow node is worked around", seconds < 40 * STUTTER, seconds=seconds)
 
 
 def clock_jump(t):
@@ -220,7 +227,7 @@ def room_on_two_disks(t):
 def expect_refusal(t, node):
     batch = f"refused-{len(t.history.events)}"
     answer = t.client.put(node.address, batch, data.deep(batch, lanes=1))
-    t.require("a batch is acknowledged only with three copies", answer["status"] in (None, 503), answer=answer)
+    t.require("saved", "a batch is acknowledged only with three copies", answer["status"] in (None, 503), answer=answer)
 
 
 def spoil(rng, path, truncate):
@@ -346,4 +353,4 @@ def change_rules(t):
         t.progress.demand("the rules are changed", t.others(), lambda node: t.cluster.command(node, "admin", "rules", rules))
         t.carry_on()
         told = t.progress.answer("the version is told", t.others(), t.client.version)
-        t.require("a version records its rules", rules in told["body"]["rules"] and len(told["body"]["rules"]) == (1 if rules == "rdfs" else 3))
+        t.require("on record", "a version records its rules", rules in told["body"]["rules"] and len(told["body"]["rules"]) == (1 if rules == "rdfs" else 3))

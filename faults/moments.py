@@ -21,11 +21,11 @@ def crash_in_round_30(rebuild, returns):
                 victim.start()
             t.progress.report("the run resumes", others, run, lambda report: len(report["attempts"]) > attempts)
         after = t.progress.finish(others, run)
-        t.require("the crash fell within the run", len(after["attempts"]) > attempts, report=after)
+        t.require("the test itself", "the crash fell within the run", len(after["attempts"]) > attempts, report=after)
         for ended, resumed in zip(after["attempts"][attempts - 1 :], after["attempts"][attempts:]):
             redone = max(before["round"], ended["last_round"]) - resumed["from_round"] + 1
-            t.require("a crash redoes at most three rounds", redone <= 3, before=before["round"], report=after)
-        t.require("the run publishes its version", after["version"] == version, report=after)
+            t.require("progress", "a crash redoes at most three rounds", redone <= 3, before=before["round"], report=after)
+        t.require("saved", "the run publishes its version", after["version"] == version, report=after)
         t.progress.export(others)
         if not returns:
             victim.start()

@@ -37,4 +37,14 @@ def figures(events):
             timings[event["what"]].append(event["end"] - event["start"])
     for what, seconds in sorted(timings.items()):
         lines.append(f"time to {what}: median {statistics.median(seconds):.1f} s, most {max(seconds):.1f} s, of {len(seconds)}")
-    return "\n".join(lines)
+    return "\n".join(lines + [f"longest waits: {', '.join(longest_waits(events))}"])
+
+
+def longest_waits(events):
+    """The faults after which a demand took longest to be met."""
+    longest, fault = Counter(), "none"
+    for event in events:
+        fault = event.get("fault", fault)
+        if event["kind"] == "demand":
+            longest[fault] = max(longest[fault], event["end"] - event["start"])
+    return [f"{fault} {seconds:.0f} s" for fault, seconds in longest.most_common(6)]

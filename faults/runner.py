@@ -32,7 +32,7 @@ def play(binary, folder, name, seed):
     trial = Trial(binary, record, seed, scenario.nodes, scenario.false_clocks, pace=max(1, len(scenario.faults) / 8))
 
     def client_broke(failure):
-        trial.require("the test itself works", False, error="".join(traceback.format_exception(failure.exc_value)))
+        trial.require("the test itself", "the clients run", False, error="".join(traceback.format_exception(failure.exc_value)))
 
     threading.excepthook = client_broke
     with suppress(Stuck):

@@ -74,8 +74,8 @@ class Trial:
     def strike(self, fault, *victims, **details):
         self.history.add("fault", fault=fault, nodes=addresses(victims), **details)
 
-    def require(self, what, holds, **details):
-        self.history.add("demand", what=what, met=bool(holds), **details)
+    def require(self, promise, what, holds, **details):
+        self.history.add("demand", promise=promise, what=what, met=bool(holds), **details)
 
     @contextmanager
     def timing(self, what):
