@@ -13,6 +13,10 @@ fn new_repeated_conflicting_bad_and_empty_batches_get_their_answers() {
     let cluster = Cluster::start(TESSERA, 3);
     let (text, nt) = (lines(0..3), "application/n-triples");
     let packed = zstd::encode_all(text.as_bytes(), 1).unwrap();
+    let mut gzip = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    gzip.write_all(text.as_bytes()).unwrap();
+    let gzipped = gzip.finish().unwrap();
+    let xml = br#"<r:RDF xmlns:r="http://www.w3.org/1999/02/22-rdf-syntax-ns#"><r:Bag/></r:RDF>"#;
     let (other, long_id) = (lines(1..4), "x".repeat(256));
     let turtle = b"[] <http://example.org/p> (1 2) .";
     let cases: [(_, _, _, &[u8], _, _); _] = [
@@ -20,6 +24,11 @@ fn new_repeated_conflicting_bad_and_empty_batches_get_their_answers() {
         ("a", nt, "identity", text.as_bytes(), 201, 3),
         ("a", nt, "identity", text.as_bytes(), 200, 3),
         ("a", nt, "zstd", &packed, 200, 3),
+        ("a", nt, "gzip", &gzipped, 200, 3),
+        ("a", "text/turtle", "gzip", &gzipped, 200, 3),
+        ("a", "application/trig", "zstd", &packed, 200, 3),
+        ("a", "application/n-quads", "identity", text.as_bytes(), 200, 3),
+        ("a", "application/rdf+xml", "identity", xml, 409, 0),
         ("a", nt, "identity", other.as_bytes(), 409, 0),
         ("a", nt, "identity", b"", 409, 0),
         ("empty", nt, "identity", b"", 201, 0),
@@ -28,6 +37,7 @@ fn new_repeated_conflicting_bad_and_empty_batches_get_their_answers() {
         ("..%2F..%2Fblank", "text/turtle", "identity", turtle, 200, 5),
         ("bad", nt, "identity", &text.as_bytes()[..250], 400, 0),
         ("bad", nt, "zstd", &packed[..packed.len() - 1], 400, 0),
+        ("bad", nt, "gzip", text.as_bytes(), 400, 0),
         ("bad", "image/png", "identity", text.as_bytes(), 415, 0),
         ("bad", nt, "br", text.as_bytes(), 415, 0),
         (&long_id, nt, "identity", text.as_bytes(), 400, 0),
