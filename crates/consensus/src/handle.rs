@@ -47,6 +47,7 @@ pub(crate) struct Shared {
     pub reads_as_leader: SharedRead,
 
     pub leader: watch::Sender<Option<Leader>>,
+    started_at: Instant,
     pub pushed_at: Mutex<Option<Instant>>,
     pub unreachable_leader: Mutex<Option<Leader>>,
     pub replica: watch::Sender<Replica>,
@@ -97,6 +98,7 @@ impl Consensus {
             leadership: Default::default(),
             reads_as_leader: Default::default(),
             leader: Default::default(),
+            started_at: Instant::now(),
             pushed_at: Default::default(),
             unreachable_leader: Default::default(),
             replica: Default::default(),
@@ -146,6 +148,7 @@ impl Consensus {
     /// finds the log of batches sealed waits until it is not.
     pub async fn propose(&self, command: Command) -> Result<Outcome, Error> {
         loop {
+            self.check_in_touch()?;
             match self.propose_after(self.position(), command.clone()).await {
                 Err(Error::Refused(Refusal::Sealed)) => self.outwait_seal().await?,
                 result => return result,
@@ -156,7 +159,8 @@ impl Consensus {
     /// The catalog, with everything that was committed before this call.
     pub async fn read(&self) -> Result<Arc<Catalog>, Error> {
         if !(planted("stale-read") && self.local().is_created()) {
-            self.catch_up(self.committed().await?).await?;
+            self.check_in_touch()?;
+            self.synchronise().await?;
         }
         Ok(self.local())
     }
@@ -226,6 +230,22 @@ impl Consensus {
         Ok(result?)
     }
 
+    /// A node that has been without a leader for longer than an election takes says so at once, so that
+    /// clients move on to another.
+    fn check_in_touch(&self) -> Result<(), Error> {
+        let since = self.0.pushed_at.lock().unwrap_or(self.0.started_at);
+        if since.elapsed() < PATIENCE { Ok(()) } else { Err(self.waiting()) }
+    }
+
+    fn waiting(&self) -> Error {
+        Error::unavailable(format!("waiting for {}", self.0.waiting_for.lock()))
+    }
+
+    /// Waits until this node's copy has all that is committed.
+    pub(crate) async fn synchronise(&self) -> Result<(), Error> {
+        self.catch_up(self.committed().await?).await
+    }
+
     /// How far the log is committed.
     pub(crate) async fn committed(&self) -> Result<Position, Error> {
         let read = self.0.reads.join(self.ask_leader(|cluster| ReadIndex { cluster }));
@@ -261,8 +281,7 @@ impl Consensus {
             }
         };
         let reply = timeout(PATIENCE, asking).await;
-        let waiting = || Error::unavailable(format!("waiting for {}", self.0.waiting_for.lock()));
-        reply.map_err(|_| failure.unwrap_or_else(waiting))
+        reply.map_err(|_| failure.unwrap_or_else(|| self.waiting()))
     }
 
     async fn outwait_seal(&self) -> Result<(), Error> {

@@ -101,14 +101,14 @@ impl Consensus {
         let voters = plan::voters(&replica.catalog, &[].into());
         let founders: Vec<_> = voters.iter().map(|node| everyone[node.0 as usize].clone()).collect();
         self.found(replica, epoch, &vec![seats_of(&founders)], &founders).await?;
-        self.read().await.map(drop)
+        self.synchronise().await
     }
 
     /// An operator's override: goes on from the best log that can be reached, with only the voters that
     /// answer. Whatever only the others knew is lost, acknowledged or not. Does nothing if there is a leader.
     pub async fn force_recovery(&self) -> Result<(), Error> {
         let sightings = self.survey(self.0.config.seeds.clone(), true).await;
-        if sightings.iter().any(|sighting| sighting.leader.is_some()) && self.read().await.is_ok() {
+        if sightings.iter().any(|sighting| sighting.leader.is_some()) && self.synchronise().await.is_ok() {
             return Ok(());
         }
         let witnesses = witnesses(sightings);
@@ -124,7 +124,7 @@ impl Consensus {
         replica.command(&Command::Overridden)?;
         tracing::warn!(voters = founders.len(), "recovering by force");
         self.found(replica, epoch, &vec![seats_of(&founders)], &founders).await?;
-        self.read().await.map(drop)
+        self.synchronise().await
     }
 
     /// Whenever no leader is heard from: looks for one, and founds a new group if none can be elected.

@@ -1,0 +1,47 @@
+# The catalog as a state machine
+
+**The problem.** Uploads, attempts, repair, merging and collection all run at once, on nodes whose knowledge is stale and which may
+pause for any time. If each had to be right about the others, every pair would be a race. So all of them only *propose*, and one pure
+function (`Catalog::apply`) refuses whatever would break a promise. The alternatives below were reasoned about, not built.
+
+| question | chosen | instead of | because |
+|---|---|---|---|
+| When may a file be deleted? | Its name holds the *job* that made it; it may go once that job is closed and nothing refers to it. A closed job can record nothing. | An age limit. | A paused upload outlasts any limit. |
+| Whose word on a copy counts? | That of a node's current process, while it is up. After a restart it is down until it has compared its disk with the catalog. | Trusting the node's id. | It may have confirmed a copy and then been rolled back. |
+| Where does liveness live? | In the catalog. | In the leader's memory. | Placement and repair become pure functions, and every node works out its own repair from the same state. |
+| What happens to a batch under the seal? | It is refused, and its node proposes it again afterwards. | Recording it for the version after. | If that attempt fails, the next version is not the sealed one, and the batch would have to change its number. |
+| What stops a stream of batches from prolonging a run? | The third feed of an attempt seals. | Sealing at the first fixpoint. | That would hold acknowledgements for a whole feed in the common case of one late batch. |
+| What lifts a stuck seal? | The end of the attempt. A waiting node ends it after 60 s without a checkpoint. | A separate command. | Fewer states; the checkpoint is kept anyway. |
+| How is a refusal made atomic? | Apply to a clone of persistent maps. | Validating before changing. | No command can get it wrong, and readers get their snapshots for free. |
+
+A batch that is withdrawn before any version holds it is listed by that version under both `batches` and `withdrawn`. That keeps
+both its acknowledgement and the first promise true.
+
+## Placement
+Shares follow workers to within one partition. Copies that had to be made, in `tests/placement.rs`:
+
+| nodes | a node is lost: copies lost, made | a node joins: copies it takes, made |
+|---|---|---|
+| 5, of 4 workers | 32, 32 | 13, 13 |
+| 50, of 4 workers | 32, 32 | 15, 17 |
+| 199, of 1 worker, four to a machine | 8, 8 | 3, 3 |
+| 11, of 1, 4 and 16 workers | 8, 9 | 64, 64 |
+
+In the first three, all of the lost node's work went to nodes that already had its files. Chunks are not moved for balance, so a new
+node holds only chunks that are saved or repaired after it joined.
+
+## The simulation
+`src/simulation` drives the real catalog and plans with futures that a seed interleaves. The coordinator and the engine in it are
+stand-ins, deliberately more reckless than the real ones: they go on after a refusal, and ask to publish early. The real coordinator's
+tasks are not in it; they are tested with processes.
+
+It passed its first 150 seeds, and I took that for done. Beyond them it found:
+
+- An older version that had lost both copies of a segment stayed for ever, so the cluster never again reported full copies (seed 173,
+  and the same symptom in each further thousand). Such versions are now dropped.
+- A delayed `StartAttempt` whose layout had been replaced was refused as nonsense, which tells the caller not to retry (seed 180).
+- A delayed `Join` can arrive long after its process has ended. That led me to see that one from an earlier disk made the catalog
+  forget all copies of a healthy node. Now only the node's own check of its files forgets copies.
+
+After these (23447c1), 6,000 seeds passed, with 18,293 versions published amid faults. Each of ten planted bugs is caught within the
+first three seeds.
