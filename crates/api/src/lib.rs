@@ -96,3 +96,24 @@ pub struct Version {
     /// The number of lines of its canonical form.
     pub triples: u64,
 }
+
+/// The answer to `POST /versions/{n}/verify?sample=N`. The version is sound if there are no `problems`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verification {
+    /// The version that was checked.
+    pub version: u64,
+    /// The first few things that are wrong with it.
+    pub problems: Vec<String>,
+    /// How many copies of its segments and of its batches' files passed their checksums.
+    pub copies: u64,
+    /// How many triples of its batches were looked for in it.
+    pub asserted: u64,
+    /// How many facts of the random sample were proved from those.
+    pub proved: u64,
+    /// How many facts of the sample were neither proved nor refuted within a search's limits.
+    pub undecided: u64,
+    /// How many lines its canonical form has.
+    pub triples: u64,
+    /// The fingerprint of those lines, which treats all blank nodes alike.
+    pub fingerprint: String,
+}

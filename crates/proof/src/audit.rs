@@ -1,7 +1,7 @@
 //! The checks behind `tessera verify`. Each concerns one chunk or one partition, so a cluster can share them out.
 
 use std::collections::BTreeSet;
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
@@ -10,6 +10,8 @@ use tessera_rdf::{Chunk, Fingerprint};
 use tessera_rules::{RuleSet, SAME_AS};
 use tessera_store::{Id, Order, Span};
 
+use crate::reapply::Reapplication;
+use crate::rules::Rules;
 use crate::{Fact, Pattern, Prover, Triple, Verdict};
 
 /// Look-ups go in batches of this many, to bound their memory.
@@ -90,40 +92,83 @@ pub fn check_chunk(closure: &Closure, chunk: &Chunk) -> Result<Findings, Error> 
     Ok(findings)
 }
 
-/// Fingerprints a partition, checks that it has no equality left to act on, and proves a random `sample` of its
+/// Fingerprints a partition, applies every rule to its triples once more, and proves a random `sample` of its
 /// triples and its members of cliques.
 pub fn check_partition(
     closure: &Closure,
-    rules: &RuleSet,
+    rule_set: &RuleSet,
     partition: usize,
     sample: usize,
 ) -> Result<Findings, Error> {
     let mut findings = Findings { fingerprint: closure.fingerprint(&[partition], 1)?, ..Findings::default() };
-    let same_as = closure.keys(View::Stored, &[SAME_AS.as_bytes()])?[0].filter(|_| rules.equality);
+    let rules = Rules::new(closure, rule_set)?;
+    let mut reapplication = Reapplication::new(closure, &rules);
+    if partition == 0 {
+        reapplication.apply_unconditional()?;
+    }
     let (mut chosen, mut seen) = (Vec::new(), 0);
-    for_each_triple(closure, partition, Order::BySubject, |triple @ [subject, predicate, object]| {
-        findings.imbalance = findings.imbalance.wrapping_add(hash(triple));
-        if Some(predicate) == same_as && object.is_resource() && subject != object {
-            findings.report(format!("partition {partition} has equal terms that were not merged"));
+    for_each_page(closure, partition, Order::BySubject, |triples| {
+        findings.imbalance = findings.imbalance.wrapping_add(hash(triples));
+        check_equality(closure, &rules, triples, &mut findings)?;
+        for &triple in triples {
+            seen += 1;
+            if chosen.len() < sample {
+                chosen.push(triple);
+            } else if let Some(replaced) = chosen.get_mut(fastrand::usize(..seen)) {
+                *replaced = triple;
+            }
         }
-        seen += 1;
-        if chosen.len() < sample {
-            chosen.push(triple);
-        } else if let Some(replaced) = chosen.get_mut(fastrand::usize(..seen)) {
-            *replaced = triple;
-        }
+        if triples[0][1] == Id::ALIAS_OF { Ok(()) } else { reapplication.apply_to(triples) }
     })?;
-    for_each_triple(closure, partition, Order::ByObject, |triple| {
-        findings.imbalance = findings.imbalance.wrapping_sub(hash(triple));
+    for_each_page(closure, partition, Order::ByObject, |triples| {
+        findings.imbalance = findings.imbalance.wrapping_sub(hash(triples));
+        Ok(())
     })?;
+    if seen > 0 && rules.list.len() < rule_set.rules.len() {
+        findings.report("the closure lacks a term that its rules name".into());
+    }
+    for (rule, triple) in reapplication.missing {
+        findings.report(format!(
+            "{rule} gives a fact that is missing: {}",
+            facts(closure, &[triple])?[0].join(" ")
+        ));
+    }
+    prove_all(Prover::new(closure, rule_set)?, facts(closure, &chosen)?, &mut findings)?;
+    Ok(findings)
+}
 
-    let names = closure
-        .names(View::Stored, chosen.concat().into_iter().filter(|&id| id != Id::ALIAS_OF).collect())?;
-    let text = |id| {
-        if id == Id::ALIAS_OF { SAME_AS.into() } else { String::from_utf8_lossy(names.one(id)).into_owned() }
-    };
-    let mut prover = Prover::new(closure, rules)?;
-    for fact in chosen.into_iter().map(|triple| triple.map(text)) {
+/// The four rules of equality hold by construction, provided that equal terms have been merged, that triples
+/// name only representatives, and that each clique is the same as itself.
+fn check_equality(
+    closure: &Closure,
+    rules: &Rules,
+    triples: &[Triple],
+    findings: &mut Findings,
+) -> Result<(), Error> {
+    let Some(same_as) = rules.same_as.map(|id| rules.representatives[&id]) else { return Ok(()) };
+    let of_cliques: Vec<Triple>;
+    let mut triples = triples;
+    let mut wrong = None;
+    if triples[0][1] == Id::ALIAS_OF {
+        of_cliques = triples.iter().map(|&[_, _, clique]| [clique, same_as, clique]).collect();
+        triples = &of_cliques;
+        let patterns: Vec<Pattern> = triples.iter().map(|triple| triple.map(Some)).collect();
+        wrong = closure.triples(View::Stored, &patterns, None)?.iter().position(Vec::is_empty);
+    }
+    let representatives = closure.representatives(triples.as_flattened())?;
+    let is_unmerged = |&[s, p, o]: &Triple| p == same_as && o.is_resource() && s != o;
+    let mut pairs = triples.iter().zip(representatives.as_chunks().0);
+    if let Some(position) =
+        wrong.or(pairs.position(|(triple, stored)| triple != stored || is_unmerged(triple)))
+    {
+        let fact = facts(closure, &triples[position..=position])?[0].join(" ");
+        findings.report(format!("equality has not been carried through at: {fact}"));
+    }
+    Ok(())
+}
+
+fn prove_all(mut prover: Prover, facts: Vec<Fact>, findings: &mut Findings) -> Result<(), Error> {
+    for fact in facts {
         match prover.prove(&fact) {
             Ok(Verdict::Proved(proof)) => {
                 findings.proved += 1;
@@ -137,19 +182,30 @@ pub fn check_partition(
             Err(error) => return Err(error),
         }
     }
-    Ok(findings)
+    Ok(())
+}
+
+/// Stored triples in text, with the record of a clique's member as the `owl:sameAs` that it stands for.
+fn facts(closure: &Closure, triples: &[Triple]) -> Result<Vec<Fact>, Error> {
+    let names = closure
+        .names(View::Stored, triples.concat().into_iter().filter(|&id| id != Id::ALIAS_OF).collect())?;
+    let text = |id| {
+        if id == Id::ALIAS_OF { SAME_AS.into() } else { String::from_utf8_lossy(names.one(id)).into_owned() }
+    };
+    Ok(triples.iter().map(|triple| triple.map(text)).collect())
 }
 
 /// Finds which of some facts a chunk has.
-pub struct Wanted<'a> {
-    terms: HashMap<&'a [u8], usize>,
+pub struct Wanted {
+    terms: HashMap<Vec<u8>, usize>,
     facts: HashMap<[usize; 3], usize>,
 }
 
-impl<'a> Wanted<'a> {
+impl Wanted {
     /// Prepares to look for `facts`, which must not repeat.
-    pub fn new(facts: &'a [Fact]) -> Self {
-        let terms: HashMap<_, _> = facts.as_flattened().iter().map(String::as_bytes).zip(0..).collect();
+    pub fn new(facts: &[Fact]) -> Self {
+        let terms: HashMap<_, _> =
+            facts.as_flattened().iter().map(|term| term.clone().into_bytes()).zip(0..).collect();
         let facts =
             facts.iter().map(|fact| fact.each_ref().map(|term| terms[term.as_bytes()])).zip(0..).collect();
         Self { terms, facts }
@@ -167,20 +223,22 @@ impl<'a> Wanted<'a> {
     }
 }
 
-fn for_each_triple(
+/// Hands `take` the live triples of a partition, some with one predicate at a time.
+fn for_each_page(
     closure: &Closure,
     partition: usize,
     order: Order,
-    mut take: impl FnMut(Triple),
+    mut take: impl FnMut(&[Triple]) -> Result<(), Error>,
 ) -> Result<(), Error> {
     closure.scan(partition, order, Span::ALL, |entries| {
-        entries.iter().filter(|entry| entry.is_live()).for_each(|entry| take(entry.triple(order)));
-        Ok(())
+        let live = entries.iter().filter(|entry| entry.is_live());
+        let triples: Vec<Triple> = live.map(|entry| entry.triple(order)).collect();
+        triples.chunk_by(|one, other| one[1] == other[1]).try_for_each(&mut take)
     })
 }
 
-fn hash(triple: Triple) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    triple.hash(&mut hasher);
-    hasher.finish()
+/// The same in any order, and the sum of that of the parts.
+fn hash(triples: &[Triple]) -> u64 {
+    let hasher = BuildHasherDefault::<DefaultHasher>::new();
+    triples.iter().fold(0, |sum, triple| sum.wrapping_add(hasher.hash_one(triple)))
 }

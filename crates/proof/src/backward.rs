@@ -6,6 +6,7 @@ use tessera_query::{Closure, Error, View};
 use tessera_rules::Test;
 use tessera_store::Id;
 
+use crate::matches::{Found, Matches};
 use crate::rules::{Atom, Rule, Rules, Values};
 use crate::{Pattern, Triple};
 
@@ -31,15 +32,14 @@ struct Partial<'a> {
 
 pub(crate) struct Backward {
     closure: Closure,
-    /// For a pattern, some stored triples, and whether that is all of them.
-    matches: HashMap<Pattern, (Vec<Triple>, bool)>,
+    matches: Matches,
     /// The sorted members of each representative's clique.
     members: HashMap<Id, Vec<Id>>,
 }
 
 impl Backward {
     pub fn new(closure: Closure) -> Self {
-        Self { closure, matches: HashMap::new(), members: HashMap::new() }
+        Self { matches: Matches::new(closure.clone()), closure, members: HashMap::new() }
     }
 
     /// For each of `triples`, itself if it is asserted in these very terms.
@@ -84,7 +84,7 @@ impl Backward {
     pub fn ways(&mut self, rules: &Rules, goals: &[Triple], limit: usize) -> Result<Vec<Ways>, Error> {
         let mut partials = Vec::new();
         for rule in &rules.list {
-            let constants = rule.values.map(|constant| rules.representatives[&constant]);
+            let constants = rules.constants_as_stored(rule);
             for (goal, &triple) in goals.iter().enumerate() {
                 let matches = rule.head.iter().filter_map(|&head| constants.matching(head, triple));
                 partials.extend(matches.map(|values| Partial {
@@ -100,10 +100,9 @@ impl Backward {
             for Partial { goal, rule, values, .. } in
                 partials.extract_if(.., |rule| rule.unmatched.is_empty())
             {
-                let may_hold = |test: &Test| match *test {
-                    Test::Resource(x) => values.get(x).is_resource(),
-                    // One representative may stand for two terms.
-                    Test::Different(x, y) => rules.same_as.is_some() || values.get(x) != values.get(y),
+                // One representative may stand for two different terms.
+                let may_hold = |&test: &Test| {
+                    values.passes(test) || matches!(test, Test::Different(..)) && rules.same_as.is_some()
                 };
                 if rule.tests.iter().all(may_hold) {
                     ways[goal].premises.push(rule.body.iter().map(|&atom| values.triple(atom)).collect());
@@ -120,24 +119,11 @@ impl Backward {
         limit: usize,
         ways: &mut [Ways],
     ) -> Result<Vec<Partial<'a>>, Error> {
-        let patterns = |partial: &Partial| -> Vec<Pattern> {
-            partial.unmatched.iter().map(|&atom| partial.values.pattern(atom)).collect()
-        };
-        // Patterns that one partition can answer come first. The rest are asked only if none of those is narrow.
-        let layout = self.closure.layout();
-        let is_local = |[s, _, o]: &Pattern| s.is_some() || o.is_some_and(|object| !layout.is_hub(object));
-        self.read(partials.iter().flat_map(patterns).filter(is_local).collect(), limit)?;
-        let is_narrow = |pattern: &Pattern| self.matches.get(pattern).is_some_and(|&(_, is_all)| is_all);
-        let wide = partials.iter().map(patterns).filter(|patterns| !patterns.iter().any(is_narrow));
-        self.read(wide.flatten().collect(), limit)?;
-
-        let mut longer = Vec::new();
-        let mut counts = HashMap::new();
-        for partial @ &Partial { goal, rule, .. } in partials {
-            let known = patterns(partial).into_iter().enumerate();
-            let known = known.filter_map(|(position, pattern)| Some((position, self.matches.get(&pattern)?)));
-            let (position, (triples, is_all)) =
-                known.min_by_key(|(_, (triples, is_all))| (!is_all, triples.len())).expect("some were read");
+        let choices: Vec<_> =
+            partials.iter().map(|partial| (&partial.values, &partial.unmatched[..])).collect();
+        let (mut longer, mut counts) = (Vec::new(), HashMap::new());
+        for (partial, narrowest) in partials.iter().zip(self.matches.narrowest(&choices, limit)?) {
+            let (&Partial { goal, rule, .. }, (position, Found { triples, is_all })) = (partial, narrowest);
             let mut unmatched = partial.unmatched.clone();
             let atom = unmatched.swap_remove(position);
             // The matches of successive atoms multiply, so each rule has an allowance for each goal.
@@ -150,20 +136,5 @@ impl Backward {
             longer.extend(matches.map(|values| Partial { goal, rule, values, unmatched: unmatched.clone() }));
         }
         Ok(longer)
-    }
-
-    fn read(&mut self, mut patterns: Vec<Pattern>, limit: usize) -> Result<(), Error> {
-        patterns.sort_unstable();
-        patterns.dedup();
-        patterns.retain(|pattern| {
-            self.matches.get(pattern).is_none_or(|(some, is_all)| !is_all && some.len() < limit)
-        });
-        for (&pattern, triples) in
-            patterns.iter().zip(self.closure.triples(View::Stored, &patterns, Some(limit))?)
-        {
-            let is_all = triples.len() < limit;
-            self.matches.insert(pattern, (triples, is_all));
-        }
-        Ok(())
     }
 }

@@ -5,7 +5,6 @@
 //! The closure's representatives serve only to ignore conclusions that the search has not asked about.
 
 use hashbrown::{HashMap, HashSet};
-use tessera_rules::Test;
 use tessera_store::Id;
 
 use crate::rules::{Rule, Rules, Values};
@@ -171,11 +170,7 @@ impl<'a> Forward<'a> {
             .iter()
             .zip(premises)
             .for_each(|(&atom, &premise)| values.fill(atom, self.records[premise].triple));
-        let holds = |test: &Test| match *test {
-            Test::Resource(x) => values.get(x).is_resource(),
-            Test::Different(x, y) => values.get(x) != values.get(y),
-        };
-        if !rule.tests.iter().all(holds) {
+        if !rule.tests.iter().all(|&test| values.passes(test)) {
             return;
         }
         for triple in rule.head.iter().map(|&atom| values.triple(atom)) {

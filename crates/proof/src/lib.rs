@@ -1,4 +1,4 @@
-//! Finds out why a fact is in a closure. Shares no code with the engine, and needs no record from it.
+//! Finds out why a fact is in a closure, and [`audit`]s whole closures. Shares no code with the engine, and needs no record from it.
 //!
 //! A closure says what holds, but not what came first, so following rules backwards can go round in circles.
 //! The work is therefore split. The [`search`] goes backwards through the closure and only *guesses* which
@@ -8,7 +8,9 @@
 pub mod audit;
 mod backward;
 mod forward;
+mod matches;
 mod proof;
+mod reapply;
 mod rules;
 mod search;
 mod steps;

@@ -24,14 +24,26 @@ impl Values {
         atom.map(|slot| self.get(slot))
     }
 
-    pub fn get(&self, slot: usize) -> Id {
+    fn get(&self, slot: usize) -> Id {
         self.0[slot].expect("the body binds every variable")
+    }
+
+    pub fn passes(&self, test: Test) -> bool {
+        match test {
+            Test::Resource(x) => self.get(x).is_resource(),
+            Test::Different(x, y) => self.get(x) != self.get(y),
+        }
+    }
+
+    /// Gives `slot` the value `term` unless it has one, and says whether that is its value now.
+    pub fn bind(&mut self, slot: usize, term: Id) -> bool {
+        *self.0[slot].get_or_insert(term) == term
     }
 
     /// Gives the atom's variables that have no value yet the terms of `triple`.
     pub fn fill(&mut self, atom: Atom, triple: Triple) {
         for (slot, term) in atom.into_iter().zip(triple) {
-            self.0[slot].get_or_insert(term);
+            self.bind(slot, term);
         }
     }
 
@@ -58,7 +70,7 @@ pub(crate) struct Rule {
 }
 
 pub(crate) struct Rules {
-    /// Without the atoms that name a term which the closure lacks, and the rules that need them.
+    /// Empty if the closure lacks a constant, which it does only before it has any triples.
     pub list: Vec<Rule>,
     /// The id of `owl:sameAs`, if it equates terms.
     pub same_as: Option<Id>,
@@ -78,10 +90,19 @@ impl Rules {
         let (own, stored) = (closure.keys(View::Asserted, &texts)?, closure.keys(View::Stored, &texts)?);
         let ids = texts.into_iter().zip(&own).filter_map(|(text, &id)| Some((text, id?))).collect();
         Ok(Self {
-            list: rules.rules.iter().filter_map(|rule| number(rule, &ids)).collect(),
+            list: rules
+                .rules
+                .iter()
+                .map(|rule| number(rule, &ids))
+                .collect::<Option<_>>()
+                .unwrap_or_default(),
             same_as: own[0].filter(|_| rules.equality),
             representatives: own.into_iter().flatten().zip(stored.into_iter().flatten()).collect(),
         })
+    }
+
+    pub fn constants_as_stored(&self, rule: &Rule) -> Values {
+        rule.values.map(|constant| self.representatives[&constant])
     }
 }
 
@@ -96,6 +117,6 @@ fn number(rule: &tessera_rules::Rule, ids: &HashMap<&[u8], Id>) -> Option<Rule> 
     };
     let mut atom = |[s, p, o]: &[Slot; 3]| Some([position(s)?, position(p)?, position(o)?]);
     let body = rule.body.iter().map(&mut atom).collect::<Option<_>>()?;
-    let head = rule.head.iter().filter_map(atom).collect();
+    let head = rule.head.iter().map(atom).collect::<Option<_>>()?;
     Some(Rule { name: rule.name.clone(), values: Values(values), body, tests: rule.tests.clone(), head })
 }

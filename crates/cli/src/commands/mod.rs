@@ -5,6 +5,7 @@ mod attempt;
 mod bench;
 mod completions;
 mod demo;
+mod explain;
 mod export;
 mod generate;
 mod ingest;
@@ -19,6 +20,7 @@ mod run;
 mod status;
 mod token;
 mod up;
+mod verify;
 mod withdraw;
 
 /// A distributed reasoner: computes every fact that a rule set implies over an RDF graph.
@@ -49,6 +51,10 @@ pub enum Command {
     QueryLoad(query_load::Args),
     /// Write the closure of a version as N-Triples
     Export(export::Args),
+    /// Show why a fact holds, down to asserted triples and their batches
+    Explain(explain::Args),
+    /// Check a version against its checksums, its batches and its rules, and print its fingerprint
+    Verify(verify::Args),
     /// Leave a batch out from the next version on
     Withdraw(withdraw::Args),
     /// Make a token for a cluster that has a secret
@@ -81,6 +87,8 @@ impl Command {
             Self::Query(args) => query::run(args),
             Self::QueryLoad(args) => query_load::run(args),
             Self::Export(args) => export::run(args),
+            Self::Explain(args) => explain::run(args),
+            Self::Verify(args) => verify::run(args),
             Self::Withdraw(args) => withdraw::run(args),
             Self::Token(args) => token::run(args),
             Self::Admin(args) => admin::run(args),

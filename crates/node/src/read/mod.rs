@@ -1,26 +1,32 @@
-//! Reading published versions: `/sparql`, exports, and this node's partitions for other nodes' readers.
+//! Reading published versions: `/sparql`, exports, proofs, audits, and this node's partitions for other readers.
 //!
 //! A read learns its version once, by a linearizable read of the catalog, and names it in every request.
 //! A version's contents never change, so any node that holds a partition of it may answer, and one that cannot
 //! says so. Nothing here can turn a missing reply into an empty one.
 
 mod admission;
+mod explain;
 mod export;
+mod leaves;
 mod negotiate;
 mod owner;
 mod shards;
 mod sparql;
 mod stream;
+mod verify;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use axum::{Router, http::StatusCode, routing::get};
+use axum::{
+    Router,
+    http::StatusCode,
+    routing::{get, post},
+};
 use parking_lot::Mutex;
 use tessera_catalog::Catalog;
 use tessera_query::{Closure, Error};
 use tessera_store::{Layout, Partition};
 
-pub use self::export::fingerprint;
 use self::shards::{Replicas, Routes};
 use crate::{Config, Node, http::Problem};
 
@@ -102,17 +108,29 @@ impl Reading {
     pub fn mark_heavy(&self) {
         self.replicas.mark_heavy();
     }
+
+    /// Runs blocking `work` on the contents. Dropping the future stops it at its next look-up.
+    async fn run<T: Send + 'static>(
+        self,
+        work: impl FnOnce(&Closure) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Problem> {
+        let _stop = self.replicas.cancelled.clone().drop_guard();
+        Ok(tokio::task::spawn_blocking(move || work(&self.closure)).await.map_err(Problem::internal)??)
+    }
 }
 
 pub(crate) fn start(node: &Arc<Node>) {
     owner::start(node);
-    export::start(node);
+    leaves::start(node);
+    verify::start(node);
 }
 
 pub(crate) fn routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/sparql", get(sparql::endpoint).post(sparql::endpoint))
         .route("/versions/{version}/triples", get(export::triples))
+        .route("/versions/{version}/verify", post(verify::endpoint))
+        .route("/explain", get(explain::endpoint))
 }
 
 impl From<Error> for Problem {

@@ -1,0 +1,143 @@
+//! `explain` and `verify` against real nodes.
+
+use std::fs::{self, File};
+
+use serde_json::json;
+use tessera_node::files::FileStore;
+use tessera_store::{Entry, Flags, Order, Reader, Segment, Span};
+use tessera_testkit::cluster::{Cluster, retried};
+
+const TESSERA: &str = env!("CARGO_BIN_EXE_tessera");
+const TYPE: &str = "<http://www.w3.org/1999/02/22-rdf-syntax-ns#type>";
+const SCHEMA: &str = "<x:Gene> <http://www.w3.org/2000/01/rdf-schema#subClassOf> <x:Locus> .";
+const INSTANCE: &str = "<x:tp53> <http://www.w3.org/1999/02/22-rdf-syntax-ns#type> <x:Gene> .";
+const LINK: &str = "<x:tp53> <http://www.w3.org/2002/07/owl#sameAs> <x:p53> .";
+
+fn publish(cluster: &Cluster, batches: &[(&str, &str)]) {
+    for (id, text) in batches {
+        assert!(matches!(retried(|| cluster.put_batch(0, id, text)).status, 200 | 201));
+    }
+    cluster.tessera(&["run"]);
+}
+
+#[test]
+fn a_proof_goes_down_to_the_batches_of_its_version() {
+    let mut cluster = Cluster::start(TESSERA, 3);
+    publish(&cluster, &[("schema", SCHEMA), ("genes", INSTANCE)]);
+    publish(&cluster, &[("links", LINK), ("again", INSTANCE)]);
+    let explain = |cluster: &Cluster, subject: &str, more: &str| {
+        let query = format!("s={subject}&p={TYPE}&o=<x:Locus>{more}");
+        let query = query.replace('<', "%3C").replace('>', "%3E").replace('#', "%23");
+        retried(|| cluster.get(1, &format!("/explain?{query}")))
+    };
+    let proof = json!({"triple": format!("<x:p53> {TYPE} <x:Locus> ."), "rule": "eq-rep-s", "premises": [
+        {"triple": LINK, "batch": "links"},
+        {"triple": format!("<x:tp53> {TYPE} <x:Locus> ."), "rule": "rdfs9", "premises": [
+            {"triple": SCHEMA, "batch": "schema"},
+            {"triple": INSTANCE, "batch": "genes"},
+        ]},
+    ]});
+    assert_eq!(explain(&cluster, "<x:p53>", "").json(), proof);
+    for (subject, more, status) in [("<x:p53>", "&version=1", 404), ("<x:Gene>", "", 404), ("p53", "", 400)] {
+        assert_eq!(explain(&cluster, subject, more).status, status, "{subject}{more}");
+    }
+
+    cluster.tessera(&["withdraw", "genes"]);
+    publish(&cluster, &[]);
+    assert_eq!(explain(&cluster, "<x:p53>", "&version=2").json(), proof);
+    cluster.kill(2);
+    let text = cluster.tessera(&["explain", "x:tp53", TYPE, "x:Locus"]);
+    let lines = [
+        format!("<x:tp53> {TYPE} <x:Locus> .  # by rdfs9"),
+        format!("  {SCHEMA}  # in batch schema"),
+        format!("  {INSTANCE}  # in batch again"),
+    ];
+    assert_eq!(text.lines().collect::<Vec<_>>(), lines);
+}
+
+#[test]
+fn verify_prints_the_fingerprint_that_the_reference_does() {
+    let cluster = Cluster::start(TESSERA, 3);
+    assert_eq!(cluster.tessera(&["verify"]).trim(), "0".repeat(32));
+    let mut reference = vec!["reference".to_owned(), "--fingerprint".to_owned()];
+    for night in ["0", "1"] {
+        let file = cluster.directory().join(format!("night-{night}.nt"));
+        let text = cluster.tessera(&["generate", "--triples", "50000", "--night", night]);
+        fs::write(&file, &text).unwrap();
+        publish(&cluster, &[(night, &text)]);
+        reference.push(file.to_str().unwrap().to_owned());
+        let expected = cluster.tessera(&reference.iter().map(String::as_str).collect::<Vec<_>>());
+        assert_eq!(cluster.tessera(&["verify", "--sample", "100"]), expected);
+    }
+}
+
+#[test]
+fn verify_fails_on_a_fact_missing_or_extra() {
+    type Forgery = fn(Entry) -> Vec<Entry>;
+    // (what becomes of the inferred triple, what verify says)
+    let cases: [(Forgery, String); 3] = [
+        (|_| vec![], format!("rdfs9 gives a fact that is missing: <x:tp53> {TYPE} <x:Locus>")),
+        (
+            |entry| vec![entry, Entry::new(entry.predicate(), entry.key(), entry.key())],
+            format!("a fact has no proof: <x:tp53> {TYPE} <x:tp53>"),
+        ),
+        (|entry| vec![entry.with(Flags::ASSERTED)], format!("no batch has it: <x:tp53> {TYPE} <x:Locus>")),
+    ];
+    for (forge, complaint) in cases {
+        let mut cluster = Cluster::start(TESSERA, 1);
+        publish(&cluster, &[("schema", SCHEMA), ("genes", INSTANCE)]);
+        cluster.tessera(&["verify"]);
+        cluster.kill(0);
+        forge_inferred_triples(&cluster, forge);
+        cluster.start_all();
+        assert_verify_fails(&cluster, &complaint);
+    }
+}
+
+#[test]
+fn verify_fails_on_a_damaged_file_or_a_lost_copy() {
+    let mut cluster = Cluster::stopped(TESSERA, 3);
+    // Otherwise the nodes may find and mend the damage first.
+    cluster.environment.retain(|(name, _)| name != "TESSERA_SCRUB_EVERY" && name != "TESSERA_GONE_AFTER");
+    cluster.start_all();
+    cluster.init();
+    publish(&cluster, &[("schema", SCHEMA), ("genes", INSTANCE)]);
+    for path in cluster.files(1) {
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[0] ^= 1;
+        fs::write(path, bytes).unwrap();
+    }
+    assert_verify_fails(&cluster, "is corrupt");
+    cluster.kill(2);
+    assert_verify_fails(&cluster, "of its 3 copies");
+}
+
+fn assert_verify_fails(cluster: &Cluster, complaint: &str) {
+    let output = cluster.command(&["verify"]).output().unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.status.code() == Some(1) && output.stdout.is_empty() && stderr.contains(complaint),
+        "{stderr}"
+    );
+}
+
+/// Rewrites the stopped node's segments with good checksums, as a bug in the engine would have written them.
+fn forge_inferred_triples(cluster: &Cluster, forge: fn(Entry) -> Vec<Entry>) {
+    let store = FileStore::open(&cluster.data(0), Some(0)).unwrap();
+    for path in cluster.files(0) {
+        let id = path.file_name().unwrap().to_str().unwrap().parse().unwrap();
+        if tessera_rdf::Chunk::decode(&store.read(id).unwrap()).is_ok() {
+            continue;
+        }
+        let segment = store.open_segment(id).unwrap();
+        let mut entries = Vec::new();
+        Reader::new([segment.run(Order::BySubject)]).for_each(Span::ALL, |entry| {
+            entries.extend(if entry.flags().has(Flags::ASSERTED) { vec![entry] } else { forge(entry) });
+        });
+        entries.sort_unstable();
+        let forged = Segment { by_subject: entries.into_iter().collect(), ..segment };
+        forged.write_to(&mut File::create(store.staging_path(id)).unwrap()).unwrap();
+        store.remove(id).unwrap();
+        store.adopt(&[id]).unwrap();
+    }
+}

@@ -1,0 +1,64 @@
+//! `/explain`: why a fact holds. The proof is found on demand, so runs record nothing for it.
+
+use std::sync::Arc;
+
+use axum::extract::{Query, State};
+use axum::http::{HeaderMap, header::ACCEPT, header::CONTENT_TYPE};
+use axum::response::{IntoResponse, Response};
+use serde::Deserialize;
+use tessera_proof::{Fact, Prover, Verdict};
+use tessera_rules::RuleSet;
+
+use super::{leaves, open, sparql::version_headers};
+use crate::{Node, http::Problem};
+
+#[derive(Deserialize)]
+pub(super) struct Question {
+    s: String,
+    p: String,
+    o: String,
+    version: Option<u64>,
+}
+
+pub(super) async fn endpoint(
+    State(node): State<Arc<Node>>,
+    Query(question): Query<Question>,
+    headers: HeaderMap,
+) -> Result<Response, Problem> {
+    let fact: Fact = [canonical(&question.s)?, canonical(&question.p)?, canonical(&question.o)?];
+    let reading = open(&node, question.version).await?;
+    let (version, catalog) = (reading.version, node.consensus.local());
+    let _permit = node.reads.admission.export().await?;
+    let rules = RuleSet::parse(&catalog.versions[version as usize].rules).map_err(Problem::internal)?;
+    // Facts with a blank predicate serve as premises, but are not part of what users see.
+    let verdict = match fact[1].starts_with('<') {
+        true => reading.run(move |closure| Prover::new(closure, &rules)?.prove(&fact)).await?,
+        false => Verdict::Absent,
+    };
+    let proof = match verdict {
+        Verdict::Proved(proof) => proof,
+        Verdict::Absent => {
+            let absent = Problem::not_found(format!("the fact does not hold in version {version}"));
+            return Ok((version_headers(version), absent).into_response());
+        }
+        Verdict::Unfounded => {
+            return Err(Problem::internal(format!(
+                "version {version} has the fact, but it has no proof; run `tessera verify`"
+            )));
+        }
+    };
+    let batches = leaves::batches(&node, version, proof.leaves().cloned().collect()).await?;
+    let (media_type, body) = match headers.get(ACCEPT).is_some_and(|accept| accept == "text/plain") {
+        true => ("text/plain; charset=utf-8", proof.to_text(&batches)),
+        false => ("application/json", proof.to_json(&batches)),
+    };
+    Ok((version_headers(version), [(CONTENT_TYPE, media_type)], body).into_response())
+}
+
+fn canonical(term: &str) -> Result<String, Problem> {
+    term.parse::<oxrdf::Term>().map(|term| term.to_string()).map_err(|error| {
+        Problem::bad_request(format!(
+            "{term} is not a term as N-Triples writes it, like <http://a.example/b>: {error}"
+        ))
+    })
+}

@@ -1,0 +1,83 @@
+//! Looks up the atoms of rules in a closure, many at once, and picks the one that is best to match next.
+
+use std::sync::Arc;
+
+use hashbrown::{HashMap, HashSet};
+use tessera_query::{Closure, Error, View};
+
+use crate::rules::{Atom, Values};
+use crate::{Pattern, Triple};
+
+/// Beyond this many patterns and triples, all that was read is forgotten.
+const REMEMBERED_MAX: usize = 1 << 19;
+
+/// Some stored triples that match a pattern.
+#[derive(Clone)]
+pub(crate) struct Found {
+    pub triples: Arc<[Triple]>,
+    pub is_all: bool,
+}
+
+pub(crate) struct Matches {
+    closure: Closure,
+    found: HashMap<Pattern, Found>,
+    remembered: usize,
+}
+
+impl Matches {
+    pub fn new(closure: Closure) -> Self {
+        Self { closure, found: HashMap::new(), remembered: 0 }
+    }
+
+    /// For each of `choices`, the position of the atom with the fewest matches under the values, and about
+    /// `limit` of those at most. It takes two round trips at most.
+    pub fn narrowest(
+        &mut self,
+        choices: &[(&Values, &[Atom])],
+        limit: usize,
+    ) -> Result<Vec<(usize, Found)>, Error> {
+        if self.remembered > REMEMBERED_MAX {
+            (self.found, self.remembered) = Default::default();
+        }
+        // Patterns that one partition can answer come first. The rest are asked only if none of those is narrow.
+        let layout = self.closure.layout();
+        let is_local = |[s, _, o]: &Pattern| s.is_some() || o.is_some_and(|object| !layout.is_hub(object));
+        self.read(self.unread(choices.iter().flat_map(patterns).filter(is_local), limit), limit)?;
+        let mut best: Vec<_> = choices.iter().map(|choice| self.best(choice)).collect();
+
+        let is_wide = |&position: &usize| best[position].as_ref().is_none_or(|(_, found)| !found.is_all);
+        let wide: Vec<usize> = (0..choices.len()).filter(is_wide).collect();
+        self.read(self.unread(wide.iter().flat_map(|&position| patterns(&choices[position])), limit), limit)?;
+        wide.into_iter().for_each(|position| best[position] = self.best(&choices[position]));
+        Ok(best.into_iter().map(|best| best.expect("an atom to choose")).collect())
+    }
+
+    fn best(&self, choice: &(&Values, &[Atom])) -> Option<(usize, Found)> {
+        let read = patterns(choice)
+            .enumerate()
+            .filter_map(|(atom, pattern)| Some((atom, self.found.get(&pattern)?)));
+        read.min_by_key(|(_, found)| (!found.is_all, found.triples.len()))
+            .map(|(atom, found)| (atom, found.clone()))
+    }
+
+    fn unread(&self, patterns: impl Iterator<Item = Pattern>, limit: usize) -> Vec<Pattern> {
+        let is_enough = |found: &Found| found.is_all || found.triples.len() >= limit;
+        let unread: HashSet<Pattern> =
+            patterns.filter(|pattern| !self.found.get(pattern).is_some_and(is_enough)).collect();
+        unread.into_iter().collect()
+    }
+
+    fn read(&mut self, patterns: Vec<Pattern>, limit: usize) -> Result<(), Error> {
+        for (&pattern, triples) in
+            patterns.iter().zip(self.closure.triples(View::Stored, &patterns, Some(limit))?)
+        {
+            self.remembered += 1 + triples.len();
+            self.found.insert(pattern, Found { is_all: triples.len() < limit, triples: triples.into() });
+        }
+        Ok(())
+    }
+}
+
+fn patterns<'a>(&(values, atoms): &(&'a Values, &'a [Atom])) -> impl Iterator<Item = Pattern> + use<'a> {
+    atoms.iter().map(|&atom| values.pattern(atom))
+}

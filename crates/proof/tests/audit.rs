@@ -1,0 +1,113 @@
+//! The audit passes right closures, and fails closures that were tampered with.
+
+use std::sync::Arc;
+
+use tessera_conformance::engine::{Checkpoint, Setting};
+use tessera_conformance::{Case, check_random_cases, chunk};
+use tessera_proof::audit::{Findings, check_chunk, check_partition};
+use tessera_query::{Closure, Error, LocalShards, Reply, Request, Shards, View};
+use tessera_reference::Form;
+use tessera_rules::RuleSet;
+use tessera_store::Order;
+
+/// Where nearly every triple follows from every other, proving all of them takes minutes.
+fn is_large(case: &Case, rules: &RuleSet) -> bool {
+    tessera_reference::Closure::of(rules, [&chunk(&case.triples())]).count(Form::Expanded) > 300
+}
+
+fn close(case: &Case, rules: &RuleSet) -> Checkpoint {
+    let setting = Setting::cramped(1, &mut fastrand::Rng::with_seed(case.seed));
+    setting.finish(rules, &Checkpoint::empty(3), &[vec![chunk(&case.triples())]]).unwrap()
+}
+
+/// Audits `closure` as that of `case`, with every fact in the sample.
+fn audit(case: &Case, rules: &RuleSet, closure: &Closure) -> Findings {
+    let mut findings = check_chunk(closure, &chunk(&case.triples())).unwrap();
+    for partition in closure.all_partitions() {
+        findings.merge(check_partition(closure, rules, partition, usize::MAX).unwrap());
+    }
+    findings.check_orders_agree();
+    findings
+}
+
+#[test]
+fn a_right_closure_passes() {
+    check_random_cases(0..300, |case| {
+        if is_large(case, &case.rule_set()) {
+            return Ok(());
+        }
+        let findings = audit(case, &case.rule_set(), &close(case, &case.rule_set()).closure());
+        assert_eq!((findings.fingerprint, findings.undecided), (case.closure().fingerprint(), 0));
+        assert!(findings.leaves.iter().all(|leaf| case.triples().contains(leaf)));
+        findings.problems.first().cloned().map_or(Ok(()), Err)
+    });
+}
+
+/// The engine is given one rule more or fewer than the audit is.
+#[test]
+fn a_closure_fails_exactly_if_a_fact_is_missing_or_extra() {
+    check_random_cases(300..900, |case| {
+        let (full, mut less) = (case.rule_set(), case.rule_set());
+        let Some(rule) = fastrand::Rng::with_seed(!case.seed).choice(&mut less.rules) else { return Ok(()) };
+        // Now it derives nothing, but still puts its terms into the closure's dictionary.
+        rule.body.extend(rule.head.clone());
+        if is_large(case, &less) || is_large(case, &full) {
+            return Ok(());
+        }
+        let closures = [&less, &full].map(|rules| close(case, rules).closure());
+        let contents = |closure: &Closure| {
+            let with_blank_predicates = closure.triples(View::Stored, &[[None; 3]], None).unwrap()[0].len();
+            (closure.fingerprint(&closure.all_partitions(), 1).unwrap(), with_blank_predicates)
+        };
+        let differ = contents(&closures[0]) != contents(&closures[1]);
+        for (closure, rules, complaint) in
+            [(&closures[0], &full, "is missing"), (&closures[1], &less, "no proof")]
+        {
+            let problems = audit(case, rules, closure).problems;
+            if differ == problems.is_empty() || !problems.iter().all(|problem| problem.contains(complaint)) {
+                return Err(format!("the closures differ: {differ}; the audit says {problems:?}"));
+            }
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn other_faults_are_named() {
+    let triple = |text: &str| [0, 1, 2].map(|term| text.split(' ').nth(term).unwrap().to_owned());
+    let same = triple("<x:a> <http://www.w3.org/2002/07/owl#sameAs> <x:b>");
+    let rules = tessera_rules::RuleFile::resolve("equality").unwrap().remove(0).text;
+    let case = |triples: &[&[String; 3]]| Case {
+        seed: 0,
+        rules: vec![rules.clone()],
+        increments: vec![triples.iter().copied().cloned().collect()],
+    };
+    let (said, implied) = (triple("<x:a> <x:p> <x:c>"), triple("<x:b> <x:p> <x:c>"));
+    let whole = case(&[&same, &said]);
+    let right = close(&whole, &whole.rule_set());
+    let shards = LocalShards { layout: right.header.layout.clone(), partitions: right.partitions.clone() };
+    let cases = [
+        (&whole, close(&case(&[&same]), &whole.rule_set()).closure(), "an asserted triple is missing"),
+        (&case(&[&same, &said, &implied]), right.closure(), "an asserted triple is not marked so"),
+        (&whole, close(&whole, &RuleSet::default()).closure(), "equality has not been carried through"),
+        (&whole, right.closure().through(Arc::new(LosingOneOrder(shards))), "the triples filed by object"),
+    ];
+    for (audited, closure, complaint) in cases {
+        let problems = audit(audited, &whole.rule_set(), &closure).problems;
+        assert!(
+            problems.first().is_some_and(|first| first.starts_with(complaint)),
+            "{complaint}: {problems:?}"
+        );
+    }
+}
+
+struct LosingOneOrder(LocalShards);
+
+impl Shards for LosingOneOrder {
+    fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error> {
+        match requests[..] {
+            [(_, Request::Scan(Order::ByObject, span))] => Ok(vec![Reply::Scan(Vec::new(), span)]),
+            _ => self.0.ask(requests),
+        }
+    }
+}
