@@ -44,9 +44,10 @@ class Client:
         path = f"/versions/{'latest' if pinned is None else pinned}"
         return self._request("version", node, "GET", path, dict(pinned=pinned))
 
-    def export(self, node, pinned, form):
+    def export(self, node, pinned, form, meanwhile=None):
+        """`meanwhile` is called when the answer has begun, before any of it is read."""
         path = f"/versions/{pinned}/triples?form={form}"
-        return self._request("export", node, "GET", path, dict(pinned=pinned, question=form), lines=lambda text: text)
+        return self._request("export", node, "GET", path, dict(pinned=pinned, question=form), lines=lambda text: text, meanwhile=meanwhile)
 
     def query(self, node, name, pinned=None):
         parameters = QUERIES[name].parameters() | ({} if pinned is None else {"version": pinned})
@@ -61,7 +62,7 @@ class Client:
     def ready(self, node):
         return self._request("ready", node, "GET", "/readyz", {})["status"] == 200
 
-    def _request(self, kind, node, method, path, fields, body=None, headers=None, lines=None):
+    def _request(self, kind, node, method, path, fields, body=None, headers=None, lines=None, meanwhile=None):
         start = self.history.now()
         connection = http.client.HTTPConnection(node, timeout=self.timeout)
         try:
@@ -69,6 +70,8 @@ class Client:
             if fields.get("flaw") == "half":
                 connection.sock.shutdown(socket.SHUT_WR)
             response = connection.getresponse()
+            if meanwhile:
+                meanwhile()
             text = response.read()
         except (OSError, http.client.HTTPException) as error:
             return self.history.add(kind, start=start, node=node, **fields, status=None, error=repr(error))

@@ -13,6 +13,7 @@ import threading
 import time
 from collections import defaultdict
 from contextlib import contextmanager, suppress
+from pathlib import Path
 
 from .network import PORT, Network, host, shell
 
@@ -76,6 +77,12 @@ class Node:
         with self._lock, suppress(ProcessLookupError):
             if self.process:
                 os.killpg(self.process.pid, number)
+
+    def children(self):
+        lists = Path(f"/proc/{self.process.pid}/task").glob("*/children")
+        with suppress(FileNotFoundError, ProcessLookupError):
+            return [int(pid) for path in lists for pid in path.read_text().split()]
+        return []
 
     def kill(self):
         with self._lock:

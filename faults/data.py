@@ -16,7 +16,6 @@ PREFIXES = {
     "owl": "http://www.w3.org/2002/07/owl#",
 }
 GROUP, LANES, STEPS = 4, 3, 10
-BASE_TRIPLES = 4000
 
 
 def term(name):
@@ -87,7 +86,7 @@ def linked(seed, number, variant=""):
     return ntriples(dict.fromkeys(triples))
 
 
-def generated(binary, seed, night):
+def generated(binary, seed, night, triples=4000):
     hard = {2: ["--hard", "ontology"], 4: ["--hard", "merge"]}.get(night % 5, [])
-    command = [binary, "generate", "--triples", str(BASE_TRIPLES), "--seed", str(seed), "--night", str(night), *hard]
+    command = [binary, "generate", "--triples", str(triples), "--seed", str(seed), "--night", str(night), *hard]
     return subprocess.run(command, check=True, capture_output=True).stdout

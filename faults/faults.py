@@ -38,6 +38,28 @@ def pause(t):
     victim.signal(signal.SIGCONT)
 
 
+def long_pause(t):
+    """So long that the cluster gives the node up and makes its copies anew."""
+    victim = t.victim()
+    t.strike("long pause", victim)
+    victim.signal(signal.SIGSTOP)
+    t.progress.healthy(t.others(victim))
+    t.carry_on(victim)
+    victim.signal(signal.SIGCONT)
+    t.progress.whole_job([victim.address])
+
+
+def kill_part(t):
+    """What the kernel does when memory runs out: one process dies, be it the node or its attempt, and the other lives on."""
+    victim = t.victim()
+    t.progress.demand("the node is in a run", [victim], lambda node: node.children(), pause=0.005)
+    t.strike("kill of one process", victim)
+    for pid in t.rng.choice([victim.children(), [victim.process.pid]]):
+        with suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
+    t.carry_on()
+
+
 def storm(t):
     """Kills and short pauses on top of each other, so that they land in recovery itself."""
     t.ranked()
@@ -173,6 +195,24 @@ def delay(t):
     t.network.heal()
 
 
+def flapping(t):
+    """Partitions of any shape in quick succession, with kills among them."""
+    t.ranked()
+    for _ in range(6):
+        shuffled = t.rng.sample(t.nodes, len(t.nodes))
+        size = t.rng.randint(1, len(shuffled) // 2)
+        side, other = shuffled[:size], shuffled[size + t.rng.randrange(2) :]
+        t.strike("brief partition", *side)
+        t.rng.choice([t.network.cut, t.network.drop])(numbers(side), numbers(other))
+        t.linger(5)
+        if t.rng.random() < 0.4:
+            t.strike("kill", shuffled[-1])
+            shuffled[-1].kill()
+            shuffled[-1].start()
+        t.network.heal()
+        t.linger(1)
+
+
 # Disks
 
 
@@ -195,6 +235,29 @@ def old_disk(t):
     victim.kill()
     roll_back()
     victim.start()
+    t.carry_on()
+
+
+def forgetful_voter(t):
+    """A bare majority publishes; one of it loses its memory, and is left with the voters that never knew.
+
+    Together they are a majority too, and would lose a version if the forgetful one were counted.
+    """
+    ranked = t.ranked()
+    half = min(5, len(ranked)) // 2
+    knowing, victim, ignorant = ranked[:half], ranked[half], ranked[half + 1 : 2 * half + 1]
+    forget = t.rng.choice([victim.back_up, lambda: victim.wipe])()
+    t.strike("forgetful voter", victim)
+    t.network.cut(numbers(ignorant), numbers(node for node in ranked if node not in ignorant))
+    t.progress.publish(t.others(*ignorant), t.progress.latest(t.others(*ignorant)) + 2)
+    victim.kill()
+    forget()
+    with t.paused(*knowing):
+        t.network.heal()
+        t.network.cut(numbers(knowing), numbers(node for node in ranked if node not in knowing))
+    victim.start()
+    time.sleep(10)
+    t.network.heal()
     t.carry_on()
 
 
@@ -313,15 +376,11 @@ def join(t):
     t.progress.demand("a new node takes its share", [node], lambda node: node.files())
 
 
-def remove(t, victim):
-    t.progress.demand("the node is removed", t.others(victim), lambda node: t.cluster.command(node, "admin", "remove", victim.address))
-
-
 def drain_and_remove(t):
     join(t)
     victim = t.victim()
     t.strike("drain and remove", victim)
-    remove(t, victim)
+    t.operate("remove", victim.address, without=victim)
     t.cluster.discard(victim)
     t.carry_on()
 
@@ -335,7 +394,30 @@ def gone_for_good(t):
         t.notice(victim)
         t.progress.healthy(t.others())
     t.carry_on()
-    remove(t, victim)
+    t.operate("remove", victim.address, without=victim)
+
+
+def drain_amid_kills(t):
+    victim = t.victim()
+    t.strike("drain", victim)
+    t.operate("drain", victim.address)
+    storm(t)
+    t.carry_on()
+    t.operate("drain", victim.address, "--cancel")
+
+
+def return_after_removal(t):
+    """A machine that was given up and forgotten starts again with its disk. It may rejoin or not, but must not mislead."""
+    join(t)
+    victim = t.victim()
+    t.strike("return after removal", victim)
+    victim.kill()
+    t.operate("remove", victim.address, without=victim)
+    t.carry_on(victim)
+    victim.start()
+    time.sleep(4)
+    t.carry_on(victim)
+    t.cluster.discard(victim)
 
 
 def rolling_restart(t):
@@ -350,7 +432,7 @@ def rolling_restart(t):
 def change_rules(t):
     t.strike("change of rules")
     for rules in ("rdfs", "owl-horst"):
-        t.progress.demand("the rules are changed", t.others(), lambda node: t.cluster.command(node, "admin", "rules", rules))
+        t.operate("rules", rules)
         t.carry_on()
         told = t.progress.answer("the version is told", t.others(), t.client.version)
         t.require("on record", "a version records its rules", rules in told["body"]["rules"] and len(told["body"]["rules"]) == (1 if rules == "rdfs" else 3))

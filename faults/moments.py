@@ -1,5 +1,7 @@
 """Faults aimed at one moment of the job. They need a cluster with no other clients."""
 
+import time
+
 from . import data
 from .faults import expect_refusal
 
@@ -72,3 +74,55 @@ def one_of_three_down(t):
             expect_refusal(t, node)
     t.progress.export(t.others(victim))
     victim.start()
+
+
+def publish_much(t):
+    """A closure far larger than the buffers between a node and its client."""
+    name = f"deep-{len(t.history.events)}"
+    t.progress.publish(t.others(), t.progress.save(t.others(), name, data.deep(name, lanes=1500))["body"]["version"])
+    t.progress.status("the earlier run ends", t.others(), lambda status: status["run"] is None)
+    return t.progress.latest(t.others())
+
+
+def slow_reader(t):
+    """Its version is dropped while it reads, but nothing may be collected from under it."""
+    reader, version = t.victim(), publish_much(t)
+
+    def supersede():
+        t.strike("slow reader", reader)
+        for _ in range(4):
+            t.progress.finish(t.others(), t.progress.start_run(t.others(), rebuild=True))
+        time.sleep(10)
+
+    export = t.client.export(reader.address, version, "expanded", supersede)
+    t.require("whole", "an export outlives its version", export["status"] == 200, export=export)
+
+
+def kills_under_a_reader(t):
+    """The export may be broken off; the checker sees to it that it is whole if it is not."""
+    reader, *others = t.rng.sample(t.ranked(), len(t.nodes))
+
+    def kill_others():
+        t.strike("kills under a reader", *others)
+        for node in others:
+            node.kill()
+
+    t.client.export(reader.address, publish_much(t), "expanded", kill_others)
+    for node in others:
+        node.start()
+
+
+def kills_in_large_nights(t):
+    """The generator's graph, with its hubs, cliques and hard nights, large enough for kills to land in every phase."""
+    for night in range(6):
+        text = data.generated(t.cluster.binary, t.workload.seed, night, triples=150_000)
+        version = t.progress.save(t.others(), f"night-{night}", text)["body"]["version"]
+        t.ranked()
+        t.progress.start_run(t.others(), rebuild=night == 3)
+        for victim in t.rng.sample(t.nodes, 2):
+            t.linger(1.5)
+            t.strike("kill", victim)
+            victim.kill()
+            victim.start()
+        t.progress.publish(t.others(), version)
+        t.progress.export(t.others())

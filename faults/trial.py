@@ -1,6 +1,7 @@
 """One cluster under test, with what every fault needs: choosing victims, noting faults, and waiting on conditions."""
 
 import random
+import signal
 import time
 from contextlib import contextmanager, suppress
 
@@ -82,6 +83,18 @@ class Trial:
         start = self.history.now()
         yield
         self.history.add("timing", start=start, what=what)
+
+    @contextmanager
+    def paused(self, *nodes):
+        for node in nodes:
+            node.signal(signal.SIGSTOP)
+        yield
+        for node in nodes:
+            node.signal(signal.SIGCONT)
+
+    def operate(self, *arguments, without=None):
+        what = f"`admin {arguments[0]}` succeeds"
+        self.progress.demand(what, self.others(without), lambda node: self.cluster.command(node, "admin", *arguments))
 
     def notice(self, victim):
         def is_down(status):
