@@ -63,3 +63,10 @@ kills, pauses, old and empty disks, power loss, and partitions one-way, pairwise
 batch was in the version promised, and each time all nodes were ready with full copies within about 2 s of the fault's end. Two more
 versions were published under the fault in about 4 s as a rule, and 16 s at worst. (Its first form reported one stall, in which it had
 itself asked for only one run in a minute.)
+
+## Nodes that are alive but very slow
+The fault suite stopped one node of five for 500 ms in every 505. It answered heartbeats, and a run of 40 small rounds took 82 s instead
+of under one. Each node now measures how late its own timers fire and says so in its pulse; a stalling leader hands over, and attempts
+leave stalling nodes out. Calling such a node *down* was the alternative, not built: with three machines it would stop uploads. The
+first job under the fault, which includes noticing it, then took 7, 7 and 19 s with seeds 1, 3 and 2, and the next was within the 20 s
+that the suite allows.

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -15,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::calls::Request;
 use crate::identity::Identity;
 use crate::leader::{self, Propose, ReadIndex};
-use crate::member::{Leader, Ping, Push};
+use crate::member::{Leader, Ping, Pulse, Push};
 use crate::read::SharedRead;
 use crate::recovery::Probe;
 use crate::replica::{Position, Proposal, Replica};
@@ -45,11 +46,14 @@ pub(crate) struct Shared {
     pub seat: watch::Sender<Option<Arc<Seat>>>,
     pub leadership: watch::Sender<Option<u64>>,
     pub reads_as_leader: SharedRead,
+    /// While leading, the last answer of each node that is answering.
+    pub pulses: watch::Sender<BTreeMap<NodeId, Pulse>>,
 
     pub leader: watch::Sender<Option<Leader>>,
     started_at: Instant,
     pub pushed_at: Mutex<Option<Instant>>,
     pub unreachable_leader: Mutex<Option<Leader>>,
+    pub is_stalling: AtomicBool,
     pub replica: watch::Sender<Replica>,
     /// The catalog of `replica`, and never older than it.
     pub catalog: watch::Sender<Arc<Catalog>>,
@@ -101,6 +105,8 @@ impl Consensus {
             started_at: Instant::now(),
             pushed_at: Default::default(),
             unreachable_leader: Default::default(),
+            is_stalling: Default::default(),
+            pulses: Default::default(),
             replica: Default::default(),
             catalog: Default::default(),
             ready: Default::default(),
@@ -114,6 +120,7 @@ impl Consensus {
         let mut tasks = JoinSet::new();
         tasks.spawn(node.clone().seek_leader());
         tasks.spawn(node.clone().ping_leader());
+        tasks.spawn(node.clone().watch_for_stalls());
         tasks.spawn(node.clone().take_part());
         tasks.spawn(node.clone().keep_house());
         tasks.spawn(node.clone().close_dropped_jobs());
@@ -179,6 +186,14 @@ impl Consensus {
     /// The term, while this node leads, has lately heard from a quorum, and has that term in its copy.
     pub fn leadership(&self) -> watch::Receiver<Option<u64>> {
         self.0.leadership.subscribe()
+    }
+
+    /// On the leader, the nodes that answer but keep being stopped. None, unless they are a minority.
+    pub fn stalling_nodes(&self) -> BTreeSet<NodeId> {
+        let pulses = self.0.pulses.borrow();
+        let stalling: BTreeSet<_> =
+            pulses.iter().filter(|(_, it)| it.is_stalling).map(|(node, _)| *node).collect();
+        if 2 * stalling.len() < pulses.len() { stalling } else { BTreeSet::new() }
     }
 
     /// The address of the latest leader that this node knows of.

@@ -19,6 +19,7 @@ mod read;
 pub mod recovery;
 mod replica;
 mod seat;
+mod stalls;
 
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -1,5 +1,6 @@
 //! What every node does: follow the leader's pushes, join, check its files, and say when it is ready.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -51,6 +52,7 @@ pub struct Pulse {
     pub seat: Option<SeatId>,
     /// It can be called by the leader, but cannot call it.
     pub is_mute: bool,
+    pub is_stalling: bool,
 }
 
 impl Request for Push {
@@ -82,7 +84,13 @@ impl Request for Push {
             changed
         });
         let seat = node.seat().filter(|seat| seat.epoch == epoch).map(|seat| seat.id);
-        Ok(Pulse { incarnation: node.0.profile.incarnation, position: node.position(), seat, is_mute })
+        Ok(Pulse {
+            incarnation: node.0.profile.incarnation,
+            position: node.position(),
+            seat,
+            is_mute,
+            is_stalling: node.0.is_stalling.load(Relaxed),
+        })
     }
 }
 

@@ -106,7 +106,7 @@ impl Reign {
     }
 
     fn set_pulse(&self, node: NodeId, pulse: Option<Pulse>) {
-        self.pulses.send_if_modified(|pulses| {
+        self.node.0.pulses.send_if_modified(|pulses| {
             let before = match pulse {
                 Some(pulse) => pulses.insert(node, pulse),
                 None => pulses.remove(&node),

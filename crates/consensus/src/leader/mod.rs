@@ -13,15 +13,13 @@ use std::time::Duration;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, ReadPolicy};
 use serde::{Deserialize, Serialize};
-use tessera_catalog::NodeId;
-use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 pub use seats::voters;
 
 use crate::calls::Request;
-use crate::member::{Leader, Pulse};
+use crate::member::Leader;
 use crate::replica::{Position, Proposal, Verdict};
 use crate::seat::Seat;
 use crate::{Consensus, Error};
@@ -36,8 +34,6 @@ struct Reign {
     leader: Leader,
     /// The leader before, whose silence caused the election.
     predecessor: Option<String>,
-    /// The last answer of each node that is answering.
-    pulses: watch::Sender<BTreeMap<NodeId, Pulse>>,
     changing: tokio::sync::Mutex<()>,
 }
 
@@ -70,15 +66,10 @@ impl Consensus {
         tracing::info!(term, epoch = seat.epoch.count, "leading");
         let leader = Leader { epoch: seat.epoch, term, address: self.0.profile.address.clone() };
         let predecessor = self.leader_address().filter(|address| *address != leader.address);
+        self.0.pulses.send_replace(BTreeMap::new());
         let mut applied = seat.applied.clone();
-        let reign = Arc::new(Reign {
-            node: self.clone(),
-            seat,
-            leader,
-            predecessor,
-            pulses: Default::default(),
-            changing: Default::default(),
-        });
+        let reign =
+            Arc::new(Reign { node: self.clone(), seat, leader, predecessor, changing: Default::default() });
         let push = async {
             let (mut followers, mut served) = (JoinSet::new(), None);
             loop {

@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Reign;
 use crate::Error;
+use crate::member::Pulse;
 use crate::recovery::{SeatId, Sitter};
 use crate::replica::Replica;
 use crate::seat::{TakeSeat, Vacate};
@@ -34,7 +35,7 @@ pub fn voters(replica: &Replica) -> BTreeMap<NodeId, SeatId> {
 
 impl Reign {
     pub(super) async fn keep_seats_filled(&self) {
-        let mut pulses = self.pulses.subscribe();
+        let mut pulses = self.node.0.pulses.subscribe();
         loop {
             pulses.mark_unchanged();
             if let Err(error) = self.fill_seats().await {
@@ -47,17 +48,13 @@ impl Reign {
 
     async fn fill_seats(&self) -> Result<(), Error> {
         let replica = self.seat.applied.borrow().replica.clone();
-        let (current, pulses) = (voters(&replica), self.pulses.borrow().clone());
+        let (current, pulses) = (voters(&replica), self.node.0.pulses.borrow().clone());
         let profile = |node: &NodeId| &replica.catalog.nodes[node].profile;
         let wanted = plan::voters(&replica.catalog, &current.keys().copied().collect());
 
-        let mute = current.iter().filter(|(node, _)| pulses.get(node).is_some_and(|pulse| pulse.is_mute));
-        // If most voters cannot call the leader, the fault is the leader's.
-        if let Some((node, heir)) = mute.clone().next().filter(|_| 2 * mute.count() > current.len()) {
-            self.seat.raft.trigger().transfer_leader(*heir).await.map_err(Error::unavailable)?;
-            return Err(Error::unavailable(format!(
-                "the leader cannot be called, and hands over to node {node}"
-            )));
+        if let Some(heir) = self.heir(&current, &pulses) {
+            self.seat.raft.trigger().transfer_leader(heir).await.map_err(Error::unavailable)?;
+            return Err(Error::unavailable("the leader is stalling or cannot be called, and hands over"));
         }
 
         let seat_for = async |node: &NodeId| match (current.get(node), pulses.get(node)) {
@@ -95,6 +92,15 @@ impl Reign {
             }
         }
         failure.map_or(Ok(()), Err)
+    }
+
+    /// Who should lead instead, if this node is stalling or most voters cannot call it.
+    fn heir(&self, voters: &BTreeMap<NodeId, SeatId>, pulses: &BTreeMap<NodeId, Pulse>) -> Option<SeatId> {
+        let others = voters.iter().filter(|(_, seat)| **seat != self.seat.id);
+        let others = others.filter_map(|(node, seat)| pulses.get(node).filter(|it| it.seat == Some(*seat)));
+        let is_unfit = 2 * others.clone().filter(|pulse| pulse.is_mute).count() > voters.len()
+            || self.node.holder().is_some_and(|me| self.node.stalling_nodes().contains(&me.node));
+        others.filter(|pulse| is_unfit && !pulse.is_stalling).max_by_key(|pulse| pulse.position)?.seat
     }
 
     /// Returns once the seat has everything that was committed when it was taken.

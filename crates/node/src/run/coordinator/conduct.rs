@@ -135,7 +135,7 @@ impl Conduct {
                 failpoint("checkpoint-after-commit");
             } else if self.is_finished() {
                 break;
-            } else if let Some(slow) = self.straggler(suspects) {
+            } else if let Some(slow) = self.stalling_member().or_else(|| self.straggler(suspects)) {
                 return Err((format!("node {slow} is too slow"), true));
             } else {
                 self.news.notified().await;
@@ -175,6 +175,14 @@ impl Conduct {
         let is_fed =
             catalog.attempt().is_some_and(|it| it.sealed && it.feeds_taken as usize == it.feeds.len());
         is_fed && closure(&catalog).is_some_and(|closure| closure.fixpoint)
+    }
+
+    /// A member whose whole machine keeps being stopped, if the others can do without all such.
+    fn stalling_member(&self) -> Option<NodeId> {
+        let (stalling, catalog) = (self.node.consensus.stalling_nodes(), self.node.consensus.local());
+        let (slow, brisk): (Vec<_>, Vec<_>) =
+            self.members.iter().partition(|member| stalling.contains(member));
+        slow.first().copied().filter(|_| catalog.machines_up(brisk) >= catalog.copies.segment)
     }
 
     /// A member that holds the others up, if they can do without it.

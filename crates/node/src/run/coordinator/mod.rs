@@ -91,7 +91,9 @@ impl Coordinator {
             return Some(Command::StartRun { rebuild: false, at_ms: now_ms() });
         }
         // Partitions would only be moved back to the nodes that the next attempt leaves out.
-        plan::rebalance(catalog).filter(|_| self.desk.suspects.lock().are_cleared(Instant::now()))
+        let none_left_out = self.node.consensus.stalling_nodes().is_empty()
+            && self.desk.suspects.lock().are_cleared(Instant::now());
+        plan::rebalance(catalog).filter(|_| none_left_out)
     }
 
     /// Returns once the run has been published or has failed.
@@ -138,6 +140,8 @@ impl Coordinator {
         let present = &present & &catalog.usable_nodes();
         let has_machines =
             |nodes: &BTreeSet<_>| catalog.machines(nodes.iter().copied()) >= catalog.copies.segment;
+        let brisk = &present - &self.node.consensus.stalling_nodes();
+        let present = if has_machines(&brisk) { brisk } else { present };
         let nodes = self.desk.suspects.lock().choose(present, has_machines, Instant::now());
 
         let may_return = catalog.nodes.values().any(|node| node.health == Health::Down);

@@ -1,0 +1,74 @@
+//! Notices that this process keeps being stopped, as on a machine that swaps or has lost its CPU share.
+//!
+//! Such a node still answers heartbeats, yet everyone who waits for it runs at its pace. From outside it
+//! cannot be told from those who are waiting for it, but its own timers show it plainly.
+
+use std::collections::VecDeque;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use crate::Consensus;
+
+const NAP: Duration = Duration::from_millis(50);
+/// A busy machine wakes a sleeper sooner than this.
+const STALL_MIN: Duration = Duration::from_millis(150);
+/// One long pause counts for no more than this: it is over by the time that it is noticed.
+const STALL_MAX: Duration = Duration::from_millis(800);
+const WINDOW: Duration = Duration::from_secs(6);
+/// So much of the window must be lost for the verdict, and it stands until less than the second is.
+const LOST_MIN: (Duration, Duration) = (Duration::from_secs(3), Duration::from_secs(1));
+
+#[derive(Default)]
+struct Stalls {
+    /// When each ended, and how long it was.
+    recent: VecDeque<(Instant, Duration)>,
+    are_too_many: bool,
+}
+
+impl Stalls {
+    fn woke(&mut self, now: Instant, slept: Duration) -> bool {
+        if slept > NAP + STALL_MIN {
+            self.recent.push_back((now, (slept - NAP).min(STALL_MAX)));
+        }
+        self.recent.retain(|(ended, _)| now - *ended < WINDOW);
+        let lost: Duration = self.recent.iter().map(|(_, length)| *length).sum();
+        self.are_too_many = lost >= if self.are_too_many { LOST_MIN.1 } else { LOST_MIN.0 };
+        self.are_too_many
+    }
+}
+
+impl Consensus {
+    pub(crate) async fn watch_for_stalls(self) {
+        let (mut stalls, mut before) = (Stalls::default(), Instant::now());
+        loop {
+            sleep(NAP).await;
+            let now = Instant::now();
+            let is_stalling = stalls.woke(now, now - std::mem::replace(&mut before, now));
+            if !self.0.is_stalling.swap(is_stalling, Relaxed) && is_stalling {
+                tracing::warn!("this process keeps being stopped; the others will work around it");
+            }
+        }
+    }
+}
+
+#[test]
+fn only_repeated_stalls_count() {
+    // (case, how often a nap took how many milliseconds, the verdict at the end)
+    let cases: [(_, &[(usize, u64)], _); 5] = [
+        ("a busy machine", &[(100, 120)], false),
+        ("one long pause", &[(1, 60_000)], false),
+        ("a stutter", &[(8, 505)], true),
+        ("a short relief", &[(8, 505), (40, 50)], true),
+        ("recovery", &[(8, 505), (120, 50)], false),
+    ];
+    for (case, naps, verdict) in cases {
+        let (mut stalls, mut now) = (Stalls::default(), Instant::now());
+        for slept in naps.iter().flat_map(|(times, ms)| vec![Duration::from_millis(*ms); *times]) {
+            now += slept;
+            stalls.woke(now, slept);
+        }
+        assert_eq!(stalls.are_too_many, verdict, "{case}");
+    }
+}
