@@ -133,5 +133,7 @@ fn sources(catalog: &Catalog, id: FileId) -> Vec<tessera_catalog::NodeId> {
     let mut holders = catalog.files.get(&id).map(|file| file.holders.clone()).unwrap_or_default();
     holders.retain(|node| catalog.is_up(*node));
     fastrand::shuffle(&mut holders);
+    // A node that an attempt has left out is slow, or cut off from some, or about to be called down.
+    holders.sort_by_key(|node| catalog.attempt().is_some_and(|it| !it.participants.contains(node)));
     holders
 }

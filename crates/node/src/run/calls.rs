@@ -34,13 +34,14 @@ pub struct RoundState {
 /// What a round cost one member. Only reports and the choice of members depend on it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Costs {
-    /// The sum over its workers.
+    /// The counts of all its workers, and the times of its first. Workers are a little out of step, so
+    /// the longest time of each round would add up to more than the run took.
     pub figures: Figures,
     /// For each of its workers, the time not spent waiting.
     pub busy_seconds: Vec<f64>,
     /// How long each home took to make the member's new segments durable.
     pub save_seconds: Vec<(NodeId, f64)>,
-    /// How long its workers were held back before this round, until earlier ones were checkpointed.
+    /// How long that worker was held back before this round, until earlier ones were checkpointed.
     pub held_seconds: f64,
     /// How long it took to get from hearing of the attempt to its first round.
     pub start_seconds: f64,

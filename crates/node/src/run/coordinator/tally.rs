@@ -130,10 +130,15 @@ impl Tally {
             *self.member_seconds.entry(*member).or_default() +=
                 median(costs.busy_seconds.clone()).max(saving);
         }
-        let start = reports.iter().map(|report| report.costs.start_seconds).fold(0.0, f64::max);
-        self.spend("start", if self.checkpoints == 0 { start } else { 0.0 });
-        figures.phases.named().into_iter().for_each(|(phase, seconds)| self.spend(phase, seconds));
-        self.spend("await checkpoints", median(reports.iter().map(|it| it.costs.held_seconds).collect()));
+        let part = 1.0 / reports.len() as f64;
+        for Saved { costs, .. } in reports {
+            self.spend("start", if self.checkpoints == 0 { costs.start_seconds * part } else { 0.0 });
+            for (phase, seconds) in costs.figures.phases.named() {
+                self.spend(phase, seconds * part);
+            }
+            self.spend("await checkpoints", costs.held_seconds * part);
+        }
+        figures.seconds = reports.iter().map(|report| report.costs.figures.seconds * part).sum();
         figures
     }
 

@@ -85,10 +85,11 @@ impl Member {
             Costs { save_seconds, start_seconds: self.pace.lock().start_seconds, ..Costs::default() };
         for part in parts {
             costs.figures.add(&part.figures);
-            costs.held_seconds = costs.held_seconds.max(part.held_seconds);
             costs.written_bytes += part.new_bytes;
             costs.peak_memory_bytes = costs.peak_memory_bytes.max(part.peak_memory_bytes);
         }
+        (costs.figures.seconds, costs.figures.phases) = (parts[0].figures.seconds, parts[0].figures.phases);
+        costs.held_seconds = parts[0].held_seconds;
         let own_workers = parts.iter().take(self.node.config.workers);
         costs.busy_seconds = own_workers.map(|part| part.figures.busy_seconds).collect();
         costs
