@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use tessera_api::Run;
+use tessera_api::{Run, RunState};
 use tessera_testkit::cluster::{Signal, wait_until};
 
 use crate::Site;
@@ -161,6 +161,30 @@ fn a_full_or_very_slow_disk_is_worked_around() {
         assert_an_attempt_ended_by(&report, reason);
         site.assert_exact(2, 2);
     }
+}
+
+#[test]
+fn a_node_whose_reasoning_process_keeps_failing_is_left_out() {
+    for failpoint in ["worker-after-round=crash@20", "worker-after-round=stop@20"] {
+        let mut site = Site::before_a_night(3);
+        restart_a_member(&mut site, (FAILPOINTS, failpoint));
+        let report = site.run(false);
+        assert_an_attempt_ended_by(&report, "lost its reasoning process");
+        assert_few_rounds_redone(&report);
+        site.assert_exact(2, 2);
+    }
+}
+
+#[test]
+fn a_run_that_can_get_nowhere_fails_and_publishes_nothing() {
+    let mut site = Site::before_a_night(1);
+    site.restart(|_| vec![(FAILPOINTS, "worker-after-round=crash")]);
+    let run = site.start_run(false);
+    wait_until("the run has failed", || site.report(run).state == RunState::Failed);
+    assert!(site.report(run).error.is_some_and(|error| error.contains("SIGKILL")));
+    site.restart(|_| vec![]);
+    assert_eq!(site.run(false).version, 2);
+    site.assert_exact(2, 2);
 }
 
 #[test]

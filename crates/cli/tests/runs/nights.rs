@@ -6,7 +6,7 @@ use tessera_api::RunState;
 use tessera_generate::{Graph, Hard};
 use tessera_testkit::cluster::{Cluster, wait_until};
 
-use crate::{Site, TESSERA, TRIPLES};
+use crate::{Site, TESSERA, TRIPLES, sorted_lines};
 
 /// Slows a run down enough for a test to act in the middle of it.
 const UNHURRIED: (&str, &str) = ("TESSERA_FAILPOINTS", "checkpoint-before-commit=sleep:100");
@@ -132,4 +132,22 @@ fn nodes_may_differ_in_workers_and_be_short_of_memory() {
     let site = Site { graph: Graph::new(200_000, 0), ..Site::of(cluster) };
     site.save_night(0);
     site.assert_exact(site.run(false).version, 1);
+}
+
+#[test]
+fn a_cluster_with_a_secret_reasons_over_encrypted_links() {
+    let mut cluster = Cluster::stopped(TESSERA, 3);
+    let [secret, input] =
+        ["secret", "input.nt"].map(|name| cluster.directory().join(name).display().to_string());
+    std::fs::write(&secret, "thirty-two bytes of random stuff").unwrap();
+    std::fs::write(&input, cluster.tessera(&["generate", "--triples", "200k"])).unwrap();
+    let token = cluster.tessera(&["token", "--secret-file", &secret, "--role", "admin"]);
+    cluster.environment.push(("TESSERA_TOKEN".into(), token.trim().into()));
+    cluster.environment.push(("TESSERA_SECRET_FILE".into(), secret));
+    cluster.start_all();
+    for command in [&["init", "--nodes", "3"][..], &["ingest", &input], &["run"]] {
+        cluster.tessera(command);
+    }
+    let expected = sorted_lines(&cluster.tessera(&["reference", "--canonical", &input]));
+    assert!(sorted_lines(&cluster.tessera(&["export", "--canonical"])) == expected);
 }

@@ -95,6 +95,8 @@ pub enum Fault {
     Disk(NodeId, String),
     #[error("lacks a file: {0}")]
     Lacks(String),
+    #[error("lost its reasoning process: {0}")]
+    Crashed(String),
     /// Nobody is known to be at fault. Mostly this is how a member learns that another has failed.
     #[error("stopped: {0}")]
     Stopped(String),

@@ -9,6 +9,7 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use tessera_engine::{Host, HostError, RoundEnd};
+use tessera_faults::failpoint;
 use tessera_rdf::Chunk;
 use tessera_store::Segment;
 
@@ -97,6 +98,7 @@ impl Host for ClusterHost {
 
     fn round_ended(&self, end: RoundEnd) -> Result<(), HostError> {
         let (next_round, fixpoint) = (end.round + 1, end.header.fixpoint);
+        failpoint("worker-after-round");
         let feeds_taken = self.feeds_in(end.round);
         let mut worker = self.workers[end.worker % self.workers.len()].lock();
         let unwritten = Unwritten { end, feeds_taken, held_seconds: worker.held_seconds };

@@ -34,7 +34,7 @@ pub fn connect(plan: &Plan, network: &Network) -> Result<Vec<Option<Link>>, Faul
     let (found, arrivals) = mpsc::channel();
     if plan.process + 1 < plan.members.len() {
         let listener = retry(deadline, || TcpListener::bind(offset_port(&plan.config.listen, PORT_OFFSET)?))
-            .map_err(|error| Fault::Stopped(format!("cannot listen for the dataflow: {error}")))?;
+            .map_err(|error| Fault::Crashed(format!("cannot listen for the dataflow: {error}")))?;
         let (network, found) = (network.clone(), found.clone());
         thread::spawn(move || accept(&listener, &network, me, &found));
     }

@@ -37,7 +37,7 @@ type Shares = Option<BTreeMap<NodeId, Vec<FileId>>>;
 pub enum Ending {
     /// By publication, or by a fault that time or other nodes may mend.
     Explained,
-    /// By a stop for which no node, link or disk is to blame.
+    /// By a stop for which no link or disk is to blame, as a bug or a lack of memory would cause.
     Unexplained(String),
 }
 
@@ -193,7 +193,7 @@ impl Conduct {
         (can_go && suspects.lock().add_slow(slow, self.members.len(), Instant::now())).then_some(slow)
     }
 
-    /// Waits until a member fails. Returns the most telling report, and whether it names a cause.
+    /// Waits until a member fails. Returns the most telling report, and whether that explains it.
     async fn first_failure(&self, suspects: &Mutex<Suspects>) -> (String, bool) {
         let names_cause = |(_, fault): &(NodeId, Fault)| !matches!(fault, Fault::Stopped(_));
         let mut faults = self.faults.subscribe();
@@ -204,8 +204,8 @@ impl Conduct {
         for (member, fault) in faults.iter() {
             suspects.lock().add_fault(*member, fault, Instant::now());
         }
-        let report @ (member, fault) = faults.iter().find(|it| names_cause(it)).unwrap_or(&faults[0]);
-        (format!("node {member} {fault}"), names_cause(report))
+        let (member, fault) = faults.iter().find(|it| names_cause(it)).unwrap_or(&faults[0]);
+        (format!("node {member} {fault}"), !matches!(fault, Fault::Stopped(_) | Fault::Crashed(_)))
     }
 
     /// Proposes until the catalog answers. Repeating any of an attempt's commands does no harm.

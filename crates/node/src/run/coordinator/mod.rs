@@ -100,6 +100,7 @@ impl Coordinator {
     async fn see_through(&self, run: u64) {
         let (mut pause, mut unexplained, mut unreachable_since) = (PAUSES.0, 0, None);
         let round = || self.node.consensus.local().run.as_ref().filter(|it| it.id == run).map(|it| it.round);
+        let mut was_waiting = false;
         while let Some(round_before) = round() {
             let ending = match self.start_attempt(&mut unreachable_since).await {
                 Ok(Some((attempt, catalog))) => Some(self.conduct(attempt, &catalog).await),
@@ -109,6 +110,10 @@ impl Coordinator {
                     None
                 }
             };
+            if ending.is_none() && !was_waiting {
+                tracing::warn!(run, "the run waits for enough machines, or for those that hold its files");
+            }
+            was_waiting = ending.is_none();
             if round() != Some(round_before) {
                 (pause, unexplained) = (PAUSES.0, 0);
                 continue;

@@ -19,7 +19,9 @@ const MEMBERS_PER_SLOW_ONE: usize = 10;
 /// Each suspicion, and when it expires.
 #[derive(Default)]
 pub struct Suspects {
-    bad_disks: BTreeMap<NodeId, Instant>,
+    broken: BTreeMap<NodeId, Instant>,
+    /// One crash may be chance, and the node has its partitions at hand. A second makes it `broken`.
+    crashed: BTreeMap<NodeId, Instant>,
     slow: BTreeMap<NodeId, Instant>,
     /// The first of each pair could not reach the second.
     cuts: BTreeMap<(NodeId, NodeId), Instant>,
@@ -29,7 +31,12 @@ impl Suspects {
     pub fn add_fault(&mut self, member: NodeId, fault: &Fault, now: Instant) {
         match fault {
             Fault::Unreachable(peer) => _ = self.cuts.insert((member, *peer), now + FAULT_REMEMBERED),
-            Fault::Disk(node, _) => _ = self.bad_disks.insert(*node, now + FAULT_REMEMBERED),
+            Fault::Disk(node, _) => _ = self.broken.insert(*node, now + FAULT_REMEMBERED),
+            Fault::Crashed(_) => {
+                if self.crashed.insert(member, now + FAULT_REMEMBERED).is_some_and(|until| until > now) {
+                    self.broken.insert(member, now + FAULT_REMEMBERED);
+                }
+            }
             Fault::Lacks(_) | Fault::Stopped(_) => {}
         }
     }
@@ -43,7 +50,7 @@ impl Suspects {
 
     pub fn are_cleared(&mut self, now: Instant) -> bool {
         self.expire(now);
-        self.bad_disks.is_empty() && self.slow.is_empty() && self.cuts.is_empty()
+        self.broken.is_empty() && self.slow.is_empty() && self.cuts.is_empty()
     }
 
     /// Those of the `present` nodes that the next attempt should use, so long as they are `enough`.
@@ -60,7 +67,7 @@ impl Suspects {
         let leave_out = |chosen: &mut BTreeSet<NodeId>, node: NodeId| {
             chosen.remove(&node) && (enough(chosen) || !chosen.insert(node))
         };
-        self.bad_disks.keys().for_each(|node| _ = leave_out(&mut chosen, *node));
+        self.broken.keys().for_each(|node| _ = leave_out(&mut chosen, *node));
         while self.ends_of_cuts(&chosen).into_iter().any(|node| leave_out(&mut chosen, node)) {}
         self.slow.keys().for_each(|node| _ = leave_out(&mut chosen, *node));
         chosen
@@ -79,7 +86,7 @@ impl Suspects {
     }
 
     fn expire(&mut self, now: Instant) {
-        self.bad_disks.retain(|_, until| *until > now);
+        self.broken.retain(|_, until| *until > now);
         self.slow.retain(|_, until| *until > now);
         self.cuts.retain(|_, until| *until > now);
     }
@@ -89,7 +96,9 @@ impl Suspects {
 fn as_few_nodes_are_left_out_as_will_do_and_only_for_a_while() {
     let cut = |from, to| (NodeId(from), Fault::Unreachable(NodeId(to)));
     let full = |node| (NodeId(0), Fault::Disk(NodeId(node), String::new()));
+    let crash = |node| (NodeId(node), Fault::Crashed(String::new()));
     let cases = [
+        ("crashes", vec![0, 1, 2, 3], vec![crash(0), crash(1), crash(1)], vec![0, 2, 3]),
         ("one cut", vec![0, 1, 2], vec![cut(0, 1)], vec![0, 2]),
         ("both ends complain", vec![0, 1, 2], vec![cut(0, 1), cut(1, 0)], vec![1, 2]),
         ("one node reaches nobody", vec![0, 1, 2, 3], vec![cut(3, 0), cut(3, 1), cut(3, 2)], vec![0, 1, 2]),

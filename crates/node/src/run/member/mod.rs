@@ -118,7 +118,7 @@ impl Member {
             }
             Ok(())
         };
-        let process = process.insert(Process::start().map_err(|error| Fault::Stopped(error.to_string()))?);
+        let process = process.insert(Process::start().map_err(|error| Fault::Crashed(error.to_string()))?);
         tokio::try_join!(
             process.converse(&plan, orders, on_event),
             self.fetch_segments(),

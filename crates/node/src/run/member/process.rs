@@ -52,7 +52,7 @@ impl Process {
                 match timeout(SILENCE_MAX, pipe::receive(&mut stdout)).await {
                     Ok(Ok(event)) => on_event(event)?,
                     Ok(Err(_)) => return Err(None),
-                    Err(_) => return Err(Some(Fault::Stopped("its reasoning process fell silent".into()))),
+                    Err(_) => return Err(Some(Fault::Crashed("it fell silent".into()))),
                 }
             }
         };
@@ -61,7 +61,7 @@ impl Process {
             Err(Some(fault)) => Err(fault),
             Err(None) => {
                 let status = self.0.wait().await.map_or_else(|it| it.to_string(), |it| it.to_string());
-                Err(Fault::Stopped(format!("its reasoning process ended with {status}")))
+                Err(Fault::Crashed(status))
             }
         }
     }
