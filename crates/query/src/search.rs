@@ -39,6 +39,8 @@ pub(crate) struct Search {
     /// Variables of which only the number of values matters. An owner that knows how many terms a value
     /// stands for unbinds it, and adds up the matches that have become equal.
     pub folded: Vec<usize>,
+    /// Whether that number matters. If not, owners unbind every folded variable.
+    pub counted: bool,
     /// How many matches of the last pattern are enough for one binding, in each partition.
     pub matches_max: Option<usize>,
 }
@@ -113,7 +115,7 @@ impl Closure {
             View::Canonical => self.keys(view, &[crate::names::SAME_AS])?[0],
             _ => None,
         };
-        Ok(Search { view, aliases_as, patterns, folded: Vec::new(), matches_max: None })
+        Ok(Search { view, aliases_as, patterns, folded: Vec::new(), counted: true, matches_max: None })
     }
 
     /// Hands `take` every extension of `seeds` that matches. The first wave is of about `wave_rows`.

@@ -5,7 +5,7 @@
 //! the owners, where they get at most half of the cores.
 
 use std::{
-    cell::{Cell, RefCell},
+    cell::{Cell, OnceCell},
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
@@ -34,6 +34,9 @@ const QUERY_MEMORY_BYTES_MIN: usize = 32 << 20;
 const LOOK_UP_CPU_TIME_MAX: Duration = Duration::from_millis(50);
 const LOOK_UP_WORK_MAX: usize = 500_000;
 const LOOK_UP_TIME_MAX: Duration = Duration::from_secs(2);
+
+/// Keeping a version from being dropped takes a change to the catalog, which only a long query is worth.
+const KEEP_VERSION_AFTER: Duration = Duration::from_secs(5);
 
 pub(super) struct Admission {
     look_ups: Arc<Semaphore>,
@@ -90,13 +93,10 @@ pub(super) struct Supervisor<'a> {
     cpu_time_before: Duration,
     /// When it is next worth asking the system for the CPU time.
     look_again_after: Cell<Duration>,
-    place: RefCell<Place>,
-}
-
-enum Place {
-    LookUp { _permit: Permit },
-    Waiting,
-    Heavy { _permit: Permit, _keeps_version: Option<OpenJob> },
+    heavy: Cell<bool>,
+    /// Among the look-ups or the heavy queries; none while it waits.
+    place: Cell<Option<Permit>>,
+    keeps_version: OnceCell<Option<OpenJob>>,
 }
 
 impl<'a> Supervisor<'a> {
@@ -108,7 +108,9 @@ impl<'a> Supervisor<'a> {
             started: Instant::now(),
             cpu_time_before: cpu_time(),
             look_again_after: Cell::new(LOOK_UP_CPU_TIME_MAX),
-            place: RefCell::new(Place::LookUp { _permit: permit }),
+            heavy: Cell::new(false),
+            place: Cell::new(Some(permit)),
+            keeps_version: OnceCell::new(),
         }
     }
 
@@ -124,7 +126,13 @@ impl<'a> Supervisor<'a> {
                 self.time_limit
             )));
         }
-        if matches!(*self.place.borrow(), Place::LookUp { .. }) && self.has_become_heavy(elapsed) {
+        if elapsed > KEEP_VERSION_AFTER {
+            // Without the job, the worst that can happen is that the query fails.
+            let open =
+                || timeout(QUEUE_TIME_MAX, self.node.consensus.open(Purpose::Read(self.reading.version)));
+            self.keeps_version.get_or_init(|| Handle::current().block_on(async { open().await.ok()?.ok() }));
+        }
+        if !self.heavy.get() && self.has_become_heavy(elapsed) {
             let promotion = self.reading.replicas.cancelled.run_until_cancelled(self.promote());
             return Handle::current().block_on(promotion).ok_or(Error::Cancelled)?;
         }
@@ -144,15 +152,13 @@ impl<'a> Supervisor<'a> {
     async fn promote(&self) -> Result<(), Error> {
         let busy = || Error::Unavailable("too many heavy queries at once".to_owned());
         let admission = &self.node.reads.admission;
-        self.place.replace(Place::Waiting);
+        self.heavy.set(true);
+        self.place.set(None);
         let _queueing = admission.heavy_queue.try_acquire().map_err(|_| busy())?;
         let give_up_at = self.started + self.time_limit / 2;
         let permit =
             timeout_at(give_up_at.into(), acquire(&admission.heavy_queries)).await.map_err(|_| busy())?;
-        // Without the job the query fails, rather than errs, if its version is dropped.
-        let job =
-            timeout(QUEUE_TIME_MAX, self.node.consensus.open(Purpose::Read(self.reading.version))).await;
-        self.place.replace(Place::Heavy { _permit: permit, _keeps_version: job.ok().and_then(Result::ok) });
+        self.place.set(Some(permit));
         self.reading.mark_heavy();
         Ok(())
     }

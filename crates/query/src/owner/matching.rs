@@ -27,8 +27,8 @@ pub(super) fn page(layout: &Layout, partition: &Partition, request: &PageRequest
     let scanner = |_| Scanner::new(partition, search.view, search.aliases_as);
     let mut scanners: Vec<_> = patterns.iter().map(scanner).collect();
     let (first, later) = scanners.split_first_mut().expect("a pattern to match");
-    let sizes =
-        (search.view == View::Expanded && !search.folded.is_empty()).then(|| CliqueSizes::new(partition));
+    let sizes = (search.view == View::Expanded && search.counted && !search.folded.is_empty())
+        .then(|| CliqueSizes::new(partition));
     let mut matcher =
         Matcher { layout, partition, request, sizes, found: Vec::new(), folded: HashMap::new() };
 

@@ -111,6 +111,8 @@ pub(super) struct Match {
     pub patterns: Vec<([Place; 3], f64)>,
     /// Variables that the next step forgets, which owners may count instead of sending.
     pub folded: Vec<Var>,
+    /// Whether their number matters.
+    pub counted: bool,
 }
 
 /// A hash join with a plan that must not see the rows so far.
@@ -220,7 +222,7 @@ impl Program {
             Place::Variable(variable) => list(&[*variable]),
         };
         let line = match step {
-            Step::Match(Match { patterns, folded }) => {
+            Step::Match(Match { patterns, folded, .. }) => {
                 let line = |(places, rows): &([Place; 3], f64)| {
                     format!("\n  {}  (about {rows:.1} for each row)", places.each_ref().map(place).join(" "))
                 };

@@ -51,6 +51,7 @@ fn bindings_drive_the_look_ups_and_owners_do_the_counting() {
             ("SELECT ?size { ?n :size ?size } ORDER BY DESC(?size) LIMIT 3", 3, "49999", 40, 5000),
             ("SELECT ?n { ?n :name ?name FILTER REGEX(?name, '^node 7+$') }", 4, "", 20, 1400),
             ("SELECT (COUNT(*) AS ?count) { ?n :size ?size FILTER(?size >= 100) }", 1, "49900", 30, 1400),
+            ("SELECT DISTINCT ?p { ?s ?p ?o }", 5, "", 10, 5),
             ("SELECT ?n ?name { ?n :in ?g . ?g :name ?name }", 50_000, "", 60, 6000),
         ],
     );

@@ -53,7 +53,11 @@ impl Compiler<'_> {
             (triple.iter().filter_map(Place::variable).collect(), triple[1].variable());
         match line.steps.last_mut() {
             Some(Step::Match(last)) => last.patterns.push((triple, rows)),
-            _ => line.steps.push(Step::Match(Match { patterns: vec![(triple, rows)], folded: Vec::new() })),
+            _ => line.steps.push(Step::Match(Match {
+                patterns: vec![(triple, rows)],
+                folded: Vec::new(),
+                counted: true,
+            })),
         }
         line.binds(variables);
         // A predicate's clique may have blank members, whose triples users do not see.

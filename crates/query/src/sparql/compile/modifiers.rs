@@ -77,6 +77,7 @@ impl Compiler<'_> {
             let matched =
                 last.patterns.iter().flat_map(|(places, _)| places).filter_map(|place| place.variable());
             let matched = matched.filter(|&variable| Some(variable) != still_needed);
+            last.counted = counted;
             last.folded = (&matched.collect::<Vars>() & &forgotten).into_iter().collect();
         }
         line.steps.push(Step::Forget { variables: forgotten.into_iter().collect(), counted });

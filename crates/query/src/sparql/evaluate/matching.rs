@@ -42,7 +42,12 @@ impl Evaluator<'_> {
         // What a row has bound already is the row's to count.
         let is_new = |variable: &&Var| rows.iter().all(|row| !row.values[**variable].is_bound());
         let folded = step.folded.iter().filter(is_new).map(position).collect();
-        let search = Search { folded, matches_max, ..self.closure.search_for(self.view, patterns)? };
+        let search = Search {
+            folded,
+            counted: step.counted,
+            matches_max,
+            ..self.closure.search_for(self.view, patterns)?
+        };
 
         let mut askers = HashMap::<Vec<Option<Id>>, Vec<Row>>::new();
         for row in rows {
