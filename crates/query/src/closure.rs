@@ -152,11 +152,16 @@ impl Closure {
         mut ids: Vec<Id>,
         request: impl Fn(Vec<Id>) -> Request,
     ) -> Result<(Vec<Id>, std::vec::IntoIter<Reply>)> {
-        ids.sort_unstable_by_key(|id| (id.partition() as u64) << Id::BITS | id.bits());
-        ids.dedup();
+        sort_by_owner(&mut ids);
         let groups = ids.chunk_by(|one, other| one.partition() == other.partition());
         let replies =
             self.ask(groups.map(|group| (group[0].partition(), request(group.to_vec()))).collect())?;
         Ok((ids, replies.into_iter()))
     }
+}
+
+/// Also removes repeats.
+pub(crate) fn sort_by_owner(ids: &mut Vec<Id>) {
+    ids.sort_unstable_by_key(|id| (id.partition() as u64) << Id::BITS | id.bits());
+    ids.dedup();
 }

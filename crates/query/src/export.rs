@@ -21,6 +21,7 @@ use crate::{
 };
 
 const WRITE_BYTES: usize = 1 << 18;
+const NAMES_BYTES_MAX: usize = 64 << 20;
 
 /// How cliques are written out.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Deserialize)]
@@ -105,10 +106,9 @@ impl Closure {
         mut take: impl FnMut([&[u8]; 3]) -> Result<()>,
     ) -> Result<()> {
         let view = if form == Form::Canonical { View::Canonical } else { View::Expanded };
-        self.for_each_page(partition, visible(), |triples| {
-            let names = self.names(view, terms_of(triples, &[0, 1, 2]))?;
+        self.for_each_named(view, partition, visible(), &[0, 1, 2], |triples, names| {
             for alike in triples.chunk_by(|one, other| one[1] == other[1]) {
-                for predicate in iris(&names, alike[0][1]) {
+                for predicate in iris(names, alike[0][1]) {
                     for &[subject, _, object] in alike {
                         let objects = names.of(object);
                         for subject in names.of(subject) {
@@ -122,8 +122,7 @@ impl Closure {
         if form == Form::Expanded {
             return Ok(());
         }
-        self.for_each_page(partition, Span::predicate(Id::ALIAS_OF), |aliases| {
-            let names = self.names(view, terms_of(aliases, &[0, 2]))?;
+        self.for_each_named(view, partition, Span::predicate(Id::ALIAS_OF), &[0, 2], |aliases, names| {
             aliases
                 .iter()
                 .try_for_each(|&[member, _, head]| take([names.one(member), SAME_AS, names.one(head)]))
@@ -143,6 +142,23 @@ impl Closure {
             Ok(())
         })?;
         Ok(lines)
+    }
+
+    /// Hands `take` the triples of `span`, some at a time, with the names of the terms at `positions`.
+    fn for_each_named(
+        &self,
+        view: View,
+        partition: usize,
+        span: Span,
+        positions: &[usize],
+        mut take: impl FnMut(&[[Id; 3]], &Names) -> Result<()>,
+    ) -> Result<()> {
+        self.for_each_page(partition, span, |triples| {
+            let keys = |stretch| terms_of(&triples[stretch], positions);
+            self.name_in_stretches(view, triples.len(), NAMES_BYTES_MAX, keys, |stretch, names| {
+                take(&triples[stretch], &names)
+            })
+        })
     }
 
     fn for_each_page(

@@ -1,19 +1,23 @@
 //! From keys back to terms. This is the one place that knows what a clique looks like in each [`View`].
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use hashbrown::HashMap;
 use quick_cache::{Weighter, sync::Cache};
 use tessera_rdf::{Kind, Terms};
 use tessera_store::Id;
 
-use crate::{Closure, Reply, Request, View, error::Result, shards::expect_reply, sparql::Sieve};
+use crate::{
+    Closure, Reply, Request, View, closure::sort_by_owner, error::Result, shards::expect_reply, sparql::Sieve,
+};
 
 pub(crate) const SAME_AS: &[u8] = b"<http://www.w3.org/2002/07/owl#sameAs>";
 
 const CLIQUE_CACHE_BYTES: u64 = 128 << 20;
 /// Smaller cliques are too many to be worth remembering, and cheap to fetch.
 const CACHED_MEMBERS_MIN: usize = 16;
+/// An owner of few terms may happen to have the long ones.
+const SLACK_BYTES_PER_OWNER: usize = 1 << 15;
 
 /// Terms that are all the same thing; perhaps only one.
 #[derive(Debug)]
@@ -106,7 +110,45 @@ impl Names {
 impl Closure {
     /// The terms that `keys` stand for in `view`. One round trip, and two more if there are new cliques.
     pub fn names(&self, view: View, keys: Vec<Id>) -> Result<Names> {
-        let (asked, replies) = self.ask_owners(keys, |ids| Request::Texts(view, ids))?;
+        Ok(self.names_within(view, keys, usize::MAX)?.expect("there is no limit"))
+    }
+
+    /// Hands `take` stretches of `0..items` in order, each with the names of its keys, which `keys` lists. The
+    /// stretches are as long as `bytes_max` allows, because terms may be of any length.
+    pub(crate) fn name_in_stretches(
+        &self,
+        view: View,
+        items: usize,
+        bytes_max: usize,
+        keys: impl Fn(Range<usize>) -> Vec<Id>,
+        mut take: impl FnMut(Range<usize>, Names) -> Result<()>,
+    ) -> Result<()> {
+        let (mut start, mut length) = (0, items);
+        while start < items {
+            let stretch = start..items.min(start + length);
+            match self.names_within(
+                view,
+                keys(stretch.clone()),
+                if length == 1 { usize::MAX } else { bytes_max },
+            )? {
+                Some(names) => {
+                    (start, length) = (stretch.end, length + length.div_ceil(4));
+                    take(stretch, names)?;
+                }
+                None => length = stretch.len().div_ceil(4),
+            }
+        }
+        Ok(())
+    }
+
+    fn names_within(&self, view: View, mut keys: Vec<Id>, bytes_max: usize) -> Result<Option<Names>> {
+        sort_by_owner(&mut keys);
+        let bytes_per_key = bytes_max / keys.len().max(1);
+        let request = |ids: Vec<Id>| {
+            let share = bytes_per_key.saturating_mul(ids.len()).saturating_add(SLACK_BYTES_PER_OWNER);
+            Request::Texts(view, ids, share)
+        };
+        let (asked, replies) = self.ask_owners(keys, request)?;
         let mut names = Names { lists: Vec::new(), places: HashMap::with_capacity(asked.len()) };
         let mut shared = Vec::new();
         for (list, reply) in (0..).zip(replies) {
@@ -117,6 +159,9 @@ impl Closure {
             }
             names.lists.push(List::Fetched(texts));
         }
+        if names.places.len() < asked.len() {
+            return Ok(None);
+        }
         let cliques = self.cliques(shared.iter().map(|&(_, representative)| representative).collect())?;
         for (key, representative) in shared {
             let clique = &cliques[&representative];
@@ -126,7 +171,7 @@ impl Closure {
                 names.rename(key, clique, position, position + 1);
             }
         }
-        Ok(names)
+        Ok(Some(names))
     }
 
     /// Whether the term of each of `keys` passes `sieve`. Keys that may stand for a clique are left out.

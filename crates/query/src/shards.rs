@@ -26,8 +26,8 @@ pub enum Request {
     Representatives(Vec<Id>),
     /// The sizes of the cliques of some representatives, none of them a hub.
     Sizes(Vec<Id>),
-    /// The text of some terms, and which of them a view names by their cliques.
-    Texts(View, Vec<Id>),
+    /// The text of some terms, and which of them a view names by their cliques; as many as fit so many bytes.
+    Texts(View, Vec<Id>, usize),
     /// Which of some terms pass a test, as a view names them.
     Sift(View, Sieve, Vec<Id>),
     /// The first page of some entries.
@@ -51,7 +51,7 @@ pub enum Reply {
     Sizes(Vec<u64>),
     /// The texts, each with its term, and with the representative if the term is in a clique.
     Texts(Terms, Vec<(Id, Option<Id>)>),
-    /// The verdict on each term that is alone in its clique.
+    /// The verdict on the terms that are alone in their cliques, and not too long together.
     Sift(Vec<(Id, bool)>),
     /// The entries, live or not, and what is left of the span.
     Scan(Vec<Entry>, Span),

@@ -6,6 +6,7 @@
 
 use std::{
     cell::{Cell, OnceCell},
+    io::{self, Write},
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
@@ -20,7 +21,7 @@ use tokio::{
     time::{timeout, timeout_at},
 };
 
-use super::Reading;
+use super::{Reading, stream::QUEUED_BYTES_MAX};
 use crate::{Config, Node, http::Problem};
 
 /// Each has a thread, which mostly waits for the network.
@@ -132,11 +133,17 @@ impl<'a> Supervisor<'a> {
                 || timeout(QUEUE_TIME_MAX, self.node.consensus.open(Purpose::Read(self.reading.version)));
             self.keeps_version.get_or_init(|| Handle::current().block_on(async { open().await.ok()?.ok() }));
         }
-        if !self.heavy.get() && self.has_become_heavy(elapsed) {
-            let promotion = self.reading.replicas.cancelled.run_until_cancelled(self.promote());
-            return Handle::current().block_on(promotion).ok_or(Error::Cancelled)?;
-        }
-        Ok(())
+        if !self.heavy.get() && self.has_become_heavy(elapsed) { self.make_heavy() } else { Ok(()) }
+    }
+
+    /// `out`, for the query's answer. A long one makes the query heavy before a slow client can block it.
+    pub fn watch<W: Write>(&self, out: W) -> impl Write {
+        Watched { supervisor: self, out, bytes: 0 }
+    }
+
+    fn make_heavy(&self) -> Result<(), Error> {
+        let promotion = self.reading.replicas.cancelled.run_until_cancelled(self.promote());
+        Handle::current().block_on(promotion).ok_or(Error::Cancelled)?
     }
 
     fn has_become_heavy(&self, elapsed: Duration) -> bool {
@@ -161,6 +168,26 @@ impl<'a> Supervisor<'a> {
         self.place.set(Some(permit));
         self.reading.mark_heavy();
         Ok(())
+    }
+}
+
+struct Watched<'a, W> {
+    supervisor: &'a Supervisor<'a>,
+    out: W,
+    bytes: usize,
+}
+
+impl<W: Write> Write for Watched<'_, W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.bytes += bytes.len();
+        if self.bytes > QUEUED_BYTES_MAX && !self.supervisor.heavy.get() {
+            self.supervisor.make_heavy().map_err(io::Error::other)?;
+        }
+        self.out.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.out.flush()
     }
 }
 

@@ -89,7 +89,7 @@ pub(super) async fn endpoint(
             chosen.get_or_init(|| name);
             Ok(format)
         };
-        query.answer(&reading.closure, limits, choose, out)
+        query.answer(&reading.closure, limits, choose, &mut supervisor.watch(out))
     });
     let body = body.await?;
     let media_type = media_type.get().expect("the format is chosen before anything is written");

@@ -20,7 +20,8 @@ use tokio_util::sync::CancellationToken;
 use crate::http::Problem;
 
 const PIECE_BYTES: usize = 1 << 18;
-const PIECES_QUEUED_MAX: usize = 4;
+/// Writing this much never waits for the client.
+pub(super) const QUEUED_BYTES_MAX: usize = 4 * PIECE_BYTES;
 /// A client that reads nothing for this long gives up its place.
 const STALL_TIME_MAX: Duration = Duration::from_secs(60);
 
@@ -65,7 +66,7 @@ pub(super) async fn body(
     cancelled: CancellationToken,
     produce: impl FnOnce(&mut Writer) -> Result<(), Problem> + Send + 'static,
 ) -> Result<Body, Problem> {
-    let (messages, mut received) = mpsc::channel(PIECES_QUEUED_MAX);
+    let (messages, mut received) = mpsc::channel(QUEUED_BYTES_MAX / PIECE_BYTES);
     let wanted = cancelled.drop_guard();
     tokio::task::spawn_blocking(move || {
         let mut writer = Writer { buffer: Vec::new(), messages, runtime: Handle::current() };

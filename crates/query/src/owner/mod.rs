@@ -10,6 +10,7 @@ use crate::{Reply, Request, View, statistics::Estimate};
 
 /// Large, so that an export unpacks each block of text for many terms at once.
 const SCAN_ENTRIES_MAX: usize = 1 << 17;
+const SIFTED_BYTES_MAX: usize = 4 << 20;
 
 /// The entries whose predicate is an IRI, which are those that users see.
 pub(crate) fn visible() -> Span {
@@ -34,12 +35,12 @@ pub fn answer(
             let mut cliques = CliqueSizes::new(partition);
             Reply::Sizes(ids.iter().map(|&id| cliques.of(id)).collect())
         }
-        Request::Texts(view, ids) => {
-            let (texts, terms) = texts(layout, partition, *view, ids);
+        Request::Texts(view, ids, bytes_max) => {
+            let (texts, terms) = texts(layout, partition, *view, ids, *bytes_max);
             Reply::Texts(texts, terms)
         }
         Request::Sift(view, sieve, ids) => {
-            let (texts, terms) = texts(layout, partition, *view, ids);
+            let (texts, terms) = texts(layout, partition, *view, ids, SIFTED_BYTES_MAX);
             let verdicts = terms.into_iter().zip(sieve.apply(texts.iter()));
             Reply::Sift(
                 verdicts
@@ -66,8 +67,15 @@ pub fn answer(
     })
 }
 
-/// The texts of `ids`, each with its id, and with its representative if `view` may name it by a clique.
-fn texts(layout: &Layout, partition: &Partition, view: View, ids: &[Id]) -> (Terms, Vec<(Id, Option<Id>)>) {
+/// The texts of `ids` that fit `bytes_max`, each with its id, and with its representative if `view` may name
+/// it by a clique.
+fn texts(
+    layout: &Layout,
+    partition: &Partition,
+    view: View,
+    ids: &[Id],
+    bytes_max: usize,
+) -> (Terms, Vec<(Id, Option<Id>)>) {
     let representatives = if view == View::Canonical { partition.representatives(ids) } else { ids.to_vec() };
     let mut sizes = matches!(view, View::Expanded | View::Canonical).then(|| CliqueSizes::new(partition));
     let clique = |(&id, representative): (&Id, Id)| {
@@ -78,8 +86,10 @@ fn texts(layout: &Layout, partition: &Partition, view: View, ids: &[Id]) -> (Ter
     let cliques: Vec<_> = ids.iter().zip(representatives).map(clique).collect();
     let (mut texts, mut terms) = (Terms::default(), Vec::with_capacity(ids.len()));
     partition.texts(ids, |position, text| {
-        texts.push(text);
-        terms.push((ids[position], cliques[position]));
+        if texts.text_bytes() + text.len() <= bytes_max {
+            texts.push(text);
+            terms.push((ids[position], cliques[position]));
+        }
     });
     (texts, terms)
 }

@@ -90,3 +90,13 @@ fn literals_keep_their_form_and_sort_whatever_their_types() {
         );
     }
 }
+
+#[test]
+fn long_literals_are_fetched_a_few_at_a_time() {
+    let text: String = (0..400).map(|n| format!(":s{n} :p '{n}{}' . ", "x".repeat(200_000))).collect();
+    let closure = Metered::build(&[chunk(&text)], 2, 256).reader();
+    let limits = Limits { memory_bytes: 24 << 20, ..LIMITS };
+    let lengths = "SELECT (SUM(STRLEN(?text)) AS ?n) { ?s :p ?text FILTER CONTAINS(?text, 'x') }";
+    assert_eq!(ask(&closure, View::Expanded, limits, lengths).unwrap(), ["80001090"]);
+    assert_eq!(closure.export(tessera_query::Form::Expanded, 1, &mut std::io::sink()).unwrap(), 400);
+}

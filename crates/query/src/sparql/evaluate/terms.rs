@@ -1,6 +1,6 @@
 //! Moves whole batches between keys and terms.
 
-use std::rc::Rc;
+use std::{ops::Range, rc::Rc};
 
 use hashbrown::{HashMap, HashSet};
 use tessera_store::Id;
@@ -17,6 +17,7 @@ use crate::{
 
 /// For fewer, sending their text costs an owner less than compiling a filter.
 const SIFTED_PER_OWNER_MIN: usize = 8;
+const NAMES_BYTES_MAX: usize = 4 << 20;
 
 impl Evaluator<'_> {
     /// Finds the key of every term that `variables` hold.
@@ -44,20 +45,24 @@ impl Evaluator<'_> {
 
     /// Passes on one row for each choice of terms for the keys that `variables` hold, in order.
     pub(super) fn spell(&self, variables: &[Var], rows: Vec<Row>, sink: Sink) -> Result<()> {
-        let keys: Vec<Id> = cells(variables, &rows).filter_map(bare_key).collect();
-        let names = self.closure.names(self.view, keys.clone())?;
-        let (mut terms, mut held) = (HashMap::<Id, Vec<Term>>::new(), self.budget.hold(0)?);
-        for key in keys {
-            if !terms.contains_key(&key) {
-                held.grow(names.of(key).map(|text| text.len() + 64).sum())?;
-                terms.insert(
-                    key,
-                    names.of(key).map(|text| Term { text: text.into(), key: Some(Some(key)) }).collect(),
-                );
+        let keys: Vec<Vec<Id>> = rows
+            .iter()
+            .map(|row| variables.iter().filter_map(|&at| bare_key(&row.values[at])).collect())
+            .collect();
+        let (keys_of, mut rows) = (|stretch: Range<usize>| keys[stretch].concat(), rows.into_iter());
+        self.closure.name_in_stretches(self.view, keys.len(), NAMES_BYTES_MAX, keys_of, |stretch, names| {
+            let (mut terms, mut held) = (HashMap::<Id, Vec<Term>>::new(), self.budget.hold(0)?);
+            for key in keys_of(stretch.clone()) {
+                if !terms.contains_key(&key) {
+                    held.grow(names.of(key).map(|text| text.len() + 64).sum())?;
+                    let term = |text: &[u8]| Term { text: text.into(), key: Some(Some(key)) };
+                    terms.insert(key, names.of(key).map(term).collect());
+                }
             }
-        }
-        drop(names);
-        self.batched(sink, |out| rows.into_iter().try_for_each(|row| choose(row, variables, &terms, out)))
+            drop(names);
+            let mut rows = rows.by_ref().take(stretch.len());
+            self.batched(sink, |out| rows.try_for_each(|row| choose(row, variables, &terms, out)))
+        })
     }
 
     /// Filters by asking the owners, except about cliques and terms that are already spelled out.
