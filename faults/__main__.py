@@ -11,7 +11,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from . import check, data, history, report
-from .progress import Progress, Stuck
+from .progress import Progress, Unmet
 from .runner import ROOT, run
 from .scenarios import PLANTED, SCENARIOS, SUITE
 from .workload import Workload
@@ -57,7 +57,7 @@ def load(options):
     workload = Workload(options.binary, record, token, options.nodes, options.seed, options.pace)
     endings = {signal.SIGINT, signal.SIGTERM}
     signal.pthread_sigmask(signal.SIG_BLOCK, endings)
-    with suppress(Stuck):
+    with suppress(Unmet):
         progress.save(options.nodes, "schema", data.SCHEMA)
         workload.start()
         signal.sigwait(endings)

@@ -8,7 +8,7 @@ from pathlib import Path
 
 def names():
     text = (Path(__file__).parent.parent / "docs/testing.md").read_text()
-    return re.findall(r"^\| `([a-z-]+)` \|", text.split("## Failpoints")[1].split("\n## ")[0], re.MULTILINE)
+    return re.findall(r"^\|[^|]*`([a-z0-9-]+)` \|", text.split("## Failpoints")[1].split("\n## ")[0], re.MULTILINE)
 
 
 def restart_all(t, failpoints):

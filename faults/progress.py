@@ -11,8 +11,8 @@ from .workload import FORMS
 DEADLINE = 120
 
 
-class Stuck(Exception):
-    pass
+class Unmet(Exception):
+    """Ends a test early. The demand is in the history already."""
 
 
 class Progress:
@@ -30,7 +30,7 @@ class Progress:
                 return result
             if self.history.now() - start > DEADLINE:
                 self.history.add("demand", start=start, what=what, met=False, nodes=list(nodes))
-                raise Stuck(what)
+                raise Unmet(what)
             time.sleep(pause)
 
     def answer(self, what, nodes, request, statuses=(200,)):

@@ -13,7 +13,7 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 
 from . import check, history, report
-from .progress import Stuck
+from .progress import Unmet
 from .scenarios import SCENARIOS
 from .trial import Trial
 
@@ -32,10 +32,11 @@ def play(binary, folder, name, seed):
     trial = Trial(binary, record, seed, scenario.nodes, scenario.false_clocks, pace=max(1, len(scenario.faults) / 8))
 
     def client_broke(failure):
-        trial.require("the test itself", "the clients run", False, error="".join(traceback.format_exception(failure.exc_value)))
+        error = "".join(traceback.format_exception(failure.exc_value))
+        record.add("demand", promise="the test itself", what="the clients run", met=False, error=error)
 
     threading.excepthook = client_broke
-    with suppress(Stuck):
+    with suppress(Unmet):
         trial.begin()
         if scenario.load:
             trial.workload.start()
@@ -43,7 +44,7 @@ def play(binary, folder, name, seed):
             fault(trial)
         trial.conclude()
     trial.workload.stop()
-    with suppress(Stuck):
+    with suppress(Unmet):
         trial.progress.read_records(trial.others())
     trial.cluster.keep_disks()
     found = check.check(record.events, check.by_reference(binary, folder, processes=3))

@@ -59,6 +59,7 @@ SCENARIOS = SUITE | {
 PLANTED = {
     "stale-read": ("partitions", {"rising"}),
     "superseded-publication": ("processes", {"exact"}),
-    "early-acknowledgement": ("disks", {"saved"}),
+    "early-acknowledgement": ("durable", {"saved"}),
+    "resume-without-delta": ("round-30", {"exact"}),
     "omitted-batch": ("calm", {"exact", "saved"}),
 }

@@ -7,7 +7,7 @@ from contextlib import contextmanager, suppress
 
 from . import data
 from .cluster import Cluster
-from .progress import Progress
+from .progress import Progress, Unmet
 from .workload import Workload
 
 
@@ -32,7 +32,11 @@ class Trial:
     def begin(self):
         everyone = self.others()
         self.progress.demand("the cluster is created", everyone, lambda node: self.cluster.command(node, "init", f"--nodes={len(everyone)}"))
-        self.progress.publish(everyone, self.progress.save(everyone, "schema", data.SCHEMA)["body"]["version"])
+        version = self.progress.save(everyone, "schema", data.SCHEMA)["body"]["version"]
+        # As yet this batch is all there is on the disks.
+        copies = [len(paths) for paths in self.cluster.copies().values()]
+        self.require("saved", "an acknowledged batch is on three disks", min(copies, default=0) >= 3, copies=copies)
+        self.progress.publish(everyone, version)
 
     def conclude(self):
         self.workload.stop()
@@ -77,6 +81,8 @@ class Trial:
 
     def require(self, promise, what, holds, **details):
         self.history.add("demand", promise=promise, what=what, met=bool(holds), **details)
+        if not holds:
+            raise Unmet(what)
 
     @contextmanager
     def timing(self, what):
