@@ -30,6 +30,16 @@ Shares follow workers to within one partition. Copies that had to be made, in `t
 In the first three, all of the lost node's work went to nodes that already had its files. Chunks are not moved for balance, so a new
 node holds only chunks that are saved or repaired after it joined.
 
+## What it costs
+One run of a throw-away benchmark on a busy 32-core machine (e719677), with ten segments in each partition:
+
+| nodes, partitions, files | a checkpoint of every partition | a snapshot | publishing | a node's repair plan | placing a rebuild |
+|---|---|---|---|---|---|
+| 50, 800, 23,000 | 11 kB, 0.8 ms | 370 kB | 3 ms | 8 ms | 9 ms |
+| 200, 3,200, 92,000 | 47 kB, 5.5 ms | 1.7 MB | 33 ms | 39 ms | 195 ms |
+
+The repair plan looks at every file, on every node, twice a second. It is what would give way first.
+
 ## The simulation
 `src/simulation` drives the real catalog and plans with futures that a seed interleaves. The coordinator and the engine in it are
 stand-ins, deliberately more reckless than the real ones: they go on after a refusal, and ask to publish early. The real coordinator's

@@ -64,6 +64,9 @@ batch was in the version promised, and each time all nodes were ready with full 
 versions were published under the fault in about 4 s as a rule, and 16 s at worst. (Its first form reported one stall, in which it had
 itself asked for only one run in a minute.)
 
+With every voter's fsync delayed by 3.5 s, four times running, no read took over 10 ms and no election was held. Forty nodes ran the
+benchmark at a load average of up to 158 on 32 cores without one being called down.
+
 ## Nodes that are alive but very slow
 The fault suite stopped one node of five for 500 ms in every 505. It answered heartbeats, and a run of 40 small rounds took 82 s instead
 of under one. Each node now measures how late its own timers fire and says so in its pulse; a stalling leader hands over, and attempts
