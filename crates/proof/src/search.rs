@@ -222,9 +222,11 @@ impl<'a> Search<'a> {
         Ok(())
     }
 
-    fn add_ways(&mut self, conclusion: usize, ways: Vec<Vec<Triple>>) {
+    fn add_ways(&mut self, conclusion: usize, mut ways: Vec<Vec<Triple>>) {
         let known = self.nodes[conclusion].ways.iter().map(|&way| self.ways[way].premises.clone());
         let mut known: HashSet<Vec<usize>> = known.collect();
+        // The newest leaf is followed first, and the order of ids may well lead away from the asserted triples.
+        fastrand::Rng::with_seed(conclusion as u64).shuffle(&mut ways);
         for premises in ways {
             let premises: BTreeSet<usize> = premises.into_iter().map(|premise| self.node(premise)).collect();
             let premises = Vec::from_iter(premises);
