@@ -1,0 +1,31 @@
+# Merging between runs
+
+**The problem.** A night adds several segments to each partition, and every look-up visits them all. Night 100 should cost what
+night 2 does, and merging must not delay a run.
+
+**Where.** Each node merges the partitions that it works on, one at a time at low priority, and copies the result to their backups.
+It begins none during a run, unless runs follow so closely that a stack has reached 32. A merge that a run overtakes is not thrown
+away: it is recorded after publication, which works because a run never merges the segments that it started with. Having each backup
+merge for itself would save the copy; that was only reasoned about, and dropped because two copies of a file must be the same bytes.
+
+**What.** The store's rule merges a segment once the newer ones together are as large. That leaves alone a night's segments, which
+shrink from round to round. Two additions were tried on a model of 1,000 nights of 1.25% each (the test in `run/merge.rs`):
+
+| | bytes rewritten for each byte added | stack |
+|---|---|---|
+| count every segment as at least 1/64 of its partition (8d6f833) | 32 | at most 7 |
+| **also merge the newest segments while they add up to at most 1/64** (fd3a6d3) | 8 | at most 7 |
+
+The first was my wrong guess: a night's tiny segments then weigh an eighth of the partition, and drag large ones into the merge.
+
+**Measured** with the second, on 2 nodes of 2 workers, 5 million triples and nights 0.7 s apart. The closure grew from 114 to
+270 MiB after 100 nights. Wall time on the busy 32-core machine ranged from 0.5 to 4 s with other people's load, and says nothing. Medians:
+
+| nights | CPU of the reasoning processes | written by the run | files on a node |
+|---|---|---|---|
+| 2 to 11 | 0.6 s | 2.8 MiB | 522 |
+| 46 to 55 | 0.6 s | 2.8 MiB | 702 |
+| 91 to 96 | 0.6 s | 2.8 MiB | 508 |
+
+**Not done.** A merge holds its result in memory. After a rebuild the whole closure is merged and copied once more, and a night that
+starts at once reads the unmerged stacks.
