@@ -1,0 +1,39 @@
+# Queries under load: hedging, admission, and first figures
+
+## Decisions
+
+The alternatives here were only reasoned about.
+
+- **A slow copy gets a competitor after 40 ms**, rather than a timeout and then a retry: a paused node looks healthy to
+  the catalog for seconds, and a timeout short enough for the p99 would fail cold reads.
+- **Queries are sorted by what they have cost**, not by estimate: estimates are poor for filters and paths, and a
+  hostile query would be written to fool them. The first rule counted round trips. But a count over a giant class makes
+  few, each of them large, so owners now report their work.
+- **A version is kept by a catalog job only for exports, and for queries past 5 s.** At first every heavy query opened
+  one: two consensus writes each.
+- **Owners are asked for a version and a partition, not for files**, so merging segments needs no care for readers.
+
+## Figures
+
+`tessera query-load` at ac2a594: 20 million generated triples (46 million in the closure), five nodes of four workers
+and the load itself on one 32-core machine, **whose load average from other work was 70 to 90**. 460 connections, 2,000
+queries a second, one run of 15 s each. No errors and no wrong answers in any.
+
+| small queries | p50 ms | p99 ms | p99.9 ms |
+|---|---|---|---|
+| alone | 3.3 | 39.5 | 57.8 |
+| beside 3 heavy clients and an export (208 MiB/s) | 7.3 | 53.1 | 79.8 |
+| the same, while four nights were ingested and published | 8.4 | 51.0 | 103.0 |
+
+The target of 50 ms at rest is missed by 3 ms there. The machine matters more than that: at d554bc1, the second row had a
+p99 of 92 ms, and with a load average near 100 a run had over a second before any fault. A small query cost about 2 ms of
+CPU over all nodes, a third of it in switching threads.
+
+With one heavy client, and a fault in mid-run:
+
+- A node paused: p99 of 125 ms for three seconds, then 20 ms. That is more than one hedge explains; the cause was not found.
+- The catalog's leader killed: no answers for about 2 s, as every query needs a linearizable read; p99 was 16 ms again 4 s
+  after the kill.
+
+Nothing has been measured at 3 billion triples or on separate machines. One export through one node gave about a
+million lines a second.
