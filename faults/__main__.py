@@ -44,7 +44,9 @@ def planted(options):
     """switch on each planted bug, and fail unless it is caught; needs a build with --features planted-bugs"""
     bugs = options.bugs or list(PLANTED)
     outcomes = run_all(options, [(PLANTED[bug][0], options.seed, bug) for bug in bugs])
-    caught = [any(found.promise in PLANTED[bug][1] for found in outcome.violations) for bug, outcome in zip(bugs, outcomes)]
+    caught = [
+        any(found.promise in PLANTED[bug][1] for found in outcome.violations) for bug, outcome in zip(bugs, outcomes)
+    ]
     for bug, is_caught in zip(bugs, caught):
         print("caught" if is_caught else "MISSED", bug)
     return all(caught)

@@ -74,7 +74,9 @@ class Record:
         self._lowest = list(itertools.accumulate(reversed(reads), lambda a, b: min(a, b, key=shown)))[::-1]
 
     def of(self, kind, *statuses):
-        return [event for event in self.events if event["kind"] == kind and (not statuses or event["status"] in statuses)]
+        return [
+            event for event in self.events if event["kind"] == kind and (not statuses or event["status"] in statuses)
+        ]
 
     def floor(self, time):
         """The highest version that any client had seen before `time`, and the events that show it."""
@@ -113,12 +115,18 @@ def uploads_are_idempotent(record):
     for puts in record.puts.values():
         for put in puts:
             status = put["status"]
-            earlier = [p for p in puts if p is not put and p["start"] < put["end"] and not p["flaw"] and p["status"] != 409]
+            earlier = [
+                p for p in puts if p is not put and p["start"] < put["end"] and not p["flaw"] and p["status"] != 409
+            ]
             if put["flaw"] and status in (200, 201):
                 yield f"a {put['flaw']} upload was acknowledged", [put]
             elif status == 400 and not put["flaw"]:
                 yield "a good upload was refused", [put]
-            elif status == 400 and put["flaw"] == "bad" and (put["body"].get("line") != put["lines"] or "column" not in put["body"]):
+            elif (
+                status == 400
+                and put["flaw"] == "bad"
+                and (put["body"].get("line") != put["lines"] or "column" not in put["body"])
+            ):
                 yield "bad input was refused without its position", [put]
             elif status == 409 and all(p["content"] == put["content"] for p in earlier):
                 yield "a conflict with nothing", puts
@@ -136,7 +144,9 @@ def acknowledgements_stand(record):
     for event in record.of("batch"):
         reads[event["batch"]].append(event)
     for batch in sorted(set(record.puts) | set(reads)):
-        told = sorted((e for e in record.puts[batch] + reads[batch] if e["status"] in (200, 201)), key=lambda e: e["end"])
+        told = sorted(
+            (e for e in record.puts[batch] + reads[batch] if e["status"] in (200, 201)), key=lambda e: e["end"]
+        )
         if not told:
             continue
         first, version = told[0], told[0]["body"]["version"]
@@ -232,10 +242,16 @@ def contents_are_exact(record, expected):
             tasks[version] = ([min(choices) for choices in contents], record.versions[version]["rules"], questions)
     for version, digests in zip(tasks, expected(list(tasks.values()))):
         if str(record.versions[version]["triples"]) != digests["canonical"].split("-")[0]:
-            yield f"version {version} counts its triples wrongly: expected {digests['canonical']}", [record.versions[version]]
+            yield (
+                f"version {version} counts its triples wrongly: expected {digests['canonical']}",
+                [record.versions[version]],
+            )
         for event in answers[version]:
             if event.get("digest") != digests[event["question"]]:
-                yield f"version {version} is not the reference's closure: expected {digests[event['question']]}", [event]
+                yield (
+                    f"version {version} is not the reference's closure: expected {digests[event['question']]}",
+                    [event],
+                )
 
 
 def demands_are_met(record):
@@ -262,4 +278,6 @@ def check(events, expected):
         ("on record", records_are_kept(record)),
         ("delayed, never wrong", answers_are_documented(record)),
     ]
-    return [Violation(promise, what, shown_by) for promise, found in checks for what, shown_by in found] + demands_are_met(record)
+    return [
+        Violation(promise, what, shown_by) for promise, found in checks for what, shown_by in found
+    ] + demands_are_met(record)

@@ -35,7 +35,9 @@ class Client:
         return self._request("withdraw", node, "DELETE", f"/batches/{batch}", dict(batch=batch))
 
     def start_run(self, node, rebuild=False):
-        return self._request("start-run", node, "POST", "/runs?rebuild=true" if rebuild else "/runs", dict(rebuild=rebuild))
+        return self._request(
+            "start-run", node, "POST", "/runs?rebuild=true" if rebuild else "/runs", dict(rebuild=rebuild)
+        )
 
     def run(self, node, run):
         return self._request("run", node, "GET", f"/runs/{run}", dict(run=run))
@@ -47,13 +49,26 @@ class Client:
     def export(self, node, pinned, form, meanwhile=None):
         """`meanwhile` is called when the answer has begun, before any of it is read."""
         path = f"/versions/{pinned}/triples?form={form}"
-        return self._request("export", node, "GET", path, dict(pinned=pinned, question=form), lines=lambda text: text, meanwhile=meanwhile)
+        return self._request(
+            "export",
+            node,
+            "GET",
+            path,
+            dict(pinned=pinned, question=form),
+            lines=lambda text: text,
+            meanwhile=meanwhile,
+        )
 
     def query(self, node, name, pinned=None):
         parameters = QUERIES[name].parameters() | ({} if pinned is None else {"version": pinned})
         return self._request(
-            "query", node, "GET", "/sparql?" + urlencode(parameters), dict(pinned=pinned, question=name),
-            headers={"Accept": "application/sparql-results+json"}, lines=lambda text: from_results(json.loads(text)),
+            "query",
+            node,
+            "GET",
+            "/sparql?" + urlencode(parameters),
+            dict(pinned=pinned, question=name),
+            headers={"Accept": "application/sparql-results+json"},
+            lines=lambda text: from_results(json.loads(text)),
         )
 
     def status(self, node):

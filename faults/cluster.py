@@ -1,6 +1,7 @@
 """Real node processes, each with a small disk, a clock and a network namespace of its own.
 
-A node that dies unbidden is started again a second later, as its service manager would, and the history notes it.
+A node that dies unbidden is started again a second later, as its service manager would, and unless it was killed the
+history notes it.
 """
 
 import errno
@@ -51,21 +52,37 @@ class Node:
                 "FAKETIME_DONT_FAKE_MONOTONIC": "1",
             }
         command = [
-            *cluster.network.inside(self.number), cluster.binary, "node", "--data", self.data, "--listen", self.address,
-            "--seeds", cluster.seeds, "--machine", f"machine-{self.number}", "--workers", "2", "--memory", "1GiB",
-            "--secret-file", cluster.secret,
+            *cluster.network.inside(self.number),
+            cluster.binary,
+            "node",
+            "--data",
+            self.data,
+            "--listen",
+            self.address,
+            "--seeds",
+            cluster.seeds,
+            "--machine",
+            f"machine-{self.number}",
+            "--workers",
+            "2",
+            "--memory",
+            "1GiB",
+            "--secret-file",
+            cluster.secret,
         ]
         with self._lock, open(self.log, "a") as log:
             print(f"--- started at {cluster.history.now():.1f} s {failpoints or ''}", file=log, flush=True)
             self.process = subprocess.Popen(command, env=environment, stdout=log, stderr=log, start_new_session=True)
-            threading.Thread(target=self._supervise, args=(self.process, failpoints), daemon=True).start()
+            threading.Thread(target=self._supervise, args=(self.process,), daemon=True).start()
 
-    def _supervise(self, process, failpoints):
+    def _supervise(self, process):
         code = process.wait()
         with self._lock:
             if self.process is not process:
                 return
-            self.cluster.history.add("exit", node=self.address, code=code, failpoints=failpoints)
+            if code != -signal.SIGKILL:
+                last_words = self.log.read_text(errors="replace").splitlines()[-1]
+                self.cluster.history.add("exit", node=self.address, code=code, last_words=last_words)
             self.signal(signal.SIGKILL)
         time.sleep(1)
         with self._lock:
@@ -183,10 +200,19 @@ class Cluster:
 
     def command(self, node, *arguments):
         """Runs a client command against one node, and tells whether it succeeded."""
-        environment = os.environ | {"TESSERA_URL": f"http://{node}", "TESSERA_TOKEN": self.token, "TESSERA_PATIENCE": "60"}
+        environment = os.environ | {
+            "TESSERA_URL": f"http://{node}",
+            "TESSERA_TOKEN": self.token,
+            "TESSERA_PATIENCE": "60",
+        }
         with open(self.history.folder / "commands.log", "a") as log, suppress(subprocess.TimeoutExpired):
             print(f"--- {self.history.now():.1f} s:", *arguments, file=log, flush=True)
-            return subprocess.run([self.binary, *arguments], env=environment, stdout=log, stderr=log, timeout=120).returncode == 0
+            return (
+                subprocess.run(
+                    [self.binary, *arguments], env=environment, stdout=log, stderr=log, timeout=120
+                ).returncode
+                == 0
+            )
 
     def copies(self):
         """The paths of all chunks and segments, by name."""

@@ -29,20 +29,24 @@ def ntriples(triples):
     return "".join(" ".join(map(term, triple.split())) + " .\n" for triple in triples).encode()
 
 
-SCHEMA = ntriples([
-    ":Reached owl:onProperty :next",
-    ":Reached owl:allValuesFrom :Reached",
-    ":Reached rdfs:subClassOf :Step",
-    ":previous owl:inverseOf :next",
-    ":within rdf:type owl:TransitiveProperty",
-    ":key rdf:type owl:InverseFunctionalProperty",
-    ":narrower rdfs:subPropertyOf rdfs:subClassOf",
-])
+SCHEMA = ntriples(
+    [
+        ":Reached owl:onProperty :next",
+        ":Reached owl:allValuesFrom :Reached",
+        ":Reached rdfs:subClassOf :Step",
+        ":previous owl:inverseOf :next",
+        ":within rdf:type owl:TransitiveProperty",
+        ":key rdf:type owl:InverseFunctionalProperty",
+        ":narrower rdfs:subPropertyOf rdfs:subClassOf",
+    ]
+)
 
 
 def chains(name, first, steps, lanes):
     """Links along which `:Reached` travels, one step a round."""
-    return [f":{name}-{lane}-{i} :next :{name}-{lane}-{i + 1}" for lane in range(lanes) for i in range(first, first + steps)]
+    return [
+        f":{name}-{lane}-{i} :next :{name}-{lane}-{i + 1}" for lane in range(lanes) for i in range(first, first + steps)
+    ]
 
 
 def starts(name, lanes):

@@ -40,7 +40,9 @@ class Progress:
         """Returns the acknowledgement; by default that of a new, deep batch."""
         batch = batch or f"probe-{next(self._numbers)}"
         text = data.deep(batch, lanes=1) if text is None else text
-        return self.answer("a batch is taken", nodes, lambda node: self.client.put(node, batch, text, repeat=repeat), (200, 201))
+        return self.answer(
+            "a batch is taken", nodes, lambda node: self.client.put(node, batch, text, repeat=repeat), (200, 201)
+        )
 
     def latest(self, nodes):
         return self.answer("the version is told", nodes, self.client.version)["body"]["version"]
@@ -57,14 +59,18 @@ class Progress:
     def start_run(self, nodes, rebuild):
         """Starts a run of its own, in a cluster with no other clients."""
         self.status("the earlier run ends", nodes, lambda status: status["run"] is None)
-        return self.answer("a run starts", nodes, lambda node: self.client.start_run(node, rebuild), (202,))["body"]["run"]
+        return self.answer("a run starts", nodes, lambda node: self.client.start_run(node, rebuild), (202,))["body"][
+            "run"
+        ]
 
     def report(self, what, nodes, run, holds):
         """The run's report, as soon as it is as wanted or the run is over."""
 
         def attempt(node):
             told = self.client.run(node, run)
-            return told["status"] == 200 and (holds(told["body"]) or told["body"]["state"] != "running") and told["body"]
+            return (
+                told["status"] == 200 and (holds(told["body"]) or told["body"]["state"] != "running") and told["body"]
+            )
 
         return self.demand(what, nodes, attempt, pause=0.01)
 
@@ -83,7 +89,11 @@ class Progress:
         self.export(nodes)
 
     def status(self, what, nodes, holds=lambda status: True):
-        return self.demand(what, nodes, lambda node: (s := self.client.status(node))["status"] == 200 and holds(s["body"]) and s["body"])
+        return self.demand(
+            what,
+            nodes,
+            lambda node: (s := self.client.status(node))["status"] == 200 and holds(s["body"]) and s["body"],
+        )
 
     def healthy(self, nodes):
         """These nodes serve, are all the voters there are, and hold every copy."""
@@ -123,7 +133,14 @@ class Progress:
         """Sends again each batch that was never answered for, which tells the checker what its id stands for."""
         puts = [event for event in list(self.history.events) if event["kind"] == "put" and not event["flaw"]]
         answered = {put["batch"] for put in puts if put["status"] in (200, 201)}
-        for batch, content, lines in sorted({(p["batch"], p["content"], p["lines"]) for p in puts if p["batch"] not in answered}):
+        for batch, content, lines in sorted(
+            {(p["batch"], p["content"], p["lines"]) for p in puts if p["batch"] not in answered}
+        ):
             text = (self.history.folder / "sent" / f"{content}.nt").read_bytes()
             repeat = lines // text.count(b"\n") if text else 1
-            self.answer("a batch is taken", nodes, lambda node: self.client.put(node, batch, text, repeat=repeat), (200, 201, 409))
+            self.answer(
+                "a batch is taken",
+                nodes,
+                lambda node: self.client.put(node, batch, text, repeat=repeat),
+                (200, 201, 409),
+            )

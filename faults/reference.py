@@ -15,7 +15,9 @@ def expected(binary, folder, contents, rules, questions):
     @cache
     def text(graph):
         if graph == "asserted" or not files:
-            return b"".join(dict.fromkeys(line for file in files for line in file.read_bytes().splitlines(keepends=True)))
+            return b"".join(
+                dict.fromkeys(line for file in files for line in file.read_bytes().splitlines(keepends=True))
+            )
         options = [f"--rules={name}" for name in rules] + (["--canonical"] if graph == "canonical" else [])
         return subprocess.run([binary, "reference", *options, *files], check=True, capture_output=True).stdout
 

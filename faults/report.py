@@ -20,7 +20,11 @@ def violations(found):
 
 def figures(events):
     def listed(counts):
-        return f"{sum(counts.values())} (" + ", ".join(f"{name} {count}" for name, count in sorted(counts.items())) + ")"
+        if not counts:
+            return "0"
+        return (
+            f"{sum(counts.values())} (" + ", ".join(f"{name} {count}" for name, count in sorted(counts.items())) + ")"
+        )
 
     requests = [event for event in events if event["kind"] in STATUSES]
     outcomes = Counter("unanswered" if event["status"] is None else str(event["status"]) for event in requests)
@@ -29,14 +33,16 @@ def figures(events):
         "operations: " + listed(Counter(event["kind"] for event in requests)),
         "answers: " + listed(outcomes),
         f"compared with the reference: {sum('digest' in event for event in requests)}",
-        f"nodes that ended by themselves: {sum(event['kind'] == 'exit' and not event['failpoints'] for event in events)}",
+        "nodes that ended unkilled: " + listed(Counter(e["last_words"] for e in events if e["kind"] == "exit")),
     ]
     timings = defaultdict(list)
     for event in events:
         if event["kind"] == "timing":
             timings[event["what"]].append(event["end"] - event["start"])
     for what, seconds in sorted(timings.items()):
-        lines.append(f"time to {what}: median {statistics.median(seconds):.1f} s, most {max(seconds):.1f} s, of {len(seconds)}")
+        lines.append(
+            f"time to {what}: median {statistics.median(seconds):.1f} s, most {max(seconds):.1f} s, of {len(seconds)}"
+        )
     return "\n".join(lines + [f"longest waits: {', '.join(longest_waits(events))}"])
 
 

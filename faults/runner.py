@@ -57,9 +57,24 @@ def run(binary, out, name, seed, bug=None):
     shutil.rmtree(folder, ignore_errors=True)
     user = [] if os.geteuid() == 0 else ["--map-root-user"]
     command = [
-        "setpriv", "--pdeathsig", "KILL", "unshare", *user, "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc",
-        sys.executable, "-c", "from faults.runner import *; play(sys.argv[1], Path(sys.argv[2]), sys.argv[3], int(sys.argv[4]))",
-        binary, folder, name, str(seed),
+        "setpriv",
+        "--pdeathsig",
+        "KILL",
+        "unshare",
+        *user,
+        "--net",
+        "--mount",
+        "--pid",
+        "--fork",
+        "--kill-child",
+        "--mount-proc",
+        sys.executable,
+        "-c",
+        "from faults.runner import *; play(sys.argv[1], Path(sys.argv[2]), sys.argv[3], int(sys.argv[4]))",
+        binary,
+        folder,
+        name,
+        str(seed),
     ]
     began = time.monotonic()
     if subprocess.run(command, cwd=ROOT, env=os.environ | ({"TESSERA_PLANTED_BUG": bug} if bug else {})).returncode:

@@ -31,7 +31,11 @@ class Trial:
 
     def begin(self):
         everyone = self.others()
-        self.progress.demand("the cluster is created", everyone, lambda node: self.cluster.command(node, "init", f"--nodes={len(everyone)}"))
+        self.progress.demand(
+            "the cluster is created",
+            everyone,
+            lambda node: self.cluster.command(node, "init", f"--nodes={len(everyone)}"),
+        )
         version = self.progress.save(everyone, "schema", data.SCHEMA)["body"]["version"]
         # As yet this batch is all there is on the disks.
         copies = [len(paths) for paths in self.cluster.copies().values()]
@@ -42,7 +46,12 @@ class Trial:
         self.workload.stop()
         self.progress.conclude(self.others())
         # The disks themselves, not what the cluster says of them.
-        self.progress.demand("no file is left with one copy", [None], lambda _: min(map(len, self.cluster.copies().values())) > 1, pause=0.5)
+        self.progress.demand(
+            "no file is left with one copy",
+            [None],
+            lambda _: min(map(len, self.cluster.copies().values())) > 1,
+            pause=0.5,
+        )
 
     def repaired(self, spoiled):
         """Waits until no spoiled file (a path, with its bytes) is left as it was."""
@@ -52,7 +61,9 @@ class Trial:
                 return path.read_bytes() == spoiled[path]
 
         with self.timing("find spoiled files"):
-            self.progress.demand("spoiled files are found", [None], lambda _: not any(map(unchanged, spoiled)), pause=0.5)
+            self.progress.demand(
+                "spoiled files are found", [None], lambda _: not any(map(unchanged, spoiled)), pause=0.5
+            )
 
     def others(self, *victims):
         return addresses(node for node in self.nodes if node not in victims)

@@ -5,10 +5,18 @@ import signal
 import threading
 from pathlib import Path
 
+# This one fires again in each attempt, so no run could end if all nodes were armed with it.
+IN_EVERY_ATTEMPT = "worker-after-round"
+
 
 def names():
-    text = (Path(__file__).parent.parent / "docs/testing.md").read_text()
-    return re.findall(r"^\|[^|]*`([a-z0-9-]+)` \|", text.split("## Failpoints")[1].split("\n## ")[0], re.MULTILINE)
+    text = (Path(__file__).parents[2] / "docs/testing.md").read_text()
+    table = text.split("## Failpoints")[1].split("\n## ")[0]
+    return [name for name in re.findall(r"^\|[^|]*`([a-z0-9-]+)` \|", table, re.MULTILINE) if name != IN_EVERY_ATTEMPT]
+
+
+def has_struck(node, name, since):
+    return f"failpoint {name}".encode() in node.log.read_bytes()[since:]
 
 
 def restart_all(t, failpoints):
@@ -31,7 +39,7 @@ def fault_at(name, action):
         restart_all(t, armed)
 
         def first_struck(turn):
-            struck = [node for node in t.nodes if f"failpoint {name}".encode() in node.log.read_bytes()[marks[node] :]]
+            struck = [node for node in t.nodes if has_struck(node, name, marks[node])]
             # Some moments come only when a single node returns.
             if not struck and turn == "restart one":
                 returning.kill()
@@ -57,5 +65,22 @@ def fault_at(name, action):
         finally:
             over.set()
         restart_all(t, None)
+
+    return fault
+
+
+def in_every_attempt(action):
+    """One node is well, but its reasoning process crashes or hangs each time. Runs must go on without it."""
+
+    def fault(t):
+        victim = t.victim()
+        mark = victim.log.stat().st_size
+        victim.kill()
+        victim.start(f"{IN_EVERY_ATTEMPT}={action}@{t.rng.randint(1, 8)}")
+        t.progress.demand("the failpoint is reached", [victim], lambda node: has_struck(node, IN_EVERY_ATTEMPT, mark))
+        t.strike(f"{action} of every attempt on one node", victim)
+        t.carry_on()
+        victim.kill()
+        victim.start()
 
     return fault

@@ -2,8 +2,8 @@
 
 import time
 
-from . import data
-from .faults import expect_refusal
+from .. import data
+from .disks import expect_refusal
 
 
 def crash_in_round_30(rebuild, returns):
@@ -26,7 +26,9 @@ def crash_in_round_30(rebuild, returns):
         t.require("the test itself", "the crash fell within the run", len(after["attempts"]) > attempts, report=after)
         for ended, resumed in zip(after["attempts"][attempts - 1 :], after["attempts"][attempts:]):
             redone = max(before["round"], ended["last_round"]) - resumed["from_round"] + 1
-            t.require("progress", "a crash redoes at most three rounds", redone <= 3, before=before["round"], report=after)
+            t.require(
+                "progress", "a crash redoes at most three rounds", redone <= 3, before=before["round"], report=after
+            )
         t.require("saved", "the run publishes its version", after["version"] == version, report=after)
         t.progress.export(others)
         if not returns:
@@ -43,7 +45,9 @@ def lose_disk_after_publication(t):
     t.strike("disk lost after publication", victim)
     victim.kill()
     victim.wipe()
-    t.progress.answer("a version survives one machine", t.others(victim), lambda node: t.client.export(node, version, "expanded"))
+    t.progress.answer(
+        "a version survives one machine", t.others(victim), lambda node: t.client.export(node, version, "expanded")
+    )
     victim.start()
 
 

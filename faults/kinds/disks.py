@@ -1,0 +1,156 @@
+"""Disks that are empty, old, full or corrupt."""
+
+import os
+import time
+from contextlib import suppress
+
+from .. import data
+from ..trial import numbers
+
+
+def empty_disk(t):
+    victim = t.victim()
+    t.strike("empty disk", victim)
+    victim.kill()
+    victim.wipe()
+    t.linger(2)
+    victim.start()
+    t.carry_on()
+
+
+def old_disk(t):
+    victim = t.victim()
+    roll_back = victim.back_up()
+    t.carry_on()
+    t.ranked()
+    t.strike("old disk", victim)
+    victim.kill()
+    roll_back()
+    victim.start()
+    t.carry_on()
+
+
+def forgetful_voter(t):
+    """A bare majority publishes; one of it loses its memory, and is left with the voters that never knew.
+
+    Together they are a majority too, and would lose a version if the forgetful one were counted.
+    """
+    ranked = t.ranked()
+    half = min(5, len(ranked)) // 2
+    knowing, victim, ignorant = ranked[:half], ranked[half], ranked[half + 1 : 2 * half + 1]
+    forget = t.rng.choice([victim.back_up, lambda: victim.wipe])()
+    t.strike("forgetful voter", victim)
+    t.network.cut(numbers(ignorant), numbers(node for node in ranked if node not in ignorant))
+    t.progress.publish(t.others(*ignorant), t.progress.latest(t.others(*ignorant)) + 2)
+    victim.kill()
+    forget()
+    with t.paused(*knowing):
+        t.network.heal()
+        t.network.cut(numbers(knowing), numbers(node for node in ranked if node not in knowing))
+    victim.start()
+    time.sleep(10)
+    t.network.heal()
+    t.carry_on()
+
+
+def full_disk(t):
+    """Full to the last byte, or only into the reserve."""
+    victim = t.victim()
+    leaving = t.rng.choice([0, 8 << 20])
+    t.strike("full disk", victim, leaving=leaving)
+    victim.fill_disk(leaving)
+    t.carry_on(victim)
+    victim.make_room()
+
+
+def room_on_two_disks(t):
+    """Too few for three copies, so nothing may be acknowledged."""
+    ranked = t.ranked()
+    roomy = t.rng.sample(ranked, 2)
+    full = [node for node in ranked if node not in roomy]
+    t.strike("full disks", *full)
+    for node in full:
+        node.fill_disk(8 << 20)
+    time.sleep(3)
+    for node in roomy:
+        expect_refusal(t, node)
+    for node in full:
+        node.make_room()
+    t.carry_on()
+
+
+def expect_refusal(t, node):
+    batch = f"refused-{len(t.history.events)}"
+    answer = t.client.put(node.address, batch, data.deep(batch, lanes=1))
+    t.require("saved", "a batch is acknowledged only with three copies", answer["status"] in (None, 503), answer=answer)
+
+
+def spoil(rng, path, truncate):
+    """Returns {path: its bytes now}, or nothing if the node has collected the file since it was listed."""
+    where, bit = rng.random(), 1 << rng.randrange(8)
+    with suppress(FileNotFoundError, IndexError), open(path, "r+b") as file:
+        offset = int(where * os.fstat(file.fileno()).st_size)
+        if truncate:
+            file.truncate(offset)
+        else:
+            os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ bit]), offset)
+        return {path: file.read()}
+    return {}
+
+
+def spoil_files(t, truncate):
+    victim = t.victim()
+    t.strike("truncated files" if truncate else "flipped bits", victim)
+    spoiled, rng = {}, t.side_rng()
+    for path in victim.files():
+        if rng.random() < 0.3:
+            spoiled |= spoil(rng, path, truncate)
+    if t.rng.random() < 0.5:
+        # Nothing is cached after a restart.
+        victim.kill()
+        victim.start()
+    t.repaired(spoiled)
+    t.carry_on()
+
+
+def flipped_bits(t):
+    spoil_files(t, truncate=False)
+
+
+def truncated_files(t):
+    spoil_files(t, truncate=True)
+
+
+def spoiled_catalog(t):
+    victim = t.victim()
+    t.strike("spoiled catalog file", victim)
+    victim.kill()
+    rng = t.side_rng()
+    spoil(rng, rng.choice(sorted((victim.data / "catalog").iterdir())), truncate=rng.random() < 0.5)
+    victim.start()
+    t.carry_on()
+
+
+def both_copies_spoiled(t):
+    """A file with two copies is a segment: a batch's chunks have three."""
+    t.ranked()
+    t.strike("both copies of segments spoiled")
+    spoiled, rng = {}, t.side_rng()
+    for paths in t.cluster.copies().values():
+        if len(paths) == 2:
+            for path in paths:
+                spoiled |= spoil(rng, path, truncate=False)
+    t.repaired(spoiled)
+    t.carry_on()
+
+
+def two_disks_lost(t):
+    """Both copies of some segments go, but one copy of every batch and a majority of the voters stay."""
+    victims = t.rng.sample(t.ranked(), 2)
+    t.strike("two disks lost", *victims)
+    for victim in victims:
+        victim.kill()
+    for victim in victims:
+        victim.wipe()
+        victim.start()
+    t.carry_on()

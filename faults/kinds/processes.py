@@ -1,0 +1,123 @@
+"""Nodes that die, pause, crawl or lose track of time."""
+
+import os
+import signal
+import time
+from contextlib import suppress
+
+STUTTER = 0.5
+
+
+def kill(t):
+    victim = t.victim()
+    t.strike("kill", victim)
+    with t.timing("do the whole job after a kill"):
+        victim.kill()
+        t.notice(victim)
+        t.carry_on(victim)
+    victim.start()
+
+
+def pause(t):
+    victim = t.victim()
+    t.strike("pause", victim)
+    victim.signal(signal.SIGSTOP)
+    t.notice(victim)
+    t.carry_on(victim)
+    t.linger(4)
+    victim.signal(signal.SIGCONT)
+
+
+def long_pause(t):
+    """So long that the cluster gives the node up and makes its copies anew."""
+    victim = t.victim()
+    t.strike("long pause", victim)
+    victim.signal(signal.SIGSTOP)
+    t.progress.healthy(t.others(victim))
+    t.carry_on(victim)
+    victim.signal(signal.SIGCONT)
+    t.progress.whole_job([victim.address])
+
+
+def kill_part(t):
+    """What the kernel does when memory runs out: one process dies, be it the node or its attempt, and the other lives on."""
+    victim = t.victim()
+    t.progress.demand("the node is in a run", [victim], lambda node: node.children(), pause=0.005)
+    t.strike("kill of one process", victim)
+    for pid in t.rng.choice([victim.children(), [victim.process.pid]]):
+        with suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
+    t.carry_on()
+
+
+def storm(t):
+    """Kills and short pauses on top of each other, so that they land in recovery itself."""
+    t.ranked()
+    for _ in range(8):
+        victim = t.rng.choice(t.nodes)
+        if t.rng.random() < 0.6:
+            t.strike("kill", victim)
+            victim.kill()
+            t.linger(1)
+            victim.start()
+        else:
+            t.strike("pause", victim)
+            victim.signal(signal.SIGSTOP)
+            t.linger(3)
+            victim.signal(signal.SIGCONT)
+        t.linger(1.5)
+
+
+def slow_node(t):
+    """Runs for a hundredth of the time, but often enough to answer a heartbeat."""
+    victim = t.victim()
+    t.strike("slow node", victim)
+    with victim.crawling(STUTTER):
+        with t.timing("do the whole job beside a slow node"):
+            t.carry_on(victim)
+        # The first job gave the cluster time to notice. The next has forty rounds, and must not wait out a stutter in each.
+        start = t.history.now()
+        t.carry_on(victim)
+        seconds = t.history.now() - start
+        t.require("progress", "a very slow node is worked around", seconds < 40 * STUTTER, seconds=seconds)
+
+
+def clock_jump(t):
+    victims = t.ranked()[: t.rng.randint(1, 3)]
+    t.strike("clock jump", *victims)
+    for victim in victims:
+        victim.set_clock(t.rng.choice([-1, 1]) * t.rng.choice([30, 3600, 40 * 86400]))
+    time.sleep(2)
+    t.carry_on()
+    for victim in victims:
+        victim.set_clock(0)
+
+
+def stop_all(t, missing=0, old=0):
+    """Every node dies at once. Perhaps one voter stays away, and another comes back with an old disk."""
+    voters = t.rng.sample(t.ranked()[:5], missing + old)
+    away, roll_backs = voters[:missing], [node.back_up() for node in voters[missing:]]
+    t.carry_on()
+    t.ranked()
+    t.strike("whole cluster" + ", one missing" * missing + ", one old disk" * old, *voters)
+    for node in t.nodes:
+        node.signal(signal.SIGSTOP)
+    for node in t.nodes:
+        node.kill()
+    for roll_back in roll_backs:
+        roll_back()
+    for node in t.rng.sample(t.nodes, len(t.nodes)):
+        if node not in away:
+            node.start()
+            t.linger(0.5)
+    t.carry_on(*away)
+    for node in away:
+        node.start()
+
+
+def stop_all_one_missing(t):
+    stop_all(t, missing=1)
+
+
+def stop_all_one_old(t):
+    stop_all(t, old=1)
