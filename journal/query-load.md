@@ -35,5 +35,8 @@ With one heavy client, and a fault in mid-run:
 - The catalog's leader killed: no answers for about 2 s, as every query needs a linearizable read; p99 was 16 ms again 4 s
   after the kill.
 
-Nothing has been measured at 3 billion triples or on separate machines. One export through one node gave about a
-million lines a second.
+One export through one node gave about a million lines a second.
+
+On 50 machines with 3 billion triples, a first run had a p50 of 13 ms but a p99 of 300 to 400 ms, nearly all from its first
+two seconds; afterwards p99 was about 50 ms. Connections were being made and segments opened. So nodes now open a version's
+segments when it is published, and the load connects before its clock starts. The effect has not been measured.

@@ -86,6 +86,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let connections = (0..args.connections as usize).map(connect).collect::<Result<Vec<_>, _>>()?;
     let graph = Graph::new(args.triples, args.seed);
     let heavy_queries = heavy_queries(&graph, args.nights);
+    // Connecting is not part of the load.
+    for connection in &connections {
+        connection.version(None)?;
+    }
     let start = Instant::now() + Duration::from_millis(200);
     let load = &Load { args: &args, graph, start, over: false.into(), samples: Mutex::default() };
 

@@ -38,6 +38,7 @@ pub(super) struct Segments(RwLock<HashMap<FileId, Arc<Segment>>>);
 pub(super) fn start(node: &Arc<Node>) {
     let owner = node.clone();
     node.network.handle(move |ask| answer(owner.clone(), ask));
+    node.spawn("opening segments", open_published(node.clone()));
     node.spawn("closing segments", close_unused(node.clone()));
 }
 
@@ -68,14 +69,7 @@ fn answer_one(
     (index, request): &(usize, Request),
 ) -> Result<Reply, FileError> {
     let (files, Segments(open)) = (&catalog.closures[&version].partitions[*index], &node.reads.segments);
-    let segment = |id: &FileId| {
-        if let Some(segment) = open.read().get(id) {
-            return Ok(segment.clone());
-        }
-        let segment = Arc::new(node.files.store.open_segment(*id)?);
-        open.write().insert(*id, segment.clone());
-        Ok(segment)
-    };
+    let segment = |&id: &FileId| open_segment(node, id);
     let partition =
         Partition { index: *index, segments: files.iter().map(segment).collect::<Result<_, FileError>>()? };
     tessera_query::answer(layout, &partition, request).map_err(|error| {
@@ -87,6 +81,38 @@ fn answer_one(
         let failed = files.iter().find(|id| path.ends_with(id.to_string()));
         failed.and_then(|&id| node.files.store.verify(id).err()).unwrap_or(FileError::Io(error.to_string()))
     })
+}
+
+fn open_segment(node: &Node, id: FileId) -> Result<Arc<Segment>, FileError> {
+    let Segments(open) = &node.reads.segments;
+    if let Some(segment) = open.read().get(&id) {
+        return Ok(segment.clone());
+    }
+    let segment = Arc::new(node.files.store.open_segment(id)?);
+    open.write().insert(id, segment.clone());
+    Ok(segment)
+}
+
+/// Opens this node's segments of the latest version as they appear, so that no query has to wait for that.
+async fn open_published(node: Arc<Node>) {
+    let (mut changes, mut opened) = (node.consensus.watch(), None);
+    loop {
+        let me = node.consensus.ready().await.node;
+        let catalog = changes.borrow_and_update().clone();
+        let latest = catalog.closures.values().next_back().cloned();
+        if latest.as_ref().map(Arc::as_ptr) != opened.as_ref().map(Arc::as_ptr) {
+            let is_held = |id: &FileId| catalog.files.get(id).is_some_and(|file| file.holders.contains(&me));
+            let files = latest.iter().flat_map(|closure| closure.partitions.iter().flatten());
+            let (held, node): (Vec<FileId>, _) = (files.copied().filter(is_held).collect(), node.clone());
+            // One that fails now fails again for the first reader, who turns to another copy.
+            let open_all = move || held.into_iter().for_each(|id| drop(open_segment(&node, id)));
+            drop(tokio::task::spawn_blocking(open_all).await);
+            opened = latest;
+        }
+        if changes.changed().await.is_err() {
+            return;
+        }
+    }
 }
 
 /// Lets go of the segments and versions that the catalog has dropped, so that their space is freed.
