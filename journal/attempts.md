@@ -49,6 +49,9 @@ matter, checkpoint every other round while rounds are short.
   attempt's members (69f497c).
 - The transport tells of a broken link by a panic in a thread of its own, which need not wake the workers. Any panic in the child
   now ends the attempt (9d7f678). This was found by reading; no test hung.
+- An attempt used to balance the partitions over its nodes. On 50 machines with 3 billion triples, the night after a node came back
+  spent 8.3 s starting, about as long as a whole night, while that node fetched its share. An attempt now stays with the nodes that
+  hold a partition, and partitions move between runs.
 - I expected workers' busy time and the time to save to reveal any slow machine. They reveal a slow disk, but not a process that is
   frozen 99% of the time in a tiny run, which is nearly always frozen while it waits. The fault suite found that: 82 s for a
   0.3 s run. Nodes now measure their own stalls too (e719677).

@@ -22,8 +22,10 @@ fn cluster(machines: usize, nodes_each: usize, workers: &[u32]) -> Catalog {
     catalog
 }
 
+/// Starts an attempt on the balanced placement, and checks that it is.
 fn attempt(catalog: &mut Catalog, nodes: &BTreeSet<NodeId>) -> Placement {
-    catalog.apply(&plan::next_attempt(catalog, nodes, 0).unwrap()).unwrap();
+    let placement = plan::place(catalog, catalog.run.as_ref().unwrap().closure.as_deref(), nodes).unwrap();
+    catalog.apply(&Command::StartAttempt { term: 0, run: 1, placement, afresh: false, at_ms: 0 }).unwrap();
     let placement = current(catalog);
     let total: u32 = nodes.iter().map(|node| catalog.nodes[node].profile.workers).sum();
     for node in nodes {
@@ -85,6 +87,29 @@ fn a_new_node_takes_little_more_than_its_share() {
         let (copied, _) = movement(&before, &after);
         println!("{machines} x {nodes_each}: {held} copies taken, {copied} made");
         assert!(copied <= held + held / 2 + 1, "{machines} x {nodes_each}");
+    }
+}
+
+#[test]
+fn an_attempt_waits_for_no_partition_to_move() {
+    for ((machines, nodes_each, workers), lose_one) in
+        SHAPES.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut catalog = cluster(machines, nodes_each, workers);
+        let (before, mut nodes) = (current(&catalog), catalog.usable_nodes());
+        let lost = lose_one.then(|| nodes.pop_first().unwrap());
+        catalog.apply(&plan::next_attempt(&catalog, &nodes, 0).unwrap()).unwrap();
+        let after = current(&catalog);
+        let held = before.homes.iter().filter(|homes| lost.is_some_and(|it| homes.contains(&it))).count();
+        assert_eq!(movement(&before, &after), (held, 0), "{machines} x {nodes_each}");
+        let holders = &before.nodes() & &nodes;
+        let workers = |node: &NodeId| catalog.nodes[node].profile.workers as usize;
+        let total: usize = holders.iter().map(workers).sum();
+        for node in &holders {
+            let due = (after.homes.len() * workers(node)).div_ceil(total);
+            let given = after.homes.iter().filter(|homes| homes[0] == *node).count();
+            assert!(given <= due + due / 4, "{machines} x {nodes_each}: {given} partitions, not {due}");
+        }
     }
 }
 

@@ -23,9 +23,37 @@ pub fn partition_count(catalog: &Catalog, nodes: &BTreeSet<NodeId>) -> usize {
 pub fn next_attempt(catalog: &Catalog, nodes: &BTreeSet<NodeId>, at_ms: u64) -> Option<Command> {
     let run = catalog.run.as_ref()?;
     let closure = run.closure.as_deref().filter(|closure| !catalog.is_unreachable(closure));
-    let placement = place(catalog, closure, nodes)?;
+    let mut placement = place(catalog, closure, nodes)?;
+    if let Some(closure) = closure {
+        stay_with_the_files(catalog, closure, nodes, &mut placement);
+    }
     let afresh = closure.is_none();
     Some(Command::StartAttempt { term: catalog.term, run: run.id, placement, afresh, at_ms })
+}
+
+/// Moving a partition takes longer than a night's work on it. So an attempt uses the nodes that hold a
+/// partition whole before any that would have to fetch it, and leaves balance to [`rebalance`].
+fn stay_with_the_files(
+    catalog: &Catalog,
+    closure: &Closure,
+    nodes: &BTreeSet<NodeId>,
+    placement: &mut Placement,
+) {
+    let mut shares = Shares::new(catalog, nodes, placement.homes.len());
+    placement.homes.iter().for_each(|homes| shares.add(homes[0], 1.0));
+    for (homes, partition) in placement.homes.iter_mut().zip(0..) {
+        let mut holders = catalog.servers(closure, partition);
+        holders.retain(|node| nodes.contains(node));
+        shares.add(homes[0], -1.0);
+        holders.sort_by_key(|node| (*node != homes[0], shares.load(*node)));
+        if let Some(backups) = holders.get_mut(1..) {
+            backups.sort_by_key(|node| homes.iter().position(|home| home == node).unwrap_or(usize::MAX));
+        }
+        let mut machines = BTreeSet::new();
+        let apart = holders.iter().chain(&*homes).filter(|node| machines.insert(catalog.machine(**node)));
+        *homes = apart.take(homes.len()).copied().collect();
+        shares.add(homes[0], 1.0);
+    }
 }
 
 /// A command that gives a layout better homes after nodes have joined, gone or begun to drain.

@@ -47,7 +47,10 @@ pub fn repair(catalog: &Catalog, node: NodeId) -> Repair {
         }
     }
     plan.release.retain(|id| !unsettled.contains(&catalog.files[id].content));
-    plan.fetch.sort_by_cached_key(|id| catalog.machines_up(catalog.files[id].holders.iter().copied()));
+    plan.fetch.sort_by_cached_key(|id| {
+        let file = &catalog.files[id];
+        (catalog.machines_up(file.holders.iter().copied()), file.content)
+    });
     plan
 }
 
