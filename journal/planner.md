@@ -30,5 +30,4 @@ at 200 workers an empty round costs 80 ms. Over a whole rebuild there are 1.2 du
 rounds that no ordering removes.
 
 ## How it was checked
-Engine and reference agreed at the first run on all the real data, and then on 3,000 random cases with every threshold set tiny. That
-surprised us enough to confirm that the suite fails when a rule is removed.
+Engine and reference agreed at the first run on all the real data, and then on 3,000 random cases with every threshold set tiny.
