@@ -96,7 +96,7 @@ impl Default for Tuning {
             compress_terms: true,
             wave_bytes: 16 << 20,
             hub_entries_min: 256,
-            gathered_links_max: 100_000,
+            gathered_links_max: 500_000,
             merge_fan_in: 6,
         }
     }

@@ -7,30 +7,24 @@
 //! Timely has no back-pressure, so parcels leave in *waves*, each with its own timestamp, and a worker waits
 //! when it is [`WAVES_AHEAD_MAX`] ahead of the slowest.
 
+mod dataflow;
 mod inbox;
 mod outbox;
 mod parcel;
 mod tally;
 
 use std::{
-    cell::{Cell, RefCell},
     mem, panic,
-    rc::Rc,
     sync::atomic::{AtomicBool, Ordering},
     time::{Duration, Instant},
 };
 
-use serde::{Deserialize, Serialize};
 use tessera_faults::planted;
-use timely::dataflow::{
-    InputHandleVec,
-    channels::pact::Exchange,
-    operators::{Input, Operator},
-};
 
 use self::{
+    dataflow::{Dataflow, Envelope},
     inbox::Storeroom,
-    tally::{Closing, Tally},
+    tally::Tally,
 };
 pub(crate) use self::{
     inbox::{Delivery, Inbox},
@@ -49,17 +43,6 @@ const ABANDON_CHECK: Duration = Duration::from_millis(50);
 /// What a worker unwinds with when another of its process has failed.
 pub(crate) struct Abandoned;
 
-/// One worker's share of a wave.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Envelope {
-    from: usize,
-    to: usize,
-    time: u64,
-    parcels: Vec<Parcel>,
-    /// Present on the last envelope of an exchange.
-    closing: Option<Closing>,
-}
-
 /// What the mesh has cost since this was last taken.
 #[derive(Debug, Default)]
 pub(crate) struct Traffic {
@@ -72,11 +55,7 @@ pub(crate) struct Traffic {
 pub(crate) struct Mesh<'a> {
     job: &'a Job,
     abandoned: &'a AtomicBool,
-    timely: timely::worker::Worker,
-    input: InputHandleVec<u64, Envelope>,
-    arrived: Rc<RefCell<Vec<Envelope>>>,
-    /// Nothing with an earlier timestamp can still arrive.
-    frontier: Rc<Cell<u64>>,
+    dataflow: Dataflow,
     /// The latest timestamp seen in this exchange, which a worker that sends little catches up with.
     latest: u64,
     exchange: u64,
@@ -90,25 +69,12 @@ pub(crate) struct Mesh<'a> {
 }
 
 impl<'a> Mesh<'a> {
-    pub fn new(mut timely: timely::worker::Worker, job: &'a Job, abandoned: &'a AtomicBool) -> Self {
-        let (arrived, frontier) = (Rc::new(RefCell::new(Vec::new())), Rc::new(Cell::new(0)));
-        let mut input = InputHandleVec::new();
-        timely.dataflow(|scope| {
-            let (arrived, frontier) = (arrived.clone(), frontier.clone());
-            let to_recipient = Exchange::new(|envelope: &Envelope| envelope.to as u64);
-            scope.input_from(&mut input).sink(to_recipient, "mesh", move |(input, upstream)| {
-                input.for_each(|_, envelopes| arrived.borrow_mut().append(envelopes));
-                frontier.set(upstream.frontier().first().copied().unwrap_or(u64::MAX));
-            });
-        });
+    pub fn new(timely: timely::worker::Worker, job: &'a Job, abandoned: &'a AtomicBool) -> Self {
         let workers = timely.peers();
         Self {
             job,
             abandoned,
-            timely,
-            input,
-            arrived,
-            frontier,
+            dataflow: Dataflow::new(timely),
             latest: 0,
             exchange: 0,
             wave: vec![Vec::new(); workers],
@@ -121,7 +87,7 @@ impl<'a> Mesh<'a> {
 
     /// This worker's number among all.
     pub fn index(&self) -> usize {
-        self.timely.index()
+        self.dataflow.worker.index()
     }
 
     /// Sends `body` to whoever is at `address`. May wait for slower workers.
@@ -146,18 +112,19 @@ impl<'a> Mesh<'a> {
         self.wave[to].push(parcel);
         if self.wave_bytes >= self.job.budget().wave_bytes {
             self.ship(None);
-            let next = self.latest.max(self.input.time() + 1);
-            assert_eq!(next >> WAVE_BITS, self.exchange, "too many waves in one exchange");
-            self.input.advance_to(next);
+            let next = self.latest.max(self.dataflow.input.time() + 1);
+            assert_eq!((next + 1) >> WAVE_BITS, self.exchange, "too many waves in one exchange");
+            self.dataflow.input.advance_to(next);
             self.wait_for(next.saturating_sub(WAVES_AHEAD_MAX));
         }
     }
 
     /// Ends this exchange. Returns all that was sent here in it, and the sum of all workers' votes.
     pub fn meet(&mut self, votes: Votes) -> (Inbox, Votes) {
-        self.ship(Some(votes));
         let next = (self.exchange + 1) << WAVE_BITS;
-        self.input.advance_to(next);
+        self.dataflow.input.advance_to(next - 1);
+        self.ship(Some(votes));
+        self.dataflow.input.advance_to(next);
         self.wait_for(next);
 
         self.exchange += 1;
@@ -169,19 +136,19 @@ impl<'a> Mesh<'a> {
 
     /// Leaves the dataflow, once every worker does.
     pub fn finish(self) {
-        let Self { mut timely, input, abandoned, .. } = self;
+        let Self { dataflow: Dataflow { mut worker, input, .. }, abandoned, .. } = self;
         input.close();
-        while timely.has_dataflows() && !abandoned.load(Ordering::Relaxed) {
-            timely.step_or_park(Some(ABANDON_CHECK));
+        while worker.has_dataflows() && !abandoned.load(Ordering::Relaxed) {
+            worker.step_or_park(Some(ABANDON_CHECK));
         }
     }
 
     fn ship(&mut self, votes: Option<Votes>) {
-        let (from, time) = (self.index(), *self.input.time());
+        let (from, time) = (self.index(), *self.dataflow.input.time());
         for (to, parcels) in self.wave.iter_mut().map(mem::take).enumerate() {
             let closing = self.open[0].1.count_sent(to, &parcels, votes);
             if closing.is_some() || !parcels.is_empty() {
-                self.input.send(Envelope { from, to, time, parcels, closing });
+                self.dataflow.input.send(Envelope { from, to, time, parcels, closing });
             }
         }
         self.wave_bytes = 0;
@@ -192,13 +159,13 @@ impl<'a> Mesh<'a> {
         let mut patience = Duration::ZERO;
         loop {
             let started = Instant::now();
-            self.timely.step_or_park(Some(patience));
+            let arrived = self.dataflow.step(patience);
             self.traffic.waited += started.elapsed();
-            self.arrived.take().into_iter().for_each(|envelope| self.receive(envelope));
+            arrived.into_iter().for_each(|envelope| self.receive(envelope));
             if self.abandoned.load(Ordering::Relaxed) {
                 panic::resume_unwind(Box::new(Abandoned));
             }
-            if self.frontier.get() >= time {
+            if self.dataflow.has_passed(time) {
                 return;
             }
             patience = ABANDON_CHECK;
@@ -208,7 +175,7 @@ impl<'a> Mesh<'a> {
     fn receive(&mut self, Envelope { from, time, mut parcels, closing, .. }: Envelope) {
         let ahead =
             (time >> WAVE_BITS).checked_sub(self.exchange).expect("nothing arrives behind the frontier");
-        if ahead == 0 {
+        if ahead == 0 && closing.is_none() {
             self.latest = self.latest.max(time);
         }
         let (inbox, tally) = &mut self.open[ahead as usize];
