@@ -40,6 +40,7 @@ impl Worker<'_> {
             let stored = &self.partitions[partition].stored;
             let index = stored.index;
             let mut entries = inbox.take_entries(Channel::Candidates, Address::Partition(index));
+            self.figures.work += entries.len() as u64;
             self.figures.new += keep_changes(&mut entries, stored);
             self.find_hubs(&entries, &mut out.hubs);
             self.pass_on(&mut entries, index, &mut out);
@@ -112,6 +113,7 @@ impl Worker<'_> {
     }
 
     fn pack(&mut self, entries: Vec<Entry>) -> Run {
+        self.figures.work += entries.len() as u64;
         let mut run: Run = entries.into_iter().collect();
         self.fit(run.memory_bytes(), |scratch| run.spill(scratch));
         run

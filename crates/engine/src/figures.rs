@@ -15,6 +15,9 @@ pub struct Figures {
     pub new: u64,
     /// Terms that stopped being the representative of their clique.
     pub merged: u64,
+    /// A measure of load that does not depend on the machine: terms numbered, triples derived, and entries
+    /// checked or filed.
+    pub work: u64,
     /// Bytes of messages to other processes.
     pub bytes_shipped: u64,
     /// The number of times that all workers had to meet.
@@ -67,6 +70,7 @@ impl Figures {
         self.shipped += other.shipped;
         self.new += other.new;
         self.merged += other.merged;
+        self.work += other.work;
         self.bytes_shipped += other.bytes_shipped;
         self.exchanges = other.exchanges;
         self.busy_seconds += other.busy_seconds;

@@ -34,11 +34,15 @@ pub(crate) struct Budget {
     pub segment_bytes: u64,
 }
 
+/// What a worker needs whatever the data: for a chunk being parsed, for waves in flight, and for its caches.
+const WORKING_BYTES: u64 = 192 << 20;
+
 impl Job {
     pub(crate) fn budget(&self) -> Budget {
         let share = self.tuning.memory_bytes.unwrap_or(u64::MAX) / self.workers as u64;
         let wave_bytes = self.tuning.wave_bytes.min((share / 32).max(1 << 20) as usize);
-        Budget { wave_bytes, inbox_bytes: (share / 4) as usize, segment_bytes: share / 4 }
+        let for_data = share.saturating_sub(WORKING_BYTES).max(share / 4);
+        Budget { wave_bytes, inbox_bytes: (for_data / 3) as usize, segment_bytes: for_data / 3 }
     }
 }
 

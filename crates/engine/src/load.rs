@@ -98,6 +98,7 @@ impl Worker<'_> {
         }
         let numbered = self.number_terms(partition, distinct.terms());
         for (from, positions) in requests {
+            self.figures.work += positions.len() as u64;
             let mut words = Vec::with_capacity(positions.len());
             for position in positions {
                 match numbered[position as usize] {

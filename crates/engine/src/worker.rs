@@ -204,6 +204,7 @@ impl<'a> Worker<'a> {
     fn report(&mut self, round: u32, started: Instant) -> Result<(), Error> {
         let (traffic, elapsed) = (mem::take(&mut self.mesh.traffic), started.elapsed());
         let figures = Figures {
+            work: self.figures.work + self.figures.derived,
             bytes_shipped: traffic.bytes_shipped,
             exchanges: traffic.exchanges,
             seconds: elapsed.as_secs_f64(),

@@ -17,7 +17,7 @@ pub enum Order {
 
 /// What is known about a stored triple.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Flags(u8);
+pub struct Flags(pub(crate) u8);
 
 impl Flags {
     pub(crate) const BITS: u32 = 5;

@@ -11,22 +11,29 @@ const BLOCKS_PER_READ: usize = 16;
 /// and by [`Flags::ASSERTED`] for the input.
 #[derive(Debug)]
 pub struct Reader<'a> {
-    /// Oldest first, each with the flags that its entries need in order to be seen.
-    cursors: Vec<(Cursor<'a>, Flags)>,
+    /// Oldest first.
+    cursors: Vec<Cursor<'a>>,
 }
 
 impl<'a> Reader<'a> {
     /// Reads `runs`, which come oldest first.
     pub fn new(runs: impl IntoIterator<Item = &'a Run>) -> Self {
         let runs = runs.into_iter().filter(|run| !run.is_empty());
-        Self { cursors: runs.map(|run| (Cursor::new(run), Flags::NONE)).collect() }
+        Self { cursors: runs.map(|run| Cursor::new(run, Flags::NONE)).collect() }
     }
 
     /// Also takes what the newer `runs` say about triples that were there before, but not their new triples.
     #[must_use]
     pub fn amended_by(mut self, runs: impl IntoIterator<Item = &'a Run>) -> Self {
         let runs = runs.into_iter().filter(|run| run.amends_any());
-        self.cursors.extend(runs.map(|run| (Cursor::new(run), Flags::AMENDS)));
+        self.cursors.extend(runs.map(|run| Cursor::new(run, Flags::AMENDS)));
+        self
+    }
+
+    /// Yields only the triples that have `flags`, which must be some that a triple never loses.
+    #[must_use]
+    pub fn requiring(mut self, flags: Flags) -> Self {
+        self.cursors.iter_mut().for_each(|cursor| cursor.needed = cursor.needed | flags);
         self
     }
 
@@ -37,7 +44,7 @@ impl<'a> Reader<'a> {
         entries.clear();
         while entries.is_empty() && !span.is_empty() {
             let (mut end, mut sources) = (span.end, 0);
-            for (cursor, _) in &mut self.cursors {
+            for cursor in &mut self.cursors {
                 if cursor.seek(span.start) < end {
                     end = end.min(cursor.horizon(BLOCKS_PER_READ));
                     sources += 1;
@@ -47,13 +54,7 @@ impl<'a> Reader<'a> {
             if sources == 0 {
                 break;
             }
-            for (cursor, needed) in &mut self.cursors {
-                cursor.read_until(end, |entry| {
-                    if entry.flags().has(*needed) {
-                        entries.push(entry);
-                    }
-                });
-            }
+            self.cursors.iter_mut().for_each(|cursor| cursor.read_until(end, |entry| entries.push(entry)));
             if sources > 1 {
                 keep_newest(entries);
             }
@@ -73,26 +74,26 @@ impl<'a> Reader<'a> {
     #[inline]
     pub fn get(&mut self, entry: Entry) -> Option<Entry> {
         let Span { start, end } = Span::triple(entry);
-        self.cursors.iter_mut().rev().find_map(|(cursor, needed)| {
+        self.cursors.iter_mut().rev().find_map(|cursor| {
             let mut found = None;
             if cursor.seek(start) < end {
                 cursor.read_until(end, |entry| found = Some(entry));
             }
-            found.filter(|entry| entry.flags().has(*needed))
+            found
         })
     }
 
     /// The least bare entry at or after `start` for which some run has an entry, live or not.
     #[inline]
     pub fn first_from(&mut self, start: Entry) -> Option<Entry> {
-        let first = self.cursors.iter_mut().map(|(cursor, _)| cursor.seek(start)).min()?;
+        let first = self.cursors.iter_mut().map(|cursor| cursor.seek(start)).min()?;
         (first != Entry::END).then(|| first.bare())
     }
 
     /// The number of live triples in `span`, in time independent of that number.
     /// The reader must span a whole partition.
     pub fn count(&mut self, span: Span) -> u64 {
-        let weights = self.cursors.iter_mut().map(|(cursor, _)| {
+        let weights = self.cursors.iter_mut().map(|cursor| {
             if cursor.seek(span.start) >= span.end {
                 return 0;
             }

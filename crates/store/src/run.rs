@@ -26,6 +26,14 @@ struct Header {
     weight_through: i64,
 }
 
+impl Header {
+    /// False only if no entry of the block has all of `flags`.
+    fn may_have(&self, flags: Flags) -> bool {
+        let varying = if self.widths[2] == 0 { 0 } else { u8::MAX << self.shifts[2] };
+        Flags(self.flags_base | varying).has(flags)
+    }
+}
+
 /// Entries in rising order, one at most for each triple.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Run {
@@ -246,6 +254,8 @@ fn gallop(mut from: usize, to: usize, below: impl Fn(usize) -> bool) -> usize {
 #[derive(Debug)]
 pub(crate) struct Cursor<'a> {
     run: &'a Run,
+    /// Entries without these flags are passed over, by the block where that is possible.
+    pub needed: Flags,
     /// The number of blocks that start at or before the cursor, the last of which is `block`.
     blocks_begun: usize,
     block: Block<'a>,
@@ -257,9 +267,17 @@ pub(crate) struct Cursor<'a> {
 }
 
 impl<'a> Cursor<'a> {
-    pub fn new(run: &'a Run) -> Self {
+    pub fn new(run: &'a Run, needed: Flags) -> Self {
         let head = run.firsts.first().copied().unwrap_or(Entry::END);
-        Self { run, blocks_begun: 0, block: Block::default(), index: 0, head, floor: Entry::default() }
+        Self {
+            run,
+            needed,
+            blocks_begun: 0,
+            block: Block::default(),
+            index: 0,
+            head,
+            floor: Entry::default(),
+        }
     }
 
     /// Moves to the first entry at or after the bare `target`, and returns it, though perhaps without flags.
@@ -288,8 +306,8 @@ impl<'a> Cursor<'a> {
     }
 
     fn enter(&mut self, blocks_begun: usize) {
-        self.block =
-            if blocks_begun == 0 { Block::default() } else { Block::open(self.run, blocks_begun - 1) };
+        let wanted = blocks_begun.checked_sub(1).filter(|&last| self.run.headers[last].may_have(self.needed));
+        self.block = wanted.map(|last| Block::open(self.run, last)).unwrap_or_default();
         (self.blocks_begun, self.index) = (blocks_begun, 0);
     }
 
@@ -305,13 +323,17 @@ impl<'a> Cursor<'a> {
     /// Hands over the entries before the bare `end`, moving past them.
     #[inline]
     pub fn read_until(&mut self, end: Entry, mut take: impl FnMut(Entry)) {
+        let needed = self.needed;
+        let mut take = |entry: Entry| {
+            if entry.flags().has(needed) {
+                take(entry);
+            }
+        };
         while self.head < end {
             if self.index == self.block.entries {
                 self.enter(self.blocks_begun + 1);
-                self.find_head();
-            }
-            // Where the next block starts before `end`, all the rest of this one is wanted.
-            if self.horizon(0) <= end {
+            } else if self.horizon(0) <= end {
+                // The next block starts before `end`, so all the rest of this one is wanted.
                 (self.index..self.block.entries).for_each(|index| take(self.block.entry(index)));
                 self.index = self.block.entries;
             } else {

@@ -19,8 +19,10 @@ fn triple() -> impl Strategy<Value = Entry> {
 }
 
 fn changes() -> impl Strategy<Value = BTreeMap<Entry, Flags>> {
-    let flags = proptest::sample::select(vec![Flags::NONE, Flags::ASSERTED, Flags::RETIRED, Flags::DIRECT]);
-    proptest::collection::btree_map(triple(), flags, 0..3000)
+    // Some steps have few kinds of flags, so that whole blocks lack the others.
+    let all = vec![Flags::NONE, Flags::ASSERTED, Flags::RETIRED, Flags::DIRECT];
+    let flags = proptest::sample::subsequence(all, 1..=4).prop_map(proptest::sample::select);
+    flags.prop_flat_map(|flags| proptest::collection::btree_map(triple(), flags, 0..3000))
 }
 
 /// Applies `changes` to the model, and returns the segment that says the same.
@@ -64,6 +66,7 @@ proptest! {
 
         let partition = Partition { index: 0, segments };
         let mut reader = partition.reader(Order::BySubject);
+        let mut direct_reader = partition.reader(Order::BySubject).requiring(Flags::DIRECT);
         let plain = |entry: Entry| entry.bare().with(entry.flags().without(Flags::AMENDS));
         let spans = probes.iter().flat_map(|&probe| [Span::key(probe.predicate(), probe.key()), Span::triple(probe)]);
         for span in spans.chain([Span::ALL, Span::predicate(Id::from_bits(1))]) {
@@ -73,6 +76,9 @@ proptest! {
             reader.for_each(span, |entry| found.extend(Some(plain(entry)).filter(matters)));
             prop_assert_eq!(&found, &expected);
             prop_assert_eq!(reader.count(span), expected.iter().filter(|entry| entry.is_live()).count() as u64);
+            let mut direct = Vec::new();
+            direct_reader.for_each(span, |entry| direct.extend(Some(plain(entry)).filter(matters)));
+            prop_assert!(direct.iter().eq(expected.iter().filter(|entry| entry.flags().has(Flags::DIRECT))));
             if let Some(&first) = expected.first() {
                 prop_assert_eq!(reader.get(first).map(plain), Some(first));
             }

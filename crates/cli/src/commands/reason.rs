@@ -9,6 +9,7 @@ use anyhow::anyhow;
 use tessera_api::{Attempt, Phase, Round, Run, RunState};
 use tessera_engine::{Closure, Error, Figures, Tuning};
 use tessera_query::Form;
+use tessera_rdf::Source;
 use tessera_store::PARTITIONS_MAX;
 
 use super::problem::Problem;
@@ -71,6 +72,9 @@ fn close(problem: &Problem, workers: usize, memory_bytes: Option<u64>) -> anyhow
     let (rules, source, progress) = (problem.rules()?, problem.source()?, Progress::start());
     let partitions = if memory_bytes.is_some() { PARTITIONS_WITHIN_BUDGET } else { PARTITIONS };
     let partitions = partitions.next_multiple_of(workers).min(PARTITIONS_MAX);
+    let piece_bytes =
+        memory_bytes.map(|bytes| (bytes / workers as u64 / 16).clamp(1 << 20, 32 << 20) as usize);
+    let source = piece_bytes.into_iter().fold(source, Source::with_piece_bytes);
     let tuning = Tuning { memory_bytes, compress_terms: false, ..Tuning::default() };
     let input = || {
         progress.show("reading", source.fraction_read());

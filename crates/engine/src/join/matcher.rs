@@ -84,7 +84,9 @@ impl<'a> Lookup<'a> {
         (self.wanted, self.route) = (Some(wanted), route);
         self.matches.clear();
         let reader = match route {
-            Route::Here => self.stored.get_or_insert_with(|| site.reader(probe.order, probe.age)),
+            Route::Here => {
+                self.stored.get_or_insert_with(|| site.reader(probe.order, probe.age).requiring(probe.flags))
+            }
             Route::Mirror => self.mirrored.get_or_insert_with(|| site.mirror.reader()),
             Route::Away(_) => return,
         };
@@ -99,9 +101,7 @@ impl<'a> Lookup<'a> {
                 [_, None, _] => Span::predicate(predicate),
             };
             while reader.read(&mut span, &mut self.buffer) {
-                self.matches.extend(
-                    self.buffer.iter().filter(|entry| entry.is_live() && entry.flags().has(probe.flags)),
-                );
+                self.matches.extend(self.buffer.iter().filter(|entry| entry.is_live()));
             }
         }
     }
