@@ -16,6 +16,7 @@ mod load;
 mod mesh;
 mod mirror;
 mod plan;
+mod rival;
 mod solo;
 mod sort;
 mod worker;

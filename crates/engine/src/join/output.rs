@@ -11,12 +11,13 @@ const FILTER_BITS: u32 = 16;
 /// Remembers some of the triples that this worker has sent. It forgets, but it never errs: it holds whole
 /// triples, and what was sent once in a job is known from then on.
 #[derive(Debug)]
-pub(crate) struct SentFilter(Box<[Entry; 1 << FILTER_BITS]>);
+pub(crate) struct SentFilter(Vec<Entry>, u32);
 
 impl Default for SentFilter {
     fn default() -> Self {
         let never_sent = Entry::new(Id::MAX, Id::MAX, Id::MAX);
-        Self(vec![never_sent; 1 << FILTER_BITS].try_into().expect("the length just given"))
+        let bits = if *crate::rival::RIVAL == crate::rival::Rival::LargeFilter { 22 } else { FILTER_BITS };
+        Self(vec![never_sent; 1 << bits], bits)
     }
 }
 
@@ -27,7 +28,7 @@ impl SentFilter {
         let folded = (triple.bits() as u64)
             .wrapping_add(((triple.bits() >> 64) as u64).wrapping_mul(0xd6e8_feb8_6659_fd93));
         let hash = (folded ^ folded >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        std::mem::replace(&mut self.0[(hash >> (64 - FILTER_BITS)) as usize], triple) != triple
+        std::mem::replace(&mut self.0[(hash >> (64 - self.1)) as usize], triple) != triple
     }
 }
 
@@ -81,7 +82,7 @@ impl<'a, 'm> Output<'a, 'm> {
     #[inline]
     pub fn derive(&mut self, plan: usize, candidate: Entry) {
         self.derived_by_plan[plan] += 1;
-        if self.sent.admit(candidate.bare()) {
+        if *crate::rival::RIVAL == crate::rival::Rival::NoFilter || self.sent.admit(candidate.bare()) {
             self.shipped += 1;
             self.candidates.push(self.mesh, candidate);
         }
