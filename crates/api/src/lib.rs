@@ -2,9 +2,11 @@
 //!
 //! Scripts outside the project read these names: add to them, but never rename or remove one.
 
+mod backup;
 mod run;
 mod status;
 
+pub use backup::{History, PastBatch, PastVersion, Restore};
 pub use run::{Attempt, Phase, Round, Run, RunStarted, RunState};
 use serde::{Deserialize, Serialize};
 pub use status::{NodeStatus, Status};

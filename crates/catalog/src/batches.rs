@@ -52,6 +52,13 @@ impl Batch {
 }
 
 impl Catalog {
+    /// The record of a batch.
+    pub fn batch(&self, id: &str) -> Result<&Batch, Refusal> {
+        let missing =
+            || if self.awaits(id) { Refusal::Restoring } else { Refusal::UnknownBatch(id.to_owned()) };
+        self.batches.get(id).map(Arc::as_ref).ok_or_else(missing)
+    }
+
     /// The batches that the next version must hold.
     pub fn live_batches(&self) -> impl Iterator<Item = &String> {
         self.batches.iter().filter(|(_, batch)| batch.withdrawn.is_none()).map(|(id, _)| id)
@@ -59,6 +66,9 @@ impl Catalog {
 
     /// Whether the next version would differ from the latest in its batches or rules.
     pub fn has_news(&self) -> bool {
+        if self.is_restoring() {
+            return !self.awaits_any();
+        }
         let next = self.next_version();
         self.rules != self.latest().rules
             || self.batches.values().any(|batch| batch.version == next || batch.withdrawn == Some(next))
@@ -83,6 +93,10 @@ impl Catalog {
             self.close(job);
             return Ok(before.saved(false));
         }
+        let restored = self.restore.as_mut().and_then(|restore| restore.awaited.remove(id));
+        if restored.as_ref().is_some_and(|before| before.content_hash != content_hash) {
+            return Err(Refusal::Conflict(id.to_owned()));
+        }
         self.check_unsealed()?;
         self.finish(job)?;
         for chunk in chunks {
@@ -90,14 +104,16 @@ impl Catalog {
         }
         let chunks =
             chunks.iter().map(|chunk| Chunk { file: chunk.file.id, triples: chunk.triples }).collect();
-        let batch = Batch { content_hash, chunks, version: self.next_version(), withdrawn: None };
-        let outcome = batch.saved(true);
+        let (version, withdrawn) =
+            restored.as_ref().map_or((self.next_version(), None), |it| (it.version, it.withdrawn));
+        let batch = Batch { content_hash, chunks, version, withdrawn };
+        let outcome = batch.saved(restored.is_none());
         self.batches.insert(id.to_owned(), Arc::new(batch));
         Ok(outcome)
     }
 
     pub(crate) fn withdraw(&mut self, id: &str) -> Result<u64, Refusal> {
-        let batch = self.batches.get(id).ok_or_else(|| Refusal::UnknownBatch(id.to_owned()))?;
+        let batch = self.batch(id)?;
         if let Some(version) = batch.withdrawn {
             return Ok(version);
         }

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Checkpoint, Copies, FileId, Health, Holder, JobId, LayoutId, NewChunk, NewFile, NodeId, Placement,
-    Profile, Purpose, Rules,
+    Checkpoint, Copies, FileId, Health, History, Holder, JobId, LayoutId, NewChunk, NewFile, NodeId,
+    Placement, Profile, Purpose, Rules,
 };
 
 /// A request to change the catalog. Each yields [`Outcome::Done`] unless it says otherwise.
@@ -32,6 +32,8 @@ pub enum Command {
     SetCopies { copies: Copies },
     /// Changes the rules from the next version on, which is the [`Outcome::Version`]. Waits for a seal.
     SetRules { rules: Rules },
+    /// Makes an empty cluster go on from a backup, above version `last_seen`. Its batches are then awaited.
+    Restore { backup: String, last_seen: u64, history: History },
 
     /// Yields [`Outcome::Job`].
     Open { owner: Holder, purpose: Purpose },

@@ -14,6 +14,7 @@ mod nodes;
 pub mod plan;
 mod refusal;
 mod report;
+mod restore;
 mod runs;
 #[cfg(test)]
 mod simulation;
@@ -33,6 +34,7 @@ pub use jobs::{Job, Purpose};
 pub use nodes::{Copies, Health, Node, Profile};
 pub use refusal::Refusal;
 pub use report::{AttemptReport, Report, Round, RunState};
+pub use restore::{History, Restore};
 pub use runs::{Attempt, Change, Checkpoint, Run};
 pub use state::Catalog;
 pub use versions::{Closure, Placement, Rules, Version};

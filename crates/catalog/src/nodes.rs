@@ -96,7 +96,7 @@ impl Catalog {
         require(!nodes.is_empty(), "a node")?;
         self.copies_wanted = Copies { batch: 3, segment: 2 };
         self.rules = rules.clone();
-        self.versions.push_back(Arc::new(Version { rules: rules.clone(), ..Version::default() }));
+        self.versions.insert(0, Arc::new(Version { rules: rules.clone(), ..Version::default() }));
         for profile in nodes {
             let node = self.join(profile)?;
             // No file exists yet, so there is nothing for the node to check.

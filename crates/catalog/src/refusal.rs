@@ -36,6 +36,12 @@ pub enum Refusal {
     UnknownBatch(String),
     #[error("version {0} is not kept")]
     VersionDropped(u64),
+    #[error("a restore has not finished; if it was interrupted, run `tessera restore` again")]
+    Restoring,
+    #[error("only an empty cluster can be restored into")]
+    NotEmpty,
+    #[error("this cluster's restore is of backup {backup}, with version {last_seen} as the last seen")]
+    OtherRestore { backup: String, last_seen: u64 },
     #[error("no run is in progress")]
     NoRun,
     #[error("an attempt is using these partitions")]
@@ -66,6 +72,8 @@ impl Refusal {
                 | Self::Conflict(_)
                 | Self::UnknownBatch(_)
                 | Self::VersionDropped(_)
+                | Self::NotEmpty
+                | Self::OtherRestore { .. }
                 | Self::Invalid(_)
         )
     }

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use imbl::{OrdMap, OrdSet, Vector};
+use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Batch, Closure, Command, Copies, File, FileId, Job, JobId, LayoutId, Node, NodeId, Outcome, Placement,
-    Refusal, Report, Rules, Run, Version,
+    Refusal, Report, Restore, Rules, Run, Version,
 };
 
 /// All that the cluster has agreed on. Cheap to clone.
@@ -30,8 +30,8 @@ pub struct Catalog {
     pub files: OrdMap<FileId, File>,
     /// Every batch ever saved.
     pub batches: OrdMap<String, Arc<Batch>>,
-    /// The record of every version, the first being version 0.
-    pub versions: Vector<Arc<Version>>,
+    /// The record of every version, from version 0 on. A restore leaves a gap after its backup.
+    pub versions: OrdMap<u64, Arc<Version>>,
     /// The closures of the versions that are kept. Version 0 is empty and needs none.
     pub closures: BTreeMap<u64, Arc<Closure>>,
     /// Where the partitions of each layout in use belong.
@@ -40,6 +40,8 @@ pub struct Catalog {
     pub run: Option<Run>,
     /// The reports of recent runs, the one in progress included.
     pub reports: OrdMap<u64, Arc<Report>>,
+    /// The restore that the cluster began with, if any.
+    pub restore: Option<Restore>,
     /// What `copies` grows to as machines join.
     pub(crate) copies_wanted: Copies,
     pub(crate) removed_disks: OrdSet<u64>,
@@ -76,6 +78,7 @@ impl Catalog {
             C::Remove { node } => self.remove(*node)?,
             C::SetCopies { copies } => self.set_copies(*copies)?,
             C::SetRules { rules } => return self.set_rules(rules).map(Outcome::Version),
+            C::Restore { backup, last_seen, history } => self.begin_restore(backup, *last_seen, history)?,
             C::Open { owner, purpose } => return self.open(*owner, purpose).map(Outcome::Job),
             C::Close { job } => self.close(*job),
             C::SaveBatch { job, batch, content_hash, chunks } => {
@@ -87,6 +90,7 @@ impl Catalog {
             C::Release { node, files } => self.release(*node, files),
             C::Place { layout, placement } => self.place(*layout, placement)?,
             C::Merge { job, replaced, merged } => self.merge(*job, replaced, merged)?,
+            C::StartRun { .. } if self.awaits_any() => return Err(Refusal::Restoring),
             C::StartRun { rebuild, at_ms } => return Ok(Outcome::Run(self.start_run(*rebuild, *at_ms))),
             C::StartAttempt { term, run, placement, afresh, at_ms } => {
                 return self.start_attempt(*term, *run, placement, *afresh, *at_ms).map(Outcome::Job);

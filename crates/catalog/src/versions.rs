@@ -77,12 +77,12 @@ impl Placement {
 impl Catalog {
     /// The record of the latest version of a cluster that has been created.
     pub fn latest(&self) -> &Version {
-        self.versions.back().expect("the cluster has been created")
+        &self.versions.get_max().expect("the cluster has been created").1
     }
 
     /// The record of a version, if it has been published.
     pub fn version(&self, version: u64) -> Option<&Version> {
-        self.versions.get(usize::try_from(version).ok()?).map(Arc::as_ref)
+        self.versions.get(&version).map(Arc::as_ref)
     }
 
     /// The closure of a version, if it is kept. That of version 0 has no partitions.
@@ -114,7 +114,7 @@ impl Catalog {
     }
 
     pub(crate) fn next_version(&self) -> u64 {
-        self.latest().version + 1
+        self.latest().version.max(self.restore.as_ref().map_or(0, |restore| restore.last_seen)) + 1
     }
 
     /// Whether the closure holds something that the next version must not.
@@ -161,7 +161,7 @@ impl Catalog {
             triples,
         };
         self.closures.insert(version, Arc::new(self.checkpointed().clone()));
-        self.versions.push_back(Arc::new(record));
+        self.versions.insert(version, Arc::new(record));
         self.report_mut().details = details.to_owned();
         self.end_run("fixpoint", RunState::Published, at_ms);
         self.drop_old_versions();

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use tessera_catalog::Command::{self, *};
 use tessera_catalog::{
-    Catalog, Change, FileId, Health, Holder, JobId, NewChunk, NewFile, NodeId, Outcome, Placement, Profile,
-    Purpose, Refusal, Rules,
+    Batch, Catalog, Change, FileId, Health, History, Holder, JobId, NewChunk, NewFile, NodeId, Outcome,
+    Placement, Profile, Purpose, Refusal, Rules, Version,
 };
 use tessera_rules::RuleFile;
 
@@ -121,4 +121,38 @@ fn a_batch_that_waited_for_the_seal_belongs_to_the_version_after() {
         assert_eq!(catalog.apply(&command), Ok(outcome), "{command:?}");
     }
     assert_eq!(catalog.latest().batches, ["a"]);
+}
+
+#[test]
+fn a_restore_takes_only_the_batches_of_its_backup_and_runs_only_with_all() {
+    let batch =
+        |job, version| Batch { content_hash: [job; 32], chunks: Vec::new(), version, withdrawn: None };
+    let versions = [0, 1].map(|version| Version { version, ..Version::default() }).into();
+    let batches = vec![("a".into(), batch(0, 1)), ("b".into(), batch(1, 2))];
+    let history = History { rules: Rules::default(), versions, batches };
+    let restore = Restore { backup: "first".into(), last_seen: 5, history };
+    assert_eq!(running().apply(&restore), Err(Refusal::NotEmpty));
+
+    let (open, run) =
+        (Open { owner: holder(2), purpose: Purpose::Write }, StartRun { rebuild: false, at_ms: 0 });
+    let saved = |version| Ok(Outcome::Saved { created: false, triples: 7, version });
+    let mut catalog = Catalog::default();
+    for (command, outcome) in [
+        (
+            Create { nodes: (0..3).map(|node| profile(node, 0)).collect(), rules: Rules::default() },
+            Ok(Outcome::Done),
+        ),
+        (restore.clone(), Ok(Outcome::Done)),
+        (open.clone(), Ok(Outcome::Job(JobId(0)))),
+        (open, Ok(Outcome::Job(JobId(1)))),
+        (save(0, "b", &[0, 1, 2]), Err(Refusal::Conflict("b".into()))),
+        (save(0, "a", &[0, 1, 2]), saved(1)),
+        (restore, Ok(Outcome::Done)),
+        (run.clone(), Err(Refusal::Restoring)),
+        (Withdraw { batch: "b".into() }, Err(Refusal::Restoring)),
+        (save(1, "b", &[0, 1, 2]), saved(6)),
+        (run, Ok(Outcome::Run(1))),
+    ] {
+        assert_eq!(catalog.apply(&command), outcome, "{command:?}");
+    }
 }

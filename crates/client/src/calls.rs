@@ -3,11 +3,12 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use bytes::Bytes;
 use reqwest::header::ACCEPT;
 use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tessera_api::{Batch, Init, Run, RunStarted, RunState, Status, Version, Withdrawal};
+use tessera_api::{Batch, History, Init, Restore, Run, RunStarted, RunState, Status, Version, Withdrawal};
 
 use crate::retry::Failure;
 use crate::{Client, Error, Stream};
@@ -105,6 +106,23 @@ impl Client {
         self.open(Method::POST, &["sparql"], |request| request.header(ACCEPT, accept).form(query))
     }
 
+    /// What a backup needs of the catalog.
+    pub fn history(&self) -> Result<History, Error> {
+        self.get(&["admin", "backup"])
+    }
+
+    /// A chunk of the batch `id`, as it was saved.
+    pub fn chunk(&self, id: &str, number: usize) -> Result<Bytes, Error> {
+        self.exchange(Method::GET, &["admin", "backup", "batches", id, &number.to_string()], |request| {
+            request
+        })
+    }
+
+    /// Begins a restore, or goes on with it. Returns the batches that the cluster still awaits.
+    pub fn begin_restore(&self, restore: &Restore) -> Result<Vec<String>, Error> {
+        self.call(Method::PUT, &["admin", "restore"], |request| request.json(restore))
+    }
+
     /// The JSON at `path`, which is given as its segments.
     pub fn get<T: DeserializeOwned>(&self, path: &[&str]) -> Result<T, Error> {
         self.call(Method::GET, path, |request| request)
@@ -124,12 +142,20 @@ impl Client {
         path: &[&str],
         prepare: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<T, Error> {
-        let body = self.retrying(self.preferred.load(Relaxed), |node| {
+        Ok(serde_json::from_slice(&self.exchange(method, path, prepare)?)?)
+    }
+
+    fn exchange(
+        &self,
+        method: Method,
+        path: &[&str],
+        prepare: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Bytes, Error> {
+        self.retrying(self.preferred.load(Relaxed), |node| {
             let request = prepare(self.request(node, method.clone(), path));
             let exchange = async { Ok::<_, Failure>(self.send(request).await?.bytes().await?) };
             self.runtime.block_on(self.while_alive(node, exchange))?
-        })?;
-        Ok(serde_json::from_slice(&body)?)
+        })
     }
 
     /// Any request whose answer is streamed. It is retried until the first bytes of that have come.

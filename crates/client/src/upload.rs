@@ -54,13 +54,40 @@ impl Client {
         &self,
         id: &str,
         (format, compression): (Format, Compression),
+        content: impl FnMut(&mut dyn Write) -> io::Result<()>,
+    ) -> Result<Saved, Error> {
+        self.put(&["batches", id], (format.media_type(), compression), content)
+    }
+
+    /// Sends a batch that a restore awaits. `chunks` is called once for each try.
+    pub fn restore_batch<C>(&self, id: &str, chunks: impl Fn() -> C) -> Result<Saved, Error>
+    where
+        C: Iterator<Item = io::Result<Bytes>>,
+    {
+        self.put(
+            &["admin", "restore", "batches", id],
+            ("application/octet-stream", Compression::None),
+            |body| {
+                chunks().try_for_each(|chunk| {
+                    let chunk = chunk?;
+                    body.write_all(&(chunk.len() as u32).to_be_bytes())?;
+                    body.write_all(&chunk)
+                })
+            },
+        )
+    }
+
+    fn put(
+        &self,
+        path: &[&str],
+        (media_type, compression): (&str, Compression),
         mut content: impl FnMut(&mut dyn Write) -> io::Result<()>,
     ) -> Result<Saved, Error> {
         let first = self.next_upload.fetch_add(1, Relaxed) % self.nodes.len();
         let (status, body) = self.retrying(first, |node| {
             let (blocks, body) = channel();
-            let request = self.request(node, Method::PUT, &["batches", id]).body(body);
-            let mut request = request.header(CONTENT_TYPE, format.media_type());
+            let request = self.request(node, Method::PUT, path).body(body);
+            let mut request = request.header(CONTENT_TYPE, media_type);
             if compression != Compression::None {
                 request = request.header(CONTENT_ENCODING, compression.encoding());
             }

@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{bail, ensure};
 
 /// Raised whenever anything under the data directory changes its encoding.
-const FORMAT: &str = "tessera data format 1";
+const FORMAT: &str = "tessera data format 2";
 
 /// Creates the directory if need be, and locks it for as long as the returned file is open.
 pub(crate) fn claim(directory: &Path) -> anyhow::Result<File> {

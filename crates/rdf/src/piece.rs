@@ -90,6 +90,12 @@ impl Rest<'_> {
     }
 }
 
+impl From<Chunk> for Piece {
+    fn from(chunk: Chunk) -> Self {
+        Self(Content::Parsed(chunk))
+    }
+}
+
 impl Piece {
     /// The piece's triples. Lines in an error count from the start of the stream.
     pub fn parse(self) -> Result<Chunk, Error> {

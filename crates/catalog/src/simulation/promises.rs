@@ -48,9 +48,9 @@ pub fn check_command(
 
 /// A version holds exactly what follows from the batches that the records list, less the withdrawn.
 fn check_exact(state: &State, version: u64) -> Result<(), Broken> {
-    let records = state.catalog.versions.iter().take(version as usize + 1);
-    let withdrawn: BTreeSet<_> = records.clone().flat_map(|record| &record.withdrawn).collect();
-    let batches: BTreeSet<_> = records.flat_map(|record| &record.batches).collect();
+    let records = || state.catalog.versions.values().take(version as usize + 1);
+    let withdrawn: BTreeSet<_> = records().flat_map(|record| &record.withdrawn).collect();
+    let batches: BTreeSet<_> = records().flat_map(|record| &record.batches).collect();
     let rules = state.catalog.version(version).unwrap().rules.len();
     for (partition, segments) in state.catalog.closures[&version].partitions.iter().enumerate() {
         let touching = batches.difference(&withdrawn).filter(|batch| touches(batch, partition));

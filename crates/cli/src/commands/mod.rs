@@ -2,6 +2,7 @@
 
 mod admin;
 mod attempt;
+mod backup;
 mod bench;
 mod completions;
 mod demo;
@@ -57,6 +58,10 @@ pub enum Command {
     Verify(verify::Args),
     /// Leave a batch out from the next version on
     Withdraw(withdraw::Args),
+    /// Copy the batches and the catalog to a directory or to S3, adding only what is new
+    Backup(backup::Args),
+    /// Fill an empty cluster, of any size, from a backup
+    Restore(backup::restore::Args),
     /// Make a token for a cluster that has a secret
     Token(token::Args),
     /// Drain or remove a node, or change the rules or the numbers of copies
@@ -90,6 +95,8 @@ impl Command {
             Self::Explain(args) => explain::run(args),
             Self::Verify(args) => verify::run(args),
             Self::Withdraw(args) => withdraw::run(args),
+            Self::Backup(args) => backup::run(args),
+            Self::Restore(args) => backup::restore::run(args),
             Self::Token(args) => token::run(args),
             Self::Admin(args) => admin::run(args),
             Self::Bench(args) => bench::run(args),

@@ -21,6 +21,7 @@ use tessera_peer::Secret;
 pub use self::access::{Role, issue_token};
 pub use self::problem::Problem;
 pub(crate) use self::server::{serve, tls_acceptor};
+pub(crate) use self::status::find_version;
 use crate::Node;
 
 pub(crate) fn routes() -> Router<Arc<Node>> {

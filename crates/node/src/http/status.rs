@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, State};
 use tessera_api::{NodeStatus, Status, Version};
-use tessera_catalog::{Catalog, Health, NodeId, Rules};
+use tessera_catalog::{Catalog, Health, NodeId, Refusal, Rules};
 
 use super::Problem;
 use crate::Node;
@@ -59,15 +59,30 @@ pub(super) fn describe(node: &Node, catalog: &Catalog) -> Status {
 }
 
 pub(super) async fn latest_version(State(node): State<Arc<Node>>) -> Result<Json<Version>, Problem> {
-    Ok(record(node.catalog().await?.latest()))
+    Ok(record(find_version(&*node.catalog().await?, None)?))
 }
 
 pub(super) async fn version(
     State(node): State<Arc<Node>>,
     Path(number): Path<u64>,
 ) -> Result<Json<Version>, Problem> {
-    let found = node.catalog().await?.version(number).map(record);
-    found.ok_or_else(|| Problem::not_found(format!("version {number} has not been published")))
+    Ok(record(find_version(&*node.catalog().await?, Some(number))?))
+}
+
+/// The record of the version that a client asks for, by default the latest.
+pub(crate) fn find_version(
+    catalog: &Catalog,
+    number: Option<u64>,
+) -> Result<&tessera_catalog::Version, Problem> {
+    let Some(number) = number else {
+        return if catalog.is_restoring() { Err(Refusal::Restoring.into()) } else { Ok(catalog.latest()) };
+    };
+    catalog.version(number).ok_or_else(|| match &catalog.restore {
+        Some(restore) if number <= restore.last_seen => Problem::gone(format!(
+            "version {number} is not in the backup that this cluster was restored from"
+        )),
+        _ => Problem::not_found(format!("version {number} has not been published")),
+    })
 }
 
 fn record(version: &tessera_catalog::Version) -> Json<Version> {

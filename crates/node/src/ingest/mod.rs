@@ -8,6 +8,7 @@
 //! One core parses text faster than a network carries it, so that is done where the text arrives.
 //! The chunks are spread over the whole cluster, and with them all further work.
 
+mod backup;
 mod content_hash;
 mod copies;
 mod upload;
@@ -21,8 +22,8 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{get, put};
 use axum::{Extension, Json, Router};
 use tessera_api::{Batch, Withdrawal};
-use tessera_catalog::{Command, Outcome, Refusal};
-use tessera_rdf::{Compression, Format};
+use tessera_catalog::{Command, Outcome};
+use tessera_rdf::{Compression, Format, Pieces, Scope};
 use tokio::sync::Semaphore;
 
 use self::copies::Laggards;
@@ -56,6 +57,7 @@ pub(crate) fn routes(node: &Arc<Node>) -> Router<Arc<Node>> {
     Router::new()
         .route("/batches/{id}", put(save).get(look_up).delete(withdraw))
         .route("/batches/{id}/withdrawal", get(look_up_withdrawal))
+        .merge(backup::routes())
         .layer(Extension(intake))
 }
 
@@ -65,13 +67,22 @@ async fn save(
     headers: HeaderMap,
     body: Body,
 ) -> Result<(StatusCode, Json<Batch>), Problem> {
-    if id.len() > ID_BYTES_MAX || id.contains(char::is_control) {
-        let rule = format!("a batch's id has at most {ID_BYTES_MAX} bytes, and no control characters");
+    check_id(&id)?;
+    let (format, compression) = encoding(&headers)?;
+    let pieces = Pieces::new(intake.reader(body), format, compression, Scope::of_batch(&id));
+    let (created, batch) = intake.upload(id, pieces.map(|piece| Ok(piece?))).await?;
+    Ok((if created { StatusCode::CREATED } else { StatusCode::OK }, Json(batch)))
+}
+
+/// An id never becomes a file's name. But it is shown to people, and clients must be able to put it in a URL.
+fn check_id(id: &str) -> Result<(), Problem> {
+    if id.len() > ID_BYTES_MAX || id.contains(char::is_control) || matches!(id, "" | "." | "..") {
+        let rule = format!(
+            "a batch's id has 1 to {ID_BYTES_MAX} bytes and no control characters, and is not . or .."
+        );
         return Err(Problem::bad_request(rule));
     }
-    let (format, compression) = encoding(&headers)?;
-    let (created, batch) = intake.upload(id, format, compression, body).await?;
-    Ok((if created { StatusCode::CREATED } else { StatusCode::OK }, Json(batch)))
+    Ok(())
 }
 
 fn encoding(headers: &HeaderMap) -> Result<(Format, Compression), Problem> {
@@ -86,7 +97,7 @@ fn encoding(headers: &HeaderMap) -> Result<(Format, Compression), Problem> {
 
 async fn look_up(State(node): State<Arc<Node>>, Path(id): Path<String>) -> Result<Json<Batch>, Problem> {
     let catalog = node.catalog().await?;
-    let batch = catalog.batches.get(&id).ok_or_else(|| Refusal::UnknownBatch(id.clone()))?;
+    let batch = catalog.batch(&id)?;
     Ok(Json(Batch { triples: batch.triples(), version: batch.version, batch: id }))
 }
 
@@ -94,7 +105,7 @@ async fn look_up_withdrawal(
     State(node): State<Arc<Node>>,
     Path(id): Path<String>,
 ) -> Result<Json<Withdrawal>, Problem> {
-    let version = node.catalog().await?.batches.get(&id).and_then(|batch| batch.withdrawn);
+    let version = node.catalog().await?.batch(&id)?.withdrawn;
     Ok(Json(Withdrawal { version: version.ok_or_else(|| Problem::not_found("no such batch is withdrawn"))? }))
 }
 

@@ -1,6 +1,6 @@
 //! One upload, from its first byte to its acknowledgement.
 
-use std::io;
+use std::io::{self, Read};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,7 +11,7 @@ use tessera_api::Batch;
 use tessera_catalog::{Command, FileId, JobId, NewChunk, NewFile, Outcome, Purpose, Refusal};
 use tessera_consensus::Error;
 use tessera_faults::failpoint;
-use tessera_rdf::{Compression, Format, Piece, Pieces, Scope};
+use tessera_rdf::Piece;
 use tokio_util::io::{StreamReader, SyncIoBridge};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -28,23 +28,25 @@ const PIECES_AHEAD_MAX: usize = 1024;
 const SAVE_TIME_MAX: Duration = Duration::from_secs(20);
 
 impl Intake {
-    /// Saves a batch, and says whether it is new.
-    pub(super) async fn upload(
-        self: &Arc<Self>,
-        id: String,
-        format: Format,
-        compression: Compression,
-        body: Body,
-    ) -> Result<(bool, Batch), Problem> {
-        let turn = tokio::time::timeout(QUEUE_TIME_MAX, self.uploads.acquire()).await;
-        let _turn = turn.map_err(|_| Problem::retry("this node is busy with other uploads"))?;
-        let catalog = self.node.catalog().await?;
+    /// A request's body, for a thread that may block.
+    pub(super) fn reader(&self, body: Body) -> impl Read + Send + use<> {
         let node = self.node.clone();
         let bytes = body
             .into_data_stream()
             .inspect_ok(move |bytes| node.counters.received_bytes.add(bytes.len() as u64));
-        let text = SyncIoBridge::new(StreamReader::new(bytes.map_err(io::Error::other)));
-        let pieces = cut(Pieces::new(text, format, compression, Scope::of_batch(&id)));
+        SyncIoBridge::new(StreamReader::new(bytes.map_err(io::Error::other)))
+    }
+
+    /// Saves a batch, and says whether it is new.
+    pub(super) async fn upload(
+        self: &Arc<Self>,
+        id: String,
+        pieces: impl Iterator<Item = Result<Piece, Problem>> + Send + 'static,
+    ) -> Result<(bool, Batch), Problem> {
+        let turn = tokio::time::timeout(QUEUE_TIME_MAX, self.uploads.acquire()).await;
+        let _turn = turn.map_err(|_| Problem::retry("this node is busy with other uploads"))?;
+        let catalog = self.node.catalog().await?;
+        let pieces = cut(pieces);
 
         if let Some(saved) = catalog.batches.get(&id) {
             let (hash, _) = self.digest_all(pieces, None).await?;
@@ -166,7 +168,9 @@ impl Intake {
 }
 
 /// Reads a piece whenever one is asked for, on a thread that may block.
-fn cut(pieces: Pieces<'static>) -> BoxStream<'static, Result<Piece, Problem>> {
+fn cut(
+    pieces: impl Iterator<Item = Result<Piece, Problem>> + Send + 'static,
+) -> BoxStream<'static, Result<Piece, Problem>> {
     futures::stream::try_unfold(pieces, async |mut pieces| {
         let read = tokio::task::spawn_blocking(move || (pieces.next(), pieces));
         let (piece, pieces) = read.await.map_err(Problem::internal)?;

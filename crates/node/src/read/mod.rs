@@ -28,7 +28,10 @@ use tessera_query::{Closure, Error};
 use tessera_store::{Layout, Partition};
 
 use self::shards::{Replicas, Routes};
-use crate::{Config, Node, http::Problem};
+use crate::{
+    Config, Node,
+    http::{Problem, find_version},
+};
 
 /// What the reads on one node share.
 pub(crate) struct Reads {
@@ -89,10 +92,7 @@ pub struct Reading {
 /// Opens `version`, or the latest that any client can have seen.
 pub async fn open(node: &Arc<Node>, version: Option<u64>) -> Result<Reading, Problem> {
     let catalog = node.catalog().await?;
-    let number = version.unwrap_or(catalog.latest().version);
-    if catalog.version(number).is_none() {
-        return Err(Problem::not_found(format!("version {number} has not been published")));
-    }
+    let number = find_version(&catalog, version)?.version;
     let dropped = || Problem::gone(format!("version {number} has been dropped"));
     let version = node.reads.version(&catalog, number).ok_or_else(dropped)?;
     Ok(Reading::new(node, version))

@@ -151,8 +151,7 @@ impl Audit<'_> {
         }
 
         findings.check_orders_agree();
-        let (lines, recorded) =
-            (findings.fingerprint.lines(), self.catalog.versions[self.version as usize].triples);
+        let (lines, recorded) = (findings.fingerprint.lines(), self.catalog.versions[&self.version].triples);
         if lines != recorded {
             findings.report(format!("it has {lines} triples, but was published with {recorded}"));
         }
@@ -202,7 +201,7 @@ async fn check(node: &Arc<Node>, Check { version, subject }: Check) -> Result<Fi
             reading.run(move |closure| audit::check_chunk(closure, &chunk)).await
         }
         Subject::Partition { index, sample } => {
-            let rules = RuleSet::parse(&node.consensus.local().versions[version as usize].rules)
+            let rules = RuleSet::parse(&node.consensus.local().versions[&version].rules)
                 .map_err(Problem::internal)?;
             reading.run(move |closure| audit::check_partition(closure, &rules, index, sample)).await
         }

@@ -1,0 +1,55 @@
+//! What a backup takes from a cluster, and a restore gives to another.
+
+use serde::{Deserialize, Serialize};
+
+use crate::RuleSet;
+
+/// The answer to `GET /admin/backup`: at one moment, all of the catalog that cannot be recomputed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    /// The rules of the next version.
+    pub rules: Vec<RuleSet>,
+    /// The versions, oldest first.
+    pub versions: Vec<PastVersion>,
+    /// Every saved batch, withdrawn or not.
+    pub batches: Vec<PastBatch>,
+}
+
+/// A version in a [`History`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PastVersion {
+    /// Its number.
+    pub version: u64,
+    /// Its rules, unless they are those of the version before.
+    pub rules: Option<Vec<RuleSet>>,
+    /// The number of lines of its canonical form.
+    pub triples: u64,
+}
+
+/// A batch in a [`History`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PastBatch {
+    /// Its id.
+    pub batch: String,
+    /// Tells its triples from any others. 64 hexadecimal digits.
+    #[serde(with = "hex")]
+    pub content_hash: [u8; 32],
+    /// How many chunks it has. They are at `GET /admin/backup/batches/{id}/{chunk}`, counted from 0.
+    pub chunks: usize,
+    /// The first version that holds it.
+    pub version: u64,
+    /// The first version that leaves it out.
+    pub withdrawn: Option<u64>,
+}
+
+/// Sent with `PUT /admin/restore`. The answer lists the batches that the cluster still awaits. Each is
+/// then sent to `PUT /admin/restore/batches/{id}` as its chunks, each after its length in four bytes, big-endian.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restore {
+    /// The name of the backup, by which a repeated request is recognised.
+    pub backup: String,
+    /// The last version that clients of the old cluster may have seen.
+    pub last_seen: u64,
+    /// What was backed up.
+    pub history: History,
+}

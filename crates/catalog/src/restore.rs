@@ -1,0 +1,90 @@
+//! Takes over the history of a cluster that was backed up.
+//!
+//! Invariants: no run starts while a batch of the backup is still awaited, so a restore that was cut short
+//! publishes nothing; and the next version is above every one that the old cluster's clients may have seen.
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use crate::refusal::require;
+use crate::{Batch, Catalog, Refusal, Rules, Version};
+
+/// What a backup knows, apart from the triples.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    /// The rules of the next version.
+    pub rules: Rules,
+    /// The records of its versions. Their lists of batches are empty, and follow from `batches`.
+    pub versions: Vec<Version>,
+    /// Its batches, without their chunks.
+    pub batches: Vec<(String, Batch)>,
+}
+
+/// The restore that a cluster began with. It stays on record, so that repeating it changes nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restore {
+    /// The name of the backup.
+    pub backup: String,
+    /// The last version that the old cluster may have published.
+    pub last_seen: u64,
+    /// The batches that have yet to be saved here.
+    pub awaited: OrdMap<String, Batch>,
+}
+
+impl Catalog {
+    /// Whether a restore has begun and not yet published a version. Until then none is the latest.
+    pub fn is_restoring(&self) -> bool {
+        self.restore.as_ref().is_some_and(|restore| self.latest().version <= restore.last_seen)
+    }
+
+    /// Whether a restore still needs this batch.
+    pub fn awaits(&self, batch: &str) -> bool {
+        self.restore.as_ref().is_some_and(|restore| restore.awaited.contains_key(batch))
+    }
+
+    pub(crate) fn awaits_any(&self) -> bool {
+        self.restore.as_ref().is_some_and(|restore| !restore.awaited.is_empty())
+    }
+
+    pub(crate) fn begin_restore(
+        &mut self,
+        backup: &str,
+        last_seen: u64,
+        old: &History,
+    ) -> Result<(), Refusal> {
+        if let Some(begun) = &self.restore {
+            let is_repeat = begun.backup == backup && begun.last_seen == last_seen;
+            let other = || Refusal::OtherRestore { backup: begun.backup.clone(), last_seen: begun.last_seen };
+            return if is_repeat { Ok(()) } else { Err(other()) };
+        }
+        if !self.batches.is_empty() || self.latest().version > 0 || self.run.is_some() {
+            return Err(Refusal::NotEmpty);
+        }
+        self.versions = old.versions.iter().map(|it| (it.version, Arc::new(it.clone()))).collect();
+        require(self.versions.contains_key(&0), "the record of version 0")?;
+        let backed_up = self.latest().version;
+        require(backed_up <= last_seen, &format!("the last version seen to be at least {backed_up}"))?;
+        require(last_seen < 1 << 53, "a version number that JSON can carry")?;
+
+        let mut awaited = OrdMap::new();
+        for (id, mut batch) in old.batches.iter().cloned() {
+            // What no version of the backup lists yet takes effect in the first one of this cluster.
+            match self.versions.get_mut(&batch.version) {
+                Some(record) => Arc::make_mut(record).batches.push(id.clone()),
+                None => batch.version = last_seen + 1,
+            }
+            if let Some(version) = &mut batch.withdrawn {
+                match self.versions.get_mut(version) {
+                    Some(record) => Arc::make_mut(record).withdrawn.push(id.clone()),
+                    None => *version = last_seen + 1,
+                }
+            }
+            awaited.insert(id, batch);
+        }
+        self.rules = old.rules.clone();
+        self.restore = Some(Restore { backup: backup.to_owned(), last_seen, awaited });
+        Ok(())
+    }
+}

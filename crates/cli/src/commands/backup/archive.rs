@@ -1,0 +1,162 @@
+//! Backups as they lie in a directory or a bucket.
+//!
+//! `chunks/` holds each chunk once, named by its checksum. `manifests/` holds one file for each backup,
+//! whose name ends in its checksum too. A manifest is written after all its chunks are durable, and every
+//! write is whole or absent, so a backup exists exactly when it is complete. Nothing is ever deleted.
+
+use std::collections::{BTreeMap, HashMap};
+use std::fs::{self, File};
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use futures::TryStreamExt;
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, ObjectStoreExt};
+use serde::{Deserialize, Serialize};
+use tessera_api::History;
+use tokio::runtime::Runtime;
+
+use crate::exit::bad_input;
+
+/// Raised whenever manifests, or the places of files, change.
+const FORMAT: u32 = 1;
+
+/// One backup.
+#[derive(Serialize, Deserialize)]
+pub struct Manifest {
+    pub history: History,
+    /// The chunks of each batch, in order.
+    pub chunks: BTreeMap<String, Vec<StoredChunk>>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct WithFormat<T> {
+    format: u32,
+    #[serde(flatten)]
+    content: T,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct StoredChunk {
+    pub checksum: String,
+    pub bytes: u64,
+}
+
+/// Every method blocks, and any number of threads may call them.
+pub struct Archive {
+    store: Box<dyn ObjectStore>,
+    runtime: Runtime,
+}
+
+impl Archive {
+    /// Opens `s3://BUCKET/PREFIX`, or a directory, which is made if it is missing and `create` says so.
+    pub fn open(location: &str, create: bool) -> anyhow::Result<Self> {
+        let store = match location.split_once("://") {
+            Some(("s3", rest)) => bucket(rest),
+            Some(_) => Err(anyhow::anyhow!("expected a directory or s3://BUCKET/PREFIX")),
+            None => directory(location.as_ref(), create),
+        };
+        let store = store.map_err(|error| bad_input(format!("cannot use {location}: {error:#}")))?;
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
+        Ok(Self { store, runtime })
+    }
+
+    /// The names of the backups, oldest first.
+    pub fn backups(&self) -> anyhow::Result<Vec<String>> {
+        let files = self.list("manifests")?.into_keys();
+        let mut names: Vec<_> =
+            files.filter_map(|file| Some(file.strip_suffix(".json")?.to_owned())).collect();
+        names.retain(|name| number(name).is_some());
+        names.sort();
+        Ok(names)
+    }
+
+    pub fn manifest(&self, name: &str) -> anyhow::Result<Manifest> {
+        let bytes = self.get(&format!("manifests/{name}.json"), name.rsplit('-').next().unwrap_or(name))?;
+        let WithFormat { format, .. } = serde_json::from_slice::<WithFormat<()>>(&bytes)?;
+        ensure!(format == FORMAT, "backup {name} has format {format}, but this build reads format {FORMAT}");
+        Ok(serde_json::from_slice(&bytes)?)
+    }
+
+    /// Completes a backup, and returns its name. Backups are numbered, so their order needs no clock.
+    pub fn add_manifest(&self, manifest: &Manifest) -> anyhow::Result<String> {
+        let bytes = serde_json::to_vec_pretty(&WithFormat { format: FORMAT, content: manifest })?;
+        let number = self.backups()?.last().and_then(|name| number(name)).unwrap_or(0) + 1;
+        let name = format!("{number:06}-version-{}-{}", manifest.version(), checksum(&bytes));
+        self.put(&format!("manifests/{name}.json"), bytes.into())?;
+        Ok(name)
+    }
+
+    /// The size of each chunk that is here, by its checksum.
+    pub fn chunk_sizes(&self) -> anyhow::Result<HashMap<String, u64>> {
+        self.list("chunks")
+    }
+
+    pub fn chunk(&self, chunk: &StoredChunk) -> anyhow::Result<Bytes> {
+        self.get(&format!("chunks/{}", chunk.checksum), &chunk.checksum)
+    }
+
+    pub fn add_chunk(&self, bytes: Bytes) -> anyhow::Result<StoredChunk> {
+        let stored = StoredChunk { checksum: checksum(&bytes), bytes: bytes.len() as u64 };
+        self.put(&format!("chunks/{}", stored.checksum), bytes)?;
+        Ok(stored)
+    }
+
+    fn list(&self, folder: &str) -> anyhow::Result<HashMap<String, u64>> {
+        let files = self.store.list(Some(&folder.into()));
+        let sizes = files.map_ok(|file| (file.location.filename().unwrap_or_default().to_owned(), file.size));
+        self.runtime
+            .block_on(sizes.try_collect())
+            .with_context(|| format!("cannot list the backup's {folder}"))
+    }
+
+    fn get(&self, path: &str, expected_checksum: &str) -> anyhow::Result<Bytes> {
+        let read = self.runtime.block_on(async { self.store.get(&path.into()).await?.bytes().await });
+        let bytes = read.with_context(|| format!("cannot read {path} of the backup"))?;
+        ensure!(checksum(&bytes) == expected_checksum, "{path} of the backup fails its checksum");
+        Ok(bytes)
+    }
+
+    fn put(&self, path: &str, bytes: Bytes) -> anyhow::Result<()> {
+        let written = self.runtime.block_on(self.store.put(&path.into(), bytes.into()));
+        written.map(drop).with_context(|| format!("cannot write {path} of the backup"))
+    }
+}
+
+impl Manifest {
+    /// The latest version when the backup was taken.
+    pub fn version(&self) -> u64 {
+        self.history.versions.last().map_or(0, |latest| latest.version)
+    }
+}
+
+fn bucket(name_and_prefix: &str) -> anyhow::Result<Box<dyn ObjectStore>> {
+    let (name, prefix) = name_and_prefix.split_once('/').unwrap_or((name_and_prefix, ""));
+    // This fails only if the process has chosen a provider already.
+    let _ = Arc::unwrap_or_clone(tessera_peer::crypto_provider()).install_default();
+    let bucket = AmazonS3Builder::from_env().with_bucket_name(name).build()?;
+    Ok(Box::new(PrefixStore::new(bucket, Path::parse(prefix)?)))
+}
+
+fn directory(path: &std::path::Path, create: bool) -> anyhow::Result<Box<dyn ObjectStore>> {
+    if create {
+        let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
+        fs::create_dir_all(path)?;
+        for parent in path.canonicalize()?.ancestors().skip(1).take(missing) {
+            File::open(parent)?.sync_all()?;
+        }
+    }
+    Ok(Box::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)))
+}
+
+fn number(backup: &str) -> Option<u64> {
+    backup.split_once('-')?.0.parse().ok()
+}
+
+fn checksum(bytes: &[u8]) -> String {
+    format!("{:032x}", xxhash_rust::xxh3::xxh3_128(bytes))
+}

@@ -1,0 +1,196 @@
+//! Backups of real clusters, restored into others.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use serde_json::{Value, json};
+use tessera_generate::{Graph, Part};
+use tessera_testkit::cluster::{Cluster, request, retried, wait_until};
+
+const TESSERA: &str = env!("CARGO_BIN_EXE_tessera");
+
+/// A link that would change the closure if its withdrawal were forgotten.
+const MISTAKE: &str = "<a:x> <http://www.w3.org/2002/07/owl#sameAs> <a:y> .\n";
+const FACTS: &str = "<a:x> <a:p> _:b .\n_:b <a:p> <a:y> .\n";
+/// An id that is awkward in URLs and in paths, and the same within a URL.
+const ODD_ID: [&str; 2] = ["../é ?%", "..%2F%C3%A9%20%3F%25"];
+
+fn save(cluster: &Cluster, id: &str, text: impl AsRef<[u8]>) -> (u16, Value) {
+    let answer = retried(|| cluster.put_batch(0, id, &text));
+    (answer.status, answer.json())
+}
+
+fn get(cluster: &Cluster, path: &str) -> Value {
+    retried(|| cluster.get(0, path)).json()
+}
+
+/// Runs a command that must fail with `status`, and say `complaint`.
+#[track_caller]
+fn refused(cluster: &Cluster, arguments: &[&str], status: i32, complaint: &str) {
+    let output = cluster.command(arguments).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(status) && said.contains(complaint), "{}: {said}", output.status);
+}
+
+fn crash_at(cluster: &Cluster, failpoint: &str, arguments: &[&str]) {
+    let mut command = cluster.command(arguments);
+    let output = command.env("TESSERA_FAILPOINTS", format!("{failpoint}=crash")).output().unwrap();
+    assert_eq!(output.status.code(), None, "{output:?}");
+}
+
+/// Backs up, and returns what the command said about it.
+fn back_up(cluster: &Cluster, arguments: &[&str]) -> String {
+    let output = cluster.command(&["backup"]).args(arguments).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stderr).unwrap()
+}
+
+fn files(folder: impl AsRef<Path>) -> Vec<PathBuf> {
+    let mut paths: Vec<_> = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).collect();
+    paths.sort();
+    paths
+}
+
+/// Backs up three nodes with some history to `place`, and restores that into two.
+fn there_and_back(place: &str, environment: &[(String, String)]) {
+    let [mut old, mut new] = [3, 2].map(|nodes| Cluster::start(TESSERA, nodes));
+    old.environment.extend_from_slice(environment);
+    new.environment.extend_from_slice(environment);
+    let mut generated = Vec::new();
+    Graph::new(20_000, 0).write(0, Part::WHOLE, &mut generated).unwrap();
+    let batches = [
+        ("generated", &generated[..]),
+        (ODD_ID[1], FACTS.as_bytes()),
+        ("early", MISTAKE.as_bytes()),
+        ("empty", b""),
+    ];
+    batches.iter().for_each(|(id, text)| drop(save(&old, id, text)));
+
+    // The first backup is taken while a run is asked for, and may see either side of it.
+    let mut run = old.command(&["run"]).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    assert!(back_up(&old, &[place]).contains("copied 4 of 4 batches"));
+    assert!(run.wait().unwrap().success());
+    old.tessera(&["withdraw", "early"]);
+    old.tessera(&["admin", "rules", "rdfs", "equality"]);
+    save(&old, "late", MISTAKE);
+    old.tessera(&["run"]);
+    old.tessera(&["withdraw", "late"]);
+    save(&old, "pending", "<a:z> <a:p> <a:z> .\n");
+    old.kill(2);
+    assert!(back_up(&old, &[place]).contains("copied 2 of 6 batches"));
+    old.start_all();
+    old.wait_ready();
+    old.tessera(&["run"]);
+
+    refused(&new, &["restore", place], 2, "ends at version 2");
+    refused(&new, &["restore", place, "--last-seen", "1"], 2, "at least 2");
+    refused(&old, &["restore", place, "--last-seen", "7"], 2, "only an empty cluster");
+    refused(&new, &["backup", place], 2, "another place");
+    for _ in 0..2 {
+        assert!(new.tessera(&["restore", place, "--last-seen", "7"]).contains("as version 8"));
+    }
+    assert_eq!(new.tessera(&["verify"]), old.tessera(&["verify"]), "the fingerprints");
+
+    for path in ["/versions/0", "/versions/1", "/versions/2", "/batches/late", "/batches/early/withdrawal"] {
+        assert_eq!(get(&new, path), get(&old, path), "{path}");
+    }
+    let mut first = get(&old, "/versions/3");
+    first["version"] = 8.into();
+    assert_eq!(get(&new, "/versions/latest"), first);
+    for (path, status) in
+        [("/versions/2/triples", 410), ("/versions/3", 410), ("/versions/7", 410), ("/versions/9", 404)]
+    {
+        assert_eq!(get(&new, path)["status"], status, "{path}");
+    }
+    for (id, text) in batches {
+        assert_eq!(save(&new, id, text), (200, get(&old, &format!("/batches/{id}"))));
+    }
+    assert_eq!(save(&new, "early", FACTS).0, 409);
+    assert_eq!(save(&new, "next", FACTS).1["version"], 9);
+    assert!(new.tessera(&["run"]).contains("version 9"));
+    assert!(back_up(&new, &[place, "--verify"]).contains("copied 1 of 7 batches"));
+    assert_eq!(get(&new, "/versions/1")["batches"][0], ODD_ID[0]);
+}
+
+#[test]
+fn a_backup_in_a_directory_restores_into_a_cluster_of_another_size() {
+    let folder = tempfile::tempdir().unwrap();
+    there_and_back(folder.path().join("new/folder").to_str().unwrap(), &[]);
+}
+
+#[test]
+fn a_backup_in_s3_restores_into_a_cluster_of_another_size() {
+    struct Server(Child);
+    impl Drop for Server {
+        fn drop(&mut self) {
+            let _ = self.0.kill().and_then(|()| self.0.wait());
+        }
+    }
+    let Some(python) = tessera_testkit::python() else { return };
+    let ports = Cluster::stopped(TESSERA, 1);
+    let mut moto = Command::new(python);
+    moto.args(["-m", "moto.server", "-H", "127.0.0.1", "-p", &ports.address(0).replace("127.0.0.1:", "")]);
+    let _server = Server(moto.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    assert_eq!(retried(|| request("PUT", &ports.url(0, "/bucket"), &[], &[])).status, 200);
+    let environment = [
+        ("AWS_ENDPOINT", ports.url(0, "").as_str()),
+        ("AWS_ALLOW_HTTP", "true"),
+        ("AWS_ACCESS_KEY_ID", "test"),
+        ("AWS_SECRET_ACCESS_KEY", "test"),
+    ]
+    .map(|(name, value)| (name.to_owned(), value.to_owned()));
+    there_and_back("s3://bucket/some/prefix", &environment);
+}
+
+#[test]
+fn damage_and_interruptions_never_publish_a_part() {
+    let (old, mut new) = (Cluster::start(TESSERA, 1), Cluster::start(TESSERA, 3));
+    let folder = old.directory().join("backup");
+    let place = folder.to_str().unwrap();
+    let restore = ["restore", place, "--last-seen", "4"];
+    // The second has two chunks.
+    let long: String = (0..40).map(|n| format!("<a:{n}> <a:p> \"{}\" .\n", "x".repeat(1 << 20))).collect();
+    for (id, text) in [("a", FACTS), ("b", &long), ("c", MISTAKE)] {
+        save(&old, id, text);
+    }
+    old.tessera(&["run"]);
+
+    crash_at(&old, "backup-before-manifest", &["backup", place]);
+    refused(&new, &restore, 2, "no such complete backup");
+    back_up(&old, &[place]);
+    let chunks = files(folder.join("chunks"));
+    assert_eq!(chunks.len(), 4);
+    let sound = fs::read(&chunks[0]).unwrap();
+    fs::write(&chunks[0], vec![0; sound.len()]).unwrap();
+
+    refused(&new, &restore, 1, "fails its checksum");
+    (0..3).for_each(|node| new.kill(node));
+    new.start_all();
+    new.wait_ready();
+    for (method, path) in [("POST", "/runs"), ("GET", "/versions/latest"), ("GET", "/sparql?query=ASK%7B%7D")]
+    {
+        wait_until(path, || {
+            new.send(1, method, path, "text/plain", "").text.contains("a restore has not finished")
+        });
+    }
+    refused(&new, &["restore", place, "--last-seen", "5"], 2, "with version 4 as the last seen");
+
+    // The backup is mended in place, so the restore can go on from the manifest that it began with.
+    let first = files(folder.join("manifests")).remove(0);
+    let restore = [&restore[..], &["--backup", first.file_stem().unwrap().to_str().unwrap()]].concat();
+    assert!(back_up(&old, &[place, "--verify"]).contains("copied 1 of 3 batches"));
+    crash_at(&new, "restore-after-batch", &restore);
+    assert_eq!(new.status(0)["run"], json!(null));
+    assert!(new.tessera(&restore).contains("as version 5"));
+    assert_eq!(new.tessera(&["verify"]), old.tessera(&["verify"]), "the fingerprints");
+
+    fs::remove_file(&chunks[1]).unwrap();
+    assert!(back_up(&old, &[place]).contains("copied 1 of 3 batches"));
+    let edited = fs::read_to_string(&first).unwrap().replace("\"format\": 1", "\"format\": 99");
+    fs::write(&first, &edited).unwrap();
+    refused(&new, &restore, 1, "fails its checksum");
+    let checksum = xxhash_rust::xxh3::xxh3_128(edited.as_bytes());
+    fs::write(folder.join(format!("manifests/000009-{checksum:032x}.json")), edited).unwrap();
+    refused(&new, &restore[..4], 1, "has format 99");
+}

@@ -1,0 +1,126 @@
+//! The cluster's side of backup and restore. The client carries the bytes, so nodes need no keys to a bucket.
+//!
+//! A backup is one reading of the catalog and the chunks that it names. Those never change and are never
+//! dropped, so it is consistent without holding anything up. A restored batch is an upload like any other,
+//! which the catalog takes only if its triples have the hash that the backup recorded.
+
+use std::io::{self, BufRead, BufReader, Read};
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::{DefaultBodyLimit, Path, State};
+use axum::routing::{get, put};
+use axum::{Extension, Json, Router};
+use bytes::Bytes;
+use tessera_api as api;
+use tessera_catalog::{Batch, Command, History, Refusal, Rules, Version};
+use tessera_rdf::{Chunk, Piece};
+use tessera_rules::RuleFile;
+
+use super::Intake;
+use crate::Node;
+use crate::http::Problem;
+
+/// Room for about 300,000 batches.
+const HISTORY_BYTES_MAX: usize = 64 << 20;
+/// More than a piece of text takes, even if it does not compress.
+const CHUNK_BYTES_MAX: u32 = 128 << 20;
+
+pub(super) fn routes() -> Router<Arc<Node>> {
+    Router::new()
+        .route("/admin/backup", get(history))
+        .route("/admin/backup/batches/{id}/{chunk}", get(chunk))
+        .route("/admin/restore", put(begin_restore).layer(DefaultBodyLimit::max(HISTORY_BYTES_MAX)))
+        .route("/admin/restore/batches/{id}", put(restore_batch))
+}
+
+async fn history(State(node): State<Arc<Node>>) -> Result<Json<api::History>, Problem> {
+    let catalog = node.catalog().await?;
+    if catalog.is_restoring() {
+        return Err(Refusal::Restoring.into());
+    }
+    let mut rules_before = None;
+    let versions = catalog.versions.values().map(|record| {
+        let has_changed = rules_before.replace(&record.rules) != Some(&record.rules);
+        let rules = has_changed.then(|| rule_sets(&record.rules));
+        api::PastVersion { version: record.version, rules, triples: record.triples }
+    });
+    let batches = catalog.batches.iter().map(|(id, batch)| api::PastBatch {
+        batch: id.clone(),
+        content_hash: batch.content_hash,
+        chunks: batch.chunks.len(),
+        version: batch.version,
+        withdrawn: batch.withdrawn,
+    });
+    let rules = rule_sets(&catalog.rules);
+    Ok(Json(api::History { rules, versions: versions.collect(), batches: batches.collect() }))
+}
+
+async fn chunk(
+    State(node): State<Arc<Node>>,
+    Path((id, number)): Path<(String, usize)>,
+) -> Result<Bytes, Problem> {
+    let catalog = node.catalog().await?;
+    let chunk = catalog.batches.get(&id).and_then(|batch| batch.chunks.get(number));
+    let file = chunk.ok_or_else(|| Problem::not_found(format!("batch {id} has no chunk {number}")))?.file;
+    Ok(node.files.get(file, &node.addresses(&catalog, file)).await?)
+}
+
+async fn begin_restore(
+    State(node): State<Arc<Node>>,
+    Json(api::Restore { backup, last_seen, history }): Json<api::Restore>,
+) -> Result<Json<Vec<String>>, Problem> {
+    let mut rules = Rules::default();
+    let versions = history.versions.into_iter().map(|past| {
+        rules = past.rules.map_or(rules.clone(), rule_files);
+        Version { version: past.version, rules: rules.clone(), triples: past.triples, ..Version::default() }
+    });
+    let batches = history.batches.into_iter().map(
+        |api::PastBatch { batch, content_hash, version, withdrawn, .. }| {
+            super::check_id(&batch)?;
+            Ok((batch, Batch { content_hash, chunks: Vec::new(), version, withdrawn }))
+        },
+    );
+    let batches = batches.collect::<Result<_, Problem>>()?;
+    let history = History { rules: rule_files(history.rules), versions: versions.collect(), batches };
+    tessera_rules::RuleSet::parse(&history.rules).map_err(Problem::bad_request)?;
+    node.propose(Command::Restore { backup, last_seen, history }).await?;
+    Ok(Json(node.consensus.local().restore.iter().flat_map(|it| it.awaited.keys().cloned()).collect()))
+}
+
+async fn restore_batch(
+    Extension(intake): Extension<Arc<Intake>>,
+    Path(id): Path<String>,
+    body: Body,
+) -> Result<Json<api::Batch>, Problem> {
+    let catalog = intake.node.catalog().await?;
+    if !catalog.awaits(&id) && !catalog.batches.contains_key(&id) {
+        return Err(Problem::not_found(format!("no restore awaits the batch {id}")));
+    }
+    let mut body = BufReader::new(intake.reader(body));
+    let pieces = std::iter::from_fn(move || read_chunk(&mut body).transpose());
+    Ok(Json(intake.upload(id, pieces).await?.1))
+}
+
+fn read_chunk(body: &mut impl BufRead) -> Result<Option<Piece>, Problem> {
+    let broken = |error: io::Error| Problem::retry(format!("the upload broke off: {error}"));
+    if body.fill_buf().map_err(broken)?.is_empty() {
+        return Ok(None);
+    }
+    let (mut length, mut bytes) = ([0; 4], Vec::new());
+    body.read_exact(&mut length).map_err(broken)?;
+    body.take(u32::from_be_bytes(length).min(CHUNK_BYTES_MAX).into())
+        .read_to_end(&mut bytes)
+        .map_err(broken)?;
+    Ok(Some(Chunk::decode(&bytes).map_err(Problem::bad_request)?.into()))
+}
+
+fn rule_sets(rules: &Rules) -> Vec<api::RuleSet> {
+    rules.iter().map(|file| api::RuleSet { name: file.name.clone(), text: Some(file.text.clone()) }).collect()
+}
+
+fn rule_files(sets: Vec<api::RuleSet>) -> Rules {
+    Arc::new(
+        sets.into_iter().map(|set| RuleFile { name: set.name, text: set.text.unwrap_or_default() }).collect(),
+    )
+}
