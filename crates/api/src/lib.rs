@@ -3,11 +3,13 @@
 //! Scripts outside the project read these names: add to them, but never rename or remove one.
 
 mod backup;
+mod changes;
 mod run;
 mod status;
 
 pub use backup::{History, PastBatch, PastVersion, Restore};
-pub use run::{Attempt, Phase, Round, Run, RunStarted, RunState};
+pub use changes::{Changes, Clique, PredicateChange};
+pub use run::{Attempt, Derivations, Load, Phase, Round, Run, RunStarted, RunState};
 use serde::{Deserialize, Serialize};
 pub use status::{NodeStatus, Status};
 
@@ -75,6 +77,16 @@ pub struct Batch {
     pub triples: u64,
     /// The first version that holds the batch.
     pub version: u64,
+}
+
+/// One of the batches that `GET /batches` lists.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedBatch {
+    /// What its acknowledgement said.
+    #[serde(flatten)]
+    pub batch: Batch,
+    /// The first version that leaves it out, if it has been withdrawn.
+    pub withdrawn: Option<u64>,
 }
 
 /// The answer to `DELETE /batches/{id}`, and from then on to `GET /batches/{id}/withdrawal`.

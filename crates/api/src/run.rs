@@ -1,6 +1,11 @@
 //! The report of a run.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
+
+use crate::Changes;
 
 /// The answer to `POST /runs`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -10,7 +15,8 @@ pub struct RunStarted {
 }
 
 /// The answer to `GET /runs/{run}`, live while it runs, and the report of `tessera reason`.
-/// With `?wait_ms=N` the node holds the answer until the run has ended, but for no longer than that.
+/// With `?wait_ms=N` the node holds the answer until the run has ended, but for no longer than that;
+/// with `&wait_for=changes` too, until its `changes` are known.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Run {
@@ -32,6 +38,13 @@ pub struct Run {
     pub attempts: Vec<Attempt>,
     /// The busiest worker's work over the mean.
     pub work_max_over_mean: f64,
+    /// The work of each worker of its last attempt.
+    pub load: Vec<Load>,
+    /// The rules that derived anything, the most productive first. Equality rewrites, and so derives nothing.
+    pub derived_by_rule: Vec<Derivations>,
+    /// What it changed. That is worked out after publication, so it appears a moment later.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub changes: Option<Changes>,
     /// Where the time went, in order.
     pub phases: Vec<Phase>,
     /// The most memory that any one process used for it.
@@ -66,12 +79,53 @@ pub struct Round {
     pub round: u64,
     /// The triples that rules derived, duplicates included.
     pub derived: u64,
+    /// Those of them that passed their sender's filter of duplicates, and went to their owners.
+    pub shipped: u64,
     /// The triples that were not known before.
     pub new: u64,
     /// How long it took.
     pub seconds: f64,
     /// The bytes that workers sent to each other.
     pub bytes_shipped: u64,
+}
+
+/// What the workers of one node had to do.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    /// The node's number.
+    pub node: u32,
+    /// For each of its workers, the terms numbered, triples derived, and entries checked or filed.
+    pub work: Vec<u64>,
+}
+
+impl Load {
+    /// The busiest worker's work over the mean, or 1 if there was none.
+    pub fn max_over_mean(loads: &[Self]) -> f64 {
+        let work = loads.iter().flat_map(|load| load.work.iter().copied());
+        match work.clone().max() {
+            None | Some(0) => 1.0,
+            Some(busiest) => busiest as f64 * work.clone().count() as f64 / work.sum::<u64>() as f64,
+        }
+    }
+}
+
+/// How often a rule fired.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Derivations {
+    /// The rule's name.
+    pub rule: String,
+    /// The triples that it derived, duplicates and known ones included.
+    pub derived: u64,
+}
+
+impl Derivations {
+    /// Lists those of `counts` that are not 0, the highest first.
+    pub fn ranked(counts: &BTreeMap<String, u64>) -> Vec<Self> {
+        let fired = counts.iter().filter(|(_, derived)| **derived > 0);
+        let mut ranked: Vec<_> = fired.map(|(rule, &derived)| Self { rule: rule.clone(), derived }).collect();
+        ranked.sort_by_key(|rule| Reverse(rule.derived));
+        ranked
+    }
 }
 
 /// One try at a run, by one set of nodes.

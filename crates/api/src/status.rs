@@ -18,6 +18,8 @@ pub struct Status {
     pub pending_batches: u64,
     /// The run in progress.
     pub run: Option<u64>,
+    /// The run that was started last, whether or not it has ended.
+    pub last_run: Option<u64>,
     /// The number of files that are short of copies.
     pub under_replicated: u64,
     /// The copies that a batch should have.

@@ -71,6 +71,8 @@ pub enum Command {
     /// Makes the last checkpoint the next [`Outcome::Version`]. `triples` counts the canonical form;
     /// `details` is JSON for the run's report.
     Publish { attempt: JobId, triples: u64, details: String, at_ms: u64 },
+    /// Adds to a run's report what it changed, as JSON.
+    NoteChanges { run: u64, changes: String },
     /// Gives up a run that retrying cannot help.
     FailRun { run: u64, reason: String, at_ms: u64 },
 }

@@ -1,11 +1,12 @@
 //! What people are told about runs. No decision depends on it, and its size is bounded.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, JobId};
+use crate::{Catalog, Checkpoint, JobId};
 
 const REPORTS_MAX: usize = 64;
 const ATTEMPTS_MAX: usize = 100;
@@ -30,6 +31,10 @@ pub struct Report {
     pub attempts: Vector<AttemptReport>,
     /// Further figures, as the JSON that came with the publication.
     pub details: String,
+    /// What each rule derived in the rounds up to its checkpoint, duplicates included.
+    pub derived_by_rule: BTreeMap<String, u64>,
+    /// What it changed, as JSON, once that has been worked out.
+    pub changes: Option<String>,
 }
 
 /// How a run stands.
@@ -51,6 +56,8 @@ pub struct Round {
     pub round: u32,
     /// Triples derived, duplicates included.
     pub derived: u64,
+    /// Those of them that were sent to their owners.
+    pub shipped: u64,
     /// Triples that were not known before.
     pub new: u64,
     /// Bytes sent between workers.
@@ -77,14 +84,20 @@ pub struct AttemptReport {
 impl Report {
     pub(crate) fn add_attempt(&mut self, attempt: AttemptReport) {
         self.rounds.retain(|round| round.round < attempt.from_round);
+        if attempt.from_round == 0 {
+            self.derived_by_rule.clear();
+        }
         self.attempts.push_back(attempt);
         if self.attempts.len() > ATTEMPTS_MAX {
             self.attempts.pop_front();
         }
     }
 
-    pub(crate) fn add_rounds(&mut self, rounds: &[Round]) {
-        self.rounds.extend(rounds.iter().cloned());
+    pub(crate) fn add_checkpoint(&mut self, checkpoint: &Checkpoint) {
+        for (rule, derived) in &checkpoint.derived_by_rule {
+            *self.derived_by_rule.entry(rule.clone()).or_default() += derived;
+        }
+        self.rounds.extend(checkpoint.rounds.iter().cloned());
         while self.rounds.len() > ROUNDS_MAX {
             self.rounds.pop_front();
         }
@@ -104,6 +117,12 @@ impl Catalog {
     pub(crate) fn report_mut(&mut self) -> &mut Report {
         let run = self.reports.get_max().expect("a run has been started").0;
         Arc::make_mut(&mut self.reports[&run])
+    }
+
+    pub(crate) fn note_changes(&mut self, run: u64, changes: &str) {
+        if let Some(report) = self.reports.get_mut(&run) {
+            Arc::make_mut(report).changes = Some(changes.to_owned());
+        }
     }
 
     /// Notes that an attempt of the latest run got as far as `round`.

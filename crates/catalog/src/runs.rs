@@ -65,6 +65,8 @@ pub struct Checkpoint {
     pub changes: Vec<Change>,
     /// The figures of the rounds since the checkpoint before.
     pub rounds: Vec<Round>,
+    /// What rules derived in those rounds, duplicates included.
+    pub derived_by_rule: Vec<(String, u64)>,
 }
 
 /// A partition's new list of segments: the first `keep` of the old list, then `segments`.
@@ -184,7 +186,7 @@ impl Catalog {
         self.attempt_mut().checkpoints += 1;
         self.attempt_mut().feeds_taken = checkpoint.feeds_taken;
         self.drop_unused_segments(replaced);
-        self.report_mut().add_rounds(&checkpoint.rounds);
+        self.report_mut().add_checkpoint(checkpoint);
         self.note_round(id, checkpoint.round);
         Ok(())
     }

@@ -101,6 +101,7 @@ impl Catalog {
             C::Publish { attempt, triples, details, at_ms } => {
                 return self.publish(*attempt, *triples, details, *at_ms).map(Outcome::Version);
             }
+            C::NoteChanges { run, changes } => self.note_changes(*run, changes),
             C::FailRun { run, reason, at_ms } => self.fail_run(*run, reason, *at_ms)?,
         }
         Ok(Outcome::Done)

@@ -90,6 +90,12 @@ impl Client {
         }
     }
 
+    /// The report of a run, once it has ended and says what it changed, or as it is after `wait`.
+    pub fn await_changes(&self, run: u64, wait: Duration) -> Result<Run, Error> {
+        let wait = [("wait_ms", wait.as_millis().to_string()), ("wait_for", "changes".into())];
+        self.call(Method::GET, &["runs", &run.to_string()], |request| request.query(&wait))
+    }
+
     /// The record of `version`, or of the latest.
     pub fn version(&self, version: Option<u64>) -> Result<Version, Error> {
         self.get(&["versions", &version.map_or("latest".into(), |version| version.to_string())])

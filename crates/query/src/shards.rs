@@ -6,6 +6,7 @@ use tessera_store::{Entry, Id, Layout, Order, Partition, Span};
 
 use crate::{
     Error, View, answer,
+    changes::Survey,
     search::{Page, PageRequest},
     sparql::Sieve,
     statistics::Estimate,
@@ -34,6 +35,8 @@ pub enum Request {
     Scan(Order, Span),
     /// How many live triples there are.
     Census,
+    /// How many triples each predicate has, and which cliques are largest.
+    Survey,
     /// About how many triples match a pattern.
     Estimate([Option<Id>; 3]),
     /// A page of matches for some triple patterns.
@@ -62,6 +65,8 @@ pub enum Reply {
         /// The terms that another one represents.
         aliases: u64,
     },
+    /// The part of this partition.
+    Survey(Survey),
     /// Counts for this partition alone.
     Estimate(Estimate),
     /// The matches, and where to go on.
@@ -79,6 +84,7 @@ impl Reply {
             Self::Sift(items) => items.len(),
             Self::Scan(items, _) => items.len(),
             Self::Census { .. } | Self::Estimate(_) => 1,
+            Self::Survey(survey) => survey.triples.len() + survey.aliases.len(),
             Self::Search(page) => page.work,
         }
     }

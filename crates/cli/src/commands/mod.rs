@@ -17,6 +17,7 @@ mod query;
 mod query_load;
 mod reason;
 mod reference;
+mod report;
 mod run;
 mod status;
 mod token;
@@ -44,6 +45,8 @@ pub enum Command {
     Ingest(ingest::Args),
     /// Publish the next version, with every saved batch, and wait for it
     Run(run::Args),
+    /// Show what a run changed: by rule, by predicate, and which cliques are large or grew suddenly
+    Report(report::Args),
     /// Show the state of a cluster
     Status(status::Args),
     /// Ask a SPARQL query
@@ -88,6 +91,7 @@ impl Command {
             Self::Init(args) => init::run(args),
             Self::Ingest(args) => ingest::run(args),
             Self::Run(args) => run::run(args),
+            Self::Report(args) => report::run(args),
             Self::Status(args) => status::run(args),
             Self::Query(args) => query::run(args),
             Self::QueryLoad(args) => query_load::run(args),

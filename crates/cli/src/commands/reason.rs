@@ -1,16 +1,17 @@
 //! `tessera reason`
 
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::anyhow;
-use tessera_api::{Attempt, Phase, Round, Run, RunState};
+use tessera_api::{Attempt, Derivations, Load, Phase, Round, Run, RunState};
 use tessera_engine::{Closure, Error, Figures, Tuning};
 use tessera_query::Form;
 use tessera_rdf::Source;
-use tessera_store::PARTITIONS_MAX;
+use tessera_store::{Layout, PARTITIONS_MAX, Partition};
 
 use super::problem::Problem;
 use crate::output::Output;
@@ -47,7 +48,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut output = Output::create(&problem.output)?;
     let report_file = args.report.as_deref().map(Output::create).transpose()?;
 
-    let (Closure { header, partitions }, report) = close(problem, workers, args.memory)?;
+    let (Closure { header, partitions }, mut report) = close(problem, workers, args.memory)?;
     let closure = tessera_query::Closure::local(header.layout, partitions);
     let form = if problem.canonical { Form::Canonical } else { Form::Expanded };
     if problem.count {
@@ -60,12 +61,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         closure.export(form, workers, &mut output)?;
     }
     output.finish()?;
+    if let Some(mut file) = report_file {
+        let nothing =
+            tessera_query::Closure::local(Layout::new(1), vec![Partition { index: 0, segments: vec![] }]);
+        report.changes = Some(closure.changes(0, &nothing)?);
+        writeln!(file, "{}", serde_json::to_string_pretty(&report)?)?;
+        file.finish()?;
+    }
     // The process is about to end, which frees the closure faster than dropping it would.
     std::mem::forget(closure);
-
-    let Some(mut file) = report_file else { return Ok(()) };
-    writeln!(file, "{}", serde_json::to_string_pretty(&report)?)?;
-    file.finish()
+    Ok(())
 }
 
 fn close(problem: &Problem, workers: usize, memory_bytes: Option<u64>) -> anyhow::Result<(Closure, Run)> {
@@ -81,12 +86,16 @@ fn close(problem: &Problem, workers: usize, memory_bytes: Option<u64>) -> anyhow
         Ok(source.next_chunk()?)
     };
 
-    let (started, mut report, mut busy_seconds) = (Instant::now(), Run::default(), vec![0.0; workers]);
+    let (started, mut report, mut work) = (Instant::now(), Run::default(), vec![0; workers]);
+    let mut by_rule = BTreeMap::<String, u64>::new();
     let outcome = Closure::empty(partitions).extend(&rules, workers, tuning, input, |round, by_worker, _| {
         let mut figures = Figures::default();
-        for (worker, busy_seconds) in by_worker.iter().zip(&mut busy_seconds) {
+        for (worker, work) in by_worker.iter().zip(&mut work) {
             figures.add(worker);
-            *busy_seconds += worker.busy_seconds;
+            *work += worker.work;
+        }
+        for (rule, derived) in rules.rules.iter().zip(&figures.derived_by_rule) {
+            *by_rule.entry(rule.name.clone()).or_default() += derived;
         }
         let Figures { derived, new, seconds, .. } = figures;
         progress.line(format!(
@@ -105,7 +114,7 @@ fn close(problem: &Problem, workers: usize, memory_bytes: Option<u64>) -> anyhow
     })?;
     source.notices().iter().for_each(|notice| progress.line(notice));
 
-    let mean = busy_seconds.iter().sum::<f64>() / workers as f64;
+    let load = vec![Load { node: 0, work }];
     let segments = closure.partitions.iter().flat_map(|partition| &partition.segments);
     let report = Run {
         run: 1,
@@ -114,7 +123,9 @@ fn close(problem: &Problem, workers: usize, memory_bytes: Option<u64>) -> anyhow
         version: 1,
         seconds: started.elapsed().as_secs_f64(),
         attempts: vec![Attempt { last_round: report.round, ..Attempt::default() }],
-        work_max_over_mean: busy_seconds.into_iter().fold(0.0, f64::max) / mean,
+        work_max_over_mean: Load::max_over_mean(&load),
+        load,
+        derived_by_rule: Derivations::ranked(&by_rule),
         peak_memory_bytes: tessera_engine::peak_memory_bytes(),
         closure_bytes: segments.map(|segment| segment.bytes()).sum(),
         ..report
@@ -123,9 +134,9 @@ fn close(problem: &Problem, workers: usize, memory_bytes: Option<u64>) -> anyhow
 }
 
 fn record(report: &mut Run, round: u64, figures: &Figures) {
-    let &Figures { derived, new, seconds, bytes_shipped, .. } = figures;
+    let &Figures { derived, shipped, new, seconds, bytes_shipped, .. } = figures;
     report.round = round;
-    report.rounds.push(Round { round, derived, new, seconds, bytes_shipped });
+    report.rounds.push(Round { round, derived, shipped, new, seconds, bytes_shipped });
     let phases = figures.phases.named();
     report.phases.resize(phases.len(), Phase::default());
     for (sum, (name, seconds)) in report.phases.iter_mut().zip(phases) {

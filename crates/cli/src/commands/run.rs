@@ -1,13 +1,17 @@
 //! `tessera run`
 
+use std::time::Duration;
+
 use anyhow::bail;
 use tessera_api::{Round, Run, RunState};
 use tessera_client::Client;
 
 use crate::connection::Connection;
-use crate::output::print;
 use crate::progress::Progress;
 use crate::units::count;
+
+/// Short, because scripts wait for this command to learn that the version is there.
+const CHANGES_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -28,12 +32,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let (derived, new) = (count(round.derived), count(round.new));
         progress.line(format!("round {number:>3}: {derived:>14} derived, {new:>14} new, {seconds:.2} s"));
     })?;
-    if args.json {
-        return print(serde_json::to_string_pretty(&report)?);
-    }
-    let triples = count(client.version(Some(report.version))?.triples);
-    let Run { version, seconds, .. } = report;
-    print(format!("published version {version} in {seconds:.2} s: {triples} triples in canonical form"))
+    super::report::show(&client, &client.await_changes(report.run, CHANGES_WAIT)?, args.json)
 }
 
 /// Starts a run and waits until it has published. `on_round` sees each round once.

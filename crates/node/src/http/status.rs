@@ -51,6 +51,7 @@ pub(super) fn describe(node: &Node, catalog: &Catalog) -> Status {
         pending_batches: catalog.batches.values().filter(|batch| batch.version > latest.version).count()
             as u64,
         run: catalog.run.as_ref().map(|run| run.id),
+        last_run: catalog.reports.get_max().map(|(run, _)| *run),
         under_replicated: catalog.under_replicated() as u64,
         batch_copies: catalog.copies.batch,
         segment_copies: catalog.copies.segment,

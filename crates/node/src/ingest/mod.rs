@@ -13,6 +13,7 @@ mod content_hash;
 mod copies;
 mod upload;
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use axum::body::Body;
@@ -21,7 +22,7 @@ use axum::http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{get, put};
 use axum::{Extension, Json, Router};
-use tessera_api::{Batch, Withdrawal};
+use tessera_api::{Batch, ListedBatch, Withdrawal};
 use tessera_catalog::{Command, Outcome};
 use tessera_rdf::{Compression, Format, Pieces, Scope};
 use tokio::sync::Semaphore;
@@ -31,6 +32,7 @@ use crate::Node;
 use crate::http::Problem;
 
 const ID_BYTES_MAX: usize = 255;
+const LISTED_MAX: usize = 200;
 
 /// Each holds a piece of its text in memory. Further ones wait.
 const UPLOADS_MAX: usize = 64;
@@ -55,6 +57,7 @@ pub(crate) fn routes(node: &Arc<Node>) -> Router<Arc<Node>> {
         laggards: Laggards::default(),
     });
     Router::new()
+        .route("/batches", get(list))
         .route("/batches/{id}", put(save).get(look_up).delete(withdraw))
         .route("/batches/{id}/withdrawal", get(look_up_withdrawal))
         .merge(backup::routes())
@@ -93,6 +96,18 @@ fn encoding(headers: &HeaderMap) -> Result<(Format, Compression), Problem> {
     })?;
     let compression = header(CONTENT_ENCODING).map_or(Some(Compression::None), Compression::from_encoding);
     Ok((format, compression.ok_or_else(|| unsupported("Content-Encoding may be gzip or zstd".into()))?))
+}
+
+/// The batches that were saved or withdrawn most recently. The records of versions list all.
+async fn list(State(node): State<Arc<Node>>) -> Result<Json<Vec<ListedBatch>>, Problem> {
+    let catalog = node.catalog().await?;
+    let mut batches = Vec::from_iter(&catalog.batches);
+    batches.sort_by_key(|(_, batch)| Reverse(batch.withdrawn.unwrap_or(batch.version)));
+    let listed = batches.into_iter().take(LISTED_MAX).map(|(id, batch)| ListedBatch {
+        batch: Batch { batch: id.clone(), triples: batch.triples(), version: batch.version },
+        withdrawn: batch.withdrawn,
+    });
+    Ok(Json(listed.collect()))
 }
 
 async fn look_up(State(node): State<Arc<Node>>, Path(id): Path<String>) -> Result<Json<Batch>, Problem> {

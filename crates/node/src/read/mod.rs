@@ -5,6 +5,7 @@
 //! says so. Nothing here can turn a missing reply into an empty one.
 
 mod admission;
+mod changes;
 mod explain;
 mod export;
 mod leaves;
@@ -122,6 +123,7 @@ impl Reading {
 pub(crate) fn start(node: &Arc<Node>) {
     owner::start(node);
     leaves::start(node);
+    node.spawn("noting changes", changes::keep_noting(node.clone()));
     verify::start(node);
 }
 

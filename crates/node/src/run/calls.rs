@@ -39,6 +39,8 @@ pub struct Costs {
     pub figures: Figures,
     /// For each of its workers, the time not spent waiting.
     pub busy_seconds: Vec<f64>,
+    /// For each of its workers, how much it had to do.
+    pub work: Vec<u64>,
     /// How long each home took to make the member's new segments durable.
     pub save_seconds: Vec<(NodeId, f64)>,
     /// How long that worker was held back before this round, until earlier ones were checkpointed.

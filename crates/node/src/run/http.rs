@@ -46,19 +46,42 @@ async fn start(
 struct Wait {
     #[serde(default)]
     wait_ms: u64,
+    #[serde(default)]
+    wait_for: Awaited,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Awaited {
+    #[default]
+    End,
+    Changes,
+}
+
+impl Awaited {
+    /// Whether it has yet to happen, and still can.
+    fn is_pending(self, catalog: &Catalog, run: u64) -> bool {
+        catalog.reports.get(&run).is_some_and(|report| match report.state {
+            RunState::Running => true,
+            RunState::Published => {
+                self == Self::Changes && report.changes.is_none() && catalog.closure(report.version).is_some()
+            }
+            RunState::Failed(_) => false,
+        })
+    }
 }
 
 async fn report(
     State(node): State<Arc<Node>>,
     Path(run): Path<u64>,
-    Query(Wait { wait_ms }): Query<Wait>,
+    Query(Wait { wait_ms, wait_for }): Query<Wait>,
 ) -> Result<Json<api::Run>, Problem> {
     let is_running = |catalog: &Arc<Catalog>| catalog.run.as_ref().is_some_and(|it| it.id == run);
     let mut catalog = node.catalog().await?;
-    if wait_ms > 0 && is_running(&catalog) {
+    if wait_ms > 0 && wait_for.is_pending(&catalog, run) {
         let mut catalogs = node.consensus.watch();
-        _ = timeout(Duration::from_millis(wait_ms).min(WAIT_MAX), catalogs.wait_for(|it| !is_running(it)))
-            .await;
+        let happened = catalogs.wait_for(|it| !wait_for.is_pending(it, run));
+        _ = timeout(Duration::from_millis(wait_ms).min(WAIT_MAX), happened).await;
         catalog = node.consensus.local();
     }
     let report =
@@ -87,6 +110,7 @@ fn describe(run: u64, report: &Report, mut details: api::Run) -> api::Run {
     let rounds = report.rounds.iter().map(|round| api::Round {
         round: round.round.into(),
         derived: round.derived,
+        shipped: round.shipped,
         new: round.new,
         seconds: round.micros as f64 / 1e6,
         bytes_shipped: round.shipped_bytes,
@@ -112,6 +136,8 @@ fn describe(run: u64, report: &Report, mut details: api::Run) -> api::Run {
             .map_or(round, |it| it.round.into()),
         rounds: rounds.collect(),
         attempts: attempts.collect(),
+        derived_by_rule: api::Derivations::ranked(&report.derived_by_rule),
+        changes: report.changes.as_ref().and_then(|json| serde_json::from_str(json).ok()),
         ..details
     }
 }

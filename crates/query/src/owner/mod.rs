@@ -6,7 +6,7 @@ mod scanner;
 use tessera_rdf::{Kind, Terms};
 use tessera_store::{Entry, Id, Layout, Order, Partition, Reader, Span, guarded};
 
-use crate::{Reply, Request, View, statistics::Estimate};
+use crate::{Reply, Request, View, changes::Survey, statistics::Estimate};
 
 /// Large, so that an export unpacks each block of text for many terms at once.
 const SCAN_ENTRIES_MAX: usize = 1 << 17;
@@ -62,6 +62,7 @@ pub fn answer(
             let visible = reader.count(visible());
             Reply::Census { visible, aliases: reader.count(Span::predicate(Id::ALIAS_OF)) }
         }
+        Request::Survey => Reply::Survey(Survey::of(layout, partition)),
         Request::Estimate(pattern) => Reply::Estimate(Estimate::within(partition, *pattern)),
         Request::Search(request) => Reply::Search(matching::page(layout, partition, request)),
     })

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tessera_catalog::{Catalog, Closure, Command, FileId, JobId, NodeId, Outcome, Refusal, RunState};
 use tessera_consensus::Error;
 use tessera_faults::failpoint;
+use tessera_rules::RuleSet;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
@@ -59,10 +60,12 @@ impl Conduct {
     pub fn new(node: Arc<Node>, attempt: JobId, catalog: &Catalog) -> Self {
         let members = catalog.attempt().expect("the attempt is open").participants.clone();
         let first_round = catalog.run.as_ref().and_then(|run| run.round).map_or(0, |round| round + 1);
+        let rules =
+            RuleSet::parse(&catalog.rules).unwrap_or_default().rules.into_iter().map(|rule| rule.name);
         Self {
             attempt,
             node,
-            tally: Mutex::new(Tally::new(members.len(), first_round)),
+            tally: Mutex::new(Tally::new(members.len(), first_round, rules.collect())),
             members,
             started: Instant::now(),
             faults: watch::Sender::default(),

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tessera_api::Phase;
+use tessera_api::{Load, Phase};
 use tessera_catalog::{Checkpoint, NodeId, Round};
 use tessera_engine::Figures;
 
@@ -20,12 +20,14 @@ const STRAGGLER_SECONDS: f64 = 10.0;
 #[derive(Default)]
 pub struct Tally {
     members: usize,
+    /// The names of the rules, as the engine numbers them.
+    rules: Vec<String>,
     next_round: u32,
     checkpoints: u32,
     waiting: BTreeMap<u32, BTreeMap<NodeId, Saved>>,
     lines: u64,
-    /// The time that each worker has been busy.
-    busy_seconds: BTreeMap<(NodeId, usize), f64>,
+    /// The work of each member's workers.
+    work: BTreeMap<NodeId, Vec<u64>>,
     /// For each member the sum, over rounds, of the time of its slowest part: workers, or disk and network.
     member_seconds: BTreeMap<NodeId, f64>,
     phase_seconds: Vec<(&'static str, f64)>,
@@ -34,8 +36,8 @@ pub struct Tally {
 }
 
 impl Tally {
-    pub fn new(members: usize, first_round: u32) -> Self {
-        Self { members, next_round: first_round, ..Self::default() }
+    pub fn new(members: usize, first_round: u32, rules: Vec<String>) -> Self {
+        Self { members, rules, next_round: first_round, ..Self::default() }
     }
 
     /// Returns whether the report's round is now complete.
@@ -61,7 +63,8 @@ impl Tally {
         }
         self.lines = reports.iter().map(|report| report.lines).sum();
         let figures = self.account(&reports);
-        let (derived, new, shipped_bytes) = (figures.derived, figures.new, figures.bytes_shipped);
+        let Figures { derived, shipped, new, bytes_shipped: shipped_bytes, .. } = figures;
+        let by_rule = self.rules.iter().cloned().zip(figures.derived_by_rule);
         let checkpoint = Checkpoint {
             number: self.checkpoints,
             round,
@@ -72,10 +75,12 @@ impl Tally {
             rounds: vec![Round {
                 round,
                 derived,
+                shipped,
                 new,
                 shipped_bytes,
                 micros: (figures.seconds * 1e6) as u64,
             }],
+            derived_by_rule: by_rule.filter(|(_, derived)| *derived > 0).collect(),
         };
         (self.next_round, self.checkpoints) = (round + 1, self.checkpoints + 1);
         Ok(Some(checkpoint))
@@ -97,10 +102,11 @@ impl Tally {
     pub fn details(&self, age: Duration) -> tessera_api::Run {
         let rest = age.as_secs_f64() - self.phase_seconds.iter().map(|(_, seconds)| seconds).sum::<f64>();
         let phases = self.phase_seconds.iter().copied().chain([("finish", rest.max(0.0))]);
-        let mean = self.busy_seconds.values().sum::<f64>() / self.busy_seconds.len() as f64;
-        let busiest = self.busy_seconds.values().copied().fold(0.0, f64::max);
+        let load =
+            Vec::from_iter(self.work.iter().map(|(node, work)| Load { node: node.0, work: work.clone() }));
         tessera_api::Run {
-            work_max_over_mean: if mean > 0.0 { busiest / mean } else { 1.0 },
+            work_max_over_mean: Load::max_over_mean(&load),
+            load,
             phases: phases.map(|(phase, seconds)| Phase { phase: phase.to_owned(), seconds }).collect(),
             peak_memory_bytes: self.peak_memory_bytes,
             written_bytes: self.written_bytes,
@@ -115,9 +121,8 @@ impl Tally {
             figures.add(&costs.figures);
             self.written_bytes += costs.written_bytes;
             self.peak_memory_bytes = self.peak_memory_bytes.max(costs.peak_memory_bytes);
-            for (worker, seconds) in costs.busy_seconds.iter().enumerate() {
-                *self.busy_seconds.entry((*member, worker)).or_default() += seconds;
-            }
+            let work = self.work.entry(*member).or_insert_with(|| vec![0; costs.work.len()]);
+            work.iter_mut().zip(&costs.work).for_each(|(sum, more)| *sum += more);
             costs
                 .save_seconds
                 .iter()
@@ -182,7 +187,7 @@ mod tests {
         // (member, round, the rounds that become checkpoints)
         let reports: [(_, _, &[u32]); 7] =
             [(0, 8, &[]), (1, 8, &[]), (0, 7, &[]), (0, 7, &[]), (1, 7, &[7, 8]), (0, 8, &[]), (1, 8, &[])];
-        let mut tally = Tally::new(2, 7);
+        let mut tally = Tally::new(2, 7, Vec::new());
         for (member, round, expected) in reports {
             tally.add(saved(member, round, Costs::default()));
             let rounds = std::iter::from_fn(|| tally.next_checkpoint().unwrap()).map(|it| it.round);
@@ -193,7 +198,7 @@ mod tests {
 
     #[test]
     fn members_that_disagree_make_no_checkpoint() {
-        let (mut tally, mut odd) = (Tally::new(2, 0), saved(1, 0, Costs::default()));
+        let (mut tally, mut odd) = (Tally::new(2, 0, Vec::new()), saved(1, 0, Costs::default()));
         odd.state.feeds_taken += 1;
         tally.add(saved(0, 0, Costs::default()));
         tally.add(odd);
@@ -219,7 +224,7 @@ mod tests {
             ("not worth a new start", |member, _| if member == 2 { 8.0 } else { 1.0 }, quick, false),
         ];
         for (case, busy, saving, is_straggler) in cases {
-            let mut tally = Tally::new(3, 0);
+            let mut tally = Tally::new(3, 0, Vec::new());
             for member in 0..3 {
                 let busy_seconds = (0..4).map(|worker| busy(member, worker)).collect();
                 let save_seconds = (0..3).map(|to| (NodeId(to), saving(member, to))).collect();

@@ -91,6 +91,7 @@ impl Member {
         (costs.figures.seconds, costs.figures.phases) = (parts[0].figures.seconds, parts[0].figures.phases);
         costs.held_seconds = parts[0].held_seconds;
         let own_workers = parts.iter().take(self.node.config.workers);
+        costs.work = own_workers.clone().map(|part| part.figures.work).collect();
         costs.busy_seconds = own_workers.map(|part| part.figures.busy_seconds).collect();
         costs
     }

@@ -1,0 +1,41 @@
+//! What a run changed, in the terms in which a curator would notice a mistake.
+
+use serde::{Deserialize, Serialize};
+
+/// How a version differs from an earlier one. Triples are counted in the canonical form.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Changes {
+    /// The earlier version: the one before, unless its files were lost.
+    pub since: u64,
+    /// How many predicates have another number of triples than before.
+    pub predicates_changed: u64,
+    /// Those that changed most, in that order.
+    pub predicates: Vec<PredicateChange>,
+    /// The largest cliques, in that order.
+    pub largest_cliques: Vec<Clique>,
+    /// The cliques that grew suddenly, those that gained most first. None are named against an empty version.
+    pub grown_cliques: Vec<Clique>,
+}
+
+/// The triples of one predicate.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PredicateChange {
+    /// The predicate, as N-Triples writes it.
+    pub predicate: String,
+    /// How many it has now.
+    pub triples: u64,
+    /// How many more that is than before. Withdrawals and merged cliques can make it negative.
+    pub added: i64,
+}
+
+/// Terms that are all the same thing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Clique {
+    /// One of them, as N-Triples writes it.
+    pub member: String,
+    /// How many they are.
+    pub members: u64,
+    /// The size of the largest clique that one of them was in before. A term alone is a clique of 1.
+    pub members_before: u64,
+}

@@ -1,0 +1,75 @@
+//! `tessera report`
+
+use std::time::Duration;
+
+use anyhow::Context;
+use tessera_api::{Changes, Clique, Run, RunState};
+use tessera_client::Client;
+
+use crate::connection::Connection;
+use crate::output::print;
+use crate::table::table;
+use crate::units::count;
+
+/// For the run to end, and for its changes to be worked out.
+const WAIT: Duration = Duration::from_secs(20);
+
+/// The JSON has more.
+const ROWS_MAX: usize = 10;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The run's number [default: the latest]
+    run: Option<u64>,
+    /// Print the whole report as JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let client = args.connection.client()?;
+    let run = match args.run {
+        Some(run) => run,
+        None => client.status()?.last_run.context("there has been no run yet")?,
+    };
+    show(&client, &client.await_changes(run, WAIT)?, args.json)
+}
+
+/// Prints how the run ended and what it changed.
+pub fn show(client: &Client, report: &Run, json: bool) -> anyhow::Result<()> {
+    if json {
+        return print(serde_json::to_string_pretty(report)?);
+    }
+    let Run { run, version, seconds, round, .. } = report;
+    match report.state {
+        RunState::Running => return print(format!("run {run} is in round {round}, after {seconds:.2} s")),
+        RunState::Failed => {
+            return print(format!("run {run} failed: {}", report.error.as_deref().unwrap_or("?")));
+        }
+        RunState::Published => {}
+    }
+    let triples = count(client.version(Some(*version))?.triples);
+    print(format!("published version {version} in {seconds:.2} s: {triples} triples in canonical form"))?;
+    let rules = report.derived_by_rule.iter().map(|rule| vec![rule.rule.clone(), count(rule.derived)]);
+    section(&["rule", "derived, duplicates included"], rules)?;
+    match &report.changes {
+        Some(changes) => show_changes(changes),
+        None => print(format!("\nWhat it changed has not been worked out; try `tessera report {run}`.")),
+    }
+}
+
+fn show_changes(changes: &Changes) -> anyhow::Result<()> {
+    let signed = |added: i64| format!("{}{}", if added < 0 { '-' } else { '+' }, count(added.unsigned_abs()));
+    let predicates =
+        changes.predicates.iter().map(|it| vec![it.predicate.clone(), signed(it.added), count(it.triples)]);
+    section(&["predicate", &format!("since version {}", changes.since), "triples"], predicates)?;
+    let row = |it: &Clique| vec![it.member.clone(), count(it.members), count(it.members_before)];
+    section(&["largest cliques", "members", "before"], changes.largest_cliques.iter().map(row))?;
+    section(&["cliques that grew suddenly", "members", "before"], changes.grown_cliques.iter().map(row))
+}
+
+fn section(headings: &[&str], rows: impl ExactSizeIterator<Item = Vec<String>>) -> anyhow::Result<()> {
+    if rows.len() == 0 { Ok(()) } else { print(format!("\n{}", table(headings, rows.take(ROWS_MAX)))) }
+}

@@ -1,0 +1,114 @@
+//! A curator notices a mistake, and undoes it.
+
+use std::collections::BTreeMap;
+use std::fs;
+
+use serde_json::{Value, json};
+use tessera_api::{Changes, Run};
+
+use crate::Site;
+
+const SAME_AS: &str = "<http://www.w3.org/2002/07/owl#sameAs>";
+
+impl Site {
+    fn run_for_changes(&self) -> (Run, Changes) {
+        let run = self.run(false).run.to_string();
+        let report: Run = serde_json::from_str(&self.tessera(&["report", &run, "--json"])).unwrap();
+        (report.clone(), report.changes.unwrap())
+    }
+
+    fn holds(&self, pattern: &str) -> bool {
+        let query = format!("ASK {{ {pattern} }}");
+        let answer = super::retried(|| self.send(0, "POST", "/sparql", "application/sparql-query", &query));
+        answer.json()["boolean"].as_bool().unwrap()
+    }
+
+    fn record(&self, version: u64) -> Value {
+        self.ask("GET", &format!("/versions/{version}"), &[])
+    }
+}
+
+#[test]
+fn a_wrong_link_is_noticed_and_withdrawing_its_batch_parts_the_clique_again() {
+    let site = Site::start(3);
+    let names = |of: &str, count| -> String {
+        (1..count).map(|name| format!("<urn:{of}0> {SAME_AS} <urn:{of}{name}> .\n")).collect()
+    };
+    let facts = "<urn:human0> <urn:livesIn> <urn:houses> .\n<urn:mouse0> <urn:has> <urn:tail> .\n";
+    site.save("genes", (names("human", 20) + &names("mouse", 15) + facts).as_bytes());
+    let (_, first) = site.run_for_changes();
+    assert!(first.grown_cliques.is_empty(), "everything is new in the first version: {first:?}");
+
+    site.save("wrong", format!("<urn:human7> {SAME_AS} <urn:mouse7> .\n").as_bytes());
+    let (_, merged) = site.run_for_changes();
+    assert!(site.holds("<urn:human3> <urn:has> <urn:tail>"));
+    let [grown] = &merged.grown_cliques[..] else { panic!("{merged:?}") };
+    assert_eq!((grown.members_before, grown.members), (20, 35));
+    let summary = site.tessera(&["report"]);
+    assert!(
+        summary.split("grew suddenly").nth(1).is_some_and(|rest| rest.contains(&grown.member)),
+        "{summary}"
+    );
+    assert!(site.tessera(&["explain", "urn:human3", "urn:has", "urn:tail"]).contains("in batch wrong"));
+
+    site.tessera(&["withdraw", "wrong"]);
+    assert!(site.holds("<urn:human3> <urn:has> <urn:tail>"), "a published version never changes");
+    let (_, parted) = site.run_for_changes();
+    assert!(
+        !site.holds("<urn:human3> <urn:has> <urn:tail>") && site.holds("<urn:mouse3> <urn:has> <urn:tail>")
+    );
+    assert!(!site.holds(&format!("<urn:human7> {SAME_AS} <urn:mouse7>")));
+    assert_eq!(Vec::from_iter(parted.largest_cliques.iter().map(|clique| clique.members)), [20, 15]);
+    assert_eq!(site.record(3)["withdrawn"], json!(["wrong"]));
+    assert_eq!(site.assert_exact(3, 1), site.export(1));
+}
+
+#[test]
+fn other_rules_take_effect_with_the_next_version_which_records_them() {
+    let site = Site::start(3);
+    let rules = site.directory().join("mine.n3");
+    fs::write(&rules, "{ ?drug <urn:inhibits> ?x . ?x <urn:causes> ?y } => { ?drug <urn:mayTreat> ?y } .")
+        .unwrap();
+    let data = format!(
+        "<urn:d> <urn:inhibits> <urn:p> .\n<urn:p> <urn:causes> <urn:gout> .\n<urn:d> {SAME_AS} <urn:e> .\n"
+    );
+    site.save("drugs", data.as_bytes());
+    site.run(false);
+    let (by_mine, by_equality) = ("<urn:d> <urn:mayTreat> <urn:gout>", "<urn:e> <urn:inhibits> <urn:p>");
+
+    site.tessera(&["admin", "rules", rules.to_str().unwrap()]);
+    assert_eq!((site.holds(by_mine), site.holds(by_equality)), (false, true));
+    let (report, changes) = site.run_for_changes();
+    assert_eq!((site.holds(by_mine), site.holds(by_equality)), (true, false));
+    assert!(changes.predicates.iter().any(|it| it.predicate == "<urn:mayTreat>" && it.added == 1));
+    assert!(matches!(&report.derived_by_rule[..], [only] if only.rule.contains("mine") && only.derived >= 1));
+
+    let [before, after] = [1, 2].map(|version| site.record(version)["rules"].to_string());
+    assert!(before.contains("owl-horst") && !before.contains("mine.n3"), "{before}");
+    assert!(after.contains("mine.n3") && !after.contains("owl-horst"), "{after}");
+}
+
+#[test]
+fn a_report_counts_predicates_as_the_exports_do_and_outlasts_its_version() {
+    let site = Site::before_a_night(3);
+    let (report, changes) = site.run_for_changes();
+    let mut added = BTreeMap::<String, i64>::new();
+    for (version, sign) in [(1, -1), (2, 1)] {
+        for line in site.export(version) {
+            *added.entry(line.split(' ').nth(1).unwrap().to_owned()).or_default() += sign;
+        }
+    }
+    added.retain(|_, added| *added != 0);
+    assert_eq!((changes.since, changes.predicates_changed), (1, added.len() as u64));
+    assert_eq!(changes.predicates.len(), added.len().min(50));
+    assert!(changes.predicates.iter().all(|it| added[&it.predicate] == it.added), "{changes:?}\n{added:?}");
+
+    let derived: u64 = report.rounds.iter().map(|round| round.derived).sum();
+    assert!((1..=derived).contains(&report.derived_by_rule.iter().map(|rule| rule.derived).sum()));
+    assert!(report.rounds[1].shipped > 0 && report.rounds[1].shipped <= report.rounds[1].derived);
+    assert_eq!(Vec::from_iter(report.load.iter().map(|node| node.work.len())), [2, 2, 2]);
+
+    (0..3).for_each(|_| drop(site.run(false)));
+    assert_eq!(super::retried(|| site.get(0, "/versions/2/triples")).status, 410);
+    assert_eq!(site.report(report.run).changes, Some(changes));
+}

@@ -1,0 +1,45 @@
+//! Adds to the report of each published run what it changed.
+//!
+//! The catalog's leader works that out afterwards, as one more heavy reader of the two versions, so no run waits
+//! for it. What is left to do is read off the catalog, so a new leader carries on, and doing it twice is harmless.
+
+use std::{sync::Arc, time::Duration};
+
+use tessera_catalog::{Catalog, Command, RunState};
+
+use super::open;
+use crate::{Node, http::Problem};
+
+const RETRY_AFTER: Duration = Duration::from_secs(2);
+
+pub(super) async fn keep_noting(node: Arc<Node>) {
+    let mut catalogs = node.consensus.watch();
+    while catalogs.changed().await.is_ok() {
+        let catalog = catalogs.borrow_and_update().clone();
+        if node.consensus.leader_address().as_ref() == Some(&node.config.advertise)
+            && let Some((run, version)) = unnoted(&catalog)
+            && let Err(problem) = note(&node, &catalog, run, version).await
+        {
+            tracing::debug!(run, %problem, "cannot yet say what a run changed");
+            tokio::time::sleep(RETRY_AFTER).await;
+            catalogs.mark_changed();
+        }
+    }
+}
+
+/// The latest run that lacks its changes though its version can still be read, and that version.
+fn unnoted(catalog: &Catalog) -> Option<(u64, u64)> {
+    let published = catalog.reports.iter().rev().filter(|(_, report)| report.state == RunState::Published);
+    let mut kept = published.filter(|(_, report)| catalog.closure(report.version).is_some());
+    kept.find(|(_, report)| report.changes.is_none()).map(|(run, report)| (*run, report.version))
+}
+
+async fn note(node: &Arc<Node>, catalog: &Catalog, run: u64, version: u64) -> Result<(), Problem> {
+    let since = catalog.closures.range(..version).next_back().map_or(0, |(since, _)| *since);
+    let (earlier, later) = (open(node, Some(since)).await?, open(node, Some(version)).await?);
+    earlier.mark_heavy();
+    later.mark_heavy();
+    let changes = later.run(move |closure| closure.changes(since, &earlier.closure)).await?;
+    let changes = serde_json::to_string(&changes).expect("changes are JSON");
+    node.propose(Command::NoteChanges { run, changes }).await.map(drop)
+}

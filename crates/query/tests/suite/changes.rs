@@ -1,0 +1,72 @@
+//! What changed between two versions, whether the later one extends the earlier or was built anew.
+
+use tessera_api::{Changes, Clique};
+
+use crate::fixture::{Metered, chunk};
+
+/// Makes `:{name}0` to `:{name}{members - 1}` the same.
+fn clique(name: &str, members: usize) -> String {
+    (1..members).map(|member| format!(":{name}0 owl:sameAs :{name}{member} . ")).collect()
+}
+
+/// The changes that `night` makes to `base`, in each of the ways that a closure can lie.
+fn changes(base: &str, night: &str) -> impl Iterator<Item = Changes> {
+    let (whole, base, night) = (chunk(&format!("{night} {base}")), chunk(base), chunk(night));
+    [usize::MAX, 2].into_iter().flat_map(move |hub_entries_min| {
+        let earlier = Metered::build(std::slice::from_ref(&base), 3, hub_entries_min).reader();
+        [(vec![base.clone(), night.clone()], 3), (vec![whole.clone()], 5)].map(|(nights, partitions)| {
+            Metered::build(&nights, partitions, hub_entries_min).reader().changes(1, &earlier).unwrap()
+        })
+    })
+}
+
+fn sizes(cliques: &[Clique]) -> Vec<(u64, u64)> {
+    cliques.iter().map(|clique| (clique.members_before, clique.members)).collect()
+}
+
+#[test]
+fn only_cliques_that_grew_suddenly_are_named_as_such() {
+    let base = [clique("a", 300), clique("b", 40), clique("c", 12)].concat();
+    // (case, night, the sizes before and after of the cliques that are named)
+    let cases: [(&str, String, &[(u64, u64)]); 6] = [
+        ("nothing happens", ":x :p :y .".into(), &[]),
+        ("one more member, which comes first", ":new owl:sameAs :b3 .".into(), &[]),
+        ("a giant gains little for its size", ":a7 owl:sameAs :c7 .".into(), &[]),
+        ("a giant gains much", ":a7 owl:sameAs :b7 .".into(), &[(300, 340)]),
+        ("out of nowhere", clique("d", 11), &[(1, 11)]),
+        ("the larger gain first", clique("d", 11) + ":b1 owl:sameAs :c1 .", &[(40, 52), (1, 11)]),
+    ];
+    for (case, night, expected) in cases {
+        for found in changes(&base, &night) {
+            assert_eq!(sizes(&found.grown_cliques), expected, "{case}");
+        }
+    }
+}
+
+#[test]
+fn the_largest_cliques_are_named_in_order() {
+    let base: String = (2..30).map(|members| clique(&format!("of{members}-"), members)).collect();
+    for found in changes(&base, ":of29-0 owl:sameAs :new .") {
+        let expected: Vec<_> =
+            [(29, 30)].into_iter().chain((20..29).rev().map(|size| (size, size))).collect();
+        assert_eq!(sizes(&found.largest_cliques), expected);
+        assert!(found.largest_cliques[1].member.starts_with("<http://e/of28-"));
+    }
+}
+
+#[test]
+fn predicates_are_counted_as_the_canonical_form_has_them() {
+    let base = ":a :same 1 . :a :merges 1, 2 . :b :merges 1, 2 . :a :z 1 .";
+    for found in changes(base, ":a owl:sameAs :b . :z owl:sameAs :y . :c :grows 1, 2, 3, 4 .") {
+        let counts: Vec<_> =
+            found.predicates.iter().map(|it| (&*it.predicate, it.added, it.triples)).collect();
+        let same_as = counts.iter().position(|(predicate, ..)| predicate.ends_with("#sameAs>")).unwrap();
+        let expected = [
+            ("<http://e/grows>", 4, 4),
+            ("<http://e/merges>", -2, 2),
+            ("<http://e/y>", 1, 1),
+            ("<http://e/z>", -1, 0),
+        ];
+        assert_eq!([&counts[..same_as], &counts[same_as + 1..]].concat(), expected);
+    }
+}
