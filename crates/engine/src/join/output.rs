@@ -8,6 +8,9 @@ use crate::mesh::{Address, Body, Channel, Inbox, Mesh, Outbox, Votes};
 /// Small enough to stay in a core's own cache.
 const FILTER_BITS: u32 = 16;
 
+/// Candidates meet the filter this many at a time, so that its cache misses overlap.
+const UNFILTERED_MAX: usize = 512;
+
 /// Remembers some of the triples that this worker has sent. It forgets, but it never errs: it holds whole
 /// triples, and what was sent once in a job is known from then on.
 #[derive(Debug)]
@@ -52,6 +55,7 @@ impl Stage {
 pub(super) struct Output<'a, 'm> {
     mesh: &'a mut Mesh<'m>,
     sent: &'a mut SentFilter,
+    unfiltered: Vec<Entry>,
     candidates: Outbox,
     /// By stage and partition, where `None` is all of them.
     rows: HashMap<(u64, Option<usize>), Vec<u8>>,
@@ -69,6 +73,7 @@ impl<'a, 'm> Output<'a, 'm> {
         Self {
             mesh,
             sent,
+            unfiltered: Vec::with_capacity(UNFILTERED_MAX),
             candidates,
             rows,
             row_bytes: 0,
@@ -82,10 +87,28 @@ impl<'a, 'm> Output<'a, 'm> {
     #[inline]
     pub fn derive(&mut self, plan: usize, candidate: Entry) {
         self.derived_by_plan[plan] += 1;
-        if *crate::rival::RIVAL == crate::rival::Rival::NoFilter || self.sent.admit(candidate.bare()) {
-            self.shipped += 1;
-            self.candidates.push(self.mesh, candidate);
+        self.unfiltered.push(candidate);
+        if self.unfiltered.len() == UNFILTERED_MAX {
+            self.filter();
         }
+    }
+
+    #[inline(never)]
+    fn filter(&mut self) {
+        // Free of branches, which would each wait for their miss.
+        let mut admitted = 0;
+        for position in 0..self.unfiltered.len() {
+            let candidate = self.unfiltered[position];
+            self.unfiltered[admitted] = candidate;
+            admitted += usize::from(
+                *crate::rival::RIVAL == crate::rival::Rival::NoFilter || self.sent.admit(candidate.bare()),
+            );
+        }
+        self.shipped += admitted as u64;
+        self.unfiltered
+            .drain(..)
+            .take(admitted)
+            .for_each(|candidate| self.candidates.push(self.mesh, candidate));
     }
 
     /// Ships a row to one partition, or to all.
@@ -101,6 +124,7 @@ impl<'a, 'm> Output<'a, 'm> {
 
     /// Ends an exchange, adding what came to `inbox`. Returns whether any worker has rows to go on with.
     pub fn meet(&mut self, inbox: &mut Inbox) -> bool {
+        self.filter();
         self.flush_rows();
         self.candidates.flush(self.mesh);
         let deferred = std::mem::take(&mut self.rows_deferred);
