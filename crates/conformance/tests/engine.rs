@@ -38,7 +38,7 @@ fn check_in_one_go(seeds: Range<u64>) {
         let mut rng = Rng::with_seed(!case.seed);
         let workers = workers(&mut rng);
         let start = Checkpoint::empty(rng.usize(1..=workers * 3));
-        let setting = if rng.bool() { Setting::usual(workers) } else { Setting::cramped(workers, &mut rng) };
+        let setting = if rng.bool() { Setting::usual(workers) } else { cramped(case, workers, &mut rng) };
         check(case, &setting, &setting.finish(&case.rule_set(), &start, &[feeds(case).concat()])?)
     });
 }
@@ -49,7 +49,7 @@ fn check_in_increments(seeds: Range<u64>) {
         let mut rng = Rng::with_seed(!case.seed);
         let mut closure = Checkpoint::empty(rng.usize(1..=12));
         for (number, feed) in feeds(case).into_iter().enumerate() {
-            let setting = Setting::cramped(workers(&mut rng), &mut rng);
+            let setting = cramped(case, workers(&mut rng), &mut rng);
             closure = setting.finish(&case.rule_set(), &closure, &[feed])?;
             check(
                 &Case { increments: case.increments[..=number].to_vec(), ..case.clone() },
@@ -69,11 +69,11 @@ fn check_resumed(seeds: Range<u64>) {
         let mut checkpoint = Checkpoint::empty(rng.usize(1..=12));
         for _ in 0..2 {
             let mut checkpoints =
-                Setting::cramped(workers(&mut rng), &mut rng).run(&rules, &checkpoint, &feeds)?;
+                cramped(case, workers(&mut rng), &mut rng).run(&rules, &checkpoint, &feeds)?;
             checkpoint = checkpoints.swap_remove((rng.f64() * checkpoints.len() as f64) as usize);
             feeds.drain(..checkpoint.feeds);
         }
-        let setting = Setting::cramped(workers(&mut rng), &mut rng);
+        let setting = cramped(case, workers(&mut rng), &mut rng);
         let closure = setting.finish(&rules, &checkpoint, &feeds)?;
         check(case, &setting, &closure)?;
 
@@ -83,6 +83,16 @@ fn check_resumed(seeds: Range<u64>) {
             new => Err(format!("{setting:?}: applying the rules once more gave {new} new triples")),
         }
     });
+}
+
+/// A few cases fire their rules millions of times, and would take minutes with a wave or a spill for each.
+fn cramped(case: &Case, workers: usize, rng: &mut Rng) -> Setting {
+    let mut setting = Setting::cramped(workers, rng);
+    if case.closure().count(tessera_reference::Form::Canonical) > 500 {
+        setting.tuning.wave_bytes = setting.tuning.wave_bytes.max(1 << 16);
+        setting.tuning.memory_bytes = setting.tuning.memory_bytes.map(|_| 1 << 22);
+    }
+    setting
 }
 
 /// From 1 to 16, but mostly few, since tests may have only two cores.
