@@ -30,6 +30,7 @@ pub struct Restore {
     /// The last version that the old cluster may have published.
     pub last_seen: u64,
     /// The batches that have yet to be saved here.
+    #[serde(deserialize_with = "crate::state::read_map")]
     pub awaited: OrdMap<String, Batch>,
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{
     Batch, Closure, Command, Copies, File, FileId, Job, JobId, LayoutId, Node, NodeId, Outcome, Placement,
@@ -23,14 +23,19 @@ pub struct Catalog {
     /// The rules of the next version.
     pub rules: Rules,
     /// The members.
+    #[serde(deserialize_with = "read_map")]
     pub nodes: OrdMap<NodeId, Arc<Node>>,
     /// The open jobs, apart from the attempt.
+    #[serde(deserialize_with = "read_map")]
     pub jobs: OrdMap<JobId, Arc<Job>>,
     /// Every file that something refers to.
+    #[serde(deserialize_with = "read_map")]
     pub files: OrdMap<FileId, File>,
     /// Every batch ever saved.
+    #[serde(deserialize_with = "read_map")]
     pub batches: OrdMap<String, Arc<Batch>>,
     /// The record of every version, from version 0 on. A restore leaves a gap after its backup.
+    #[serde(deserialize_with = "read_map")]
     pub versions: OrdMap<u64, Arc<Version>>,
     /// The closures of the versions that are kept. Version 0 is empty and needs none.
     pub closures: BTreeMap<u64, Arc<Closure>>,
@@ -39,6 +44,7 @@ pub struct Catalog {
     /// The run in progress.
     pub run: Option<Run>,
     /// The reports of recent runs, the one in progress included.
+    #[serde(deserialize_with = "read_map")]
     pub reports: OrdMap<u64, Arc<Report>>,
     /// The restore that the cluster began with, if any.
     pub restore: Option<Restore>,
@@ -106,4 +112,14 @@ impl Catalog {
         }
         Ok(Outcome::Done)
     }
+}
+
+/// Left to itself an `OrdMap` reserves room for as many entries as the bytes claim, and so can abort the process.
+pub(crate) fn read_map<'de, D, K, V>(bytes: D) -> Result<OrdMap<K, V>, D::Error>
+where
+    D: Deserializer<'de>,
+    K: Deserialize<'de> + Ord + Clone,
+    V: Deserialize<'de> + Clone,
+{
+    Ok(BTreeMap::<K, V>::deserialize(bytes)?.into_iter().collect())
 }

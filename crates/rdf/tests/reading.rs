@@ -138,7 +138,28 @@ fn a_bad_line_is_refused_or_skipped_with_its_position() {
 fn hostile_and_broken_documents_are_refused() {
     let laughs: String = (0..30).map(|n| format!("<!ENTITY e{} \"&e{n};&e{n};\">", n + 1)).collect();
     let big_entity = format!("<!DOCTYPE r [<!ENTITY e \"{}\">]>", "a".repeat(100_000));
+    let (long, name) = ("a".repeat(1 << 20), "a".repeat(8000));
+    let numbered = |count, text: fn(usize) -> String| (0..count).map(text).collect::<String>();
+    let (prefixes, attributes) =
+        (numbered(40_000, |n| format!("PREFIX p{n}: <a>")), numbered(300, |n| format!(" e:p{n}=''")));
+    let (root, node) = (format!("<e:C {RDF} xml:base='e:/{long}/'>"), "<r:Description r:about='a'");
     let cases = [
+        ("a.ttl", format!("@prefix:<e:{long}>."), "longer than 8 KiB"),
+        ("a.ttl", format!("PREFIX : <e:> : : :.base #\n <e:/{name}/> @base <{name}/>."), "longer than 8 KiB"),
+        ("a.ttl", format!("BASE <e:/{name}/> {prefixes}"), "prefixes expand"),
+        ("a.ttl", format!("@prefix : <e:{name}> . : : {}:.", ":,".repeat(20_000)), "document expands"),
+        (
+            "a.rdf",
+            format!("{big_entity}<e:C {RDF}>{}</e:C>", "<e:p>&e;</e:p>".repeat(6000)),
+            "document expands",
+        ),
+        ("a.rdf", format!("<e:C {RDF} r:about='e:{long}'{attributes}/>"), "attributes expand"),
+        ("a.rdf", format!("{root}{}", "<e:p><e:C>".repeat(200)), "attributes expand"),
+        (
+            "a.rdf",
+            format!("{root}<e:p r:parseType='Collection'>{}", format!("{node}/>").repeat(200)),
+            "attributes expand",
+        ),
         ("a.ttl", "<e:s> <e:p> <e:o> .\n<e:s> <e:p> <o> .".into(), ":2:13: "),
         ("a.ttl", "<e:s> <e:p> <e:o> ;".into(), ":1:"),
         ("a.ttl", format!("\n<e:s> <e:p> {}", "(".repeat(5000)), ":2:4109: brackets nest"),
@@ -154,7 +175,7 @@ fn hostile_and_broken_documents_are_refused() {
         ("a.csv", String::new(), "unknown format"),
     ];
     for (name, text, expected) in cases {
-        let error = read(&[(name, text.as_bytes())], BadLines::Skip).unwrap_err();
+        let error = read(&[(name, text.as_bytes())], BadLines::Skip).map(drop).expect_err(expected);
         assert!(error.is_bad_input() && error.to_string().contains(expected), "{expected}: {error}");
     }
 }
@@ -166,6 +187,9 @@ fn what_only_looks_hostile_is_read() {
         "# '{open}\n<e:{open}> <e:p> '', \"\\\"{open}\", '''a''b'{open}''', \"\"\"\"\"\", '#{open}' ."
     );
     assert_eq!(parse_document(text, Format::Turtle).unwrap().triples.len(), 5);
+    let long = format!("<e:{}>", "a".repeat(10_000));
+    let text = format!("PREFIX base: <e:> base: base:a.base {long}; base:prefix {long}; base: {long}.");
+    assert_eq!(parse_document(text, Format::Turtle).unwrap().triples.len(), 3);
     let text = format!(
         "\u{feff}<!DOCTYPE r [<!ENTITY e \"e:\">]><r:Description {RDF} r:about=\"&e;s\" e:p=\"&lt;\"/>"
     );

@@ -91,6 +91,18 @@ impl Blocks {
         }
     }
 
+    pub fn block_bytes(&self, index: usize) -> u64 {
+        self.ends[index].0 - index.checked_sub(1).map_or(0, |before| self.ends[before].0)
+    }
+
+    /// Reports a block that passed its checksum and yet makes no sense.
+    pub fn refuse(&self, problem: &'static str) -> ! {
+        match &self.place {
+            Place::Memory(_) => panic!("{problem}"),
+            Place::File { source, .. } => source.corrupt(problem).raise(),
+        }
+    }
+
     pub fn len(&self) -> usize {
         self.ends.len()
     }

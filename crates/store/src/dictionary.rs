@@ -103,7 +103,22 @@ impl Dictionary {
     }
 
     pub(crate) fn is_consistent(&self) -> bool {
-        self.headers.len() == self.text.len() && self.index.is_consistent()
+        self.headers.len() == self.text.len()
+            && self
+                .headers
+                .first()
+                .map_or(self.sequences.is_empty(), |it| it.first_sequence == self.sequences.start)
+            && self.headers.is_sorted_by_key(|header| header.first_sequence)
+            && self.index.is_consistent()
+    }
+
+    /// Reports the file as corrupt if its index lists a term that it lacks. This reads the whole index.
+    pub(crate) fn check_index(&self) {
+        Reader::new([&self.index]).for_each(Span::ALL, |entry| {
+            if !self.sequences.contains(&(entry.value().bits() as u32)) {
+                self.text.refuse("its index lists a term that it lacks");
+            }
+        });
     }
 
     /// The block that holds the term at `sequence`.
@@ -113,10 +128,15 @@ impl Dictionary {
         let mut text = self.text.get(block);
         if let Some(bytes) = header.unpacked_bytes {
             let unpacked = DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(&text, bytes as usize));
-            text = Cow::Owned(unpacked.expect("a block that passed its checksum"));
+            text =
+                Cow::Owned(unpacked.unwrap_or_else(|_| self.text.refuse("a block of text does not unpack")));
         }
         let ends = memchr::memchr_iter(b'\n', &text).collect();
-        Page { first_sequence: header.first_sequence, text, ends }
+        let page = Page { first_sequence: header.first_sequence, text, ends };
+        if page.get(sequence).is_none() {
+            self.text.refuse("a block of text lacks a term");
+        }
+        page
     }
 }
 

@@ -88,6 +88,9 @@ impl Partition {
             if page.get(sequence).is_none() {
                 let mut dictionaries = self.segments.iter().map(|segment| &segment.dictionary);
                 let holder = dictionaries.find(|dictionary| dictionary.sequences().contains(&sequence));
+                if holder.is_none() {
+                    self.segments.iter().for_each(|segment| segment.dictionary.check_index());
+                }
                 page = holder.expect("an id from this closure").page(sequence);
             }
             take(sequence, position, page.get(sequence).expect("the page that holds the term"));

@@ -27,6 +27,16 @@ struct Header {
 }
 
 impl Header {
+    /// Whether a block of `bytes` can be unpacked with this header, whatever is in it.
+    fn fits(&self, bytes: u64) -> bool {
+        let column_fits = |c: usize, bits| u32::from(self.widths[c]) + u32::from(self.shifts[c]) <= bits;
+        let record_bits: usize = self.widths.iter().map(|&width| usize::from(width)).sum();
+        (column_fits(0, Id::BITS) && column_fits(1, Id::BITS) && column_fits(2, Flags::BITS))
+            && self.value_base <= Id::MAX.bits()
+            && (1..=BLOCK_ENTRIES).contains(&self.entries.into())
+            && ((record_bits * usize::from(self.entries)).div_ceil(8) + PADDING_BYTES) as u64 == bytes
+    }
+
     /// False only if no entry of the block has all of `flags`.
     fn may_have(&self, flags: Flags) -> bool {
         let varying = if self.widths[2] == 0 { 0 } else { u8::MAX << self.shifts[2] };
@@ -84,7 +94,14 @@ impl Run {
     }
 
     pub(crate) fn is_consistent(&self) -> bool {
-        self.firsts.len() == self.blocks.len() && self.headers.len() == self.blocks.len()
+        self.firsts.len() == self.blocks.len()
+            && self.headers.len() == self.blocks.len()
+            && self.firsts.is_sorted_by(|a, b| a < b)
+            && self
+                .headers
+                .iter()
+                .enumerate()
+                .all(|(index, header)| header.fits(self.blocks.block_bytes(index)))
     }
 }
 

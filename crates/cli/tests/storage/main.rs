@@ -4,6 +4,7 @@ mod access;
 mod batches;
 mod closures;
 mod copies;
+mod hostile;
 mod operations;
 
 use std::collections::BTreeMap;

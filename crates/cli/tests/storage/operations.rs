@@ -1,6 +1,7 @@
 //! Starting, configuring, watching and stopping nodes.
 
 use std::fs;
+use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::process::{Child, Stdio};
 
@@ -106,4 +107,47 @@ fn a_flag_wins_over_the_environment_and_that_over_the_file() {
 
     fs::write(&file, "wrokers = 7").unwrap();
     assert_eq!(command.output().unwrap().status.code(), Some(2));
+}
+
+#[test]
+fn sigterm_refuses_new_clients_but_finishes_an_upload() {
+    let mut cluster = Cluster::start(TESSERA, 1);
+    let (mut socket, text) = (TcpStream::connect(cluster.address(0)).unwrap(), lines(0..1));
+    let head = "PUT /batches/a HTTP/1.1\r\ncontent-type: text/turtle\r\nexpect: 100-continue";
+    write!(socket, "{head}\r\ncontent-length: {}\r\n\r\n", text.len()).unwrap();
+    socket.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).unwrap();
+
+    cluster.signal(0, Signal::TERM);
+    wait_until("the port is closed", || TcpStream::connect(cluster.address(0)).is_err());
+    socket.write_all(text.as_bytes()).unwrap();
+    let answer = std::io::read_to_string(socket).unwrap();
+    assert!(answer.starts_with("HTTP/1.1 201"), "{answer}");
+    assert!(cluster.wait_for_exit(0).success());
+}
+
+#[test]
+fn other_formats_on_disk_and_on_the_wire_are_refused_by_name() {
+    let mut cluster = Cluster::start(TESSERA, 1);
+    let mut peer = TcpStream::connect(tessera_peer::offset_port(&cluster.address(0), 1).unwrap()).unwrap();
+    peer.write_all(b"tessera\x63\0").unwrap();
+    wait_until("the node has said why", || cluster.log(0).contains("the peer speaks wire format 99"));
+
+    cluster.kill(0);
+    fs::write(cluster.data(0).join("FORMAT"), "tessera data format 99\n").unwrap();
+    cluster.start_all();
+    assert_eq!(cluster.wait_for_exit(0).code(), Some(1));
+    assert!(cluster.log(0).contains("it holds \"tessera data format 99\", but this build reads"));
+}
+
+#[test]
+fn the_example_alerts_name_metrics_that_exist() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let metrics = cluster.get(0, "/metrics").text;
+    let words =
+        include_str!("../../../../deploy/alerts.yml").split(|it: char| !it.is_alphanumeric() && it != '_');
+    let names: Vec<_> = words.filter(|word| word.starts_with("tessera_")).collect();
+    assert!(!names.is_empty());
+    for name in names {
+        assert!(metrics.contains(&format!("\n{name} ")), "{name}");
+    }
 }

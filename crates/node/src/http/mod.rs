@@ -2,6 +2,7 @@
 
 mod access;
 mod admin;
+mod body;
 mod metrics;
 mod problem;
 mod server;

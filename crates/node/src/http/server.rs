@@ -1,15 +1,10 @@
 //! Accepts clients, and bounds what a slow, idle or numerous one can hold on to.
 
-use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
 use std::time::Duration;
 
-use axum::body::Body;
 use axum::extract::Request;
 use axum::{Router, middleware};
-use http_body_util::BodyExt;
-use hyper::body::{Body as _, Frame, SizeHint};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use rustls::pki_types::pem::PemObject;
@@ -21,15 +16,15 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
-use tower_http::timeout::RequestBodyTimeoutLayer;
 
+use super::body::Paced;
 use crate::TlsFiles;
 
 const CONNECTIONS_MAX: usize = 4096;
 /// For the TLS handshake, for a request's head, and between requests.
-const IDLE_TIME_MAX: Duration = Duration::from_secs(30);
+pub(super) const IDLE_TIME_MAX: Duration = Duration::from_secs(30);
 /// For a client that stops sending its request's body, or stops reading the answer.
-const STALL_TIME_MAX: Duration = Duration::from_secs(120);
+pub(super) const STALL_TIME_MAX: Duration = Duration::from_secs(120);
 
 pub(crate) fn tls_acceptor(files: &TlsFiles) -> anyhow::Result<TlsAcceptor> {
     let chain = CertificateDer::pem_file_iter(&files.certificate)?.collect::<Result<_, _>>()?;
@@ -47,11 +42,7 @@ pub(crate) async fn serve(
     routes: Router,
     stop: CancellationToken,
 ) {
-    let routes = routes
-        .layer(middleware::map_request(async |request: Request| {
-            request.map(|body| Body::new(Lingering(body)))
-        }))
-        .layer(RequestBodyTimeoutLayer::new(STALL_TIME_MAX));
+    let routes = routes.layer(middleware::map_request(async |request: Request| request.map(Paced::wrap)));
     let (connections, room) = (TaskTracker::new(), Arc::new(Semaphore::new(CONNECTIONS_MAX)));
     let accept = async || (room.clone().acquire_owned().await, listener.accept().await);
     while let Some((permit, accepted)) = stop.run_until_cancelled(accept()).await {
@@ -99,36 +90,4 @@ async fn serve_client(
     }
     connection.as_mut().graceful_shutdown();
     Ok(connection.await?)
-}
-
-/// A request's body whose rest is read, for a while, after an early answer.
-/// Closing on a client that is still sending would reset the connection and lose it the answer.
-struct Lingering(Body);
-
-impl hyper::body::Body for Lingering {
-    type Data = bytes::Bytes;
-    type Error = axum::Error;
-
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Self::Data>, Self::Error>>> {
-        Pin::new(&mut self.0).poll_frame(context)
-    }
-
-    fn size_hint(&self) -> SizeHint {
-        self.0.size_hint()
-    }
-}
-
-impl Drop for Lingering {
-    fn drop(&mut self) {
-        if !self.0.is_end_stream() {
-            let mut rest = std::mem::take(&mut self.0);
-            tokio::spawn(timeout(
-                IDLE_TIME_MAX,
-                async move { while let Some(Ok(_)) = rest.frame().await {} },
-            ));
-        }
-    }
 }

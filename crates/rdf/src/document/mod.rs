@@ -7,15 +7,24 @@ mod turtle;
 mod xml;
 
 use std::io::Read;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use hashbrown::HashMap;
 use oxrdf::{TermRef, Triple};
 
+use crate::compression::Counted;
 use crate::text::write_text;
 use crate::{Chunk, Error, Format, Interner, Scope};
 
 /// How deep brackets or elements may nest. Some writers nest a list one level for each item.
 const DEPTH_MAX: usize = 4096;
+/// How much a parser may have to hold in copies of what was declared once: prefixes, bases and the like.
+const COPIED_BYTES_MAX: usize = 256 << 20;
+
+/// A list of small numbers grows about 130 times, and little else comes near.
+const EXPANSION_MAX: u64 = 500;
+const EXPANSION_FREE_BYTES: u64 = 256 << 20;
 
 type Triples<'a> = Box<dyn Iterator<Item = Result<Triple, Error>> + Send + 'a>;
 
@@ -25,15 +34,20 @@ pub struct Document<'a> {
     /// The parsers give random labels to blank nodes that have none. Numbering those in order of
     /// appearance makes every reading of a file the same.
     anonymous: HashMap<u128, usize>,
+    read_bytes: Arc<AtomicU64>,
+    /// With prefixes and entities expanded, which can make a bomb of a document as of an archive.
+    term_bytes: u64,
 }
 
 impl<'a> Document<'a> {
     pub fn new(text: impl Read + Send + 'a, format: Format, scope: Scope) -> Self {
+        let read_bytes = Arc::new(AtomicU64::new(0));
+        let text = Counted { reader: text, bytes: read_bytes.clone() };
         let triples = match format {
             Format::RdfXml => xml::triples(text),
             _ => turtle::triples(text, format),
         };
-        Self { triples, scope, anonymous: HashMap::new() }
+        Self { triples, scope, anonymous: HashMap::new(), read_bytes, term_bytes: 0 }
     }
 
     /// The next triples, about as many as `bytes` of N-Triples would hold.
@@ -48,7 +62,13 @@ impl<'a> Document<'a> {
                 taken_bytes += text.len();
                 terms.intern(&text)
             }));
+            if self.term_bytes + taken_bytes as u64
+                > EXPANSION_FREE_BYTES + EXPANSION_MAX * self.read_bytes.load(Relaxed)
+            {
+                return Err(Error::unusable(format!("the document expands over {EXPANSION_MAX} times")));
+            }
         }
+        self.term_bytes += taken_bytes as u64;
         Ok((!triples.is_empty()).then(|| Chunk { terms: terms.into_terms(), triples }))
     }
 

@@ -1,15 +1,25 @@
-//! Turtle and TriG, with bounds on nesting and on the length of a term.
+//! Turtle and TriG, with bounds on nesting, on the length of a term, and on prefixes and bases.
 
 use std::io::{self, Read};
 
 use oxrdf::Quad;
 use oxttl::{TriGParser, TurtleParseError, TurtleParser};
 
-use super::{DEPTH_MAX, Position, Triples};
+use super::{COPIED_BYTES_MAX, DEPTH_MAX, Position, Triples};
 use crate::{Error, Format, LINE_BYTES_MAX};
 
+/// The longest prefix or base. The parser copies it for each use.
+const DECLARED_BYTES_MAX: usize = 8 << 10;
+
 pub fn triples<'a>(text: impl Read + Send + 'a, format: Format) -> Triples<'a> {
-    let text = Guard { text, position: Position::default(), within: Within::Code, escaped: false, depth: 0 };
+    let text = Guard {
+        text,
+        position: Position::default(),
+        within: Within::Code,
+        escaped: false,
+        depth: 0,
+        declarations: Declarations::default(),
+    };
     if format == Format::TriG {
         Box::new(TriGParser::new().for_reader(text).map(|quad| quad.map(Quad::into).map_err(explain)))
     } else {
@@ -30,13 +40,71 @@ fn explain(error: TurtleParseError) -> Error {
     }
 }
 
-/// Passes text on, and follows just enough of the syntax to count the open brackets.
+/// Passes text on, and follows just enough of the syntax to count the open brackets and see declarations.
 struct Guard<R> {
     text: R,
     position: Position,
     within: Within,
     escaped: bool,
     depth: usize,
+    declarations: Declarations,
+}
+
+/// At least how long the prefixes and the base are, once resolved.
+#[derive(Default)]
+struct Declarations {
+    /// The keyword or name that is being read, or the IRI of a declaration.
+    word: Vec<u8>,
+    in_local_part: bool,
+    pending: Option<Keyword>,
+    base_bytes: usize,
+    latest_bytes: usize,
+    total_bytes: usize,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Keyword {
+    Base,
+    Prefix,
+}
+
+impl Declarations {
+    fn step_in_code(&mut self, byte: u8) {
+        // A dot ends a statement, unless it is within the local part of a name.
+        if byte.is_ascii_alphanumeric()
+            || b"_-:%\\".contains(&byte)
+            || byte >= 0x80
+            || (byte == b'.' && self.in_local_part)
+        {
+            self.in_local_part |= self.word.ends_with(b":");
+            return self.word.push(byte);
+        }
+        let is = |keyword: &[u8]| self.word.eq_ignore_ascii_case(keyword);
+        if is(b"base") || is(b"@base") {
+            self.pending = Some(Keyword::Base);
+        } else if is(b"prefix") || is(b"@prefix") || is(b"@prefix:") {
+            self.pending = Some(Keyword::Prefix);
+        }
+        self.word.clear();
+        self.in_local_part = false;
+        self.word.extend((byte == b'@').then_some(byte));
+    }
+
+    fn step_in_iri(&mut self, byte: u8) {
+        let Some(keyword) = self.pending else { return };
+        if byte != b'>' {
+            return self.word.push(byte);
+        }
+        let is_absolute = self.word.iter().find(|byte| b":/?#\\".contains(byte)) == Some(&b':');
+        self.latest_bytes = self.word.len() + if is_absolute { 0 } else { self.base_bytes };
+        self.total_bytes += self.latest_bytes;
+        if keyword == Keyword::Base {
+            // It never shrinks, since a language tag can pass for the keyword.
+            self.base_bytes = self.base_bytes.max(self.latest_bytes);
+        }
+        self.word.clear();
+        self.pending = None;
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -63,6 +131,9 @@ impl<R> Guard<R> {
             return;
         }
         self.escaped = byte == b'\\' && !matches!(self.within, Within::Comment);
+        if matches!(self.within, Within::Iri) {
+            self.declarations.step_in_iri(byte);
+        }
         self.within = match self.within {
             Within::Comment if matches!(byte, b'\n' | b'\r') => Within::Code,
             Within::Iri if byte == b'>' => Within::Code,
@@ -80,6 +151,7 @@ impl<R> Guard<R> {
     }
 
     fn step_in_code(&mut self, byte: u8) -> Within {
+        self.declarations.step_in_code(byte);
         match byte {
             b'#' => return Within::Comment,
             b'<' => return Within::Iri,
@@ -90,6 +162,18 @@ impl<R> Guard<R> {
         }
         Within::Code
     }
+
+    fn excess(&self) -> Option<String> {
+        if self.depth > DEPTH_MAX {
+            Some(format!("brackets nest more than {DEPTH_MAX} deep"))
+        } else if self.declarations.latest_bytes > DECLARED_BYTES_MAX {
+            Some(format!("a prefix or base is longer than {} KiB", DECLARED_BYTES_MAX >> 10))
+        } else if self.declarations.total_bytes > COPIED_BYTES_MAX {
+            Some(format!("the prefixes expand to over {} MiB", COPIED_BYTES_MAX >> 20))
+        } else {
+            None
+        }
+    }
 }
 
 impl<R: Read> Read for Guard<R> {
@@ -97,9 +181,9 @@ impl<R: Read> Read for Guard<R> {
         let read = self.text.read(buffer)?;
         for (at, &byte) in buffer[..read].iter().enumerate() {
             self.step(byte);
-            if self.depth > DEPTH_MAX {
+            if let Some(excess) = self.excess() {
                 self.position.advance(&buffer[..at]);
-                return Err(self.position.error(format!("brackets nest more than {DEPTH_MAX} deep")).into());
+                return Err(self.position.error(excess).into());
             }
         }
         self.position.advance(&buffer[..read]);

@@ -1,4 +1,4 @@
-//! RDF/XML, with bounds on nesting and on what entities expand to.
+//! RDF/XML, with bounds on nesting and on what entities, namespaces and bases expand to.
 //!
 //! The parser never opens an external entity, but it expands internal ones without limit, takes a
 //! document that is cut short for a whole one, and knows no line numbers. So a guard reads each tag or
@@ -9,9 +9,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use hashbrown::HashMap;
 use oxrdfxml::{RdfXmlParseError, RdfXmlParser};
-use quick_xml::events::Event;
+use quick_xml::events::{BytesStart, Event};
 
-use super::{DEPTH_MAX, Position, Triples};
+use super::{COPIED_BYTES_MAX, DEPTH_MAX, Position, Triples};
 use crate::{Error, LINE_BYTES_MAX};
 
 pub fn triples<'a>(text: impl Read + Send + 'a) -> Triples<'a> {
@@ -20,14 +20,14 @@ pub fn triples<'a>(text: impl Read + Send + 'a) -> Triples<'a> {
         events: quick_xml::Reader::from_reader(Recorder { text: BufReader::new(text), record: Vec::new() }),
         event: Vec::new(),
         handed_on: 0,
-        depth: 0,
+        open: Vec::new(),
         entity_bytes: HashMap::new(),
         declared_bytes: 0,
         shared: shared.clone(),
     };
     Box::new(RdfXmlParser::new().for_reader(guard).map(move |triple| {
         let mut reading = shared.lock();
-        reading.bytes_since_triple = 0;
+        (reading.bytes_since_triple, reading.copies_since_triple) = (0, 0);
         triple.map_err(|error| match error {
             RdfXmlParseError::Syntax(error) => reading.position.error(error),
             RdfXmlParseError::Io(error) => error.into(),
@@ -45,6 +45,34 @@ struct Reading {
     position: Position,
     /// With entities expanded. The parser may be holding all of it.
     bytes_since_triple: usize,
+    /// The [`Element::copied_bytes`] of the elements in that text.
+    copies_since_triple: usize,
+}
+
+/// At most what an element costs the parser, which gives it and each of its attributes their own
+/// copies of the subject, namespaces, base and language.
+#[derive(Clone, Copy, Default)]
+struct Element {
+    inherited_bytes: usize,
+    copied_bytes: usize,
+    /// With those of the elements around it.
+    copied_bytes_in_all: usize,
+}
+
+impl Element {
+    fn child(self, tag: &BytesStart<'_>, entity_bytes: &HashMap<Vec<u8>, usize>) -> Self {
+        let (mut inherited_bytes, mut copies) = (self.inherited_bytes, 1);
+        // The parser reports the attributes that are malformed.
+        for attribute in tag.attributes().with_checks(false).map_while(Result::ok) {
+            copies += 1;
+            if attribute.key.0.starts_with(b"xml") {
+                inherited_bytes += attribute.key.0.len() + expanded_bytes(&attribute.value, entity_bytes);
+            }
+        }
+        let bytes = self.inherited_bytes + expanded_bytes(tag, entity_bytes);
+        let copied_bytes = bytes.saturating_mul(copies).min(COPIED_BYTES_MAX + 1);
+        Self { inherited_bytes, copied_bytes, copied_bytes_in_all: self.copied_bytes_in_all + copied_bytes }
+    }
 }
 
 impl Shared {
@@ -58,7 +86,7 @@ struct Guard<R> {
     event: Vec<u8>,
     /// How much of the record the parser has had.
     handed_on: usize,
-    depth: usize,
+    open: Vec<Element>,
     /// At least what each entity expands to.
     entity_bytes: HashMap<Vec<u8>, usize>,
     declared_bytes: usize,
@@ -74,13 +102,18 @@ impl<R: Read> Guard<R> {
         self.event.clear();
         let refuse = |message: String| Err(reading.position.error(message));
         let too_long = || format!("over {} MiB of text lie in one place", LINE_BYTES_MAX >> 20);
+        let (parent, mut element) = (self.open.last().copied().unwrap_or_default(), Element::default());
         match self.events.read_event_into(&mut self.event) {
-            Ok(Event::Start(_)) if self.depth == DEPTH_MAX => {
+            Ok(Event::Start(_)) if self.open.len() == DEPTH_MAX => {
                 return refuse(format!("elements nest more than {DEPTH_MAX} deep"));
             }
-            Ok(Event::Start(_)) => self.depth += 1,
-            Ok(Event::End(_)) => self.depth -= 1,
-            Ok(Event::Eof) if self.depth > 0 => return refuse("the document is cut short".into()),
+            Ok(Event::Start(tag)) => {
+                element = parent.child(&tag, &self.entity_bytes);
+                self.open.push(element);
+            }
+            Ok(Event::Empty(tag)) => element = parent.child(&tag, &self.entity_bytes),
+            Ok(Event::End(_)) => drop(self.open.pop()),
+            Ok(Event::Eof) if !self.open.is_empty() => return refuse("the document is cut short".into()),
             Ok(Event::DocType(doctype)) => {
                 for (name, value) in entities(&String::from_utf8_lossy(&doctype)) {
                     let bytes = expanded_bytes(value.as_bytes(), &self.entity_bytes);
@@ -104,7 +137,14 @@ impl<R: Read> Guard<R> {
         if held > LINE_BYTES_MAX {
             return refuse(too_long());
         }
-        reading.bytes_since_triple = held;
+        let copies = reading.copies_since_triple + element.copied_bytes;
+        if copies.max(element.copied_bytes_in_all) > COPIED_BYTES_MAX {
+            return refuse(format!(
+                "namespaces and attributes expand to over {} MiB",
+                COPIED_BYTES_MAX >> 20
+            ));
+        }
+        (reading.bytes_since_triple, reading.copies_since_triple) = (held, copies);
         Ok(())
     }
 }

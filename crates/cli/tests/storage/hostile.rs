@@ -1,0 +1,87 @@
+//! Requests that are meant to do harm are refused, and the node goes on.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use tessera_testkit::cluster::{Cluster, request, retried};
+
+use crate::{TESSERA, lines};
+
+const NAMESPACES: &str = r#"xmlns:r="http://www.w3.org/1999/02/22-rdf-syntax-ns#" xmlns:e="e:""#;
+
+#[test]
+fn what_is_too_large_too_deep_or_out_of_bounds_is_refused() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let (nt, turtle, xml) = ("application/n-triples", "text/turtle", "application/rdf+xml");
+    let (json, sparql) = ("application/json", "application/sparql-query");
+    let (batch, query, rules) = (("PUT", "/batches/a"), ("POST", "/sparql"), ("PUT", "/admin/rules"));
+    let long = "a".repeat(1 << 20);
+    let file = format!("file://{}", cluster.data(0).join("FORMAT").display());
+    let laughs: String = (0..40).map(|n| format!("<!ENTITY e{} \"&e{n};&e{n};\">", n + 1)).collect();
+    let cases = [
+        (batch, nt, long.repeat(17), 400, "longer than 16 MiB"),
+        (batch, turtle, format!("<e:s> <e:p> {}", "(".repeat(1 << 20)), 400, "nest"),
+        (batch, turtle, format!("@prefix : <e:{long}> . : : {}", "[ : ".repeat(4000)), 400, "8 KiB"),
+        (batch, xml, format!("<e:C {NAMESPACES}>{}", "<e:p><e:C>".repeat(100_000)), 400, "nest"),
+        (batch, xml, format!("<!DOCTYPE r [<!ENTITY e0 \"ha\">{laughs}]><e:C {NAMESPACES}/>"), 400, "expand"),
+        (
+            batch,
+            xml,
+            format!("<e:C {NAMESPACES} xml:base='e:{long}'>{}", "<e:p><e:C>".repeat(2000)),
+            400,
+            "expand",
+        ),
+        (
+            batch,
+            xml,
+            format!("<!DOCTYPE r [<!ENTITY e SYSTEM \"{file}\">]><e:C {NAMESPACES} e:p='&e;'/>"),
+            400,
+            "ENTITY",
+        ),
+        (("PUT", "/batches/%2E%2E"), nt, lines(0..1), 400, "a batch's id"),
+        (("PUT", "/batches/a%00"), nt, lines(0..1), 400, "a batch's id"),
+        (("PUT", "/batches/..%2F..%2Fescaped"), nt, lines(0..1), 201, "../../escaped"),
+        (query, sparql, long.repeat(4), 413, "limit"),
+        (query, sparql, format!("ASK {{ FILTER {}", "(".repeat(100_000)), 400, "nests"),
+        (rules, json, long.repeat(3), 413, "limit"),
+        (rules, json, format!(r#"[{{"name": "a", "text": "{}"}}]"#, "{".repeat(100_000)), 400, "end of file"),
+        (("PUT", "/admin/restore/batches/a"), nt, long.clone(), 404, "no restore"),
+    ];
+    for (case, ((method, path), kind, body, status, words)) in cases.into_iter().enumerate() {
+        let answer = retried(|| cluster.send(0, method, path, kind, &body));
+        assert!(answer.status == status && answer.text.contains(words), "case {case}: {answer:?}");
+    }
+
+    let comments = zstd::encode_all(format!("#{long}\n").as_bytes(), 1).unwrap().repeat(2000);
+    let headers = [("content-type", nt), ("content-encoding", "zstd")];
+    let answer = retried(|| request("PUT", &cluster.url(0, batch.1), &headers, &comments));
+    assert!(answer.status == 400 && answer.text.contains("expands"), "{answer:?}");
+
+    assert_eq!(cluster.status(0)["batches"], 1);
+    let mut beside: Vec<_> =
+        cluster.directory().read_dir().unwrap().map(|it| it.unwrap().file_name()).collect();
+    beside.sort();
+    assert_eq!(beside, ["node-0", "node-0.log"]);
+}
+
+#[test]
+#[ignore = "waits for the node's time limits, which are up to two minutes"]
+fn idle_and_slow_connections_are_closed() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let upload = "PUT /batches/a HTTP/1.1\r\ncontent-type: text/turtle\r\ncontent-length: 99999\r\n\r\n";
+    std::thread::scope(|scope| {
+        // (what is sent at once, and then every second)
+        for (start, drip) in [("", ""), ("GET / HTTP/1.1\r\nslow: ", "a"), (upload, ""), (upload, " ")] {
+            let mut socket = TcpStream::connect(cluster.address(0)).unwrap();
+            socket.set_read_timeout(Some(std::time::Duration::from_secs(1))).unwrap();
+            socket.write_all(start.as_bytes()).unwrap();
+            let is_silent = |error: std::io::Error| error.kind() == std::io::ErrorKind::WouldBlock;
+            let mut is_open = move || {
+                socket.write_all(drip.as_bytes()).is_ok()
+                    && socket.read_to_end(&mut Vec::new()).is_err_and(is_silent)
+            };
+            scope.spawn(move || assert!(!(0..300).all(|_| is_open()), "{start:?}, {drip:?}"));
+        }
+    });
+    assert_eq!(cluster.status(0)["batches"], 0);
+}

@@ -1,0 +1,22 @@
+# For `promtool test rules`: each alert stays quiet at first, and fires once its cause has lasted.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - { series: tessera_ready, values: 1x30 0x30 }
+      - { series: tessera_under_replicated_files, values: 0x30 3x30 }
+      - { series: tessera_disk_room_bytes, values: 20e9x30 1e9x30 }
+      - { series: tessera_run_in_progress, values: 1x60 }
+      - { series: tessera_run_round, values: 0+1x30 30x30 }
+      - { series: tessera_version_published_timestamp_seconds, values: -91200x60 }
+      - { series: tessera_pending_batches, values: 1x60 }
+    promql_expr_test:
+      - { eval_time: 30m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 60m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - { labels: '{alertname="TesseraNodeNotReady"}', value: 1 }
+          - { labels: '{alertname="TesseraFilesShortOfCopies"}', value: 1 }
+          - { labels: '{alertname="TesseraDiskFillingUp"}', value: 1 }
+          - { labels: '{alertname="TesseraRunStalled"}', value: 1 }
+          - { labels: '{alertname="TesseraVersionOld"}', value: 1 }

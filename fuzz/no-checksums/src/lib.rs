@@ -1,0 +1,16 @@
+//! Stands in for the hash library while fuzzing. Every checksum is zero, so damaged bytes get past it,
+//! and tessera itself needs no switch that turns its checks off.
+
+pub mod xxh3 {
+    pub fn xxh3_64(_: &[u8]) -> u64 {
+        0
+    }
+
+    pub fn xxh3_64_with_seed(_: &[u8], _: u64) -> u64 {
+        0
+    }
+
+    pub fn xxh3_128(_: &[u8]) -> u128 {
+        0
+    }
+}

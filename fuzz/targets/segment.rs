@@ -1,0 +1,59 @@
+//! A damaged segment, or run from the dataflow, is refused or can be read to its end, though no
+//! checksum notices the damage. What is read may then be nonsense.
+#![no_main]
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::{Arc, LazyLock};
+
+use tessera_fuzz::damaged;
+use tessera_rdf::{Kind, Terms};
+use tessera_store::{Id, Order, Partition, Reader, Run, Segment, Span, guarded};
+
+static FILE: LazyLock<File> = LazyLock::new(|| tempfile::tempfile().unwrap());
+static SOUND: LazyLock<[Vec<u8>; 3]> = LazyLock::new(|| {
+    let file = |compress| {
+        let mut bytes = Vec::new();
+        tessera_fuzz::segment(compress).write_to(&mut bytes).unwrap();
+        bytes
+    };
+    [file(false), file(true), tessera_fuzz::segment(false).by_subject.to_bytes()]
+});
+
+libfuzzer_sys::fuzz_target!(|edits: &[u8]| {
+    let [plain, compressed, run] = SOUND.each_ref().map(|sound| damaged(sound, edits));
+    if let Some(run) = Run::from_bytes(&run) {
+        let _ = guarded(|| read_entries(Reader::new([&run])));
+    }
+    for bytes in [plain, compressed] {
+        FILE.write_all_at(&bytes, 0).unwrap();
+        if let Ok(segment) =
+            Segment::from_file(FILE.try_clone().unwrap(), "fuzz".as_ref(), bytes.len() as u64)
+        {
+            let _ = guarded(|| read(segment));
+        }
+    }
+});
+
+fn read(segment: Segment) {
+    let sequences = segment.dictionary.sequences().take(100);
+    let ids: Vec<_> = sequences.filter(|it| *it < 1000).map(|it| Id::new(Kind::Iri, 0, it)).collect();
+    let partition = Partition { index: 0, segments: vec![Arc::new(segment)] };
+    read_entries(partition.reader(Order::BySubject));
+    read_entries(partition.reader(Order::ByObject));
+    let mut terms = Terms::default();
+    partition.texts(&ids, |position, text| {
+        if position == 0 {
+            terms.push(text);
+        }
+    });
+    partition.ids(&terms);
+}
+
+fn read_entries(mut reader: Reader<'_>) {
+    let mut entries = Vec::new();
+    reader.for_each(Span::ALL, |entry| entries.push(entry));
+    for entry in entries.into_iter().rev().step_by(7) {
+        reader.get(entry);
+    }
+}

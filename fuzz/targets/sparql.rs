@@ -1,0 +1,28 @@
+//! Any text is answered or refused, and stops when it is told to.
+#![no_main]
+
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
+
+use tessera_query::sparql::{Limits, Query, Shape};
+use tessera_query::{Closure, Error, View};
+use tessera_store::{Layout, Partition};
+
+static CLOSURE: LazyLock<Closure> = LazyLock::new(|| {
+    let partition = Partition { index: 0, segments: vec![Arc::new(tessera_fuzz::segment(false))] };
+    Closure::local(Layout::new(1), vec![partition])
+});
+
+libfuzzer_sys::fuzz_target!(|text: &str| {
+    let deadline = Instant::now() + Duration::from_millis(50);
+    let proceed = || if Instant::now() < deadline { Ok(()) } else { Err(Error::Cancelled) };
+    let limits = Limits { memory_bytes: 16 << 20, proceed: &proceed };
+    let choose = |shape: Shape| Ok::<_, Error>(shape.formats()[text.len() % shape.formats().len()].1);
+    let text = &format!("PREFIX : <http://e/> PREFIX xsd: <http://www.w3.org/2001/XMLSchema#> {text}");
+    let _ = Query { text, base_iri: None, view: View::Expanded }.answer(
+        &CLOSURE,
+        limits,
+        choose,
+        &mut Vec::new(),
+    );
+});
