@@ -4,7 +4,9 @@ use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
 
 use proptest::prelude::*;
 use tessera_rdf::{Kind, Terms};
-use tessera_store::{Dictionary, Entry, Error, Flags, Id, Order, Partition, Segment, Span, guarded};
+use tessera_store::{
+    Dictionary, Entry, Error, Flags, Id, Order, Partition, Reader, Run, Segment, Span, guarded,
+};
 
 type Model = BTreeMap<Entry, Flags>;
 
@@ -131,6 +133,19 @@ fn any_damage_to_a_file_is_noticed_even_after_it_was_opened() {
             assert!(matches!(outcome, Err(Error::Corrupt { .. })), "byte {at}: {outcome:?}");
             let in_blocks = (at as u64) < opened.segments[0].bytes();
             assert_eq!(guarded(|| opened.ids(&terms(0..20))).is_err(), in_blocks, "byte {at}");
+        }
+    }
+}
+
+#[test]
+fn a_run_with_any_byte_changed_is_refused_or_can_be_read() {
+    let entry = |n: u64| Entry::new(Id::from_bits(n / 10), Id::from_bits(n), Id::from_bits(n * n));
+    let sound = Run::from_iter((0..30).map(entry)).to_bytes();
+    for (at, byte) in (0..sound.len()).flat_map(|at| (0..=u8::MAX).map(move |byte| (at, byte))) {
+        let mut bytes = sound.clone();
+        bytes[at] = byte;
+        if let Some(run) = Run::from_bytes(&bytes) {
+            Reader::new([&run]).for_each(Span::ALL, drop);
         }
     }
 }
