@@ -15,6 +15,8 @@ use crate::{
 
 const PREDICATES_NAMED: usize = 50;
 const CLIQUES_NAMED: usize = 10;
+/// Reports are kept in the catalog, which must stay small however long a term is.
+const NAME_BYTES_MAX: usize = 1000;
 /// Growth is looked for among about this many cliques: the largest of each partition.
 const CLIQUES_WATCHED: usize = 1 << 16;
 /// The past of a clique that may be named is judged by this many of its members.
@@ -89,13 +91,16 @@ impl Closure {
             |(representative, aliases)| Growth { representative, members: aliases + 1, members_before: 1 };
         let mut cliques: Vec<_> = now.aliases.into_iter().map(unknown_past).collect();
         cliques.sort_by_key(|clique| Reverse(clique.members));
-        let largest =
-            self.look_back(earlier, &cliques[..cliques.len().min(CLIQUES_NAMED)], MEMBERS_SAMPLED)?;
+        let largest = self.look_back(
+            (earlier, &before),
+            &cliques[..cliques.len().min(CLIQUES_NAMED)],
+            MEMBERS_SAMPLED,
+        )?;
 
         // The representative alone clears nearly all cliques, so that few need a closer look.
         let mut grown = if triples_before.is_empty() { Vec::new() } else { cliques };
         for (suspects_max, sampled) in [(usize::MAX, 0), (10 * CLIQUES_NAMED, MEMBERS_SAMPLED)] {
-            grown = self.look_back(earlier, &most_sudden(grown, suspects_max), sampled)?;
+            grown = self.look_back((earlier, &before), &most_sudden(grown, suspects_max), sampled)?;
         }
         Ok(Changes {
             since,
@@ -132,7 +137,12 @@ impl Closure {
     }
 
     /// `cliques`, each with the largest size that its representative or `sampled` other members had in `earlier`.
-    fn look_back(&self, earlier: &Self, cliques: &[Growth], sampled: usize) -> Result<Vec<Growth>> {
+    fn look_back(
+        &self,
+        (earlier, survey): (&Self, &Survey),
+        cliques: &[Growth],
+        sampled: usize,
+    ) -> Result<Vec<Growth>> {
         let mut members: Vec<_> = cliques.iter().map(|clique| clique.representative).zip(0..).collect();
         if sampled > 0 {
             let patterns: Vec<_> =
@@ -146,11 +156,14 @@ impl Closure {
         let names = self.names(View::Stored, members.iter().map(|&(id, _)| id).collect())?;
         let texts: Vec<_> = members.iter().map(|&(id, _)| names.one(id)).collect();
         let keys = earlier.keys(View::Expanded, &texts)?;
-        let sizes = earlier.sizes(View::Expanded, keys.iter().flatten().copied())?;
+        // Asking for the size of a hub's clique would fetch all its members. The survey has every one.
+        let others = keys.iter().flatten().copied().filter(|&key| !earlier.layout().is_hub(key));
+        let sizes = earlier.sizes(View::Expanded, others)?;
+        let size = |key| survey.aliases.get(&key).map_or(sizes.of(key), |aliases| aliases + 1);
         let mut cliques = cliques.to_vec();
         for ((_, clique), key) in members.into_iter().zip(keys) {
             let Growth { members_before, .. } = &mut cliques[clique];
-            *members_before = key.map_or(1, |key| sizes.of(key)).max(*members_before);
+            *members_before = key.map_or(1, size).max(*members_before);
         }
         Ok(cliques)
     }
@@ -158,7 +171,7 @@ impl Closure {
     fn name_cliques(&self, cliques: &[Growth]) -> Result<Vec<Clique>> {
         let names = self.names(View::Stored, cliques.iter().map(|clique| clique.representative).collect())?;
         let named = |&Growth { representative, members, members_before }| Clique {
-            member: String::from_utf8_lossy(names.one(representative)).into_owned(),
+            member: abridged(&String::from_utf8_lossy(names.one(representative))),
             members,
             members_before,
         };
@@ -170,12 +183,17 @@ impl Closure {
 fn compare(before: &BTreeMap<String, u64>, now: &BTreeMap<String, u64>) -> Vec<PredicateChange> {
     let change = |predicate: &String| {
         let [before, triples] = [before, now].map(|counts| counts.get(predicate).copied().unwrap_or(0));
-        PredicateChange { predicate: predicate.clone(), triples, added: triples as i64 - before as i64 }
+        PredicateChange { predicate: abridged(predicate), triples, added: triples as i64 - before as i64 }
     };
     let predicates = now.keys().chain(before.keys().filter(|predicate| !now.contains_key(*predicate)));
     let mut changes: Vec<_> = predicates.map(change).filter(|change| change.added != 0).collect();
     changes.sort_by_key(|change| Reverse(change.added.abs()));
     changes
+}
+
+fn abridged(term: &str) -> String {
+    let kept = &term[..term.floor_char_boundary(NAME_BYTES_MAX)];
+    if kept.len() < term.len() { format!("{kept}…>") } else { term.to_owned() }
 }
 
 fn most_sudden(mut cliques: Vec<Growth>, count_max: usize) -> Vec<Growth> {

@@ -34,6 +34,14 @@ pub fn jena() -> Option<PathBuf> {
     jars.or_else(|| skip("TESSERA_JENA names no folder with the jars that .ci/run fetches"))
 }
 
+/// The Chromium on the `PATH`, or `None` if the calling test has to be skipped.
+pub fn chromium() -> Option<PathBuf> {
+    let folders = std::env::var_os("PATH").unwrap_or_default();
+    let found =
+        std::env::split_paths(&folders).map(|folder| folder.join("chromium")).find(|path| path.is_file());
+    found.or_else(|| skip("there is no chromium on the PATH"))
+}
+
 /// A W3C suite, unpacked into a folder that lasts as long as this value.
 pub struct Suite {
     folder: PathBuf,

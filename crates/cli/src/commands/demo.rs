@@ -45,7 +45,8 @@ pub fn show(addresses: &[String]) -> anyhow::Result<()> {
 
     let url = format!("http://{}", addresses[0]);
     print(format!(
-        "\nThe cluster stays up until Ctrl-C. Its SPARQL endpoint is {url}/sparql. In another terminal, try:\n\n  \
+        "\nThe cluster stays up until Ctrl-C. Its console is at {url}/, and its SPARQL endpoint at {url}/sparql.\n\
+         In another terminal, try:\n\n  \
          cargo run --release -- status --url {url}\n  \
          cargo run --release -- query --url {url} 'SELECT * {{ ?s ?p ?o }} LIMIT 5'"
     ))

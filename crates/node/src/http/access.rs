@@ -73,7 +73,8 @@ impl Gate {
 /// By path and method alone, so that a new route cannot be left open by mistake.
 fn role_needed(method: &Method, path: &str) -> Option<Role> {
     match path {
-        "/healthz" | "/readyz" => None,
+        "/healthz" | "/readyz" | "/" | "/openapi.yaml" => None,
+        _ if path.starts_with("/console/") => None,
         _ if path.starts_with("/admin/") => Some(Role::Admin),
         _ if path == "/sparql" || method.is_safe() => Some(Role::Read),
         _ => Some(Role::Write),

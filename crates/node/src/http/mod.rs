@@ -3,6 +3,7 @@
 mod access;
 mod admin;
 mod body;
+mod console;
 mod metrics;
 mod problem;
 mod server;
@@ -13,7 +14,8 @@ use std::time::Instant;
 
 use axum::Router;
 use axum::extract::{Request, State};
-use axum::http::StatusCode;
+use axum::http::header::X_CONTENT_TYPE_OPTIONS;
+use axum::http::{HeaderValue, StatusCode};
 use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::routing::{delete, get, post, put};
@@ -39,6 +41,7 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
         .route("/admin/nodes/{node}", delete(admin::remove))
         .route("/admin/nodes/{node}/drain", put(admin::drain).delete(admin::undrain))
         .route("/admin/recover", post(admin::recover))
+        .merge(console::routes())
 }
 
 /// Puts all routes behind the check of tokens, and logs what they answer.
@@ -46,8 +49,15 @@ pub(crate) fn guarded(routes: Router<Arc<Node>>, node: &Arc<Node>, secret: Optio
     routes
         .layer(middleware::from_fn_with_state(access::Gate::new(secret), access::guard))
         .layer(middleware::map_response(problem::dress_plain_errors))
+        .layer(middleware::map_response(forbid_sniffing))
         .layer(middleware::from_fn_with_state(node.clone(), log))
         .with_state(node.clone())
+}
+
+/// Answers hold other people's terms, which a browser must not take for a page or a script of ours.
+async fn forbid_sniffing(mut response: Response) -> Response {
+    response.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    response
 }
 
 async fn log(State(node): State<Arc<Node>>, request: Request, next: Next) -> Response {

@@ -28,7 +28,7 @@ fn sizes(cliques: &[Clique]) -> Vec<(u64, u64)> {
 fn only_cliques_that_grew_suddenly_are_named_as_such() {
     let base = [clique("a", 300), clique("b", 40), clique("c", 12)].concat();
     // (case, night, the sizes before and after of the cliques that are named)
-    let cases: [(&str, String, &[(u64, u64)]); 6] = [
+    let cases: [(_, String, &[_]); 6] = [
         ("nothing happens", ":x :p :y .".into(), &[]),
         ("one more member, which comes first", ":new owl:sameAs :b3 .".into(), &[]),
         ("a giant gains little for its size", ":a7 owl:sameAs :c7 .".into(), &[]),
@@ -51,6 +51,14 @@ fn the_largest_cliques_are_named_in_order() {
             [(29, 30)].into_iter().chain((20..29).rev().map(|size| (size, size))).collect();
         assert_eq!(sizes(&found.largest_cliques), expected);
         assert!(found.largest_cliques[1].member.starts_with("<http://e/of28-"));
+    }
+}
+
+#[test]
+fn long_terms_are_abridged() {
+    let long = "é".repeat(5000);
+    for found in changes("", &format!(":a :{long} 1 . {}", clique(&long, 2))) {
+        assert!(format!("{found:?}").len() < 3000 && found.largest_cliques[0].member.ends_with("é…>"));
     }
 }
 

@@ -1,0 +1,69 @@
+// The nodes, and the versions with their batches.
+
+import { get } from "./api.js";
+import { badge, card, count, html, note, size, table } from "./dom.js";
+
+const VERSIONS_SHOWN = 10;
+const NAMES_SHOWN = 5;
+
+/** The gist, for the top of every page. */
+export function health(status) {
+  const live = status.nodes.filter((node) => node.live).length;
+  const isWhole = live === status.nodes.length && status.under_replicated === 0;
+  return [
+    `version ${status.version} · ${count(status.triples)} triples `,
+    html("a", { href: "#nodes" }, badge(`${live} of ${status.nodes.length} nodes up`, isWhole ? "good" : "bad")),
+  ];
+}
+
+export function nodesPage(status) {
+  const rows = status.nodes.map((node) => [
+    node.id,
+    node.address,
+    node.machine,
+    node.live ? badge("up", "good") : badge(node.gone ? "gone" : "down", "bad"),
+    ["leader", "voter", "draining"].filter((role) => node[role]).join(", "),
+    node.workers,
+    size(node.stored_bytes),
+  ]);
+  const copies = `A batch has ${status.batch_copies} copies, and a segment ${status.segment_copies}. `;
+  const short = status.under_replicated;
+  return [card("Nodes",
+    table(["node", "address", "machine", "health", "roles", "#workers", "#stored"], rows),
+    note(copies, short ? badge(`${count(short)} files are short of copies`, "bad") : "Every file has them."))];
+}
+
+/** The record of a version never changes. A restore skips some numbers, which have none. */
+const records = new Map();
+
+async function record(version) {
+  const skipped = (error) => (error.status === 404 ? null : Promise.reject(error));
+  if (!records.has(version)) records.set(version, await get(`versions/${version}`).catch(skipped));
+  return records.get(version);
+}
+
+export async function versionsPage(status) {
+  const numbers = Array.from({ length: Math.min(VERSIONS_SHOWN, status.version) }, (_, age) => status.version - age);
+  const [batches, ...versions] = await Promise.all([get("batches"), ...numbers.map(record)]);
+  const versionRows = versions.filter(Boolean)
+    .map((it) => [it.version, some(it.batches), some(it.withdrawn), some(it.rules), count(it.triples)]);
+  const batchRows = batches.map((batch) => [batch.batch, standing(batch, status.version), count(batch.triples)]);
+  return [
+    card("Versions",
+      table(["version", "new batches", "withdrawn", "rules", "#triples"], versionRows, "None has been published."),
+      note(`The next will follow these rules: ${status.rules.join(", ")}.`)),
+    card("Batches",
+      table(["batch", "", "#triples"], batchRows),
+      status.batches > batches.length && note(`These are the latest of ${count(status.batches)}.`)),
+  ];
+}
+
+function standing({ version, withdrawn }, latest) {
+  if (withdrawn) return badge(`withdrawn from version ${withdrawn} on`, "bad");
+  return version > latest ? badge(`waits for version ${version}`, "busy") : `since version ${version}`;
+}
+
+function some(names) {
+  const more = names.length - NAMES_SHOWN;
+  return names.slice(0, NAMES_SHOWN).join(", ") + (more > 0 ? ` and ${count(more)} more` : "");
+}

@@ -1,0 +1,40 @@
+// The only way in which the console makes elements. Strings become text nodes and are never parsed as HTML,
+// so no term, batch id or error message can inject anything.
+
+function fill(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) {
+    if (name.startsWith("on")) element.addEventListener(name.slice(2), value);
+    else element.setAttribute(name, value);
+  }
+  element.append(...children.flat(Infinity).filter((child) => child || child === 0));
+  return element;
+}
+
+export const html = (tag, attributes, ...children) => fill(document.createElement(tag), attributes, children);
+
+export const svg = (tag, attributes, ...children) =>
+  fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+
+export const note = (...text) => html("p", { class: "note" }, text);
+export const failure = (error) => html("p", { class: "failure", role: "alert" }, error.message);
+export const badge = (text, tone = "") => html("span", { class: `badge ${tone}` }, text);
+export const card = (title, ...content) => html("section", {}, html("h2", {}, title), content);
+export const columns = (...cards) => html("div", { class: "columns" }, cards);
+
+/** A heading that starts with `#` is that of a column of figures. */
+export function table(headings, rows, ifEmpty = "None.") {
+  if (rows.length === 0) return note(ifEmpty);
+  const kind = (column) => ({ class: headings[column].startsWith("#") ? "figure" : "" });
+  const head = headings.map((heading, column) => html("th", kind(column), heading.replace(/^#/, "")));
+  const body = rows.map((row) => html("tr", {}, row.map((cell, column) => html("td", kind(column), cell))));
+  return html("table", {}, html("thead", {}, html("tr", {}, head)), html("tbody", {}, body));
+}
+
+export const count = (number) => number.toLocaleString("en");
+export const briefly = (number) => number.toLocaleString("en", { notation: "compact" });
+export const seconds = (number) => `${number.toFixed(number < 10 ? 2 : 1)} s`;
+
+export function size(bytes) {
+  const power = Math.min(4, Math.floor(Math.log2(Math.max(bytes, 1)) / 10));
+  return `${(bytes / 1024 ** power).toFixed(power ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
+}

@@ -1,0 +1,85 @@
+// Shows the page that the address names, keeps it fresh, and asks for a token when the cluster does.
+
+import { get } from "./api.js";
+import { health, nodesPage, versionsPage } from "./cluster.js";
+import { html } from "./dom.js";
+import { queryPage } from "./query.js";
+import { runPage } from "./run.js";
+import { termPage } from "./term.js";
+import { pageOf, typedIri } from "./terms.js";
+
+/** A page makes its elements from the cluster's status and the rest of the address. A live one is made again and again. */
+const PAGES = new Map([
+  ["run", { make: runPage, isLive: true }],
+  ["nodes", { make: nodesPage, isLive: true }],
+  ["versions", { make: versionsPage, isLive: true }],
+  ["query", { make: queryPage }],
+  ["term", { make: termPage }],
+]);
+
+const REFRESH_MS = { running: 400, idle: 2000 };
+
+const [main, gist, trouble, signIn, find] =
+  ["main", "#health", "#trouble", "#sign-in", "#find"].map((selector) => document.querySelector(selector));
+
+let visits = 0;
+
+async function visit() {
+  const visit = ++visits;
+  const [name, argument = ""] = (location.hash.slice(1) || "run").split("/");
+  const page = PAGES.get(name) ?? PAGES.get("run");
+  for (const link of document.querySelectorAll("header nav a")) link.ariaCurrent = link.hash === `#${name}` ? "page" : null;
+  main.replaceChildren();
+  while (visit === visits) {
+    let status;
+    try {
+      status = await get("status");
+      update(gist, health(status));
+      const isDue = page.isLive || !main.hasChildNodes();
+      const content = isDue && (await page.make(status, decodeURIComponent(argument)));
+      if (visit !== visits) return;
+      if (content) update(main, content);
+      trouble.hidden = signIn.hidden = true;
+    } catch (error) {
+      if (visit !== visits) return;
+      if (error.status === 401) return askForToken(error);
+      complain(error.status ? error.message : `The node cannot be reached: ${error.message}`);
+      if (error.status && error.status !== 503) return;
+    }
+    await new Promise((resolve) => setTimeout(resolve, status?.run ? REFRESH_MS.running : REFRESH_MS.idle));
+  }
+}
+
+/** Leaves alone what has not changed, so that selections and tooltips stay. */
+function update(parent, content) {
+  const fresh = html("div", {}, content);
+  if (fresh.innerHTML !== parent.innerHTML) parent.replaceChildren(...fresh.childNodes);
+}
+
+function complain(message) {
+  trouble.textContent = message;
+  trouble.hidden = false;
+}
+
+function askForToken(error) {
+  if (sessionStorage.getItem("token")) complain(error.message);
+  sessionStorage.removeItem("token");
+  main.replaceChildren();
+  gist.replaceChildren();
+  signIn.hidden = false;
+  signIn.token.focus();
+}
+
+signIn.addEventListener("submit", (event) => {
+  event.preventDefault();
+  sessionStorage.setItem("token", encodeURIComponent(signIn.token.value.trim()));
+  signIn.reset();
+  visit();
+});
+find.addEventListener("submit", (event) => {
+  event.preventDefault();
+  location.hash = pageOf(typedIri(find.iri.value));
+  find.reset();
+});
+addEventListener("hashchange", visit);
+visit();

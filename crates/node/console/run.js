@@ -1,0 +1,80 @@
+// One run, live while it lasts, and what it changed.
+
+import { get } from "./api.js";
+import { loadChart, roundsChart } from "./charts.js";
+import { badge, card, columns, count, failure, html, note, seconds, size, table } from "./dom.js";
+import { term } from "./terms.js";
+
+const ROWS_MAX = 8;
+const TONES = { running: "busy", published: "good", failed: "bad" };
+
+/** Without a `number`, it follows the latest run. */
+export async function runPage(status, number) {
+  if (!status.last_run) return [card("No run yet", note("Save some data with tessera ingest, then start tessera run."))];
+  const run = await get(`runs/${Number(number || status.last_run)}`);
+  const rules = run.derived_by_rule.slice(0, ROWS_MAX).map(({ rule, derived }) => [rule, count(derived)]);
+  const waiting = note("No round has finished yet.");
+  return [
+    heading(run, status.last_run),
+    run.error && failure({ message: run.error }),
+    figures(run),
+    columns(
+      card("Triples by round", run.rounds.length ? roundsChart(run.rounds) : waiting),
+      card("Load by worker", run.load.length ? loadChart(run.load) : waiting.cloneNode(true)),
+    ),
+    columns(
+      predicates(run),
+      card("Derived by rule", table(["rule", "#with duplicates"], rules)),
+    ),
+    columns(cliques(run.changes), card("Attempts", attempts(run))),
+  ];
+}
+
+function heading({ run, state, rebuild, version }, latest) {
+  const step = (to, text) => to >= 1 && to <= latest && html("a", { href: to === latest ? "#run" : `#run/${to}` }, text);
+  return html("div", { class: "heading" },
+    html("h1", {}, `Run ${run}`),
+    badge(state, TONES[state]),
+    note(`${rebuild ? "builds" : "extends the closure to"} version ${version}`),
+    html("nav", {}, step(run - 1, "← earlier"), step(run + 1, "later →")));
+}
+
+function figures(run) {
+  const sum = (name) => count(run.rounds.reduce((total, round) => total + round[name], 0));
+  const shown = {
+    [run.state === "published" ? "time to publish" : "time"]: seconds(run.seconds),
+    "rounds": count(run.round + 1),
+    "derived": sum("derived"),
+    "new": sum("new"),
+    "busiest worker / mean": run.load.length ? run.work_max_over_mean.toFixed(2) : "–",
+    "closure on disk": run.closure_bytes ? size(run.closure_bytes) : "–",
+  };
+  const figure = ([name, value]) => html("div", {}, html("dt", {}, name), html("dd", {}, value));
+  return html("dl", {}, Object.entries(shown).map(figure));
+}
+
+function predicates({ changes, state }) {
+  if (!changes) return card("What changed", note(state === "failed" ? "Nothing." : "This is worked out after publication."));
+  const rows = changes.predicates.slice(0, ROWS_MAX).map(({ predicate, added, triples }) =>
+    [term(predicate), (added > 0 ? "+" : "") + count(added), count(triples)]);
+  const others = changes.predicates_changed - rows.length;
+  return card(`Changed since version ${changes.since}`,
+    table(["predicate", "#added", "#triples"], rows, "Nothing."),
+    others > 0 && note(`And ${count(others)} more.`));
+}
+
+/** Those that grew suddenly first, since they are how a wrong link shows. */
+function cliques(changes) {
+  const { grown_cliques: grown = [], largest_cliques: largest = [] } = changes ?? {};
+  const row = (flag) => ({ member, members, members_before }) =>
+    [[term(member), " ", flag && badge(flag, "busy")], count(members_before), count(members)];
+  const others = largest.filter(({ member }) => grown.every((clique) => clique.member !== member));
+  const rows = [...grown.map(row("grew suddenly")), ...others.slice(0, 5).map(row())];
+  return card("Largest cliques", table(["one of the names", "#before", "#members"], rows, changes ? "None." : "Not known yet."));
+}
+
+function attempts(run) {
+  const rows = run.attempts.map((it) =>
+    [seconds(it.started_after_ms / 1000), `${it.from_round}–${it.last_round}`, it.ended_by ?? badge("running", "busy")]);
+  return table(["after", "rounds", "ended by"], rows, "Waiting for nodes.");
+}

@@ -1,0 +1,612 @@
+openapi: 3.1.0
+info:
+  title: tessera
+  version: 0.1.0
+  license: { name: MIT OR Apache-2.0, identifier: MIT OR Apache-2.0 }
+  description: >-
+    Every node of a cluster answers the same. Whatever may succeed later, on this node or another, is a 503 with
+    Retry-After. If the cluster has a secret, requests need a token from `tessera token`, with the role that the
+    operation names: `admin` includes `write`, and that `read`.
+security: [token: [read]]
+
+paths:
+  /batches:
+    get:
+      summary: The 200 batches that were saved or withdrawn most recently
+      responses:
+        "200":
+          description: The latest first.
+          content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/ListedBatch" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /batches/{id}:
+    parameters: [$ref: "#/components/parameters/Batch"]
+    put:
+      summary: Save a batch
+      description: The body may be of any size. The client picks the id, so a retry is safe.
+      security: [token: [write]]
+      parameters:
+        - { name: Content-Encoding, in: header, schema: { enum: [gzip, zstd] } }
+      requestBody:
+        required: true
+        content: { application/n-triples: {}, application/n-quads: {}, text/turtle: {}, application/trig: {}, application/rdf+xml: {} }
+      responses:
+        "201": { $ref: "#/components/responses/Batch", description: "The acknowledgement: the batch is saved for good." }
+        "200": { $ref: "#/components/responses/Batch", description: "It was saved before, with the same content." }
+        "400": { $ref: "#/components/responses/Problem", description: "Bad input, of which nothing is saved." }
+        "409": { $ref: "#/components/responses/Problem", description: This id was saved with other content. }
+        "415": { $ref: "#/components/responses/Problem", description: An unknown format or compression. }
+        default: { $ref: "#/components/responses/Problem" }
+    get:
+      summary: A batch's acknowledgement
+      responses:
+        "200": { $ref: "#/components/responses/Batch" }
+        "404": { $ref: "#/components/responses/Problem", description: No such batch was saved. }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      summary: Leave a batch out from the next version on
+      security: [token: [write]]
+      responses:
+        "202": { $ref: "#/components/responses/Withdrawal" }
+        "404": { $ref: "#/components/responses/Problem", description: No such batch was saved. }
+        default: { $ref: "#/components/responses/Problem" }
+  /batches/{id}/withdrawal:
+    parameters: [$ref: "#/components/parameters/Batch"]
+    get:
+      summary: Whether a batch has been withdrawn
+      responses:
+        "200": { $ref: "#/components/responses/Withdrawal" }
+        "404": { $ref: "#/components/responses/Problem", description: It has not. }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /runs:
+    post:
+      summary: Start a run, or name the one in progress
+      security: [token: [write]]
+      parameters:
+        - { name: rebuild, in: query, schema: { type: boolean }, description: Start from the saved batches alone. }
+      responses:
+        "202":
+          description: The run.
+          content:
+            application/json:
+              schema: { type: object, required: [run], properties: { run: { type: integer } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /runs/{run}:
+    get:
+      summary: A run's report, live while it runs
+      parameters:
+        - { name: run, in: path, required: true, schema: { type: integer } }
+        - { name: wait_ms, in: query, schema: { type: integer, maximum: 60000 }, description: How long to wait at most. }
+        - { name: wait_for, in: query, schema: { enum: [end, changes], default: end }, description: What to wait for. }
+      responses:
+        "200":
+          description: The report.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Run" } } }
+        "404": { $ref: "#/components/responses/Problem", description: It is not one of the latest 64 runs. }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /versions/latest:
+    get:
+      summary: The record of the latest version
+      responses:
+        "200": { $ref: "#/components/responses/Version" }
+        default: { $ref: "#/components/responses/Problem" }
+  /versions/{version}:
+    parameters: [$ref: "#/components/parameters/Version"]
+    get:
+      summary: The record of a version, which is kept for good
+      responses:
+        "200": { $ref: "#/components/responses/Version" }
+        "404": { $ref: "#/components/responses/Unpublished" }
+        default: { $ref: "#/components/responses/Problem" }
+  /versions/{version}/triples:
+    get:
+      summary: The closure of a version
+      description: A stream that cannot be completed is broken off, never ended cleanly.
+      parameters:
+        - { name: version, in: path, required: true, schema: { oneOf: [type: integer, const: latest] } }
+        - { name: form, in: query, schema: { enum: [expanded, canonical], default: expanded } }
+      responses:
+        "200":
+          description: Each triple once, in no order.
+          headers: { Tessera-Version: { $ref: "#/components/headers/Version" } }
+          content: { application/n-triples: {} }
+        "404": { $ref: "#/components/responses/Unpublished" }
+        "410": { $ref: "#/components/responses/Dropped" }
+        default: { $ref: "#/components/responses/Problem" }
+  /versions/{version}/verify:
+    parameters: [$ref: "#/components/parameters/Version"]
+    post:
+      summary: Check a version against its checksums, its batches and its rules
+      security: [token: [write]]
+      parameters:
+        - { name: sample, in: query, schema: { type: integer, default: 1000 }, description: About how many facts to prove. }
+      responses:
+        "200":
+          description: What was found.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Verification" } } }
+        "404": { $ref: "#/components/responses/Unpublished" }
+        "410": { $ref: "#/components/responses/Dropped" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /sparql:
+    parameters:
+      - $ref: "#/components/parameters/PinnedVersion"
+      - { name: infer, in: query, schema: { type: boolean, default: true }, description: "If false, only asserted triples are seen." }
+      - { name: same-as, in: query, schema: { enum: [expanded, canonical], default: expanded }, description: The form that is seen. }
+      - { name: plan, in: query, schema: { type: boolean }, description: Say how the query would be evaluated. }
+      - { name: timeout, in: query, schema: { type: number, default: 60, maximum: 1800 }, description: In seconds. }
+    get:
+      summary: The query operation of the SPARQL 1.1 Protocol; without parameters, the service description
+      parameters:
+        - { name: query, in: query, schema: { type: string } }
+        - { name: If-None-Match, in: header, schema: { type: string }, description: The ETag of an earlier answer. }
+      responses:
+        "200": { $ref: "#/components/responses/Answer" }
+        "304": { description: The version is still the one that the ETag names. }
+        "400": { $ref: "#/components/responses/BadQuery" }
+        "404": { $ref: "#/components/responses/Unpublished" }
+        "406": { $ref: "#/components/responses/Unacceptable" }
+        "410": { $ref: "#/components/responses/Dropped" }
+        "422": { $ref: "#/components/responses/OverLimit" }
+        default: { $ref: "#/components/responses/Problem" }
+    post:
+      summary: The query operation of the SPARQL 1.1 Protocol
+      requestBody:
+        required: true
+        content:
+          application/sparql-query: {}
+          application/x-www-form-urlencoded:
+            schema: { type: object, required: [query], properties: { query: { type: string } }, additionalProperties: true }
+      responses:
+        "200": { $ref: "#/components/responses/Answer" }
+        "400": { $ref: "#/components/responses/BadQuery" }
+        "404": { $ref: "#/components/responses/Unpublished" }
+        "406": { $ref: "#/components/responses/Unacceptable" }
+        "410": { $ref: "#/components/responses/Dropped" }
+        "422": { $ref: "#/components/responses/OverLimit" }
+        default: { $ref: "#/components/responses/Problem" }
+  /explain:
+    get:
+      summary: Why a fact holds
+      parameters:
+        - { name: s, in: query, required: true, schema: { $ref: "#/components/schemas/Term" } }
+        - { name: p, in: query, required: true, schema: { $ref: "#/components/schemas/Term" } }
+        - { name: o, in: query, required: true, schema: { $ref: "#/components/schemas/Term" } }
+        - $ref: "#/components/parameters/PinnedVersion"
+      responses:
+        "200":
+          description: One proof.
+          headers: { Tessera-Version: { $ref: "#/components/headers/Version" } }
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/Proof" } }
+            text/plain: {}
+        "400": { $ref: "#/components/responses/Problem", description: A term is not written as N-Triples does. }
+        "404": { $ref: "#/components/responses/Problem", description: The fact does not hold. }
+        "410": { $ref: "#/components/responses/Dropped" }
+        "422": { $ref: "#/components/responses/Problem", description: "It holds, but the search for a proof was given up." }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /status:
+    get:
+      summary: The state of the cluster
+      responses:
+        "200": { $ref: "#/components/responses/Status" }
+        default: { $ref: "#/components/responses/Problem" }
+  /metrics:
+    get:
+      summary: This node's metrics for Prometheus, even when the cluster cannot answer
+      responses:
+        "200": { description: The metrics., content: { text/plain: {} } }
+        default: { $ref: "#/components/responses/Problem" }
+  /healthz:
+    get:
+      summary: Whether this node is alive
+      security: []
+      responses:
+        "200": { description: It is., content: { text/plain: {} } }
+  /readyz:
+    get:
+      summary: Whether this node has caught up and is in touch with the cluster
+      security: []
+      responses:
+        "200": { description: It has., content: { text/plain: {} } }
+        "503": { $ref: "#/components/responses/Problem", description: What it is waiting for. }
+  /:
+    get:
+      summary: The console
+      security: []
+      responses:
+        "200": { description: "The page, which holds no data.", content: { text/html: {} } }
+  /console/{file}:
+    get:
+      summary: A part of the console
+      security: []
+      parameters:
+        - { name: file, in: path, required: true, schema: { type: string } }
+      responses:
+        "200": { description: The file., content: { text/javascript: {}, text/css: {}, text/plain: {}, image/svg+xml: {} } }
+        "404": { $ref: "#/components/responses/Problem" }
+  /openapi.yaml:
+    get:
+      summary: This description
+      security: []
+      responses:
+        "200": { description: The description., content: { application/yaml: {} } }
+
+  /admin/init:
+    post:
+      summary: Create the cluster; a 503 until enough nodes have appeared
+      security: [token: [admin]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [nodes]
+              properties:
+                nodes: { type: integer, minimum: 1, description: How many must have appeared. }
+                rules: { $ref: "#/components/schemas/RuleSets" }
+                batch_copies: { $ref: "#/components/schemas/Copies" }
+                segment_copies: { $ref: "#/components/schemas/Copies" }
+      responses:
+        "200": { $ref: "#/components/responses/Status" }
+        "400": { $ref: "#/components/responses/Problem", description: Bad rules or numbers. }
+        "409": { $ref: "#/components/responses/Problem", description: "It exists, with other settings." }
+        default: { $ref: "#/components/responses/Problem" }
+  /admin/rules:
+    put:
+      summary: Change the rules from the next version on, which makes the next run a rebuild
+      security: [token: [admin]]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/RuleSets" } } }
+      responses:
+        "200": { $ref: "#/components/responses/Status" }
+        "400": { $ref: "#/components/responses/Problem", description: Bad rules. }
+        default: { $ref: "#/components/responses/Problem" }
+  /admin/copies:
+    put:
+      summary: Change the numbers of copies
+      security: [token: [admin]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                batch: { $ref: "#/components/schemas/Copies" }
+                segment: { $ref: "#/components/schemas/Copies" }
+      responses:
+        "200": { $ref: "#/components/responses/Status" }
+        default: { $ref: "#/components/responses/Problem" }
+  /admin/nodes/{node}:
+    parameters: [$ref: "#/components/parameters/Node"]
+    delete:
+      summary: Forget a node; a 503 until its data has moved
+      security: [token: [admin]]
+      responses:
+        "200": { $ref: "#/components/responses/Status" }
+        "404": { $ref: "#/components/responses/Problem", description: There is no such node. }
+        default: { $ref: "#/components/responses/Problem" }
+  /admin/nodes/{node}/drain:
+    parameters: [$ref: "#/components/parameters/Node"]
+    put:
+      summary: Start moving all data away from a node
+      security: [token: [admin]]
+      responses:
+        "200": { $ref: "#/components/responses/Status" }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      summary: Call that off
+      security: [token: [admin]]
+      responses:
+        "200": { $ref: "#/components/responses/Status" }
+        default: { $ref: "#/components/responses/Problem" }
+  /admin/recover:
+    post:
+      summary: Go on without voters that are gone for good, losing what only they knew
+      security: [token: [admin]]
+      responses:
+        "200": { $ref: "#/components/responses/Status" }
+        default: { $ref: "#/components/responses/Problem" }
+  /admin/backup:
+    get:
+      summary: All of the catalog that cannot be recomputed, at one moment
+      security: [token: [admin]]
+      responses:
+        "200":
+          description: The history.
+          content: { application/json: { schema: { $ref: "#/components/schemas/History" } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /admin/backup/batches/{id}/{chunk}:
+    get:
+      summary: One chunk of a batch, as it is stored
+      security: [token: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/Batch"
+        - { name: chunk, in: path, required: true, schema: { type: integer }, description: From 0. }
+      responses:
+        "200": { description: The chunk., content: { application/octet-stream: {} } }
+        "404": { $ref: "#/components/responses/Problem", description: There is no such chunk. }
+        default: { $ref: "#/components/responses/Problem" }
+  /admin/restore:
+    put:
+      summary: Begin to restore a backup into an empty cluster
+      security: [token: [admin]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [backup, last_seen, history]
+              properties:
+                backup: { type: string, description: "Its name, by which a repeated request is recognised." }
+                last_seen: { type: integer, description: The last version that clients of the old cluster may have seen. }
+                history: { $ref: "#/components/schemas/History" }
+      responses:
+        "200":
+          description: The batches that the cluster still awaits.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Names" } } }
+        "409": { $ref: "#/components/responses/Problem", description: "The cluster is not empty, or another restore has begun." }
+        default: { $ref: "#/components/responses/Problem" }
+  /admin/restore/batches/{id}:
+    parameters: [$ref: "#/components/parameters/Batch"]
+    put:
+      summary: Supply a batch that a restore awaits
+      security: [token: [admin]]
+      requestBody:
+        required: true
+        description: Its chunks, each after its length in four bytes, big-endian.
+        content: { application/octet-stream: {} }
+      responses:
+        "200": { $ref: "#/components/responses/Batch" }
+        "404": { $ref: "#/components/responses/Problem", description: No restore awaits it. }
+        default: { $ref: "#/components/responses/Problem" }
+
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer, bearerFormat: JWT }
+  parameters:
+    Batch: { name: id, in: path, required: true, schema: { type: string, maxLength: 255 } }
+    Node: { name: node, in: path, required: true, schema: { type: integer }, description: Its id in the status. }
+    Version: { name: version, in: path, required: true, schema: { type: integer } }
+    PinnedVersion: { name: version, in: query, schema: { type: integer }, description: By default the latest. }
+  headers:
+    Version: { schema: { type: integer }, description: The one version that answered. }
+
+  responses:
+    Problem:
+      description: 401 without a valid token, 403 beyond its role, 503 if a retry may help, or another error.
+      content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
+    Unpublished: { $ref: "#/components/responses/Problem", description: The version has not been published. }
+    Dropped: { $ref: "#/components/responses/Problem", description: The version's files have been dropped. }
+    BadQuery: { $ref: "#/components/responses/Problem", description: "Bad syntax, or something that tessera does not do." }
+    Unacceptable: { $ref: "#/components/responses/Problem", description: No format in Accept suits the query. }
+    OverLimit: { $ref: "#/components/responses/Problem", description: The query went over its time or its memory. }
+    Batch:
+      description: The batch.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Batch" } } }
+    Withdrawal:
+      description: The first version that leaves the batch out.
+      content:
+        application/json:
+          schema: { type: object, required: [version], properties: { version: { type: integer } } }
+    Version:
+      description: The record.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Version" } } }
+    Status:
+      description: The state of the cluster.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } }
+    Answer:
+      description: The answer, in a format that Accept allows. It is whole, or the stream is broken off.
+      headers: { Tessera-Version: { $ref: "#/components/headers/Version" } }
+      content:
+        application/sparql-results+json: {}
+        application/sparql-results+xml: {}
+        text/csv: {}
+        text/tab-separated-values: {}
+        text/turtle: {}
+        application/n-triples: {}
+        application/rdf+xml: {}
+        text/plain: {}
+
+  schemas:
+    Term: { type: string, description: As N-Triples writes it., examples: ["<http://example.org/tp53>"] }
+    Names: { type: array, items: { type: string } }
+    Copies: { type: [integer, "null"], minimum: 1, description: "If left out, as it is or by default." }
+    RuleSets:
+      type: array
+      description: None means owl-horst.
+      items:
+        type: object
+        required: [name]
+        properties:
+          name: { type: string, description: "rdfs, equality, owl-horst, or the name of a file of yours." }
+          text: { type: [string, "null"], description: That file's Notation3. }
+    Problem:
+      type: object
+      required: [status, title, detail]
+      properties:
+        status: { type: integer }
+        title: { type: string }
+        detail: { type: string, description: "What went wrong, and what to do about it." }
+        line: { type: integer, description: "Of bad input, from 1." }
+        column: { type: integer }
+    Batch:
+      type: object
+      required: [batch, triples, version]
+      properties:
+        batch: { type: string }
+        triples: { type: integer, description: Repeats included. }
+        version: { type: integer, description: The first version that holds it. }
+    ListedBatch:
+      type: object
+      required: [batch, triples, version, withdrawn]
+      properties:
+        batch: { type: string }
+        triples: { type: integer }
+        version: { type: integer }
+        withdrawn: { type: [integer, "null"], description: The first version that leaves it out. }
+    Version:
+      type: object
+      required: [version, batches, withdrawn, rules, triples]
+      properties:
+        version: { type: integer }
+        batches: { $ref: "#/components/schemas/Names", description: Those that it is the first to hold. }
+        withdrawn: { $ref: "#/components/schemas/Names", description: Those that it is the first to leave out. }
+        rules: { $ref: "#/components/schemas/Names" }
+        triples: { type: integer, description: The lines of its canonical form. }
+    History:
+      type: object
+      required: [rules, versions, batches]
+      properties:
+        rules: { $ref: "#/components/schemas/RuleSets", description: Those of the next version. }
+        versions:
+          type: array
+          items:
+            type: object
+            required: [version, triples]
+            properties:
+              version: { type: integer }
+              rules: { oneOf: [$ref: "#/components/schemas/RuleSets", type: "null"], description: Null if as before. }
+              triples: { type: integer }
+        batches:
+          type: array
+          items:
+            type: object
+            required: [batch, content_hash, chunks, version]
+            properties:
+              batch: { type: string }
+              content_hash: { type: string, pattern: "^[0-9a-f]{64}$" }
+              chunks: { type: integer }
+              version: { type: integer }
+              withdrawn: { type: [integer, "null"] }
+    Verification:
+      type: object
+      required: [version, problems, triples, fingerprint]
+      properties:
+        version: { type: integer }
+        problems: { type: array, items: { type: string }, description: The version is sound if there are none. }
+        copies: { type: integer, description: The copies of files that passed their checksums. }
+        asserted: { type: integer, description: The triples of its batches that were looked for. }
+        proved: { type: integer, description: The facts of the sample that were proved. }
+        undecided: { type: integer, description: Those that were neither proved nor refuted. }
+        triples: { type: integer }
+        fingerprint: { type: string, description: Of the canonical form. }
+    Proof:
+      type: object
+      required: [triple]
+      oneOf: [required: [rule], required: [batch]]
+      properties:
+        triple: { type: string, description: A line of N-Triples. }
+        batch: { type: [string, "null"], description: The earliest batch that asserts it. }
+        rule: { type: string, description: The rule that concludes it. }
+        premises: { type: array, items: { $ref: "#/components/schemas/Proof" } }
+        repeated: { const: true, description: "In a huge proof, in place of premises that were given before." }
+    Run:
+      type: object
+      required: [run, state, rebuild, version, seconds, round, rounds, attempts, work_max_over_mean, load, derived_by_rule]
+      properties:
+        run: { type: integer }
+        state: { enum: [running, published, failed] }
+        error: { type: string, description: Why it failed. }
+        rebuild: { type: boolean }
+        version: { type: integer, description: "The version that it published, or is going to." }
+        seconds: { type: number, description: "The time to publish, or so far." }
+        round: { type: integer, description: "The latest round, from 0." }
+        rounds: { type: array, items: { $ref: "#/components/schemas/Round" } }
+        attempts: { type: array, items: { $ref: "#/components/schemas/Attempt" } }
+        work_max_over_mean: { type: number, description: The busiest worker's work over the mean. }
+        load:
+          type: array
+          items:
+            type: object
+            required: [node, work]
+            properties: { node: { type: integer }, work: { type: array, items: { type: integer }, description: By worker. } }
+        derived_by_rule:
+          type: array
+          items:
+            type: object
+            required: [rule, derived]
+            properties: { rule: { type: string }, derived: { type: integer, description: Duplicates included. } }
+        changes: { $ref: "#/components/schemas/Changes" }
+        phases:
+          type: array
+          items: { type: object, required: [phase, seconds], properties: { phase: { type: string }, seconds: { type: number } } }
+        peak_memory_bytes: { type: integer, description: Of any one process. }
+        closure_bytes: { type: integer, description: One copy of the closure's segments. }
+        written_bytes: { type: integer, description: One copy of those that its last attempt wrote. }
+    Round:
+      type: object
+      required: [round, derived, shipped, new, seconds]
+      properties:
+        round: { type: integer }
+        derived: { type: integer, description: Duplicates included. }
+        shipped: { type: integer, description: Those that passed their sender's filter. }
+        new: { type: integer }
+        seconds: { type: number }
+        bytes_shipped: { type: integer }
+    Attempt:
+      type: object
+      required: [from_round, last_round, ended_by]
+      properties:
+        started_after_ms: { type: integer }
+        from_round: { type: integer }
+        last_round: { type: integer }
+        ended_by: { type: [string, "null"] }
+    Changes:
+      type: object
+      description: Appears a moment after publication. Triples are counted in the canonical form.
+      required: [since, predicates_changed, predicates, largest_cliques, grown_cliques]
+      properties:
+        since: { type: integer, description: The version that it is compared with. }
+        predicates_changed: { type: integer }
+        predicates:
+          type: array
+          description: Those that changed most.
+          items:
+            type: object
+            required: [predicate, triples, added]
+            properties: { predicate: { $ref: "#/components/schemas/Term" }, triples: { type: integer }, added: { type: integer } }
+        largest_cliques: { type: array, items: { $ref: "#/components/schemas/Clique" } }
+        grown_cliques: { type: array, items: { $ref: "#/components/schemas/Clique" }, description: Those that grew suddenly. }
+    Clique:
+      type: object
+      required: [member, members, members_before]
+      properties:
+        member: { $ref: "#/components/schemas/Term" }
+        members: { type: integer }
+        members_before: { type: integer, description: The size of the largest clique that one of them was in. }
+    Status:
+      type: object
+      required: [version, triples, rules, batches, pending_batches, run, last_run, under_replicated, nodes]
+      properties:
+        version: { type: integer }
+        triples: { type: integer }
+        rules: { $ref: "#/components/schemas/Names", description: Those of the next run. }
+        batches: { type: integer }
+        pending_batches: { type: integer, description: Those that no version holds yet. }
+        run: { type: [integer, "null"], description: The run in progress. }
+        last_run: { type: [integer, "null"], description: The run that was started last. }
+        under_replicated: { type: integer, description: The files that are short of copies. }
+        batch_copies: { type: integer }
+        segment_copies: { type: integer }
+        nodes: { type: array, items: { $ref: "#/components/schemas/Node" } }
+    Node:
+      type: object
+      required: [id, address, machine, live]
+      properties:
+        id: { type: integer }
+        address: { type: string }
+        machine: { type: string }
+        workers: { type: integer }
+        live: { type: boolean, description: Whether it has been heard from lately. }
+        gone: { type: boolean, description: Whether its copies are being made anew. }
+        voter: { type: boolean }
+        leader: { type: boolean }
+        draining: { type: boolean }
+        stored_bytes: { type: integer }
