@@ -35,8 +35,8 @@ back, and the check of that round trip quietly fell back. Equal byte counts gave
 ## The libraries
 
 - No release of `oxttl` goes with `spareval` 0.2.10, so we use 0.2.9 and order terms ourselves.
-- `spareval` gives `STR` and `DATATYPE` a literal's value, so `"01"^^xsd:integer` would become `"1"`. For variables we
-  compute both. Inside a larger expression, as in `STR(COALESCE(?x))`, the fault remains.
+- `spareval` gives `STR` and `DATATYPE` a literal's value, so `"01"^^xsd:integer` would become `"1"`. We compute
+  both, and `STRDT`, ourselves.
 - We expected the parser only to overflow its stack. It is also exponential: `!(`, `REGEX(`, `SUBSTR(`, `REPLACE(` and
   `GROUP_CONCAT(` are read twice, so nested `REGEX` took 0.05, 0.7 and 11 ms at depths 4, 8 and 12. Parsing cannot be
   interrupted, so a cap on depth alone was not enough, and `screen.rs` counts the readings.

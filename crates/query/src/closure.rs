@@ -37,6 +37,8 @@ pub enum View {
 pub struct Closure {
     pub(crate) shards: Arc<dyn Shards>,
     pub(crate) memory: Arc<Memory>,
+    /// How much of cliques it may fetch at once.
+    pub(crate) clique_bytes_max: usize,
 }
 
 pub(crate) struct Memory {
@@ -44,14 +46,22 @@ pub(crate) struct Memory {
     /// The id and the representative of terms that were asked for.
     ids: Cache<Vec<u8>, Option<(Id, Id)>>,
     pub cliques: CliqueCache,
+    /// The sizes of hubs' cliques, which only all partitions together know.
+    pub hub_sizes: Cache<Id, u64>,
     pub estimates: Cache<[Option<Id>; 3], Estimate>,
 }
 
 impl Closure {
     /// Reads the partitions behind `shards`.
     pub fn new(layout: Layout, shards: Arc<dyn Shards>) -> Self {
-        let (ids, estimates) = (Cache::new(TERMS_CACHED), Cache::new(TERMS_CACHED));
-        Self { shards, memory: Arc::new(Memory { layout, ids, cliques: CliqueCache::default(), estimates }) }
+        let memory = Memory {
+            layout,
+            ids: Cache::new(TERMS_CACHED),
+            cliques: CliqueCache::default(),
+            hub_sizes: Cache::new(TERMS_CACHED),
+            estimates: Cache::new(TERMS_CACHED),
+        };
+        Self { shards, memory: Arc::new(memory), clique_bytes_max: usize::MAX }
     }
 
     /// Reads `partitions`, which are all there are, in order.
@@ -63,7 +73,12 @@ impl Closure {
     /// The same version, reached through other `shards`.
     #[must_use]
     pub fn through(&self, shards: Arc<dyn Shards>) -> Self {
-        Self { shards, memory: self.memory.clone() }
+        Self { shards, ..self.clone() }
+    }
+
+    /// The same reader, for a query that may use `memory_bytes`. A clique is held twice while it is fetched.
+    pub(crate) fn within(&self, memory_bytes: usize) -> Self {
+        Self { clique_bytes_max: memory_bytes / 2, ..self.clone() }
     }
 
     /// Where things lie.

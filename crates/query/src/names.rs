@@ -8,7 +8,12 @@ use tessera_rdf::{Kind, Terms};
 use tessera_store::Id;
 
 use crate::{
-    Closure, Reply, Request, View, closure::sort_by_owner, error::Result, shards::expect_reply, sparql::Sieve,
+    Closure, Error, Reply, Request, View,
+    closure::sort_by_owner,
+    error::Result,
+    search::{Slot, WAVE_ROWS},
+    shards::expect_reply,
+    sparql::Sieve,
 };
 
 pub(crate) const SAME_AS: &[u8] = b"<http://www.w3.org/2002/07/owl#sameAs>";
@@ -16,6 +21,8 @@ pub(crate) const SAME_AS: &[u8] = b"<http://www.w3.org/2002/07/owl#sameAs>";
 const CLIQUE_CACHE_BYTES: u64 = 128 << 20;
 /// Smaller cliques are too many to be worth remembering, and cheap to fetch.
 const CACHED_MEMBERS_MIN: usize = 16;
+/// What a member costs beside its text while its clique is fetched.
+const MEMBER_BYTES: usize = 64;
 /// An owner of few terms may happen to have the long ones.
 const SLACK_BYTES_PER_OWNER: usize = 1 << 15;
 
@@ -114,7 +121,7 @@ impl Closure {
     }
 
     /// Hands `take` stretches of `0..items` in order, each with the names of its keys, which `keys` lists. The
-    /// stretches are as long as `bytes_max` allows, because terms may be of any length.
+    /// stretches are as long as `bytes_max` allows, because terms and cliques may be of any size.
     pub(crate) fn name_in_stretches(
         &self,
         view: View,
@@ -126,16 +133,14 @@ impl Closure {
         let (mut start, mut length) = (0, items);
         while start < items {
             let stretch = start..items.min(start + length);
-            match self.names_within(
-                view,
-                keys(stretch.clone()),
-                if length == 1 { usize::MAX } else { bytes_max },
-            )? {
-                Some(names) => {
+            let alone = stretch.len() == 1;
+            match self.names_within(view, keys(stretch.clone()), if alone { usize::MAX } else { bytes_max }) {
+                Ok(Some(names)) => {
                     (start, length) = (stretch.end, length + length.div_ceil(4));
                     take(stretch, names)?;
                 }
-                None => length = stretch.len().div_ceil(4),
+                Ok(None) | Err(Error::OverLimit(_)) if !alone => length = stretch.len().div_ceil(4),
+                failed => return failed.map(drop),
             }
         }
         Ok(())
@@ -182,15 +187,19 @@ impl Closure {
 
     /// The members of the clique of each of `representatives`, that one first.
     pub fn members(&self, representatives: &[Id]) -> Result<Vec<Vec<Id>>> {
-        let patterns: Vec<_> =
-            representatives.iter().map(|&id| [None, Some(Id::ALIAS_OF), Some(id)]).collect();
-        let aliases = self.triples(View::Stored, &patterns, None)?;
-        let members = |(&id, aliases): (&Id, Vec<[Id; 3]>)| {
-            [id].into_iter().chain(aliases.into_iter().map(|[alias, ..]| alias)).collect()
-        };
-        Ok(representatives.iter().zip(aliases).map(members).collect())
+        let aliases = [Slot::Variable(0), Slot::Constant(Id::ALIAS_OF), Slot::Variable(1)];
+        let seeds = representatives.iter().map(|&id| vec![None, Some(id)]).collect();
+        let mut members: Vec<_> = representatives.iter().map(|&id| vec![id]).collect();
+        let mut room = self.clique_bytes_max / MEMBER_BYTES;
+        self.search(self.search_for(View::Stored, vec![aliases])?, seeds, WAVE_ROWS, &mut |found| {
+            room = room.checked_sub(found.len()).ok_or_else(clique_too_large)?;
+            found.into_iter().for_each(|found| members[found.binding.seed].extend(found.binding.ids[0]));
+            Ok(())
+        })?;
+        Ok(members)
     }
 
+    /// Fails if those that are not cached are too large together.
     pub(crate) fn cliques(&self, mut representatives: Vec<Id>) -> Result<HashMap<Id, Arc<Clique>>> {
         let CliqueCache(cache) = &self.memory.cliques;
         let mut cliques = HashMap::new();
@@ -201,7 +210,8 @@ impl Closure {
             return Ok(cliques);
         }
         let members = self.members(&representatives)?;
-        let names = self.names(View::Stored, members.concat())?;
+        let names = self.names_within(View::Stored, members.concat(), self.clique_bytes_max)?;
+        let names = names.ok_or_else(clique_too_large)?;
         for (representative, ids) in representatives.into_iter().zip(members) {
             let clique = Arc::new(Clique::new(ids, &names));
             if clique.ids.len() >= CACHED_MEMBERS_MIN || self.layout().is_hub(representative) {
@@ -220,9 +230,38 @@ impl Closure {
         let (hubs, others) = keys.filter(|key| key.is_resource()).partition(|&key| self.layout().is_hub(key));
         let (asked, replies) = self.ask_owners(others, Request::Sizes)?;
         let sizes = replies.flat_map(|reply| expect_reply!(reply, Reply::Sizes(sizes) => sizes));
-        let hubs = self.cliques(hubs)?.into_iter().map(|(hub, clique)| (hub, clique.ids.len() as u64));
+        let hubs = self.hub_sizes(hubs)?;
         Ok(Sizes(asked.into_iter().zip(sizes).chain(hubs).filter(|&(_, size)| size > 1).collect()))
     }
+
+    fn hub_sizes(&self, hubs: Vec<Id>) -> Result<HashMap<Id, u64>> {
+        let cache = &self.memory.hub_sizes;
+        // No clique is empty, so 0 marks those to ask about.
+        let mut sizes: HashMap<_, _> =
+            hubs.into_iter().map(|hub| (hub, cache.get(&hub).unwrap_or(0))).collect();
+        let unknown: Vec<Id> = sizes.iter().filter(|(_, size)| **size == 0).map(|(hub, _)| *hub).collect();
+        if unknown.is_empty() {
+            return Ok(sizes);
+        }
+        let requests =
+            self.all_partitions().into_iter().map(|owner| (owner, Request::Sizes(unknown.clone())));
+        let mut totals = vec![1; unknown.len()];
+        for reply in self.ask(requests.collect())? {
+            let parts = expect_reply!(reply, Reply::Sizes(parts) => parts);
+            totals.iter_mut().zip(parts).for_each(|(total, part)| *total += part - 1);
+        }
+        for (hub, size) in unknown.into_iter().zip(totals) {
+            cache.insert(hub, size);
+            sizes.insert(hub, size);
+        }
+        Ok(sizes)
+    }
+}
+
+fn clique_too_large() -> Error {
+    Error::OverLimit(
+        "a clique has more members than fit the query's memory: count them, or work on an export".to_owned(),
+    )
 }
 
 /// The keys that stand for more than one term.

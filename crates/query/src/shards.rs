@@ -25,7 +25,7 @@ pub enum Request {
     Ids(Terms),
     /// The representatives of some terms.
     Representatives(Vec<Id>),
-    /// The sizes of the cliques of some representatives, none of them a hub.
+    /// For some representatives, one more than their aliases here, which is all of them unless it is a hub.
     Sizes(Vec<Id>),
     /// The text of some terms, and which of them a view names by their cliques; as many as fit so many bytes.
     Texts(View, Vec<Id>, usize),

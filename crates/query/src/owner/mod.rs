@@ -95,7 +95,8 @@ fn texts(
     (texts, terms)
 }
 
-/// Counts the members of cliques whose representatives this partition owns and are not hubs.
+/// Counts the members of cliques, as far as this partition knows them: all, if it owns a representative that
+/// is no hub.
 struct CliqueSizes<'a>(Option<Reader<'a>>);
 
 impl<'a> CliqueSizes<'a> {

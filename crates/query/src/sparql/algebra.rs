@@ -178,6 +178,23 @@ pub(super) fn certain(pattern: &GraphPattern) -> HashSet<&Variable> {
     }
 }
 
+/// The variables of a subquery whose values can be chosen beforehand, without changing the solutions that have
+/// those values. A LIMIT has none, since it must see all solutions.
+pub(super) fn restrictable(subquery: &GraphPattern) -> HashSet<&Variable> {
+    use GraphPattern::*;
+    let mut core = subquery;
+    while let Project { inner, .. }
+    | Distinct { inner }
+    | Reduced { inner }
+    | OrderBy { inner, .. }
+    | Group { inner, .. } = core
+    {
+        core = inner;
+    }
+    let stands_alone = std::ptr::eq(core, subquery) || matches!(core, Slice { .. } | Values { .. });
+    if stands_alone || Part::Pattern(subquery).is_volatile() { HashSet::new() } else { certain(subquery) }
+}
+
 /// The operands of a tree of `&&`.
 pub(super) fn conjuncts(expression: &Expression) -> Vec<&Expression> {
     match expression {

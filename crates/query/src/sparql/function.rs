@@ -6,7 +6,7 @@
 use std::{convert::Infallible, sync::Arc};
 
 use oxiri::Iri;
-use oxrdf::{Dataset, Literal, NamedNode, Term, Variable};
+use oxrdf::{Dataset, Literal, NamedNode, Term, Variable, vocab::xsd};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use spareval::{QueryEvaluationError, QueryEvaluator, QueryResults, QuerySolutionIter, ServiceHandler};
@@ -19,10 +19,15 @@ use crate::{Error, error::Result};
 
 const SERVICE: &str = "urn:tessera:inputs";
 
+/// A regular expression cannot be interrupted, and compiling one may take thousands of times its length.
+pub(super) const PATTERN_BYTES_MAX: usize = 16 << 10;
+/// Replacing all matches of a pattern that repeats can take time quadratic in the text.
+const REPLACED_BYTES_MAX: usize = 64 << 10;
+
 /// The terms that a [`Formula`] is applied to, in order.
 pub(super) type Arguments = Vec<Option<Term>>;
 
-/// What an expression reads of a variable. `STR` and `DATATYPE` are among these because they must see a literal
+/// What an expression reads of a term. `STR` and `DATATYPE` are among these because they must see a literal
 /// as it is written, and `spareval` would give them its value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Aspect {
@@ -78,18 +83,25 @@ impl Formula {
         &self.expression
     }
 
-    /// A bound on one result of the functions that can make much more than they are given.
-    pub fn result_bytes_max(&self, arguments: &Arguments) -> usize {
-        let length = |argument: &Option<Term>| match argument {
-            Some(Term::Literal(literal)) => literal.value().len() + 1,
-            _ => 1,
+    /// A bound on one result of the functions that can make much more than they are given. Refuses the
+    /// arguments on which a regular expression would not come back in time.
+    pub fn admit(&self, arguments: &Arguments) -> Result<usize> {
+        let text = |position: usize| match &arguments[position] {
+            Some(Term::Literal(literal)) => literal.value(),
+            _ => "",
         };
-        match self.expression {
-            Expression::FunctionCall(Function::Replace, _) => {
-                length(&arguments[0]).saturating_mul(length(&arguments[2]))
+        let refuse = |why: &str| Err(Error::OverLimit(why.to_owned()));
+        let Expression::FunctionCall(function, _) = &self.expression else { return Ok(0) };
+        match function {
+            Function::Regex | Function::Replace if text(1).len() > PATTERN_BYTES_MAX => {
+                refuse("a regular expression is longer than 16 KiB: split it")
             }
-            Expression::FunctionCall(Function::Concat, _) => arguments.iter().map(length).sum(),
-            _ => 0,
+            Function::Replace if text(0).len() > REPLACED_BYTES_MAX && text(1).contains(['*', '+', '{']) => {
+                refuse("REPLACE with `*`, `+` or `{` takes at most 64 KiB of text: shorten it with SUBSTR")
+            }
+            Function::Replace => Ok((text(0).len() + 1).saturating_mul(text(2).len() + 1)),
+            Function::Concat => Ok((0..arguments.len()).map(|position| text(position).len()).sum()),
+            _ => Ok(0),
         }
     }
 
@@ -99,6 +111,9 @@ impl Formula {
         rows: Vec<Arguments>,
         mut take: impl FnMut(Option<&Term>) -> Result<()>,
     ) -> Result<()> {
+        if let Expression::FunctionCall(Function::StrDt, _) = self.expression {
+            return rows.iter().try_for_each(|arguments| take(typed_literal(arguments).as_ref()));
+        }
         let refused = |error: QueryEvaluationError| Error::BadQuery(error.to_string());
         let batch = Batch { inputs: self.inputs.clone(), rows: Mutex::new(rows) };
         let evaluator = QueryEvaluator::new()
@@ -112,6 +127,13 @@ impl Formula {
         };
         results.try_for_each(|solution| take(solution.map_err(refused)?.get(0)))
     }
+}
+
+/// `STRDT`, which in `spareval` would make `1` of `"01"` and `xsd:int`.
+fn typed_literal(arguments: &Arguments) -> Option<Term> {
+    let [Some(Term::Literal(text)), Some(Term::NamedNode(datatype))] = &arguments[..] else { return None };
+    (text.datatype() == xsd::STRING)
+        .then(|| Literal::new_typed_literal(text.value(), datatype.clone()).into())
 }
 
 struct Batch {

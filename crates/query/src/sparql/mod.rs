@@ -53,7 +53,7 @@ impl Query<'_> {
     ) -> std::result::Result<(), E> {
         stacker::grow(STACK_BYTES, || {
             let (appearances, budget) = (screen::screen(self.text)?, budget::Budget::new(limits));
-            let query = self.parse()?;
+            let (query, closure) = (self.parse()?, &closure.within(limits.memory_bytes));
             let format = choose(Shape::of(&query))?;
             let mut program = compile::compile(&query, closure, self.view, &budget)?;
             if let (plan::Output::Select(columns), Some(names)) = (&mut program.output, appearances) {
@@ -70,7 +70,8 @@ impl Query<'_> {
         stacker::grow(STACK_BYTES, || {
             let budget = budget::Budget::new(limits);
             screen::screen(self.text)?;
-            Ok(compile::compile(&self.parse()?, closure, self.view, &budget)?.to_string())
+            Ok(compile::compile(&self.parse()?, &closure.within(limits.memory_bytes), self.view, &budget)?
+                .to_string())
         })
     }
 

@@ -7,16 +7,17 @@ use oxrdf::{BlankNode, Triple, Variable};
 use oxrdfio::{RdfFormat, RdfSerializer};
 use sparesults::{QueryResultsFormat, QueryResultsSerializer};
 use spargebra::Query;
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
     evaluate::Evaluator,
-    plan::{Output, Place, Plan, Program},
+    plan::{Output, Place, Plan, Program, Source, Step},
     row::{Term, Value, Var},
 };
 use crate::error::Result;
 
-/// How much of a constructed graph is remembered in order to leave out repeats, which are harmless.
-const REMEMBERED_BYTES_MAX: usize = 4 << 20;
+/// What it costs to remember one triple of a constructed graph, in a table that is growing.
+const REMEMBERED_BYTES: usize = 48;
 
 /// What sort of answer a query has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -115,6 +116,7 @@ fn select(
     Ok(())
 }
 
+/// Hands `take` each triple once. Those that could come again are remembered, by 128 bits of their hash.
 fn construct(
     evaluator: &Evaluator,
     plan: &Plan,
@@ -122,29 +124,46 @@ fn construct(
     fresh: &[Var],
     mut take: impl FnMut(Triple) -> Result<()>,
 ) -> Result<()> {
-    let (mut written, mut written_bytes) = (HashSet::new(), 0);
+    let may_repeat = template.len() > 1 || !has_distinct_rows(plan);
+    let is_fresh = |place: &Place| place.variable().is_some_and(|variable| fresh.contains(&variable));
+    let (mut in_graph, mut in_solution) = (HashSet::new(), HashSet::new());
+    let mut held = evaluator.budget.hold(0)?;
     evaluator.for_each(plan, |mut row| {
         for _ in 0..if fresh.is_empty() { 1 } else { row.count } {
             for &variable in fresh {
                 row.values[variable] = Value::Term(Term::new(&BlankNode::default()));
             }
+            in_solution.clear();
             for places in template {
                 evaluator.budget.tick()?;
                 let terms = places.each_ref().map(|place| match place {
-                    Place::Constant(term) => Some(term.clone()),
-                    Place::Variable(variable) => row.values[*variable].term().cloned(),
+                    Place::Constant(term) => Some(term),
+                    Place::Variable(variable) => row.values[*variable].term(),
                 });
                 let [Some(subject), Some(predicate), Some(object)] = terms else { continue };
-                let triple = Triple::from_terms(subject.parsed(), predicate.parsed(), object.parsed());
-                written_bytes += subject.text.len() + predicate.text.len() + object.text.len();
-                if let (Ok(triple), true) = (triple, written.insert([subject, predicate, object])) {
+                let Ok(triple) = Triple::from_terms(subject.parsed(), predicate.parsed(), object.parsed())
+                else {
+                    continue;
+                };
+                let hash = xxh3_128(&[&*subject.text, &predicate.text, &object.text].join(&b' '));
+                let lasting = may_repeat && !places.iter().any(is_fresh);
+                if if lasting { in_graph.insert(hash) } else { in_solution.insert(hash) } {
+                    held.grow(if lasting { REMEMBERED_BYTES } else { 0 })?;
                     take(triple)?;
-                }
-                if written_bytes > REMEMBERED_BYTES_MAX {
-                    (written, written_bytes) = (HashSet::new(), 0);
                 }
             }
         }
         Ok(())
+    })
+}
+
+/// Whether no two of its rows stand for the same solution. The template has all the variables of such a plan,
+/// or it would forget some.
+fn has_distinct_rows(plan: &Plan) -> bool {
+    plan.iter().all(|step| match step {
+        Step::Match(_) | Step::Spell(_) | Step::RequireIri(_) | Step::Filter(_) | Step::Sift { .. } => true,
+        Step::Source(Source::Distinct { .. }) => true,
+        Step::Source(Source::Slice { input, .. }) => has_distinct_rows(input),
+        _ => false,
     })
 }

@@ -79,6 +79,8 @@ pub(super) enum Step {
 }
 
 pub(super) enum Source {
+    /// The values that the [`Join`] around this plan wants rows for.
+    Seeds(Vec<Var>),
     Values {
         variables: Vec<Var>,
         rows: Vec<Vec<Option<Term>>>,
@@ -122,6 +124,8 @@ pub(super) struct Join {
     pub other: Plan,
     /// Bound on both sides, always.
     pub keys: Vec<Var>,
+    /// Those of the keys that `other` starts from. If there are none, it is run once and for all rows.
+    pub seeds: Vec<Var>,
     /// Bound on both sides, perhaps.
     pub shared: Vec<Var>,
     /// For MINUS: two rows join only if both bind one of these.
@@ -181,7 +185,7 @@ pub(super) enum Input {
     /// A string that identifies the values of these variables.
     Identity(Vec<Var>),
     Exists(Plan),
-    Computed(Box<Computation>),
+    Computed(Box<Computation>, Aspect),
 }
 
 impl fmt::Display for Program {
@@ -253,6 +257,7 @@ impl Program {
             Step::RequireIri(variable) => format!("keep only IRIs for {}", list(&[*variable])),
             Step::Repeat => "take solutions one by one".to_owned(),
             Step::Forget { variables, .. } => format!("forget {}", list(variables)),
+            Step::Source(Source::Seeds(variables)) => format!("the values so far of {}", list(variables)),
             Step::Source(Source::Values { variables, rows }) => {
                 format!("{} values of {}", rows.len(), list(variables))
             }
@@ -284,7 +289,7 @@ impl Computation {
     fn plans(&self) -> Vec<&Plan> {
         let plans = self.inputs.iter().flat_map(|input| match input {
             Input::Exists(plan) => vec![plan],
-            Input::Computed(inner) => inner.plans(),
+            Input::Computed(inner, _) => inner.plans(),
             _ => Vec::new(),
         });
         plans.collect()

@@ -1,8 +1,9 @@
-//! Refuses, in one pass, the texts on which the parser would overflow its stack or never finish.
+//! Refuses, in one pass, the texts on which the parser would overflow its stack, fill memory or never finish.
 //!
 //! The parser recurses on brackets and chains of operators, is quadratic in variables, and reads what follows
-//! `!` and a few functions twice, which is exponential when they nest. It cannot be interrupted. So all of
-//! these are counted first. That needs only to know what is inside strings, IRIs and comments.
+//! `!` and a few functions twice, which is exponential when they nest. It also writes out every abbreviation,
+//! and it cannot be interrupted. So all of these are counted first. That needs only to know what is inside
+//! strings, IRIs and comments.
 
 use crate::{Error, error::Result};
 
@@ -13,6 +14,7 @@ const OPERATORS_MAX: usize = 50_000;
 const VARIABLE_MENTIONS_MAX: usize = 10_000;
 /// Bytes, each counted as often as the parser may read it: about a second.
 const READINGS_MAX: u64 = 1 << 22;
+const WRITTEN_OUT_BYTES_MAX: usize = 64 << 20;
 const READ_TWICE: [&[u8]; 4] = [b"regex", b"substr", b"replace", b"group_concat"];
 
 /// For `SELECT *`, returns the variables as they appear, which is the order that people expect of its columns
@@ -28,6 +30,7 @@ pub(super) fn screen(query: &str) -> Result<Option<Vec<&str>>> {
     let (mut negated, mut ambiguous_call, mut previous) = (false, false, b'(');
     let (mut at, mut readings, mut operators, mut mentions) = (0, 0, 0, 0);
     let (mut selects_all, mut variables) = (false, Vec::new());
+    let mut copies = Copies::default();
     while let Some(&byte) = text.get(at) {
         let (rest, (bracket, times)) = (&text[at..], open[open.len() - 1]);
         let mut length = 1;
@@ -61,6 +64,7 @@ pub(super) fn screen(query: &str) -> Result<Option<Vec<&str>>> {
         let code = if byte == b'<' && may_be_code(&rest[..length]) { &rest[..length] } else { &rest[..1] };
         operators += code.iter().filter(|byte| b"+-*/|&!^{".contains(byte)).count();
         mentions += code.iter().filter(|byte| b"?$".contains(byte)).count();
+        copies.note(&rest[..length.min(rest.len())], bracket, open.len() == 1);
         readings += times * length as u64;
         if open.len() > NESTING_MAX || readings > READINGS_MAX {
             return refuse("the query nests too deeply: name some of its parts with BIND");
@@ -73,7 +77,42 @@ pub(super) fn screen(query: &str) -> Result<Option<Vec<&str>>> {
         }
         at += length;
     }
+    if copies.bytes(operators) > WRITTEN_OUT_BYTES_MAX {
+        return refuse("the query is too large once its prefixes and lists are written out: split it");
+    }
     Ok(selects_all.then_some(variables))
+}
+
+/// What the parser copies: a prefix or the base into each name, and a subject and a path for each `,` and `;`.
+#[derive(Default)]
+struct Copies {
+    names: usize,
+    separators: usize,
+    longest_term: usize,
+    /// Of the prefixed name or variable being read.
+    word_bytes: usize,
+    /// Each relative `BASE` lengthens the last.
+    relative_bytes: usize,
+}
+
+impl Copies {
+    fn note(&mut self, token: &[u8], bracket: u8, outermost: bool) {
+        let relative = token[0] == b'<' && may_be_code(token);
+        let ends_word = token[0].is_ascii_whitespace() || b"<\"'#?$,;()[]{}|/".contains(&token[0]);
+        self.word_bytes = if ends_word { 0 } else { self.word_bytes + token.len() };
+        self.longest_term = self.longest_term.max(self.word_bytes);
+        if token[0] != b'#' {
+            self.longest_term = self.longest_term.max(token.len());
+        }
+        self.names += usize::from(token[0] == b':' || relative);
+        self.separators += usize::from(b",;".contains(&token[0]) && bracket != b'(');
+        self.relative_bytes += if relative && outermost { token.len() } else { 0 };
+    }
+
+    /// A path has no more steps than the query has `operators`.
+    fn bytes(&self, operators: usize) -> usize {
+        (self.names + self.separators * (1 + operators)) * (self.longest_term + self.relative_bytes + 64)
+    }
 }
 
 fn starts_with_ignoring_case(text: &[u8], word: &[u8]) -> bool {

@@ -1,6 +1,6 @@
 //! Queries that would take a careless server down, and corners that the random ones do not reach.
 
-use std::cell::Cell;
+use std::{cell::Cell, sync::atomic::Ordering::Relaxed};
 
 use tessera_query::{Error, View, sparql::Limits};
 
@@ -17,6 +17,7 @@ fn every_query_ends_in_an_answer_or_a_reason() {
     let filter = |test: String| format!("ASK {{ FILTER({test}) }}");
     let doubling: String = (0..40).map(|n| format!("BIND(CONCAT(?v{n}, ?v{n}) AS ?v{})", n + 1)).collect();
     let product = "{ ?a :p ?b . ?c :p ?d . ?e :p ?f . ?g :p ?h }";
+    let long = "x".repeat(100_000);
     let cases = [
         (filter(nested("(", "1", ")", 50)), "true"),
         (filter(nested("(", "1", ")", 100_000)), "nests too deeply"),
@@ -41,6 +42,20 @@ fn every_query_ends_in_an_answer_or_a_reason() {
         (format!("ASK {{ ?s :p ({}) }}", "1 ".repeat(100_000)), "too many parts"),
         (format!("ASK {{ ?s :p{} ?o }}", "/:p".repeat(49_000)), "too many parts"),
         (format!("ASK {{ ?s (:p{})* ?o }}", "|:p".repeat(400)), "true"),
+        (format!("PREFIX p: <e:{long}> ASK {{ VALUES ?x {{ {} }} }}", "p: ".repeat(2000)), "written out"),
+        (
+            format!("{} ASK {{ VALUES ?x {{ {} }} }}", "BASE <aaaa/>".repeat(9000), "<b>".repeat(9000)),
+            "written out",
+        ),
+        (format!("ASK {{ ?{long} :p 1{} }}", ",1".repeat(2000)), "written out"),
+        (format!("ASK {{ ?s :p{} 1{} }}", "|:p".repeat(2000), ",1".repeat(2000)), "written out"),
+        (format!("ASK {{ VALUES ?x {{ {} :s1 }} }}", ":s2 <http://e/s3> ".repeat(40_000)), "true"),
+        (filter(format!("COALESCE(true{})", ", REGEX('a', 'b')".repeat(10_000))), "cancelled"),
+        (filter(format!("{}REGEX('a', 'A', 'i')", "REGEX('a', 'b') || ".repeat(9))), "true"),
+        (filter(format!("REGEX('a', '{long}')")), "16 KiB"),
+        (filter(format!("REGEX('a', LCASE('{long}'))")), "16 KiB"),
+        (filter(format!("REPLACE('{long}', '.*y|x', 'z') != ''")), "64 KiB"),
+        (filter(format!("REPLACE('{long}', 'x', '') = ''")), "true"),
         (format!("ASK {{ {} }}", " ".repeat(2 << 20)), "longer than"),
         (format!("SELECT * {product} ORDER BY ?a"), "MiB of memory"),
         (format!("SELECT DISTINCT ?b ?d ?f ?h {product} OFFSET 1000000000"), "MiB of memory"),
@@ -69,6 +84,10 @@ fn literals_keep_their_form_and_sort_whatever_their_types() {
     let closure = Metered::build(&[chunk(text)], 2, 256).reader();
     let cases = [
         ("SELECT ?n (STR(?n) AS ?text) (?n + 0 AS ?value) { :a :n ?n }", "01\t\"01\"\t1"),
+        ("SELECT (STR(COALESCE(?none, ?n)) AS ?text) { :a :n ?n }", "\"01\""),
+        ("ASK { :a :small ?n FILTER(DATATYPE(IF(?n > 0, ?n, 0)) = xsd:int && STR(01) = '01') }", "true"),
+        ("ASK { BIND(STRDT('2', xsd:int) AS ?n) :a :small ?n }", "true"),
+        ("ASK { :a :n ?n FILTER sameTerm(?n, STRDT(STR(?n), DATATYPE(?n))) }", "true"),
         ("ASK { :a :n 1 }", "false"),
         ("ASK { :a :n ?n FILTER(?n = 1 && !sameTerm(?n, 1)) }", "true"),
         ("ASK { :a :small ?n FILTER(DATATYPE(?n) = xsd:int) }", "true"),
@@ -99,4 +118,36 @@ fn long_literals_are_fetched_a_few_at_a_time() {
     let lengths = "SELECT (SUM(STRLEN(?text)) AS ?n) { ?s :p ?text FILTER CONTAINS(?text, 'x') }";
     assert_eq!(ask(&closure, View::Expanded, limits, lengths).unwrap(), ["80001090"]);
     assert_eq!(closure.export(tessera_query::Form::Expanded, 1, &mut std::io::sink()).unwrap(), 400);
+}
+
+#[test]
+fn a_large_constructed_graph_has_each_triple_once() {
+    let text: String = (0..400).map(|n| format!(":s{n} :p '{n}{}' . ", "x".repeat(20_000))).collect();
+    let closure = Metered::build(&[chunk(&text)], 2, 256).reader();
+    let cases = [
+        ("CONSTRUCT { ?s :q ?o } { { ?s :p ?o } UNION { ?s :p ?o } }", 400),
+        ("CONSTRUCT { ?s :q ?o . :a :b :c } { ?s :p ?o }", 401),
+        ("CONSTRUCT { _:x :q ?o, ?o } { { ?s :p ?o } UNION { ?s :p ?o } }", 800),
+    ];
+    for (query, triples) in cases {
+        assert_eq!(ask(&closure, View::Expanded, LIMITS, query).unwrap().len(), triples, "{query}");
+    }
+}
+
+#[test]
+fn cliques_count_against_the_memory() {
+    let padding = "x".repeat(20_000);
+    let member = |clique, n| format!(":c{clique} owl:sameAs :m{clique}-{n}-{padding} . ");
+    let small = (0..40).flat_map(|clique| (0..10).map(move |n| member(clique, n)));
+    let tags = (0..40).map(|clique| format!(":c{clique} :size :small . "));
+    let text: String = small.chain(tags).chain((0..400).map(|n| member(99, n))).collect();
+    let shards = Metered::build(&[chunk(&text)], 2, 256);
+    let limits = Limits { memory_bytes: 4 << 20, ..LIMITS };
+    let outcome = |view, query| ask(&shards.reader(), view, limits, query).map(|lines| lines.len());
+    for view in [View::Expanded, View::Canonical] {
+        assert!(matches!(outcome(view, "SELECT ?m { :c99 owl:sameAs ?m }"), Err(Error::OverLimit(_))));
+        assert!(shards.reply_bytes.load(Relaxed) < limits.memory_bytes);
+    }
+    assert_eq!(outcome(View::Canonical, "SELECT ?c { ?c :size :small }").unwrap(), 40);
+    assert_eq!(outcome(View::Expanded, "SELECT (COUNT(*) AS ?n) { :c99 owl:sameAs ?m }").unwrap(), 1);
 }

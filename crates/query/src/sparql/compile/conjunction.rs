@@ -120,7 +120,12 @@ impl Compiler<'_> {
             GraphPattern::LeftJoin { left: inner, .. }
             | GraphPattern::Minus { left: inner, .. }
             | GraphPattern::Filter { inner, .. }
-            | GraphPattern::Extend { inner, .. } => return least(inner),
+            | GraphPattern::Extend { inner, .. }
+            | GraphPattern::Project { inner, .. }
+            | GraphPattern::Distinct { inner }
+            | GraphPattern::OrderBy { inner, .. } => return least(inner),
+            GraphPattern::Group { variables, .. } if variables.is_empty() => 1.0,
+            GraphPattern::Group { inner, .. } => return least(inner),
             GraphPattern::Values { bindings, .. } => bindings.len() as f64,
             GraphPattern::Slice { length: Some(length), .. } => *length as f64,
             _ => SUBQUERY_ROWS,

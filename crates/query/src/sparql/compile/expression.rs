@@ -8,18 +8,22 @@ use crate::{
     error::Result,
     sparql::{
         algebra::{Part, operands_mut},
-        function::{Aspect, Formula, input},
+        function::{Aspect, Formula, PATTERN_BYTES_MAX, input},
         plan::{Computation, Input, Step},
         row::Var,
         sieve::Sieve,
     },
 };
 
+/// A formula compiles all its regular expressions at once, so further ones are computed one by one.
+const PATTERNS_PER_FORMULA_MAX: usize = 4;
+
 /// The inputs of one formula, and the variables that must be spelled out for them.
 #[derive(Default)]
 struct Needs {
     inputs: Vec<Input>,
     spelled: Vars,
+    patterns: usize,
 }
 
 impl Compiler<'_> {
@@ -89,11 +93,14 @@ impl Compiler<'_> {
         self.budget.proceed()?;
         let mut needs = Needs::default();
         match &mut expression {
-            // Their results are bounded before they are made, so their arguments must be known first.
-            Expression::FunctionCall(Function::Concat | Function::Replace, arguments) => {
+            // `Formula` looks at their arguments itself, so those must be known first.
+            Expression::FunctionCall(
+                Function::Concat | Function::Regex | Function::Replace | Function::StrDt,
+                arguments,
+            ) => {
                 for argument in arguments {
-                    let constant = matches!(argument, Expression::Literal(_)).then(|| argument.clone());
-                    self.stage(line, argument, &mut needs)?;
+                    let constant = is_short_literal(argument).then(|| argument.clone());
+                    self.stage(line, argument, Aspect::Term, &mut needs)?;
                     // A constant pattern is compiled once.
                     *argument = constant.unwrap_or(argument.clone());
                 }
@@ -124,7 +131,23 @@ impl Compiler<'_> {
             Expression::FunctionCall(function, arguments) => match (function, &mut arguments[..]) {
                 (Function::Str, [Expression::Variable(variable)]) => read(variable, Aspect::Lexical),
                 (Function::Datatype, [Expression::Variable(variable)]) => read(variable, Aspect::Datatype),
-                (Function::Concat | Function::Replace, _) => return self.stage(line, expression, needs),
+                (function @ (Function::Str | Function::Datatype), [inner]) if keeps_form(inner) => {
+                    let aspect = if *function == Function::Str { Aspect::Lexical } else { Aspect::Datatype };
+                    *expression = inner.clone();
+                    return self.stage(line, expression, aspect, needs);
+                }
+                (Function::Regex, [text, pattern, flags @ ..])
+                    if is_short_literal(pattern) && needs.patterns < PATTERNS_PER_FORMULA_MAX =>
+                {
+                    needs.patterns += 1;
+                    return [text]
+                        .into_iter()
+                        .chain(flags)
+                        .try_for_each(|it| self.extract_inputs(line, it, needs));
+                }
+                (Function::Concat | Function::Regex | Function::Replace | Function::StrDt, _) => {
+                    return self.stage(line, expression, Aspect::Term, needs);
+                }
                 (Function::Now, _) => {
                     *expression = Literal::from(self.now).into();
                     return Ok(());
@@ -143,7 +166,7 @@ impl Compiler<'_> {
             },
             // `spareval` copies what is left of IN for each member of the list.
             Expression::In(tested, list) => {
-                self.stage(line, tested, needs)?;
+                self.stage(line, tested, Aspect::Term, needs)?;
                 return list.iter_mut().try_for_each(|member| self.extract_inputs(line, member, needs));
             }
             other => {
@@ -156,11 +179,17 @@ impl Compiler<'_> {
         Ok(())
     }
 
-    /// Replaces `expression` by an input that is computed beforehand.
-    fn stage(&mut self, line: &Line, expression: &mut Expression, needs: &mut Needs) -> Result<()> {
+    /// Replaces `expression` by an `aspect` of its value, which is computed beforehand.
+    fn stage(
+        &mut self,
+        line: &Line,
+        expression: &mut Expression,
+        aspect: Aspect,
+        needs: &mut Needs,
+    ) -> Result<()> {
         let inner = std::mem::replace(expression, input(needs.inputs.len()).into());
         let computation = self.computation(line, inner, &mut needs.spelled)?;
-        needs.inputs.push(Input::Computed(Box::new(computation)));
+        needs.inputs.push(Input::Computed(Box::new(computation), aspect));
         Ok(())
     }
 }
@@ -174,6 +203,16 @@ impl Needs {
         });
         input(position).into()
     }
+}
+
+fn is_short_literal(expression: &Expression) -> bool {
+    matches!(expression, Expression::Literal(literal) if literal.value().len() <= PATTERN_BYTES_MAX)
+}
+
+/// Whether its value may be a literal that is not written in the usual way.
+fn keeps_form(expression: &Expression) -> bool {
+    use Expression::{Coalesce, FunctionCall, If, Literal};
+    matches!(expression, Literal(_) | Coalesce(_) | If(..) | FunctionCall(Function::StrDt, _))
 }
 
 fn identity(only: Input, text: String) -> Computation {

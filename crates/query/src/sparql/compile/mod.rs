@@ -1,8 +1,9 @@
 //! Turns SPARQL algebra into a [`Plan`].
 //!
 //! SPARQL is defined bottom-up, but evaluating a part alone may fetch a whole predicate. So each part is given
-//! the rows so far wherever that cannot change its meaning, and is hash-joined otherwise. The compiler also
-//! tracks which variables some step tells the members of a clique apart by, and spells out only those.
+//! the rows so far wherever that cannot change its meaning, and is hash-joined otherwise. A subquery still
+//! starts from the values that it will be joined on. The compiler also tracks which variables some step tells
+//! the members of a clique apart by, and spells out only those.
 
 mod conjunction;
 mod expression;
@@ -23,7 +24,7 @@ use spargebra::{
 use self::facts::Facts;
 pub use self::facts::NAMED_GRAPHS_REFUSAL;
 use super::{
-    algebra::{Part, certain, conjuncts, in_scope, positions},
+    algebra::{Part, certain, conjuncts, in_scope, positions, restrictable},
     budget::Budget,
     plan::{Join, Output, Place, Plan, Program, Source, Step},
     row::{Term, Var},
@@ -52,7 +53,7 @@ pub(super) fn compile(query: &Query, closure: &Closure, view: View, budget: &Bud
         joins: 0,
     };
     let counted = matches!(query, Query::Select { .. } | Query::Construct { .. });
-    let mut line = compiler.alone(pattern, counted)?;
+    let mut line = compiler.alone(pattern, counted, &Vars::new())?;
     let output = match query {
         Query::Ask { .. } => Output::Ask,
         Query::Select { .. } => {
@@ -98,6 +99,8 @@ struct Line<'q> {
     spelled: Vars,
     /// Variables from outside an EXISTS, which all of its parts are meant to see.
     substituted: Vars,
+    /// Variables whose values it starts from, and which the join that it is the other side of provides.
+    seeds: Vars,
     /// Filters to apply as soon as their variables are bound for certain.
     pending: Vec<(&'q Expression, Vars)>,
 }
@@ -174,7 +177,8 @@ impl<'a> Compiler<'a> {
     fn append<'q>(&mut self, line: &mut Line<'q>, pattern: &'q GraphPattern) -> Result<()> {
         self.budget.proceed()?;
         if !self.can_drive(line, pattern) {
-            let other = self.alone(pattern, true)?;
+            let seeds = &self.variables(restrictable(pattern)) & &line.certain;
+            let other = self.alone(pattern, true, &seeds)?;
             self.join(line, other, None);
             return self.apply_ready_filters(line);
         }
@@ -203,7 +207,7 @@ impl<'a> Compiler<'a> {
                 } else if shared.is_empty() {
                     return Ok(());
                 } else {
-                    let other = self.alone(right, false)?;
+                    let other = self.alone(right, false, &Vars::new())?;
                     self.join(&mut removed, other, Some(shared));
                 }
                 line.spell(removed.told_apart);
@@ -281,7 +285,7 @@ impl<'a> Compiler<'a> {
         ready.into_iter().try_for_each(|(test, _)| self.filter(line, test))
     }
 
-    /// Appends a join with a plan that starts from nothing.
+    /// Appends a join with a plan that does not see the rows of `line`.
     fn join(&mut self, line: &mut Line, other: Line, overlap: Option<Vars>) {
         if line.is_at_start() {
             (line.steps, line.spelled) = (other.steps, other.spelled);
@@ -293,6 +297,7 @@ impl<'a> Compiler<'a> {
                 number: self.joins,
                 other: other.steps,
                 keys,
+                seeds: other.seeds.into_iter().collect(),
                 shared,
                 overlap,
             }));

@@ -1,4 +1,4 @@
-//! Projection, grouping, ordering, DISTINCT and LIMIT: the parts that always start from nothing.
+//! Projection, grouping, ordering, DISTINCT and LIMIT: the parts that always come first in their plan.
 
 use std::mem::take;
 
@@ -17,20 +17,26 @@ use crate::{
 
 impl Compiler<'_> {
     /// A plan for `pattern` by itself. Unless `counted`, it does not matter how often a solution comes.
-    pub(super) fn alone<'q>(&mut self, pattern: &'q GraphPattern, counted: bool) -> Result<Line<'q>> {
+    /// It makes only the solutions with the values that it is given for `seeds`, which must be restrictable.
+    pub(super) fn alone<'q>(
+        &mut self,
+        pattern: &'q GraphPattern,
+        counted: bool,
+        seeds: &Vars,
+    ) -> Result<Line<'q>> {
         let mut line;
         match pattern {
             GraphPattern::Values { variables, bindings } => line = self.values(variables, bindings),
             GraphPattern::Project { inner, variables } => {
-                line = self.alone(inner, counted)?;
+                line = self.alone(inner, counted, seeds)?;
                 Self::keep_only(&mut line, &self.variables(variables), counted);
             }
             GraphPattern::Distinct { inner } | GraphPattern::Reduced { inner } => {
-                line = self.alone(inner, false)?;
+                line = self.alone(inner, false, seeds)?;
                 Self::distinct(&mut line);
             }
             GraphPattern::OrderBy { inner, expression } => {
-                line = self.alone(inner, counted)?;
+                line = self.alone(inner, counted, seeds)?;
                 let mut keys = Vec::new();
                 for order @ (OrderExpression::Asc(key) | OrderExpression::Desc(key)) in expression {
                     keys.push((self.operand(&mut line, key)?, matches!(order, OrderExpression::Desc(_))));
@@ -40,7 +46,7 @@ impl Compiler<'_> {
                     vec![Step::Source(Source::Sort { input: take(&mut line.steps), keys, needed: None })];
             }
             GraphPattern::Slice { inner, start, length } => {
-                line = self.alone(inner, true)?;
+                line = self.alone(inner, true, seeds)?;
                 if let [Step::Source(Source::Sort { needed, .. })]
                 | [Step::Source(Source::Sort { needed, .. }), Step::Forget { .. }] = &mut line.steps[..]
                 {
@@ -51,14 +57,18 @@ impl Compiler<'_> {
                 line.steps = vec![Step::Source(slice)];
             }
             GraphPattern::Group { inner, variables, aggregates } => {
-                line = self.group(inner, variables, aggregates)?
+                line = self.group(inner, variables, aggregates, seeds)?
             }
             _ => {
                 line = Line::default();
+                if !seeds.is_empty() {
+                    line.steps.push(Step::Source(Source::Seeds(seeds.iter().copied().collect())));
+                    line.binds(seeds.clone());
+                }
                 self.append(&mut line, pattern)?;
             }
         }
-        Ok(line)
+        Ok(Line { seeds: seeds.clone(), ..line })
     }
 
     pub(super) fn keep_only(line: &mut Line, kept: &Vars, counted: bool) {
@@ -99,8 +109,9 @@ impl Compiler<'_> {
         inner: &'q GraphPattern,
         keys: &[Variable],
         calls: &[(Variable, AggregateExpression)],
+        seeds: &Vars,
     ) -> Result<Line<'q>> {
-        let (mut line, keys) = (self.alone(inner, true)?, self.variables(keys));
+        let (mut line, keys) = (self.alone(inner, true, seeds)?, self.variables(keys));
         let mut aggregates = Vec::new();
         for (output, call) in calls {
             let (function, arguments, distinct) = match call {

@@ -26,8 +26,9 @@ impl<'a> Evaluator<'a> {
             arguments.iter_mut().zip(column).for_each(|(arguments, term)| arguments.push(term));
             inputs_held.push(held);
         }
-        let largest = arguments.iter().map(|arguments| computation.formula.result_bytes_max(arguments)).max();
-        let _being_made = self.budget.hold(largest.unwrap_or(0))?;
+        let mut sizes = arguments.iter().map(|arguments| computation.formula.admit(arguments));
+        let _being_made =
+            self.budget.hold(sizes.try_fold(0, |most, size| size.map(|size| size.max(most)))?)?;
         let (mut results, mut held) = (Vec::with_capacity(rows.len()), self.budget.hold(0)?);
         computation.formula.apply(arguments, |result| {
             held.grow(bytes(result))?;
@@ -41,7 +42,10 @@ impl<'a> Evaluator<'a> {
 
     fn input(&self, input: &Input, rows: &[Row]) -> Result<Column<'a>> {
         let found = match input {
-            Input::Computed(computation) => return self.compute(computation, rows),
+            Input::Computed(computation, aspect) => {
+                let (column, held) = self.compute(computation, rows)?;
+                return Ok((column.into_iter().map(|term| aspect.of(term?)).collect(), held));
+            }
             Input::Exists(plan) => self.extensible(plan, rows)?,
             _ => Vec::new(),
         };
@@ -57,7 +61,7 @@ impl<'a> Evaluator<'a> {
                     row.pick(variables).hash(&mut hasher);
                     Some(Literal::from(format!("{:016x}", hasher.finish())).into())
                 }
-                Input::Exists(_) | Input::Computed(_) => Some(Literal::from(found[position]).into()),
+                Input::Exists(_) | Input::Computed(..) => Some(Literal::from(found[position]).into()),
             };
             held.grow(bytes(term.as_ref()))?;
             column.push(term);

@@ -1,8 +1,8 @@
 //! The hash join, for parts of a query that must be evaluated by themselves.
+//!
+//! A subquery is evaluated only for the values that rows bring to the join, and for each of them once.
 
-use std::rc::Rc;
-
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 
 use super::{Evaluator, Sink};
 use crate::{
@@ -11,25 +11,41 @@ use crate::{
     sparql::{
         budget::Held,
         plan::Join,
-        row::{Row, Value, Var},
+        row::{Row, Value, Var, bytes_of},
     },
 };
 
+/// A table starts afresh after so many seeds, so that any number of rows can stream past it.
+const SEEDS_MAX: usize = 1 << 15;
+
 pub(super) struct Table<'a> {
     rows: HashMap<Vec<Value>, Vec<Row>>,
-    _held: Held<'a>,
+    /// Those that `rows` is complete for.
+    seeds: HashSet<Vec<Value>>,
+    held: Held<'a>,
 }
 
 impl<'a> Evaluator<'a> {
     pub(super) fn join(&self, join: &Join, mut rows: Vec<Row>, sink: Sink) -> Result<()> {
-        let table = self.table(join)?;
         self.look_up(&join.shared, &mut rows)?;
+        let known = self.tables.borrow_mut().remove(&join.number);
+        let mut table = match known.filter(|table| table.seeds.len() < SEEDS_MAX) {
+            Some(table) => table,
+            None => Table { rows: HashMap::new(), seeds: HashSet::new(), held: self.budget.hold(0)? },
+        };
+        self.fill(&mut table, join, &rows)?;
+        let ended = self.probe(&table, join, &rows, sink);
+        self.tables.borrow_mut().insert(join.number, table);
+        ended
+    }
+
+    fn probe(&self, table: &Table, join: &Join, rows: &[Row], sink: Sink) -> Result<()> {
         let overlap = |row: &Row, other: &Row| {
             let both = |&at: &Var| row.values[at].is_bound() && other.values[at].is_bound();
             join.overlap.as_ref().is_none_or(|variables| variables.iter().any(both))
         };
         self.batched(sink, |out| {
-            for row in &rows {
+            for row in rows {
                 for other in table.rows.get(&bucket(row, &join.keys)).into_iter().flatten() {
                     self.budget.tick()?;
                     let mut joined = Row { count: row.count.saturating_mul(other.count), ..row.clone() };
@@ -43,23 +59,30 @@ impl<'a> Evaluator<'a> {
         })
     }
 
-    fn table(&self, join: &Join) -> Result<Rc<Table<'a>>> {
-        if let Some(table) = self.tables.borrow().get(&join.number) {
-            return Ok(table.clone());
+    /// Adds the rows of the other side that `rows` may need and `table` lacks.
+    fn fill(&self, table: &mut Table, join: &Join, rows: &[Row]) -> Result<()> {
+        let mut seeds = Vec::new();
+        for values in rows.iter().map(|row| bucket(row, &join.seeds)) {
+            if table.seeds.insert(values.clone()) {
+                table.held.grow(bytes_of(&values))?;
+                let mut seed = self.unit();
+                join.seeds.iter().zip(values).for_each(|(&at, value)| seed.values[at] = value);
+                seeds.push(seed);
+            }
         }
-        let (mut table, mut held) = (HashMap::<_, Vec<Row>>::new(), self.budget.hold(0)?);
+        if seeds.is_empty() {
+            return Ok(());
+        }
+        self.seeds.replace(seeds);
         let mut add = |mut rows: Vec<Row>| {
             self.look_up(&join.shared, &mut rows)?;
             for row in rows {
-                held.grow(2 * row.bytes())?;
-                table.entry(bucket(&row, &join.keys)).or_default().push(row);
+                table.held.grow(2 * row.bytes())?;
+                table.rows.entry(bucket(&row, &join.keys)).or_default().push(row);
             }
             Ok(())
         };
-        self.wanting(WAVE_ROWS, || self.run(&join.other, vec![self.unit()], &mut add))?;
-        let table = Rc::new(Table { rows: table, _held: held });
-        self.tables.borrow_mut().insert(join.number, table.clone());
-        Ok(table)
+        self.wanting(WAVE_ROWS, || self.run(&join.other, vec![self.unit()], &mut add))
     }
 }
 

@@ -11,10 +11,7 @@ mod path;
 mod sources;
 mod terms;
 
-use std::{
-    cell::{Cell, RefCell},
-    rc::Rc,
-};
+use std::cell::{Cell, RefCell};
 
 use hashbrown::HashMap;
 use tessera_rdf::Kind;
@@ -39,12 +36,15 @@ pub(super) struct Evaluator<'a> {
     /// How many rows the innermost LIMIT or EXISTS hopes to get by with.
     wanted_rows: Cell<usize>,
     /// The other sides of the hash joins that have been reached.
-    tables: RefCell<HashMap<usize, Rc<join::Table<'a>>>>,
+    tables: RefCell<HashMap<usize, join::Table<'a>>>,
+    /// What a hash join hands to the start of its other side.
+    seeds: RefCell<Vec<Row>>,
 }
 
 impl<'a> Evaluator<'a> {
     pub fn new(closure: &'a Closure, view: View, budget: &'a Budget<'a>, width: usize) -> Self {
-        Self { closure, view, budget, width, wanted_rows: Cell::new(WAVE_ROWS), tables: RefCell::default() }
+        let (tables, seeds) = Default::default();
+        Self { closure, view, budget, width, wanted_rows: Cell::new(WAVE_ROWS), tables, seeds }
     }
 
     /// The row that binds nothing.

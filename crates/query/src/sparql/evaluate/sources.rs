@@ -18,6 +18,7 @@ use crate::{
 impl Evaluator<'_> {
     pub(super) fn source(&self, source: &Source, sink: Sink) -> Result<()> {
         match source {
+            Source::Seeds(_) => sink(self.seeds.take()),
             Source::Values { variables, rows } => self.batched(sink, |out| {
                 rows.iter().try_for_each(|cells| {
                     let mut row = self.unit();
