@@ -16,6 +16,16 @@ pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, NonZero::get)
 }
 
+/// How many workers to start in one process: those `wanted`, or else `usual`, but never a ruinous number.
+pub fn workers(wanted: Option<NonZero<usize>>, usual: usize) -> usize {
+    // Each has a channel to each other one: 300 need 2 GB before any input, and 1,000 over 9 GB.
+    let (wanted, most) = (wanted.map_or(usual, NonZero::get), cores().max(128));
+    if wanted > most {
+        eprintln!("using {most} workers, since more in one process would only cost memory");
+    }
+    wanted.min(most)
+}
+
 /// Three quarters of its memory, or of the container's. The rest is for the page cache.
 pub fn memory_budget_bytes() -> u64 {
     let mut system = System::new();

@@ -91,9 +91,10 @@ impl Write for Output {
 }
 
 fn open(path: &Path) -> io::Result<(File, Option<(TempPath, PathBuf)>)> {
-    // A device or a pipe, such as /dev/null, must be written to and not replaced.
-    if path.metadata().is_ok_and(|found| !found.is_file()) {
-        return Ok((File::create(path)?, None));
+    // A device, a pipe, or a file that the shell has opened for us, must be added to and not replaced.
+    let is_open = ["/dev/stdout", "/dev/stderr", "/dev/fd"].iter().any(|name| path.starts_with(name));
+    if is_open || path.metadata().is_ok_and(|found| !found.is_file()) {
+        return Ok((File::options().append(true).open(path)?, None));
     }
     // Likewise a link: it is the file behind it that is replaced.
     let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;

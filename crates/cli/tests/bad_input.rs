@@ -76,3 +76,26 @@ fn a_reader_that_has_had_enough_is_no_error() {
         assert!(output.status.success() && !message.contains("error"), "{arguments}: {message}");
     }
 }
+
+#[test]
+fn odd_options_neither_exhaust_memory_nor_replace_a_log() {
+    let folder = tempfile::tempdir().unwrap();
+    let log = folder.path().join("log.nt");
+    std::fs::write(&log, GOOD).unwrap();
+    let mut command = tessera(folder.path(), "reason log.nt --workers 100000 --memory 1 -o /dev/stdout");
+    let output = command.stdout(std::fs::File::options().append(true).open(&log).unwrap()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert_eq!(std::fs::read_to_string(log).unwrap(), GOOD.repeat(2));
+}
+
+#[test]
+fn a_small_memory_is_not_stopped_by_the_usual_limit_on_open_files() {
+    let folder = tempfile::tempdir().unwrap();
+    let line = |number| format!("<e:s> <e:p> \"{number}{}\" .\n", "x".repeat(70_000));
+    std::fs::write(folder.path().join("long.nt"), (0..200).map(line).collect::<String>()).unwrap();
+    let script = "ulimit -Sn 64 && exec \"$0\" reason long.nt --memory 1 --count";
+    let mut shell = Command::new("sh");
+    let output =
+        shell.current_dir(&folder).args(["-c", script, env!("CARGO_BIN_EXE_tessera")]).output().unwrap();
+    assert_eq!(output.stdout, b"200\n", "{}", String::from_utf8_lossy(&output.stderr));
+}

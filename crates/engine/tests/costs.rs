@@ -7,18 +7,23 @@ use std::sync::Mutex;
 use common::{assert_exact, owl_horst, turtle};
 use tessera_engine::{Closure, Figures, Tuning};
 use tessera_rdf::Chunk;
+use tessera_rules::{RuleFile, RuleSet};
 
 const MEMBERS: u64 = 50_000;
 
 /// Extends `closure`, and returns it with the figures of each round.
 fn extend(closure: Closure, chunk: &Chunk, tuning: Tuning) -> (Closure, Vec<Figures>) {
+    extend_by(&owl_horst(), closure, chunk, tuning)
+}
+
+fn extend_by(rules: &RuleSet, closure: Closure, chunk: &Chunk, tuning: Tuning) -> (Closure, Vec<Figures>) {
     let (input, mut rounds) = (Mutex::new(Some(chunk.clone())), Vec::new());
     let report = |_, workers: &[Figures], _: &Closure| {
         let mut round = Figures::default();
         workers.iter().for_each(|worker| round.add(worker));
         rounds.push(round);
     };
-    (closure.extend(&owl_horst(), 4, tuning, || Ok(input.lock().unwrap().take()), report).unwrap(), rounds)
+    (closure.extend(rules, 4, tuning, || Ok(input.lock().unwrap().take()), report).unwrap(), rounds)
 }
 
 fn entries_by_partition(closure: &Closure) -> Vec<u64> {
@@ -88,4 +93,25 @@ fn a_giant_class_is_spread_over_all_partitions() {
     assert_exact(&closure, &[chunk], "a giant class");
     let entries = entries_by_partition(&closure);
     assert!(entries.iter().max().unwrap() * 16 < entries.iter().sum::<u64>() * 11 / 10, "{entries:?}");
+}
+
+#[test]
+fn a_users_rule_does_not_multiply_what_is_unrelated_or_unused() {
+    const NODES: u64 = 20_000;
+    let node = |n| format!(":n{n} :uses :next ; :likes :next ; :next :n{} ; :in :all .\n", n + 1);
+    let chunk = turtle((0..NODES).map(node));
+    // (rule, how many triples it adds). Each body has 400 million matches, or its schema atoms have.
+    let cases = [
+        ("{ ?a :uses ?p . ?b :likes ?q . ?a ?p ?b . ?b ?q ?c } => { ?a :skips ?c }", NODES - 1),
+        ("{ ?a :in ?set . ?other :in ?set } => { ?a a :Member }", NODES),
+        ("{ ?a :next ?b . ?c :uses ?d } => { ?a a :Member }", NODES),
+    ];
+    for (rule, added) in cases {
+        let file =
+            RuleFile { name: String::new(), text: format!("@prefix : <http://example.org/> . {rule} .") };
+        let rules = RuleSet::parse(&[file]).unwrap();
+        let (_, rounds) = extend_by(&rules, Closure::empty(4), &chunk, Tuning::default());
+        assert_eq!(sum(&rounds[1..], |round| round.new), added, "{rule}");
+        assert!(sum(&rounds[1..], |round| round.derived) <= 4 * added, "{rule}: {rounds:?}");
+    }
 }

@@ -14,6 +14,8 @@ mod model;
 mod n3;
 mod shape;
 
+use std::collections::HashMap;
+
 pub use error::{Refusal, RuleError};
 pub use file::RuleFile;
 pub use model::{Atom, Rule, RuleSet, SAME_AS, Slot, Test};
@@ -22,9 +24,12 @@ impl RuleSet {
     /// The rules of all `files`, each once, with the four rules of equality replaced by the flag.
     pub fn parse(files: &[RuleFile]) -> Result<Self, RuleError> {
         let mut rules: Vec<Rule> = Vec::new();
+        let mut by_constants = HashMap::<_, Vec<usize>>::new();
         for file in files {
             for rule in file.rules()? {
-                if !rules.iter().any(|known| known.same_shape(&rule)) {
+                let alike = by_constants.entry(rule.constants()).or_default();
+                if !alike.iter().any(|&known| rules[known].same_shape(&rule)) {
+                    alike.push(rules.len());
                     rules.push(rule);
                 }
             }

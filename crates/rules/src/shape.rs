@@ -5,11 +5,26 @@ use crate::{Atom, Rule, Slot, Test};
 /// For each variable of one rule, the variable of the other that it stands for, once known.
 type Renaming = Vec<Option<usize>>;
 
+/// Trying every renaming is exponential, so longer rules are compared only as they are written.
+const REORDERED_ATOMS_MAX: usize = 8;
+
 impl Rule {
     /// Whether the rules differ only in names, in the order of their parts and in tests that change nothing.
     pub fn same_shape(&self, other: &Self) -> bool {
         let sizes = |rule: &Self| (rule.variables.len(), rule.head.len(), rule.body.len());
+        if self.head.len() + self.body.len() > REORDERED_ATOMS_MAX {
+            return (&self.head, &self.body, &self.tests) == (&other.head, &other.body, &other.tests);
+        }
         sizes(self) == sizes(other) && self.matches_from(0, &vec![None; self.variables.len()], other)
+    }
+
+    /// Its constants, sorted, which rules of the same shape share.
+    pub(crate) fn constants(&self) -> Vec<String> {
+        let constant = |slot: &Slot| if let Slot::Constant(text) = slot { Some(text.clone()) } else { None };
+        let mut constants: Vec<_> =
+            self.head.iter().chain(&self.body).flatten().filter_map(constant).collect();
+        constants.sort_unstable();
+        constants
     }
 
     /// Whether `renaming` can be extended so that our atoms from number `next` on are atoms of `other`.

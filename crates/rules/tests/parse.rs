@@ -94,3 +94,12 @@ fn refusals_give_file_line_and_reason() {
     }
     assert!(matches!(RuleFile::resolve("owl-hurst"), Err(RuleError::Unreadable { .. })));
 }
+
+#[test]
+fn many_rules_and_long_ones_are_told_apart_without_trying_everything() {
+    let facts: String = (0..100_000).map(|n| format!(":s{n} :p :o .\n")).collect();
+    let star: String = (0..30).map(|n| format!("?a :p ?x{n} . ")).collect();
+    let long =
+        ["?a :q ?b", "?b :q ?a", "?a :q ?b"].map(|last| format!("{{ {star} {last} }} => {{ ?a :r ?a }} ."));
+    assert_eq!(parse(&(facts + &long.concat())).unwrap().rules.len(), 100_002);
+}

@@ -154,7 +154,7 @@ impl Args {
             seeds: if self.seeds.is_empty() { vec![advertise.clone()] } else { self.seeds },
             advertise,
             machine: self.machine.unwrap_or_else(host::name),
-            workers: self.workers.map_or_else(host::cores, NonZero::get),
+            workers: host::workers(self.workers, host::cores()),
             memory_bytes: self.memory.unwrap_or_else(host::memory_budget_bytes),
             secret_file: self.secret_file,
             tls,

@@ -14,6 +14,7 @@ use tessera_rdf::Source;
 use tessera_store::{Layout, PARTITIONS_MAX, Partition};
 
 use super::problem::Problem;
+use crate::host;
 use crate::output::Output;
 use crate::progress::Progress;
 use crate::units::{count, parse_size};
@@ -41,10 +42,12 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    // Each part of a segment that does not fit the memory is an open file.
+    rlimit::increase_nofile_limit(u64::MAX)?;
     let problem = &args.problem;
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let cores = host::cores();
     let affordable = args.memory.map_or(cores, |bytes| (bytes / WORKER_BYTES_MIN).max(1) as usize);
-    let workers = args.workers.map_or(cores.min(affordable), usize::from);
+    let workers = host::workers(args.workers, cores.min(affordable));
     let mut output = Output::create(&problem.output)?;
     let report_file = args.report.as_deref().map(Output::create).transpose()?;
 

@@ -243,7 +243,7 @@ impl<'a> Search<'a> {
         later: &mut [Lookup<'a>],
         output: &mut Output,
     ) -> Key {
-        for &entry in matches {
+        for &entry in if probe.once { matches.get(..1).unwrap_or_default() } else { matches } {
             if bind(probe, entry, &mut self.registers) {
                 self.extend(later, output);
             }

@@ -36,6 +36,8 @@ pub(crate) struct Probe {
     pub checked: [bool; 3],
     /// The flags that an entry needs.
     pub flags: Flags,
+    /// Whether nothing else uses what it binds, so that one entry does for all.
+    pub once: bool,
 }
 
 #[derive(Debug)]
@@ -149,11 +151,6 @@ impl<'a> Instance<'a> {
         }
 
         let shared_key = self.form.shape == Shape::SharedKey;
-        let mentions = data.iter().flatten().filter(|&&register| register == value).count();
-        let value_matters = mentions > 1
-            || self.fixed.contains(&value)
-            || self.columns.contains(&value)
-            || self.concludes_from(value);
         let predicates = match self.table {
             _ if self.fixed.contains(&predicate) => Some(BTreeSet::from([self.registers[predicate]])),
             Some(table) if self.columns.contains(&predicate) => {
@@ -165,7 +162,7 @@ impl<'a> Instance<'a> {
             registers: self.registers.to_vec(),
             trigger,
             predicates,
-            once_per_key: shared_key || !value_matters,
+            once_per_key: shared_key || !self.matters(value),
             steps,
             tests: self.form.tests.clone(),
             head: self.form.head.clone(),
@@ -217,7 +214,16 @@ impl<'a> Instance<'a> {
         let given = registers.map(|register| bound.contains(&register));
         let checked = registers.map(|register| !bound.insert(register));
         let flags = if self.linear && atom == 0 { Flags::DIRECT } else { Flags::NONE };
-        Probe { order, age, registers, given, checked, flags }
+        let once = registers.iter().zip(given).all(|(&register, given)| given || !self.matters(register));
+        Probe { order, age, registers, given, checked, flags, once }
+    }
+
+    /// Whether anything but one place in one data atom mentions `register`.
+    fn matters(&self, register: Register) -> bool {
+        self.form.data.iter().flatten().filter(|&&used| used == register).count() > 1
+            || self.fixed.contains(&register)
+            || self.columns.contains(&register)
+            || self.concludes_from(register)
     }
 
     /// Checks what is bound against the table, and takes from it no more than the `next` atom needs to be

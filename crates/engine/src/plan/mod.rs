@@ -29,6 +29,7 @@ use crate::mirror::{Mirror, Scope};
 #[derive(Debug, Default)]
 pub(crate) struct Constants<'a> {
     texts: Vec<&'a str>,
+    positions: BTreeMap<&'a str, usize>,
     /// The representative of each.
     pub ids: Vec<Id>,
 }
@@ -41,7 +42,7 @@ impl<'a> Constants<'a> {
     }
 
     fn position(&mut self, text: &'a str) -> usize {
-        self.texts.iter().position(|&known| known == text).unwrap_or_else(|| {
+        *self.positions.entry(text).or_insert_with(|| {
             self.texts.push(text);
             self.texts.len() - 1
         })
@@ -72,7 +73,8 @@ pub(crate) struct Program<'a> {
 
 impl<'a> Program<'a> {
     pub fn new(rules: &'a RuleSet) -> Self {
-        let mut constants = Constants { texts: vec![SAME_AS], ids: Vec::new() };
+        let mut constants = Constants::default();
+        constants.position(SAME_AS);
         let planned = |rule| Planned {
             form: Form::new(rule, rules.equality, &mut constants),
             registers: Vec::new(),

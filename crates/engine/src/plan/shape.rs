@@ -93,6 +93,7 @@ impl Form {
 
     /// Schema atoms have a fixed predicate, and either bind a variable that the body uses as a predicate or
     /// describe the same subject as one that does. There are few predicates, so they have few matches.
+    /// Only those that can be reached from one subject are taken: unrelated ones would multiply.
     fn separate_schema(&mut self) {
         let variables = self.variables;
         let fixed = |atom: &Atom| atom[1] >= variables;
@@ -102,8 +103,20 @@ impl Form {
             |atom: &Atom| fixed(atom) && atom.iter().any(|register| predicates.contains(register));
         let described: Vec<Register> =
             self.data.iter().filter(|atom| binds_predicate(atom)).map(|atom| atom[0]).collect();
-        (self.schema, self.data) =
-            self.data.iter().partition(|atom| fixed(atom) && described.contains(&atom[0]));
+        let reached_from = |&root: &Register| {
+            let (mut subjects, mut atoms) = (vec![root], Vec::<Atom>::new());
+            while let Some(subject) = subjects.pop() {
+                for atom in self.data.iter().filter(|atom| fixed(atom) && atom[0] == subject) {
+                    if !atoms.contains(atom) {
+                        atoms.push(*atom);
+                        subjects.extend(described.iter().find(|&&other| other == atom[2]));
+                    }
+                }
+            }
+            atoms
+        };
+        self.schema = described.iter().map(reached_from).max_by_key(Vec::len).unwrap_or_default();
+        self.data.retain(|atom| !self.schema.contains(atom));
     }
 
     /// Whether these are distinct variables that the schema does not constrain.
