@@ -11,7 +11,7 @@ in every position agreed with the outside oracle.
 | Two rules of 15 atoms that differ in one | comparing them was stopped after 25 s | rules of over 8 atoms are compared as written |
 | `--workers 1000`, one triple | abort at 9 GB; 300 took 2 GB | at most 128, or one for each core |
 | `--memory` with few open files allowed | failed | the limit is raised, as a node does |
-| A 100 kB prefix or subject, used 10,000 times | 1 to 2 GB each in the parser; a node of 512 MiB reached 5 GB | refused before parsing |
+| A 100 kB prefix or subject, used 10,000 times | over 1 GB each in the parser; a node of 512 MiB reached 5 GB | refused before parsing |
 | 1,500 regular expressions in one filter | 1.3 GB, and past its time limit | four in a formula, the rest one by one |
 | `REPLACE` with `.*[^A-Z]\|[A-Z]` on 100 kB | still running after 15 s, with a limit of 2 s | refused over 64 KiB |
 
