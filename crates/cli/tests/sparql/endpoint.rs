@@ -1,6 +1,10 @@
 //! Versions, views and limits as a client sees them, and answers on outside and generated data.
 
-use std::{io::Write, net::TcpStream};
+use std::{
+    io::{BufRead, BufReader, Write},
+    net::TcpStream,
+    process::Stdio,
+};
 
 use tessera_testkit::{
     cluster::{Cluster, request, retried, wait_until},
@@ -35,6 +39,12 @@ fn a_query_sees_the_version_and_the_view_that_it_asks_for() {
     }
     assert!(ask(&cluster, 0, "plan=true", "*/*", &loci).text.starts_with("match at the owners"));
 
+    let description = cluster.get(2, "/sparql").text;
+    assert!(
+        description.contains("a sd:Service") && description.contains("sd:SPARQL11Query"),
+        "{description}"
+    );
+
     let answer = ask(&cluster, 1, "", "*/*", &loci);
     assert_eq!(answer.headers["tessera-version"], "2");
     let known = [("if-none-match", answer.headers["etag"].to_str().unwrap())];
@@ -58,6 +68,28 @@ fn a_query_sees_the_version_and_the_view_that_it_asks_for() {
         );
     }
     assert_eq!(retried(|| cluster.get(1, "/versions/1/triples")).status, 410);
+}
+
+/// The answer is far more than the buffers on its way hold, so most of it is looked up after the publication.
+#[test]
+fn a_query_keeps_its_version_across_a_publication() {
+    let cluster = Cluster::start(BINARY, 3);
+    let padding = "x".repeat(40_000);
+    publish(
+        &cluster,
+        "one",
+        &(0..2000).map(|n| format!("<e:s{n}> <e:p> '{n}{padding}' . ")).collect::<String>(),
+    );
+    let mut query = cluster.command(&["query", "--timeout", "600", "SELECT * { ?s <e:p> ?text }"]);
+    let mut query = query.stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(query.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert_eq!(lines.next().unwrap(), "?s\t?text");
+
+    let aliases: String = (0..2000).map(|n| format!("<e:s{n}> owl:sameAs <e:alias{n}> . ")).collect();
+    publish(&cluster, "two", &format!("{PREFIXES} {aliases}"));
+    assert_eq!(rows(&cluster, 0, "", "SELECT (COUNT(*) AS ?n) { ?s <e:p> ?text }"), ["4000"]);
+    assert_eq!(lines.count(), 2000);
+    assert!(query.wait().unwrap().success());
 }
 
 #[test]
