@@ -51,6 +51,9 @@ SUITE = {
     "confusion": Scenario(5, CONFUSION * 2),
     "confusion-three": Scenario(3, CONFUSION * 2),
     "broken-reasoner": Scenario(5, [failpoints.in_every_attempt("crash"), failpoints.in_every_attempt("stop")]),
+    "broken-reasoners": Scenario(
+        5, [failpoints.in_every_attempt_everywhere("crash"), failpoints.in_every_attempt_everywhere("stop")]
+    ),
     "readers": Scenario(5, [moments.slow_reader, moments.kills_under_a_reader], load=False),
     "large": Scenario(5, [moments.kills_in_large_nights], load=False),
     "slowness": Scenario(5, SLOWNESS),
@@ -103,6 +106,7 @@ SCENARIOS = SUITE | {
 
 # Each planted bug, the scenario that should expose it, and the promises of which one must then be found broken.
 PLANTED = {
+    "message-in-flight": ("calm", {"exact"}),
     "stale-read": ("partitions", {"rising"}),
     "superseded-publication": ("processes", {"exact"}),
     "early-acknowledgement": ("durable", {"saved"}),

@@ -11,7 +11,7 @@ function (`Catalog::apply`) refuses whatever would break a promise. The alternat
 | Where does liveness live? | In the catalog. | In the leader's memory. | Placement and repair become pure functions, and every node works out its own repair from the same state. |
 | What happens to a batch under the seal? | It is refused, and its node proposes it again afterwards. | Recording it for the version after. | If that attempt fails, the next version is not the sealed one, and the batch would have to change its number. |
 | What stops a stream of batches from prolonging a run? | The third feed of an attempt seals. | Sealing at the first fixpoint. | That would hold acknowledgements for a whole feed in the common case of one late batch. |
-| What lifts a stuck seal? | The end of the attempt. A waiting node ends it after 60 s without a checkpoint. | A separate command. | Fewer states; the checkpoint is kept anyway. |
+| What lifts a stuck seal? | The end of the attempt. After 60 s without a checkpoint, a waiting upload gets 503. At first it ended the attempt, which threw away any sealed round longer than that. | A separate command. | Fewer states; the checkpoint is kept anyway. |
 | How is a refusal made atomic? | Apply to a clone of persistent maps. | Validating before changing. | No command can get it wrong, and readers get their snapshots for free. |
 
 A batch that is withdrawn before any version holds it is listed by that version under both `batches` and `withdrawn`. That keeps

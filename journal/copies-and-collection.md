@@ -10,7 +10,7 @@ as a push by each file's first live holder; the pull won because it serves chunk
 
 The pull has a flaw that the push had not: the catalog picks the node that should fetch a chunk, and cannot know that its disk is full.
 That chunk would have stayed short for good. I saw this by reading; the first 21 tests passed with it. Now the next node in line
-steps in after ten seconds, the one after it after twenty, and surplus copies are given up as usual. Segments have no such stand-in.
+steps in after ten seconds, the one after it after twenty, and surplus copies are given up as usual. Segments got theirs [later](cluster-review.md).
 
 Measured once, with a release build of c6010bc on a busy 32-core machine: after one of five nodes was declared gone, its 181 chunks
 (about 190 MB) had their copies again in 1.5 s. The 15 s of `--gone-after` come before that.

@@ -84,3 +84,25 @@ def in_every_attempt(action):
         victim.start()
 
     return fault
+
+
+def in_every_attempt_everywhere(action):
+    """No round can be saved anywhere. That may cost time only: batches and reads go on, and so do runs afterwards."""
+
+    def fault(t):
+        t.ranked()
+        marks = {node: node.log.stat().st_size for node in t.nodes}
+        restart_all(t, f"{IN_EVERY_ATTEMPT}={action}@1")
+        t.strike(f"{action} of every attempt on all nodes", *t.nodes)
+        version = t.progress.save(t.others())["body"]["version"]
+        t.progress.answer("a run starts", t.others(), t.client.start_run, (202,))
+        t.progress.demand(
+            "the failpoint is reached", t.nodes, lambda node: has_struck(node, IN_EVERY_ATTEMPT, marks[node])
+        )
+        t.linger(20)
+        t.progress.save(t.others())
+        t.progress.export(t.others())
+        restart_all(t, None)
+        t.progress.publish(t.others(), version)
+
+    return fault

@@ -26,6 +26,11 @@ fn cluster(machines: usize, nodes_each: usize, workers: &[u32]) -> Catalog {
 fn attempt(catalog: &mut Catalog, nodes: &BTreeSet<NodeId>) -> Placement {
     let placement = plan::place(catalog, catalog.run.as_ref().unwrap().closure.as_deref(), nodes).unwrap();
     catalog.apply(&Command::StartAttempt { term: 0, run: 1, placement, afresh: false, at_ms: 0 }).unwrap();
+    assert_balanced(catalog, nodes);
+    current(catalog)
+}
+
+fn assert_balanced(catalog: &Catalog, nodes: &BTreeSet<NodeId>) {
     let placement = current(catalog);
     let total: u32 = nodes.iter().map(|node| catalog.nodes[node].profile.workers).sum();
     for node in nodes {
@@ -37,7 +42,6 @@ fn attempt(catalog: &mut Catalog, nodes: &BTreeSet<NodeId>) -> Placement {
     assert!(placement.homes.iter().all(|homes| catalog.machines(homes.iter().copied()) == 2));
     let closure = catalog.run.as_ref().unwrap().closure.as_deref();
     assert_eq!(plan::place(catalog, closure, nodes).unwrap(), placement, "a placement must come to rest");
-    placement
 }
 
 fn current(catalog: &Catalog) -> Placement {
@@ -114,6 +118,22 @@ fn an_attempt_waits_for_no_partition_to_move() {
 }
 
 #[test]
+fn between_attempts_a_troubled_node_gets_nothing_and_holds_up_nobody() {
+    for (machines, nodes_each, workers) in SHAPES {
+        let mut catalog = cluster(machines, nodes_each, workers);
+        let attempt = catalog.attempt().unwrap().id;
+        catalog.apply(&Command::EndAttempt { attempt, last_round: 0, reason: String::new() }).unwrap();
+        catalog.apply(&Command::Drain { node: NodeId(0), draining: true }).unwrap();
+        let usable = catalog.usable_nodes();
+        for troubled in [BTreeSet::from([*usable.last().unwrap()]), BTreeSet::new()] {
+            catalog.apply(&plan::rebalance(&catalog, &troubled).unwrap()).unwrap();
+            assert_eq!(current(&catalog).nodes(), &usable - &troubled);
+            assert_balanced(&catalog, &(&usable - &troubled));
+        }
+    }
+}
+
+#[test]
 fn the_backups_of_a_node_are_spread_over_the_others() {
     let placement = current(&cluster(51, 1, &[4]));
     let mut pairs = BTreeMap::<_, usize>::new();
@@ -125,9 +145,12 @@ fn the_backups_of_a_node_are_spread_over_the_others() {
 #[test]
 fn voters_are_on_different_machines_and_keep_their_seats() {
     let mut catalog = cluster(7, 2, &[1]);
+    let none = BTreeSet::new();
     let ids = |ids: [u32; 5]| BTreeSet::from(ids.map(NodeId));
-    assert_eq!(plan::voters(&catalog, &BTreeSet::new()), ids([0, 2, 4, 6, 8]));
-    assert_eq!(plan::voters(&catalog, &ids([1, 5, 9, 11, 13])), ids([1, 5, 9, 11, 13]));
+    assert_eq!(plan::voters(&catalog, &none, &none), ids([0, 2, 4, 6, 8]));
+    assert_eq!(plan::voters(&catalog, &ids([1, 5, 9, 11, 13]), &none), ids([1, 5, 9, 11, 13]));
+    let unfit = BTreeSet::from([NodeId(0), NodeId(9)]);
+    assert_eq!(plan::voters(&catalog, &ids([1, 5, 9, 11, 13]), &unfit), ids([1, 2, 5, 11, 13]));
     catalog.apply(&Command::Drain { node: NodeId(5), draining: true }).unwrap();
-    assert_eq!(plan::voters(&catalog, &ids([1, 5, 9, 11, 13])), ids([1, 2, 9, 11, 13]));
+    assert_eq!(plan::voters(&catalog, &ids([1, 5, 9, 11, 13]), &none), ids([1, 2, 9, 11, 13]));
 }

@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Command;
 
-use tessera_testkit::cluster::{Cluster, Signal, retried, wait_until};
+use tessera_testkit::cluster::{Cluster, Signal, SmallDisk, retried, wait_until};
 
 const TESSERA: &str = env!("CARGO_BIN_EXE_tessera");
 
@@ -170,4 +170,18 @@ fn a_voter_whose_disk_hangs_is_worked_around() {
         assert!(cluster.log(hanging).contains("failpoint"));
         check_known(&cluster, "batch-11");
     }
+}
+
+#[test]
+fn a_voter_that_cannot_store_its_log_is_replaced() {
+    let mut cluster = Cluster::stopped(TESSERA, 6);
+    let Some(_disk) = SmallDisk::mount(&cluster.data(0), "64m") else { return };
+    cluster.start_all();
+    cluster.init();
+    assert!(voters(&cluster).contains(&0));
+    cluster.kill(0);
+    fs::write(cluster.data(0).join("ballast"), vec![1; 64 << 20]).unwrap_err();
+    cluster.start_all();
+    wait_until("the spare node votes instead", || voters(&cluster) == [1, 2, 3, 4, 5]);
+    save(&cluster, 0, "a");
 }

@@ -26,7 +26,8 @@ use crate::{Config, Error, blocking, random};
 /// Long enough to outlast an election.
 const PATIENCE: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
-/// An attempt that holds the seal for this long without a checkpoint is ended by whoever waits for it.
+/// Whoever has waited this long for a seal, without a checkpoint, gives up. To end the attempt instead would
+/// let a stream of batches keep a run with long rounds from ever ending.
 const SEAL_PATIENCE: Duration = Duration::from_secs(60);
 
 /// One node's access to the catalog. Clones share it.
@@ -303,14 +304,9 @@ impl Consensus {
         let progress =
             |catalog: &Catalog| catalog.attempt().filter(|it| it.sealed).map(|it| (it.id, it.checkpoints));
         let mut catalog = self.watch();
-        while let Some(before @ (attempt, _)) = progress(&self.local()) {
-            let moved =
-                timeout(SEAL_PATIENCE, catalog.wait_for(|now| progress(now) != Some(before))).await.is_ok();
-            if !moved {
-                let reason = "it kept batches waiting without making progress".into();
-                self.propose_after(self.position(), Command::EndAttempt { attempt, last_round: 0, reason })
-                    .await?;
-            }
+        while let Some(before) = progress(&self.local()) {
+            let moved = timeout(SEAL_PATIENCE, catalog.wait_for(|now| progress(now) != Some(before)));
+            moved.await.map(drop).map_err(|_| Refusal::Sealed)?;
         }
         Ok(())
     }

@@ -213,7 +213,7 @@ impl Consensus {
         let voters = replica.seating.membership().get_joint_config();
         let votes = self.seat().is_some_and(|seat| matches!(&voters[..], [only] if only.contains(&seat.id)));
         votes
-            || !plan::voters(&replica.catalog, &leader::voters(&replica).into_keys().collect())
+            || !plan::voters(&replica.catalog, &leader::voters(&replica).into_keys().collect(), &[].into())
                 .contains(&node)
     }
 

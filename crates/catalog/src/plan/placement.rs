@@ -57,14 +57,16 @@ fn stay_with_the_files(
 }
 
 /// A command that gives a layout better homes after nodes have joined, gone or begun to drain.
-/// A node that is merely down keeps its partitions, as it will probably be back.
-pub fn rebalance(catalog: &Catalog) -> Option<Command> {
+/// A node that is merely down keeps its partitions, as it will probably be back. Like one of the
+/// `troubled`, which the next attempt would leave out, it is given none if it has none.
+pub fn rebalance(catalog: &Catalog, troubled: &BTreeSet<NodeId>) -> Option<Command> {
     let staying = catalog.nodes.iter().filter(|(_, node)| node.health != Health::Gone && !node.draining);
     let nodes: BTreeSet<_> = staying.map(|(id, _)| *id).collect();
     let busy = catalog.attempt().map(|_| catalog.checkpointed().layout);
     catalog.layouts.iter().filter(|(layout, _)| Some(**layout) != busy).find_map(|(layout, current)| {
         let homes = current.nodes();
-        let wanted = |node: &NodeId| catalog.is_up(*node) || homes.contains(node);
+        let wanted =
+            |node: &NodeId| (catalog.is_up(*node) && !troubled.contains(node)) || homes.contains(node);
         let closure = catalog.closures_in_use().rfind(|closure| closure.layout == *layout)?;
         let placement = place(catalog, Some(closure), &nodes.iter().copied().filter(wanted).collect())?;
         (placement != **current).then_some(Command::Place { layout: *layout, placement })
@@ -98,8 +100,17 @@ pub fn place(catalog: &Catalog, closure: Option<&Closure>, nodes: &BTreeSet<Node
 /// Holders among `nodes` for a chunk, on different machines, best first. Take as many as are needed; the
 /// rest are stand-ins for any that fail.
 pub fn chunk_holders(catalog: &Catalog, file: FileId, nodes: &BTreeSet<NodeId>) -> Vec<NodeId> {
-    let mut ranked = Vec::from_iter(nodes.iter().copied());
-    ranked.sort_by_cached_key(|node| rank(file.job.0.rotate_left(32) ^ file.number, *node));
+    best_apart(catalog, chunk_key(file), nodes.iter().copied())
+}
+
+pub(super) fn chunk_key(file: FileId) -> u64 {
+    file.job.0.rotate_left(32) ^ file.number
+}
+
+/// Of each machine, the node that ranks best for `key`; best first.
+pub(super) fn best_apart(catalog: &Catalog, key: u64, nodes: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
+    let mut ranked = Vec::from_iter(nodes);
+    ranked.sort_by_cached_key(|node| rank(key, *node));
     let mut machines = BTreeSet::new();
     ranked.retain(|node| machines.insert(catalog.machine(*node)));
     ranked

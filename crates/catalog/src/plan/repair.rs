@@ -3,7 +3,8 @@
 
 use std::collections::BTreeSet;
 
-use super::chunk_holders;
+use super::placement::{best_apart, chunk_key};
+use super::rank;
 use crate::{Catalog, Content, File, FileId, Health, NodeId};
 
 /// One node's part in bringing every file to its place.
@@ -11,7 +12,7 @@ use crate::{Catalog, Content, File, FileId, Health, NodeId};
 pub struct Repair {
     /// Files to copy here from holders that are up, those with the fewest copies first.
     pub fetch: Vec<FileId>,
-    /// Chunks that other nodes should fetch, with this node's place in the line behind them, from 1.
+    /// Files short of copies that other nodes should fetch, with this node's place in the line behind them, from 1.
     /// The catalog cannot know that one of them has no room.
     pub stand_in: Vec<(FileId, u32)>,
     /// Copies here that are no longer needed.
@@ -26,16 +27,17 @@ pub fn repair(catalog: &Catalog, node: NodeId) -> Repair {
     let mut unsettled = BTreeSet::new();
     for (id, file) in &catalog.files {
         let reachable = file.holders.iter().any(|holder| catalog.is_up(*holder));
-        let wanted = match file.content {
-            Content::Chunk => {
-                let mut homes = chunk_homes(catalog, *id, file, &usable);
-                let line = homes.split_off(catalog.copies.batch.min(homes.len()));
-                let place = (1..).zip(line).find(|(_, it)| *it == node && !file.holders.contains(it));
-                plan.stand_in.extend(place.filter(|_| reachable).map(|(place, _)| (*id, place)));
-                homes
+        let (wanted, line) = match file.content {
+            Content::Chunk => chunk_homes(catalog, chunk_key(*id), file, &usable, node),
+            Content::Segment { partition, .. } => {
+                let (homes, key) = (catalog.homes(file), partition.into());
+                let mut line = spare_holders(catalog, key, file, &usable);
+                line.retain(|spare| !homes.contains(spare));
+                (homes.to_vec(), line)
             }
-            Content::Segment { .. } => catalog.homes(file).to_vec(),
         };
+        let place = (1..).zip(line).find(|(_, it)| *it == node && !file.holders.contains(it));
+        plan.stand_in.extend(place.filter(|_| reachable).map(|(place, _)| (*id, place)));
         let settled = wanted.iter().all(|home| catalog.is_up(*home) && file.holders.contains(home));
         match (wanted.contains(&node), file.holders.contains(&node)) {
             (true, false) if reachable => plan.fetch.push(*id),
@@ -59,16 +61,42 @@ pub fn needs_recomputing(catalog: &Catalog) -> bool {
     catalog.closures.values().next_back().is_some_and(|latest| catalog.is_lost(latest))
 }
 
-/// Chunks are not moved for balance: a chunk stays on its holders while they stay, and gains the best
-/// ranked others when it is short of copies. Best first, and perhaps more than are needed.
-fn chunk_homes(catalog: &Catalog, id: FileId, file: &File, usable: &BTreeSet<NodeId>) -> Vec<NodeId> {
-    let stays = |node: &NodeId| catalog.nodes[node].health != Health::Gone && !catalog.nodes[node].draining;
-    let mut machines = BTreeSet::new();
-    let mut homes = file.holders.clone();
-    homes.retain(|node| stays(node) && machines.insert(catalog.machine(*node)));
-    if homes.len() < catalog.copies.batch {
-        let apart = usable.iter().copied().filter(|node| !machines.contains(catalog.machine(*node)));
-        homes.extend(chunk_holders(catalog, id, &apart.collect()));
+/// Where a chunk belongs as far as `asking` is concerned, and the line of stand-ins.
+///
+/// A chunk belongs on the nodes that rank best for it. Each of those fetches it if it lacks it, and then the
+/// worst holder gives it up. So a node that joins takes its share, and nothing else moves.
+fn chunk_homes(
+    catalog: &Catalog,
+    key: u64,
+    file: &File,
+    usable: &BTreeSet<NodeId>,
+    asking: NodeId,
+) -> (Vec<NodeId>, Vec<NodeId>) {
+    let copies = catalog.copies.batch;
+    let mut homes = best_staying(catalog, key, file.holders.iter().copied());
+    homes.extend(spare_holders(catalog, key, file, usable));
+    let line = homes.split_off(copies.min(homes.len()));
+    // Ranking all nodes for every chunk would cost too much, and this rules out nearly all chunks.
+    let beats_a_home = homes.iter().any(|home| rank(key, asking) < rank(key, *home));
+    if beats_a_home && !file.holders.contains(&asking) {
+        let best = best_staying(catalog, key, catalog.nodes.keys().copied());
+        homes.extend(best.into_iter().take(copies).filter(|node| *node == asking));
     }
-    homes
+    (homes, line)
+}
+
+/// If the holders that are staying are too few, the nodes that could make up for it, best first.
+fn spare_holders(catalog: &Catalog, key: u64, file: &File, usable: &BTreeSet<NodeId>) -> Vec<NodeId> {
+    let staying = best_staying(catalog, key, file.holders.iter().copied());
+    if staying.len() >= catalog.copies_needed(file) {
+        return Vec::new();
+    }
+    let is_apart = |node: &NodeId| staying.iter().all(|it| catalog.machine(*it) != catalog.machine(*node));
+    best_apart(catalog, key, usable.iter().copied().filter(is_apart))
+}
+
+/// A node that is merely down is staying, as it will probably be back.
+fn best_staying(catalog: &Catalog, key: u64, nodes: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
+    let stays = |node: &NodeId| catalog.nodes[node].health != Health::Gone && !catalog.nodes[node].draining;
+    best_apart(catalog, key, nodes.filter(stays))
 }

@@ -7,11 +7,12 @@ use crate::{Catalog, Health, NodeId};
 const VOTERS_MAX: usize = 5;
 
 /// Up to five voters on different machines. A voter keeps its seat until it is removed, or until it is
-/// gone or draining and a healthy node can take it: fewer voters would mean fewer copies of the catalog.
-pub fn voters(catalog: &Catalog, current: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+/// gone, draining or `unfit` and a healthy node can take it: fewer voters would mean fewer copies of the
+/// catalog.
+pub fn voters(catalog: &Catalog, current: &BTreeSet<NodeId>, unfit: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
     let mut candidates: Vec<_> = (catalog.nodes.iter())
         .filter_map(|(id, node)| {
-            let preference = match (current.contains(id), node.health, node.draining) {
+            let preference = match (current.contains(id), node.health, node.draining || unfit.contains(id)) {
                 (true, Health::Up | Health::Down, false) => 0,
                 (false, Health::Up, false) => 1,
                 (true, ..) => 2,

@@ -17,7 +17,7 @@ pub async fn coordinate(world: World, term: u64) {
         if view.run.is_none() {
             let is_due = view.has_news() || plan::needs_recomputing(&view);
             let start = is_due.then(|| Command::StartRun { rebuild: world.one_in(8), at_ms: 0 });
-            for command in plan::rebalance(&view).into_iter().chain(start) {
+            for command in plan::rebalance(&view, &[].into()).into_iter().chain(start) {
                 world.propose(command).await;
             }
         } else if let Some(start) = plan::next_attempt(&view, &view.usable_nodes(), 0)

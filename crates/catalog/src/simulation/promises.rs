@@ -118,6 +118,6 @@ pub fn is_settled(world: &World) -> bool {
     let is_drained =
         |node: &NodeId| !catalog.nodes[node].draining || catalog.files_on(*node).next().is_none();
     (catalog.run.is_none() && catalog.jobs.is_empty() && !catalog.has_news())
-        && (catalog.under_replicated() == 0 && plan::rebalance(&catalog).is_none())
+        && (catalog.under_replicated() == 0 && plan::rebalance(&catalog, &[].into()).is_none())
         && catalog.nodes.keys().all(|node| is_tidy(node) && is_drained(node))
 }

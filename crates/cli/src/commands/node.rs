@@ -81,7 +81,7 @@ pub struct Args {
     #[arg(long, env = "TESSERA_LOG_JSON")]
     log_json: bool,
     /// Stop when stdin is closed, so as not to outlive whoever started the node
-    #[arg(long, hide = true)]
+    #[arg(long, env = "TESSERA_STOP_WITH_STDIN", hide = true)]
     stop_with_stdin: bool,
 }
 

@@ -67,7 +67,7 @@ pub fn serve<T: Send + 'static>(
     args: &Args,
     work: impl FnOnce(&[String]) -> anyhow::Result<ControlFlow<T>> + Send + 'static,
 ) -> anyhow::Result<Option<T>> {
-    let existing = (0..).take_while(|node| directory(&args.data, *node).exists()).count();
+    let existing = nodes_in(&args.data);
     let count = args.nodes.map_or(if existing > 0 { existing } else { NODES_BY_DEFAULT }, NonZero::get);
     if count < existing {
         return Err(bad_input(format!("{} holds a cluster of {existing} nodes", args.data.display())));
@@ -90,6 +90,14 @@ pub fn serve<T: Send + 'static>(
 
 fn directory(data: &Path, node: usize) -> PathBuf {
     data.join(format!("node-{node}"))
+}
+
+/// Goes by the highest number, as a node below it may have lost its disk.
+fn nodes_in(data: &Path) -> usize {
+    let entries = std::fs::read_dir(data).into_iter().flatten().flatten();
+    let numbers =
+        entries.filter_map(|it| it.file_name().to_str()?.strip_prefix("node-")?.parse::<u16>().ok());
+    numbers.max().map_or(0, |last| usize::from(last) + 1)
 }
 
 /// The first port from `lowest` on at which a cluster of `count` nodes would fit.
@@ -123,16 +131,11 @@ fn forward_signal<T: Send + 'static>(events: Sender<Event<T>>) -> anyhow::Result
 
 fn start_node(args: &Args, addresses: &[String], node: usize) -> anyhow::Result<Child> {
     let mut command = Command::new(std::env::current_exe()?);
-    command.args([
-        "node",
-        "--stop-with-stdin",
-        "--listen",
-        &addresses[node],
-        "--seeds",
-        &addresses.join(","),
-    ]);
+    command.args(["node", "--listen", &addresses[node], "--seeds", &addresses.join(",")]);
     command.args(["--machine", &format!("node-{node}"), "--data"]).arg(directory(&args.data, node));
     command.args(args.workers.map(|workers| format!("--workers={workers}")));
+    // Not an argument, so that a dead node can be started again by copying its command line.
+    command.env("TESSERA_STOP_WITH_STDIN", "true");
     let shares = [
         ("TESSERA_WORKERS", (host::cores() / addresses.len()).max(1).to_string()),
         ("TESSERA_MEMORY", (host::memory_budget_bytes() / addresses.len() as u64).to_string()),

@@ -107,6 +107,15 @@ fn a_second_crash_during_recovery_is_survived() {
 }
 
 #[test]
+fn a_killed_node_is_not_one_of_the_unexplained_stops_that_fail_a_run() {
+    let mut site = Site::before_a_night(3);
+    restart_a_member(&mut site, (FAILPOINTS, "round-5=crash"));
+    let report = site.run(false);
+    let reason = report.attempts[0].ended_by.as_ref().unwrap();
+    assert!(!reason.contains("stopped:"), "{reason}");
+}
+
+#[test]
 fn any_one_of_three_may_be_lost() {
     for lost in 0..3 {
         let mut site = Site::before_a_night(3);
@@ -185,6 +194,28 @@ fn a_run_that_can_get_nowhere_fails_and_publishes_nothing() {
     site.restart(|_| vec![]);
     assert_eq!(site.run(false).version, 2);
     site.assert_exact(2, 2);
+}
+
+#[test]
+fn a_failed_run_is_started_again_unasked() {
+    let mut site = Site::before_a_night(1);
+    site.restart(|_| vec![(FAILPOINTS, "worker-after-round=crash")]);
+    let run = site.start_run(false);
+    wait_until("the run has failed", || site.report(run).state == RunState::Failed);
+    site.restart(|_| vec![]);
+    wait_until("there is a new version", || site.ask("GET", "/versions/latest", &[])["version"] == 2);
+    site.assert_exact(2, 2);
+}
+
+#[test]
+#[ignore = "takes more than a minute"]
+fn an_upload_that_waits_for_the_seal_does_not_end_a_long_round() {
+    let mut site = Site::before_a_night(1);
+    site.restart(|_| vec![(FAILPOINTS, "before-publication=sleep:70000@1")]);
+    let run = site.start_run(false);
+    await_failpoint(&site);
+    assert_eq!(site.save_night(2), 3);
+    assert_eq!(site.await_publication(run).attempts.len(), 1);
 }
 
 #[test]

@@ -49,3 +49,17 @@ fn partitions_move_to_a_new_node_and_away_from_a_removed_one() {
     assert!(!site.run(false).rebuild);
     site.assert_exact(2, 2);
 }
+
+#[test]
+fn a_lost_machines_segments_are_restored_although_their_new_home_is_full() {
+    let mut site = Site::before_a_night(4);
+    site.kill(3);
+    site.start_node(3, &[("TESSERA_DISK_RESERVE", "1000TiB")]);
+    site.wait_ready();
+    site.await_full_copies();
+    site.tessera(&["admin", "copies", "--batch", "2"]);
+    site.kill(0);
+    wait_until("the loss is noticed", || site.ask("GET", "/status", &[])["under_replicated"] != 0);
+    site.await_full_copies();
+    site.assert_exact(1, 1);
+}

@@ -145,3 +145,23 @@ fn a_node_joins_and_another_is_drained_and_removed() {
     await_three_copies(&cluster, 10);
     assert_eq!(cluster.status(3)["nodes"].as_array().unwrap().len(), 3);
 }
+
+#[test]
+fn a_node_that_joins_takes_its_share_of_the_saved_batches() {
+    let mut cluster = Cluster::start(TESSERA, 3);
+    save_batches(&cluster, "batch", 40);
+    cluster.start_node(3, &[]);
+    wait_until("each node holds about three quarters", || {
+        (0..4).all(|node| (20..40).contains(&cluster.files(node).len()))
+    });
+    await_three_copies(&cluster, 40);
+}
+
+#[test]
+fn a_node_that_loses_its_disk_while_it_runs_stops_and_its_copies_are_restored() {
+    let mut cluster = Cluster::start(TESSERA, 4);
+    save_batches(&cluster, "batch", 10);
+    fs::rename(cluster.data(3), cluster.directory().join("unplugged")).unwrap();
+    assert!(!cluster.wait_for_exit(3).success());
+    await_three_copies(&cluster, 10);
+}

@@ -1,7 +1,7 @@
 //! Starting, configuring, watching and stopping nodes.
 
 use std::fs;
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::process::{Child, Stdio};
 
@@ -150,4 +150,28 @@ fn the_example_alerts_name_metrics_that_exist() {
     for name in names {
         assert!(metrics.contains(&format!("\n{name} ")), "{name}");
     }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_node_of_up_can_be_started_again_by_its_command_line() {
+    let cluster = Cluster::stopped(TESSERA, 3);
+    let mut command = cluster.command(&["up", "--port", &cluster.address(0).replace("127.0.0.1:", "")]);
+    let mut up =
+        Running(command.arg("--data").arg(cluster.directory()).stderr(Stdio::piped()).spawn().unwrap());
+    let mut said = BufReader::new(up.0.stderr.take().unwrap()).lines();
+    assert!(said.any(|line| line.unwrap().starts_with("ready")));
+
+    let is_ours = |process: fs::DirEntry| {
+        let line = fs::read_to_string(process.path().join("cmdline")).ok()?;
+        line.contains(cluster.data(2).to_str()?)
+            .then_some((process.file_name().to_str()?.parse().ok()?, line))
+    };
+    let (node, command_line) = fs::read_dir("/proc").unwrap().flatten().find_map(is_ours).unwrap();
+    kill_process(Pid::from_raw(node).unwrap(), Signal::KILL).unwrap();
+    assert!(said.any(|line| line.unwrap().contains("node 2 has ended")));
+    let arguments = Vec::from_iter(command_line.split_terminator('\0').skip(1));
+    let _node =
+        Running(cluster.command(&arguments).stdin(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    assert_eq!(retried(|| cluster.put_batch(2, "a", lines(0..1))).status, 201);
 }

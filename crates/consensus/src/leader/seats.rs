@@ -2,7 +2,7 @@
 //! then replaces the old one by Raft's joint consensus.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use openraft::ChangeMembers;
@@ -21,6 +21,9 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const STEP_TIME_MAX: Duration = Duration::from_secs(5);
 
+/// A node that could not store a seat, as on a full or broken disk, is not offered another for this long.
+const UNFIT_FOR: Duration = Duration::from_secs(10);
+
 /// The members that vote, with their seats; during a change, the newer ones.
 pub fn voters(replica: &Replica) -> BTreeMap<NodeId, SeatId> {
     let (seats, nodes) = (replica.seating.membership(), &replica.catalog.nodes);
@@ -35,10 +38,10 @@ pub fn voters(replica: &Replica) -> BTreeMap<NodeId, SeatId> {
 
 impl Reign {
     pub(super) async fn keep_seats_filled(&self) {
-        let mut pulses = self.node.0.pulses.subscribe();
+        let (mut pulses, mut unfit) = (self.node.0.pulses.subscribe(), BTreeMap::new());
         loop {
             pulses.mark_unchanged();
-            if let Err(error) = self.fill_seats().await {
+            if let Err(error) = self.fill_seats(&mut unfit).await {
                 tracing::warn!(%error, "cannot change the voters yet");
                 sleep(RETRY_PAUSE).await;
             }
@@ -46,11 +49,13 @@ impl Reign {
         }
     }
 
-    async fn fill_seats(&self) -> Result<(), Error> {
+    async fn fill_seats(&self, unfit: &mut BTreeMap<NodeId, Instant>) -> Result<(), Error> {
         let replica = self.seat.applied.borrow().replica.clone();
         let (current, pulses) = (voters(&replica), self.node.0.pulses.borrow().clone());
         let profile = |node: &NodeId| &replica.catalog.nodes[node].profile;
-        let wanted = plan::voters(&replica.catalog, &current.keys().copied().collect());
+        unfit.retain(|_, since| since.elapsed() < UNFIT_FOR);
+        let (seated, passed_over) = (current.keys().copied().collect(), unfit.keys().copied().collect());
+        let wanted = plan::voters(&replica.catalog, &seated, &passed_over);
 
         if let Some(heir) = self.heir(&current, &pulses) {
             self.seat.raft.trigger().transfer_leader(heir).await.map_err(Error::unavailable)?;
@@ -66,6 +71,9 @@ impl Reign {
         };
         let (mut seats, mut failure) = (BTreeSet::new(), None);
         for (node, seat) in wanted.iter().zip(join_all(wanted.iter().map(seat_for)).await) {
+            if matches!(seat, Err(Error::Storage(_))) {
+                unfit.insert(*node, Instant::now());
+            }
             // One node that cannot take a seat must not keep the others from theirs.
             seats.extend(seat.map_err(|error| failure = Some(error)).ok().or(current.get(node).copied()));
         }

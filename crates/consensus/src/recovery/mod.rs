@@ -98,7 +98,7 @@ impl Consensus {
         if self.fence(&everyone, epoch).await.0.len() < everyone.len() {
             return Err(Error::unavailable("a node failed, or another `init` is under way"));
         }
-        let voters = plan::voters(&replica.catalog, &[].into());
+        let voters = plan::voters(&replica.catalog, &[].into(), &[].into());
         let founders: Vec<_> = voters.iter().map(|node| everyone[node.0 as usize].clone()).collect();
         self.found(replica, epoch, &vec![seats_of(&founders)], &founders).await?;
         self.synchronise().await

@@ -5,6 +5,7 @@
 //! Each node does so for itself, so all of them share the work of restoring a lost one.
 
 use std::collections::{HashMap, HashSet};
+use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,6 +14,7 @@ use tessera_catalog::{Catalog, Command, FileId, Holder, Purpose, plan};
 use tessera_consensus::Error;
 
 use super::FileError;
+use super::store::EIO;
 use crate::Node;
 use crate::http::Problem;
 
@@ -22,10 +24,10 @@ const FETCHES_AT_ONCE: usize = 16;
 /// Progress is recorded after this many files.
 const FILES_PER_JOB_MAX: usize = 256;
 
-/// How long a chunk may stay short of copies before the next node in line fetches it too.
+/// How long a file may stay short of copies before the next node in line fetches it too.
 const STAND_IN_AFTER: Duration = Duration::from_secs(10);
 
-/// Since when this node has been in line for each chunk.
+/// Since when this node has been in line for each file.
 type InLine = HashMap<FileId, Instant>;
 
 pub(super) async fn keep_repairing(node: Arc<Node>) {
@@ -44,18 +46,22 @@ async fn repair(node: &Node, me: Holder, in_line: &mut InLine) -> Result<(), Pro
     // The catalog is read before the disk, so whatever it says is here had arrived by then.
     let catalog = node.consensus.local();
     let look = node.files.on_disk(move |store| {
-        let present = store.list()?;
+        let present = store.list().inspect_err(stop_if_disk_is_lost)?;
         let held = catalog.files_on(me.node).map(|(id, _)| id);
         let lost: Vec<_> = held.filter(|id| !present.contains(id)).collect();
         let mut plan = plan::repair(&catalog, me.node);
         plan.fetch.extend(rediscovered(&catalog, me, &present));
-        Ok((lost, plan))
+        Ok((lost, plan, store.room_bytes()?))
     });
-    let (lost, mut plan) = look.await?;
+    let (lost, mut plan, room_bytes) = look.await?;
     let since = |id| in_line.get(id).copied().unwrap_or_else(Instant::now);
     *in_line = plan.stand_in.iter().map(|(id, _)| (*id, since(id))).collect();
     let overdue = plan.stand_in.iter().filter(|(id, place)| in_line[id].elapsed() > *place * STAND_IN_AFTER);
     plan.fetch.extend(overdue.map(|(id, _)| *id));
+    // Or a full node would download the same files for ever.
+    let catalog = node.consensus.local();
+    let fits = |id: &FileId| catalog.files.get(id).is_some_and(|file| file.bytes < room_bytes);
+    plan.fetch.retain(|id| fits(id) || node.files.store.has(*id));
     if !lost.is_empty() {
         tracing::warn!(files = lost.len(), "copies are missing from this disk");
         node.counters.copies_lost.add(lost.len() as u64);
@@ -69,6 +75,14 @@ async fn repair(node: &Node, me: Holder, in_line: &mut InLine) -> Result<(), Pro
         outcome = outcome.and(node.fetch_copies(ids.to_vec()).await);
     }
     outcome
+}
+
+/// For as long as the node answers, the others count on its copies and its vote.
+fn stop_if_disk_is_lost(error: &io::Error) {
+    if error.kind() == io::ErrorKind::NotFound || error.raw_os_error() == Some(EIO) {
+        tracing::error!(%error, "the data directory is lost; stopping the node");
+        std::process::exit(1);
+    }
 }
 
 /// Files that are on no node that is up as far as the catalog knows, yet lie here: on a disk that

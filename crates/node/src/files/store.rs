@@ -29,6 +29,9 @@ const DAMAGED: &str = "damaged";
 /// Files are synced side by side, so that the file system can commit them together.
 const SYNC_THREADS_MAX: usize = 16;
 
+/// How the operating system tells of a failing disk.
+pub(super) const EIO: i32 = 5;
+
 /// The files in a data directory. Every method blocks.
 #[derive(Clone, Debug)]
 pub struct FileStore {
@@ -195,7 +198,6 @@ impl FileStore {
 
     /// A bad sector is as bad as a wrong checksum. Running out of descriptors is not.
     fn unreadable(&self, id: FileId, error: io::Error) -> FileError {
-        const EIO: i32 = 5;
         match error.kind() {
             io::ErrorKind::NotFound => FileError::Missing(id),
             _ if error.raw_os_error() == Some(EIO) => self.discard_corrupt(id),

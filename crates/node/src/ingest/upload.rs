@@ -12,6 +12,7 @@ use tessera_catalog::{Command, FileId, JobId, NewChunk, NewFile, Outcome, Purpos
 use tessera_consensus::Error;
 use tessera_faults::failpoint;
 use tessera_rdf::Piece;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::io::{StreamReader, SyncIoBridge};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -74,10 +75,13 @@ impl Intake {
     ) -> Result<(ContentHash, Vec<NewChunk>), Problem> {
         let tasks = pieces.enumerate().then(|(number, piece)| {
             let (intake, file) = (self.clone(), job.map(|job| FileId { job, number: number as u64 }));
-            self.pieces.clone().acquire_owned().map(move |room| {
+            // Both are taken before the next piece is read, as text is many times the size of its chunk.
+            let (room, core) = (self.pieces.clone().acquire_owned(), self.cores.clone().acquire_owned());
+            let turn = async { (room.await, core.await) };
+            turn.map(move |(room, core)| {
                 AbortOnDropHandle::new(tokio::spawn(async move {
                     let _room = room;
-                    intake.digest(piece?, file).await
+                    intake.digest(piece?, core.map_err(Problem::internal)?, file).await
                 }))
             })
         });
@@ -95,9 +99,9 @@ impl Intake {
     async fn digest(
         &self,
         piece: Piece,
+        core: OwnedSemaphorePermit,
         file: Option<FileId>,
     ) -> Result<(ContentHash, Option<NewFile>), Problem> {
-        let core = self.cores.clone().acquire_owned().await;
         let parse = tokio::task::spawn_blocking(move || {
             let _core = core;
             let chunk = piece.parse()?;

@@ -31,6 +31,9 @@ const TAIL_PART: u64 = 64;
 /// Merging waits for a run to end, unless runs follow so closely that a stack has grown to this.
 const URGENT_SEGMENTS: usize = 32;
 
+/// A merged segment is built in memory, and may take this part of the node's budget.
+const MEMORY_PART: u64 = 4;
+
 /// Some consecutive segments of a partition.
 struct Merge {
     replaced: Vec<FileId>,
@@ -40,7 +43,7 @@ struct Merge {
 pub async fn keep_merging(node: Arc<Node>) {
     loop {
         let me = node.consensus.ready().await.node;
-        match next_merge(&node.consensus.local(), me) {
+        match next_merge(&node.consensus.local(), me, node.config.memory_bytes / MEMORY_PART) {
             None => sleep(LOOK_EVERY).await,
             Some(merge) => {
                 if let Err(problem) = carry_out(&node, me, merge).await {
@@ -53,12 +56,12 @@ pub async fn keep_merging(node: Arc<Node>) {
 }
 
 /// The merge that shortens one of this node's stacks the most.
-fn next_merge(catalog: &Catalog, me: NodeId) -> Option<Merge> {
+fn next_merge(catalog: &Catalog, me: NodeId, bytes_max: u64) -> Option<Merge> {
     let closure = catalog.closures.values().next_back()?;
     let partitions = closure.partitions.iter().zip(&catalog.layouts[&closure.layout].homes);
     let merges = partitions.filter(|(_, homes)| homes[0] == me).filter_map(|(segments, homes)| {
         let sizes: Vec<_> = segments.iter().map(|id| catalog.files[id].bytes).collect();
-        let replaced = segments[worth_merging(&sizes)?].to_vec();
+        let replaced = segments[worth_merging(&sizes, bytes_max)?].to_vec();
         let is_due = catalog.run.is_none() || segments.len() >= URGENT_SEGMENTS;
         let is_here = replaced.iter().all(|id| catalog.files[id].holders.contains(&me));
         let has_homes = catalog.machines_up(homes.iter().copied()) == homes.len();
@@ -67,11 +70,12 @@ fn next_merge(catalog: &Catalog, me: NodeId) -> Option<Merge> {
     merges.max_by_key(|merge| merge.replaced.len())
 }
 
-fn worth_merging(sizes: &[u64]) -> Option<Range<usize>> {
-    let tail_bytes_max = sizes.iter().sum::<u64>() / TAIL_PART;
-    let tail = (0..sizes.len()).find(|start| sizes[*start..].iter().sum::<u64>() <= tail_bytes_max);
-    let start = tail.into_iter().chain(segments_to_merge(sizes, 2).map(|range| range.start)).min()?;
-    Some(start..sizes.len()).filter(|range| range.len() > 1)
+fn worth_merging(sizes: &[u64], bytes_max: u64) -> Option<Range<usize>> {
+    let newest_within = |bytes| (0..sizes.len()).find(|start| sizes[*start..].iter().sum::<u64>() <= bytes);
+    let first = newest_within(bytes_max)?;
+    let tail = newest_within(sizes[first..].iter().sum::<u64>() / TAIL_PART);
+    let tier = segments_to_merge(&sizes[first..], 2).map(|range| first + range.start);
+    Some(tail.into_iter().chain(tier).min()?..sizes.len()).filter(|range| range.len() > 1)
 }
 
 async fn carry_out(node: &Node, me: NodeId, Merge { replaced, backups }: Merge) -> Result<(), Problem> {
@@ -116,7 +120,7 @@ fn a_thousand_nights_keep_the_stack_short_and_rewrite_little() {
     let (mut stack, mut rewritten) = (vec![1_000_000], 0);
     for night in 1..=1_000 {
         stack.extend(NIGHT);
-        while let Some(range) = worth_merging(&stack) {
+        while let Some(range) = worth_merging(&stack, u64::MAX) {
             let merged: u64 = stack.drain(range).sum();
             stack.push(merged);
             rewritten += merged;
@@ -125,4 +129,19 @@ fn a_thousand_nights_keep_the_stack_short_and_rewrite_little() {
     }
     let added = 1_000 * NIGHT.iter().sum::<u64>();
     assert!(rewritten < 12 * added, "{rewritten} bytes were rewritten for {added} added");
+}
+
+#[test]
+fn no_merge_outgrows_its_memory_and_the_stack_stays_near_what_that_allows() {
+    const BYTES_MAX: u64 = 1_000_000;
+    let mut stack = Vec::new();
+    for _ in 0..1_000 {
+        stack.extend([9_000, 700, 300]);
+        while let Some(range) = worth_merging(&stack, BYTES_MAX) {
+            let merged: u64 = stack.drain(range).sum();
+            assert!(merged <= BYTES_MAX);
+            stack.push(merged);
+        }
+    }
+    assert!(stack.len() <= 30, "ten times the limit lies in {stack:?}");
 }

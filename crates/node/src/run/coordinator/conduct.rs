@@ -16,6 +16,7 @@ use tessera_rules::RuleSet;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
+use super::roll_call;
 use super::shares::share_out;
 use super::suspects::Suspects;
 use super::tally::Tally;
@@ -203,7 +204,14 @@ impl Conduct {
         _ = faults.wait_for(|faults| !faults.is_empty()).await;
         _ = timeout(CAUSE_TIME_MAX, faults.wait_for(|faults| faults.iter().any(names_cause))).await;
 
-        let faults = faults.borrow();
+        let faults = faults.borrow().clone();
+        // A node that was killed cannot name itself as the cause.
+        if !faults.iter().any(names_cause) {
+            let present = roll_call(&self.node).await;
+            if let Some(absent) = self.members.iter().find(|member| !present.contains(member)) {
+                return (format!("node {absent} no longer answers"), true);
+            }
+        }
         for (member, fault) in faults.iter() {
             suspects.lock().add_fault(*member, fault, Instant::now());
         }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use tessera_catalog::{Catalog, Command, Health, JobId, NodeId, Outcome, plan};
+use tessera_catalog::{Catalog, Command, Health, JobId, NodeId, Outcome, RunState, plan};
 use tessera_consensus::Error;
 use tokio::time::{sleep, timeout};
 
@@ -40,6 +40,9 @@ const PAUSES: (Duration, Duration) = (Duration::from_millis(50), Duration::from_
 
 /// A run fails once this many attempts in a row have stopped without progress and with no fault to explain it.
 const UNEXPLAINED_STOPS_MAX: u32 = 10;
+
+/// A run that has failed is started again unasked, after a pause that doubles up to the second of these.
+const RETRY_PAUSES: (Duration, Duration) = (Duration::from_secs(15), Duration::from_secs(3_600));
 
 struct Coordinator {
     node: Arc<Node>,
@@ -90,10 +93,14 @@ impl Coordinator {
         if is_scheduled || plan::needs_recomputing(catalog) {
             return Some(Command::StartRun { rebuild: false, at_ms: now_ms() });
         }
-        // Partitions would only be moved back to the nodes that the next attempt leaves out.
-        let none_left_out = self.node.consensus.stalling_nodes().is_empty()
-            && self.desk.suspects.lock().are_cleared(Instant::now());
-        plan::rebalance(catalog).filter(|_| none_left_out)
+        let failed = catalog.reports.values().rev().take_while(|it| matches!(it.state, RunState::Failed(_)));
+        if let [last, earlier @ ..] = &Vec::from_iter(failed)[..]
+            && idle >= RETRY_PAUSES.1.min(RETRY_PAUSES.0 * (1 << earlier.len().min(16)))
+        {
+            return Some(Command::StartRun { rebuild: last.rebuild, at_ms: now_ms() });
+        }
+        let suspects = self.desk.suspects.lock().all(Instant::now());
+        plan::rebalance(catalog, &(&suspects | &self.node.consensus.stalling_nodes()))
     }
 
     /// Returns once the run has been published or has failed.
@@ -140,7 +147,7 @@ impl Coordinator {
         &self,
         unreachable_since: &mut Option<Instant>,
     ) -> Result<Option<(JobId, Arc<Catalog>)>, Error> {
-        let present = self.roll_call().await;
+        let present = roll_call(&self.node).await;
         let catalog = self.node.consensus.local();
         let present = &present & &catalog.usable_nodes();
         let has_machines =
@@ -168,17 +175,6 @@ impl Coordinator {
         Ok((!catalog.is_closed(attempt)).then_some((attempt, catalog)))
     }
 
-    /// The usable nodes that answer. A killed node breaks an attempt at once, long before the catalog
-    /// calls it down, and the next attempt need not wait for that.
-    async fn roll_call(&self) -> BTreeSet<NodeId> {
-        let catalog = self.node.consensus.local();
-        let answers = catalog.usable_nodes().into_iter().map(async |id| {
-            let ping = self.node.network.call(&catalog.nodes[&id].profile.address, &Ping, ROLL_CALL_TIME_MAX);
-            self.node.while_up(id, ping).await.is_ok_and(|answer| answer.is_ok()).then_some(id)
-        });
-        join_all(answers).await.into_iter().flatten().collect()
-    }
-
     async fn conduct(&self, attempt: JobId, catalog: &Catalog) -> Ending {
         let conduct = Arc::new(Conduct::new(self.node.clone(), attempt, catalog));
         self.desk.show(Some(conduct.clone()));
@@ -186,6 +182,17 @@ impl Coordinator {
         self.desk.show(None);
         ending
     }
+}
+
+/// The usable nodes that answer. A killed node breaks an attempt at once, long before the catalog calls it
+/// down, and the next attempt need not wait for that.
+async fn roll_call(node: &Node) -> BTreeSet<NodeId> {
+    let catalog = node.consensus.local();
+    let answers = catalog.usable_nodes().into_iter().map(async |id| {
+        let ping = node.network.call(&catalog.nodes[&id].profile.address, &Ping, ROLL_CALL_TIME_MAX);
+        node.while_up(id, ping).await.is_ok_and(|answer| answer.is_ok()).then_some(id)
+    });
+    join_all(answers).await.into_iter().flatten().collect()
 }
 
 /// Whether every chunk that the next attempt has to load is on a node that is up. If not, the attempt

@@ -48,9 +48,11 @@ impl Suspects {
             && self.slow.insert(node, now + SLOWNESS_REMEMBERED).is_none()
     }
 
-    pub fn are_cleared(&mut self, now: Instant) -> bool {
+    /// Every node that is under a suspicion.
+    pub fn all(&mut self, now: Instant) -> BTreeSet<NodeId> {
         self.expire(now);
-        self.broken.is_empty() && self.slow.is_empty() && self.cuts.is_empty()
+        let ends_of_cuts = self.cuts.keys().flat_map(|(from, to)| [from, to]);
+        self.broken.keys().chain(self.slow.keys()).chain(ends_of_cuts).copied().collect()
     }
 
     /// Those of the `present` nodes that the next attempt should use, so long as they are `enough`.
