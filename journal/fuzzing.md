@@ -1,0 +1,55 @@
+# Fuzzing, and hostile uploads
+
+## The fuzz targets
+They are in [`fuzz/`](../fuzz), and `fuzz/run SECONDS` runs them. These runs used libFuzzer on one core each of a busy 32-core
+machine, with overflow checks and debug assertions, without a sanitizer, and with inputs of up to 4 KiB.
+
+| target | what it is given | minutes | executions | finds |
+|---|---|---:|---:|---:|
+| `rdf` | each input in all five formats, and as gzip and zstd | 6 | 1,955,654 | 0 |
+| `rules` | Notation3 | 3 | 1,659,605 | 0 |
+| `sparql` | text that is parsed and evaluated on a small graph | 11 | 1,106,522 | 0 |
+| `chunk` | bytes before and behind the compression | 3 | 2,547,433 | 0 |
+| `segment` | edits to two sound files and a packed run, which are then read | 8 | 5,588,409 | 2 |
+| `frames` | bytes sent to the port for peers, with and without a secret | 3 | 828,546 | 0 |
+| `messages` | requests, replies, catalogs, and commands that are then applied | 8 | 5,225,154 | 1 |
+
+The counts are of runs that ended without a find. Coverage of `sparql` and `messages` was still growing at the end. The messages
+that are private to the node, to consensus and to the dataflow have no target; only the packed runs within the last do.
+
+A checksum stops nearly every mutation. Forging it in the target would tie that to the file's layout, and a switch in the store
+would be a way to turn checks off. So the fuzz build replaces the hash library with one whose every hash is zero.
+
+The three finds, all fixed in 66135a8, needed a forged checksum or a peer that has the secret:
+
+- **A block's header was trusted**, and a width of 64 or more overflowed a shift. Found after 11 executions. Opening a segment now
+  checks that each header fits its block. The dictionary's headers got the same treatment, from reading the code.
+- **A dictionary's index could name a term that it lacks**, which panicked (396 executions). That now reports the file as corrupt.
+- **A catalog that claimed a huge map aborted the process** on an allocation of 67 TB (13,512 executions), as the map's library
+  believes the length that it is told. Maps are now read through the standard library's.
+
+## What fuzzing could not find
+Inputs of 4 KiB cannot show what happens when something long is copied many times. So 23 requests of that and the usual kinds
+were written by hand and sent to a real node, which was stopped at 2 GB or 15 s. The bounds on lines, nesting, heads, bodies and
+nested entities held. These did not, with uploads of 1 to 8 MB:
+
+| upload | before | after 66135a8 |
+|---|---|---|
+| RDF/XML: a base of 1 MiB, under 4,000 nested elements or over a collection | 2 GB in 0.6 s | 400, at 256 MB or less |
+| RDF/XML: a namespace of 1 MiB, used by 4,000 attributes or in an XML literal | 1.9 GB or more | 400, at 588 MB or less |
+| RDF/XML: 600,000 attributes on one element | still busy after 15 s | 400 in 0.1 s |
+| RDF/XML: an entity of 1 MiB in each of 100,000 triples | unbounded work | 400 in 15 s, at its limit of about 1.5 GB of text |
+| Turtle: a prefix or base of 1 MiB, under brackets, other prefixes or many triples | 2 GB, or unbounded work | 400 at once |
+| a body that drips one byte every 5 s | open after 200 s | closed |
+
+The guards had bounded each term, and the text between two triples, but not the parsers' copies of what is declared once. The new
+limits are in [docs/input.md](../docs/input.md). Watching declarations slowed 44 MB of Turtle from 1.6 to 1.9 CPU seconds in a
+debug build, measured once. The first limit on a document's growth was the archive's, 2,000 times; a test showed that too loose
+to stop 600 MB from 184 kB, so it is 500.
+
+## Still open
+- Rule files, which only an administrator can send, are bounded in size but not in cost. A prefix of 1 MiB used 150,000 times
+  passed 2 GB, and 40,000 rules were not checked within 15 s.
+- A batch may be of any size, and Turtle and RDF/XML keep a little memory for each unlabelled blank node, and Turtle the terms of
+  each open bracket. So someone who may write can still exhaust a node's memory, as they can its disk, by sending enough.
+- Connections are limited in number and idle time, but not by address, so one client can hold all 4,096 without a token.
