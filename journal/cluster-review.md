@@ -14,6 +14,10 @@ builds on a busy 32-core machine.
 | A node whose data directory vanished went on counting as a holder. | It stops. | `a_node_that_loses_its_disk_while_it_runs_stops_and_its_copies_are_restored` |
 | A voter that could not store its log kept its seat. | A spare node takes it. | `a_voter_that_cannot_store_its_log_is_replaced` |
 | A node of `up`, started again by its own command line, saw a closed stdin and left at once. | That switch is in the environment. | `a_node_of_up_can_be_started_again_by_its_command_line` |
+| Uploads and queries knew nothing of a stalling node. | The leader's heartbeat names it, and they ask it last. | `uploads_pass_over_a_node_that_keeps_being_stopped_and_it_fetches_its_share_later` (uploads only) |
+
+By reading: a disk that hangs was noticed only by those who sent it a copy, and in a late round perhaps nobody does. A member now gives up
+on its own disk after 20 s, if the others can do without it.
 
 Two more were found by reading, and have only unit tests. While any one node was stalling or suspected, no partition was moved at all,
 which held up drains and repair; now only that node is passed over. And a merge could be as large as its partition; now it is at most a

@@ -55,6 +55,7 @@ pub(crate) struct Shared {
     pub pushed_at: Mutex<Option<Instant>>,
     pub unreachable_leader: Mutex<Option<Leader>>,
     pub is_stalling: AtomicBool,
+    pub stalling: Mutex<BTreeSet<NodeId>>,
     pub replica: watch::Sender<Replica>,
     /// The catalog of `replica`, and never older than it.
     pub catalog: watch::Sender<Arc<Catalog>>,
@@ -107,6 +108,7 @@ impl Consensus {
             pushed_at: Default::default(),
             unreachable_leader: Default::default(),
             is_stalling: Default::default(),
+            stalling: Default::default(),
             pulses: Default::default(),
             replica: Default::default(),
             catalog: Default::default(),
@@ -189,12 +191,9 @@ impl Consensus {
         self.0.leadership.subscribe()
     }
 
-    /// On the leader, the nodes that answer but keep being stopped. None, unless they are a minority.
+    /// The nodes that answer but keep being stopped, as the leader last said. None, unless they are a minority.
     pub fn stalling_nodes(&self) -> BTreeSet<NodeId> {
-        let pulses = self.0.pulses.borrow();
-        let stalling: BTreeSet<_> =
-            pulses.iter().filter(|(_, it)| it.is_stalling).map(|(node, _)| *node).collect();
-        if 2 * stalling.len() < pulses.len() { stalling } else { BTreeSet::new() }
+        self.0.stalling.lock().clone()
     }
 
     /// The address of the latest leader that this node knows of.

@@ -1,5 +1,6 @@
 //! What every node does: follow the leader's pushes, join, check its files, and say when it is ready.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -35,6 +36,7 @@ pub struct Leader {
 pub struct Push {
     pub leader: Leader,
     pub news: News,
+    pub stalling: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -64,6 +66,7 @@ impl Request for Push {
         let is_mute = node.0.unreachable_leader.lock().as_ref() == Some(&self.leader);
         node.follow(self.leader).await?;
         *node.0.pushed_at.lock() = Some(Instant::now());
+        *node.0.stalling.lock() = self.stalling;
         node.0.replica.send_if_modified(|replica| {
             let before = replica.position();
             match self.news {

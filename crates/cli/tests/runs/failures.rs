@@ -161,6 +161,7 @@ fn a_full_or_very_slow_disk_is_worked_around() {
     let cases = [
         (("TESSERA_DISK_RESERVE", "1000000GiB"), "the disk is full"),
         ((FAILPOINTS, "file-before-sync=sleep:1500"), "too slow"),
+        ((FAILPOINTS, "file-before-sync=sleep:600000"), "it hangs"),
     ];
     for (setting, reason) in cases {
         let mut site = Site::before_a_night(3);

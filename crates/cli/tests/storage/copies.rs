@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 
 use tessera_testkit::cluster::{Cluster, Signal, retried, wait_until};
 
@@ -164,4 +165,29 @@ fn a_node_that_loses_its_disk_while_it_runs_stops_and_its_copies_are_restored() 
     fs::rename(cluster.data(3), cluster.directory().join("unplugged")).unwrap();
     assert!(!cluster.wait_for_exit(3).success());
     await_three_copies(&cluster, 10);
+}
+
+#[test]
+fn uploads_pass_over_a_node_that_keeps_being_stopped_and_it_fetches_its_share_later() {
+    let cluster = Cluster::start(TESSERA, 5);
+    std::thread::scope(|scope| {
+        let uploads = scope.spawn(|| {
+            wait_until("it has noticed", || cluster.log(4).contains("keeps being stopped"));
+            // These give the news time to spread.
+            save_batches(&cluster, "early", 10);
+            save_batches(&cluster, "late", 30);
+        });
+        while !uploads.is_finished() {
+            for (signal, milliseconds) in [(Signal::STOP, 400), (Signal::CONT, 20)] {
+                cluster.signal(4, signal);
+                std::thread::sleep(Duration::from_millis(milliseconds));
+            }
+        }
+    });
+    wait_until("it has fetched chunks that the uploads left out", || {
+        let metrics = cluster.get(4, "/metrics").text;
+        let fetched = metrics.lines().find_map(|line| line.strip_prefix("tessera_copies_fetched_total "));
+        fetched.unwrap().parse::<u32>().unwrap() >= 10
+    });
+    await_three_copies(&cluster, 40);
 }

@@ -1,5 +1,6 @@
 //! The leader's dealings with one node: pushing the log to it, and noticing when it stops answering.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -50,7 +51,7 @@ impl Reign {
                 Some(entries) => (News::Entries(entries), PUSH_TIME_MAX),
                 None => (News::Replica(state.replica.clone()), REPLICA_TIME_MAX),
             };
-            let push = Push { leader: self.leader.clone(), news };
+            let push = Push { leader: self.leader.clone(), news, stalling: self.stalling_nodes() };
             let answer = self.node.deliver(&member.profile.address, push, limit).await;
             let is_dead = match &answer {
                 Ok(Ok(pulse)) => {
@@ -103,6 +104,13 @@ impl Reign {
             // Through this seat alone: the verdict must not outlive the term.
             self.write(Command::Silent { holder, health }).await;
         }
+    }
+
+    fn stalling_nodes(&self) -> BTreeSet<NodeId> {
+        let pulses = self.node.0.pulses.borrow();
+        let stalling: BTreeSet<_> =
+            pulses.iter().filter(|(_, it)| it.is_stalling).map(|(node, _)| *node).collect();
+        if 2 * stalling.len() < pulses.len() { stalling } else { BTreeSet::new() }
     }
 
     fn set_pulse(&self, node: NodeId, pulse: Option<Pulse>) {

@@ -157,8 +157,10 @@ impl Replicas {
         let mut assigned = BTreeMap::<NodeId, Vec<usize>>::new();
         let (me, now) = (self.node.consensus.holder().map(|holder| holder.node), Instant::now());
         let suspects = self.node.reads.suspects.0.lock().clone();
-        let rank =
-            |server: &NodeId| (suspects.get(server).is_some_and(|&until| until > now), Some(*server) != me);
+        let stalling = self.node.consensus.stalling_nodes();
+        let is_avoided =
+            |server| stalling.contains(&server) || suspects.get(&server).is_some_and(|&until| until > now);
+        let rank = |&server: &NodeId| (is_avoided(server), Some(server) != me);
         for (position, errand) in errands.iter_mut().enumerate() {
             if errand.reply.is_none() && errand.awaited <= awaited_max {
                 let servers = routes.servers(self.version.number, errand.request.0).iter().copied();

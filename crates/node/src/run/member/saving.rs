@@ -3,7 +3,7 @@
 //! Invariant: the coordinator hears of a round only once every home has fsynced its new segments.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use futures::{TryStreamExt, stream};
@@ -14,6 +14,10 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use super::Member;
 use crate::run::calls::{Costs, Fault, Saved};
 use crate::run::pipe::{Order, Written};
+
+/// A disk hangs if syncing a round's segments takes longer than this, plus their size at the pace below.
+const SYNC_TIME_MAX: Duration = Duration::from_secs(20);
+const SYNC_BYTES_PER_SECOND_MIN: u64 = 5_000_000;
 
 impl Member {
     /// Saves each round that all `workers` have written. The rounds that lack a checkpoint are few, and
@@ -44,8 +48,7 @@ impl Member {
         let (started, ids) =
             (Instant::now(), Vec::from_iter(parts.iter().flat_map(|it| &it.new).map(|new| new.1)));
         if !ids.is_empty() {
-            let adopted = self.node.files.on_disk(move |store| store.adopt(&ids)).await;
-            adopted.map_err(|error| Fault::of_files(self.id, &error))?;
+            self.adopt(ids, parts.iter().map(|part| part.new_bytes).sum()).await?;
         }
         let write_seconds = parts.iter().map(|part| part.write_seconds).fold(0.0, f64::max);
         let own = (self.id, write_seconds + started.elapsed().as_secs_f64());
@@ -67,6 +70,19 @@ impl Member {
         self.ask(&Saved { attempt: self.attempt, member: self.id, round, state, changes, lines, costs })
             .await;
         Ok(())
+    }
+
+    /// Nobody else would notice a disk that hangs here. It is waited for only if the run needs this node.
+    async fn adopt(&self, ids: Vec<FileId>, bytes: u64) -> Result<(), Fault> {
+        let others = self.placement.nodes().into_iter().filter(|node| *node != self.id);
+        let can_go = self.catalog.machines(others) >= self.catalog.copies.segment;
+        let limit = SYNC_TIME_MAX + Duration::from_secs(bytes / SYNC_BYTES_PER_SECOND_MIN);
+        tokio::select! {
+            adopted = self.node.files.on_disk(move |store| store.adopt(&ids)) => {
+                adopted.map_err(|error| Fault::of_files(self.id, &error))
+            }
+            () = tokio::time::sleep(limit), if can_go => Err(Fault::Disk(self.id, "it hangs".into())),
+        }
     }
 
     /// Returns how long the backup took.
