@@ -81,7 +81,7 @@ class Node:
             if self.process is not process:
                 return
             if code != -signal.SIGKILL:
-                last_words = self.log.read_text(errors="replace").splitlines()[-1]
+                last_words = self.log.read_text(errors="replace").splitlines()[-1].split("Z ", 1)[-1].strip()
                 self.cluster.history.add("exit", node=self.address, code=code, last_words=last_words)
             self.signal(signal.SIGKILL)
         time.sleep(1)

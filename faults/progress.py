@@ -29,7 +29,7 @@ class Progress:
                 self.history.add("demand", start=start, what=what, met=True)
                 return result
             if self.history.now() - start > DEADLINE:
-                self.history.add("demand", start=start, what=what, met=False, nodes=list(nodes))
+                self.history.add("demand", start=start, what=what, met=False, nodes=list(map(str, nodes)))
                 raise Unmet(what)
             time.sleep(pause)
 

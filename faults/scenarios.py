@@ -90,6 +90,8 @@ SUITE = {
 }
 
 SCENARIOS = SUITE | {
+    # Not yet in the suite, as tessera fails it now and then: see journal/fault-testing.md.
+    "vanished-disk": Scenario(5, [disks.vanished_disk] * 3),
     "everything": Scenario(
         7,
         PROCESSES

@@ -154,3 +154,14 @@ def two_disks_lost(t):
         victim.wipe()
         victim.start()
     t.carry_on()
+
+
+def vanished_disk(t):
+    """The data directory goes from under a running node, which must stop, so that nobody counts on it."""
+    victim = t.victim()
+    process = victim.process
+    t.strike("vanished disk", victim)
+    with t.paused(victim):
+        victim.wipe()
+    t.progress.demand("a node without its disk stops", [process], lambda process: process.poll() is not None)
+    t.carry_on()

@@ -1,0 +1,80 @@
+# Testing the promises under faults
+
+The checker and the suite in [faults/](../faults/README.md) were written from the specification and `docs/` alone, by someone
+who never opened `crates/`. [PROMISES.md](../faults/PROMISES.md) lists what is checked and what is not. One scenario,
+`broken-reasoners`, was added by a reviewer who had read the code.
+
+## Choices
+- **Data with one proof for each fact.** In a graph with many derivations a lost message is made up for by another. So most facts
+  here lie on chains of forty rounds that span four batches, crossed by equalities and schema. Generated nights are mixed in.
+- **A fault lasts until the job has been done in spite of it**, not for a fixed time. That turns "goes on without it" into a check.
+  Each demand has 120 s, chosen before the first run.
+- **Every version is exported at once**, since the next rebuild would hide a wrong one.
+- **Namespaces, nftables and tmpfs** rather than a proxy, so that nodes run unchanged, with their secret. This kernel has no netem:
+  loss is an nftables rule and delay a token bucket's queue. Clocks are moved with libfaketime.
+
+## On one machine
+The suite at 1f61ef4, seed 1, on 32 cores that other builds were using: 22 scenarios in 3 min 26 s, 202 faults, 27,748 operations,
+4,349 answers compared with `tessera reference`, no promise broken. A soak round at dd871fd with random seeds: 23 scenarios,
+260 faults, 55,581 operations, none broken.
+
+| time to | median | most | of | aim |
+|---|---|---|---|---|
+| notice a failure, as `/status` shows it | 3.1 s | 3.3 s | 13 | 5 s |
+| resume a run after a kill in round 30 | 1.9 s | 1.9 s | 4 | 10 s |
+| regain full copies and voters, with `--gone-after 8s` | 8.7 s | 8.7 s | 1 | |
+| find spoiled files, with `--scrub-every 3s` | 2.5 s | 4.0 s | 6 | |
+
+With the machine's load average near 100, noticing took up to 7.6 s. The closures are small, so these times say how fast the
+cluster decides, not how long copying takes. Loss and delay hurt more than a crash: the longest waits for a 40-round run that
+otherwise takes under a second were 47 s with loss of up to 5% on all links, and 40 s with one node throttled to 2 Mbit/s.
+
+## On separate machines
+Ten virtual machines of 2 cores, and one for `python3 -m faults load --seed 41 --pace 3`, at dd871fd, for 21 minutes. The faults came from the
+machines' own controls and a throw-away script, about one every 6 s; power loss dropped unsynced writes. Disks were destroyed only
+when the status showed full copies.
+
+| faults | |
+|---|---|
+| power loss: of one machine 48, of all 4, of all with one voter missing 1 | 53 |
+| kill: of the coordinator 11, of another 6; restart with a failpoint armed 15 (11 struck); restart by SIGTERM 11 | 43 |
+| pause 12 (3 aimed at the coordinator), very slow node 3, jump of the clock 14 | 29 |
+| partition: in two sides 9, one-way 7, two workers 5; loss 8; delay 8 | 37 |
+| disk: empty 7, old 11, two empty at once 6, full 6, flipped bits 9, truncated files 7 | 46 |
+| a voter's machine destroyed and later replaced 1, drain and remove 3, join 3 | 7 |
+| **in all** | **215** |
+
+**No promise was broken** in 43,064 operations, of which 241 got 503 and 788 no answer. 859 batches were saved and 283 versions
+published, a median of 3.4 s apart and at most 35 s. 10,828 answers, covering every version, equalled the reference's. Afterwards
+all ten nodes served, and a rebuild from the batches was exact. The load was light: the closure grew to 183,457 triples. Progress
+was demanded only at the end, and the times above were not measured there.
+
+## Planted bugs
+`python3 -m faults planted` at 1f61ef4 caught all six.
+
+| bug | scenario | found broken |
+|---|---|---|
+| `message-in-flight` | calm | exact, 82 times |
+| `early-acknowledgement` | durable | saved: the batch is not on three disks |
+| `superseded-publication` | processes | exact, 39 times |
+| `resume-without-delta` | round-30 | exact, 20 times |
+| `stale-read` | partitions | rising 5 times, saved 5 times |
+| `omitted-batch` | calm | exact, 27 times |
+
+## Bugs found
+No wrong answer or lost batch was ever seen without a planted bug.
+
+1. **A very slow node was waited for** (`slowness`, seed 1, at 02365ca). A node that ran 1% of the time still answered heartbeats,
+   and a run took 82 s instead of under one. Since e719677 nodes report their own stalls and are left out; the three seeds that had
+   failed pass, and the first job takes 5 to 12 s.
+2. **A node whose data directory vanishes does not always stop** (`vanished-disk`, seeds 4 to 6, at 1f61ef4). It made `files/` anew,
+   and served on as a voter with no `catalog/` on its disk. **Open**; the scenario is in the soak, and belongs in the suite once fixed.
+
+## Mistakes in the tests
+The first two changes were checked by a reviewer who had not written them.
+- The slow node first *passed*, within the 120 s. Only the printed time gave it away, and the test was made stricter.
+- `seat-taken` cannot be reached by restarting all nodes at once, so one node is now restarted as well. `worker-after-round` fires in
+  every attempt, so with all nodes armed no run can end, and it was moved to one node. The reviewer found that weaker, added
+  `broken-reasoners`, and on the way found two bugs ([cluster-review.md](cluster-review.md)).
+- `early-acknowledgement` first showed only as a stuck run. A look at the disks now names the promise.
+- A query and a form of export were both called "canonical", so the first comparisons were made against the wrong thing, and failed.
