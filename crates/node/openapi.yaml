@@ -121,6 +121,7 @@ paths:
       security: [token: [write]]
       parameters:
         - { name: sample, in: query, schema: { type: integer, default: 1000 }, description: About how many facts to prove. }
+        - { name: fingerprint-only, in: query, schema: { type: boolean, default: false }, description: Check nothing but the number of triples. }
       responses:
         "200":
           description: What was found.

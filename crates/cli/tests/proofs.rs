@@ -68,6 +68,7 @@ fn verify_prints_the_fingerprint_that_the_reference_does() {
         reference.push(file.to_str().unwrap().to_owned());
         let expected = cluster.tessera(&reference.iter().map(String::as_str).collect::<Vec<_>>());
         assert_eq!(cluster.tessera(&["verify", "--sample", "100"]), expected);
+        assert_eq!(cluster.tessera(&["verify", "--fingerprint-only"]), expected);
     }
 }
 

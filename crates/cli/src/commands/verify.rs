@@ -16,6 +16,9 @@ pub struct Args {
     /// About how many random facts to prove from asserted triples
     #[arg(long, value_name = "N", default_value = "1000", value_parser = parse_count)]
     sample: u64,
+    /// Check nothing, and only print the fingerprint, which is several times quicker
+    #[arg(long, conflicts_with = "sample")]
+    fingerprint_only: bool,
     #[command(flatten)]
     connection: Connection,
 }
@@ -27,9 +30,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let progress = Progress::start();
     progress.show(format!("verifying version {version}"), None);
     let path = ["versions", &version.to_string(), "verify"];
-    let found: Verification =
-        client.call(Method::POST, &path, |request| request.query(&[("sample", args.sample)]))?;
+    let found: Verification = client.call(Method::POST, &path, |request| {
+        request.query(&[("sample", args.sample)]).query(&[("fingerprint-only", args.fingerprint_only)])
+    })?;
     anyhow::ensure!(found.problems.is_empty(), "version {version} fails:\n  {}", found.problems.join("\n  "));
+    if args.fingerprint_only {
+        drop(progress);
+        return print(found.fingerprint);
+    }
 
     progress
         .line(format!("{} copies of files are whole, and no file is short of copies", count(found.copies)));

@@ -27,12 +27,19 @@ const CHECK_TIME_MAX: Duration = Duration::from_secs(6 * 3600);
 pub(super) struct Options {
     /// About how many facts to prove.
     sample: Option<usize>,
+    /// Check nothing but the number of triples.
+    #[serde(default, rename = "fingerprint-only")]
+    fingerprint_only: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum Subject {
     Chunk(FileId),
-    Partition { index: usize, sample: usize },
+    /// Without a sample, it is only fingerprinted.
+    Partition {
+        index: usize,
+        sample: Option<usize>,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -69,8 +76,9 @@ pub(super) async fn endpoint(
     let audit = Audit { node: &node, catalog: &catalog, closure: &closure, version };
 
     let mut findings = Findings::default();
-    let copies = audit.check_files(&mut findings).await?;
-    match audit.check_contents(options.sample.unwrap_or(SAMPLE), &mut findings).await {
+    let sample = (!options.fingerprint_only).then(|| options.sample.unwrap_or(SAMPLE));
+    let copies = if sample.is_some() { audit.check_files(&mut findings).await? } else { 0 };
+    match audit.check_contents(sample, &mut findings).await {
         Ok(()) => {}
         Err(problem) if findings.problems.is_empty() => return Err(problem),
         // Asking again would lose what has been found, since damaged files get repaired.
@@ -132,14 +140,15 @@ impl Audit<'_> {
         Ok(good)
     }
 
-    async fn check_contents(&self, sample: usize, findings: &mut Findings) -> Result<(), Problem> {
+    async fn check_contents(&self, sample: Option<usize>, findings: &mut Findings) -> Result<(), Problem> {
         let partitions = self.closure.partitions.len();
         let mut checks = Vec::new();
         for index in 0..partitions {
-            let subject = Subject::Partition { index, sample: sample.div_ceil(partitions) };
+            let subject =
+                Subject::Partition { index, sample: sample.map(|sample| sample.div_ceil(partitions)) };
             checks.push((subject, self.catalog.servers(self.closure, index as u32)));
         }
-        for (_, file) in chunks(self.catalog, self.version) {
+        for (_, file) in sample.iter().flat_map(|_| chunks(self.catalog, self.version)) {
             let mut holders: Vec<NodeId> = holders_up(self.catalog, file).collect();
             fastrand::shuffle(&mut holders);
             checks.push((Subject::Chunk(file), holders));
@@ -200,7 +209,13 @@ async fn check(node: &Arc<Node>, Check { version, subject }: Check) -> Result<Fi
             let chunk = leaves::read_chunk(node, file).await.map_err(Problem::retry)?;
             reading.run(move |closure| audit::check_chunk(closure, &chunk)).await
         }
-        Subject::Partition { index, sample } => {
+        Subject::Partition { index, sample: None } => {
+            let fingerprint = reading.run(move |closure| closure.fingerprint(&[index], 1)).await?;
+            let mut findings = Findings::default();
+            findings.fingerprint = fingerprint;
+            Ok(findings)
+        }
+        Subject::Partition { index, sample: Some(sample) } => {
             let rules = RuleSet::parse(&node.consensus.local().versions[&version].rules)
                 .map_err(Problem::internal)?;
             reading.run(move |closure| audit::check_partition(closure, &rules, index, sample)).await
