@@ -58,6 +58,7 @@ SUITE = {
     "large": Scenario(5, [moments.kills_in_large_nights], load=False),
     "slowness": Scenario(5, SLOWNESS),
     "disks": Scenario(5, DISKS * 2),
+    "vanished-disk": Scenario(5, [disks.vanished_disk] * 3),
     "corruption": Scenario(5, CORRUPTION * 2),
     "membership": Scenario(6, MEMBERSHIP),
     "three-nodes": Scenario(
@@ -90,8 +91,6 @@ SUITE = {
 }
 
 SCENARIOS = SUITE | {
-    # Not yet in the suite, as tessera fails it now and then: see journal/fault-testing.md.
-    "vanished-disk": Scenario(5, [disks.vanished_disk] * 3),
     "everything": Scenario(
         7,
         PROCESSES

@@ -30,3 +30,10 @@ With the core taken before the next piece is read, it was 597 MB: bounded, but s
 - A cut of only the dataflow's port takes about 40 s to work around. A shorter TCP timeout would also end attempts whose receiver is busy.
 - The node that receives a batch parses it ([ingestion.md](ingestion.md)).
 - Each node walks the catalog's files twice a second.
+
+## Fault tests that were changed
+- `worker-after-round`, armed on all nodes, failed `failpoints-5`. It fires anew in each attempt before any round is saved, so no system could
+  have passed. But its replacement armed only one node. `broken-reasoners` now arms all again, and demands all that can be demanded.
+- `failpoints-5` with seed 4711 failed at 29a6b58, as `attempt-resuming` was not reached in 120 s. The history shows 129 runs and no
+  attempt with a checkpoint to resume from: the test counted on a restart falling into a run, and runs took 37 s of the time. The node
+  that it restarts now also crashes in round 10. The deadline and the demands are the same.

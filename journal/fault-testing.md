@@ -68,7 +68,8 @@ No wrong answer or lost batch was ever seen without a planted bug.
    and a run took 82 s instead of under one. Since e719677 nodes report their own stalls and are left out; the three seeds that had
    failed pass, and the first job takes 5 to 12 s.
 2. **A node whose data directory vanishes does not always stop** (`vanished-disk`, seeds 4 to 6, at 1f61ef4). It made `files/` anew,
-   and served on as a voter with no `catalog/` on its disk. **Open**; the scenario is in the soak, and belongs in the suite once fixed.
+   and served on as a voter with no `catalog/` on its disk. The reasoning process had made the folders. The node now looks
+   for the very file that it has locked, and the scenario is in the suite.
 
 ## Mistakes in the tests
 The first two changes were checked by a reviewer who had not written them.

@@ -8,6 +8,9 @@ from pathlib import Path
 # This one fires again in each attempt, so no run could end if all nodes were armed with it.
 IN_EVERY_ATTEMPT = "worker-after-round"
 
+# A run resumes only after a failure in its midst, and a restart at a random time may well fall between runs.
+BROUGHT_ABOUT_BY = {"attempt-resuming": ",round-10=crash"}
+
 
 def names():
     text = (Path(__file__).parents[2] / "docs/testing.md").read_text()
@@ -43,7 +46,7 @@ def fault_at(name, action):
             # Some moments come only when a single node returns.
             if not struck and turn == "restart one":
                 returning.kill()
-                returning.start(armed)
+                returning.start(armed + BROUGHT_ABOUT_BY.get(name, ""))
             return struck and struck[0]
 
         victim = t.progress.demand(f"the failpoint {name} is reached", ["wait"] * 100 + ["restart one"], first_struck)

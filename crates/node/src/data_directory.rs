@@ -1,10 +1,16 @@
 //! Claims a data directory: one node at a time, and only in a format that this build understands.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{Read, Write};
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{bail, ensure};
+
+use crate::files::EIO;
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 /// Raised whenever anything under the data directory changes its encoding.
 const FORMAT: &str = "tessera data format 2";
@@ -33,6 +39,30 @@ pub(crate) fn claim(directory: &Path) -> anyhow::Result<File> {
         File::open(made)?.sync_all()?;
     }
     Ok(file)
+}
+
+/// Returns once the directory has vanished, been replaced or failed. The node must then stop: for as long as it
+/// answers, the others count on its copies and its vote.
+pub(crate) async fn until_lost(directory: &Path, claim: &File) -> io::Error {
+    let claimed = claim.metadata().map(|it| (it.dev(), it.ino())).ok();
+    loop {
+        tokio::time::sleep(LOOK_EVERY).await;
+        let look = async {
+            tokio::fs::read_dir(directory.join("files")).await?.next_entry().await?;
+            tokio::fs::metadata(directory.join("catalog")).await?;
+            tokio::fs::metadata(directory.join("FORMAT")).await
+        };
+        match look.await {
+            Ok(found) if Some((found.dev(), found.ino())) != claimed => {
+                return io::Error::other("it was replaced");
+            }
+            Err(error) if error.kind() == ErrorKind::NotFound || error.raw_os_error() == Some(EIO) => {
+                return error;
+            }
+            // Running out of descriptors, say, is no fault of the disk.
+            _ => {}
+        }
+    }
 }
 
 #[test]

@@ -23,7 +23,7 @@ const FAREWELL_TIME_MAX: Duration = Duration::from_secs(3);
 pub async fn run_until(config: Config, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
     let secret = config.secret().context("cannot read the secret")?;
     let tls = config.tls.as_ref().map(http::tls_acceptor).transpose().context("cannot set up TLS")?;
-    let _claim = data_directory::claim(&config.data)
+    let claim = data_directory::claim(&config.data)
         .with_context(|| format!("cannot use the data directory {}", config.data.display()))?;
     let clients = listen(&config.listen).await?;
     let peers = listen(&offset_port(&config.listen, 1)?).await?;
@@ -39,7 +39,12 @@ pub async fn run_until(config: Config, stop: impl Future<Output = ()>) -> anyhow
     let server = tokio::spawn(http::serve(clients, tls, routes, closing.clone()));
     tracing::info!(listen = node.config.listen, machine = node.config.machine, "started");
 
-    stop.await;
+    tokio::select! {
+        () = stop => {}
+        error = data_directory::until_lost(&node.config.data, &claim) => {
+            return Err(error).context("the data directory is lost");
+        }
+    }
     tracing::info!("stopping");
     closing.cancel();
     if tokio::time::timeout(FAREWELL_TIME_MAX, server).await.is_err() {

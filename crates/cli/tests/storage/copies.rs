@@ -162,7 +162,11 @@ fn a_node_that_joins_takes_its_share_of_the_saved_batches() {
 fn a_node_that_loses_its_disk_while_it_runs_stops_and_its_copies_are_restored() {
     let mut cluster = Cluster::start(TESSERA, 4);
     save_batches(&cluster, "batch", 10);
+    cluster.signal(3, Signal::STOP);
     fs::rename(cluster.data(3), cluster.directory().join("unplugged")).unwrap();
+    // As a reasoning process does when it starts.
+    fs::create_dir_all(cluster.data(3).join("files")).unwrap();
+    cluster.signal(3, Signal::CONT);
     assert!(!cluster.wait_for_exit(3).success());
     await_three_copies(&cluster, 10);
 }

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use tessera_catalog::FileId;
 use tessera_peer::{Network, PeerError};
 
+pub(crate) use self::store::EIO;
 pub use self::store::FileStore;
 use crate::Node;
 

@@ -5,7 +5,6 @@
 //! Each node does so for itself, so all of them share the work of restoring a lost one.
 
 use std::collections::{HashMap, HashSet};
-use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -14,7 +13,6 @@ use tessera_catalog::{Catalog, Command, FileId, Holder, Purpose, plan};
 use tessera_consensus::Error;
 
 use super::FileError;
-use super::store::EIO;
 use crate::Node;
 use crate::http::Problem;
 
@@ -46,7 +44,7 @@ async fn repair(node: &Node, me: Holder, in_line: &mut InLine) -> Result<(), Pro
     // The catalog is read before the disk, so whatever it says is here had arrived by then.
     let catalog = node.consensus.local();
     let look = node.files.on_disk(move |store| {
-        let present = store.list().inspect_err(stop_if_disk_is_lost)?;
+        let present = store.list()?;
         let held = catalog.files_on(me.node).map(|(id, _)| id);
         let lost: Vec<_> = held.filter(|id| !present.contains(id)).collect();
         let mut plan = plan::repair(&catalog, me.node);
@@ -75,14 +73,6 @@ async fn repair(node: &Node, me: Holder, in_line: &mut InLine) -> Result<(), Pro
         outcome = outcome.and(node.fetch_copies(ids.to_vec()).await);
     }
     outcome
-}
-
-/// For as long as the node answers, the others count on its copies and its vote.
-fn stop_if_disk_is_lost(error: &io::Error) {
-    if error.kind() == io::ErrorKind::NotFound || error.raw_os_error() == Some(EIO) {
-        tracing::error!(%error, "the data directory is lost; stopping the node");
-        std::process::exit(1);
-    }
 }
 
 /// Files that are on no node that is up as far as the catalog knows, yet lie here: on a disk that

@@ -30,7 +30,7 @@ const DAMAGED: &str = "damaged";
 const SYNC_THREADS_MAX: usize = 16;
 
 /// How the operating system tells of a failing disk.
-pub(super) const EIO: i32 = 5;
+pub(crate) const EIO: i32 = 5;
 
 /// The files in a data directory. Every method blocks.
 #[derive(Clone, Debug)]
