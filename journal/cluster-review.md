@@ -7,11 +7,11 @@ builds on a busy 32-core machine.
 | what was wrong | now | test |
 |---|---|---|
 | A killed node's links break before the catalog hears of it, so 9 of 12 kills counted towards the ten unexplained stops that fail a run. | The coordinator calls the roll before it blames nobody. | `a_killed_node_is_not_one_of_the_unexplained_stops_that_fail_a_run` |
-| A failed run needed an operator. | A new one starts after a doubling pause. | `a_failed_run_is_started_again_unasked` |
+| A failed run needed an operator. | A run fails only after a minute of such stops (it was 12 s), and a new one starts after a doubling pause. | `a_failed_run_is_started_again_unasked` |
 | An upload that had waited 60 s for the seal ended the attempt, so uploads could keep a run with long rounds from ending. | The upload gets 503. | `an_upload_that_waits_for_the_seal_does_not_end_a_long_round` |
 | A lost machine's segments stayed short of copies if their new home was full. | They have stand-ins, as chunks had. | `a_lost_machines_segments_are_restored_although_their_new_home_is_full` |
 | A node that joined took no share of the saved batches. | A chunk belongs on the nodes that rank best for it. | `a_node_that_joins_takes_its_share_of_the_saved_batches` |
-| A node whose data directory vanished went on counting as a holder. | It stops. | `a_node_that_loses_its_disk_while_it_runs_stops_and_its_copies_are_restored` |
+| A node whose data directory vanished went on counting as a holder. | It stops. The first fix looked only for `files/`, which a reasoning process makes anew; the fault suite caught that. | `a_node_that_loses_its_disk_while_it_runs_stops_and_its_copies_are_restored` |
 | A voter that could not store its log kept its seat. | A spare node takes it. | `a_voter_that_cannot_store_its_log_is_replaced` |
 | A node of `up`, started again by its own command line, saw a closed stdin and left at once. | That switch is in the environment. | `a_node_of_up_can_be_started_again_by_its_command_line` |
 | Uploads and queries knew nothing of a stalling node. | The leader's heartbeat names it, and they ask it last. | `uploads_pass_over_a_node_that_keeps_being_stopped_and_it_fetches_its_share_later` (uploads only) |

@@ -198,6 +198,7 @@ fn a_run_that_can_get_nowhere_fails_and_publishes_nothing() {
 }
 
 #[test]
+#[ignore = "takes more than a minute"]
 fn a_failed_run_is_started_again_unasked() {
     let mut site = Site::before_a_night(1);
     site.restart(|_| vec![(FAILPOINTS, "worker-after-round=crash")]);

@@ -38,8 +38,10 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// The pause after attempts that got nowhere doubles up to the second of these.
 const PAUSES: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(3));
 
-/// A run fails once this many attempts in a row have stopped without progress and with no fault to explain it.
+/// A run fails once this many attempts in a row have stopped without progress and with no fault to explain it ...
 const UNEXPLAINED_STOPS_MAX: u32 = 10;
+/// ... and that has gone on for this long. Failing throws its checkpoint away, which a short spell of trouble should not.
+const UNEXPLAINED_TIME_MAX: Duration = Duration::from_secs(60);
 
 /// A run that has failed is started again unasked, after a pause that doubles up to the second of these.
 const RETRY_PAUSES: (Duration, Duration) = (Duration::from_secs(15), Duration::from_secs(3_600));
@@ -107,7 +109,7 @@ impl Coordinator {
     async fn see_through(&self, run: u64) {
         let (mut pause, mut unexplained, mut unreachable_since) = (PAUSES.0, 0, None);
         let round = || self.node.consensus.local().run.as_ref().filter(|it| it.id == run).map(|it| it.round);
-        let mut was_waiting = false;
+        let (mut was_waiting, mut unexplained_since) = (false, Instant::now());
         while let Some(round_before) = round() {
             let ending = match self.start_attempt(&mut unreachable_since).await {
                 Ok(Some((attempt, catalog))) => Some(self.conduct(attempt, &catalog).await),
@@ -125,8 +127,13 @@ impl Coordinator {
                 (pause, unexplained) = (PAUSES.0, 0);
                 continue;
             }
+            if unexplained == 0 {
+                unexplained_since = Instant::now();
+            }
+            let is_hopeless = unexplained + 1 >= UNEXPLAINED_STOPS_MAX
+                && unexplained_since.elapsed() >= UNEXPLAINED_TIME_MAX;
             match ending {
-                Some(Ending::Unexplained(reason)) if unexplained + 1 >= UNEXPLAINED_STOPS_MAX => {
+                Some(Ending::Unexplained(reason)) if is_hopeless => {
                     tracing::error!(run, reason, "the run has failed");
                     _ = self.node.consensus.propose(Command::FailRun { run, reason, at_ms: now_ms() }).await;
                 }
