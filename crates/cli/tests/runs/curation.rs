@@ -109,6 +109,10 @@ fn a_report_counts_predicates_as_the_exports_do_and_outlasts_its_version() {
     assert_eq!(Vec::from_iter(report.load.iter().map(|node| node.work.len())), [2, 2, 2]);
 
     (0..3).for_each(|_| drop(site.run(false)));
+    // The export above keeps it for a moment after its end, and so would another.
+    super::wait_until("version 2 is dropped", || {
+        site.get(0, "/sparql?version=2&query=ASK%7B%7D").status == 410
+    });
     assert_eq!(super::retried(|| site.get(0, "/versions/2/triples")).status, 410);
     assert_eq!(site.report(report.run).changes, Some(changes));
 }
