@@ -14,9 +14,10 @@ who never opened `crates/`. [PROMISES.md](../faults/PROMISES.md) lists what is c
   loss is an nftables rule and delay a token bucket's queue. Clocks are moved with libfaketime.
 
 ## On one machine
-The suite at 1f61ef4, seed 1, on 32 cores that other builds were using: 22 scenarios in 3 min 26 s, 202 faults, 27,748 operations,
+The suite at 1f61ef4, seed 1, on 32 cores that other builds were using: 23 scenarios in 3 min 26 s, 202 faults, 27,748 operations,
 4,349 answers compared with `tessera reference`, no promise broken. A soak round at dd871fd with random seeds: 23 scenarios,
-260 faults, 55,581 operations, none broken.
+260 faults, 55,581 operations, none broken. Seed 90210 at 1f61ef4: 259 faults, 45,174 operations, none broken. After the last fix
+below, at 3d2f17a, seed 1: all 24 scenarios pass, with 205 faults and 31,054 operations.
 
 | time to | median | most | of | aim |
 |---|---|---|---|---|
@@ -25,7 +26,7 @@ The suite at 1f61ef4, seed 1, on 32 cores that other builds were using: 22 scena
 | regain full copies and voters, with `--gone-after 8s` | 8.7 s | 8.7 s | 1 | |
 | find spoiled files, with `--scrub-every 3s` | 2.5 s | 4.0 s | 6 | |
 
-With the machine's load average near 100, noticing took up to 7.6 s. The closures are small, so these times say how fast the
+In other runs on the busy machine, noticing took up to 7.9 s. The closures are small, so these times say how fast the
 cluster decides, not how long copying takes. Loss and delay hurt more than a crash: the longest waits for a 40-round run that
 otherwise takes under a second were 47 s with loss of up to 5% on all links, and 40 s with one node throttled to 2 Mbit/s.
 
