@@ -78,5 +78,7 @@ The first two changes were checked by a reviewer who had not written them.
 - `seat-taken` cannot be reached by restarting all nodes at once, so one node is now restarted as well. `worker-after-round` fires in
   every attempt, so with all nodes armed no run can end, and it was moved to one node. The reviewer found that weaker, added
   `broken-reasoners`, and on the way found two bugs ([cluster-review.md](cluster-review.md)).
+- `attempt-resuming` was reached only if a restart happened to fall within a run, and with seed 4711 none did. The reviewer made the
+  restarted node crash in round 10 as well. That adds a fault and keeps the demand, so it is as strict.
 - `early-acknowledgement` first showed only as a stuck run. A look at the disks now names the promise.
 - A query and a form of export were both called "canonical", so the first comparisons were made against the wrong thing, and failed.
