@@ -76,11 +76,6 @@ impl Worker<'_> {
     fn find_hubs(&mut self, entries: &[Entry], announcements: &mut Outbox) {
         let threshold = entries.len() / (HUB_SHARE_OF_PARTITION * self.job.owners.len());
         let threshold = threshold.max(self.job.tuning.hub_entries_min);
-        if *crate::rival::RIVAL == crate::rival::Rival::NoHubs
-            || *crate::rival::RIVAL == crate::rival::Rival::AllWithSubject
-        {
-            return;
-        }
         let stride = threshold.div_ceil(HUB_SAMPLES);
         let mut sample: Vec<Id> = entries.iter().step_by(stride).map(|entry| entry.value()).collect();
         sample.sort_unstable();
@@ -98,10 +93,7 @@ impl Worker<'_> {
             let mirrored = self.mirror.watches(predicate);
             for entry in entries {
                 // An amendment must follow the entry that it amends, even if the object is a hub by now.
-                if !entry.flags().has(Flags::AMENDS)
-                    && (*crate::rival::RIVAL == crate::rival::Rival::AllWithSubject
-                        || self.hubs.contains(&entry.value()))
-                {
+                if !entry.flags().has(Flags::AMENDS) && self.hubs.contains(&entry.value()) {
                     *entry = entry.with(Flags::KEPT);
                 }
                 let home = if entry.flags().has(Flags::KEPT) { partition } else { entry.value().partition() };

@@ -51,14 +51,9 @@ pub fn run<S: Stream + 'static>(job: &Job, host: &dyn Host, peers: Peers<S>) -> 
     let mut hooks = Hooks::default();
     hooks.refill.limit = Some(1);
     let local = ProcessBuilder::new_typed_vector(job.workers, hooks.refill.clone(), None);
-    let (builders, connections) = initialize_networking_from_sockets(
-        local,
-        peers.sockets.into_iter().map(|socket| socket.map(|socket| Paced(socket, false))).collect(),
-        peers.process,
-        job.workers,
-        hooks,
-    )
-    .map_err(|error| Error::Stopped(error.to_string()))?;
+    let (builders, connections) =
+        initialize_networking_from_sockets(local, peers.sockets, peers.process, job.workers, hooks)
+            .map_err(|error| Error::Stopped(error.to_string()))?;
 
     let (abandoned, feeds) = (AtomicBool::new(false), Feeds::default());
     let work = |builder| {
@@ -105,42 +100,4 @@ fn cause(payload: Box<dyn Any + Send>) -> Option<Error> {
             Error::Stopped(message.unwrap_or("a panic").to_owned())
         }
     })
-}
-
-/// A stream, and whether it has been written to since it was last flushed.
-struct Paced<S>(S, bool);
-
-impl<S: Stream> std::io::Read for Paced<S> {
-    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
-        self.0.read(buffer)
-    }
-}
-
-impl<S: Stream> std::io::Write for Paced<S> {
-    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
-        self.1 = true;
-        self.0.write(bytes)
-    }
-
-    fn flush(&mut self) -> std::io::Result<()> {
-        self.0.flush()?;
-        if mem::take(&mut self.1) && *crate::rival::RIVAL == crate::rival::Rival::Paced {
-            thread::sleep(std::time::Duration::from_millis(2));
-        }
-        Ok(())
-    }
-}
-
-impl<S: Stream> Stream for Paced<S> {
-    fn try_clone(&self) -> std::io::Result<Self> {
-        Ok(Self(self.0.try_clone()?, false))
-    }
-
-    fn set_nonblocking(&self, nonblocking: bool) -> std::io::Result<()> {
-        self.0.set_nonblocking(nonblocking)
-    }
-
-    fn shutdown(&self, how: std::net::Shutdown) -> std::io::Result<()> {
-        self.0.shutdown(how)
-    }
 }

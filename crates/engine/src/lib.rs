@@ -16,7 +16,6 @@ mod load;
 mod mesh;
 mod mirror;
 mod plan;
-mod rival;
 mod solo;
 mod sort;
 mod worker;

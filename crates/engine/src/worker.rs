@@ -166,18 +166,10 @@ impl<'a> Worker<'a> {
         let owned = &self.partitions[partition];
         let (older, delta) = owned.split_at(self.header.generation);
         let bytes: Vec<u64> = older[owned.inherited..].iter().map(|segment| segment.bytes()).collect();
-        let fan_in = match *crate::rival::RIVAL {
-            crate::rival::Rival::NeverMerge => return,
-            crate::rival::Rival::EagerMerge => 2,
-            _ => self.job.tuning.merge_fan_in,
-        };
+        let fan_in = self.job.tuning.merge_fan_in;
         let small = SPILLED_BYTES_MIN.max(4 * delta.iter().map(|segment| segment.bytes()).sum::<u64>());
         let large = bytes.iter().rposition(|&bytes| bytes > small).map_or(0, |last| last + 1);
-        let spared = if bytes.len() > 4 * fan_in || *crate::rival::RIVAL == crate::rival::Rival::EagerMerge {
-            0
-        } else {
-            large
-        };
+        let spared = if bytes.len() > 4 * fan_in { 0 } else { large };
         let Some(range) = segments_to_merge(&bytes[spared..], fan_in) else { return };
 
         let range = owned.inherited + spared + range.start..older.len();

@@ -113,10 +113,7 @@ impl Worker<'_> {
                 (term.kind() == Kind::Iri, rank::IRI),
                 (self.program.constants.ids.contains(term), rank::CONSTANT),
                 (predicates.contains(term), rank::PREDICATE),
-                (
-                    *crate::rival::RIVAL == crate::rival::Rival::AllWithSubject || self.hubs.contains(term),
-                    rank::HUB,
-                ),
+                (self.hubs.contains(term), rank::HUB),
             ];
             traits.iter().filter(|(has, _)| *has).map(|(_, bit)| bit).sum::<u64>()
                 | mentions.min(rank::HUB - 1)

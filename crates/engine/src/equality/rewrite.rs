@@ -17,13 +17,8 @@ impl Worker<'_> {
         let mut replaced = vec![Vec::new(); self.job.owners.len()];
         replacements.keys().for_each(|term| replaced[term.partition()].push(*term));
         replaced.iter_mut().for_each(|terms| terms.sort_unstable());
-        let replaced_hubs: Vec<Id> = replacements
-            .keys()
-            .copied()
-            .filter(|term| {
-                *crate::rival::RIVAL == crate::rival::Rival::AllWithSubject || self.hubs.contains(term)
-            })
-            .collect();
+        let replaced_hubs: Vec<Id> =
+            replacements.keys().copied().filter(|term| self.hubs.contains(term)).collect();
 
         let [mut retired, mut moved] =
             [Channel::Retired, Channel::Moved].map(|channel| Outbox::new(channel, &self.mesh));

@@ -38,12 +38,7 @@ impl<'a> Site<'a> {
     fn route(&self, probe: &Probe, [predicate, key, _]: Wanted) -> Route {
         let Some(key) = key else { return Route::Away(None) };
         match probe.order {
-            Order::ByObject
-                if *crate::rival::RIVAL == crate::rival::Rival::AllWithSubject
-                    || self.hubs.contains(&key) =>
-            {
-                Route::Away(None)
-            }
+            Order::ByObject if self.hubs.contains(&key) => Route::Away(None),
             _ if key.partition() == self.owned.stored.index => Route::Here,
             Order::BySubject if !key.is_resource() => Route::Here,
             Order::BySubject if predicate.is_some_and(|predicate| self.mirror.holds(predicate, key)) => {

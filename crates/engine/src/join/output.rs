@@ -14,13 +14,12 @@ const UNFILTERED_MAX: usize = 512;
 /// Remembers some of the triples that this worker has sent. It forgets, but it never errs: it holds whole
 /// triples, and what was sent once in a job is known from then on.
 #[derive(Debug)]
-pub(crate) struct SentFilter(Vec<Entry>, u32);
+pub(crate) struct SentFilter(Box<[Entry; 1 << FILTER_BITS]>);
 
 impl Default for SentFilter {
     fn default() -> Self {
         let never_sent = Entry::new(Id::MAX, Id::MAX, Id::MAX);
-        let bits = if *crate::rival::RIVAL == crate::rival::Rival::LargeFilter { 22 } else { FILTER_BITS };
-        Self(vec![never_sent; 1 << bits], bits)
+        Self(vec![never_sent; 1 << FILTER_BITS].try_into().expect("the length just given"))
     }
 }
 
@@ -31,7 +30,7 @@ impl SentFilter {
         let folded = (triple.bits() as u64)
             .wrapping_add(((triple.bits() >> 64) as u64).wrapping_mul(0xd6e8_feb8_6659_fd93));
         let hash = (folded ^ folded >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        std::mem::replace(&mut self.0[(hash >> (64 - self.1)) as usize], triple) != triple
+        std::mem::replace(&mut self.0[(hash >> (64 - FILTER_BITS)) as usize], triple) != triple
     }
 }
 
@@ -100,9 +99,7 @@ impl<'a, 'm> Output<'a, 'm> {
         for position in 0..self.unfiltered.len() {
             let candidate = self.unfiltered[position];
             self.unfiltered[admitted] = candidate;
-            admitted += usize::from(
-                *crate::rival::RIVAL == crate::rival::Rival::NoFilter || self.sent.admit(candidate.bare()),
-            );
+            admitted += usize::from(self.sent.admit(candidate.bare()));
         }
         self.shipped += admitted as u64;
         self.unfiltered

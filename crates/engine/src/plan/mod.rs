@@ -193,8 +193,6 @@ impl Chains {
     /// triple at `y` reaches too. One flag tells such triples apart, so there must be no second chain that
     /// could be meant. Chains are only ever added or renamed, so a flag never changes its meaning.
     fn is_linear(&self, carried: Id, along: Id) -> bool {
-        *crate::rival::RIVAL != crate::rival::Rival::Doubling
-            && self.0[&carried].len() == 1
-            && self.0.get(&along).is_some_and(|others| others.contains(&along))
+        self.0[&carried].len() == 1 && self.0.get(&along).is_some_and(|others| others.contains(&along))
     }
 }
