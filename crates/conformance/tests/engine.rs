@@ -77,7 +77,10 @@ fn check_resumed(seeds: Range<u64>) {
         let closure = setting.finish(&rules, &checkpoint, &feeds)?;
         check(case, &setting, &closure)?;
 
-        let doubted = Checkpoint { header: closure.header.clone().doubted(&rules), ..closure };
+        // With every rule unsettled, the first round applies all of them to all triples.
+        let unsettled = (0..rules.rules.len()).collect();
+        let header = tessera_engine::Header { fixpoint: false, unsettled, ..closure.header.clone() };
+        let doubted = Checkpoint { header, ..closure };
         match setting.run(&rules, &doubted, &[])?[1..].iter().map(|round| round.figures.new).sum() {
             0 => Ok(()),
             new => Err(format!("{setting:?}: applying the rules once more gave {new} new triples")),

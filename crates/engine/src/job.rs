@@ -64,13 +64,6 @@ impl Header {
     pub fn empty(partitions: usize) -> Self {
         Self { layout: Layout::new(partitions), generation: 0, fixpoint: true, unsettled: Vec::new() }
     }
-
-    /// A start from which the first round applies every rule to every triple. On a complete closure that
-    /// round finds nothing new.
-    #[must_use]
-    pub fn doubted(self, rules: &RuleSet) -> Self {
-        Self { fixpoint: false, unsettled: (0..rules.rules.len()).collect(), ..self }
-    }
 }
 
 /// Limits that change the speed and the memory needed, but never the closure.
