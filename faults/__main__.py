@@ -56,12 +56,14 @@ def load(options):
     """be the clients of a new cluster whose faults come from elsewhere, until SIGINT or SIGTERM; then demand recovery"""
     record, token = history.History(options.out), os.environ["TESSERA_TOKEN"]
     progress = Progress(record, token)
-    workload = Workload(options.binary, record, token, options.nodes, options.seed, options.pace)
+    workload = Workload(options.binary, record, token, options.nodes, options.seed, options.pace, options.triples)
     endings = {signal.SIGINT, signal.SIGTERM}
     signal.pthread_sigmask(signal.SIG_BLOCK, endings)
     with suppress(Unmet):
         progress.save(options.nodes, "schema", data.SCHEMA)
         workload.start()
+        if options.secret_file:
+            workload.inquire(options.secret_file)
         signal.sigwait(endings)
         workload.stop()
         progress.conclude(options.nodes)
@@ -97,6 +99,8 @@ def main():
     loading = command(load)
     loading.add_argument("nodes", nargs="+", metavar="HOST:PORT")
     loading.add_argument("--pace", type=float, default=4, help="stretches the pauses between uploads")
+    loading.add_argument("--triples", type=int, default=4000, help="the size of the generated graph")
+    loading.add_argument("--secret-file", help="the cluster's secret; adds clients that try roles and ask for proofs")
     command(recheck).add_argument("folder", type=Path)
     options = parser.parse_args()
     sys.exit(0 if options.action(options) else 1)

@@ -22,7 +22,11 @@ STATUSES = {
     "export": {200, 404, 410},
     "query": {200, 404, 410},
     "status": {200},
+    "explain": {200, 404, 422},
+    "verify": {200},
+    "access": {200, 401, 403, 404, 410},
 }
+ROLES = ["read", "write", "admin"]
 
 
 @dataclass
@@ -39,11 +43,11 @@ def shown(event):
     kind, body = event["kind"], event.get("body", {})
     if kind in ("version", "status") or kind == "run" and body["state"] == "published":
         return body["version"]
-    return {"query": event.get("version"), "export": event.get("pinned")}.get(kind)
+    return {"query": event.get("version"), "explain": event.get("version"), "export": event.get("pinned")}.get(kind)
 
 
 def asks_for_latest(event):
-    return event["kind"] in ("version", "query") and event["pinned"] is None and shown(event) is not None
+    return event["kind"] in ("version", "query", "explain") and event["pinned"] is None and shown(event) is not None
 
 
 class Record:
@@ -215,7 +219,7 @@ def records_are_kept(record):
 
 
 def versions_only_rise(record):
-    for event in record.of("version") + record.of("export") + record.of("query"):
+    for event in record.of("version") + record.of("export") + record.of("query") + record.of("explain", 200):
         floor, before = record.floor(event["start"])
         status, pinned = event["status"], event["pinned"]
         if status == 200 and (shown(event) is None or pinned not in (None, shown(event))):
@@ -254,6 +258,61 @@ def contents_are_exact(record, expected):
                 )
 
 
+def proofs_are_true(record, expected):
+    """A proof is of the fact asked for, which holds, and rests on the batches it names. A fact denied does not hold."""
+
+    def contents(batches):
+        return [min(choices) for batch in sorted(batches) if (choices := record.possible_contents(batch))]
+
+    # What must be found, or must not, in the closure of a version or in one batch.
+    claims = defaultdict(list)
+    for event in record.of("explain", 200):
+        version, proof = event.get("version"), event["body"]
+        if version not in range(record.known):
+            continue
+        if proof["triple"] != event["triple"]:
+            yield "a proof is of another fact", [event]
+        claims[version].append((("expanded", event["triple"]), event))
+        for triple, batch in proof["leaves"]:
+            if batch in record.held[version]:
+                claims[batch].append((("asserted", triple), event))
+            else:
+                yield f"a proof rests on {batch!r}, which version {version} does not hold", [event]
+    # A 404 names no version, so any that may have been the latest can explain it.
+    denials = []
+    for event in record.of("explain", 404):
+        last = min(record.ceiling(event["end"])[0], record.known - 1)
+        denials.append((event, range(record.floor(event["start"])[0], last + 1)))
+    questions = defaultdict(set, {where: {question for question, _ in found} for where, found in claims.items()})
+    for event, versions in denials:
+        for version in versions:
+            questions[version].add(("expanded", event["triple"]))
+    tasks = [
+        (contents([where]), [], asked)
+        if isinstance(where, str)
+        else (contents(record.held[where]), record.versions[where]["rules"], asked)
+        for where, asked in questions.items()
+    ]
+    holds = dict(zip(questions, expected(tasks)))
+    for where, found in claims.items():
+        for question, event in found:
+            if not holds[where][question]:
+                yield f"a proof has {question[1]}, which is not in {where}", [event]
+    for event, versions in denials:
+        if versions and all(holds[version]["expanded", event["triple"]] for version in versions):
+            yield "a fact that holds was denied", [event]
+
+
+def roles_are_kept(record):
+    for event in record.of("access"):
+        role, status = event["role"], event["status"]
+        refusal = 401 if role not in ROLES else 403 if ROLES.index(role) < ROLES.index(event["needs"]) else None
+        if refusal and status not in (None, refusal):
+            yield f"a request that is due {refusal} got {status}", [event]
+        elif not refusal and status in (401, 403):
+            yield "a request within its role was refused", [event]
+
+
 def demands_are_met(record):
     unmet = [event for event in record.of("demand") if not event["met"]]
     return [Violation(event.get("promise", "progress"), f"not so: {event['what']}", [event]) for event in unmet]
@@ -276,6 +335,8 @@ def check(events, expected):
         ("idempotent", uploads_are_idempotent(record)),
         ("withdrawn", withdrawals_take_effect(record)),
         ("on record", records_are_kept(record)),
+        ("explained", proofs_are_true(record, expected)),
+        ("guarded", roles_are_kept(record)),
         ("delayed, never wrong", answers_are_documented(record)),
     ]
     return [

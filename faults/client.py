@@ -11,6 +11,17 @@ from urllib.parse import urlencode
 from .queries import QUERIES, from_results
 
 
+def leaves(proof):
+    """Each (triple, batch) that a proof rests on. A step with neither premises nor a batch gets "" for one."""
+    found, steps = set(), [proof]
+    while steps:
+        step = steps.pop()
+        steps += step.get("premises", [])
+        if not step.get("premises") and not step.get("repeated"):
+            found.add((step["triple"], step.get("batch", "")))
+    return found
+
+
 class Client:
     def __init__(self, history, token, timeout):
         self.history, self.token, self.timeout = history, token, timeout
@@ -71,6 +82,20 @@ class Client:
             lines=lambda text: from_results(json.loads(text)),
         )
 
+    def explain(self, node, triple):
+        """`triple` is three terms. The event holds the proof's conclusion and its leaves."""
+        path = "/explain?" + urlencode(dict(zip("spo", triple)))
+        return self._request("explain", node, "GET", path, dict(pinned=None, triple=" ".join(triple) + " ."))
+
+    def verify(self, node, version):
+        return self._request("verify", node, "POST", f"/versions/{version}/verify?sample=20", dict(pinned=version))
+
+    def access(self, node, role, token, needs, method, path, body):
+        """A request with another token than the client's own, or with none."""
+        headers = {"Authorization": token and f"Bearer {token}", "Content-Type": "application/n-triples"}
+        fields = dict(role=role, needs=needs, request=f"{method} {path}")
+        return self._request("access", node, method, path, fields, body=body, headers=headers)
+
     def status(self, node):
         return self._request("status", node, "GET", "/status", {})
 
@@ -80,8 +105,9 @@ class Client:
     def _request(self, kind, node, method, path, fields, body=None, headers=None, lines=None, meanwhile=None):
         start = self.history.now()
         connection = http.client.HTTPConnection(node, timeout=self.timeout)
+        headers = {"Authorization": f"Bearer {self.token}", **(headers or {})}
         try:
-            connection.request(method, path, body, {"Authorization": f"Bearer {self.token}", **(headers or {})})
+            connection.request(method, path, body, {name: value for name, value in headers.items() if value})
             if fields.get("flaw") == "half":
                 connection.sock.shutdown(socket.SHUT_WR)
             response = connection.getresponse()
@@ -108,6 +134,8 @@ class Client:
                 answer["body"] = json.loads(text)
                 for long_and_unpromised in ("rounds", "phases"):
                     answer["body"].pop(long_and_unpromised, None)
+                if "triple" in answer["body"]:
+                    answer["body"] = {"triple": answer["body"]["triple"], "leaves": sorted(leaves(answer["body"]))}
         except ValueError:
             answer["body"] = {"text": text[-300:].decode(errors="replace")}
         return answer

@@ -21,8 +21,8 @@ from .network import PORT, Network, host, shell
 SETTINGS = {"TESSERA_GONE_AFTER": "8s", "TESSERA_SCRUB_EVERY": "3s", "TESSERA_COLLECT_AFTER": "3s"}
 
 
-def make_token(binary, secret):
-    command = [binary, "token", "--secret-file", secret, "--role", "admin", "--expires-in", "3650d"]
+def make_token(binary, secret, role="admin", expires_in="3650d"):
+    command = [binary, "token", "--secret-file", secret, "--role", role, "--expires-in", expires_in]
     return subprocess.run(command, check=True, capture_output=True, text=True).stdout.strip()
 
 
@@ -181,6 +181,7 @@ class Cluster:
         self.network = Network()
         self.seeds = ",".join(f"{host(number)}:{PORT}" for number in range(size))
         self.nodes, self.addresses, self._made = [], [], 0
+        self.replaced = False
         for _ in range(size):
             self.add()
 
@@ -198,12 +199,22 @@ class Cluster:
         self.nodes.remove(node)
         self.addresses.remove(node.address)
 
-    def command(self, node, *arguments):
+    def replace(self, size):
+        """Destroys every node, and starts blank ones at other addresses."""
+        self.replaced = True
+        for node in list(self.nodes):
+            self.discard(node)
+        self.seeds = ",".join(f"{host(self._made + i)}:{PORT}" for i in range(size))
+        for _ in range(size):
+            self.add()
+
+    def command(self, node, *arguments, failpoints=None):
         """Runs a client command against one node, and tells whether it succeeded."""
         environment = os.environ | {
             "TESSERA_URL": f"http://{node}",
             "TESSERA_TOKEN": self.token,
             "TESSERA_PATIENCE": "60",
+            **({"TESSERA_FAILPOINTS": failpoints} if failpoints else {}),
         }
         with open(self.history.folder / "commands.log", "a") as log, suppress(subprocess.TimeoutExpired):
             print(f"--- {self.history.now():.1f} s:", *arguments, file=log, flush=True)

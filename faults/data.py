@@ -90,6 +90,12 @@ def linked(seed, number, variant=""):
     return ntriples(dict.fromkeys(triples))
 
 
+def perhaps_derived(rng, batches):
+    """A fact at the end of a chain through the first so many linked batches. It holds if enough of them are in."""
+    step = f":g{rng.randint(0, batches // GROUP)}-{rng.randrange(LANES)}-{rng.randrange(GROUP * STEPS)}"
+    return [term(step), term("rdf:type"), term(":Step")]
+
+
 def generated(binary, seed, night, triples=4000):
     hard = {2: ["--hard", "ontology"], 4: ["--hard", "merge"]}.get(night % 5, [])
     command = [binary, "generate", "--triples", str(triples), "--seed", str(seed), "--night", str(night), *hard]

@@ -47,6 +47,11 @@ class History:
         (self.folder / "sent" / f"{name}.nt").write_bytes(text)
         return name
 
+    def sent(self, content, lines):
+        """The text of an upload, and how many times over it was sent."""
+        text = (self.folder / "sent" / f"{content}.nt").read_bytes()
+        return text, lines // text.count(b"\n") if text else 1
+
     def keep_received(self, text):
         """Keeps each distinct answer once, as evidence, and returns its digest."""
         name = digest(text)

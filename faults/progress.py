@@ -136,8 +136,7 @@ class Progress:
         for batch, content, lines in sorted(
             {(p["batch"], p["content"], p["lines"]) for p in puts if p["batch"] not in answered}
         ):
-            text = (self.history.folder / "sent" / f"{content}.nt").read_bytes()
-            repeat = lines // text.count(b"\n") if text else 1
+            text, repeat = self.history.sent(content, lines)
             self.answer(
                 "a batch is taken",
                 nodes,

@@ -4,12 +4,15 @@ import subprocess
 from functools import cache
 from pathlib import Path
 
-from .history import digest
+from .history import BLANK, digest
 from .queries import QUERIES
 
 
 def expected(binary, folder, contents, rules, questions):
-    """Maps each question (a form of export, or a query's name) to the digest of its answer."""
+    """Maps each question (a form of export, or a query's name) to the digest of its answer.
+
+    A question may also be a pair, of a graph and a line: whether that is in it.
+    """
     files = [Path(folder) / "sent" / f"{content}.nt" for content in contents]
 
     @cache
@@ -25,8 +28,15 @@ def expected(binary, folder, contents, rules, questions):
     def triples(graph):
         return [line[:-2].split(" ", 2) for line in text(graph).decode().split("\n") if line]
 
-    def answer(question):
-        query = QUERIES.get(question)
-        return query.answer(triples(query.graph)) if query else text(question)
+    @cache
+    def lines(graph):
+        return set(BLANK.sub(b"_:b", text(graph)).splitlines())
 
-    return {question: digest(answer(question)) for question in questions}
+    def answer(question):
+        if isinstance(question, tuple):
+            graph, line = question
+            return BLANK.sub(b"_:b", line.encode()) in lines(graph)
+        query = QUERIES.get(question)
+        return digest(query.answer(triples(query.graph)) if query else text(question))
+
+    return {question: answer(question) for question in questions}

@@ -40,12 +40,14 @@ def play(binary, folder, name, seed):
         trial.begin()
         if scenario.load:
             trial.workload.start()
+        if scenario.inquiries:
+            trial.workload.inquire(trial.cluster.secret)
         for fault in trial.rng.sample(scenario.faults, len(scenario.faults)):
             fault(trial)
-        trial.conclude()
+        scenario.ending(trial)
     trial.workload.stop()
     with suppress(Unmet):
-        trial.progress.read_records(trial.others())
+        trial.read_records()
     trial.cluster.keep_disks()
     found = check.check(record.events, check.by_reference(binary, folder, processes=3))
     (folder / "violations.json").write_text(json.dumps([asdict(violation) for violation in found]))

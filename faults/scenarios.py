@@ -2,7 +2,8 @@
 
 from dataclasses import dataclass
 
-from .kinds import disks, failpoints, moments, operations, partitions, processes
+from .kinds import backups, disks, failpoints, moments, operations, partitions, processes
+from .trial import Trial
 
 
 @dataclass
@@ -10,6 +11,8 @@ class Scenario:
     nodes: int
     faults: list
     load: bool = True
+    inquiries: bool = False
+    ending: object = Trial.conclude
 
     @property
     def false_clocks(self):
@@ -75,6 +78,25 @@ SUITE = {
         * 2,
     ),
     **{f"failpoints-{part + 1}": Scenario(5, at_failpoints(part, 5)) for part in range(5)},
+    "inquiries": Scenario(
+        5,
+        [
+            processes.pause,
+            processes.storm,
+            processes.stop_all,
+            partitions.partition,
+            partitions.no_majority,
+            disks.empty_disk,
+            disks.old_disk,
+            disks.flipped_bits,
+        ],
+        inquiries=True,
+    ),
+    "restore-smaller": Scenario(5, [processes.storm], ending=backups.back_up_and_restore(3)),
+    "restore-larger": Scenario(4, [processes.storm], ending=backups.back_up_and_restore(6)),
+    "failed-run": Scenario(3, [failpoints.until_the_run_fails], load=False),
+    "lost-chunk": Scenario(5, [disks.chunk_lost_and_found] * 2, load=False),
+    "expiry": Scenario(3, [operations.token_expires], load=False),
     "round-30": Scenario(
         5,
         [moments.crash_in_round_30(rebuild, returns) for rebuild in (False, True) for returns in (False, True)],

@@ -13,7 +13,11 @@ def closure(*contents):
 
 
 def expected(tasks):
-    return [dict.fromkeys(questions, closure(*contents)) for contents, _, questions in tasks]
+    """Here a batch's one fact is its content's name."""
+    return [
+        {asked: asked[1] in contents if isinstance(asked, tuple) else closure(*contents) for asked in questions}
+        for contents, _, questions in tasks
+    ]
 
 
 def put(batch, content, status, version=None, flaw=None):
@@ -24,6 +28,9 @@ def put(batch, content, status, version=None, flaw=None):
 def version(number, batches, withdrawn, triples, pinned=None):
     body = dict(version=number, batches=batches, withdrawn=withdrawn, rules=["rdfs"], triples=triples)
     return dict(kind="version", pinned=pinned, status=200, body=body)
+
+
+PROOF = {"triple": "B", "leaves": [["B", "b"]]}
 
 
 def good_history():
@@ -49,6 +56,11 @@ def good_history():
         "busy": dict(kind="version", pinned=None, status=503, retry_after="1"),
         "v1 again": version(1, ["a", "b"], [], 2, pinned=1),
         "v2 again": version(2, [], ["a"], 1),
+        "proof": dict(kind="explain", pinned=None, triple="B", status=200, version=2, body=PROOF),
+        "no proof": dict(kind="explain", pinned=None, triple="A", status=404),
+        "stranger": dict(kind="access", role="none", needs="read", status=401),
+        "reader": dict(kind="access", role="read", needs="write", status=403),
+        "writer": dict(kind="access", role="write", needs="read", status=200),
         "demand": dict(kind="demand", what="it works", met=True),
     }
     for time, event in enumerate(events.values()):
@@ -69,6 +81,15 @@ DOCTORED = [
     ("saved", "not the next", {"repeat b": {"body": {"version": 2}}}),
     ("saved", "published already", {"repeat b": {"body": {"version": 0}}}),
     ("saved", "sent whole", {"repeat b": {"body": {"triples": 4}}}),
+    ("explained", "another fact", {"proof": {"body": {"triple": "A"}}}),
+    ("explained", "does not hold", {"proof": {"body": {"leaves": [["A", "a"]]}}}),
+    ("explained", "not in b", {"proof": {"body": {"leaves": [["A", "b"]]}}}),
+    ("explained", "not in 2", {"proof": {"triple": "A", "body": {"triple": "A"}}}),
+    ("explained", "denied", {"no proof": {"triple": "B"}}),
+    ("guarded", "due 401", {"stranger": {"status": 200}}),
+    ("guarded", "due 403", {"reader": {"status": 200}}),
+    ("guarded", "within its role", {"writer": {"status": 403}}),
+    ("rising", "served after", {"proof": {"version": 1}}),
     ("rising", "served after", {"query": STALE}),
     ("rising", "does not name", {"pinned": {"pinned": 2}}),
     ("rising", "does not name", {"query": {"version": None}}),

@@ -6,7 +6,9 @@ import time
 from contextlib import contextmanager, suppress
 
 from . import data
+from .client import Client
 from .cluster import Cluster
+from .history import History
 from .progress import Progress, Unmet
 from .workload import Workload
 
@@ -52,6 +54,17 @@ class Trial:
             lambda _: min(map(len, self.cluster.copies().values())) > 1,
             pause=0.5,
         )
+
+    def read_records(self):
+        """A restored cluster is not the one whose history this is."""
+        if not self.cluster.replaced:
+            self.progress.read_records(self.others())
+
+    def aside(self, name):
+        """For requests whose answers the checker would not allow, such as a failed run's. Their demands still count."""
+        progress = Progress(self.history, self.cluster.token)
+        progress.client = Client(History(self.history.folder / name), self.cluster.token, progress.client.timeout)
+        return progress
 
     def repaired(self, spoiled):
         """Waits until no spoiled file (a path, with its bytes) is left as it was."""

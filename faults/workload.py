@@ -2,20 +2,42 @@
 
 import itertools
 import random
+import tempfile
 import threading
 
 from . import data
 from .client import Client
+from .cluster import make_token
 from .queries import QUERIES
 
 FORMS = ("expanded", "canonical")
+
+# The role that each request needs. Those beyond "read" are sent only with too weak a token, and would be noticed in the
+# versions if they had an effect all the same.
+GUARDED = [
+    ("read", "GET", "/status", None),
+    ("read", "GET", "/metrics", None),
+    ("read", "GET", "/versions/latest", None),
+    ("read", "GET", "/versions/0/triples", None),
+    ("read", "GET", "/batches/schema", None),
+    ("read", "GET", "/sparql?query=ASK%7B%7D", None),
+    ("read", "GET", "/explain?s=%3Cx:s%3E&p=%3Cx:p%3E&o=%3Cx:o%3E", None),
+    ("write", "PUT", "/batches/forbidden", b"<x:s> <x:p> <x:o> .\n"),
+    ("write", "DELETE", "/batches/schema", None),
+    ("write", "POST", "/runs", None),
+    ("admin", "GET", "/admin/backup", None),
+    ("admin", "PUT", "/admin/rules", b"{}"),
+    ("admin", "DELETE", "/admin/nodes/0", None),
+    ("admin", "POST", "/admin/recover", b"{}"),
+]
 
 
 class Workload:
     """`nodes` is a list of addresses, which may change. `pace` stretches the pauses between uploads, for long tests."""
 
-    def __init__(self, binary, history, token, nodes, seed, pace=1.0):
+    def __init__(self, binary, history, token, nodes, seed, pace=1.0, triples=4000):
         self.binary, self.history, self.nodes, self.seed, self.pace = binary, history, nodes, seed, pace
+        self.triples = triples
         self.client = Client(history, token, timeout=5)
         self.saved = []
         self.latest = 0
@@ -30,6 +52,15 @@ class Workload:
         self._repeat(self.audit, 0.2)
         for node in self.nodes:
             self.watch(node)
+
+    def inquire(self, secret):
+        """Adds a client that asks for proofs, and one that tries other tokens."""
+        tokens = {role: make_token(self.binary, secret, role) for role in ("read", "write")}
+        with tempfile.NamedTemporaryFile("w") as other:
+            print("the secret of some other cluster", file=other, flush=True)
+            tokens |= {"foreign": make_token(self.binary, other.name), "none": None}
+        self._repeat(lambda rng: self.trespass(rng, tokens), 0.1)
+        self._repeat(self.explain, 0.3)
 
     def watch(self, node):
         """Each node has a reader of its own, so that a request is waiting whenever a paused node wakes."""
@@ -86,7 +117,7 @@ class Workload:
 
     def night(self, rng):
         night = sum(batch.startswith("night") for batch in self.saved)
-        if self._save(rng, f"night-{night}", data.generated(self.binary, self.seed, night)):
+        if self._save(rng, f"night-{night}", data.generated(self.binary, self.seed, night, self.triples)):
             self.saved.append(f"night-{night}")
 
     def withdraw(self, rng):
@@ -107,6 +138,16 @@ class Workload:
         if seen["status"] == 200 and (latest := seen["body"]["version"]) > self.latest:
             if self.client.export(node, latest, rng.choice(FORMS))["status"] == 200:
                 self.latest = latest
+
+    def trespass(self, rng, tokens):
+        role, (needs, *request) = rng.choice(sorted(tokens)), rng.choice(GUARDED)
+        if role == needs == "write":
+            # The one write that changes nothing for the other clients.
+            request = "PUT", "/batches/schema", data.SCHEMA
+        self.client.access(rng.choice(self.nodes), role, tokens[role], needs, *request)
+
+    def explain(self, rng):
+        self.client.explain(rng.choice(self.nodes), data.perhaps_derived(rng, len(self.saved)))
 
     def read(self, rng, node):
         recent = max(0, self.latest + rng.choice([-4, -2, -1, 0, 0, 1]))

@@ -165,3 +165,26 @@ def vanished_disk(t):
         victim.wipe()
     t.progress.demand("a node without its disk stops", [process], lambda process: process.poll() is not None)
     t.carry_on()
+
+
+def chunk_lost_and_found(t):
+    """No version may be published without a saved batch. An old copy of its chunk, put on any node, ends the wait."""
+    t.ranked()
+    before = set(t.cluster.copies())
+    version = t.progress.save(t.others())["body"]["version"]
+    new = {name: paths for name, paths in t.cluster.copies().items() if name not in before and len(paths) >= 3}
+    kept = {name: paths[0].read_bytes() for name, paths in new.items()}
+    t.strike("all copies of a chunk lost")
+    for paths in new.values():
+        for path in paths:
+            path.unlink()
+    t.progress.start_run(t.others(), rebuild=False)
+    t.progress.status("the loss is noticed", t.others(), lambda status: status["under_replicated"])
+    t.linger(10)
+    t.progress.export(t.others())
+    finder = t.rng.choice(t.nodes)
+    for name, content in kept.items():
+        (finder.disk / name).write_bytes(content)
+        (finder.disk / name).replace(finder.data / "files" / name)
+    t.progress.publish(t.others(), version)
+    t.progress.export(t.others())

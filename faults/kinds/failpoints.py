@@ -109,3 +109,23 @@ def in_every_attempt_everywhere(action):
         t.progress.publish(t.others(), version)
 
     return fault
+
+
+def until_the_run_fails(t):
+    """A run that gives up publishes nothing, and another follows although nobody asks again."""
+    t.ranked()
+    nodes, aside = t.others(), t.aside("failed-run")
+    restart_all(t, f"{IN_EVERY_ATTEMPT}=crash@1")
+    t.strike("crash of every attempt on all nodes", *t.nodes)
+    version = t.progress.save(nodes)["body"]["version"]
+    began = t.history.now()
+    run = t.progress.start_run(nodes, rebuild=False)
+    report = aside.finish(nodes, run)
+    t.require("progress", "a hopeless run fails", report["state"] == "failed", report=report)
+    patient = len(report["attempts"]) >= 10 and t.history.now() - began >= 60
+    t.require("progress", "it does so only after ten attempts and a minute", patient, report=report)
+    t.require("exact", "a failed run publishes nothing", t.progress.latest(nodes) < version)
+    # What is due must not be forgotten with the coordinator that knew of it.
+    restart_all(t, None)
+    t.progress.status("a new run publishes unasked", nodes, lambda status: status["version"] >= version)
+    t.progress.export(nodes)

@@ -2,6 +2,7 @@
 
 import time
 
+from ..cluster import make_token
 from .processes import storm
 
 
@@ -65,6 +66,20 @@ def rolling_restart(t):
         t.progress.demand("a node stops on SIGTERM", [process], lambda process: process.poll() is not None)
         node.start()
         t.progress.demand("the node is ready", [node.address], t.client.ready)
+
+
+def token_expires(t):
+    """It is accepted at first and then nowhere."""
+    token, aside = make_token(t.cluster.binary, t.cluster.secret, "read", "20s"), t.aside("expiry")
+
+    def ask(node):
+        return aside.client.access(node, "read", token, "read", "GET", "/status", None)
+
+    for node in t.others():
+        aside.answer("a new token is accepted", [node], ask)
+    rolling_restart(t)
+    for node in t.others():
+        aside.answer("an expired token is refused", [node], ask, (401,))
 
 
 def change_rules(t):
