@@ -8,7 +8,10 @@ work=$(mktemp -d)
 trap 'rm -r "$work"' EXIT
 souffle --jobs=auto -o "$work/lubm" "$(dirname "$0")/lubm.dl"
 
-split_text() { LC_ALL=C sed -e 's/ /\t/' -e 's/ /\t/' -e 's/..$//' "$input" > "$work/triples.tsv"; }
+split_text() {
+    LC_ALL=C awk '{ at = length($1 $2) + 3; print $1 "\t" $2 "\t" substr($0, at, length($0) - at - 1) }' \
+        "$input" > "$work/triples.tsv"
+}
 TIMEFORMAT='    %R s'
 echo "splitting the text for Soufflé"
 time split_text

@@ -17,7 +17,7 @@ triples that is 2.3 s of an 8.5 s night and 9.6 s of an 82 s rebuild (d40335b).
 ## Details that mattered
 - **The map is triples**, `member ALIAS_OF representative`. It needs no storage, checkpointing or copying of its own. When a
   representative loses its place, rewriting the object position moves its members for free.
-- **Components** are found by hooking and pointer jumping, and finished by one worker once fewer than 100,000 links remain. Coin-flip
+- **Components** are found by hooking and pointer jumping, and finished by one worker once fewer than 500,000 links remain (100,000 at first). Coin-flip
   contraction needs no jumping, but the last of a million pairs takes twenty flips to merge. A shuffled chain of 50,000 closes within
   four rounds and 150 exchanges even with the one-worker finish turned off (`engine/tests/costs.rs`).
 - **The member with most triples stays**, after `sameAs` itself, IRIs over blank nodes, rule constants, predicates and hubs. The

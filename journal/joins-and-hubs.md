@@ -30,4 +30,4 @@ term" costs a step for each predicate. Equality asks that in bulk, and leaps ove
 
 ## Left open
 A hub *subject* is not split: all its triples lie in one partition. One subject with a tenth of the input left the busiest of four
-workers at 1.11 times the mean, but among 200 workers that one would take several times as long as the others.
+workers at 1.11 times the mean, and the busiest of 128 at 3.4 times.

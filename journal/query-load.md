@@ -39,4 +39,5 @@ One export through one node gave about a million lines a second.
 
 On 50 machines with 3 billion triples, a first run had a p50 of 13 ms but a p99 of 300 to 400 ms, nearly all from its first
 two seconds; afterwards p99 was about 50 ms. Connections were being made and segments opened. So nodes now open a version's
-segments when it is published, and the load connects before its clock starts. The effect has not been measured.
+segments when it is published, and the load connects before its clock starts. The effect has not been measured
+there. Later local figures are in [BENCHMARKS.md](../BENCHMARKS.md).

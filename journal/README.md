@@ -1,0 +1,13 @@
+# The journal
+
+One entry for each key decision: the problem, what was tried, the numbers, and the wrong guesses. Entries are written when the
+decision is made and say what was true then. [BENCHMARKS.md](../BENCHMARKS.md) has the present figures.
+
+| | entries |
+|---|---|
+| **speed** | [the baseline and after](speed.md) · [five trade-offs, built both ways](trade-offs.md) |
+| **the engine** | [joins and hubs](joins-and-hubs.md) · [the planner](planner.md) · [equality](equality.md) · [ending a round](termination.md) · [ids and segments](segments.md) · [parsing](parsing.md) |
+| **what it is held against** | [the reference reasoner](reference.md) · [the generator](generator.md) · [proofs](proofs.md) |
+| **the cluster** | [the catalog](catalog.md) · [rejoining](rejoining.md) · [taking batches in](ingestion.md) · [copies and collection](copies-and-collection.md) · [attempts](attempts.md) · [sealing](sealing.md) · [merging](merging.md) · [backup](backup.md) |
+| **reading** | [evaluating SPARQL](sparql-evaluation.md) · [queries under load](query-load.md) · [what a run changed](what-changed.md) |
+| **trying to break it** | [faults](fault-testing.md) · [a review of the cluster](cluster-review.md) · [hostile rules and queries](hostile-input.md) · [fuzzing](fuzzing.md) |
