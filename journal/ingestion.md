@@ -8,7 +8,7 @@ four workers on loopback, sharing one disk. Nothing here was measured on separat
 
 ## Where text is parsed
 The plan was to send pieces of text to other nodes whenever the receiving node's cores were all busy and theirs idle. That was
-written, with a fallback for a helper that fails, and deleted before it ever ran, when the parser's first figures came in: one core
+written, with a fallback for a node that fails, and deleted before it ever ran, when the parser's first figures came in: one core
 parses a 32 MiB piece of LUBM in 25 ms, and the link needs 200 ms to send it. I had assumed oxttl's 1 million triples a second.
 
 So the receiving node parses, and what is spread over the cluster is the chunks, and with them all loading and reasoning.
