@@ -37,7 +37,7 @@ export function nodesPage(status) {
 const records = new Map();
 
 async function record(version) {
-  const skipped = (error) => (error.status === 404 ? null : Promise.reject(error));
+  const skipped = (error) => (error.status === 410 ? null : Promise.reject(error));
   if (!records.has(version)) records.set(version, await get(`versions/${version}`).catch(skipped));
   return records.get(version);
 }
