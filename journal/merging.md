@@ -29,3 +29,9 @@ The first was my wrong guess: a night's tiny segments then weigh an eighth of th
 
 **Not done.** A merge holds its result in memory. After a rebuild the whole closure is merged and copied once more, and a night that
 starts at once reads the unmerged stacks.
+
+## A test that counted the wrong files
+`segments_do_not_pile_up` bounded all the files on the disk at 168 after ten nights in a row, and failed on 2 cores. Only the latest
+version is merged, so what the two older ones hold depends on timing: eight trials settled at 97 to 174 files, and at 14 to 22 once
+two runs without news had displaced them. The test now does that, with the same bound of seven for each partition. Someone else
+checked the change, and saw the test fail with merging switched off.
