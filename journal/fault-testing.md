@@ -50,6 +50,27 @@ published, a median of 3.4 s apart and at most 35 s. 10,828 answers, covering ev
 all ten nodes served, and a rebuild from the batches was exact. The load was light: the closure grew to 183,457 triples. Progress
 was demanded only at the end, and the times above were not measured there.
 
+## Again, on the final code
+A second tester, who had not read `crates/` either, listed the promises afresh and added six scenarios in ed81c59: roles and proofs
+under faults, expiry of tokens, backup with a restore into a smaller and a larger cluster, a run that fails, and a lost chunk.
+All runs below are of 4c3a091, with new seeds, on one busy machine of 32 cores.
+
+| run | seed | scenarios passed | faults | operations | answers compared |
+|---|---|---|---|---|---|
+| the suite | 39173 | 30 of 30 | 265 | 33,141 | 4,949 |
+| the suite and `everything` | 52177 | 31 of 31 | 318 | 42,480 | 6,706 |
+| heavier: `everything` in three parts, each on 10 nodes, with roles, proofs and a generated graph of 80,000 triples for 4,000 | 60413 | **2 of 3** | 53 | 19,821 | 3,264 |
+
+No answer was wrong and no batch lost in any of them. The failure is one of progress, and is bug 3 below. The heavier scenarios were
+throw-away ones, and are not in the suite.
+
+In the first two runs a failure was noticed in a median of 3.1 s and at most 7.4 s (of 34), a run resumed within 2.2 s (of 8), and
+copies and voters were back within 10.7 s (of 3). The longest wait for a job was 71 s, under loss. With seed 39173 one node ended by
+itself after logging "stopping", and was started again. Its scenario passed, so its logs were not kept, and the cause is not known.
+
+**The run on separate machines was not repeated**, as no machines could be had in two tries. So loss of unsynced writes was last tested
+at dd871fd, and the later fixes have never met a real power loss.
+
 ## Planted bugs
 `python3 -m faults planted` at 1f61ef4 caught all six.
 
@@ -71,6 +92,11 @@ No wrong answer or lost batch was ever seen without a planted bug.
 2. **A node whose data directory vanishes does not always stop** (`vanished-disk`, seeds 4 to 6, at 1f61ef4). It made `files/` anew,
    and served on as a voter with no `catalog/` on its disk. The reasoning process had made the folders. The node now looks
    for the very file that it has locked, and the scenario is in the suite.
+3. **Not fixed: a node with a slow link is waited for, and withdrawals can then keep a run from ending** (the heavier run, at 4c3a091).
+   With the coordinator's link held to 2 Mbit/s and a closure of 218,132 triples, nothing was published within the 120 s, where a run
+   had taken 1 to 2 s. All five attempts kept that node, at about half a second a round. Four were ended by a withdrawal, of which one
+   came about every 30 s, and three of those went back to round 0. Uploads and queries went on. The version came after 145 s, once the
+   clients had stopped, and its count was the reference's. The test was not run again.
 
 ## Mistakes in the tests
 The first two changes were checked by a reviewer who had not written them.
