@@ -30,6 +30,8 @@ pub struct Job {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Budget {
     pub wave_bytes: usize,
+    /// How far a worker may be ahead of the slowest.
+    pub waves_ahead: u64,
     pub inbox_bytes: usize,
     pub segment_bytes: u64,
 }
@@ -42,7 +44,9 @@ impl Job {
         let share = self.tuning.memory_bytes.unwrap_or(u64::MAX) / self.workers as u64;
         let wave_bytes = self.tuning.wave_bytes.min((share / 32).max(1 << 20) as usize);
         let for_data = share.saturating_sub(WORKING_BYTES).max(share / 4);
-        Budget { wave_bytes, inbox_bytes: (for_data / 3) as usize, segment_bytes: for_data / 3 }
+        let (inbox_bytes, segment_bytes) = ((for_data / 3) as usize, for_data / 3);
+        let waves_ahead = (inbox_bytes / 4 / wave_bytes).clamp(3, 16) as u64;
+        Budget { wave_bytes, waves_ahead, inbox_bytes, segment_bytes }
     }
 }
 

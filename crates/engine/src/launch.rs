@@ -6,20 +6,17 @@ use std::{
     net::TcpStream,
     panic::{self, AssertUnwindSafe},
     sync::atomic::{AtomicBool, Ordering},
-    thread,
+    thread::{self, Scope, ScopedJoinHandle},
 };
 
 use timely::communication::{
     Hooks,
-    allocator::{
-        Allocator, ProcessBuilder,
-        zero_copy::{allocator::TcpBuilder, initialize::initialize_networking_from_sockets},
-    },
+    allocator::{Allocator, ProcessBuilder, zero_copy::initialize::initialize_networking_from_sockets},
 };
 
 use crate::{
     Error, Host, Job, Stream,
-    mesh::{Abandoned, Mesh},
+    mesh::{Abandoned, Mesh, carry},
     worker::{Feeds, Worker},
 };
 
@@ -50,30 +47,31 @@ pub fn run<S: Stream + 'static>(job: &Job, host: &dyn Host, peers: Peers<S>) -> 
 
     let mut hooks = Hooks::default();
     hooks.refill.limit = Some(1);
-    let local = ProcessBuilder::new_typed_vector(job.workers, hooks.refill.clone(), None);
-    let (builders, connections) =
-        initialize_networking_from_sockets(local, peers.sockets, peers.process, job.workers, hooks)
+    let allocators = |threads| ProcessBuilder::new_typed_vector(threads, hooks.refill.clone(), None);
+    let (mut local, alone, place) =
+        (allocators(job.workers + 1), allocators(1), [peers.process, peers.sockets.len()]);
+    let (mut global, connections) =
+        initialize_networking_from_sockets(alone, peers.sockets, peers.process, 1, hooks)
             .map_err(|error| Error::Stopped(error.to_string()))?;
 
-    let (abandoned, feeds) = (AtomicBool::new(false), Feeds::default());
-    let work = |builder| {
-        let outcome = panic::catch_unwind(AssertUnwindSafe(|| {
-            let allocator = Allocator::Tcp(TcpBuilder::build(builder));
-            // Without a clock, timely never parks a waiting worker but lets it spin.
-            let clock = Some(std::time::Instant::now());
-            let timely = timely::worker::Worker::new(timely::WorkerConfig::default(), allocator, clock);
-            Worker::start(Mesh::new(timely, job, &abandoned), job, host)?.run(&feeds)
-        }));
-        abandoned.fetch_or(!matches!(outcome, Ok(Ok(()))), Ordering::Relaxed);
-        outcome.map_or_else(cause, Result::err)
-    };
+    let (abandoned, feeds) = (&AtomicBool::new(false), &Feeds::default());
     let failure = thread::scope(|scope| {
-        let spawn =
-            |builder| thread::Builder::new().name("worker".into()).spawn_scoped(scope, || work(builder));
-        let workers: Vec<_> = builders.into_iter().map(|builder| spawn(builder).expect("a thread")).collect();
-        workers
+        let (courier, global) = (local.remove(job.workers), global.remove(0));
+        let mut threads = vec![spawn(scope, "courier", abandoned, || {
+            let [local, global] = [Allocator::Process(courier.build()), Allocator::Tcp(global.build())];
+            carry(timely_worker(local), timely_worker(global), job, abandoned);
+            Ok(())
+        })];
+        threads.extend(local.into_iter().map(|builder| {
+            spawn(scope, "worker", abandoned, move || {
+                let mesh =
+                    Mesh::new(timely_worker(Allocator::Process(builder.build())), place, job, abandoned);
+                Worker::start(mesh, job, host)?.run(feeds)
+            })
+        }));
+        threads
             .into_iter()
-            .filter_map(|worker| worker.join().expect("panics are caught"))
+            .filter_map(|thread| thread.join().expect("panics are caught"))
             .reduce(|first, _| first)
     });
     match failure {
@@ -85,6 +83,26 @@ pub fn run<S: Stream + 'static>(job: &Job, host: &dyn Host, peers: Peers<S>) -> 
         None => panic::catch_unwind(AssertUnwindSafe(|| drop(connections)))
             .map_err(|_| Error::Stopped("a connection broke".into())),
     }
+}
+
+fn timely_worker(allocator: Allocator) -> timely::worker::Worker {
+    // Without a clock, timely never parks a waiting worker but lets it spin.
+    timely::worker::Worker::new(timely::WorkerConfig::default(), allocator, Some(std::time::Instant::now()))
+}
+
+/// Starts a thread that sets `abandoned` if it fails, and ends with the reason.
+fn spawn<'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    name: &str,
+    abandoned: &'scope AtomicBool,
+    work: impl FnOnce() -> Result<(), Error> + Send + 'scope,
+) -> ScopedJoinHandle<'scope, Option<Error>> {
+    let guarded = move || {
+        let outcome = panic::catch_unwind(AssertUnwindSafe(work));
+        abandoned.fetch_or(!matches!(outcome, Ok(Ok(()))), Ordering::Relaxed);
+        outcome.map_or_else(cause, Result::err)
+    };
+    thread::Builder::new().name(name.into()).spawn_scoped(scope, guarded).expect("a thread")
 }
 
 /// Why a worker unwound, unless it only followed another.

@@ -5,10 +5,11 @@
 //! in flight, so silence proves nothing and no clock is involved. The [`Tally`] then confirms it independently.
 //!
 //! Timely has no back-pressure, so parcels leave in *waves*, each with its own timestamp, and a worker waits
-//! when it is [`WAVES_AHEAD_MAX`] ahead of the slowest.
+//! when it is more waves ahead of the slowest than its budget allows.
 
-mod dataflow;
+mod courier;
 mod inbox;
+mod lane;
 mod outbox;
 mod parcel;
 mod tally;
@@ -21,20 +22,20 @@ use std::{
 
 use tessera_faults::planted;
 
-use self::{
-    dataflow::{Dataflow, Envelope},
-    inbox::Storeroom,
-    tally::Tally,
-};
 pub(crate) use self::{
+    courier::carry,
     inbox::{Delivery, Inbox},
     outbox::Outbox,
     parcel::{Address, Body, Channel, Parcel},
     tally::Votes,
 };
+use self::{
+    inbox::Storeroom,
+    lane::{END, Envelope, Lane},
+    tally::Tally,
+};
 use crate::Job;
 
-const WAVES_AHEAD_MAX: u64 = 3;
 /// A timestamp is the exchange, followed by this many bits for the wave.
 const WAVE_BITS: u32 = 28;
 /// How often a waiting worker looks whether another of its process has failed.
@@ -42,6 +43,12 @@ const ABANDON_CHECK: Duration = Duration::from_millis(50);
 
 /// What a worker unwinds with when another of its process has failed.
 pub(crate) struct Abandoned;
+
+fn unwind_if(abandoned: &AtomicBool) {
+    if abandoned.load(Ordering::Relaxed) {
+        panic::resume_unwind(Box::new(Abandoned));
+    }
+}
 
 /// What the mesh has cost since this was last taken.
 #[derive(Debug, Default)]
@@ -55,9 +62,10 @@ pub(crate) struct Traffic {
 pub(crate) struct Mesh<'a> {
     job: &'a Job,
     abandoned: &'a AtomicBool,
-    dataflow: Dataflow,
-    /// The latest timestamp seen in this exchange, which a worker that sends little catches up with.
-    latest: u64,
+    index: usize,
+    timely: timely::worker::Worker,
+    outward: Lane,
+    inward: Lane,
     exchange: u64,
     /// The next wave, by recipient.
     wave: Vec<Vec<Parcel>>,
@@ -69,13 +77,21 @@ pub(crate) struct Mesh<'a> {
 }
 
 impl<'a> Mesh<'a> {
-    pub fn new(timely: timely::worker::Worker, job: &'a Job, abandoned: &'a AtomicBool) -> Self {
-        let workers = timely.peers();
+    /// For a worker of `process`, one of `processes`, whose `timely` joins it to the others there and their courier.
+    pub fn new(
+        mut timely: timely::worker::Worker,
+        [process, processes]: [usize; 2],
+        job: &'a Job,
+        abandoned: &'a AtomicBool,
+    ) -> Self {
+        let (workers, (outward, inward)) = (processes * job.workers, courier::local_lanes(&mut timely));
         Self {
             job,
             abandoned,
-            dataflow: Dataflow::new(timely),
-            latest: 0,
+            index: process * job.workers + timely.index(),
+            timely,
+            outward,
+            inward,
             exchange: 0,
             wave: vec![Vec::new(); workers],
             wave_bytes: 0,
@@ -87,7 +103,7 @@ impl<'a> Mesh<'a> {
 
     /// This worker's number among all.
     pub fn index(&self) -> usize {
-        self.dataflow.worker.index()
+        self.index
     }
 
     /// Sends `body` to whoever is at `address`. May wait for slower workers.
@@ -104,27 +120,25 @@ impl<'a> Mesh<'a> {
 
     /// Sends a parcel to a worker, whoever owns its address.
     pub fn post(&mut self, to: usize, mut parcel: Parcel) {
-        self.wave_bytes += parcel.body.bytes();
-        if to / self.job.workers != self.index() / self.job.workers {
+        if to / self.job.workers != self.index / self.job.workers {
             parcel.body.pack();
             self.traffic.bytes_shipped += parcel.body.bytes() as u64;
         }
+        self.wave_bytes += parcel.body.bytes();
         self.wave[to].push(parcel);
-        if self.wave_bytes >= self.job.budget().wave_bytes {
-            self.ship(None);
-            let next = self.latest.max(self.dataflow.input.time() + 1);
-            assert_eq!((next + 1) >> WAVE_BITS, self.exchange, "too many waves in one exchange");
-            self.dataflow.input.advance_to(next);
-            self.wait_for(next.saturating_sub(WAVES_AHEAD_MAX));
+        let budget = self.job.budget();
+        if self.wave_bytes >= budget.wave_bytes {
+            let next = self.outward.time() + 1;
+            assert_eq!(next >> WAVE_BITS, self.exchange, "too many waves in one exchange");
+            self.ship(None, next);
+            self.wait_for(next.saturating_sub(budget.waves_ahead));
         }
     }
 
     /// Ends this exchange. Returns all that was sent here in it, and the sum of all workers' votes.
     pub fn meet(&mut self, votes: Votes) -> (Inbox, Votes) {
         let next = (self.exchange + 1) << WAVE_BITS;
-        self.dataflow.input.advance_to(next - 1);
-        self.ship(Some(votes));
-        self.dataflow.input.advance_to(next);
+        self.ship(Some(votes), next);
         self.wait_for(next);
 
         self.exchange += 1;
@@ -135,22 +149,23 @@ impl<'a> Mesh<'a> {
     }
 
     /// Leaves the dataflow, once every worker does.
-    pub fn finish(self) {
-        let Self { dataflow: Dataflow { mut worker, input, .. }, abandoned, .. } = self;
-        input.close();
-        while worker.has_dataflows() && !abandoned.load(Ordering::Relaxed) {
-            worker.step_or_park(Some(ABANDON_CHECK));
+    pub fn finish(mut self) {
+        self.ship(None, END);
+        while self.timely.step_or_park(Some(ABANDON_CHECK)) {
+            unwind_if(self.abandoned);
         }
     }
 
-    fn ship(&mut self, votes: Option<Votes>) {
-        let (from, time) = (self.index(), *self.dataflow.input.time());
+    /// Sends the wave, and moves on to the time `next`.
+    fn ship(&mut self, votes: Option<Votes>, next: u64) {
+        let mut envelopes = Vec::new();
         for (to, parcels) in self.wave.iter_mut().map(mem::take).enumerate() {
             let closing = self.open[0].1.count_sent(to, &parcels, votes);
             if closing.is_some() || !parcels.is_empty() {
-                self.dataflow.input.send(Envelope { from, to, time, parcels, closing });
+                envelopes.push(Envelope { from: self.index, to, exchange: self.exchange, parcels, closing });
             }
         }
+        self.outward.send(envelopes, |_| 0, next);
         self.wave_bytes = 0;
     }
 
@@ -159,25 +174,20 @@ impl<'a> Mesh<'a> {
         let mut patience = Duration::ZERO;
         loop {
             let started = Instant::now();
-            let arrived = self.dataflow.step(patience);
+            self.timely.step_or_park(Some(patience));
             self.traffic.waited += started.elapsed();
+            let (arrived, frontier) = self.inward.receive();
             arrived.into_iter().for_each(|envelope| self.receive(envelope));
-            if self.abandoned.load(Ordering::Relaxed) {
-                panic::resume_unwind(Box::new(Abandoned));
-            }
-            if self.dataflow.has_passed(time) {
+            unwind_if(self.abandoned);
+            if frontier >= time {
                 return;
             }
             patience = ABANDON_CHECK;
         }
     }
 
-    fn receive(&mut self, Envelope { from, time, mut parcels, closing, .. }: Envelope) {
-        let ahead =
-            (time >> WAVE_BITS).checked_sub(self.exchange).expect("nothing arrives behind the frontier");
-        if ahead == 0 && closing.is_none() {
-            self.latest = self.latest.max(time);
-        }
+    fn receive(&mut self, Envelope { from, exchange, mut parcels, closing, .. }: Envelope) {
+        let ahead = exchange.checked_sub(self.exchange).expect("nothing arrives behind the frontier");
         let (inbox, tally) = &mut self.open[ahead as usize];
         tally.count_received(from, &parcels, closing);
         if planted("message-in-flight") && self.exchange > 12 && tally.is_complete() {

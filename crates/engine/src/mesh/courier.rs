@@ -1,0 +1,51 @@
+//! Carries the envelopes of all a process's workers, so that two processes trade one message and not one for
+//! each pair of their workers.
+//!
+//! An envelope takes three lanes: out to its courier, across to the recipient's courier, and in to the recipient.
+//! A courier's time on each lane follows the frontier of the lane before, and only after it has passed on all
+//! that came by that. So when a worker's frontier has passed a time, nothing older is on any lane for it.
+
+use std::{mem, sync::atomic::AtomicBool, time::Duration};
+
+use timely::worker::Worker;
+
+use super::{
+    ABANDON_CHECK,
+    lane::{END, Envelope, Lane},
+    unwind_if,
+};
+use crate::Job;
+
+/// The lanes out and in. Within a process the courier is the timely worker after those that reason.
+pub(super) fn local_lanes(timely: &mut Worker) -> (Lane, Lane) {
+    let courier = timely.peers() - 1;
+    let [workers, courier] = [0..courier, courier..courier + 1];
+    (Lane::new(timely, workers.clone(), courier.clone()), Lane::new(timely, courier, workers))
+}
+
+/// Works among this process's workers as `local`, and among the couriers as `global`, until all have finished.
+pub(crate) fn carry(mut local: Worker, mut global: Worker, job: &Job, abandoned: &AtomicBool) {
+    let (mut outward, mut inward) = local_lanes(&mut local);
+    let couriers = 0..global.peers();
+    let mut across = Lane::new(&mut global, couriers.clone(), couriers);
+    let mut held = Vec::new();
+    while local.has_dataflows() || global.has_dataflows() {
+        // Both wake the same thread, so it is enough to park in one of them.
+        let is_busy = global.activations().borrow().empty_for() == Some(Duration::ZERO);
+        local.step_or_park(Some(if is_busy { Duration::ZERO } else { ABANDON_CHECK }));
+        let (envelopes, frontier) = outward.receive();
+        // A full wave leaves at once. The end of an exchange waits for the other workers'.
+        let is_urgent = envelopes.iter().any(|envelope: &Envelope| envelope.closing.is_none());
+        held.extend(envelopes);
+        if is_urgent || frontier > across.time() {
+            across.send(mem::take(&mut held), |envelope| envelope.to / job.workers, frontier);
+        }
+
+        global.step();
+        let (envelopes, frontier) = across.receive();
+        if inward.time() < END && (frontier > inward.time() || !envelopes.is_empty()) {
+            inward.send(envelopes, |envelope| envelope.to % job.workers, frontier);
+        }
+        unwind_if(abandoned);
+    }
+}
