@@ -48,12 +48,14 @@ class Network:
         self.drop(side, other)
         self.drop(other, side)
 
-    def throttle(self, n, rate):
-        """Packets queue for up to half a second behind this rate."""
-        shell(f"tc -n n{n} qdisc replace dev eth0 root tbf rate {rate} burst 32k latency 500ms")
+    def throttle(self, n, rate, incoming=False):
+        """Packets from the node, or to it, queue for up to half a second behind this rate."""
+        end = f"qdisc replace dev to{n}" if incoming else f"-n n{n} qdisc replace dev eth0"
+        shell(f"tc {end} root tbf rate {rate} burst 32k latency 500ms")
         self._impaired.add(n)
 
     def heal(self):
         for n in self._impaired:
             shell(f"ip netns exec n{n} nft flush ruleset; tc -n n{n} qdisc replace dev eth0 root noqueue")
+            shell(f"tc qdisc replace dev to{n} root noqueue")
         self._impaired.clear()

@@ -29,7 +29,8 @@ class Outcome:
 def play(binary, folder, name, seed):
     """The part inside the namespaces. It leaves a history and its violations in the folder."""
     scenario, record = SCENARIOS[name], history.History(folder)
-    trial = Trial(binary, record, seed, scenario.nodes, scenario.false_clocks, pace=max(1, len(scenario.faults) / 8))
+    pace = max(1, len(scenario.faults) / 8)
+    trial = Trial(binary, record, seed, scenario.nodes, scenario.false_clocks, pace, scenario.triples)
 
     def client_broke(failure):
         error = "".join(traceback.format_exception(failure.exc_value))

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from .kinds import backups, disks, failpoints, moments, operations, partitions, processes
+from .kinds import backups, disks, failpoints, hindrances, moments, operations, partitions, processes
 from .trial import Trial
 
 
@@ -13,6 +13,7 @@ class Scenario:
     load: bool = True
     inquiries: bool = False
     ending: object = Trial.conclude
+    triples: int = 4000
 
     @property
     def false_clocks(self):
@@ -60,6 +61,12 @@ SUITE = {
     "readers": Scenario(5, [moments.slow_reader, moments.kills_under_a_reader], load=False),
     "large": Scenario(5, [moments.kills_in_large_nights], load=False),
     "slowness": Scenario(5, SLOWNESS),
+    "slow-links": Scenario(
+        5, [hindrances.slow_link(incoming, coordinator) for incoming in (False, True) for coordinator in (False, True)]
+    ),
+    "saturated-links": Scenario(5, [hindrances.saturated_links], load=False),
+    "dataflow-cut": Scenario(5, [hindrances.dataflow_cut], load=False),
+    "withdrawals": Scenario(3, [hindrances.hail_of_withdrawals], load=False),
     "disks": Scenario(5, DISKS * 2),
     "vanished-disk": Scenario(5, [disks.vanished_disk] * 3),
     "corruption": Scenario(5, CORRUPTION * 2),
@@ -125,6 +132,10 @@ SCENARIOS = SUITE | {
         + CONFUSION
         + [processes.clock_jump],
     ),
+}
+SCENARIOS |= {
+    f"heavy-{part}": Scenario(10, SCENARIOS["everything"].faults[part::3], inquiries=True, triples=80_000)
+    for part in range(3)
 }
 
 # Each planted bug, the scenario that should expose it, and the promises of which one must then be found broken.

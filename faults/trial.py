@@ -22,14 +22,14 @@ def numbers(nodes):
 
 
 class Trial:
-    def __init__(self, binary, history, seed, size, false_clocks, pace):
+    def __init__(self, binary, history, seed, size, false_clocks, pace, triples):
         self.history = history
         self.rng = random.Random(f"{seed}/faults")
         self.cluster = Cluster(binary, history, size, false_clocks)
         self.nodes, self.network = self.cluster.nodes, self.cluster.network
         self.progress = Progress(history, self.cluster.token)
         self.client = self.progress.client
-        self.workload = Workload(binary, history, self.cluster.token, self.cluster.addresses, seed, pace)
+        self.workload = Workload(binary, history, self.cluster.token, self.cluster.addresses, seed, pace, triples)
 
     def begin(self):
         everyone = self.others()

@@ -1,7 +1,8 @@
 //! What the next version is to be the closure of: the saved batches, less the withdrawn, under the rules.
 //!
 //! Invariant: every change here takes effect in the very next version. While an attempt holds the seal
-//! it can take in nothing more, so changes are refused until it has published or ended.
+//! it can take in nothing more, so changes are refused until it has published or ended. Its guard does the
+//! same to those changes that would undo its work.
 
 use std::sync::Arc;
 
@@ -121,17 +122,14 @@ impl Catalog {
         let version = self.next_version();
         let batch = Batch { withdrawn: Some(version), ..Batch::clone(batch) };
         self.batches.insert(id.to_owned(), Arc::new(batch));
-        if self.attempt().is_some_and(|attempt| attempt.feeds.iter().flatten().any(|fed| fed == id)) {
-            self.end_attempt("a batch was withdrawn");
-        }
-        self.discard_outdated_checkpoint("a batch was withdrawn");
+        self.set_back_if_outdated("a batch was withdrawn")?;
         Ok(version)
     }
 
     pub(crate) fn set_rules(&mut self, rules: &Rules) -> Result<u64, Refusal> {
         self.check_unsealed()?;
         self.rules = rules.clone();
-        self.discard_outdated_checkpoint("the rules were changed");
+        self.set_back_if_outdated("the rules were changed")?;
         Ok(self.next_version())
     }
 

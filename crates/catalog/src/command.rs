@@ -30,7 +30,7 @@ pub enum Command {
     Remove { node: NodeId },
     /// An operator changes the numbers of copies.
     SetCopies { copies: Copies },
-    /// Changes the rules from the next version on, which is the [`Outcome::Version`]. Waits for a seal.
+    /// Changes the rules from the next version on, which is the [`Outcome::Version`]. Waits for a seal or guard.
     SetRules { rules: Rules },
     /// Makes an empty cluster go on from a backup, above version `last_seen`. Its batches are then awaited.
     Restore { backup: String, last_seen: u64, history: History },
@@ -42,7 +42,7 @@ pub enum Command {
 
     /// Records a batch and closes its upload. Yields [`Outcome::Saved`]. Waits for a seal.
     SaveBatch { job: JobId, batch: String, content_hash: [u8; 32], chunks: Vec<NewChunk> },
-    /// Leaves a batch out from the [`Outcome::Version`] on. Waits for a seal.
+    /// Leaves a batch out from the [`Outcome::Version`] on. Waits for a seal or guard.
     Withdraw { batch: String },
 
     /// The owner of a [`Purpose::Fetch`] has fsynced these of its files. Closes the job.
@@ -66,7 +66,9 @@ pub enum Command {
     NextFeed { attempt: JobId, feed: u32 },
     /// Records the state after a round.
     Checkpoint { attempt: JobId, checkpoint: Checkpoint },
-    /// Ends an attempt, lifting its seal. If it has ended already, only adds to its report.
+    /// Lets withdrawals and changes of rules set the run back again.
+    LiftGuard { attempt: JobId },
+    /// Ends an attempt, lifting its seal and guard. If it has ended already, only adds to its report.
     EndAttempt { attempt: JobId, last_round: u32, reason: String },
     /// Makes the last checkpoint the next [`Outcome::Version`]. `triples` counts the canonical form;
     /// `details` is JSON for the run's report.

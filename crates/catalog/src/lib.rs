@@ -1,12 +1,13 @@
 //! The catalog: what the cluster has agreed on, as a state machine that refuses whatever would break a
 //! promise. It does no I/O and reads no clock; times in commands are only copied into reports.
 //!
-//! [`Catalog::apply`] is the only way to change it, [`Command`] lists all that can happen, and
-//! [`plan`] holds the decisions that are functions of the state alone. A clone shares its structure
-//! with the original, so every reader can have a snapshot of its own.
+//! [`Catalog::apply`] is the only way to change it, [`Command`] lists all that can happen,
+//! [`plan`] holds the decisions that are functions of the state alone, and [`coordinator`] those about runs.
+//! A clone shares its structure with the original, so every reader can have a snapshot of its own.
 
 mod batches;
 mod command;
+pub mod coordinator;
 mod files;
 mod ids;
 mod jobs;

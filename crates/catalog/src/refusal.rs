@@ -30,6 +30,8 @@ pub enum Refusal {
     Superseded,
     #[error("a version is being published")]
     Sealed,
+    #[error("the run has been set back already, and is to publish first")]
+    Guarded,
     #[error("batch {0} was saved before with other content")]
     Conflict(String),
     #[error("there is no batch {0}")]

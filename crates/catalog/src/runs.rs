@@ -27,6 +27,8 @@ pub struct Run {
     pub closure: Option<Arc<Closure>>,
     /// The last round that `closure` includes; `None` before the run's first checkpoint.
     pub round: Option<u32>,
+    /// How often a withdrawal or a change of rules has made it throw work away.
+    pub setbacks: u32,
     /// The open attempt.
     pub attempt: Option<Arc<Attempt>>,
 }
@@ -42,6 +44,8 @@ pub struct Attempt {
     pub feeds: Vec<Vec<String>>,
     /// Whether it has been given its last feed.
     pub sealed: bool,
+    /// Whether changes that would set the run back have to wait, because one has done so already.
+    pub guarded: bool,
     /// How many checkpoints it has recorded.
     pub checkpoints: u32,
     /// How many feeds the last of them includes.
@@ -88,6 +92,11 @@ impl Catalog {
         self.run.as_ref()?.attempt.as_deref()
     }
 
+    /// The first round of the run in progress that has no checkpoint.
+    pub fn next_round(&self) -> u32 {
+        self.run.as_ref().and_then(|run| run.round).map_or(0, |round| round + 1)
+    }
+
     pub(crate) fn elected(&mut self, term: u64) {
         if term > self.term {
             self.term = term;
@@ -110,7 +119,7 @@ impl Catalog {
             started_ms: at_ms,
             ..Report::default()
         });
-        self.run = Some(Run { id, closure, round: None, attempt: None });
+        self.run = Some(Run { id, closure, round: None, setbacks: 0, attempt: None });
         id
     }
 
@@ -141,12 +150,14 @@ impl Catalog {
         let layout = self.checkpointed().layout;
         self.place(layout, placement)?;
 
-        let from_round = self.run_mut().round.map_or(0, |round| round + 1);
+        let from_round = self.next_round();
         let report =
             AttemptReport { id, started_ms: at_ms, from_round, last_round: from_round, ended_by: None };
         self.report_mut().add_attempt(report);
         let feeds = vec![self.unfed_batches()];
-        let attempt = Attempt { id, participants, feeds, sealed: false, checkpoints: 0, feeds_taken: 0 };
+        let guarded = self.run_mut().setbacks > 0;
+        let attempt =
+            Attempt { id, participants, feeds, sealed: false, guarded, checkpoints: 0, feeds_taken: 0 };
         self.run_mut().attempt = Some(Arc::new(attempt));
         Ok(id)
     }
@@ -178,7 +189,10 @@ impl Catalog {
         closure.fixpoint = checkpoint.fixpoint;
         let mut replaced = Vec::new();
         for change in &checkpoint.changes {
-            require(change.holders.iter().all(|node| attempt.participants.contains(node)), "participants")?;
+            require(
+                change.holders.iter().all(|node| attempt.participants.binary_search(node).is_ok()),
+                "participants",
+            )?;
             replaced.extend(self.change_partition(id, &mut closure, change)?);
         }
         self.run_mut().closure = Some(Arc::new(closure));
@@ -245,12 +259,30 @@ impl Catalog {
         }
     }
 
-    /// Derived triples cannot be taken back, so a closure with too much in it is of no use.
-    pub(crate) fn discard_outdated_checkpoint(&mut self, reason: &str) {
-        if self.run.as_ref().and_then(|run| run.closure.as_ref()).is_some_and(|it| self.is_outdated(it)) {
-            self.end_attempt(reason);
+    /// Derived triples cannot be taken back, so a closure with too much in it is of no use, and nor is an attempt
+    /// that has been fed too much. If every such change could undo the run, a stream of them would keep it from ending.
+    pub(crate) fn set_back_if_outdated(&mut self, reason: &str) -> Result<(), Refusal> {
+        let Some(run) = &self.run else { return Ok(()) };
+        let is_outdated = run.closure.as_ref().is_some_and(|closure| self.is_outdated(closure));
+        let mut fed = run.attempt.iter().flat_map(|attempt| attempt.feeds.iter().flatten());
+        if !is_outdated && fed.all(|id| self.batches[id].withdrawn.is_none()) {
+            return Ok(());
+        }
+        if self.attempt().is_some_and(|attempt| attempt.guarded) {
+            return Err(Refusal::Guarded);
+        }
+        self.run_mut().setbacks += 1;
+        self.end_attempt(reason);
+        if is_outdated {
             self.discard_checkpoint();
         }
+        Ok(())
+    }
+
+    pub(crate) fn lift_guard(&mut self, id: JobId) -> Result<(), Refusal> {
+        self.open_attempt(id)?;
+        self.attempt_mut().guarded = false;
+        Ok(())
     }
 
     fn discard_checkpoint(&mut self) {

@@ -124,6 +124,29 @@ fn a_batch_that_waited_for_the_seal_belongs_to_the_version_after() {
 }
 
 #[test]
+fn after_one_setback_only_changes_that_undo_no_work_pass_the_guard() {
+    let withdraw = |batch: &str| Withdraw { batch: batch.into() };
+    let rules = Arc::new(vec![RuleFile { name: "new".into(), text: String::new() }]);
+    let saved = Ok(Outcome::Saved { created: true, triples: 7, version: 1 });
+    let mut catalog = running();
+    for (command, outcome) in [
+        (save(1, "b", &[0, 1, 2]), saved.clone()),
+        (withdraw("a"), Ok(Outcome::Version(1))),
+        (start_attempt(0), Ok(Outcome::Job(JobId(4)))),
+        (withdraw("b"), Err(Refusal::Guarded)),
+        (SetRules { rules }, Err(Refusal::Guarded)),
+        (withdraw("a"), Ok(Outcome::Version(1))),
+        (save(2, "c", &[0, 1, 2]), saved),
+        (withdraw("c"), Ok(Outcome::Version(1))),
+        (LiftGuard { attempt: JobId(4) }, Ok(Outcome::Done)),
+        (withdraw("b"), Ok(Outcome::Version(1))),
+        (LiftGuard { attempt: JobId(4) }, Err(Refusal::Superseded)),
+    ] {
+        assert_eq!(catalog.apply(&command), outcome, "{command:?}");
+    }
+}
+
+#[test]
 fn a_restore_takes_only_the_batches_of_its_backup_and_runs_only_with_all() {
     let batch =
         |job, version| Batch { content_hash: [job; 32], chunks: Vec::new(), version, withdrawn: None };

@@ -2,16 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tessera_catalog::{Catalog, Command, Holder, JobId, NodeId, Outcome, Profile, Refusal};
+use tessera_catalog::{Attempt, Catalog, Command, Holder, JobId, NodeId, Outcome, Profile, Refusal};
 use tessera_faults::planted;
 use tessera_peer::Network;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::calls::Request;
 use crate::identity::Identity;
@@ -21,12 +20,13 @@ use crate::read::SharedRead;
 use crate::recovery::Probe;
 use crate::replica::{Position, Proposal, Replica};
 use crate::seat::{self, Fence, Found, Keeper, Seat, TakeSeat, Vacate};
+use crate::slow::{Echo, Fitness};
 use crate::{Config, Error, blocking, random};
 
 /// Long enough to outlast an election.
 const PATIENCE: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
-/// Whoever has waited this long for a seal, without a checkpoint, gives up. To end the attempt instead would
+/// Whoever has waited this long for a seal or guard, without a checkpoint, gives up. To end the attempt instead would
 /// let a stream of batches keep a run with long rounds from ever ending.
 const SEAL_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -53,9 +53,11 @@ pub(crate) struct Shared {
     pub leader: watch::Sender<Option<Leader>>,
     started_at: Instant,
     pub pushed_at: Mutex<Option<Instant>>,
+    /// When reads stop waiting, unless a leader with a quorum is heard from before.
+    pub lost_at: Mutex<Instant>,
     pub unreachable_leader: Mutex<Option<Leader>>,
-    pub is_stalling: AtomicBool,
-    pub stalling: Mutex<BTreeSet<NodeId>>,
+    pub fitness: Mutex<Fitness>,
+    pub slow: Mutex<BTreeSet<NodeId>>,
     pub replica: watch::Sender<Replica>,
     /// The catalog of `replica`, and never older than it.
     pub catalog: watch::Sender<Arc<Catalog>>,
@@ -106,9 +108,10 @@ impl Consensus {
             leader: Default::default(),
             started_at: Instant::now(),
             pushed_at: Default::default(),
+            lost_at: (Instant::now() + PATIENCE).into(),
             unreachable_leader: Default::default(),
-            is_stalling: Default::default(),
-            stalling: Default::default(),
+            fitness: Default::default(),
+            slow: Default::default(),
             pulses: Default::default(),
             replica: Default::default(),
             catalog: Default::default(),
@@ -124,6 +127,7 @@ impl Consensus {
         tasks.spawn(node.clone().seek_leader());
         tasks.spawn(node.clone().ping_leader());
         tasks.spawn(node.clone().watch_for_stalls());
+        tasks.spawn(node.clone().measure_link());
         tasks.spawn(node.clone().take_part());
         tasks.spawn(node.clone().keep_house());
         tasks.spawn(node.clone().close_dropped_jobs());
@@ -135,6 +139,7 @@ impl Consensus {
     fn serve_peers(&self) {
         self.serve::<Probe>();
         self.serve::<Ping>();
+        self.serve::<Echo>();
         self.serve::<Push>();
         self.serve::<Propose>();
         self.serve::<ReadIndex>();
@@ -155,12 +160,17 @@ impl Consensus {
     }
 
     /// Has a command applied, at most once, and returns when this node's copy shows it. A command that
-    /// finds the log of batches sealed waits until it is not.
+    /// an attempt's seal or guard holds back waits until that is lifted.
     pub async fn propose(&self, command: Command) -> Result<Outcome, Error> {
         loop {
             self.check_in_touch()?;
             match self.propose_after(self.position(), command.clone()).await {
-                Err(Error::Refused(Refusal::Sealed)) => self.outwait_seal().await?,
+                Err(Error::Refused(it @ Refusal::Sealed)) => {
+                    self.outwait(it, |attempt| attempt.sealed).await?
+                }
+                Err(Error::Refused(it @ Refusal::Guarded)) => {
+                    self.outwait(it, |attempt| attempt.guarded).await?
+                }
                 result => return result,
             }
         }
@@ -169,8 +179,11 @@ impl Consensus {
     /// The catalog, with everything that was committed before this call.
     pub async fn read(&self) -> Result<Arc<Catalog>, Error> {
         if !(planted("stale-read") && self.local().is_created()) {
-            self.check_in_touch()?;
-            self.synchronise().await?;
+            tokio::select! {
+                biased;
+                () = self.until_lost() => return Err(self.waiting()),
+                synchronised = self.synchronise() => synchronised?,
+            }
         }
         Ok(self.local())
     }
@@ -191,9 +204,13 @@ impl Consensus {
         self.0.leadership.subscribe()
     }
 
-    /// The nodes that answer but keep being stopped, as the leader last said. None, unless they are a minority.
-    pub fn stalling_nodes(&self) -> BTreeSet<NodeId> {
-        self.0.stalling.lock().clone()
+    /// The nodes that answer, but keep being stopped or have a very slow link, as the leader last said.
+    pub fn slow_nodes(&self) -> BTreeSet<NodeId> {
+        self.0.slow.lock().clone()
+    }
+
+    pub(crate) fn is_slow(&self) -> bool {
+        self.holder().is_some_and(|me| self.0.slow.lock().contains(&me.node))
     }
 
     /// The address of the latest leader that this node knows of.
@@ -204,6 +221,10 @@ impl Consensus {
     /// This process as the catalog knows it, once it has joined.
     pub fn holder(&self) -> Option<Holder> {
         let (catalog, incarnation) = (self.local(), self.0.profile.incarnation);
+        // This is asked all the time, so the search is made only while the node is not ready.
+        if let Some(holder) = self.0.ready.borrow().filter(|it| catalog.holder(it.node) == Some(*it)) {
+            return Some(holder);
+        }
         let (node, _) = catalog.nodes.iter().find(|(_, node)| node.profile.incarnation == incarnation)?;
         Some(Holder { node: *node, incarnation })
     }
@@ -250,6 +271,13 @@ impl Consensus {
     fn check_in_touch(&self) -> Result<(), Error> {
         let since = self.0.pushed_at.lock().unwrap_or(self.0.started_at);
         if since.elapsed() < PATIENCE { Ok(()) } else { Err(self.waiting()) }
+    }
+
+    async fn until_lost(&self) {
+        let lost_at = || *self.0.lost_at.lock();
+        while Instant::now() < lost_at() {
+            sleep_until(lost_at()).await;
+        }
     }
 
     fn waiting(&self) -> Error {
@@ -299,13 +327,14 @@ impl Consensus {
         reply.map_err(|_| failure.unwrap_or_else(|| self.waiting()))
     }
 
-    async fn outwait_seal(&self) -> Result<(), Error> {
-        let progress =
-            |catalog: &Catalog| catalog.attempt().filter(|it| it.sealed).map(|it| (it.id, it.checkpoints));
+    async fn outwait(&self, refusal: Refusal, holds_back: fn(&Attempt) -> bool) -> Result<(), Error> {
+        let progress = |catalog: &Catalog| {
+            catalog.attempt().filter(|it| holds_back(it)).map(|it| (it.id, it.checkpoints))
+        };
         let mut catalog = self.watch();
         while let Some(before) = progress(&self.local()) {
             let moved = timeout(SEAL_PATIENCE, catalog.wait_for(|now| progress(now) != Some(before)));
-            moved.await.map(drop).map_err(|_| Refusal::Sealed)?;
+            moved.await.map(drop).map_err(|_| refusal.clone())?;
         }
         Ok(())
     }

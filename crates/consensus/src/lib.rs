@@ -19,7 +19,7 @@ mod read;
 pub mod recovery;
 mod replica;
 mod seat;
-mod stalls;
+mod slow;
 
 use std::path::PathBuf;
 use std::sync::Arc;

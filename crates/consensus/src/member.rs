@@ -1,7 +1,6 @@
 //! What every node does: follow the leader's pushes, join, check its files, and say when it is ready.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -13,11 +12,12 @@ use crate::identity::Identity;
 use crate::recovery::{Epoch, SeatId};
 use crate::replica::{Position, Replica};
 use crate::seat::Entry;
+use crate::slow::Fitness;
 use crate::{Consensus, Error, blocking, leader};
 
 /// A leader that has been silent for this long is looked for.
 const LEADER_RECENT: Duration = Duration::from_secs(1);
-/// A node that has heard from no leader for this long stops saying that it is ready.
+/// A node that has heard from no leader for this long stops saying that it is ready, and turns readers away.
 const LEADER_LOST: Duration = Duration::from_secs(4);
 const PING_INTERVAL: Duration = Duration::from_millis(500);
 const PING_TIME_MAX: Duration = Duration::from_secs(2);
@@ -36,7 +36,9 @@ pub struct Leader {
 pub struct Push {
     pub leader: Leader,
     pub news: News,
-    pub stalling: BTreeSet<NodeId>,
+    /// How long ago a quorum last answered the leader.
+    pub quorum_silence: Duration,
+    pub slow: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -54,7 +56,7 @@ pub struct Pulse {
     pub seat: Option<SeatId>,
     /// It can be called by the leader, but cannot call it.
     pub is_mute: bool,
-    pub is_stalling: bool,
+    pub fitness: Fitness,
 }
 
 impl Request for Push {
@@ -66,7 +68,8 @@ impl Request for Push {
         let is_mute = node.0.unreachable_leader.lock().as_ref() == Some(&self.leader);
         node.follow(self.leader).await?;
         *node.0.pushed_at.lock() = Some(Instant::now());
-        *node.0.stalling.lock() = self.stalling;
+        *node.0.lost_at.lock() = Instant::now() + LEADER_LOST.saturating_sub(self.quorum_silence);
+        *node.0.slow.lock() = self.slow;
         node.0.replica.send_if_modified(|replica| {
             let before = replica.position();
             match self.news {
@@ -92,7 +95,7 @@ impl Request for Push {
             position: node.position(),
             seat,
             is_mute,
-            is_stalling: node.0.is_stalling.load(Relaxed),
+            fitness: *node.0.fitness.lock(),
         })
     }
 }

@@ -6,7 +6,7 @@ mod repair;
 mod voters;
 
 pub use placement::{chunk_holders, next_attempt, partition_count, place, rebalance};
-pub use repair::{Repair, needs_recomputing, repair};
+pub use repair::{Repair, Watch, needs_recomputing};
 pub use voters::voters;
 
 use crate::NodeId;

@@ -3,6 +3,8 @@
 
 use std::collections::BTreeSet;
 
+use imbl::ordmap::DiffItem;
+
 use super::placement::{best_apart, chunk_key};
 use super::rank;
 use crate::{Catalog, Content, File, FileId, Health, NodeId};
@@ -19,13 +21,59 @@ pub struct Repair {
     pub release: Vec<FileId>,
 }
 
-/// What `node` should do now.
-pub fn repair(catalog: &Catalog, node: NodeId) -> Repair {
+/// A node's view of the files. What to do about one depends only on its record, the nodes and the layouts. So
+/// unless those two change, a look costs only the files that have changed or are on their way, not all that there are.
+pub struct Watch {
+    node: NodeId,
+    seen: Catalog,
+    held: BTreeSet<FileId>,
+    /// The files that were not at rest at the last look.
+    restless: BTreeSet<FileId>,
+}
+
+impl Watch {
+    /// For `node`, which has seen nothing yet.
+    pub fn new(node: NodeId) -> Self {
+        Self { node, seen: Catalog::default(), held: BTreeSet::new(), restless: BTreeSet::new() }
+    }
+
+    /// The files that the node was on record as holding at the last look.
+    pub fn held(&self) -> &BTreeSet<FileId> {
+        &self.held
+    }
+
+    /// What the node should do now.
+    pub fn look(&mut self, catalog: &Catalog) -> Repair {
+        let seen = std::mem::replace(&mut self.seen, catalog.clone());
+        let mut ids = std::mem::take(&mut self.restless);
+        ids.extend(seen.files.diff(&catalog.files).map(|change| match change {
+            DiffItem::Add(id, _) | DiffItem::Update { new: (id, _), .. } | DiffItem::Remove(id, _) => *id,
+        }));
+        if (&seen.nodes, &seen.layouts, seen.copies) != (&catalog.nodes, &catalog.layouts, catalog.copies) {
+            ids.extend(catalog.files.keys());
+        }
+        for id in &ids {
+            match catalog.files.get(id).is_some_and(|file| file.holders.contains(&self.node)) {
+                true => self.held.insert(*id),
+                false => self.held.remove(id),
+            };
+        }
+        let files = ids.iter().filter_map(|id| catalog.files.get_key_value(id));
+        repair(catalog, self.node, files, &mut self.restless)
+    }
+}
+
+fn repair<'a>(
+    catalog: &Catalog,
+    node: NodeId,
+    files: impl Iterator<Item = (&'a FileId, &'a File)>,
+    restless: &mut BTreeSet<FileId>,
+) -> Repair {
     let usable = catalog.usable_nodes();
     let mut plan = Repair::default();
     // A partition is served only by nodes that hold all of it, so it is given up only as a whole.
     let mut unsettled = BTreeSet::new();
-    for (id, file) in &catalog.files {
+    for (id, file) in files {
         let reachable = file.holders.iter().any(|holder| catalog.is_up(*holder));
         let (wanted, line) = match file.content {
             Content::Chunk => chunk_homes(catalog, chunk_key(*id), file, &usable, node),
@@ -46,8 +94,10 @@ pub fn repair(catalog: &Catalog, node: NodeId) -> Repair {
         }
         if !settled && file.content != Content::Chunk {
             unsettled.insert(file.content);
+            restless.insert(*id);
         }
     }
+    restless.extend(plan.fetch.iter().chain(&plan.release).chain(plan.stand_in.iter().map(|(id, _)| id)));
     plan.release.retain(|id| !unsettled.contains(&catalog.files[id].content));
     plan.fetch.sort_by_cached_key(|id| {
         let file = &catalog.files[id];

@@ -1,90 +1,76 @@
-//! The coordinator and its attempts. Reasoning is a toy: each round, every partition derives from each new
+//! The members of an attempt. Reasoning is a toy: each round, every partition derives from each new
 //! fact one that is a step deeper, until the depth runs out.
 
 use std::collections::BTreeSet;
 
+use super::leader::{ask, share};
 use super::planted;
 use super::world::{Fact, World, give_way};
-use crate::{Catalog, Change, Checkpoint, Command, FileId, JobId, Outcome, plan};
+use crate::coordinator::{Fault, Saved, Share};
+use crate::{Catalog, Change, FileId, JobId, NodeId};
 
 pub const DEPTH: u32 = 3;
 
-/// It learns late that it has been replaced, and its attempt never does.
-pub async fn coordinate(world: World, term: u64) {
-    world.apply(Command::Elected { term }).unwrap();
-    let mut view = world.catalog();
-    while view.term == term {
-        if view.run.is_none() {
-            let is_due = view.has_news() || plan::needs_recomputing(&view);
-            let start = is_due.then(|| Command::StartRun { rebuild: world.one_in(8), at_ms: 0 });
-            for command in plan::rebalance(&view, &[].into()).into_iter().chain(start) {
-                world.propose(command).await;
-            }
-        } else if let Some(start) = plan::next_attempt(&view, &view.usable_nodes(), 0)
-            && let Some(Outcome::Job(id)) = world.propose(start).await
-        {
-            world.spawn(None, attempt(world.clone(), id));
-            while !world.catalog().is_closed(id) {
-                give_way().await;
-            }
-        }
-        world.idle(4).await;
-        if world.one_in(2) {
-            view = world.catalog();
+/// Starts the members of every attempt. They stop only when they next wait for their coordinator in vain.
+pub async fn take_part(world: World) {
+    let mut last = None;
+    loop {
+        give_way().await;
+        let start = world.catalog();
+        if let Some(attempt) = start.attempt().filter(|attempt| Some(attempt.id) > last) {
+            last = Some(attempt.id);
+            let members = Members {
+                world: world.clone(),
+                id: attempt.id,
+                members: attempt.participants.clone(),
+                lists: start.checkpointed().partitions.clone(),
+                round: start.next_round(),
+                feeds_taken: 0,
+                files_made: 0,
+                start,
+            };
+            world.spawn(None, members.reason());
         }
     }
 }
 
-async fn attempt(world: World, id: JobId) {
-    let start = world.catalog();
-    if let Some(feed) = start.attempt().filter(|attempt| attempt.id == id).map(|it| it.feeds[0].clone()) {
-        let closure = start.checkpointed();
-        let mut engine = Engine {
-            world: &world,
-            id,
-            lists: closure.partitions.clone(),
-            checkpoint: Checkpoint {
-                round: start.run.as_ref().and_then(|run| run.round).unwrap_or(0),
-                ..Default::default()
-            },
-            files_made: 0,
-            start: &start,
-        };
-        engine.run(feed).await;
-    }
-    world.propose(Command::EndAttempt { attempt: id, last_round: 0, reason: "it failed".into() }).await;
-}
-
-struct Engine<'a> {
-    world: &'a World,
+struct Members {
+    world: World,
     id: JobId,
-    start: &'a Catalog,
+    members: Vec<NodeId>,
+    start: Catalog,
     lists: Vec<Vec<FileId>>,
-    /// The last one that was sent.
-    checkpoint: Checkpoint,
+    round: u32,
+    feeds_taken: u32,
     files_made: u64,
 }
 
-impl Engine<'_> {
-    async fn run(&mut self, first_feed: Vec<String>) -> Option<()> {
-        let (world, attempt) = (self.world, self.id);
-        self.lists.iter().flatten().all(|id| world.can_read(*id)).then_some(())?;
+impl Members {
+    async fn reason(mut self) {
+        if let Err(fault) = self.run().await {
+            ask(&self.world, self.id, |conduct, _| conduct.failed(self.members[0], fault)).await;
+        }
+    }
+
+    async fn run(&mut self) -> Result<(), Fault> {
+        let world = self.world.clone();
+        let read = |id| if world.can_read(id) { Ok(()) } else { Err(Fault::Lacks(id.to_string())) };
+        self.lists.iter().flatten().try_for_each(|id| read(*id))?;
         let facts: BTreeSet<_> =
             self.lists.iter().flatten().flat_map(|id| world.state().contents[id].clone()).collect();
         let pending = facts.iter().filter_map(deeper).filter(|fact| !facts.contains(fact));
         let mut delta: Vec<_> = pending.filter(|_| !planted("resume-without-delta")).collect();
-
-        let mut feed = Some(first_feed);
-        while let Some(batches) = feed {
-            let rules = self.start.checkpointed().rules.len();
-            for batch in batches {
-                world.catalog().batches[&batch]
-                    .chunks
-                    .iter()
-                    .all(|chunk| world.can_read(chunk.file))
-                    .then_some(())?;
+        if world.has_faults() && world.one_in(8) {
+            return Err(Fault::Stopped("for no reason".into()));
+        }
+        let rules = self.start.checkpointed().rules.len();
+        while let Some(chunks) = self.next_feed().await {
+            for chunk in chunks {
+                read(chunk)?;
+                let catalog = world.catalog();
+                let (batch, _) = catalog.batches.iter().find(|(_, it)| it.chunks[0].file == chunk).unwrap();
                 // Batches leave some partitions untouched.
-                let partitions = (0..self.lists.len()).filter(|partition| touches(&batch, *partition));
+                let partitions = (0..self.lists.len()).filter(|partition| touches(batch, *partition));
                 delta.extend(partitions.map(|partition| Fact {
                     batch: batch.clone(),
                     rules,
@@ -92,45 +78,53 @@ impl Engine<'_> {
                     depth: 0,
                 }));
             }
-            self.checkpoint.feeds_taken += 1;
-            while !self.round(&delta).await? {
+            self.feeds_taken += 1;
+            while !self.round(&delta).await {
                 delta = delta.iter().filter_map(deeper).collect();
             }
-            let asked = world.propose(Command::NextFeed { attempt, feed: self.checkpoint.feeds_taken }).await;
-            feed = if let Some(Outcome::Feed(feed)) = asked { feed } else { None };
         }
-        // It asks early and often, and leaves it to the catalog to say no.
-        for _ in 0..30 {
-            world.idle(4).await;
-            let publish = Command::Publish { attempt, triples: 0, details: String::new(), at_ms: 0 };
-            if world.propose(publish).await.is_some() || world.catalog().is_closed(attempt) {
-                break;
-            }
-        }
-        Some(())
+        Ok(())
     }
 
-    /// Stores a round's new facts and sends its checkpoint. Returns whether this was the fixpoint.
-    async fn round(&mut self, new: &[Fact]) -> Option<bool> {
-        let changes =
-            (0..self.lists.len()).filter(|partition| new.iter().any(|fact| fact.partition == *partition));
-        let changes = changes.collect::<Vec<_>>().into_iter().map(|partition| self.write(partition, new));
-        self.checkpoint.changes = changes.collect::<Option<_>>()?;
-        self.checkpoint.fixpoint = new.is_empty();
-        self.checkpoint.round += 1;
-        give_way().await;
-        // An unknown outcome is settled by sending it again. Even a refusal does not stop this engine.
-        let command = Command::Checkpoint { attempt: self.id, checkpoint: self.checkpoint.clone() };
-        while self.world.propose(command.clone()).await.is_none() && !self.world.catalog().is_closed(self.id)
-        {
+    /// The chunks in all the members' shares, for which each asks in its own time.
+    async fn next_feed(&self) -> Option<Vec<FileId>> {
+        let mut chunks = Vec::new();
+        for member in &self.members {
+            match share(&self.world, self.id, *member, self.feeds_taken).await? {
+                Share::Chunks(share) => chunks.extend(share),
+                Share::Finished => return None,
+            }
+            if self.world.one_in(3) {
+                give_way().await;
+            }
         }
-        self.checkpoint.number += 1;
-        Some(new.is_empty())
+        Some(chunks)
+    }
+
+    /// Stores a round's new facts, without waiting for them to be saved. Returns whether this was the fixpoint.
+    async fn round(&mut self, new: &[Fact]) -> bool {
+        let changed: BTreeSet<_> = new.iter().map(|fact| fact.partition).collect();
+        let changes = Vec::from_iter(changed.into_iter().map(|partition| self.write(partition, new)));
+        for &member in &self.members {
+            let saved = Saved {
+                member,
+                round: self.round,
+                feeds_taken: self.feeds_taken,
+                fixpoint: new.is_empty(),
+                header: Vec::new(),
+                changes: changes.iter().filter(|change| change.holders[0] == member).cloned().collect(),
+                lines: 0,
+            };
+            self.world.spawn(None, save(self.world.clone(), self.id, saved));
+        }
+        self.round += 1;
+        give_way().await;
+        new.is_empty()
     }
 
     /// Adds a segment to a partition, merged with some of the last ones.
-    fn write(&mut self, partition: usize, new: &[Fact]) -> Option<Change> {
-        let (world, list) = (self.world, &mut self.lists[partition]);
+    fn write(&mut self, partition: usize, new: &[Fact]) -> Change {
+        let (world, list) = (&self.world, &mut self.lists[partition]);
         let keep = list.len().saturating_sub(world.below(3));
         let merged = list.drain(keep..).flat_map(|id| world.state().contents[&id].clone());
         let facts = merged.chain(new.iter().filter(|fact| fact.partition == partition).cloned()).collect();
@@ -139,8 +133,20 @@ impl Engine<'_> {
         world.state().contents.insert(id, facts);
         list.push(id);
         let holders = self.start.layouts[&self.start.checkpointed().layout].homes[partition].clone();
-        holders.iter().all(|node| world.put(*node, id)).then_some(())?;
-        Some(Change { partition: partition as u32, keep: keep as u32, segments: vec![(id, 1)], holders })
+        Change { partition: partition as u32, keep: keep as u32, segments: vec![(id, 1)], holders }
+    }
+}
+
+/// Copies one member's segments of a round, and reports that; perhaps more than once.
+async fn save(world: World, attempt: JobId, saved: Saved) {
+    let mut copies =
+        saved.changes.iter().flat_map(|it| it.holders.iter().map(|home| (*home, it.segments[0].0)));
+    if let Some((home, _)) = copies.find(|(home, id)| !world.put(*home, *id)) {
+        ask(&world, attempt, |conduct, _| conduct.failed(saved.member, Fault::Unreachable(home))).await;
+        return;
+    }
+    while ask(&world, attempt, |conduct, _| conduct.saved(saved.clone())).await.is_some() && world.one_in(8) {
+        world.idle(20).await;
     }
 }
 

@@ -1,4 +1,4 @@
-//! The real catalog and its plans, driven by a simulated cluster in an order that a seed decides.
+//! The real catalog, plans and coordinator, driven by a simulated cluster in an order that a seed decides.
 //!
 //! Nodes act on stale copies of the catalog. Commands arrive late, or never. Processes pause, and restart on
 //! old or empty disks. Coordinators and attempts go on long after they were superseded. Files have contents,
@@ -7,6 +7,7 @@
 //! `TESSERA_SEEDS=FROM..TO` chooses the seeds.
 
 mod attempt;
+mod leader;
 mod node;
 mod outside;
 mod promises;
@@ -65,6 +66,8 @@ fn planted_bugs_are_caught() {
         ("superseded-checkpoint", "exact"),
         ("omitted-batch", "exact"),
         ("resume-without-delta", "exact"),
+        ("checkpoint-without-a-member", "exact"),
+        ("shared-out-anew", "exact"),
         ("early-acknowledgement", "copies"),
         ("unchecked-disk", "copies"),
         ("collect-while-open", "copies"),

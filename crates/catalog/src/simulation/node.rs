@@ -1,5 +1,8 @@
 //! What each process does by itself: join, repair, collect, take uploads, merge and read.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use super::world::{World, give_way};
 use super::{planted, promises};
 use crate::{Command, FileId, Holder, JobId, NewChunk, NewFile, NodeId, Outcome, Purpose, plan};
@@ -8,13 +11,14 @@ use crate::{Command, FileId, Holder, JobId, NewChunk, NewFile, NodeId, Outcome, 
 struct Process {
     world: World,
     me: Holder,
+    watch: Rc<RefCell<plan::Watch>>,
 }
 
 pub fn start(world: &World, node: NodeId) {
     world.computer(node).is_running = true;
     world.catch_up(node);
     let me = Holder { node, incarnation: world.computer(node).profile.incarnation };
-    let process = Process { world: world.clone(), me };
+    let process = Process { world: world.clone(), me, watch: Rc::new(plan::Watch::new(node).into()) };
     process.repeat(4, Process::report_in);
     process.repeat(6, Process::collect);
     process.repeat(2, Process::repair);
@@ -59,7 +63,7 @@ impl Process {
     }
 
     async fn report_in(self) {
-        let (Self { world, me }, view) = (&self, self.world.view(self.me.node));
+        let (Self { world, me, .. }, view) = (&self, self.world.view(self.me.node));
         let has = |id: &FileId| world.computer(me.node).files.contains(id);
         if view.holder(me.node) != Some(*me) {
             let profile = world.computer(me.node).profile.clone();
@@ -79,8 +83,11 @@ impl Process {
     }
 
     async fn repair(self) {
-        let (Self { world, me }, view) = (&self, self.world.view(self.me.node));
-        let plan::Repair { mut fetch, release, stand_in } = plan::repair(&view, me.node);
+        let (Self { world, me, .. }, view) = (&self, self.world.view(self.me.node));
+        let plan = self.watch.borrow_mut().look(&view);
+        assert_eq!(plan, plan::Watch::new(me.node).look(&view), "a look at what has changed misses nothing");
+        assert!(view.files_on(me.node).map(|(id, _)| id).eq(self.watch.borrow().held().iter().copied()));
+        let plan::Repair { mut fetch, release, stand_in } = plan;
         // As if the first in line were always late.
         fetch.extend(stand_in.iter().filter(|(_, place)| *place == 1).map(|(id, _)| *id));
         if !release.is_empty() {

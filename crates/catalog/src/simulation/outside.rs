@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tessera_rules::RuleFile;
 
 use super::world::World;
-use super::{attempt, node};
+use super::{attempt, leader, node};
 use crate::{Catalog, Command, Content, Health, NodeId, Profile};
 
 pub fn add_computer(world: &World, machine: usize) -> Profile {
@@ -31,7 +31,8 @@ pub fn add_computer(world: &World, machine: usize) -> Profile {
 }
 
 pub fn start(world: &World) {
-    world.spawn(None, attempt::coordinate(world.clone(), 1));
+    world.spawn(None, leader::coordinate(world.clone(), 1));
+    world.spawn(None, attempt::take_part(world.clone()));
     world.spawn(None, cause_faults(world.clone()));
     world.spawn(None, judge(world.clone()));
     world.spawn(None, operate(world.clone()));
@@ -44,7 +45,7 @@ async fn cause_faults(world: World) {
         match world.below(4) {
             0 => {
                 term += 1;
-                world.spawn(None, attempt::coordinate(world.clone(), term));
+                world.spawn(None, leader::coordinate(world.clone(), term));
             }
             1 if world.computer(node).is_running => {
                 world.computer(node).is_running = false;
@@ -118,7 +119,7 @@ async fn operate(world: World) {
 
 fn operation(world: &World, catalog: &Catalog) -> Option<Command> {
     let draining = catalog.nodes.iter().filter(|(_, node)| node.draining).map(|(id, _)| *id);
-    Some(match world.below(6) {
+    Some(match world.below(7) {
         0 | 1 => Command::Withdraw { batch: world.pick(catalog.batches.keys())?.clone() },
         2 => {
             let file = RuleFile { name: String::new(), text: String::new() };
@@ -126,6 +127,7 @@ fn operation(world: &World, catalog: &Catalog) -> Option<Command> {
         }
         3 => Command::Drain { node: *world.pick(catalog.nodes.keys())?, draining: true },
         4 => Command::Remove { node: world.pick(draining)? },
+        5 => Command::StartRun { rebuild: true, at_ms: 0 },
         _ => {
             let node = NodeId(world.state().computers.len() as u32);
             let profile = add_computer(world, world.below(7));

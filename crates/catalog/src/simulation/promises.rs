@@ -112,7 +112,7 @@ pub fn is_settled(world: &World) -> bool {
     let catalog = world.catalog();
     let is_tidy = |node: &NodeId| {
         let recorded = catalog.files_on(*node).map(|(id, _)| id);
-        plan::repair(&catalog, *node) == plan::Repair::default()
+        plan::Watch::new(*node).look(&catalog) == plan::Repair::default()
             && recorded.eq(world.computer(*node).files.clone())
     };
     let is_drained =

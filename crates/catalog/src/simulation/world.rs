@@ -7,7 +7,9 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
+use std::time::{Duration, Instant};
 
+use super::leader::Desk;
 use super::{node, outside, planted, promises};
 use crate::{Catalog, Command, FileId, Holder, JobId, NodeId, Outcome, Profile, Refusal, Rules};
 
@@ -47,6 +49,7 @@ pub struct State {
     pub broken: Option<Broken>,
     /// The versions that jobs are reading.
     pub being_read: Vec<(JobId, u64)>,
+    pub desk: Option<Desk>,
     spawned: Vec<Task>,
 }
 
@@ -60,6 +63,7 @@ struct Task {
 pub struct Shared {
     state: RefCell<State>,
     random: RefCell<fastrand::Rng>,
+    now: Cell<Instant>,
     has_faults: Cell<bool>,
     has_clients: Cell<bool>,
 }
@@ -119,6 +123,10 @@ impl World {
         }
     }
 
+    pub fn now(&self) -> Instant {
+        self.0.now.get()
+    }
+
     pub fn has_faults(&self) -> bool {
         self.0.has_faults.get()
     }
@@ -154,8 +162,12 @@ impl World {
         self.state().computers.iter().any(|computer| computer.is_running && computer.files.contains(&file))
     }
 
-    /// Sends a command on its way, where it outlives its sender. `None` is a timeout: it may yet arrive.
     pub async fn propose(&self, command: Command) -> Option<Outcome> {
+        self.send(command).await?.ok()
+    }
+
+    /// Sends a command on its way, where it outlives its sender. `None` is a timeout: it may yet arrive.
+    pub async fn send(&self, command: Command) -> Option<Result<Outcome, Refusal>> {
         let answer = Rc::new(Cell::new(None));
         let (world, reply) = (self.clone(), answer.clone());
         let times_out = self.has_faults() && self.one_in(40);
@@ -169,7 +181,7 @@ impl World {
             give_way().await;
             match answer.take() {
                 _ if times_out => return None,
-                Some(result) => return result.ok(),
+                Some(result) => return Some(result),
                 None => {}
             }
         }
@@ -207,6 +219,8 @@ pub struct Sim {
     pub world: World,
     tasks: Vec<Task>,
     steps: usize,
+    /// How long a step takes. It differs between seeds, so that timeouts of all lengths come into play.
+    tick: Duration,
 }
 
 impl Sim {
@@ -214,6 +228,7 @@ impl Sim {
         let world = World(Rc::new(Shared {
             state: RefCell::default(),
             random: fastrand::Rng::with_seed(seed).into(),
+            now: Instant::now().into(),
             has_faults: true.into(),
             has_clients: true.into(),
         }));
@@ -223,12 +238,14 @@ impl Sim {
         world.apply(Command::Create { nodes: nodes.clone(), rules: Rules::default() }).unwrap();
         (0..nodes.len()).for_each(|node| node::start(&world, NodeId(node as u32)));
         outside::start(&world);
-        Self { world, tasks: Vec::new(), steps: 0 }
+        let tick = Duration::from_millis([5, 50, 500][world.below(3)]);
+        Self { world, tasks: Vec::new(), steps: 0, tick }
     }
 
     pub fn step(&mut self) -> Result<(), Broken> {
         let world = &self.world;
         self.steps += 1;
+        world.0.now.set(world.now() + self.tick);
         self.tasks.append(&mut world.state().spawned);
         let index = world.below(self.tasks.len());
         let task = &mut self.tasks[index];

@@ -1,6 +1,6 @@
 //! The leader's dealings with one node: pushing the log to it, and noticing when it stops answering.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -10,9 +10,10 @@ use tessera_catalog::{Command, Health, Holder, NodeId};
 use tessera_peer::PeerError;
 use tokio::time::{sleep, timeout};
 
-use super::Reign;
+use super::{Reign, quorum_silence};
 use crate::member::{News, Pulse, Push};
 use crate::replica::Proposal;
+use crate::slow;
 
 const HEARTBEAT: Duration = Duration::from_millis(250);
 const PUSH_TIME_MAX: Duration = Duration::from_secs(4);
@@ -51,7 +52,8 @@ impl Reign {
                 Some(entries) => (News::Entries(entries), PUSH_TIME_MAX),
                 None => (News::Replica(state.replica.clone()), REPLICA_TIME_MAX),
             };
-            let push = Push { leader: self.leader.clone(), news, stalling: self.stalling_nodes() };
+            let (quorum_silence, slow) = (quorum_silence(&self.seat), self.slow.lock().clone());
+            let push = Push { leader: self.leader.clone(), news, quorum_silence, slow };
             let answer = self.node.deliver(&member.profile.address, push, limit).await;
             let is_dead = match &answer {
                 Ok(Ok(pulse)) => {
@@ -106,11 +108,20 @@ impl Reign {
         }
     }
 
-    fn stalling_nodes(&self) -> BTreeSet<NodeId> {
-        let pulses = self.node.0.pulses.borrow();
-        let stalling: BTreeSet<_> =
-            pulses.iter().filter(|(_, it)| it.is_stalling).map(|(node, _)| *node).collect();
-        if 2 * stalling.len() < pulses.len() { stalling } else { BTreeSet::new() }
+    /// Keeps the verdict on slow nodes up to date. One that has yet to answer this leader keeps its last.
+    pub(super) async fn judge_speeds(&self) {
+        loop {
+            sleep(HEARTBEAT).await;
+            let (catalog, before) = (self.node.local(), self.slow.lock().clone());
+            let nodes: BTreeMap<_, _> =
+                self.node.0.pulses.borrow().iter().map(|(node, pulse)| (*node, pulse.fitness)).collect();
+            let mut slow = slow::verdict(&nodes, &before);
+            slow.extend(before.iter().filter(|node| !nodes.contains_key(node) && catalog.is_up(**node)));
+            if slow != before {
+                tracing::warn!(?slow, "the nodes to work around have changed");
+                *self.slow.lock() = slow;
+            }
+        }
     }
 
     fn set_pulse(&self, node: NodeId, pulse: Option<Pulse>) {

@@ -6,13 +6,15 @@
 mod follower;
 mod seats;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, ReadPolicy};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tessera_catalog::NodeId;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -34,6 +36,7 @@ struct Reign {
     leader: Leader,
     /// The leader before, whose silence caused the election.
     predecessor: Option<String>,
+    slow: Mutex<BTreeSet<NodeId>>,
     changing: tokio::sync::Mutex<()>,
 }
 
@@ -68,8 +71,8 @@ impl Consensus {
         let predecessor = self.leader_address().filter(|address| *address != leader.address);
         self.0.pulses.send_replace(BTreeMap::new());
         let mut applied = seat.applied.clone();
-        let reign =
-            Arc::new(Reign { node: self.clone(), seat, leader, predecessor, changing: Default::default() });
+        let (slow, changing) = (self.slow_nodes().into(), Default::default());
+        let reign = Arc::new(Reign { node: self.clone(), seat, leader, predecessor, slow, changing });
         let push = async {
             let (mut followers, mut served) = (JoinSet::new(), None);
             loop {
@@ -88,19 +91,26 @@ impl Consensus {
             self.watch().wait_for(|catalog| catalog.term == term).await.ok();
             self.0.leadership.send_replace(Some(term));
         };
-        tokio::join!(push, announce, reign.keep_seats_filled());
+        tokio::join!(push, announce, reign.keep_seats_filled(), reign.judge_speeds());
     }
 }
 
 /// The term in which the seat leads, once it has committed in it and while a quorum answers it.
 fn leading(seat: &Seat) -> Option<u64> {
+    let has_quorum = quorum_silence(seat) < QUORUM_SILENCE_MAX;
     let metrics = seat.raft.metrics();
     let metrics = metrics.borrow_watched();
-    let is_alone = metrics.membership_config.voter_ids().eq([seat.id]);
-    let has_quorum =
-        is_alone || metrics.last_quorum_acked.is_some_and(|at| at.elapsed() < QUORUM_SILENCE_MAX);
     let has_committed = metrics.last_applied.is_some_and(|it| it.leader_id.term == metrics.current_term);
     (metrics.state.is_leader() && has_quorum && has_committed).then_some(metrics.current_term)
+}
+
+fn quorum_silence(seat: &Seat) -> Duration {
+    let metrics = seat.raft.metrics();
+    let metrics = metrics.borrow_watched();
+    match metrics.membership_config.voter_ids().eq([seat.id]) {
+        true => Duration::ZERO,
+        false => metrics.last_quorum_acked.map_or(QUORUM_SILENCE_MAX, |at| at.elapsed()),
+    }
 }
 
 async fn until<T>(seat: &Seat, condition: impl Fn(Option<u64>) -> Option<T>) -> T {

@@ -59,7 +59,7 @@ impl Reign {
 
         if let Some(heir) = self.heir(&current, &pulses) {
             self.seat.raft.trigger().transfer_leader(heir).await.map_err(Error::unavailable)?;
-            return Err(Error::unavailable("the leader is stalling or cannot be called, and hands over"));
+            return Err(Error::unavailable("the leader is slow or cannot be called, and hands over"));
         }
 
         let seat_for = async |node: &NodeId| match (current.get(node), pulses.get(node)) {
@@ -102,13 +102,16 @@ impl Reign {
         failure.map_or(Ok(()), Err)
     }
 
-    /// Who should lead instead, if this node is stalling or most voters cannot call it.
+    /// Who should lead instead, if this node is slow or most voters cannot call it.
     fn heir(&self, voters: &BTreeMap<NodeId, SeatId>, pulses: &BTreeMap<NodeId, Pulse>) -> Option<SeatId> {
         let others = voters.iter().filter(|(_, seat)| **seat != self.seat.id);
-        let others = others.filter_map(|(node, seat)| pulses.get(node).filter(|it| it.seat == Some(*seat)));
-        let is_unfit = 2 * others.clone().filter(|pulse| pulse.is_mute).count() > voters.len()
-            || self.node.holder().is_some_and(|me| self.node.stalling_nodes().contains(&me.node));
-        others.filter(|pulse| is_unfit && !pulse.is_stalling).max_by_key(|pulse| pulse.position)?.seat
+        let others = others
+            .filter_map(|(node, seat)| Some((node, pulses.get(node).filter(|it| it.seat == Some(*seat))?)));
+        let is_unfit = 2 * others.clone().filter(|(_, pulse)| pulse.is_mute).count() > voters.len()
+            || self.node.is_slow();
+        let slow = self.node.slow_nodes();
+        let fit = others.filter(|(node, _)| is_unfit && !slow.contains(node));
+        fit.max_by_key(|(_, pulse)| pulse.position)?.1.seat
     }
 
     /// Returns once the seat has everything that was committed when it was taken.

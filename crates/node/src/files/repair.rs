@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
+use parking_lot::Mutex;
 use tessera_catalog::{Catalog, Command, FileId, Holder, Purpose, plan};
 use tessera_consensus::Error;
 
@@ -16,7 +17,7 @@ use super::FileError;
 use crate::Node;
 use crate::http::Problem;
 
-/// A look costs time in proportion to the catalog's files, so it is not taken at every change.
+/// A look lists this node's files, so it is not taken at every change.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const FETCHES_AT_ONCE: usize = 16;
 /// Progress is recorded after this many files.
@@ -30,9 +31,10 @@ type InLine = HashMap<FileId, Instant>;
 
 pub(super) async fn keep_repairing(node: Arc<Node>) {
     let mut in_line = InLine::new();
+    let watch = Arc::new(Mutex::new(plan::Watch::new(node.consensus.ready().await.node)));
     loop {
         let me = node.consensus.ready().await;
-        if let Err(problem) = repair(&node, me, &mut in_line).await {
+        if let Err(problem) = repair(&node, me, watch.clone(), &mut in_line).await {
             tracing::warn!(%problem, "repair is held up");
             tokio::time::sleep(2 * LOOK_EVERY).await;
         }
@@ -40,14 +42,19 @@ pub(super) async fn keep_repairing(node: Arc<Node>) {
     }
 }
 
-async fn repair(node: &Node, me: Holder, in_line: &mut InLine) -> Result<(), Problem> {
+async fn repair(
+    node: &Node,
+    me: Holder,
+    watch: Arc<Mutex<plan::Watch>>,
+    in_line: &mut InLine,
+) -> Result<(), Problem> {
     // The catalog is read before the disk, so whatever it says is here had arrived by then.
     let catalog = node.consensus.local();
     let look = node.files.on_disk(move |store| {
         let present = store.list()?;
-        let held = catalog.files_on(me.node).map(|(id, _)| id);
-        let lost: Vec<_> = held.filter(|id| !present.contains(id)).collect();
-        let mut plan = plan::repair(&catalog, me.node);
+        let mut watch = watch.lock();
+        let mut plan = watch.look(&catalog);
+        let lost: Vec<_> = watch.held().iter().copied().filter(|id| !present.contains(id)).collect();
         plan.fetch.extend(rediscovered(&catalog, me, &present));
         Ok((lost, plan, store.room_bytes()?))
     });
@@ -117,7 +124,7 @@ impl Node {
     async fn fetch_copy(&self, id: FileId) -> Result<(), FileError> {
         let mut outcome = self.files.on_disk(move |store| store.verify(id)).await.map(drop);
         let catalog = self.consensus.local();
-        for source in sources(&catalog, id) {
+        for source in self.sources(&catalog, id) {
             if matches!(outcome, Ok(()) | Err(FileError::Full)) {
                 break;
             }
@@ -129,15 +136,18 @@ impl Node {
 
     /// The addresses of the file's holders that are up, in random order.
     pub fn addresses(&self, catalog: &Catalog, id: FileId) -> Vec<String> {
-        sources(catalog, id).iter().map(|node| catalog.nodes[node].profile.address.clone()).collect()
+        self.sources(catalog, id).iter().map(|node| catalog.nodes[node].profile.address.clone()).collect()
     }
-}
 
-fn sources(catalog: &Catalog, id: FileId) -> Vec<tessera_catalog::NodeId> {
-    let mut holders = catalog.files.get(&id).map(|file| file.holders.clone()).unwrap_or_default();
-    holders.retain(|node| catalog.is_up(*node));
-    fastrand::shuffle(&mut holders);
-    // A node that an attempt has left out is slow, or cut off from some, or about to be called down.
-    holders.sort_by_key(|node| catalog.attempt().is_some_and(|it| !it.participants.contains(node)));
-    holders
+    fn sources(&self, catalog: &Catalog, id: FileId) -> Vec<tessera_catalog::NodeId> {
+        let mut holders = catalog.files.get(&id).map(|file| file.holders.clone()).unwrap_or_default();
+        holders.retain(|node| catalog.is_up(*node));
+        fastrand::shuffle(&mut holders);
+        // A node that an attempt has left out is slow, or cut off from some, or about to be called down.
+        let is_left_out =
+            |node| catalog.attempt().is_some_and(|it| it.participants.binary_search(&node).is_err());
+        let slow = self.consensus.slow_nodes();
+        holders.sort_by_key(|node| (slow.contains(node), is_left_out(*node)));
+        holders
+    }
 }

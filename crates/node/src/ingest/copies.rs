@@ -47,8 +47,8 @@ impl Intake {
         let mut nodes = catalog.usable_nodes();
         nodes.retain(|node| file.holders.iter().all(|it| catalog.machine(it.node) != catalog.machine(*node)));
         let mut candidates = plan::chunk_holders(catalog, file.id, &nodes);
-        let stalling = self.node.consensus.stalling_nodes();
-        candidates.sort_by_cached_key(|node| (stalling.contains(node), self.laggards.contains(*node)));
+        let slow = self.node.consensus.slow_nodes();
+        candidates.sort_by_cached_key(|node| (slow.contains(node), self.laggards.contains(*node)));
 
         let (id, content) = (file.id, &content);
         let mut untried = candidates.iter().map(|&node| async move {

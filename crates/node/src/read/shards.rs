@@ -157,9 +157,11 @@ impl Replicas {
         let mut assigned = BTreeMap::<NodeId, Vec<usize>>::new();
         let (me, now) = (self.node.consensus.holder().map(|holder| holder.node), Instant::now());
         let suspects = self.node.reads.suspects.0.lock().clone();
-        let stalling = self.node.consensus.stalling_nodes();
+        // A slow node gains nothing by asking others for what it has.
+        let mut slow = self.node.consensus.slow_nodes();
+        slow.retain(|node| Some(*node) != me);
         let is_avoided =
-            |server| stalling.contains(&server) || suspects.get(&server).is_some_and(|&until| until > now);
+            |server| slow.contains(&server) || suspects.get(&server).is_some_and(|&until| until > now);
         let rank = |&server: &NodeId| (is_avoided(server), Some(server) != me);
         for (position, errand) in errands.iter_mut().enumerate() {
             if errand.reply.is_none() && errand.awaited <= awaited_max {

@@ -4,23 +4,18 @@
 //! until the catalog tells it that the attempt is over.
 
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Change, FileId, JobId, NodeId};
+pub use tessera_catalog::coordinator::{Fault, Saved, Share};
+use tessera_catalog::{JobId, NodeId};
 use tessera_engine::{Figures, Header};
 use tessera_peer::Call;
 
 use crate::files::FileError;
 
-/// One member has finished a round, and all that it made is fsynced on its partitions' homes.
+/// A member has saved a round.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Saved {
+pub struct SavedRound {
     pub attempt: JobId,
-    pub member: NodeId,
-    pub round: u32,
-    /// The same from every member.
-    pub state: RoundState,
-    pub changes: Vec<Change>,
-    /// The lines that the member's partitions add to the canonical form, at a fixpoint.
-    pub lines: u64,
+    pub saved: Saved,
     pub costs: Costs,
 }
 
@@ -53,7 +48,7 @@ pub struct Costs {
     pub peak_memory_bytes: u64,
 }
 
-impl Call for Saved {
+impl Call for SavedRound {
     const NAME: &'static str = "run.saved";
     type Reply = Option<()>;
 }
@@ -64,15 +59,6 @@ pub struct NextShare {
     pub attempt: JobId,
     pub member: NodeId,
     pub feed: u32,
-}
-
-/// The answer to [`NextShare`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Share {
-    /// The chunks to load, which may be none.
-    Chunks(Vec<FileId>),
-    /// The attempt has had its last feed.
-    Finished,
 }
 
 impl Call for NextShare {
@@ -88,30 +74,12 @@ pub struct Failed {
     pub fault: Fault,
 }
 
-/// Why a member cannot go on. The message reads on from the member's name.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Fault {
-    #[error("cannot reach node {0}")]
-    Unreachable(NodeId),
-    #[error("cannot use the disk of node {0}: {1}")]
-    Disk(NodeId, String),
-    #[error("lacks a file: {0}")]
-    Lacks(String),
-    #[error("lost its reasoning process: {0}")]
-    Crashed(String),
-    /// Nobody is known to be at fault. Mostly this is how a member learns that another has failed.
-    #[error("stopped: {0}")]
-    Stopped(String),
-}
-
-impl Fault {
-    /// Puts a failure to use the files of `holder` in these terms.
-    pub fn of_files(holder: NodeId, error: &FileError) -> Self {
-        match error {
-            FileError::Missing(_) | FileError::Corrupt(_) => Self::Lacks(error.to_string()),
-            FileError::Peer(_) => Self::Unreachable(holder),
-            FileError::Full | FileError::Io(_) => Self::Disk(holder, error.to_string()),
-        }
+/// Puts a failure to use the files of `holder` in the coordinator's terms.
+pub fn fault_of_files(holder: NodeId, error: &FileError) -> Fault {
+    match error {
+        FileError::Missing(_) | FileError::Corrupt(_) => Fault::Lacks(error.to_string()),
+        FileError::Peer(_) => Fault::Unreachable(holder),
+        FileError::Full | FileError::Io(_) => Fault::Disk(holder, error.to_string()),
     }
 }
 

@@ -16,7 +16,7 @@ use tessera_store::Segment;
 use super::parent::Parent;
 use super::writer::{Unwritten, Writer};
 use crate::files::FileStore;
-use crate::run::calls::Fault;
+use crate::run::calls::{Fault, fault_of_files};
 use crate::run::pipe::{Event, Plan};
 
 const UNSAVED_ROUNDS_MAX: u32 = 3;
@@ -49,7 +49,7 @@ impl ClusterHost {
         let start = plan.segments.iter().map(|ids| ids.iter().map(open).collect());
         let start = start
             .collect::<Result<Vec<Vec<_>>, _>>()
-            .map_err(|error| Fault::of_files(plan.member(), &error))?;
+            .map_err(|error| fault_of_files(plan.member(), &error))?;
         let worker = |worker| {
             let writer = Writer::new(plan, worker, &start, store.clone()).spawn(parent.clone());
             Mutex::new(Worker { writer, held_seconds: 0.0 })

@@ -15,11 +15,11 @@ use tessera_peer::{BlockingStream, Network, offset_port};
 use crate::run::calls::Fault;
 use crate::run::pipe::Plan;
 
-const PORT_OFFSET: u16 = 2;
+pub const PORT_OFFSET: u16 = 2;
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(10);
 const REDIAL_AFTER: Duration = Duration::from_millis(3);
 
-/// Pings notice a cut between machines sooner. This is for one that affects only these sockets.
+/// The member notices a cut of this port much sooner. This is for the loss of a single connection.
 const SILENCE_MAX: Duration = Duration::from_secs(30);
 
 /// A socket to another process of the attempt.
@@ -33,7 +33,7 @@ pub fn connect(plan: &Plan, network: &Network) -> Result<Vec<Option<Link>>, Faul
     let (me, deadline) = ((plan.attempt.0, plan.process), Instant::now() + CONNECT_TIME_MAX);
     let (found, arrivals) = mpsc::channel();
     if plan.process + 1 < plan.members.len() {
-        let listener = retry(deadline, || TcpListener::bind(offset_port(&plan.config.listen, PORT_OFFSET)?))
+        let listener = retry(deadline, || listen(&plan.config.listen))
             .map_err(|error| Fault::Crashed(format!("cannot listen for the dataflow: {error}")))?;
         let (network, found) = (network.clone(), found.clone());
         thread::spawn(move || accept(&listener, &network, me, &found));
@@ -53,6 +53,13 @@ pub fn connect(plan: &Plan, network: &Network) -> Result<Vec<Option<Link>>, Faul
         links[process] = Some(link);
     }
     Ok(links)
+}
+
+fn listen(address: &str) -> io::Result<TcpListener> {
+    let listener = TcpListener::bind(offset_port(address, PORT_OFFSET)?)?;
+    // All the others dial at once, and would take a full queue for a cut.
+    SockRef::from(&listener).listen(4096)?;
+    Ok(listener)
 }
 
 fn accept(listener: &TcpListener, network: &Network, me: Name, found: &Sender<(usize, Link)>) {

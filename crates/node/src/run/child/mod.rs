@@ -17,9 +17,10 @@ use tessera_peer::Network;
 use tessera_rules::RuleSet;
 
 use self::host::ClusterHost;
+pub(super) use self::mesh::PORT_OFFSET;
 use self::parent::Parent;
 pub(super) use self::system::lower_priority;
-use super::calls::Fault;
+use super::calls::{Fault, fault_of_files};
 use super::file_error;
 use super::pipe::{Event, Plan};
 use crate::files::FileStore;
@@ -78,7 +79,7 @@ fn reason(plan: &Plan, parent: &Parent) -> Result<(), Fault> {
     lower_priority();
     parent.tell(&Event::Reached(plan.first_round));
     tessera_engine::run(&job, &host, Peers { process: plan.process, sockets }).map_err(|error| match error {
-        tessera_engine::Error::Store(error) => Fault::of_files(plan.member(), &file_error(&store, &error)),
+        tessera_engine::Error::Store(error) => fault_of_files(plan.member(), &file_error(&store, &error)),
         other => Fault::Stopped(other.to_string()),
     })
 }

@@ -15,7 +15,7 @@ use tessera_store::{Entry, Id, Order, Partition, Segment, Span, guarded};
 
 use super::parent::Parent;
 use crate::files::{FileError, FileStore};
-use crate::run::calls::{Fault, RoundState};
+use crate::run::calls::{RoundState, fault_of_files};
 use crate::run::pipe::{Event, Plan, Written};
 use crate::run::{file_error, stage};
 
@@ -78,7 +78,7 @@ impl Writer {
             for round in rounds {
                 match self.write_round(round) {
                     Ok(written) => parent.tell(&Event::Written(Box::new(written))),
-                    Err(error) => return parent.tell(&Event::Failed(Fault::of_files(self.member, &error))),
+                    Err(error) => return parent.tell(&Event::Failed(fault_of_files(self.member, &error))),
                 }
             }
         });

@@ -1,66 +1,127 @@
-//! Where members' calls arrive, and are passed to the attempt that this node conducts.
+//! Where the coordinator sits while this node leads, and where members' calls reach it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tessera_catalog::JobId;
-use tessera_peer::{Call, Network};
-use tokio::sync::watch;
+use tessera_catalog::coordinator::{Conduct, Coordinator, Share, Sight, Step};
+use tessera_catalog::{Catalog, Command, JobId, NodeId, Refusal};
+use tessera_peer::Call;
+use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
-use super::conduct::Conduct;
-use super::suspects::Suspects;
-use crate::run::calls::{Failed, NextShare, Progress, Saved};
+use super::tally::Tally;
+use crate::Node;
+use crate::run::calls::{Failed, NextShare, Progress, SavedRound};
+use crate::run::now_ms;
 
 /// A member may hear of an attempt a moment before its coordinator does.
 const EARLY_MAX: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Desk {
-    current: watch::Sender<Option<Arc<Conduct>>>,
-    /// Outlasts attempts and runs.
-    pub suspects: Mutex<Suspects>,
+    /// The tally is that of the attempt being conducted.
+    seated: Mutex<Option<(Coordinator, Option<Tally>)>>,
+    conducted: watch::Sender<Option<JobId>>,
+    /// Of all the members that want a feed, one at a time asks the catalog.
+    feeding: tokio::sync::Mutex<()>,
+    /// A member has reported.
+    pub news: Notify,
 }
 
 impl Desk {
-    pub fn open(network: &Network) -> Arc<Self> {
+    pub fn open(node: &Arc<Node>) -> Arc<Self> {
         let desk = Arc::new(Self::default());
-        desk.answer(network, async |desk, saved: Saved| {
-            desk.conduct(saved.attempt).await?.saved(saved);
-            Some(())
+        desk.answer(node, async |desk, _, SavedRound { attempt, saved, costs }| {
+            let report = desk.with(attempt, |conduct, tally| {
+                tally.add(saved.round, saved.member, costs);
+                conduct.saved(saved);
+            });
+            report.await.inspect(|()| desk.news.notify_one())
         });
-        desk.answer(network, async |desk, NextShare { attempt, member, feed }| {
-            desk.conduct(attempt).await?.share(member, feed).await
+        desk.answer(node, async |desk, _, Failed { attempt, member, fault }| {
+            let report = desk.with(attempt, |conduct, _| conduct.failed(member, fault));
+            report.await.inspect(|()| desk.news.notify_one())
         });
-        desk.answer(network, async |desk, Failed { attempt, member, fault }| {
-            desk.conduct(attempt).await?.failed(member, fault);
-            Some(())
+        desk.answer(node, async |desk, node, wanted: NextShare| desk.share(&node, wanted).await);
+        desk.answer(node, async |desk, node, Progress(attempt)| {
+            desk.with(attempt, |_, tally| tally.details(&node.consensus.local())).await
         });
-        desk.answer(network, async |desk, Progress(attempt)| Some(desk.conduct(attempt).await?.details()));
         desk
     }
 
-    /// Says which attempt is being conducted.
-    pub fn show(&self, conduct: Option<Arc<Conduct>>) {
-        self.current.send_replace(conduct);
+    pub fn seat(&self, coordinator: Option<Coordinator>) {
+        *self.seated.lock() = coordinator.map(|coordinator| (coordinator, None));
+        self.conducted.send_replace(None);
     }
 
-    async fn conduct(&self, attempt: JobId) -> Option<Arc<Conduct>> {
-        let mut current = self.current.subscribe();
-        let shown = current.wait_for(|conduct| conduct.as_ref().is_some_and(|it| it.attempt == attempt));
-        timeout(EARLY_MAX, shown).await.ok()?.ok()?.clone()
+    /// The coordinator's next step, with the figures for the run's report filled in.
+    pub fn next(&self, node: &Node, catalog: &Catalog) -> Step {
+        let mut seated = self.seated.lock();
+        let (coordinator, tally) = seated.as_mut().expect("this node leads");
+        let conducted = *self.conducted.borrow();
+        let is_current = conducted.is_some_and(|attempt| !catalog.is_closed(attempt));
+        let straggler = tally.as_ref().filter(|_| is_current).and_then(|tally| tally.straggler);
+        let sight =
+            Sight { now: Instant::now(), at_ms: now_ms(), slow: node.consensus.slow_nodes(), straggler };
+        let mut step = coordinator.next(catalog, &sight);
+
+        let attempt = coordinator.conduct().map(|conduct| conduct.attempt());
+        if attempt != conducted {
+            *tally = attempt.map(|_| Tally::new(catalog));
+            self.conducted.send_replace(attempt);
+        }
+        match (&mut step, tally) {
+            (Step::Propose(Command::Checkpoint { checkpoint, .. }), Some(tally)) => tally.fill_in(checkpoint),
+            (Step::Propose(Command::Publish { details, .. }), Some(tally)) => {
+                *details = tally.details(catalog)
+            }
+            _ => {}
+        }
+        step
+    }
+
+    pub fn answering(&self, nodes: BTreeSet<NodeId>) {
+        self.seated.lock().as_mut().expect("this node leads").0.answering(nodes);
+    }
+
+    pub fn refused(&self, refusal: &Refusal) {
+        if let Some(conduct) = self.seated.lock().as_mut().expect("this node leads").0.conduct() {
+            conduct.refused(refusal);
+        }
+    }
+
+    async fn share(&self, node: &Node, NextShare { attempt, member, feed }: NextShare) -> Option<Share> {
+        let share = || self.with(attempt, |conduct, _| conduct.share(&node.consensus.local(), member, feed));
+        if let Some(share) = share().await? {
+            return Some(share);
+        }
+        let _turn = self.feeding.lock().await;
+        if share().await?.is_none() {
+            node.consensus.propose(Command::NextFeed { attempt, feed }).await.ok()?;
+        }
+        share().await?
+    }
+
+    /// `None` unless this node conducts the attempt.
+    async fn with<T>(&self, attempt: JobId, work: impl FnOnce(&mut Conduct, &mut Tally) -> T) -> Option<T> {
+        let mut conducted = self.conducted.subscribe();
+        _ = timeout(EARLY_MAX, conducted.wait_for(|conducted| *conducted >= Some(attempt))).await;
+        let mut seated = self.seated.lock();
+        let (coordinator, tally) = seated.as_mut()?;
+        Some(work(coordinator.conduct().filter(|conduct| conduct.attempt() == attempt)?, tally.as_mut()?))
     }
 
     fn answer<C, F>(
         self: &Arc<Self>,
-        network: &Network,
-        answer: impl Fn(Arc<Self>, C) -> F + Send + Sync + 'static,
+        node: &Arc<Node>,
+        answer: impl Fn(Arc<Self>, Arc<Node>, C) -> F + Send + Sync + 'static,
     ) where
         C: Call,
         F: Future<Output = C::Reply> + Send + 'static,
     {
-        let desk = self.clone();
-        network.handle(move |call| answer(desk.clone(), call));
+        let (desk, owner) = (self.clone(), node.clone());
+        node.network.handle(move |call| answer(desk.clone(), owner.clone(), call));
     }
 }

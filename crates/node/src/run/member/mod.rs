@@ -4,6 +4,7 @@
 //! the node runs a reasoning process, feeds it, and copies what it writes. A node whose copy is stale may
 //! go on for a while, but the catalog refuses all that comes of it.
 
+mod links;
 mod plan;
 mod process;
 mod saving;
@@ -13,7 +14,6 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tessera_catalog::{Catalog, Command, JobId, NodeId, Placement};
 use tessera_faults::failpoint;
@@ -22,17 +22,13 @@ use tokio::sync::mpsc::{self, UnboundedSender};
 use tokio::time::sleep;
 
 use self::process::Process;
-use super::calls::{Failed, Fault, Ping};
+use super::calls::{Failed, Fault};
 use super::pipe::{Event, Order};
 use super::{attempt_ended, call_coordinator};
 use crate::Node;
 
 const CALL_TIME_MAX: Duration = Duration::from_secs(3);
 const CALL_AGAIN_AFTER: Duration = Duration::from_millis(50);
-
-/// A round that goes on for this long makes a member check that it can still reach the others.
-const QUIET_MAX: Duration = Duration::from_secs(1);
-const PING_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// One node in one attempt.
 struct Member {
@@ -158,23 +154,6 @@ impl Member {
             let consensus = self.node.consensus.clone();
             let command = Command::EndAttempt { attempt, last_round, reason: String::new() };
             tokio::spawn(async move { consensus.propose(command).await });
-        }
-    }
-
-    /// The coordinator may reach two members that do not reach each other. They would wait for ever.
-    async fn watch_links(&self) -> Result<(), Fault> {
-        let ping =
-            async |peer| self.node.network.call(self.address(peer), &Ping, PING_TIME_MAX).await.is_ok();
-        let check = async |peer| match ping(peer).await || ping(peer).await {
-            true => Ok(()),
-            false => Err(Fault::Unreachable(peer)),
-        };
-        loop {
-            sleep(QUIET_MAX / 2).await;
-            if self.pace.lock().since.elapsed() >= QUIET_MAX {
-                try_join_all(self.placement.nodes().into_iter().filter(|it| *it != self.id).map(check))
-                    .await?;
-            }
         }
     }
 

@@ -12,7 +12,7 @@ use tessera_faults::failpoint;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::Member;
-use crate::run::calls::{Costs, Fault, Saved};
+use crate::run::calls::{Costs, Fault, Saved, SavedRound, fault_of_files};
 use crate::run::pipe::{Order, Written};
 
 /// A disk hangs if syncing a round's segments takes longer than this, plus their size at the pace below.
@@ -67,8 +67,10 @@ impl Member {
         for change in &mut changes {
             change.holders.clone_from(&self.placement.homes[change.partition as usize]);
         }
-        self.ask(&Saved { attempt: self.attempt, member: self.id, round, state, changes, lines, costs })
-            .await;
+        let header = postcard::to_stdvec(&state.header).expect("a vector takes any header");
+        let (feeds_taken, fixpoint) = (state.feeds_taken, state.header.fixpoint);
+        let saved = Saved { member: self.id, round, feeds_taken, fixpoint, header, changes, lines };
+        self.ask(&SavedRound { attempt: self.attempt, saved, costs }).await;
         Ok(())
     }
 
@@ -79,7 +81,7 @@ impl Member {
         let limit = SYNC_TIME_MAX + Duration::from_secs(bytes / SYNC_BYTES_PER_SECOND_MIN);
         tokio::select! {
             adopted = self.node.files.on_disk(move |store| store.adopt(&ids)) => {
-                adopted.map_err(|error| Fault::of_files(self.id, &error))
+                adopted.map_err(|error| fault_of_files(self.id, &error))
             }
             () = tokio::time::sleep(limit), if can_go => Err(Fault::Disk(self.id, "it hangs".into())),
         }
@@ -92,7 +94,7 @@ impl Member {
             .files
             .copy(self.address(backup), ids)
             .await
-            .map_err(|error| Fault::of_files(backup, &error))?;
+            .map_err(|error| fault_of_files(backup, &error))?;
         Ok((backup, started.elapsed().as_secs_f64()))
     }
 

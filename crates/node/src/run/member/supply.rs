@@ -11,7 +11,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{Member, plan};
 use crate::Node;
 use crate::files::FileError;
-use crate::run::calls::{Fault, NextShare, Share};
+use crate::run::calls::{Fault, NextShare, Share, fault_of_files};
 use crate::run::pipe::Order;
 
 /// How many chunks are read or fetched before a worker asks for them.
@@ -39,7 +39,7 @@ impl Member {
                 .node
                 .files
                 .on_disk(move |store| Ok(ids.iter().filter(|id| store.verify(**id).is_err()).count()));
-            let bad = check.await.map_err(|error| Fault::of_files(self.id, &error))?;
+            let bad = check.await.map_err(|error| fault_of_files(self.id, &error))?;
             tracing::info!(bad, "checked this node's segments");
         }
         let Err(problem) = self.node.fetch_copies(ids.clone()).await else { return Ok(()) };

@@ -1,4 +1,4 @@
-//! Which nodes to leave out of attempts although they are up. Does no I/O and reads no clock.
+//! Which nodes to leave out of attempts although they are up.
 //!
 //! A wrong suspicion costs only speed: it expires, and it is ignored when the run cannot do without the node.
 
@@ -6,9 +6,8 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use tessera_catalog::NodeId;
-
-use crate::run::calls::Fault;
+use super::Fault;
+use crate::NodeId;
 
 const FAULT_REMEMBERED: Duration = Duration::from_secs(30);
 const SLOWNESS_REMEMBERED: Duration = Duration::from_secs(300);

@@ -1,10 +1,7 @@
 //! Notices that this process keeps being stopped, as on a machine that swaps or has lost its CPU share.
-//!
-//! Such a node still answers heartbeats, yet everyone who waits for it runs at its pace. From outside it
-//! cannot be told from those who are waiting for it, but its own timers show it plainly.
+//! Its own timers show that plainly.
 
 use std::collections::VecDeque;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
@@ -46,7 +43,7 @@ impl Consensus {
             sleep(NAP).await;
             let now = Instant::now();
             let is_stalling = stalls.woke(now, now - std::mem::replace(&mut before, now));
-            if !self.0.is_stalling.swap(is_stalling, Relaxed) && is_stalling {
+            if !std::mem::replace(&mut self.0.fitness.lock().is_stalling, is_stalling) && is_stalling {
                 tracing::warn!("this process keeps being stopped; the others will work around it");
             }
         }

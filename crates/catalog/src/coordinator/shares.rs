@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use tessera_catalog::{Catalog, FileId, NodeId};
+use crate::{Catalog, FileId, NodeId};
 
 /// A share for every member. Each chunk of `batches` is in exactly one.
 pub fn share_out(catalog: &Catalog, members: &[NodeId], batches: &[String]) -> BTreeMap<NodeId, Vec<FileId>> {
@@ -50,7 +50,7 @@ fn each_chunk_is_dealt_once_evenly_and_mostly_to_a_holder() {
     {
         let mut random = fastrand::Rng::with_seed(7);
         let holders: Vec<_> = (0..count).map(|_| random.choose_multiple((0..nodes).map(NodeId), 3)).collect();
-        let file = |number| FileId { job: tessera_catalog::JobId(0), number };
+        let file = |number| FileId { job: crate::JobId(0), number };
         let chunks =
             holders.iter().zip(0..).map(|(holders, number)| (file(number), 1_000, holders.as_slice()));
         let shares = deal(chunks.collect(), &(0..members).map(|member| (NodeId(member), 4)).collect());

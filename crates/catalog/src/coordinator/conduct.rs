@@ -1,0 +1,226 @@
+//! Takes one attempt from its start to publication, or to its end.
+//!
+//! Invariant: a round becomes a checkpoint only when every member has saved it and all rounds before it,
+//! and all agree on its header. Reports may come twice, and in any order.
+//!
+//! There is no limit on how long a round may take. An attempt ends only when the catalog ends it, a member
+//! says that it cannot go on, or the others would be quicker without one of them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use super::shares::share_out;
+use super::suspects::Suspects;
+use super::{Fault, LOOK_EVERY, Saved, Share, Sight, Step};
+use crate::{Attempt, Catalog, Checkpoint, Command, FileId, JobId, NodeId, Refusal, planted};
+
+/// One failure breaks every link. After the first report, the one that names the cause is awaited this long.
+const CAUSE_TIME_MAX: Duration = Duration::from_millis(100);
+
+/// If a finished closure still lacks copies after this long, a new attempt finds out whose fault it is.
+const COPIES_TIME_MAX: Duration = Duration::from_secs(60);
+
+/// A withdrawal may be the only way to end a run that has got out of hand, so a guard lasts only this long.
+/// The time doubles with each further setback, so any run that can end is given long enough at last.
+const GUARD_TIME: Duration = Duration::from_secs(600);
+
+/// The coordinator's side of one attempt.
+pub struct Conduct {
+    attempt: JobId,
+    members: Vec<NodeId>,
+    guarded_until: Instant,
+    /// The reports on the rounds that the catalog has not been seen to record.
+    waiting: BTreeMap<u32, BTreeMap<NodeId, Saved>>,
+    /// The lines of the canonical form, if the last checkpoint is a fixpoint.
+    lines: u64,
+    /// A feed is shared out once, so every chunk goes to exactly one member.
+    feeds: BTreeMap<u32, BTreeMap<NodeId, Vec<FileId>>>,
+    faults: Vec<(NodeId, Fault)>,
+    failing_since: Option<Instant>,
+    finished_since: Option<Instant>,
+    ending: Option<Ending>,
+}
+
+struct Ending {
+    reason: String,
+    /// Whether time or other nodes may mend it, as they would not mend a bug or a lack of memory.
+    is_explained: bool,
+}
+
+impl Conduct {
+    pub(super) fn new(catalog: &Catalog, now: Instant) -> Self {
+        let attempt = catalog.attempt().expect("an attempt is open");
+        let setbacks = catalog.run.as_ref().map_or(0, |run| run.setbacks);
+        Self {
+            attempt: attempt.id,
+            members: attempt.participants.clone(),
+            guarded_until: now + GUARD_TIME * (1 << setbacks.saturating_sub(1).min(16)),
+            waiting: BTreeMap::new(),
+            lines: 0,
+            feeds: BTreeMap::new(),
+            faults: Vec::new(),
+            failing_since: None,
+            finished_since: None,
+            ending: None,
+        }
+    }
+
+    /// The attempt. Only reports about it may be passed on.
+    pub fn attempt(&self) -> JobId {
+        self.attempt
+    }
+
+    /// A member has saved a round.
+    pub fn saved(&mut self, saved: Saved) {
+        self.waiting.entry(saved.round).or_default().insert(saved.member, saved);
+    }
+
+    /// A member cannot go on.
+    pub fn failed(&mut self, member: NodeId, fault: Fault) {
+        self.faults.push((member, fault));
+    }
+
+    /// The catalog has refused a step.
+    pub fn refused(&mut self, refusal: &Refusal) {
+        self.ending
+            .get_or_insert(Ending { reason: refusal.to_string(), is_explained: refusal.retry_may_help() });
+    }
+
+    /// A member's share of a feed. `None` until `catalog` shows what [`Command::NextFeed`] has decided about it.
+    pub fn share(&mut self, catalog: &Catalog, member: NodeId, feed: u32) -> Option<Share> {
+        let attempt = catalog.attempt().filter(|attempt| attempt.id == self.attempt)?;
+        let Some(batches) = attempt.feeds.get(feed as usize) else {
+            return attempt.sealed.then_some(Share::Finished);
+        };
+        if planted("shared-out-anew") {
+            self.feeds.clear();
+        }
+        let shares = self.feeds.entry(feed).or_insert_with(|| share_out(catalog, &self.members, batches));
+        Some(Share::Chunks(shares[&member].clone()))
+    }
+
+    pub(super) fn unexplained(self) -> Option<String> {
+        self.ending.filter(|ending| !ending.is_explained).map(|ending| ending.reason)
+    }
+
+    /// `catalog` must show the attempt as open.
+    pub(super) fn next(
+        &mut self,
+        catalog: &Catalog,
+        sight: &Sight,
+        answering: Option<BTreeSet<NodeId>>,
+        suspects: &mut Suspects,
+    ) -> Step {
+        let ending = match self.ending.take() {
+            Some(ending) => ending,
+            None => match self.go_on(catalog, sight, answering, suspects) {
+                Ok(step) => return step,
+                Err(ending) => ending,
+            },
+        };
+        let reason = self.ending.insert(ending).reason.clone();
+        Step::Propose(Command::EndAttempt { attempt: self.attempt, last_round: 0, reason })
+    }
+
+    fn go_on(
+        &mut self,
+        catalog: &Catalog,
+        sight: &Sight,
+        answering: Option<BTreeSet<NodeId>>,
+        suspects: &mut Suspects,
+    ) -> Result<Step, Ending> {
+        let (attempt, open) = (self.attempt, catalog.attempt().expect("the attempt is open"));
+        if let Some(checkpoint) = self.checkpoint(catalog, open)? {
+            return Ok(Step::Propose(Command::Checkpoint { attempt, checkpoint }));
+        }
+        let closure = catalog.checkpointed();
+        let is_finished = open.sealed && open.feeds_taken as usize == open.feeds.len() && closure.fixpoint;
+        // The catalog refuses the publication if the copies are still not there.
+        if is_finished
+            && (catalog.partition_short_of_copies(closure).is_none()
+                || catalog.is_unreachable(closure)
+                || sight.now - *self.finished_since.get_or_insert(sight.now) >= COPIES_TIME_MAX)
+        {
+            let (triples, details) = (self.lines, String::new());
+            return Ok(Step::Propose(Command::Publish { attempt, triples, details, at_ms: sight.at_ms }));
+        }
+        if !self.faults.is_empty() {
+            return self.find_cause(sight.now, answering, suspects);
+        }
+        if !is_finished && let Some(slow) = self.slow_member(catalog, sight, suspects) {
+            return Err(Ending { reason: format!("node {slow} is too slow"), is_explained: true });
+        }
+        if open.guarded && sight.now >= self.guarded_until {
+            return Ok(Step::Propose(Command::LiftGuard { attempt }));
+        }
+        Ok(Step::Wait(sight.now + LOOK_EVERY))
+    }
+
+    /// The checkpoint after the catalog's last, if all have saved its round. Its figures are the driver's to add.
+    fn checkpoint(&mut self, catalog: &Catalog, open: &Attempt) -> Result<Option<Checkpoint>, Ending> {
+        let round = catalog.next_round();
+        self.waiting = self.waiting.split_off(&round);
+        let needed = self.members.len() - usize::from(planted("checkpoint-without-a-member"));
+        let Some(reports) = self.waiting.get(&round).filter(|reports| reports.len() >= needed) else {
+            return Ok(None);
+        };
+        let first = reports.values().next().expect("an attempt has members");
+        if reports.values().any(|report| !report.agrees_with(first)) {
+            return Err(Ending {
+                reason: format!("the members disagree about round {round}"),
+                is_explained: false,
+            });
+        }
+        self.lines = reports.values().map(|report| report.lines).sum();
+        Ok(Some(Checkpoint {
+            number: open.checkpoints,
+            round,
+            feeds_taken: first.feeds_taken,
+            fixpoint: first.fixpoint,
+            header: first.header.clone(),
+            changes: reports.values().flat_map(|report| report.changes.clone()).collect(),
+            ..Checkpoint::default()
+        }))
+    }
+
+    /// A member that holds the others up, if they can do without it.
+    fn slow_member(&self, catalog: &Catalog, sight: &Sight, suspects: &mut Suspects) -> Option<NodeId> {
+        let can_go = |leaves: &dyn Fn(&NodeId) -> bool| {
+            catalog.machines_up(self.members.iter().copied().filter(|it| !leaves(it)))
+                >= catalog.copies.segment
+        };
+        let slow = sight.slow.iter().copied().find(|node| self.members.binary_search(node).is_ok());
+        slow.filter(|_| can_go(&|member| sight.slow.contains(member))).or_else(|| {
+            let straggler = sight.straggler.filter(|straggler| can_go(&|member| member == straggler))?;
+            suspects.add_slow(straggler, self.members.len(), sight.now).then_some(straggler)
+        })
+    }
+
+    /// Ends the attempt with the most telling of the members' faults, once that is known.
+    fn find_cause(
+        &mut self,
+        now: Instant,
+        answering: Option<BTreeSet<NodeId>>,
+        suspects: &mut Suspects,
+    ) -> Result<Step, Ending> {
+        let cause = self.faults.iter().find(|(_, fault)| !matches!(fault, Fault::Stopped(_)));
+        if cause.is_none() {
+            let until = *self.failing_since.get_or_insert(now) + CAUSE_TIME_MAX;
+            if now < until {
+                return Ok(Step::Wait(until));
+            }
+            // A node that was killed cannot name itself as the cause.
+            let Some(answering) = answering else { return Ok(Step::CallRoll) };
+            if let Some(absent) = self.members.iter().find(|member| !answering.contains(member)) {
+                return Err(Ending {
+                    reason: format!("node {absent} no longer answers"),
+                    is_explained: true,
+                });
+            }
+        }
+        self.faults.iter().for_each(|(member, fault)| suspects.add_fault(*member, fault, now));
+        let (member, fault) = cause.unwrap_or(&self.faults[0]);
+        let is_explained = !matches!(fault, Fault::Stopped(_) | Fault::Crashed(_));
+        Err(Ending { reason: format!("node {member} {fault}"), is_explained })
+    }
+}

@@ -1,0 +1,220 @@
+//! What the catalog's leader decides about runs: it starts those that are due, and one attempt after another
+//! until the run is published. A node drives this with its sockets and its clock, and the simulation with its own.
+//!
+//! Each [`Step`] follows from the catalog as it is, so a proposal whose outcome is unknown needs no care: it is
+//! simply made again if it is still due. A new leader starts with no memory, and loses only what the last one had
+//! learnt about troubled nodes.
+
+mod conduct;
+mod reports;
+mod shares;
+mod suspects;
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+pub use self::conduct::Conduct;
+pub use self::reports::{Fault, Saved, Share};
+use self::suspects::Suspects;
+use crate::{Catalog, Command, Health, JobId, NodeId, Run, RunState, plan};
+
+/// How often to look again at what nothing announces: whether a run is due, partitions should move, or a node is slow.
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+
+/// How long to wait for the only holders of a segment, as while a whole cluster starts, before
+/// recomputing the closure without them.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// The pause after attempts that got nowhere doubles up to the second of these.
+const PAUSES: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(3));
+
+/// A run fails once this many attempts in a row have stopped without progress and with no fault to explain it ...
+const UNEXPLAINED_STOPS_MAX: u32 = 10;
+/// ... and that has gone on for this long. Failing throws its checkpoint away, which a short spell of trouble should not.
+const UNEXPLAINED_TIME_MAX: Duration = Duration::from_secs(60);
+
+/// A run that has failed is started again unasked, after a pause that doubles up to the second of these.
+const RETRY_PAUSES: (Duration, Duration) = (Duration::from_secs(15), Duration::from_secs(3_600));
+
+/// What the driver knows beside the catalog.
+pub struct Sight {
+    /// The time.
+    pub now: Instant,
+    /// The same in Unix time, for reports only.
+    pub at_ms: u64,
+    /// The nodes that keep being stopped, or have a very slow link.
+    pub slow: BTreeSet<NodeId>,
+    /// A member of the attempt whose rounds have taken much longer than the others'.
+    pub straggler: Option<NodeId>,
+}
+
+/// What the driver is to do before it asks again.
+#[derive(Debug)]
+pub enum Step {
+    /// Propose this, and tell [`Conduct::refused`] if it is about an attempt and is refused.
+    Propose(Command),
+    /// Tell [`Coordinator::answering`] which nodes answer just now. A killed node breaks an attempt at once,
+    /// long before the catalog calls it down, and the next attempt need not wait for that.
+    CallRoll,
+    /// Nothing until then, unless the catalog changes or a member reports.
+    Wait(Instant),
+}
+
+/// The coordinator of one term.
+pub struct Coordinator {
+    term: u64,
+    run_every: Option<Duration>,
+    /// An attempt that was open already. Its reports went to another, so it can only be replaced.
+    inherited: Option<JobId>,
+    suspects: Suspects,
+    answering: Option<BTreeSet<NodeId>>,
+    idle_since: Instant,
+    /// No run or attempt is started, and no partition moved, before this.
+    not_before: Instant,
+    tries: Tries,
+    conduct: Option<Conduct>,
+}
+
+/// How the attempts of a run have fared since it last got anywhere.
+#[derive(Default)]
+struct Tries {
+    /// The run, and the last round that it had saved.
+    progress: Option<(u64, Option<u32>)>,
+    fruitless: u32,
+    /// How many of the last ones stopped unexplained, and when the first did.
+    unexplained: Option<(u32, Instant)>,
+    /// Why the run should be given up.
+    failure: Option<String>,
+    unreachable_since: Option<Instant>,
+}
+
+impl Coordinator {
+    /// `catalog` must be of `term`. With `run_every`, a run starts that long after the last if there is news.
+    pub fn new(term: u64, run_every: Option<Duration>, catalog: &Catalog, now: Instant) -> Self {
+        Self {
+            term,
+            run_every,
+            inherited: catalog.attempt().map(|attempt| attempt.id),
+            suspects: Suspects::default(),
+            answering: None,
+            idle_since: now,
+            not_before: now,
+            tries: Tries::default(),
+            conduct: None,
+        }
+    }
+
+    /// The attempt being conducted, which takes its members' reports.
+    pub fn conduct(&mut self) -> Option<&mut Conduct> {
+        self.conduct.as_mut()
+    }
+
+    /// The result of [`Step::CallRoll`].
+    pub fn answering(&mut self, nodes: BTreeSet<NodeId>) {
+        self.answering = Some(nodes);
+    }
+
+    /// What to do now. `catalog` may lag, but must never be older than the one before.
+    pub fn next(&mut self, catalog: &Catalog, sight: &Sight) -> Step {
+        self.follow(catalog, sight.now);
+        let answering = self.answering.take();
+        if let Some(conduct) = &mut self.conduct {
+            return conduct.next(catalog, sight, answering, &mut self.suspects);
+        }
+        if sight.now < self.not_before {
+            return Step::Wait(self.not_before);
+        }
+        let (command, pause) = match (&catalog.run, answering) {
+            (None, _) => (self.chore(catalog, sight), LOOK_EVERY),
+            (Some(run), _) if let Some(reason) = self.tries.failure.take() => {
+                (Some(Command::FailRun { run: run.id, reason, at_ms: sight.at_ms }), PAUSES.0)
+            }
+            (Some(_), None) => return Step::CallRoll,
+            (Some(run), Some(answering)) => (self.attempt(catalog, run, &answering, sight), LOOK_EVERY / 5),
+        };
+        self.not_before = sight.now + pause;
+        command.map_or(Step::Wait(self.not_before), Step::Propose)
+    }
+
+    /// Takes note of the attempts and runs that have ended or begun.
+    fn follow(&mut self, catalog: &Catalog, now: Instant) {
+        let ended = self.conduct.take_if(|conduct| catalog.is_closed(conduct.attempt()));
+        let progress = catalog.run.as_ref().map(|run| (run.id, run.round));
+        if self.conduct.is_some() {
+            return;
+        } else if progress != self.tries.progress {
+            self.tries = Tries { progress, ..Tries::default() };
+            (self.not_before, self.idle_since) = (now, now);
+        } else if let Some(ended) = ended {
+            self.not_before = now + self.tries.add_fruitless(ended.unexplained(), now);
+        }
+        if catalog.term == self.term && catalog.attempt().is_some_and(|it| Some(it.id) != self.inherited) {
+            self.conduct = Some(Conduct::new(catalog, now));
+        }
+    }
+
+    /// What to do when no run is in progress.
+    fn chore(&mut self, catalog: &Catalog, sight: &Sight) -> Option<Command> {
+        let (idle, at_ms) = (sight.now - self.idle_since, sight.at_ms);
+        if !catalog.is_created() {
+            return None;
+        }
+        let is_scheduled = self.run_every.is_some_and(|every| idle >= every) && catalog.has_news();
+        if is_scheduled || plan::needs_recomputing(catalog) {
+            return Some(Command::StartRun { rebuild: false, at_ms });
+        }
+        let failed = catalog.reports.values().rev().take_while(|it| matches!(it.state, RunState::Failed(_)));
+        if let [last, earlier @ ..] = &Vec::from_iter(failed)[..]
+            && idle >= RETRY_PAUSES.1.min(RETRY_PAUSES.0 * (1 << earlier.len().min(16)))
+        {
+            return Some(Command::StartRun { rebuild: last.rebuild, at_ms });
+        }
+        plan::rebalance(catalog, &(&self.suspects.all(sight.now) | &sight.slow))
+    }
+
+    /// The command that starts an attempt, or `None` if the run has to wait for nodes.
+    fn attempt(
+        &mut self,
+        catalog: &Catalog,
+        run: &Run,
+        answering: &BTreeSet<NodeId>,
+        sight: &Sight,
+    ) -> Option<Command> {
+        let present = answering & &catalog.usable_nodes();
+        let has_machines =
+            |nodes: &BTreeSet<_>| catalog.machines(nodes.iter().copied()) >= catalog.copies.segment;
+        let brisk = &present - &sight.slow;
+        let present = if has_machines(&brisk) { brisk } else { present };
+        let nodes = self.suspects.choose(present, has_machines, sight.now);
+
+        let may_return = catalog.nodes.values().any(|node| node.health == Health::Down);
+        if !run.closure.as_ref().is_some_and(|closure| may_return && catalog.is_unreachable(closure)) {
+            self.tries.unreachable_since = None;
+        } else if sight.now - *self.tries.unreachable_since.get_or_insert(sight.now) < PATIENCE {
+            return None;
+        }
+        plan::next_attempt(catalog, &nodes, sight.at_ms)
+            .filter(|_| catalog.term == self.term && has_its_input(catalog, run))
+    }
+}
+
+impl Tries {
+    /// Counts an attempt that got nowhere, and returns the pause before the next.
+    fn add_fruitless(&mut self, unexplained: Option<String>, now: Instant) -> Duration {
+        let (stops, since) = self.unexplained.unwrap_or((0, now));
+        self.unexplained = unexplained.is_some().then_some((stops + 1, since));
+        self.failure =
+            unexplained.filter(|_| stops + 1 >= UNEXPLAINED_STOPS_MAX && now - since >= UNEXPLAINED_TIME_MAX);
+        self.fruitless += 1;
+        PAUSES.1.min(PAUSES.0 * (1 << (self.fruitless - 1).min(16)))
+    }
+}
+
+/// Whether every chunk that the next attempt has to load is on a node that is up. If not, the attempt
+/// could only fail, and might discard a checkpoint whose holders will return.
+fn has_its_input(catalog: &Catalog, run: &Run) -> bool {
+    let held = run.closure.as_ref().filter(|it| !catalog.is_unreachable(it)).map(|closure| &closure.batches);
+    let batches = catalog.live_batches().filter(|batch| held.is_none_or(|held| !held.contains(*batch)));
+    let mut chunks = batches.flat_map(|batch| &catalog.batches[batch].chunks);
+    chunks.all(|chunk| catalog.files[&chunk.file].holders.iter().any(|holder| catalog.is_up(*holder)))
+}

@@ -1,0 +1,86 @@
+//! Drives the real [`Coordinator`], as a node does.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use super::world::{World, give_way};
+use crate::coordinator::{Conduct, Coordinator, Share, Sight, Step};
+use crate::{Catalog, Command, JobId, NodeId};
+
+/// The coordinator of the latest term, with its copy of the catalog.
+pub type Desk = Rc<RefCell<(Coordinator, Catalog)>>;
+
+/// Its copy of the catalog lags, so it learns late that it has been replaced.
+pub async fn coordinate(world: World, term: u64) {
+    world.apply(Command::Elected { term }).unwrap();
+    let coordinator = Coordinator::new(term, Some(Duration::ZERO), &world.catalog(), world.now());
+    let desk = Rc::new(RefCell::new((coordinator, world.catalog())));
+    if world.catalog().term == term {
+        world.state().desk = Some(desk.clone());
+    }
+    while desk.borrow().1.term == term {
+        let step = {
+            let (coordinator, view) = &mut *desk.borrow_mut();
+            let anyone =
+                || world.pick(view.nodes.keys().copied()).filter(|_| world.has_faults() && world.one_in(200));
+            let sight = Sight {
+                now: world.now(),
+                at_ms: 0,
+                slow: anyone().into_iter().collect(),
+                straggler: anyone(),
+            };
+            coordinator.next(view, &sight)
+        };
+        let mut is_up_to_date = !world.one_in(3);
+        match step {
+            Step::Propose(command) => {
+                let answer = world.send(command).await;
+                is_up_to_date |= answer.is_some();
+                if let (Some(Err(refusal)), Some(conduct)) = (answer, desk.borrow_mut().0.conduct()) {
+                    conduct.refused(&refusal);
+                }
+            }
+            Step::CallRoll => {
+                let nodes = world.catalog().nodes;
+                let running = nodes.keys().copied().filter(|node| world.computer(*node).is_running).collect();
+                desk.borrow_mut().0.answering(running);
+                give_way().await;
+            }
+            Step::Wait(_) => give_way().await,
+        }
+        if is_up_to_date {
+            desk.borrow_mut().1 = world.catalog();
+        }
+    }
+}
+
+/// Calls the coordinator until it conducts the attempt. `None` if the attempt has ended first.
+pub async fn ask<T>(
+    world: &World,
+    attempt: JobId,
+    call: impl FnOnce(&mut Conduct, &Catalog) -> T,
+) -> Option<T> {
+    loop {
+        let desk = world.state().desk.clone()?;
+        {
+            let (coordinator, view) = &mut *desk.borrow_mut();
+            if let Some(conduct) = coordinator.conduct().filter(|conduct| conduct.attempt() == attempt) {
+                return Some(call(conduct, view));
+            }
+        }
+        if world.catalog().is_closed(attempt) {
+            return None;
+        }
+        give_way().await;
+    }
+}
+
+pub async fn share(world: &World, attempt: JobId, member: NodeId, feed: u32) -> Option<Share> {
+    loop {
+        if let Some(share) = ask(world, attempt, |conduct, view| conduct.share(view, member, feed)).await? {
+            return Some(share);
+        }
+        world.propose(Command::NextFeed { attempt, feed }).await;
+    }
+}

@@ -1,0 +1,142 @@
+//! Measures this node's link, in both directions at once, by having others echo some bytes.
+//!
+//! A late echo alone proves little. The fault may be the other node's, so only the best of several counts,
+//! each from another node. Or the link may be fast and full, so all that the machine moved meanwhile counts too.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tessera_peer::PeerError;
+use tokio::time::{Instant, sleep};
+
+use crate::calls::Request;
+use crate::{Consensus, Error};
+
+const ECHO_BYTES: usize = 128 << 10;
+const ECHO_TIME_MAX: Duration = Duration::from_millis(1_500);
+const ECHOES_KEPT: usize = 4;
+/// The pause between echoes during an attempt, and at other times.
+const PAUSES: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(15));
+/// However slow the link, measuring it takes no more than about this part of its time.
+const TIME_PART: f32 = 5.0;
+
+/// A slow link is this many times worse than the typical one.
+const RATIO: f32 = 8.0;
+/// An echo that takes this long is late. A link that is left out falls idle, so it has to beat the second to return.
+const LATE_SECONDS: (f32, f32) = (0.25, 0.025);
+/// Links that move more than this are all alike.
+const AMPLE_BYTES_PER_SECOND: f32 = 50e6;
+
+/// What echoes have shown of a link.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Link {
+    pub echo_seconds: f32,
+    /// All the traffic during an echo, in the busier direction.
+    pub bytes_per_second: f32,
+}
+
+impl Link {
+    pub fn typical(links: impl Iterator<Item = Self> + Clone) -> Option<Self> {
+        let median = |figure: fn(Self) -> f32| {
+            let mut figures = Vec::from_iter(links.clone().map(figure));
+            figures.sort_by(f32::total_cmp);
+            figures.get(figures.len() / 2).copied()
+        };
+        let bytes_per_second = median(|link| link.bytes_per_second)?.min(AMPLE_BYTES_PER_SECOND);
+        Some(Self { echo_seconds: median(|link| link.echo_seconds)?, bytes_per_second })
+    }
+
+    pub fn is_slow(self, typical: Self, was_slow: bool) -> bool {
+        let late_seconds = if was_slow { LATE_SECONDS.1 } else { LATE_SECONDS.0 };
+        self.echo_seconds > late_seconds.max(RATIO * typical.echo_seconds)
+            && (was_slow || RATIO * self.bytes_per_second < typical.bytes_per_second)
+    }
+
+    fn best(self, other: Self) -> Self {
+        Self {
+            echo_seconds: self.echo_seconds.min(other.echo_seconds),
+            bytes_per_second: self.bytes_per_second.max(other.bytes_per_second),
+        }
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Echo(Bytes);
+
+impl Request for Echo {
+    const NAME: &'static str = "cluster.echo";
+    type Reply = Bytes;
+
+    async fn answer(self, _: Consensus) -> Result<Bytes, Error> {
+        Ok(self.0)
+    }
+}
+
+impl Consensus {
+    pub(crate) async fn measure_link(self) {
+        let (mut echoes, mut peers) = (VecDeque::new(), Vec::new());
+        loop {
+            if peers.is_empty() {
+                peers = self.peers();
+            }
+            let Some(peer) = peers.pop() else {
+                sleep(PAUSES.0).await;
+                continue;
+            };
+            let Some(echo) = self.echo(&peer).await else {
+                sleep(PAUSES.0 / 10).await;
+                continue;
+            };
+            echoes.push_front(echo);
+            echoes.truncate(ECHOES_KEPT);
+            let best = echoes.iter().copied().fold(echo, Link::best);
+            let is_known = echoes.len() == ECHOES_KEPT;
+            self.0.fitness.lock().link = is_known.then_some(best);
+
+            let is_late = |link: Link| link.echo_seconds > LATE_SECONDS.0;
+            if is_known && is_late(echo) == is_late(best) {
+                sleep(PAUSES.0.max(Duration::from_secs_f32(TIME_PART * best.echo_seconds))).await;
+                let since = Instant::now();
+                while since.elapsed() < PAUSES.1 && self.local().attempt().is_none() && !self.is_slow() {
+                    sleep(PAUSES.0).await;
+                }
+            }
+        }
+    }
+
+    /// The addresses of a few nodes that are up on other machines, drawn at random.
+    fn peers(&self) -> Vec<String> {
+        let catalog = self.local();
+        let others = catalog
+            .nodes
+            .iter()
+            .filter(|(id, node)| catalog.is_up(**id) && node.profile.machine != self.0.profile.machine);
+        let mut drawn = fastrand::choose_multiple(others, ECHOES_KEPT);
+        // In a small cluster this keeps the same node from coming twice in a row.
+        drawn.sort_by_key(|(id, _)| **id);
+        drawn.into_iter().map(|(_, node)| node.profile.address.clone()).collect()
+    }
+
+    /// `None` if it failed in a way that says nothing of speed.
+    async fn echo(&self, peer: &str) -> Option<Link> {
+        let (before, started) = (traffic_bytes(), Instant::now());
+        let answer = self.deliver(peer, Echo(vec![0; ECHO_BYTES].into()), ECHO_TIME_MAX).await;
+        let (echo_seconds, after) = (started.elapsed().as_secs_f32(), traffic_bytes());
+        let moved = [0, 1].map(|way| after[way].saturating_sub(before[way]));
+        let bytes = moved[0].max(moved[1]).max(ECHO_BYTES as u64);
+        matches!(answer, Ok(Ok(_)) | Err(PeerError::TimedOut))
+            .then_some(Link { echo_seconds, bytes_per_second: bytes as f32 / echo_seconds })
+    }
+}
+
+/// How much this machine has received and sent so far. Nothing, where the system does not say.
+fn traffic_bytes() -> [u64; 2] {
+    let table = std::fs::read_to_string("/proc/net/dev").unwrap_or_default();
+    let interfaces = table.lines().filter_map(|line| line.split_once(':'));
+    [0, 8].map(|column| {
+        let count = |(_, counts): (_, &str)| counts.split_whitespace().nth(column)?.parse::<u64>().ok();
+        interfaces.clone().filter_map(count).sum()
+    })
+}
