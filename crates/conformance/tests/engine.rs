@@ -8,6 +8,7 @@ use tessera_conformance::engine::{Checkpoint, Setting, with_least_labels};
 use tessera_conformance::{Case, check_random_cases, chunk, compare, naive};
 use tessera_query::{Form, View};
 use tessera_rdf::Chunk;
+use tessera_rules::SAME_AS;
 use tessera_store::{Order, Span};
 
 #[test]
@@ -17,20 +18,26 @@ fn in_one_go() {
 
 #[test]
 fn in_increments_with_low_limits() {
-    check_in_increments(1000..1100);
+    check_random_cases(1000..1100, check_in_increments);
 }
 
 #[test]
 fn resumed_from_any_round() {
-    check_resumed(2000..2100);
+    check_random_cases(2000..2100, check_resumed);
+}
+
+#[test]
+fn with_a_long_transitive_chain() {
+    check_random_cases(3000..3030, check_with_a_chain);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn thousands_more() {
     check_in_one_go(10_000..12_000);
-    check_in_increments(20_000..21_500);
-    check_resumed(30_000..31_500);
+    check_random_cases(20_000..21_500, check_in_increments);
+    check_random_cases(30_000..31_500, check_resumed);
+    check_random_cases(40_000..40_300, check_with_a_chain);
 }
 
 fn check_in_one_go(seeds: Range<u64>) {
@@ -44,48 +51,59 @@ fn check_in_one_go(seeds: Range<u64>) {
 }
 
 /// Each increment is a job of its own, with its own workers, as nights are.
-fn check_in_increments(seeds: Range<u64>) {
-    check_random_cases(seeds, |case| {
-        let mut rng = Rng::with_seed(!case.seed);
-        let mut closure = Checkpoint::empty(rng.usize(1..=12));
-        for (number, feed) in feeds(case).into_iter().enumerate() {
-            let setting = cramped(case, workers(&mut rng), &mut rng);
-            closure = setting.finish(&case.rule_set(), &closure, &[feed])?;
-            check(
-                &Case { increments: case.increments[..=number].to_vec(), ..case.clone() },
-                &setting,
-                &closure,
-            )?;
-        }
-        Ok(())
-    });
+fn check_in_increments(case: &Case) -> Result<(), String> {
+    let mut rng = Rng::with_seed(!case.seed);
+    let mut closure = Checkpoint::empty(rng.usize(1..=12));
+    for (number, feed) in feeds(case).into_iter().enumerate() {
+        let setting = cramped(case, workers(&mut rng), &mut rng);
+        closure = setting.finish(&case.rule_set(), &closure, &[feed])?;
+        check(&Case { increments: case.increments[..=number].to_vec(), ..case.clone() }, &setting, &closure)?;
+    }
+    Ok(())
 }
 
 /// The increments are feeds of one run, which loses its workers twice. The result is then doubted.
-fn check_resumed(seeds: Range<u64>) {
-    check_random_cases(seeds, |case| {
-        let mut rng = Rng::with_seed(!case.seed);
-        let (rules, mut feeds) = (case.rule_set(), feeds(case));
-        let mut checkpoint = Checkpoint::empty(rng.usize(1..=12));
-        for _ in 0..2 {
-            let mut checkpoints =
-                cramped(case, workers(&mut rng), &mut rng).run(&rules, &checkpoint, &feeds)?;
-            checkpoint = checkpoints.swap_remove((rng.f64() * checkpoints.len() as f64) as usize);
-            feeds.drain(..checkpoint.feeds);
-        }
-        let setting = cramped(case, workers(&mut rng), &mut rng);
-        let closure = setting.finish(&rules, &checkpoint, &feeds)?;
-        check(case, &setting, &closure)?;
+fn check_resumed(case: &Case) -> Result<(), String> {
+    let mut rng = Rng::with_seed(!case.seed);
+    let (rules, mut feeds) = (case.rule_set(), feeds(case));
+    let mut checkpoint = Checkpoint::empty(rng.usize(1..=12));
+    for _ in 0..2 {
+        let mut checkpoints = cramped(case, workers(&mut rng), &mut rng).run(&rules, &checkpoint, &feeds)?;
+        checkpoint = checkpoints.swap_remove((rng.f64() * checkpoints.len() as f64) as usize);
+        feeds.drain(..checkpoint.feeds);
+    }
+    let setting = cramped(case, workers(&mut rng), &mut rng);
+    let closure = setting.finish(&rules, &checkpoint, &feeds)?;
+    check(case, &setting, &closure)?;
 
-        // With every rule unsettled, the first round applies all of them to all triples.
-        let unsettled = (0..rules.rules.len()).collect();
-        let header = tessera_engine::Header { fixpoint: false, unsettled, ..closure.header.clone() };
-        let doubted = Checkpoint { header, ..closure };
-        match setting.run(&rules, &doubted, &[])?[1..].iter().map(|round| round.figures.new).sum() {
-            0 => Ok(()),
-            new => Err(format!("{setting:?}: applying the rules once more gave {new} new triples")),
-        }
-    });
+    // With every rule unsettled, the first round applies all of them to all triples.
+    let unsettled = (0..rules.rules.len()).collect();
+    let header = tessera_engine::Header { fixpoint: false, unsettled, ..closure.header.clone() };
+    let doubted = Checkpoint { header, ..closure };
+    match setting.run(&rules, &doubted, &[])?[1..].iter().map(|round| round.figures.new).sum() {
+        0 => Ok(()),
+        new => Err(format!("{setting:?}: applying the rules once more gave {new} new triples")),
+    }
+}
+
+/// Chains in random cases end before they could leap twice. This adds a long one, which arrives in pieces, has
+/// side edges and cycles, runs through the case's own terms, and has a second predicate carried along it.
+fn check_with_a_chain(case: &Case) -> Result<(), String> {
+    let (mut case, mut rng) = (case.clone(), Rng::with_seed(case.seed));
+    case.rules.push("{ ?x <c:to> ?y . ?y <c:to> ?z } => { ?x <c:to> ?z } .".into());
+    case.rules.push("{ ?x <c:at> ?y . ?y <c:to> ?z } => { ?x <c:at> ?z } .".into());
+    let mut nodes: Vec<String> = (0..14).map(|node| format!("<c:{node}>")).collect();
+    nodes.extend(case.triples().into_iter().take(2).map(|[subject, ..]| subject));
+    rng.shuffle(&mut nodes);
+    let mut edges: Vec<_> = (1..nodes.len()).map(|node| (node - 1, "<c:to>", node)).collect();
+    for predicate in ["<c:to>", "<c:at>", "<c:at>", SAME_AS] {
+        edges.extend(rng.bool().then(|| (rng.usize(..nodes.len()), predicate, rng.usize(..nodes.len()))));
+    }
+    for (from, predicate, to) in edges {
+        let increment = if rng.u8(..4) == 0 { rng.usize(..case.increments.len()) } else { 0 };
+        case.increments[increment].push([nodes[from].clone(), predicate.into(), nodes[to].clone()]);
+    }
+    if rng.bool() { check_in_increments(&case) } else { check_resumed(&case) }
 }
 
 /// A few cases fire their rules millions of times, and would take minutes with a wave or a spill for each.

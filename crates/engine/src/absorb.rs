@@ -9,7 +9,8 @@ use std::{mem, sync::Arc};
 use tessera_store::{Entry, Flags, Id, Order, Partition, Run, Segment};
 
 use crate::{
-    mesh::{Address, Channel, Inbox, Outbox, Votes},
+    mesh::{Address, Channel, Delivery, Inbox, Outbox, Votes},
+    sets::Records,
     worker::Worker,
 };
 
@@ -17,6 +18,9 @@ use crate::{
 const HUB_SHARE_OF_PARTITION: usize = 4;
 /// How many times an object at that threshold is expected in the sample.
 const HUB_SAMPLES: usize = 16;
+
+/// Beyond this many candidates, duplicates are folded while a partition's parcels are still being opened.
+const UNFOLDED_ENTRIES_MAX: usize = 8 << 20;
 
 /// Two terms that are equal.
 pub(crate) type Link = (Id, Id);
@@ -35,11 +39,12 @@ impl Worker<'_> {
         let [objects, hubs, mirrored] = [Channel::Objects, Channel::Hubs, Channel::Mirror]
             .map(|channel| Outbox::new(channel, &self.mesh));
         let mut out = Consequences { objects, hubs, mirrored, links: Vec::new() };
-        let mut by_subject = Vec::new();
+        let (mut by_subject, popular) = (Vec::new(), Records::new(&mut inbox));
         for partition in 0..self.partitions.len() {
             let stored = &self.partitions[partition].stored;
             let index = stored.index;
-            let mut entries = inbox.take_entries(Channel::Candidates, Address::Partition(index));
+            let mut entries =
+                sort(inbox.take(Channel::Candidates, Address::Partition(index)), popular.clone());
             self.figures.work += entries.len() as u64;
             self.figures.new += keep_changes(&mut entries, stored);
             self.find_hubs(&entries, &mut out.hubs);
@@ -51,7 +56,7 @@ impl Worker<'_> {
             .for_each(|outbox| outbox.flush(&mut self.mesh));
         let changed = by_subject.iter().map(Run::len).sum();
         let (mut inbox, votes) =
-            self.mesh.meet(Votes { changed, links: out.links.len() as u64, deferred: 0 });
+            self.mesh.meet(Votes { changed, links: out.links.len() as u64, ..Votes::default() });
 
         for (partition, by_subject) in by_subject.into_iter().enumerate() {
             let address = Address::Partition(self.partitions[partition].stored.index);
@@ -118,6 +123,20 @@ impl Worker<'_> {
         self.fit(run.memory_bytes(), |scratch| run.spill(scratch));
         run
     }
+}
+
+/// Returns one entry for each triple of `parcels`, in order.
+fn sort(parcels: Vec<Delivery>, mut records: Records) -> Vec<Entry> {
+    let (mut entries, mut folded) = (Vec::new(), 0);
+    for parcel in parcels {
+        records.open(parcel, &mut entries);
+        if entries.len() + records.triples > UNFOLDED_ENTRIES_MAX.max(2 * folded) {
+            records.fold_into(&mut entries);
+            folded = entries.len();
+        }
+    }
+    records.fold_into(&mut entries);
+    entries
 }
 
 /// Turns sorted candidates into the entries that they add to `stored`. Returns how many are new triples.

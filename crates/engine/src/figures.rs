@@ -9,7 +9,8 @@ pub struct Figures {
     pub derived: u64,
     /// The part of `derived` that came from each of the job's rules.
     pub derived_by_rule: Vec<u64>,
-    /// The part of `derived` that passed the sender's filter and went to its owner.
+    /// What went to owners for `derived`: the triples that passed the sender's filter, the records that stand
+    /// for a set of triples each, and the members of those sets.
     pub shipped: u64,
     /// Triples that were not known before.
     pub new: u64,

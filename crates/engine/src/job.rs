@@ -40,6 +40,11 @@ pub(crate) struct Budget {
 const WORKING_BYTES: u64 = 192 << 20;
 
 impl Job {
+    /// The number of workers in all processes, leaving out the last ones if they own nothing.
+    pub(crate) fn owning_workers(&self) -> usize {
+        self.owners.iter().max().map_or(0, |last| last + 1)
+    }
+
     pub(crate) fn budget(&self) -> Budget {
         let share = self.tuning.memory_bytes.unwrap_or(u64::MAX) / self.workers as u64;
         let wave_bytes = self.tuning.wave_bytes.min((share / 32).max(1 << 20) as usize);
@@ -87,6 +92,12 @@ pub struct Tuning {
     pub gathered_links_max: u64,
     /// How many segments of like size are merged.
     pub merge_fan_in: usize,
+    /// How many objects a subject must get at once, at the least, for them to travel as a set.
+    pub set_members_min: usize,
+    /// How many rounds new input gets before transitive chains may leap.
+    pub steps_before_leaping: u64,
+    /// How many triples a worker could derive in the time that an empty round takes. At least 1.
+    pub round_cost_triples: u64,
 }
 
 impl Default for Tuning {
@@ -99,6 +110,9 @@ impl Default for Tuning {
             hub_entries_min: 256,
             gathered_links_max: 500_000,
             merge_fan_in: 6,
+            steps_before_leaping: 8,
+            round_cost_triples: 32_000,
+            set_members_min: 4,
         }
     }
 }

@@ -80,7 +80,8 @@ fn a_merge_moves_the_smaller_side() {
 fn a_hierarchy_is_not_applied_to_its_own_output() {
     let classes = (0..30).map(|class| format!(":c{class} rdfs:subClassOf :c{} .\n", class + 1));
     let chunk = turtle(classes.chain((0..500).map(|instance| format!(":i{instance} a :c0 .\n"))));
-    let (closure, rounds) = extend(Closure::empty(16), &chunk, Tuning::default());
+    let in_steps = Tuning { steps_before_leaping: u64::MAX, ..Tuning::default() };
+    let (closure, rounds) = extend(Closure::empty(16), &chunk, in_steps);
     assert_exact(&closure, &[chunk], "a deep hierarchy");
     assert_eq!(sum(&rounds, |round| round.derived), sum(&rounds, |round| round.new));
 }
@@ -98,13 +99,16 @@ fn a_giant_class_is_spread_over_all_partitions() {
 #[test]
 fn a_users_rule_does_not_multiply_what_is_unrelated_or_unused() {
     const NODES: u64 = 20_000;
-    let node = |n| format!(":n{n} :uses :next ; :likes :next ; :next :n{} ; :in :all .\n", n + 1);
+    let node =
+        |n| format!(":n{n} :uses :next ; :likes :next ; :next :n{} ; :in :all ; :p{n} :own .\n", n + 1);
     let chunk = turtle((0..NODES).map(node));
-    // (rule, how many triples it adds). Each body has 400 million matches, or its schema atoms have.
+    // (rule, how many triples it adds). Each body has 400 million matches, or its schema atoms have, or it has
+    // that many pairs of a key and a predicate.
     let cases = [
         ("{ ?a :uses ?p . ?b :likes ?q . ?a ?p ?b . ?b ?q ?c } => { ?a :skips ?c }", NODES - 1),
         ("{ ?a :in ?set . ?other :in ?set } => { ?a a :Member }", NODES),
         ("{ ?a :next ?b . ?c :uses ?d } => { ?a a :Member }", NODES),
+        ("{ ?a :next ?b . ?b ?p :own } => { ?a a ?p }", NODES - 1),
     ];
     for (rule, added) in cases {
         let file =
@@ -114,4 +118,56 @@ fn a_users_rule_does_not_multiply_what_is_unrelated_or_unused() {
         assert_eq!(sum(&rounds[1..], |round| round.new), added, "{rule}");
         assert!(sum(&rounds[1..], |round| round.derived) <= 4 * added, "{rule}: {rounds:?}");
     }
+}
+
+#[test]
+fn a_long_path_takes_few_rounds_and_few_duplicates() {
+    let edge = |from: u64| format!(":n{from} :partOf :n{} .\n", from + 1);
+    let schema = ":partOf a owl:TransitiveProperty .".to_owned();
+    let nights = [
+        ("two halves", turtle((0..200).filter(|&from| from != 100).map(edge).chain([schema]))),
+        ("the edge between them", turtle([edge(100)])),
+        ("one more at the end", turtle([edge(200)])),
+    ];
+    let (mut closure, mut chunks) = (Closure::empty(16), Vec::new());
+    for (night, chunk) in nights {
+        let rounds;
+        (closure, rounds) = extend(closure, &chunk, Tuning::default());
+        chunks.push(chunk);
+        assert_exact(&closure, &chunks, night);
+        assert!(rounds.len() <= 20, "{night}: {} rounds", rounds.len());
+        assert!(sum(&rounds, |round| round.derived) <= 3 * sum(&rounds, |round| round.new), "{night}");
+    }
+}
+
+#[test]
+fn a_leap_that_was_mostly_duplicates_is_not_soon_repeated() {
+    const SIDE: u64 = 24;
+    let cell = |n| {
+        let (row, column) = (n / SIDE, n % SIDE);
+        format!(":n{row}_{column} :partOf :n{}_{column}, :n{row}_{} .\n", row + 1, column + 1)
+    };
+    let grid = turtle((0..SIDE * SIDE).map(cell).chain([":partOf a owl:TransitiveProperty .".to_owned()]));
+    let (_, rounds) =
+        extend(Closure::empty(16), &grid, Tuning { round_cost_triples: 1000, ..Tuning::default() });
+    // Steps alone derive each triple twice, and leaping as often as possible more than five times.
+    let [derived, new] = [sum(&rounds, |round| round.derived), sum(&rounds, |round| round.new)];
+    assert!(derived <= 4 * new, "{derived} for {new}");
+}
+
+#[test]
+fn values_that_travel_along_the_same_edges_are_shipped_as_one_record() {
+    const WIDTH: u64 = 30;
+    let markers = (0..16).map(|marker| {
+        let start: String = (0..WIDTH).map(|step| format!(":s0_{step} a :M{marker} .\n")).collect();
+        let restrictions = format!("owl:allValuesFrom :M{marker} ; owl:someValuesFrom :M{marker}");
+        format!(":M{marker} owl:onProperty :to ; {restrictions} .\n{start}")
+    });
+    let edge = |n| format!(":s{}_{} :to :s{}_{} .\n", n % 3, n / 3 % WIDTH, n % 3 + 1, n / 3 / WIDTH);
+    let chunk = turtle(markers.chain((0..3 * WIDTH * WIDTH).map(edge)));
+    let (closure, rounds) = extend(Closure::empty(16), &chunk, Tuning::default());
+    assert_exact(&closure, &[chunk], "layers");
+    let [derived, shipped] =
+        [sum(&rounds[1..], |round| round.derived), sum(&rounds[1..], |round| round.shipped)];
+    assert!(derived >= 6 * 16 * WIDTH * WIDTH && shipped < derived / 10, "{shipped} for {derived}");
 }

@@ -105,7 +105,8 @@ fn a_report_counts_predicates_as_the_exports_do_and_outlasts_its_version() {
 
     let derived: u64 = report.rounds.iter().map(|round| round.derived).sum();
     assert!((1..=derived).contains(&report.derived_by_rule.iter().map(|rule| rule.derived).sum()));
-    assert!(report.rounds[1].shipped > 0 && report.rounds[1].shipped <= report.rounds[1].derived);
+    // A set of four that only one subject gets is five entries.
+    assert!((1..=report.rounds[1].derived * 5 / 4).contains(&report.rounds[1].shipped));
     assert_eq!(Vec::from_iter(report.load.iter().map(|node| node.work.len())), [2, 2, 2]);
 
     (0..3).for_each(|_| drop(site.run(false)));

@@ -10,10 +10,11 @@ mod rewrite;
 
 use hashbrown::{HashMap, HashSet};
 use tessera_rdf::Kind;
-use tessera_store::{Entry, Id, Order, Reader, Span};
+use tessera_store::{Entry, Id, Order, Span};
 
 use crate::{
     absorb::Link,
+    leapfrog::for_each_key,
     mesh::{Channel, Inbox, Outbox, Votes},
     worker::Worker,
 };
@@ -119,31 +120,5 @@ impl Worker<'_> {
                 | mentions.min(rank::HUB - 1)
         };
         terms.iter().zip(mentions).map(rank).collect()
-    }
-}
-
-/// Visits each predicate's span for each of the sorted `keys` that it has. The two leap over each other,
-/// so a predicate costs no more than the shorter of them.
-fn for_each_key<'a>(
-    reader: &mut Reader<'a>,
-    keys: &[Id],
-    mut visit: impl FnMut(&mut Reader<'a>, usize, Span),
-) {
-    if keys.is_empty() {
-        return;
-    }
-    for predicate in reader.predicates(Span::ALL) {
-        let mut position = 0;
-        while let Some(&key) = keys.get(position) {
-            let span = Span::key(predicate, key);
-            match reader.first_from(span.start).filter(|first| first.predicate() == predicate) {
-                Some(first) if first.key() == key => {
-                    visit(reader, position, span);
-                    position += 1;
-                }
-                Some(first) => position += keys[position..].partition_point(|&key| key < first.key()),
-                None => break,
-            }
-        }
     }
 }

@@ -5,8 +5,9 @@
 
 use tessera_store::{Entry, Flags, Id, Order, Partition, Span};
 
-use super::{Replacements, for_each_key};
+use super::Replacements;
 use crate::{
+    leapfrog::for_each_key,
     mesh::{Address, Channel, Inbox, Mesh, Outbox, Votes},
     worker::Worker,
 };

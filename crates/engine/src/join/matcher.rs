@@ -7,8 +7,12 @@ use hashbrown::HashSet;
 use tessera_rules::Test;
 use tessera_store::{Entry, Id, Order, Reader, Span};
 
-use super::output::{Output, Stage};
+use super::{
+    output::{Output, Stage},
+    product::Product,
+};
 use crate::{
+    leapfrog::for_each_key,
     mirror::Mirror,
     plan::{Age, Plan, Probe, Step},
     worker::Owned,
@@ -39,8 +43,9 @@ impl<'a> Site<'a> {
         let Some(key) = key else { return Route::Away(None) };
         match probe.order {
             Order::ByObject if self.hubs.contains(&key) => Route::Away(None),
-            _ if key.partition() == self.owned.stored.index => Route::Here,
             Order::BySubject if !key.is_resource() => Route::Here,
+            // Without a predicate, keys are only affordable in bulk, which is how shipped rows come.
+            _ if key.partition() == self.owned.stored.index && predicate.is_some() => Route::Here,
             Order::BySubject if predicate.is_some_and(|predicate| self.mirror.holds(predicate, key)) => {
                 Route::Mirror
             }
@@ -74,8 +79,8 @@ struct Lookup<'a> {
     matches: Vec<Entry>,
     stored: Option<Reader<'a>>,
     mirrored: Option<Reader<'a>>,
-    /// The partition's predicates, if the atom does not say which.
-    predicates: Option<Vec<Id>>,
+    /// If the atom has a key but no predicate: the entries for all shipped rows, by key and value.
+    prefetched: Vec<Entry>,
     buffer: Vec<Entry>,
 }
 
@@ -90,21 +95,37 @@ impl<'a> Lookup<'a> {
             Route::Mirror => self.mirrored.get_or_insert_with(|| site.mirror.reader()),
             Route::Away(_) => return,
         };
-        let predicates = match &wanted[0] {
-            Some(predicate) => std::slice::from_ref(predicate),
-            None => self.predicates.get_or_insert_with(|| reader.predicates(Span::FACTS)),
-        };
-        for &predicate in predicates {
-            let mut span = match wanted {
-                [_, Some(key), Some(value)] => Span::triple(Entry::new(predicate, key, value)),
-                [_, Some(key), None] => Span::key(predicate, key),
-                [_, None, _] => Span::predicate(predicate),
-            };
-            while reader.read(&mut span, &mut self.buffer) {
-                self.matches.extend(self.buffer.iter().filter(|entry| entry.is_live()));
+        let mut span = match wanted {
+            [Some(predicate), Some(key), Some(value)] => Span::triple(Entry::new(predicate, key, value)),
+            [Some(predicate), Some(key), None] => Span::key(predicate, key),
+            [Some(predicate), None, _] => Span::predicate(predicate),
+            [None, None, _] => Span::FACTS,
+            [None, Some(key), value] => {
+                let [start, end] = [(key, value.unwrap_or(Id::MIN)), (key, value.unwrap_or(Id::MAX))];
+                let from = &self.prefetched[self.prefetched.partition_point(|entry| ends(entry) < start)..];
+                return self.matches.extend(from.iter().take_while(|entry| ends(entry) <= end));
             }
+        };
+        while reader.read(&mut span, &mut self.buffer) {
+            self.matches.extend(self.buffer.iter().filter(|entry| entry.is_live()));
         }
     }
+
+    /// Reads what the sorted `keys` have under any predicate.
+    fn prefetch(&mut self, site: &Site, probe: &Probe, mut keys: Vec<Id>) {
+        keys.dedup();
+        self.prefetched.clear();
+        for_each_key(&mut site.reader(probe.order, probe.age), &keys, |reader, _, mut span| {
+            while span.start < Span::FACTS.end && reader.read(&mut span, &mut self.buffer) {
+                self.prefetched.extend(self.buffer.iter().filter(|entry| entry.is_live()));
+            }
+        });
+        self.prefetched.sort_unstable_by_key(ends);
+    }
+}
+
+fn ends(entry: &Entry) -> (Id, Id) {
+    (entry.key(), entry.value())
 }
 
 /// Fills in the atom's variables from `entry`, if it agrees with those that are set.
@@ -140,13 +161,21 @@ struct Search<'a> {
     plan: &'a Plan,
     site: &'a Site<'a>,
     registers: Vec<Id>,
+    /// Present if the last look-up is a factor of the conclusions.
+    product: Option<Product>,
 }
 
 impl<'a> Matcher<'a> {
     pub fn new(number: usize, plan: &'a Plan, site: &'a Site<'a>) -> Self {
         let lookups = plan.steps.iter().map(|_| Lookup::default()).collect();
         Self {
-            search: Search { number, plan, site, registers: plan.registers.clone() },
+            search: Search {
+                number,
+                plan,
+                site,
+                registers: plan.registers.clone(),
+                product: Product::of(number, plan),
+            },
             lookups,
             finished_key: None,
         }
@@ -170,20 +199,31 @@ impl<'a> Matcher<'a> {
                 self.finished_key = Some(entry.key());
             }
         }
+        self.search.multiply(output);
     }
 
     /// Goes on with rows that were shipped here for `step`.
     pub fn resume(&mut self, step: usize, rows: &[&[Id]], output: &mut Output) {
         let Step::Data(probe) = &self.search.plan.steps[step].0 else { unreachable!("only probes defer") };
         let (lookup, later) = self.lookups[step..].split_first_mut().expect("a look-up for each step");
+        if let [false, true, _] = probe.given {
+            lookup.prefetch(
+                self.search.site,
+                probe,
+                rows.iter().map(|row| row[probe.registers[1]]).collect(),
+            );
+        }
         for row in rows {
             self.search.registers.copy_from_slice(row);
             let wanted = wanted(probe, row);
             if lookup.wanted != Some(wanted) {
-                lookup.fetch(self.search.site, probe, wanted, Route::Here);
+                self.search.look_up(lookup, probe, wanted, Route::Here, output);
             }
-            self.search.try_each(probe, &lookup.matches, later, output);
+            if !lookup.matches.is_empty() {
+                self.search.try_each(probe, &lookup.matches, later, output);
+            }
         }
+        self.search.multiply(output);
     }
 }
 
@@ -216,7 +256,7 @@ impl<'a> Search<'a> {
             Step::Data(probe) => {
                 let wanted = wanted(probe, &self.registers);
                 if lookup.wanted != Some(wanted) {
-                    lookup.fetch(self.site, probe, wanted, self.site.route(probe, wanted));
+                    self.look_up(lookup, probe, wanted, self.site.route(probe, wanted), output);
                 }
                 match lookup.route {
                     Route::Away(partition) => {
@@ -230,6 +270,25 @@ impl<'a> Search<'a> {
         }
     }
 
+    fn look_up(
+        &mut self,
+        lookup: &mut Lookup<'a>,
+        probe: &Probe,
+        wanted: Wanted,
+        route: Route,
+        output: &mut Output,
+    ) {
+        lookup.fetch(self.site, probe, wanted, route);
+        if let (Some(product), Some(_)) = (&mut self.product, probe.factor) {
+            product.restart(&lookup.matches, output);
+        }
+    }
+
+    fn multiply(&mut self, output: &mut Output) {
+        self.product.iter_mut().for_each(|product| product.multiply(output));
+    }
+
+    /// Goes on with each of `matches`, of which there are some.
     #[inline]
     fn try_each(
         &mut self,
@@ -238,7 +297,7 @@ impl<'a> Search<'a> {
         later: &mut [Lookup<'a>],
         output: &mut Output,
     ) -> Key {
-        for &entry in if probe.once { matches.get(..1).unwrap_or_default() } else { matches } {
+        for &entry in if probe.once || probe.factor.is_some() { &matches[..1] } else { matches } {
             if bind(probe, entry, &mut self.registers) {
                 self.extend(later, output);
             }
@@ -247,7 +306,7 @@ impl<'a> Search<'a> {
     }
 
     #[inline]
-    fn conclude(&self, output: &mut Output) {
+    fn conclude(&mut self, output: &mut Output) {
         let registers = &self.registers;
         let holds = |test: &Test| match *test {
             Test::Resource(variable) => registers[variable].is_resource(),
@@ -256,7 +315,9 @@ impl<'a> Search<'a> {
         if self.plan.tests.iter().all(holds) {
             for atom in &self.plan.head {
                 let [subject, predicate, object] = atom.map(|register| registers[register]);
-                if subject.is_resource() && predicate.is_resource() {
+                if let Some(product) = &mut self.product {
+                    product.add(subject, predicate, object, output);
+                } else if subject.is_resource() && predicate.is_resource() {
                     output.derive(
                         self.number,
                         Entry::new(predicate, subject, object).with(self.plan.head_flags),

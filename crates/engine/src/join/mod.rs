@@ -5,6 +5,7 @@
 
 mod matcher;
 mod output;
+mod product;
 
 use std::collections::BTreeMap;
 
@@ -35,19 +36,22 @@ impl Worker<'_> {
             mirror: &self.mirror,
         };
         let sites: Vec<Site> = self.partitions.iter().map(site).collect();
-        let mut output =
-            Output::new(&mut self.mesh, &mut self.sent, plans.len(), self.job.budget().wave_bytes);
+        let mut output = Output::new(self.job, &mut self.mesh, &mut self.sent, plans.len());
 
         let triggers = Triggers::new(&plans);
         sites.iter().for_each(|site| triggers.fire(site, &mut output));
         let mut inbox = Inbox::default();
-        while output.meet(&mut inbox) {
+        self.pace.leapt = loop {
+            let votes = output.meet(&mut inbox, &plans);
+            if votes.deferred == 0 {
+                break votes.leapt;
+            }
             for site in &sites {
                 let rows = inbox.take(Channel::Rows, Address::Partition(site.owned.stored.index));
                 carry_on(rows, &plans, std::slice::from_ref(site), &mut output);
             }
             carry_on(inbox.take(Channel::Rows, Address::Everyone), &plans, &sites, &mut output);
-        }
+        };
 
         self.figures.derived_by_rule = vec![0; self.job.rules.rules.len()];
         for (rule, derived) in rules.into_iter().zip(&output.derived_by_plan) {

@@ -3,7 +3,12 @@
 use hashbrown::HashMap;
 use tessera_store::{Entry, Id};
 
-use crate::mesh::{Address, Body, Channel, Inbox, Mesh, Outbox, Votes};
+use crate::{
+    Job,
+    mesh::{Address, Body, Channel, Inbox, Mesh, Outbox, Votes},
+    plan::Plan,
+    sets::SetOutbox,
+};
 
 /// Small enough to stay in a core's own cache.
 const FILTER_BITS: u32 = 16;
@@ -56,6 +61,8 @@ pub(super) struct Output<'a, 'm> {
     sent: &'a mut SentFilter,
     unfiltered: Vec<Entry>,
     candidates: Outbox,
+    records: SetOutbox,
+    set_members_min: usize,
     /// By stage and partition, where `None` is all of them.
     rows: HashMap<(u64, Option<usize>), Vec<u8>>,
     row_bytes: usize,
@@ -66,17 +73,19 @@ pub(super) struct Output<'a, 'm> {
 }
 
 impl<'a, 'm> Output<'a, 'm> {
-    pub fn new(mesh: &'a mut Mesh<'m>, sent: &'a mut SentFilter, plans: usize, row_bytes_max: usize) -> Self {
-        let candidates = Outbox::new(Channel::Candidates, mesh);
+    pub fn new(job: &Job, mesh: &'a mut Mesh<'m>, sent: &'a mut SentFilter, plans: usize) -> Self {
+        let (candidates, records) = (Outbox::new(Channel::Candidates, mesh), SetOutbox::new(job, mesh));
         let (rows, derived_by_plan) = (HashMap::new(), vec![0; plans]);
         Self {
             mesh,
             sent,
             unfiltered: Vec::with_capacity(UNFILTERED_MAX),
             candidates,
+            records,
+            set_members_min: job.tuning.set_members_min,
             rows,
             row_bytes: 0,
-            row_bytes_max,
+            row_bytes_max: job.budget().wave_bytes,
             rows_deferred: 0,
             derived_by_plan,
             shipped: 0,
@@ -89,6 +98,20 @@ impl<'a, 'm> Output<'a, 'm> {
         self.unfiltered.push(candidate);
         if self.unfiltered.len() == UNFILTERED_MAX {
             self.filter();
+        }
+    }
+
+    /// Derives each of `subjects` with each of the sorted `objects`, and the predicate and flags of `like`.
+    #[inline]
+    pub fn derive_all(&mut self, plan: usize, like: Entry, subjects: &[Id], objects: &[Id]) {
+        if objects.len() >= self.set_members_min {
+            self.derived_by_plan[plan] += (subjects.len() * objects.len()) as u64;
+            return self.records.push(self.mesh, like, subjects, objects);
+        }
+        for &subject in subjects {
+            for &object in objects {
+                self.derive(plan, Entry::new(like.predicate(), subject, object).with(like.flags()));
+            }
         }
     }
 
@@ -119,15 +142,24 @@ impl<'a, 'm> Output<'a, 'm> {
         }
     }
 
-    /// Ends an exchange, adding what came to `inbox`. Returns whether any worker has rows to go on with.
-    pub fn meet(&mut self, inbox: &mut Inbox) -> bool {
+    /// Ends an exchange, adding what came to `inbox`. Returns the sums of the rows to go on with, and
+    /// of the triples that `plans` have derived by leaps.
+    pub fn meet(&mut self, inbox: &mut Inbox, plans: &[&Plan]) -> Votes {
         self.filter();
         self.flush_rows();
         self.candidates.flush(self.mesh);
+        self.records.flush(self.mesh);
+        self.shipped += std::mem::take(&mut self.records.shipped);
         let deferred = std::mem::take(&mut self.rows_deferred);
-        let (arrived, votes) = self.mesh.meet(Votes { deferred, ..Votes::default() });
+        let leapt = plans
+            .iter()
+            .zip(&self.derived_by_plan)
+            .filter(|(plan, _)| plan.leaps)
+            .map(|(_, derived)| derived)
+            .sum();
+        let (arrived, votes) = self.mesh.meet(Votes { deferred, leapt, ..Votes::default() });
         inbox.append(arrived);
-        votes.deferred > 0
+        votes
     }
 
     fn flush_rows(&mut self) {

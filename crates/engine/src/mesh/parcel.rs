@@ -27,6 +27,8 @@ pub(crate) enum Channel {
     Chunks,
     /// Triples that may be new, for their subject's owner.
     Candidates,
+    /// Sets of objects that candidates refer to.
+    Sets,
     /// New entries for the by-object order.
     Objects,
     /// Terms that have become hubs.

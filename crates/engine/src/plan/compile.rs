@@ -23,6 +23,13 @@ pub(crate) enum Age {
     All,
 }
 
+/// One end of a triple.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Side {
+    Subject,
+    Object,
+}
+
 /// A data atom, as one order sees it.
 #[derive(Debug)]
 pub(crate) struct Probe {
@@ -38,6 +45,9 @@ pub(crate) struct Probe {
     pub flags: Flags,
     /// Whether nothing else uses what it binds, so that one entry does for all.
     pub once: bool,
+    /// Where its value goes in the head, if nothing else uses it and no data atom follows. The conclusions
+    /// are then a product: each of its entries, with each outcome of the rest of the plan.
+    pub factor: Option<Side>,
 }
 
 #[derive(Debug)]
@@ -65,6 +75,7 @@ pub(crate) struct Plan {
     pub head_flags: Flags,
     /// Whether shipped rows that probe for the same thing are interchangeable.
     pub shared_key: bool,
+    pub leaps: bool,
     fixed: BTreeSet<Register>,
 }
 
@@ -84,6 +95,16 @@ impl Plan {
     }
 }
 
+/// How a rule treats its own output.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Gait {
+    Plain,
+    /// The first atom needs only [`Flags::DIRECT`] triples, and the head's are not.
+    Step,
+    /// The same, except that the second atom's delta meets all triples of the first.
+    Leap,
+}
+
 /// A rule together with the rows of its table that are to be planned for.
 pub(super) struct Instance<'a> {
     form: &'a Form,
@@ -93,20 +114,26 @@ pub(super) struct Instance<'a> {
     /// The rows, and the variables that come from them.
     table: Option<&'a Table>,
     columns: BTreeSet<Register>,
-    /// Whether the first atom needs only [`Flags::DIRECT`] triples, and the head's are not.
-    linear: bool,
+    gait: Gait,
 }
 
 impl<'a> Instance<'a> {
     pub fn of_table(form: &'a Form, registers: &'a [Id], table: &'a Table) -> Self {
         let fixed = (0..registers.len()).filter(|&register| form.is_constant(register)).collect();
-        Self { form, registers, fixed, table: Some(table), columns: form.schema_variables(), linear: false }
+        Self {
+            form,
+            registers,
+            fixed,
+            table: Some(table),
+            columns: form.schema_variables(),
+            gait: Gait::Plain,
+        }
     }
 
-    pub fn of_row(form: &'a Form, row: &'a [Id], linear: bool) -> Self {
+    pub fn of_row(form: &'a Form, row: &'a [Id], gait: Gait) -> Self {
         let constants = (0..row.len()).filter(|&register| form.is_constant(register));
         let fixed = constants.chain(form.schema_variables()).collect();
-        Self { form, registers: row, fixed, table: None, columns: BTreeSet::new(), linear }
+        Self { form, registers: row, fixed, table: None, columns: BTreeSet::new(), gait }
     }
 
     pub fn plans(&self, settled: bool) -> Vec<Plan> {
@@ -123,7 +150,7 @@ impl<'a> Instance<'a> {
     fn plan(&self, first: Option<usize>, age: Age) -> Plan {
         let data = &self.form.data;
         let mut remaining: Vec<usize> = (0..data.len()).filter(|&atom| Some(atom) != first).collect();
-        let mut bound = self.fixed.clone();
+        let (mut bound, leaps) = (self.fixed.clone(), self.gait == Gait::Leap && first == Some(1));
         let trigger =
             first.map(|first| self.probe(first, self.trigger_order(first, &remaining), age, &mut bound));
         let [predicate, key, value] = trigger.as_ref().map_or([usize::MAX; 3], |trigger| trigger.registers);
@@ -143,7 +170,11 @@ impl<'a> Instance<'a> {
             }
             let Some(atom) = next else { break };
             let age = if age == Age::Delta && Some(atom) < first { Age::Old } else { Age::All };
-            let probe = self.probe(atom, self.probe_order(data[atom], &bound, here), age, &mut bound);
+            let mut probe = self.probe(atom, self.probe_order(data[atom], &bound, here), age, &mut bound);
+            probe.factor = self.factor(&probe).filter(|_| remaining.is_empty());
+            if leaps {
+                (probe.age, probe.flags) = (Age::All, Flags::NONE);
+            }
             let keyed =
                 probe.registers.iter().zip(probe.given).all(|(register, given)| !given || by_key(register));
             here = probe.registers[1];
@@ -166,8 +197,9 @@ impl<'a> Instance<'a> {
             steps,
             tests: self.form.tests.clone(),
             head: self.form.head.clone(),
-            head_flags: if self.linear { Flags::NONE } else { Flags::DIRECT },
+            head_flags: if self.gait == Gait::Plain { Flags::DIRECT } else { Flags::NONE },
             shared_key,
+            leaps,
             fixed: self.fixed.clone(),
         }
     }
@@ -213,9 +245,20 @@ impl<'a> Instance<'a> {
         };
         let given = registers.map(|register| bound.contains(&register));
         let checked = registers.map(|register| !bound.insert(register));
-        let flags = if self.linear && atom == 0 { Flags::DIRECT } else { Flags::NONE };
+        let flags = if self.gait != Gait::Plain && atom == 0 { Flags::DIRECT } else { Flags::NONE };
         let once = registers.iter().zip(given).all(|(&register, given)| given || !self.matters(register));
-        Probe { order, age, registers, given, checked, flags, once }
+        Probe { order, age, registers, given, checked, flags, once, factor: None }
+    }
+
+    fn factor(&self, probe: &Probe) -> Option<Side> {
+        let (value, &[head]) = (probe.registers[2], &self.form.head[..]) else { return None };
+        let is_free = !probe.checked[2] && !self.columns.contains(&value) && !self.is_tested(value);
+        match head.map(|register| register == value) {
+            _ if !is_free || probe.given != [true, true, false] => None,
+            [true, false, false] => Some(Side::Subject),
+            [false, false, true] => Some(Side::Object),
+            _ => None,
+        }
     }
 
     /// Whether anything but one place in one data atom mentions `register`.
@@ -253,10 +296,14 @@ impl<'a> Instance<'a> {
     }
 
     fn concludes_from(&self, register: Register) -> bool {
+        self.form.head.iter().flatten().any(|&used| used == register) || self.is_tested(register)
+    }
+
+    fn is_tested(&self, register: Register) -> bool {
         let tested = |test: &Test| match *test {
             Test::Resource(variable) => variable == register,
             Test::Different(left, right) => left == register || right == register,
         };
-        self.form.head.iter().flatten().any(|&used| used == register) || self.form.tests.iter().any(tested)
+        self.form.tests.iter().any(tested)
     }
 }

@@ -8,6 +8,7 @@
 //! Built-in rules get no special treatment. Every worker has the same mirror, and so makes the same plans.
 
 mod compile;
+mod pace;
 mod shape;
 mod table;
 
@@ -17,9 +18,12 @@ use tessera_rdf::Terms;
 use tessera_rules::{RuleSet, SAME_AS};
 use tessera_store::Id;
 
-pub(crate) use self::compile::{Age, Plan, Probe, Step};
+pub(crate) use self::{
+    compile::{Age, Plan, Probe, Side, Step},
+    pace::Pace,
+};
 use self::{
-    compile::Instance,
+    compile::{Gait, Instance},
     shape::{Form, Shape},
     table::Table,
 };
@@ -69,6 +73,8 @@ pub(crate) struct Program<'a> {
     rules: Vec<Planned>,
     /// The revision of the mirror that the tables come from.
     revision: Option<u64>,
+    /// Whether transitive chains leap.
+    leaps: bool,
 }
 
 impl<'a> Program<'a> {
@@ -83,7 +89,7 @@ impl<'a> Program<'a> {
             plans: Vec::new(),
         };
         let planned = rules.rules.iter().map(planned).collect();
-        Self { constants, equality: rules.equality, rules: planned, revision: None }
+        Self { constants, equality: rules.equality, rules: planned, revision: None, leaps: false }
     }
 
     /// The predicate that merges cliques, if any does.
@@ -114,17 +120,17 @@ impl<'a> Program<'a> {
 
     /// Plans for a closure in which all rules but the `unsettled` have met every triple outside the delta.
     pub fn resume(&mut self, mirror: &Mirror, unsettled: &[usize]) {
-        self.replan(mirror);
+        self.replan(mirror, false);
         for &rule in unsettled {
             self.rules[rule].registers.clear();
             self.rules[rule].table.clear();
         }
         self.revision = None;
-        self.replan(mirror);
+        self.replan(mirror, false);
     }
 
     /// Takes the last plans as carried out, and makes the next. Returns the rules that have fresh rows.
-    pub fn replan(&mut self, mirror: &Mirror) -> Vec<usize> {
+    pub fn replan(&mut self, mirror: &Mirror, leaps: bool) -> Vec<usize> {
         let schema_changed = self.revision.replace(mirror.revision) != Some(mirror.revision);
         let mut stale = Vec::new();
         for rule in &mut self.rules {
@@ -142,11 +148,11 @@ impl<'a> Program<'a> {
         }
 
         let chains = Chains::of(&self.rules);
-        let any_stale = stale.contains(&true);
+        let any_stale = std::mem::replace(&mut self.leaps, leaps) != leaps || stale.contains(&true);
         for (rule, stale) in self.rules.iter_mut().zip(stale) {
             // How one chain is best run depends on the others.
             if stale || (any_stale && matches!(rule.form.shape, Shape::Chain { .. })) {
-                rule.plans = rule.compile(&chains);
+                rule.plans = rule.compile(&chains, leaps);
             }
         }
         (0..self.rules.len()).filter(|&rule| !self.rules[rule].fresh.is_empty()).collect()
@@ -154,14 +160,18 @@ impl<'a> Program<'a> {
 }
 
 impl Planned {
-    fn compile(&self, chains: &Chains) -> Vec<Plan> {
+    fn compile(&self, chains: &Chains, leaps: bool) -> Vec<Plan> {
         let mut plans = Vec::new();
         for (rows, settled) in [(&(&self.table - &self.fresh), true), (&self.fresh, false)] {
             if let Shape::Chain { carried, along } = self.form.shape {
                 // Each pair of predicates gets plans of its own, since only some pairs can be run linearly.
                 for row in rows {
-                    let linear = chains.is_linear(row[carried], row[along]);
-                    plans.extend(Instance::of_row(&self.form, row, linear).plans(settled));
+                    let gait = match chains.is_linear(row[carried], row[along]) {
+                        true if leaps && row[carried] == row[along] => Gait::Leap,
+                        true => Gait::Step,
+                        false => Gait::Plain,
+                    };
+                    plans.extend(Instance::of_row(&self.form, row, gait).plans(settled));
                 }
             } else if !rows.is_empty() {
                 plans.extend(Instance::of_table(&self.form, &self.registers, rows).plans(settled));
