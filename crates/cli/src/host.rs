@@ -2,6 +2,8 @@
 
 use std::io;
 use std::num::NonZero;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 
 use sysinfo::System;
 use tokio::signal::unix::{SignalKind, signal};
@@ -32,6 +34,19 @@ pub fn memory_budget_bytes() -> u64 {
     system.refresh_memory();
     let limit = system.cgroup_limits().map_or(u64::MAX, |limits| limits.total_memory);
     system.total_memory().min(limit) / 4 * 3
+}
+
+/// If `budget_bytes` is small, starts this process anew with an allocator that keeps little to itself.
+///
+/// By default it keeps what was freed for a second, and takes huge pages for each thread. That is faster,
+/// and costs several hundred megabytes. It reads its settings before `main`.
+pub fn fit_allocator(budget_bytes: u64) -> io::Result<()> {
+    const SMALL_BYTES: u64 = 2 << 30;
+    const FRUGAL: [(&str, &str); 2] = [("MIMALLOC_PURGE_DELAY", "10"), ("MIMALLOC_ALLOW_THP", "0")];
+    if budget_bytes >= SMALL_BYTES || FRUGAL.iter().any(|(name, _)| std::env::var_os(name).is_some()) {
+        return Ok(());
+    }
+    Err(Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).envs(FRUGAL).exec())
 }
 
 /// Catches SIGINT and SIGTERM from now on, and completes at the first.

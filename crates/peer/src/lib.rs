@@ -9,6 +9,7 @@
 mod blocking;
 mod channel;
 mod error;
+mod lobby;
 mod network;
 mod pool;
 mod secret;
@@ -17,6 +18,7 @@ mod wire;
 pub use blocking::BlockingStream;
 pub use channel::{Channel, Receiver, Sender};
 pub use error::PeerError;
+pub use lobby::{Lobby, STRANGERS_MAX, Stranger};
 pub use network::{Call, Network, offset_port};
 pub use secret::{Secret, crypto_provider};
 pub use wire::FRAME_BYTES_MAX;

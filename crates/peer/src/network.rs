@@ -16,12 +16,13 @@ use parking_lot::RwLock;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use crate::pool::Pool;
 use crate::secret::Tls;
 use crate::wire::{self, Connection, Side};
-use crate::{Channel, PeerError, Secret};
+use crate::{Channel, Lobby, PeerError, Secret, Stranger};
 
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
 
@@ -110,13 +111,15 @@ impl Network {
 
     /// Answers peers on `listener`. Dropping the future closes it and all its connections.
     pub async fn serve(self, listener: TcpListener) {
-        let mut connections = tokio::task::JoinSet::new();
+        let (mut connections, lobby) = (tokio::task::JoinSet::new(), Lobby::default());
         loop {
             match listener.accept().await {
                 Ok((socket, from)) => {
-                    let network = self.clone();
+                    let (network, evicted) = (self.clone(), Arc::new(Notify::new()));
+                    let eviction = evicted.clone();
+                    let stranger = lobby.enter(from.ip(), move || eviction.notify_one());
                     connections.spawn(async move {
-                        match network.answer(socket).await {
+                        match network.answer(socket, stranger, &evicted).await {
                             Err(PeerError::Refused(why)) => tracing::warn!(%from, why, "refused"),
                             ended => tracing::trace!(%from, ?ended, "a peer left"),
                         }
@@ -153,10 +156,13 @@ impl Network {
         timeout(HANDSHAKE_TIME_MAX, connect).await.map_err(late)?
     }
 
-    async fn answer(&self, socket: TcpStream) -> Result<(), PeerError> {
+    async fn answer(&self, socket: TcpStream, stranger: Stranger, evicted: &Notify) -> Result<(), PeerError> {
         let handshake = wire::handshake(socket, self.tls.as_deref(), Side::Accepting);
-        let mut connection =
-            timeout(HANDSHAKE_TIME_MAX, handshake).await.map_err(|_| PeerError::TimedOut)??;
+        let mut connection = tokio::select! {
+            shaken = timeout(HANDSHAKE_TIME_MAX, handshake) => shaken.map_err(|_| PeerError::TimedOut)??,
+            () = evicted.notified() => return Err(PeerError::TimedOut),
+        };
+        drop(stranger);
         loop {
             let message = wire::read_frame(&mut connection).await?;
             let (name, request) = postcard::take_from_bytes::<&str>(&message).map_err(io::Error::other)?;

@@ -1,15 +1,17 @@
 //! Unpacks compressed input, and tells a damaged archive (bad input) from a failed read (worth a retry).
 
 use std::cell::LazyCell;
-use std::io::{self, BufReader, Read};
+use std::io::{self, BufRead, BufReader, Read};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use crate::Error;
+use zstd::zstd_safe::{DCtx, InBuffer, OutBuffer, get_error_name};
+
+use crate::{Budget, Error, Room};
 
 /// Real RDF shrinks 10 to 100 times. An archive that goes beyond this, after a generous start, is a bomb.
 const EXPANSION_MAX: u64 = 2_000;
-const EXPANSION_FREE_BYTES: u64 = 256 << 20;
+const EXPANSION_FREE_BYTES: u64 = 32 << 20;
 const BUFFER_BYTES: usize = 128 << 10;
 
 /// How input is compressed.
@@ -41,6 +43,14 @@ impl Compression {
 
     /// The content of `packed`, which is not touched until it is read. Its errors keep their kind when they are turned into an [`Error`].
     pub fn unpack<'a>(self, packed: impl Read + Send + 'a) -> Box<dyn Read + Send + 'a> {
+        self.unpack_in(packed, Budget::unlimited().room())
+    }
+
+    pub(crate) fn unpack_in<'a>(
+        self,
+        packed: impl Read + Send + 'a,
+        room: Room,
+    ) -> Box<dyn Read + Send + 'a> {
         let packed_bytes = Arc::new(AtomicU64::new(0));
         let packed = Counted { reader: packed, bytes: packed_bytes.clone() };
         if self == Self::None {
@@ -51,10 +61,40 @@ impl Compression {
             let packed = BufReader::with_capacity(BUFFER_BYTES, packed);
             match self {
                 Self::Gzip => Box::new(flate2::bufread::MultiGzDecoder::new(packed)),
-                _ => Box::new(zstd::Decoder::with_buffer(packed).expect("memory for zstd")),
+                _ => Box::new(Zstd { packed, context: DCtx::create(), is_in_frame: true, room }),
             }
         });
         Box::new(Unpacked { decoder, packed_bytes, unpacked_bytes: 0 })
+    }
+}
+
+/// Unlike the library's reader, it can tell its size: each frame chooses a window, of up to 128 MiB.
+struct Zstd<R> {
+    packed: R,
+    context: DCtx<'static>,
+    is_in_frame: bool,
+    room: Room,
+}
+
+impl<R: BufRead> Read for Zstd<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let mut output = OutBuffer::around(buffer);
+        while output.pos() == 0 && output.capacity() > 0 {
+            let mut input = InBuffer::around(self.packed.fill_buf()?);
+            let is_at_end = input.src.is_empty();
+            if is_at_end && !self.is_in_frame {
+                break;
+            }
+            let wanted = self.context.decompress_stream(&mut output, &mut input);
+            self.is_in_frame = wanted.map_err(|code| io::Error::other(get_error_name(code)))? > 0;
+            let taken = input.pos();
+            self.packed.consume(taken);
+            if is_at_end && self.is_in_frame && output.pos() == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            self.room.grow_to(self.context.sizeof(), "the archive's window")?;
+        }
+        Ok(output.pos())
     }
 }
 

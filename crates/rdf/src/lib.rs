@@ -6,6 +6,7 @@
 //! A [`Source`] reads files and [`Pieces`] reads one stream. Both let many threads parse at once, accept
 //! only valid RDF 1.1, and give [`Chunk`]s, which can be saved as bytes.
 
+mod budget;
 mod chunk;
 mod compression;
 mod document;
@@ -19,6 +20,7 @@ mod source;
 mod term;
 mod text;
 
+pub use budget::{Budget, Room};
 pub use chunk::{Chunk, Corrupt};
 pub use compression::Compression;
 pub use error::Error;

@@ -1,19 +1,22 @@
 //! Cuts a stream into pieces that can be parsed apart from each other, in any order and on any thread.
 //!
-//! The same content always gives the same pieces, however it is compressed or arrives.
+//! The same content always gives the same triples, however it is compressed or arrives.
 
-use std::io::{BufReader, Read};
+use std::io::{BufRead, BufReader, Read};
 
 use crate::document::Document;
-use crate::{Chunk, Compression, Error, Format, Scope, lines};
+use crate::{Budget, Chunk, Compression, Error, Format, LINE_BYTES_MAX, Room, Scope, lines};
 
 /// About 250,000 triples.
 const PIECE_BYTES: usize = 32 << 20;
+/// Lines are read this much at a time, which is then looked at while it is in the core's cache.
+const STEP_BYTES: usize = 32 << 10;
 
 /// The pieces of one stream. It ends after the first error.
 pub struct Pieces<'a> {
     rest: Option<Rest<'a>>,
     piece_bytes: usize,
+    room: Room,
 }
 
 enum Rest<'a> {
@@ -23,7 +26,10 @@ enum Rest<'a> {
 
 /// Part of a stream. It is valid only if it parses, and the stream only if all its pieces do.
 #[derive(Debug)]
-pub struct Piece(Content);
+pub struct Piece {
+    content: Content,
+    room: Room,
+}
 
 #[derive(Debug)]
 enum Content {
@@ -38,20 +44,22 @@ enum Content {
 }
 
 impl<'a> Pieces<'a> {
-    /// Reads `stream` as it is asked for pieces.
+    /// Reads `stream` as it is asked for pieces, which are smaller if `budget` is.
     pub fn new(
         stream: impl Read + Send + 'a,
         format: Format,
         compression: Compression,
         scope: Scope,
+        budget: &Budget,
     ) -> Self {
-        let text = compression.unpack(stream);
+        let room = budget.room();
+        let text = compression.unpack_in(stream, room.another());
         let rest = if format.is_line_based() {
             Rest::Lines { text: BufReader::new(text), format, scope, lines_before: 0 }
         } else {
-            Rest::Document(Document::new(text, format, scope))
+            Rest::Document(Document::new(text, format, scope, room.another()))
         };
-        Self { rest: Some(rest), piece_bytes: PIECE_BYTES }
+        Self { rest: Some(rest), piece_bytes: PIECE_BYTES, room }
     }
 
     /// Cuts after about `bytes` of N-Triples, rather than 32 MiB.
@@ -65,38 +73,65 @@ impl Iterator for Pieces<'_> {
     type Item = Result<Piece, Error>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let piece = self.rest.as_mut()?.cut(self.piece_bytes).transpose();
+        let mut room = self.room.another();
+        let piece = self.rest.as_mut()?.cut(self.piece_bytes, &mut room).transpose();
         if !matches!(piece, Some(Ok(_))) {
             self.rest = None;
         }
-        piece.map(|content| content.map(Piece))
+        room.detach();
+        piece.map(|content| content.map(|content| Piece { content, room }))
     }
 }
 
 impl Rest<'_> {
-    fn cut(&mut self, bytes: usize) -> Result<Option<Content>, Error> {
+    fn cut(&mut self, bytes: usize, room: &mut Room) -> Result<Option<Content>, Error> {
         let (stream, format, scope, lines_so_far) = match self {
-            Self::Document(document) => return Ok(document.next_chunk(bytes)?.map(Content::Parsed)),
+            Self::Document(document) => return Ok(document.next_chunk(bytes, room)?.map(Content::Parsed)),
             Self::Lines { text, format, scope, lines_before } => (text, *format, scope, lines_before),
         };
         // With room for the rest of an ordinary line, so that the text is never moved.
-        let mut text = Vec::with_capacity(bytes + 4096);
-        if stream.take(bytes as u64).read_to_end(&mut text)? == bytes {
-            lines::finish_line(stream, &mut text)?;
+        let mut text = Vec::with_capacity(bytes.min(room.ample_bytes() / 3) + 4096);
+        let (lines_before, mut parsing_bytes, mut rest_bytes) = (*lines_so_far, 0, 0);
+        loop {
+            let start = text.len();
+            let is_full = start >= bytes || parsing_bytes >= room.ample_bytes();
+            let read = if is_full {
+                stream.take(STEP_BYTES as u64).read_until(b'\n', &mut text)?
+            } else {
+                stream.take(STEP_BYTES.min(bytes - start) as u64).read_to_end(&mut text)?
+            };
+            *lines_so_far += memchr::memchr_iter(b'\n', &text[start..]).count() as u64;
+            parsing_bytes += lines::parsing_bytes(&text[start..]);
+            if read == 0 || (is_full && text.ends_with(b"\n")) {
+                break;
+            }
+            rest_bytes += if is_full { read } else { 0 };
+            if rest_bytes > LINE_BYTES_MAX {
+                // What there is of the line is too long already, and parsing it says so.
+                stream.skip_until(b'\n')?;
+                *lines_so_far += 1;
+                break;
+            }
+            room.grow_to(text.len(), "a line")?;
         }
-        let lines_before = *lines_so_far;
-        *lines_so_far += memchr::memchr_iter(b'\n', &text).count() as u64;
+        room.grow_to(parsing_bytes, "a line")?;
         Ok((!text.is_empty()).then(|| Content::Lines { text, format, scope: scope.clone(), lines_before }))
     }
 }
 
 impl From<Chunk> for Piece {
     fn from(chunk: Chunk) -> Self {
-        Self(Content::Parsed(chunk))
+        Self { content: Content::Parsed(chunk), room: Budget::unlimited().room() }
     }
 }
 
 impl Piece {
+    /// The room that was set aside for parsing the piece and encoding its chunk. Otherwise parsing gives it back.
+    pub fn take_room(&mut self) -> Room {
+        let empty = self.room.another();
+        std::mem::replace(&mut self.room, empty)
+    }
+
     /// The piece's triples. Lines in an error count from the start of the stream.
     pub fn parse(self) -> Result<Chunk, Error> {
         self.parse_with(Err)
@@ -106,7 +141,7 @@ impl Piece {
         self,
         mut on_bad_line: impl FnMut(Error) -> Result<(), Error>,
     ) -> Result<Chunk, Error> {
-        match self.0 {
+        match self.content {
             Content::Parsed(chunk) => Ok(chunk),
             Content::Lines { text, format, scope, lines_before } => {
                 lines::parse(text.as_slice(), format, &scope, |error| {
@@ -123,6 +158,8 @@ pub fn parse_document(text: impl AsRef<[u8]>, format: Format) -> Result<Chunk, E
     if format.is_line_based() {
         lines::parse(text, format, &scope, Err)
     } else {
-        Ok(Document::new(text, format, scope).next_chunk(usize::MAX)?.unwrap_or_default())
+        let mut room = Budget::unlimited().room();
+        let mut document = Document::new(text, format, scope, room.another());
+        Ok(document.next_chunk(usize::MAX, &mut room)?.unwrap_or_default())
     }
 }

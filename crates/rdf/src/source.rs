@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use crate::compression::Counted;
-use crate::{Chunk, Compression, Error, Format, Piece, Pieces, Scope, lines};
+use crate::{Budget, Chunk, Compression, Error, Format, Piece, Pieces, Scope, lines};
 
 /// The text behind one chunk. The choice is measured in `journal/parsing.md`.
 const PIECE_BYTES: usize = 8 << 20;
@@ -177,7 +177,8 @@ impl Source {
             _ => Box::new(File::open(&input.path)?),
         };
         let stream = Counted { reader, bytes: self.bytes_read.clone() };
-        let pieces = Pieces::new(stream, input.format, input.compression, input.scope.clone());
+        let pieces =
+            Pieces::new(stream, input.format, input.compression, input.scope.clone(), &Budget::unlimited());
         Ok(Unclaimed::Stream(Box::new(pieces.with_piece_bytes(self.piece_bytes))))
     }
 

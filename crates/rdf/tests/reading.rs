@@ -3,7 +3,9 @@
 use std::io::{self, Read, Write};
 use std::path::PathBuf;
 
-use tessera_rdf::{BadLines, Chunk, Compression, Error, Format, Pieces, Scope, Source, parse_document};
+use tessera_rdf::{
+    BadLines, Budget, Chunk, Compression, Error, Format, Pieces, Scope, Source, parse_document,
+};
 
 const RDF: &str = r#"xmlns:r="http://www.w3.org/1999/02/22-rdf-syntax-ns#" xmlns:e="e:""#;
 
@@ -161,6 +163,7 @@ fn hostile_and_broken_documents_are_refused() {
             "attributes expand",
         ),
         ("a.ttl", "<e:s> <e:p> <e:o> .\n<e:s> <e:p> <o> .".into(), ":2:13: "),
+        ("a.ttl", format!("<e:s> <e:p> {}", format!("[ <e:{long}> ").repeat(130)), "before open brackets"),
         ("a.ttl", "<e:s> <e:p> <e:o> ;".into(), ":1:"),
         ("a.ttl", format!("\n<e:s> <e:p> {}", "(".repeat(5000)), ":2:4109: brackets nest"),
         ("a.ttl", format!("<e:s> <e:p> '''{}", "a".repeat(17 << 20)), "longer than 16 MiB"),
@@ -178,6 +181,57 @@ fn hostile_and_broken_documents_are_refused() {
         let error = read(&[(name, text.as_bytes())], BadLines::Skip).map(drop).expect_err(expected);
         assert!(error.is_bad_input() && error.to_string().contains(expected), "{expected}: {error}");
     }
+}
+
+#[test]
+fn a_stream_is_cut_to_fit_its_budget_or_refused() {
+    let numbered = |count, text: fn(usize) -> String| (0..count).map(text).collect::<String>();
+    let (nt, turtle, xml) = (Format::NTriples, Format::Turtle, Format::RdfXml);
+    let (long, root) = ("a".repeat(2 << 20), format!("<r:RDF {RDF} xml:base='e:/'>"));
+    let lines = numbered(50_000, |n| format!("_:a{n} <e:p> \"{n}\" .\n"));
+    let cases = [
+        (nt, lines.clone(), Ok(50_000)),
+        (turtle, lines, Ok(50_000)),
+        (turtle, "@prefix same: <e:> . same:s same:p 1 .\n".repeat(50_000), Ok(50_000)),
+        (
+            xml,
+            format!("{root}{}</r:RDF>", numbered(50_000, |n| format!("<e:C r:about='a{n}'/>"))),
+            Ok(50_000),
+        ),
+        (nt, format!("<e:s> <e:p> \"{long}\" .\n"), Err("a line")),
+        (nt, "<e:><e:><e:>.\r".repeat(50_000), Err("a line")),
+        (turtle, format!("<e:s> <e:p> '{long}' ."), Err("long terms")),
+        (
+            turtle,
+            format!("<e:s> <e:p> {}", format!("[ <e:{}> ", &long[..9999]).repeat(400)),
+            Err("open brackets"),
+        ),
+        (turtle, numbered(50_000, |n| format!("PREFIX p{n}.a: <e:>")), Err("prefixes")),
+        (turtle, "[] <e:p> 1 .".repeat(50_000), Err("blank nodes")),
+        (xml, format!("{root}<e:C e:p='{long}'/></r:RDF>"), Err("long term")),
+        (
+            xml,
+            format!("{root}{}</r:RDF>", numbered(50_000, |n| format!("<e:C r:ID='a{n}'/>"))),
+            Err("rdf:ID"),
+        ),
+    ];
+    let triples = |bytes: &[u8], format, compression| -> Result<usize, Error> {
+        let pieces = Pieces::new(bytes, format, compression, Scope::of_file(0), &Budget::new(4 << 20));
+        pieces.map(|piece| Ok(piece?.parse()?.triples.len())).sum()
+    };
+    for (case, (format, text, expected)) in cases.into_iter().enumerate() {
+        match (triples(text.as_bytes(), format, Compression::None), expected) {
+            (Err(error), Err(words)) if error.is_bad_input() && error.to_string().contains(words) => {}
+            (Ok(found), Ok(count)) if found == count => {}
+            (found, _) => panic!("case {case}: {found:?}"),
+        }
+    }
+
+    let mut wide = zstd::Encoder::new(Vec::new(), 1).unwrap();
+    wide.window_log(27).and_then(|()| wide.write_all(b"\n")).and_then(|()| wide.flush()).unwrap();
+    assert!(
+        triples(&wide.finish().unwrap(), nt, Compression::Zstd).unwrap_err().to_string().contains("window")
+    );
 }
 
 #[test]
@@ -205,7 +259,7 @@ fn a_damaged_archive_is_bad_input_but_a_failed_read_is_not() {
         }
     }
     let outcome = |stream: &mut (dyn Read + Send), format, compression| {
-        Pieces::new(stream, format, compression, Scope::of_file(0))
+        Pieces::new(stream, format, compression, Scope::of_file(0), &Budget::unlimited())
             .try_for_each(|piece| piece?.parse().map(drop))
     };
     let xml = format!("<r:RDF {RDF}>{}</r:RDF>", "<e:C/>".repeat(9));
@@ -226,7 +280,8 @@ fn the_same_content_gives_the_same_chunks_however_it_arrives() {
     for (format, line) in [(Format::NTriples, "_:a <e:p> <e:o> .\n"), (Format::Turtle, "[] <e:p> (1) .\n")] {
         let chunks = |compression| -> Vec<Chunk> {
             let packed = pack(line.repeat(20).as_bytes(), compression);
-            let pieces = Pieces::new(&packed[..], format, compression, Scope::of_batch("night"));
+            let pieces =
+                Pieces::new(&packed[..], format, compression, Scope::of_batch("night"), &Budget::unlimited());
             pieces.with_piece_bytes(50).map(|piece| piece.unwrap().parse().unwrap()).collect()
         };
         assert!(chunks(Compression::None).len() > 3);

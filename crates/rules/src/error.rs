@@ -50,4 +50,8 @@ pub enum Refusal {
     MisplacedFormula,
     #[error("`=>` needs triples in braces on its right and braces on its left; `false` is not supported")]
     NotAnImplication,
+    #[error("the file expands over {0} times; shorten the prefix, term or formula that is used so often")]
+    Expands(usize),
+    #[error("a {0} may have {1} triples; split the rule")]
+    TooLong(&'static str, usize),
 }

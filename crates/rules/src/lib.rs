@@ -8,6 +8,7 @@
 //! # Ok::<(), tessera_rules::RuleError>(())
 //! ```
 
+mod cost;
 mod error;
 mod file;
 mod model;
@@ -20,15 +21,20 @@ pub use error::{Refusal, RuleError};
 pub use file::RuleFile;
 pub use model::{Atom, Rule, RuleSet, SAME_AS, Slot, Test};
 
+/// How many renamings are tried in all. Then rules are no longer compared: a repeated one only costs time.
+const RENAMINGS_MAX: usize = 2_000_000;
+
 impl RuleSet {
     /// The rules of all `files`, each once, with the four rules of equality replaced by the flag.
     pub fn parse(files: &[RuleFile]) -> Result<Self, RuleError> {
         let mut rules: Vec<Rule> = Vec::new();
         let mut by_constants = HashMap::<_, Vec<usize>>::new();
+        let mut renamings = 0;
         for file in files {
             for rule in file.rules()? {
                 let alike = by_constants.entry(rule.constants()).or_default();
-                if !alike.iter().any(|&known| rules[known].same_shape(&rule)) {
+                renamings += alike.len() * rule.renamings();
+                if renamings > RENAMINGS_MAX || !alike.iter().any(|&known| rules[known].same_shape(&rule)) {
                     alike.push(rules.len());
                     rules.push(rule);
                 }

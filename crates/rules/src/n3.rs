@@ -10,6 +10,7 @@ use oxrdf::GraphName;
 use oxrdf::vocab::{rdf, rdfs};
 use oxttl::n3::{N3Parser, N3Term};
 
+use crate::cost::Allowance;
 use crate::{Atom, Refusal, Rule, SAME_AS, Slot, Test};
 
 const IMPLIES: &str = "http://www.w3.org/2000/10/swap/log#implies";
@@ -22,6 +23,10 @@ const BUILT_IN_NAMESPACES: [&str; 2] =
     ["http://www.w3.org/2000/10/swap/", "http://eulersharp.sourceforge.net/2003/03swap/"];
 const NEGATIONS: [&str; 2] = ["#notIncludes", "#onNegativeSurface"];
 
+/// Checking and planning a rule take time with the square of its length, or more.
+const BODY_ATOMS_MAX: usize = 64;
+const HEAD_ATOMS_MAX: usize = 1024;
+
 /// A result whose refusal comes with its line.
 type Located<T> = Result<T, (u64, Refusal)>;
 
@@ -32,6 +37,23 @@ struct Statement {
     position: usize,
 }
 
+impl Statement {
+    /// About what a copy of it takes.
+    fn bytes(&self) -> usize {
+        let text_bytes = |term: &N3Term| match term {
+            N3Term::NamedNode(node) => node.as_str().len(),
+            N3Term::BlankNode(node) => node.as_str().len(),
+            N3Term::Literal(literal) => {
+                literal.value().len()
+                    + literal.datatype().as_str().len()
+                    + literal.language().map_or(0, str::len)
+            }
+            N3Term::Variable(variable) => variable.as_str().len(),
+        };
+        size_of::<Self>() + self.terms.iter().map(text_bytes).sum::<usize>()
+    }
+}
+
 #[derive(Default)]
 struct Document {
     top_level: Vec<Statement>,
@@ -40,7 +62,8 @@ struct Document {
 
 /// The rules of a file. A plain fact is a rule with an empty body.
 pub(crate) fn rules(file: &str, text: &str) -> Located<Vec<Rule>> {
-    let document = Document::read(text)?;
+    let mut allowance = Allowance::for_text(text);
+    let document = Document::read(text, &mut allowance)?;
     let implications = || document.top_level.iter().filter(|statement| is(&statement.terms[1], IMPLIES));
     let bodies: HashSet<&N3Term> = implications().map(|statement| &statement.terms[0]).collect();
     let is_label = |statement: &&Statement| {
@@ -59,6 +82,8 @@ pub(crate) fn rules(file: &str, text: &str) -> Located<Vec<Rule>> {
         let line = body.first().unwrap_or(statement).line;
         let label = labels.get(&statement.terms[0]);
         let name = label.map_or_else(|| format!("{file}:{line}"), |&label| label.to_owned());
+        let bytes = name.len() + body.iter().chain(head).map(Statement::bytes).sum::<usize>();
+        allowance.spend(bytes).map_err(|refusal| (line, refusal))?;
         rules.push(document.rule(name, body, head)?);
     }
 
@@ -71,14 +96,16 @@ pub(crate) fn rules(file: &str, text: &str) -> Located<Vec<Rule>> {
 }
 
 impl Document {
-    fn read(text: &str) -> Located<Self> {
+    fn read(text: &str, allowance: &mut Allowance) -> Located<Self> {
         let mut document = Self::default();
         let mut parser = N3Parser::new().low_level();
-        let mut position = 0;
-        let last_line = text.lines().count() as u64;
-        for (line, piece) in (1..).zip(text.split_inclusive('\n')) {
+        let (mut line, mut position) = (1, 0);
+        let mut pieces = text.split_inclusive(['\n', '>']).peekable();
+        while let Some(piece) = pieces.next() {
+            let (here, first) = (move |refusal| (line, refusal), position);
+            allowance.before(piece).map_err(here)?;
             parser.extend_from_slice(piece.as_bytes());
-            if line == last_line {
+            if pieces.peek().is_none() {
                 parser.end();
             }
             while let Some(quad) = parser.parse_next() {
@@ -89,13 +116,14 @@ impl Document {
                     GraphName::BlankNode(formula) => document.formulas.entry(formula.into()).or_default(),
                     _ => &mut document.top_level,
                 };
-                statements.push(Statement {
-                    terms: [quad.subject, quad.predicate, quad.object],
-                    line,
-                    position,
-                });
+                let statement =
+                    Statement { terms: [quad.subject, quad.predicate, quad.object], line, position };
+                allowance.spend(statement.bytes()).map_err(here)?;
+                statements.push(statement);
                 position += 1;
             }
+            allowance.after(piece, position > first, &parser).map_err(here)?;
+            line += u64::from(piece.ends_with('\n'));
         }
         Ok(document)
     }
@@ -122,6 +150,11 @@ impl Document {
     }
 
     fn rule(&self, name: String, body: &[Statement], head: &[Statement]) -> Located<Rule> {
+        for (side, statements, most) in [("body", body, BODY_ATOMS_MAX), ("head", head, HEAD_ATOMS_MAX)] {
+            if let Some(beyond) = statements.get(most) {
+                return Err((beyond.line, Refusal::TooLong(side, most)));
+            }
+        }
         for statement in body.iter().chain(head) {
             self.check_supported(&statement.terms).map_err(|refusal| (statement.line, refusal))?;
         }

@@ -18,6 +18,15 @@ impl Rule {
         sizes(self) == sizes(other) && self.matches_from(0, &vec![None; self.variables.len()], other)
     }
 
+    /// At most how many renamings, or pairs of atoms, comparing it with another rule tries.
+    pub(crate) fn renamings(&self) -> usize {
+        let orders = |atoms: &[Atom]| (1..=atoms.len()).product::<usize>();
+        match self.head.len() + self.body.len() {
+            atoms if atoms > REORDERED_ATOMS_MAX => atoms,
+            atoms => atoms * orders(&self.head) * orders(&self.body),
+        }
+    }
+
     /// Its constants, sorted, which rules of the same shape share.
     pub(crate) fn constants(&self) -> Vec<String> {
         let constant = |slot: &Slot| if let Slot::Constant(text) = slot { Some(text.clone()) } else { None };

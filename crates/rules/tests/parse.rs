@@ -103,3 +103,32 @@ fn many_rules_and_long_ones_are_told_apart_without_trying_everything() {
         ["?a :q ?b", "?b :q ?a", "?a :q ?b"].map(|last| format!("{{ {star} {last} }} => {{ ?a :r ?a }} ."));
     assert_eq!(parse(&(facts + &long.concat())).unwrap().rules.len(), 100_002);
 }
+
+#[test]
+fn what_a_file_costs_is_bounded_by_its_size() {
+    let long = "a".repeat(100_000);
+    let numbered = |count, text: fn(usize) -> String| (0..count).map(text).collect::<String>();
+    let cases = [
+        (format!("@prefix l: <x:{long}>. l: l: {}", "[ l: ".repeat(2000)), "expands"),
+        (format!("@base <x:/{long}/>. <> <> {}", "[ <> ".repeat(2000)), "expands"),
+        (format!("<x:{long}> :p {} 1.", "1,".repeat(2000)), "expands"),
+        (format!("{{ ?a :p '{long}' }} => {} {{ ?a :q 1 }}.", "{ ?a :q 1 },".repeat(2000)), "expands"),
+        (format!(":s :p '''{}'''.", "\n".repeat(20_000)), "expands"),
+        (
+            format!("{{ {} }} => {{ ?a :q 1 }}.", numbered(65, |n| format!("?a :p ?x{n}. "))),
+            "a body may have 64",
+        ),
+    ];
+    for (case, (text, reason)) in cases.iter().enumerate() {
+        let message = parse(text).map(drop).expect_err(reason).to_string();
+        assert!(message.contains(reason), "case {case}: {message}");
+    }
+
+    // They have the same constants, and most differ only in their last atom.
+    let alike = numbered(2000, |n| {
+        let [a, b, c, d] = [n % 7, n / 7 % 7, n / 49 % 7, n / 343];
+        format!("{{ ?s :p ?x0, ?x1, ?x2, ?x3, ?x4, ?x5. ?x6 ?x{a} ?x{b} }} => {{ ?x{c} :r ?x{d} }}.\n")
+    });
+    let comments = "# A line about nothing, of which there are many before the first rule.\n".repeat(5000);
+    assert!(parse(&(comments + &alike)).unwrap().rules.len() > 1000);
+}

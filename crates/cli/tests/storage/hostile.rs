@@ -3,7 +3,8 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use tessera_testkit::cluster::{Cluster, request, retried};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tessera_testkit::cluster::{Cluster, request, retried, wait_until};
 
 use crate::{TESSERA, lines};
 
@@ -62,6 +63,65 @@ fn what_is_too_large_too_deep_or_out_of_bounds_is_refused() {
         cluster.directory().read_dir().unwrap().map(|it| it.unwrap().file_name()).collect();
     beside.sort();
     assert_eq!(beside, ["node-0", "node-0.log"]);
+}
+
+#[test]
+fn uploads_stay_within_a_small_memory() {
+    let mut cluster = Cluster::stopped(TESSERA, 1);
+    cluster.start_node(0, &[("TESSERA_MEMORY", "256MiB")]);
+    cluster.init();
+    let (plain, blanks) = (lines(0..400_000), "[] <e:p> [] .\n".repeat(400_000));
+    let brackets = format!("<e:s> <e:p> {}", format!("[ <e:{}> ", "a".repeat(1 << 20)).repeat(100));
+    let (nt, turtle) = ("application/n-triples", "text/turtle");
+    let cases = [(nt, &plain, 201), (nt, &plain, 201), (turtle, &blanks, 400), (turtle, &brackets, 400)];
+    std::thread::scope(|scope| {
+        for (id, (kind, text, status)) in cases.repeat(4).into_iter().enumerate() {
+            let (cluster, path) = (&cluster, format!("/batches/{id}"));
+            scope.spawn(move || {
+                let answer = retried(|| cluster.send(0, "PUT", &path, kind, text));
+                assert_eq!(answer.status, status, "{answer:?}");
+            });
+        }
+    });
+    let peak = cluster.peak_memory_bytes(0) >> 20;
+    assert!(peak < 256, "{peak} MiB");
+}
+
+#[test]
+fn strangers_cannot_hold_a_port() {
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
+    let mut cluster = Cluster::stopped(TESSERA, 1);
+    let secret = format!("{}/secret", cluster.directory().display());
+    std::fs::write(&secret, "a secret of some length").unwrap();
+    cluster.environment.push(("TESSERA_SECRET_FILE".into(), secret));
+    let token = cluster.tessera(&["token", "--role", "read"]);
+    cluster.start_all();
+    retried(|| cluster.get(0, "/healthz"));
+
+    let connect = |address: &str| TcpStream::connect(address).unwrap();
+    let ask = |socket: &mut TcpStream, path: &str, token: &str| {
+        let mut answer = [0; 4096];
+        write!(socket, "HEAD {path} HTTP/1.1\r\nauthorization: Bearer {token}\r\n\r\n").ok()?;
+        let bytes = socket.read(&mut answer).ok()?;
+        String::from_utf8_lossy(&answer[..bytes]).split(' ').nth(1).map(String::from)
+    };
+    let (address, token) = (cluster.address(0), token.trim());
+    let mut reader = connect(&address);
+    assert_eq!(ask(&mut reader, "/nowhere", token).unwrap(), "404");
+    let mut crowd = Vec::new();
+    for (path, status) in
+        [("/healthz", "200"), ("/status", "401")].repeat(tessera_peer::STRANGERS_MAX / 2 + 1)
+    {
+        crowd.push(connect(&address));
+        assert_eq!(ask(crowd.last_mut().unwrap(), path, "forged").unwrap(), status);
+    }
+    wait_until("the first two strangers are gone", || {
+        crowd[..2].iter_mut().all(|socket| ask(socket, "/healthz", "").is_none())
+    });
+    for socket in [&mut reader, &mut connect(&address)] {
+        assert_eq!(ask(socket, "/nowhere", token).unwrap(), "404");
+    }
 }
 
 #[test]

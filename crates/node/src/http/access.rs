@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::extract::{Request, State};
 use axum::http::header::AUTHORIZATION;
 use axum::http::{Method, StatusCode};
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tessera_peer::Secret;
 
 use super::Problem;
+use super::visit::Visit;
 
 const KEY_PURPOSE: &str = "client tokens";
 
@@ -71,7 +73,7 @@ impl Gate {
 }
 
 /// By path and method alone, so that a new route cannot be left open by mistake.
-fn role_needed(method: &Method, path: &str) -> Option<Role> {
+pub(super) fn role_needed(method: &Method, path: &str) -> Option<Role> {
     match path {
         "/healthz" | "/readyz" | "/" | "/openapi.yaml" => None,
         _ if path.starts_with("/console/") => None,
@@ -83,14 +85,16 @@ fn role_needed(method: &Method, path: &str) -> Option<Role> {
 
 pub(super) async fn guard(
     State(gate): State<Arc<Gate>>,
+    Extension(visit): Extension<Visit>,
     request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
-    if let Some(needed) = role_needed(request.method(), request.uri().path())
-        && gate.role_of(&request)? < needed
-    {
-        let detail = format!("this needs the role {needed:?}").to_lowercase();
-        return Err(Problem::new(StatusCode::FORBIDDEN, detail));
+    if let Some(needed) = role_needed(request.method(), request.uri().path()) {
+        if gate.role_of(&request)? < needed {
+            let detail = format!("this needs the role {needed:?}").to_lowercase();
+            return Err(Problem::new(StatusCode::FORBIDDEN, detail));
+        }
+        visit.admit()?;
     }
     Ok(next.run(request).await)
 }

@@ -19,7 +19,7 @@ pub(super) async fn init(State(node): State<Arc<Node>>, Json(init): Json<Init>) 
     if init.nodes == 0 || init.batch_copies == Some(0) || init.segment_copies == Some(0) {
         return Err(Problem::bad_request("the numbers of nodes and copies must be at least 1"));
     }
-    let rules = resolve(init.rules)?;
+    let rules = resolve(init.rules).await?;
     match node.consensus.init(init.nodes, rules.clone()).await {
         Ok(()) | Err(Error::Refused(Refusal::AlreadyCreated)) => {}
         Err(error) => return Err(error.into()),
@@ -40,7 +40,7 @@ pub(super) async fn init(State(node): State<Arc<Node>>, Json(init): Json<Init>) 
 }
 
 pub(super) async fn set_rules(State(node): State<Arc<Node>>, Json(sets): Json<Vec<RuleSet>>) -> Answer {
-    change(&node, Command::SetRules { rules: resolve(sets)? }).await
+    change(&node, Command::SetRules { rules: resolve(sets).await? }).await
 }
 
 pub(super) async fn set_copies(State(node): State<Arc<Node>>, Json(counts): Json<CopyCounts>) -> Answer {
@@ -79,7 +79,7 @@ fn copies(now: Copies, counts: CopyCounts) -> Copies {
 }
 
 /// The rule files that a client means, checked. A name is never taken for a path on this node.
-fn resolve(mut sets: Vec<RuleSet>) -> Result<Rules, Problem> {
+async fn resolve(mut sets: Vec<RuleSet>) -> Result<Rules, Problem> {
     if sets.is_empty() {
         sets.push(RuleSet { name: "owl-horst".into(), text: None });
     }
@@ -96,6 +96,7 @@ fn resolve(mut sets: Vec<RuleSet>) -> Result<Rules, Problem> {
             }
         }
     }
-    tessera_rules::RuleSet::parse(&files).map_err(Problem::bad_request)?;
-    Ok(Arc::new(files))
+    let check =
+        tokio::task::spawn_blocking(|| tessera_rules::RuleSet::parse(&files).map(|_| Arc::new(files)));
+    check.await.map_err(Problem::internal)?.map_err(Problem::bad_request)
 }

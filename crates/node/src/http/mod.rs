@@ -8,6 +8,7 @@ mod metrics;
 mod problem;
 mod server;
 mod status;
+mod visit;
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -66,7 +67,9 @@ async fn log(State(node): State<Arc<Node>>, request: Request, next: Next) -> Res
     let (path, status, seconds) = (uri.path(), response.status().as_u16(), started.elapsed().as_secs_f32());
     node.counters.requests.add(1);
     node.counters.retry_answers.add((status == StatusCode::SERVICE_UNAVAILABLE).into());
-    if method.is_safe() || path == "/sparql" {
+    // What anybody can cause must not fill the log.
+    let is_strangers = status == StatusCode::UNAUTHORIZED || access::role_needed(&method, path).is_none();
+    if method.is_safe() || path == "/sparql" || is_strangers {
         tracing::debug!(%method, path, status, seconds, "answered");
     } else {
         tracing::info!(%method, path, status, seconds, "answered");

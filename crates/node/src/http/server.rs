@@ -3,12 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Router;
+use axum::body::Body;
 use axum::extract::Request;
-use axum::{Router, middleware};
+use hyper::body::Incoming;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tessera_peer::Lobby;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -18,9 +22,13 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::body::Paced;
+use super::visit::Visit;
 use crate::TlsFiles;
 
+/// Of clients that have shown a token. Strangers are counted apart.
 const CONNECTIONS_MAX: usize = 4096;
+/// The longest head, and the most that a connection buffers. A URL may have 64 KiB.
+const BUFFER_BYTES_MAX: usize = 96 << 10;
 /// For the TLS handshake, for a request's head, and between requests.
 pub(super) const IDLE_TIME_MAX: Duration = Duration::from_secs(30);
 /// For a client that stops sending its request's body, or stops reading the answer.
@@ -42,19 +50,22 @@ pub(crate) async fn serve(
     routes: Router,
     stop: CancellationToken,
 ) {
-    let routes = routes.layer(middleware::map_request(async |request: Request| request.map(Paced::wrap)));
-    let (connections, room) = (TaskTracker::new(), Arc::new(Semaphore::new(CONNECTIONS_MAX)));
-    let accept = async || (room.clone().acquire_owned().await, listener.accept().await);
-    while let Some((permit, accepted)) = stop.run_until_cancelled(accept()).await {
+    let (connections, lobby) = (TaskTracker::new(), Lobby::default());
+    let seats = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+    while let Some(accepted) = stop.run_until_cancelled(listener.accept()).await {
         match accepted {
             Ok((socket, from)) => {
-                let served = serve_client(socket, tls.clone(), routes.clone(), stop.clone());
-                connections.spawn(async move {
+                let evicted = CancellationToken::new();
+                let eviction = evicted.clone();
+                let visit = Visit::new(lobby.enter(from.ip(), move || eviction.cancel()), seats.clone());
+                let served = serve_client(socket, tls.clone(), routes.clone(), visit, stop.clone());
+                connections.spawn(evicted.run_until_cancelled_owned(async move {
                     if let Err(error) = served.await {
                         tracing::debug!(%from, %error, "a client's connection broke");
                     }
-                    drop(permit);
-                });
+                }));
+                // So that a burst of clients is heard before it fills the lobby.
+                tokio::task::yield_now().await;
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a client");
@@ -71,6 +82,7 @@ async fn serve_client(
     socket: TcpStream,
     tls: Option<TlsAcceptor>,
     routes: Router,
+    visit: Visit,
     stop: CancellationToken,
 ) -> anyhow::Result<()> {
     socket.set_nodelay(true)?;
@@ -80,10 +92,16 @@ async fn serve_client(
         Some(tls) => Either::Left(timeout(IDLE_TIME_MAX, tls.accept(socket)).await??),
         None => Either::Right(socket),
     };
+    let routes = TowerToHyperService::new(routes);
+    let service = service_fn(move |mut request: Request<Incoming>| {
+        request.extensions_mut().insert(visit.clone());
+        routes.call(request.map(|body| Paced::wrap(Body::new(body))))
+    });
     let connection = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIME_MAX)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(routes));
+        .max_buf_size(BUFFER_BYTES_MAX)
+        .serve_connection(TokioIo::new(stream), service);
     let mut connection = std::pin::pin!(connection);
     if let Some(ended) = stop.run_until_cancelled(connection.as_mut()).await {
         return Ok(ended?);

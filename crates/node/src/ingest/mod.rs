@@ -24,7 +24,7 @@ use axum::routing::{get, put};
 use axum::{Extension, Json, Router};
 use tessera_api::{Batch, ListedBatch, Withdrawal};
 use tessera_catalog::{Command, Outcome};
-use tessera_rdf::{Compression, Format, Pieces, Scope};
+use tessera_rdf::{Budget, Compression, Format, Pieces, Scope};
 use tokio::sync::Semaphore;
 
 use self::copies::Laggards;
@@ -34,12 +34,18 @@ use crate::http::Problem;
 const ID_BYTES_MAX: usize = 255;
 const LISTED_MAX: usize = 200;
 
-/// Each holds a piece of its text in memory. Further ones wait.
+/// Uploads may take this part of the node's memory, or the least in which they can work.
+const MEMORY_PART: usize = 4;
+const MEMORY_BYTES_MIN: usize = 32 << 20;
+/// One upload at a time for each such part of the node's memory, within these bounds. Further ones wait.
+const MEMORY_PER_UPLOAD_BYTES: usize = 32 << 20;
+const UPLOADS_MIN: usize = 4;
 const UPLOADS_MAX: usize = 64;
 
 /// What all uploads to this node share, which bounds their memory and their threads.
 struct Intake {
     node: Arc<Node>,
+    memory: Budget,
     uploads: Semaphore,
     /// Pieces between being cut and having their copies.
     pieces: Arc<Semaphore>,
@@ -49,9 +55,11 @@ struct Intake {
 }
 
 pub(crate) fn routes(node: &Arc<Node>) -> Router<Arc<Node>> {
+    let memory_bytes = node.config.memory_bytes as usize;
     let intake = Arc::new(Intake {
         node: node.clone(),
-        uploads: Semaphore::new(UPLOADS_MAX),
+        memory: Budget::new(MEMORY_BYTES_MIN.max(memory_bytes / MEMORY_PART)),
+        uploads: Semaphore::new((memory_bytes / MEMORY_PER_UPLOAD_BYTES).clamp(UPLOADS_MIN, UPLOADS_MAX)),
         pieces: Arc::new(Semaphore::new(2 * node.config.workers + 16)),
         cores: Arc::new(Semaphore::new(node.config.workers)),
         laggards: Laggards::default(),
@@ -72,7 +80,7 @@ async fn save(
 ) -> Result<(StatusCode, Json<Batch>), Problem> {
     check_id(&id)?;
     let (format, compression) = encoding(&headers)?;
-    let pieces = Pieces::new(intake.reader(body), format, compression, Scope::of_batch(&id));
+    let pieces = Pieces::new(intake.reader(body), format, compression, Scope::of_batch(&id), &intake.memory);
     let (created, batch) = intake.upload(id, pieces.map(|piece| Ok(piece?))).await?;
     Ok((if created { StatusCode::CREATED } else { StatusCode::OK }, Json(batch)))
 }

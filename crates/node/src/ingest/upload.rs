@@ -76,11 +76,11 @@ impl Intake {
         let tasks = pieces.enumerate().then(|(number, piece)| {
             let (intake, file) = (self.clone(), job.map(|job| FileId { job, number: number as u64 }));
             // Both are taken before the next piece is read, as text is many times the size of its chunk.
-            let (room, core) = (self.pieces.clone().acquire_owned(), self.cores.clone().acquire_owned());
-            let turn = async { (room.await, core.await) };
-            turn.map(move |(room, core)| {
+            let (place, core) = (self.pieces.clone().acquire_owned(), self.cores.clone().acquire_owned());
+            let turn = async { (place.await, core.await) };
+            turn.map(move |(place, core)| {
                 AbortOnDropHandle::new(tokio::spawn(async move {
-                    let _room = room;
+                    let _place = place;
                     intake.digest(piece?, core.map_err(Problem::internal)?, file).await
                 }))
             })
@@ -98,19 +98,21 @@ impl Intake {
     /// Parses a piece. If a `file` is named and the piece has triples, saves its chunk under that name.
     async fn digest(
         &self,
-        piece: Piece,
+        mut piece: Piece,
         core: OwnedSemaphorePermit,
         file: Option<FileId>,
     ) -> Result<(ContentHash, Option<NewFile>), Problem> {
         let parse = tokio::task::spawn_blocking(move || {
-            let _core = core;
+            let (_core, room) = (core, piece.take_room());
             let chunk = piece.parse()?;
             let encoded = file.filter(|_| !chunk.triples.is_empty()).map(|id| (id, chunk.encode()));
-            Ok::<_, Problem>((ContentHash::of(&chunk), encoded))
+            Ok::<_, Problem>((ContentHash::of(&chunk), encoded, room))
         });
-        let (hash, encoded) = parse.await.map_err(Problem::internal)??;
+        let (hash, encoded, mut room) = parse.await.map_err(Problem::internal)??;
         self.node.counters.parsed_triples.add(hash.triples);
         let Some((id, content)) = encoded else { return Ok((hash, None)) };
+        // The chunk, and a message to each holder.
+        room.shrink_to(content.len() * (1 + self.node.consensus.local().copies.batch));
         let mut file = NewFile { id, bytes: content.len() as u64, holders: Vec::new() };
         self.complete_copies(&mut file, content.into()).await?;
         failpoint("upload-after-chunk");

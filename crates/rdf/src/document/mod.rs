@@ -1,7 +1,7 @@
 //! Parses the formats that can only be read from start to end: Turtle, TriG and RDF/XML.
 //!
 //! The Oxigraph parsers do the work. Before each stands a guard, which refuses text that would make it
-//! use memory out of all proportion.
+//! use memory out of all proportion, and asks for room for the rest before the parser sees it.
 
 mod turtle;
 mod xml;
@@ -15,7 +15,7 @@ use oxrdf::{TermRef, Triple};
 
 use crate::compression::Counted;
 use crate::text::write_text;
-use crate::{Chunk, Error, Format, Interner, Scope};
+use crate::{Chunk, Error, Format, Interner, Room, Scope};
 
 /// How deep brackets or elements may nest. Some writers nest a list one level for each item.
 const DEPTH_MAX: usize = 4096;
@@ -26,6 +26,11 @@ const COPIED_BYTES_MAX: usize = 256 << 20;
 const EXPANSION_MAX: u64 = 500;
 const EXPANSION_FREE_BYTES: u64 = 256 << 20;
 
+/// The parser, its triple and the chunk each copy a term, in buffers that double.
+const TERM_COPIES: usize = 6;
+/// What a table needs for an entry beyond its text, at the moment when it grows.
+const ENTRY_BYTES: usize = 88;
+
 type Triples<'a> = Box<dyn Iterator<Item = Result<Triple, Error>> + Send + 'a>;
 
 pub struct Document<'a> {
@@ -34,27 +39,28 @@ pub struct Document<'a> {
     /// The parsers give random labels to blank nodes that have none. Numbering those in order of
     /// appearance makes every reading of a file the same.
     anonymous: HashMap<u128, usize>,
+    anonymous_room: Room,
     read_bytes: Arc<AtomicU64>,
     /// With prefixes and entities expanded, which can make a bomb of a document as of an archive.
     term_bytes: u64,
 }
 
 impl<'a> Document<'a> {
-    pub fn new(text: impl Read + Send + 'a, format: Format, scope: Scope) -> Self {
+    pub fn new(text: impl Read + Send + 'a, format: Format, scope: Scope, room: Room) -> Self {
         let read_bytes = Arc::new(AtomicU64::new(0));
         let text = Counted { reader: text, bytes: read_bytes.clone() };
         let triples = match format {
-            Format::RdfXml => xml::triples(text),
-            _ => turtle::triples(text, format),
+            Format::RdfXml => xml::triples(text, room.another()),
+            _ => turtle::triples(text, format, room.another()),
         };
-        Self { triples, scope, anonymous: HashMap::new(), read_bytes, term_bytes: 0 }
+        Self { triples, scope, anonymous: HashMap::new(), anonymous_room: room, read_bytes, term_bytes: 0 }
     }
 
     /// The next triples, about as many as `bytes` of N-Triples would hold.
-    pub fn next_chunk(&mut self, bytes: usize) -> Result<Option<Chunk>, Error> {
+    pub fn next_chunk(&mut self, bytes: usize, room: &mut Room) -> Result<Option<Chunk>, Error> {
         let (mut terms, mut triples) = (Interner::default(), Vec::new());
-        let (mut text, mut taken_bytes) = (Vec::new(), 0);
-        while taken_bytes < bytes {
+        let (mut text, mut taken_bytes, mut chunk_bytes) = (Vec::new(), 0, 0);
+        while taken_bytes < bytes && (triples.is_empty() || chunk_bytes < room.ample_bytes()) {
             let Some(Triple { subject, predicate, object }) = self.triples.next().transpose()? else { break };
             triples.push([subject.as_ref().into(), predicate.as_ref().into(), object.as_ref()].map(|term| {
                 text.clear();
@@ -62,6 +68,11 @@ impl<'a> Document<'a> {
                 taken_bytes += text.len();
                 terms.intern(&text)
             }));
+            chunk_bytes =
+                2 * terms.terms().text_bytes() + ENTRY_BYTES * (terms.terms().len() + triples.len() / 2);
+            room.grow_to(chunk_bytes, "a term")?;
+            self.anonymous_room
+                .grow_to(ENTRY_BYTES * self.anonymous.len(), "the blank nodes without labels")?;
             if self.term_bytes + taken_bytes as u64
                 > EXPANSION_FREE_BYTES + EXPANSION_MAX * self.read_bytes.load(Relaxed)
             {

@@ -2,22 +2,24 @@
 
 use std::io::{self, Read};
 
+use hashbrown::HashMap;
 use oxrdf::Quad;
 use oxttl::{TriGParser, TurtleParseError, TurtleParser};
 
-use super::{COPIED_BYTES_MAX, DEPTH_MAX, Position, Triples};
-use crate::{Error, Format, LINE_BYTES_MAX};
+use super::{COPIED_BYTES_MAX, DEPTH_MAX, ENTRY_BYTES, Position, TERM_COPIES, Triples};
+use crate::{Error, Format, LINE_BYTES_MAX, Room};
 
 /// The longest prefix or base. The parser copies it for each use.
 const DECLARED_BYTES_MAX: usize = 8 << 10;
 
-pub fn triples<'a>(text: impl Read + Send + 'a, format: Format) -> Triples<'a> {
+pub fn triples<'a>(text: impl Read + Send + 'a, format: Format, room: Room) -> Triples<'a> {
     let text = Guard {
         text,
         position: Position::default(),
         within: Within::Code,
         escaped: false,
-        depth: 0,
+        terms: Terms::default(),
+        room,
         declarations: Declarations::default(),
     };
     if format == Format::TriG {
@@ -46,8 +48,40 @@ struct Guard<R> {
     position: Position,
     within: Within,
     escaped: bool,
-    depth: usize,
+    terms: Terms,
     declarations: Declarations,
+    room: Room,
+}
+
+/// At least how long the terms are that the parser holds: a subject and a predicate for each open bracket.
+#[derive(Default)]
+struct Terms {
+    /// Of the one that is being read.
+    current_bytes: usize,
+    longest_bytes: usize,
+    /// Since the innermost bracket was opened.
+    longest_here_bytes: usize,
+    /// For each open bracket, the longest term before it, and the bytes held with it and those around it.
+    open: Vec<(usize, usize)>,
+    most_held_bytes: usize,
+}
+
+impl Terms {
+    fn measure(&mut self) {
+        self.longest_here_bytes = self.longest_here_bytes.max(self.current_bytes);
+        self.longest_bytes = self.longest_bytes.max(self.current_bytes);
+    }
+
+    fn open_bracket(&mut self, prefix_bytes: usize) {
+        let around = self.open.last().map_or(0, |&(_, held)| held);
+        let held = around + 2 * (self.longest_here_bytes + prefix_bytes);
+        self.open.push((std::mem::take(&mut self.longest_here_bytes), held));
+        self.most_held_bytes = self.most_held_bytes.max(held);
+    }
+
+    fn close_bracket(&mut self) {
+        self.longest_here_bytes = self.open.pop().map_or(0, |(longest, _)| longest);
+    }
 }
 
 /// At least how long the prefixes and the base are, once resolved.
@@ -57,8 +91,12 @@ struct Declarations {
     word: Vec<u8>,
     in_local_part: bool,
     pending: Option<Keyword>,
+    /// What has come since the keyword, as far as a prefix's name may reach.
+    name: Vec<u8>,
+    /// The bytes held for each name. Files that were joined declare the same ones many times.
+    by_name: HashMap<Vec<u8>, usize>,
     base_bytes: usize,
-    latest_bytes: usize,
+    longest_bytes: usize,
     total_bytes: usize,
 }
 
@@ -70,6 +108,9 @@ enum Keyword {
 
 impl Declarations {
     fn step_in_code(&mut self, byte: u8) {
+        if self.pending.is_some() && self.name.len() < DECLARED_BYTES_MAX {
+            self.name.push(byte);
+        }
         // A dot ends a statement, unless it is within the local part of a name.
         if byte.is_ascii_alphanumeric()
             || b"_-:%\\".contains(&byte)
@@ -90,17 +131,24 @@ impl Declarations {
         self.word.extend((byte == b'@').then_some(byte));
     }
 
-    fn step_in_iri(&mut self, byte: u8) {
+    fn step_in_iri(&mut self, byte: u8, longest_term_bytes: usize) {
         let Some(keyword) = self.pending else { return };
         if byte != b'>' {
             return self.word.push(byte);
         }
         let is_absolute = self.word.iter().find(|byte| b":/?#\\".contains(byte)) == Some(&b':');
-        self.latest_bytes = self.word.len() + if is_absolute { 0 } else { self.base_bytes };
-        self.total_bytes += self.latest_bytes;
+        let bytes = self.word.len() + if is_absolute { 0 } else { self.base_bytes };
+        self.longest_bytes = self.longest_bytes.max(bytes);
+        let name = std::mem::take(&mut self.name);
         if keyword == Keyword::Base {
             // It never shrinks, since a language tag can pass for the keyword.
-            self.base_bytes = self.base_bytes.max(self.latest_bytes);
+            self.base_bytes = self.base_bytes.max(bytes);
+        } else if name.len() == DECLARED_BYTES_MAX {
+            self.total_bytes += longest_term_bytes + bytes + ENTRY_BYTES;
+        } else {
+            let held = 2 * (name.len() + ENTRY_BYTES) + bytes;
+            self.total_bytes += held;
+            self.total_bytes -= self.by_name.insert(name, held).unwrap_or(0);
         }
         self.word.clear();
         self.pending = None;
@@ -127,12 +175,14 @@ enum Within {
 
 impl<R> Guard<R> {
     fn step(&mut self, byte: u8) {
+        // Canonical text has an escape for a control character.
+        self.terms.current_bytes += if byte < b'\t' || (b'\r' < byte && byte < b' ') { 6 } else { 1 };
         if std::mem::take(&mut self.escaped) {
             return;
         }
         self.escaped = byte == b'\\' && !matches!(self.within, Within::Comment);
         if matches!(self.within, Within::Iri) {
-            self.declarations.step_in_iri(byte);
+            self.declarations.step_in_iri(byte, self.terms.longest_bytes);
         }
         self.within = match self.within {
             Within::Comment if matches!(byte, b'\n' | b'\r') => Within::Code,
@@ -152,24 +202,30 @@ impl<R> Guard<R> {
 
     fn step_in_code(&mut self, byte: u8) -> Within {
         self.declarations.step_in_code(byte);
+        if b" \t\r\n,;<[]()\"'".contains(&byte) {
+            self.terms.measure();
+            self.terms.current_bytes = 0;
+        }
         match byte {
             b'#' => return Within::Comment,
             b'<' => return Within::Iri,
             b'"' | b'\'' => return Within::Opening { quote: byte, seen: 1 },
-            b'[' | b'(' => self.depth += 1,
-            b']' | b')' => self.depth = self.depth.saturating_sub(1),
+            b'[' | b'(' => self.terms.open_bracket(self.declarations.longest_bytes),
+            b']' | b')' => self.terms.close_bracket(),
             _ => {}
         }
         Within::Code
     }
 
     fn excess(&self) -> Option<String> {
-        if self.depth > DEPTH_MAX {
+        if self.terms.open.len() > DEPTH_MAX {
             Some(format!("brackets nest more than {DEPTH_MAX} deep"))
-        } else if self.declarations.latest_bytes > DECLARED_BYTES_MAX {
+        } else if self.declarations.longest_bytes > DECLARED_BYTES_MAX {
             Some(format!("a prefix or base is longer than {} KiB", DECLARED_BYTES_MAX >> 10))
         } else if self.declarations.total_bytes > COPIED_BYTES_MAX {
             Some(format!("the prefixes expand to over {} MiB", COPIED_BYTES_MAX >> 20))
+        } else if self.terms.most_held_bytes > COPIED_BYTES_MAX {
+            Some(format!("the terms before open brackets take over {} MiB", COPIED_BYTES_MAX >> 20))
         } else {
             None
         }
@@ -181,12 +237,18 @@ impl<R: Read> Read for Guard<R> {
         let read = self.text.read(buffer)?;
         for (at, &byte) in buffer[..read].iter().enumerate() {
             self.step(byte);
-            if let Some(excess) = self.excess() {
+            if matches!(byte, b'>' | b'[' | b'(')
+                && let Some(excess) = self.excess()
+            {
                 self.position.advance(&buffer[..at]);
                 return Err(self.position.error(excess).into());
             }
         }
         self.position.advance(&buffer[..read]);
+        self.terms.measure();
+        let Terms { longest_bytes, most_held_bytes, .. } = self.terms;
+        let held = TERM_COPIES * longest_bytes + most_held_bytes + self.declarations.total_bytes;
+        self.room.grow_to(held, "long terms, open brackets and prefixes")?;
         Ok(read)
     }
 }

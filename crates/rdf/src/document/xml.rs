@@ -11,18 +11,24 @@ use hashbrown::HashMap;
 use oxrdfxml::{RdfXmlParseError, RdfXmlParser};
 use quick_xml::events::{BytesStart, Event};
 
-use super::{COPIED_BYTES_MAX, DEPTH_MAX, Position, Triples};
-use crate::{Error, LINE_BYTES_MAX};
+use super::{COPIED_BYTES_MAX, DEPTH_MAX, ENTRY_BYTES, Position, TERM_COPIES, Triples};
+use crate::{Error, LINE_BYTES_MAX, Room};
 
-pub fn triples<'a>(text: impl Read + Send + 'a) -> Triples<'a> {
+pub fn triples<'a>(text: impl Read + Send + 'a, room: Room) -> Triples<'a> {
     let shared = Shared::default();
     let guard = Guard {
-        events: quick_xml::Reader::from_reader(Recorder { text: BufReader::new(text), record: Vec::new() }),
+        events: quick_xml::Reader::from_reader(Recorder {
+            text: BufReader::new(text),
+            record: Vec::new(),
+            room: room.another(),
+        }),
         event: Vec::new(),
         handed_on: 0,
         open: Vec::new(),
         entity_bytes: HashMap::new(),
         declared_bytes: 0,
+        id_bytes: 0,
+        room,
         shared: shared.clone(),
     };
     Box::new(RdfXmlParser::new().for_reader(guard).map(move |triple| {
@@ -53,7 +59,12 @@ struct Reading {
 /// copies of the subject, namespaces, base and language.
 #[derive(Clone, Copy, Default)]
 struct Element {
+    /// All the namespaces, bases and languages in scope, which an XML literal repeats.
     inherited_bytes: usize,
+    /// The longest of them. A term has one.
+    longest_bytes: usize,
+    is_literal: bool,
+    id_bytes: usize,
     copied_bytes: usize,
     /// With those of the elements around it.
     copied_bytes_in_all: usize,
@@ -61,17 +72,29 @@ struct Element {
 
 impl Element {
     fn child(self, tag: &BytesStart<'_>, entity_bytes: &HashMap<Vec<u8>, usize>) -> Self {
-        let (mut inherited_bytes, mut copies) = (self.inherited_bytes, 1);
+        let (mut child, mut copies, mut has_id) = (self, 1, false);
         // The parser reports the attributes that are malformed.
         for attribute in tag.attributes().with_checks(false).map_while(Result::ok) {
             copies += 1;
             if attribute.key.0.starts_with(b"xml") {
-                inherited_bytes += attribute.key.0.len() + expanded_bytes(&attribute.value, entity_bytes);
+                let bytes = attribute.key.0.len() + expanded_bytes(&attribute.value, entity_bytes);
+                child.inherited_bytes += bytes;
+                child.longest_bytes = child.longest_bytes.max(bytes);
             }
+            // A name is its namespace and its local part together, wherever they are cut.
+            let local = attribute.key.local_name().into_inner();
+            let may_be = |name: &[u8]| name.ends_with(local) || local.ends_with(name);
+            has_id |= may_be(b"#ID");
+            child.is_literal |=
+                may_be(b"#parseType") && !matches!(&*attribute.value, b"Collection" | b"Resource");
         }
-        let bytes = self.inherited_bytes + expanded_bytes(tag, entity_bytes);
-        let copied_bytes = bytes.saturating_mul(copies).min(COPIED_BYTES_MAX + 1);
-        Self { inherited_bytes, copied_bytes, copied_bytes_in_all: self.copied_bytes_in_all + copied_bytes }
+        let tag_bytes = expanded_bytes(tag, entity_bytes);
+        let inherited = if self.is_literal { self.inherited_bytes } else { 2 * self.longest_bytes };
+        child.id_bytes = if has_id { ENTRY_BYTES + child.longest_bytes + tag_bytes } else { 0 };
+        child.copied_bytes =
+            (ENTRY_BYTES + inherited + tag_bytes).saturating_mul(copies).min(COPIED_BYTES_MAX + 1);
+        child.copied_bytes_in_all += child.copied_bytes;
+        child
     }
 }
 
@@ -90,6 +113,9 @@ struct Guard<R> {
     /// At least what each entity expands to.
     entity_bytes: HashMap<Vec<u8>, usize>,
     declared_bytes: usize,
+    /// The parser keeps every `rdf:ID`, to refuse one that comes twice.
+    id_bytes: usize,
+    room: Room,
     shared: Shared,
 }
 
@@ -117,7 +143,7 @@ impl<R: Read> Guard<R> {
             Ok(Event::DocType(doctype)) => {
                 for (name, value) in entities(&String::from_utf8_lossy(&doctype)) {
                     let bytes = expanded_bytes(value.as_bytes(), &self.entity_bytes);
-                    self.declared_bytes += bytes;
+                    self.declared_bytes += name.len() + bytes + ENTRY_BYTES;
                     if self.declared_bytes > LINE_BYTES_MAX {
                         return refuse(format!("entities expand to over {} MiB", LINE_BYTES_MAX >> 20));
                     }
@@ -145,7 +171,10 @@ impl<R: Read> Guard<R> {
             ));
         }
         (reading.bytes_since_triple, reading.copies_since_triple) = (held, copies);
-        Ok(())
+        self.id_bytes += element.id_bytes;
+        let copies = copies + element.copied_bytes_in_all + self.declared_bytes;
+        self.room
+            .grow_to(TERM_COPIES * held + 2 * copies + self.id_bytes, "long terms, namespaces and rdf:IDs")
     }
 }
 
@@ -180,6 +209,7 @@ fn expanded_bytes(text: &[u8], entity_bytes: &HashMap<Vec<u8>, usize>) -> usize 
 struct Recorder<R> {
     text: BufReader<R>,
     record: Vec<u8>,
+    room: Room,
 }
 
 impl<R: Read> BufRead for Recorder<R> {
@@ -187,6 +217,7 @@ impl<R: Read> BufRead for Recorder<R> {
         if self.record.len() > LINE_BYTES_MAX {
             return Err(io::ErrorKind::OutOfMemory.into());
         }
+        self.room.grow_to(2 * self.record.len(), "a long term")?;
         self.text.fill_buf()
     }
 

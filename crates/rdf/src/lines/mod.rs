@@ -48,9 +48,17 @@ pub fn parse(
     }
 }
 
+/// The most memory that `text` takes until its chunk is encoded: as itself, as terms and compressed, and
+/// with the tables' share for each line. Other control characters end lines too, or grow when escaped.
+pub fn parsing_bytes(text: &[u8]) -> usize {
+    // Counting in bytes lets the compiler take many at once.
+    let controls = text.chunks(128).map(|part| part.iter().map(|&byte| u8::from(byte < b' ')).sum::<u8>());
+    3 * text.len() + 128 * controls.map(usize::from).sum::<usize>()
+}
+
 /// Appends the rest of the current line to `line`, and gives the number of bytes appended.
 /// A line that is too long is cut, but stays too long, so that parsing it reports the error.
-pub fn finish_line(text: &mut impl BufRead, line: &mut Vec<u8>) -> std::io::Result<usize> {
+fn finish_line(text: &mut impl BufRead, line: &mut Vec<u8>) -> std::io::Result<usize> {
     let read = text.take(LINE_BYTES_MAX as u64 + 1).read_until(b'\n', line)?;
     if read > LINE_BYTES_MAX && !line.ends_with(b"\n") {
         text.skip_until(b'\n')?;
@@ -138,6 +146,11 @@ impl<'a> Parser<'a> {
 
     #[cold]
     fn any_line(&mut self, line: &[u8]) -> Result<(), Error> {
+        // Starting a parser costs a hundred times more than such a line.
+        let is_space = |byte: &u8| b" \t\r".contains(byte);
+        if line.iter().all(is_space) || (line[0] == b'#' && line.is_ascii() && !line.contains(&b'\r')) {
+            return Ok(());
+        }
         if let Some(text) = line.utf8_chunks().next().filter(|text| !text.invalid().is_empty()) {
             let column = text.valid().chars().count() as u64 + 1;
             return Err(Error::syntax(1, column, "the text is not valid UTF-8"));

@@ -103,6 +103,14 @@ impl Cluster {
         kill_process(Pid::from_child(process), signal).expect("our own child");
     }
 
+    /// The most memory that a node's own process has had.
+    pub fn peak_memory_bytes(&self, node: usize) -> u64 {
+        let process = self.processes[node].as_ref().expect("a running node");
+        let status = fs::read_to_string(format!("/proc/{}/status", process.id())).expect("our own child");
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+        peak.and_then(|kibibytes| kibibytes.trim().parse::<u64>().ok()).expect("a peak") << 10
+    }
+
     /// Kills a node as a crash would.
     pub fn kill(&mut self, node: usize) {
         self.signal(node, Signal::KILL);
