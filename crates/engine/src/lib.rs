@@ -17,6 +17,7 @@ mod load;
 mod mesh;
 mod mirror;
 mod plan;
+mod rival;
 mod sets;
 mod solo;
 mod sort;
