@@ -17,7 +17,6 @@ mod load;
 mod mesh;
 mod mirror;
 mod plan;
-mod rival;
 mod sets;
 mod solo;
 mod sort;

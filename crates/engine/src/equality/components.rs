@@ -20,7 +20,7 @@ fn scrambled(id: Id) -> u64 {
     (mixed ^ mixed >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93)
 }
 
-pub(crate) struct Search<'a, 'm> {
+pub(super) struct Search<'a, 'm> {
     mesh: &'a mut Mesh<'m>,
     job: &'a Job,
     /// What arrived on other channels meanwhile.

@@ -5,7 +5,7 @@
 //! itself triples, with the predicate [`Id::ALIAS_OF`], which makes it partitioned, checkpointed and rewritten
 //! like any others.
 
-pub(crate) mod components;
+mod components;
 mod rewrite;
 
 use hashbrown::{HashMap, HashSet};

@@ -28,9 +28,6 @@ const ROW_CELLS_MAX: usize = 1 << 21;
 impl Worker<'_> {
     /// Returns the candidates for this worker's partitions.
     pub fn join(&mut self) -> Inbox {
-        if crate::rival::is("components") {
-            self.close_components();
-        }
         let (rules, plans): (Vec<usize>, Vec<&Plan>) = self.program.plans().unzip();
         let site = |owned| Site {
             owned,

@@ -105,20 +105,6 @@ impl<'a> Program<'a> {
             .flat_map(|(rule, planned)| planned.plans.iter().map(move |plan| (rule, plan)))
     }
 
-    /// The transitive predicates that nothing else is known to carry, each with whether that is news.
-    pub fn transitive(&self) -> Vec<(Id, bool)> {
-        let (chains, mut found) = (Chains::of(&self.rules), Vec::new());
-        for rule in &self.rules {
-            let Shape::Chain { carried, along } = rule.form.shape else { continue };
-            let rows = rule
-                .table
-                .iter()
-                .filter(|row| row[carried] == row[along] && chains.is_linear(row[along], row[along]));
-            found.extend(rows.map(|row| (row[along], rule.fresh.contains(row))));
-        }
-        found
-    }
-
     pub fn mirror_scope(&self) -> Scope {
         let mut scope = Scope::default();
         for Planned { form, .. } in &self.rules {
@@ -181,9 +167,6 @@ impl Planned {
                 // Each pair of predicates gets plans of its own, since only some pairs can be run linearly.
                 for row in rows {
                     let gait = match chains.is_linear(row[carried], row[along]) {
-                        true if row[carried] == row[along] && crate::rival::is("components") => continue,
-                        true if row[carried] == row[along] && crate::rival::is("doubling") => Gait::Plain,
-                        true if crate::rival::is("steps") => Gait::Step,
                         true if leaps && row[carried] == row[along] => Gait::Leap,
                         true => Gait::Step,
                         false => Gait::Plain,
