@@ -533,7 +533,7 @@ components:
           items:
             type: object
             required: [rule, derived]
-            properties: { rule: { type: string }, derived: { type: integer, description: Duplicates included. } }
+            properties: { rule: { type: string }, derived: { type: integer, description: "Conclusions, known ones included; for the rule `equality`, triples rewritten." } }
         changes: { $ref: "#/components/schemas/Changes" }
         phases:
           type: array

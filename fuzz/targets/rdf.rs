@@ -7,7 +7,9 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let plain = Format::ALL.map(|format| (format, Compression::None));
     let packed = [Compression::Gzip, Compression::Zstd].map(|packing| (Format::NTriples, packing));
     for (format, compression) in plain.into_iter().chain(packed) {
-        for piece in Pieces::new(bytes, format, compression, Scope::of_file(0), &Budget::new(32 << 20)).with_piece_bytes(4096) {
+        for piece in Pieces::new(bytes, format, compression, Scope::of_file(0), &Budget::new(32 << 20))
+            .with_piece_bytes(4096)
+        {
             match piece.and_then(|piece| piece.parse()) {
                 Ok(chunk) => check(&chunk, format),
                 Err(error) => assert!(error.is_bad_input(), "{format:?}: {error}"),

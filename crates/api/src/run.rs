@@ -40,7 +40,7 @@ pub struct Run {
     pub work_max_over_mean: f64,
     /// The work of each worker of its last attempt.
     pub load: Vec<Load>,
-    /// The rules that derived anything, the most productive first. Equality rewrites, and so derives nothing.
+    /// The rules that derived anything, the most productive first. `equality` counts the triples that merges rewrote.
     pub derived_by_rule: Vec<Derivations>,
     /// What it changed. That is worked out after publication, so it appears a moment later.
     #[serde(skip_serializing_if = "Option::is_none")]

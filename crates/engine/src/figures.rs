@@ -16,6 +16,8 @@ pub struct Figures {
     pub new: u64,
     /// Terms that stopped being the representative of their clique.
     pub merged: u64,
+    /// Triples that were put in other terms because of that. They are not part of `derived`.
+    pub rewritten: u64,
     /// A measure of load that does not depend on the machine: terms numbered, triples derived, and entries
     /// checked or filed.
     pub work: u64,
@@ -63,6 +65,13 @@ pub fn peak_memory_bytes() -> u64 {
 }
 
 impl Figures {
+    /// What each rule derived, given their `names` in the job's order, and what was rewritten as `equality`.
+    pub fn by_rule<'a>(&self, names: impl Iterator<Item = &'a String>) -> Vec<(String, u64)> {
+        let counts =
+            names.map(String::as_str).zip(&self.derived_by_rule).chain([("equality", &self.rewritten)]);
+        counts.filter(|(_, count)| **count > 0).map(|(name, count)| (name.to_owned(), *count)).collect()
+    }
+
     /// Takes in another worker's account of the same round: counts add up, and the longer time stands.
     pub fn add(&mut self, other: &Self) {
         self.derived += other.derived;
@@ -71,6 +80,7 @@ impl Figures {
         self.shipped += other.shipped;
         self.new += other.new;
         self.merged += other.merged;
+        self.rewritten += other.rewritten;
         self.work += other.work;
         self.bytes_shipped += other.bytes_shipped;
         self.exchanges = other.exchanges;

@@ -9,6 +9,8 @@
 mod blocking;
 mod channel;
 mod error;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod lobby;
 mod network;
 mod pool;

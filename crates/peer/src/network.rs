@@ -81,6 +81,8 @@ impl Network {
         C: Call,
         F: Future<Output = C::Reply> + Send + 'static,
     {
+        #[cfg(feature = "fuzzing")]
+        crate::fuzzing::register::<C>();
         let erased = Handler::Call(Arc::new(move |message, start| {
             let reply = postcard::from_bytes(&message[start..]).map(&handler);
             async { wire::encode_frame(&Some(reply.map_err(io::Error::other)?.await)) }.boxed()

@@ -13,4 +13,19 @@ pub mod xxh3 {
     pub fn xxh3_128(_: &[u8]) -> u128 {
         0
     }
+
+    #[derive(Default)]
+    pub struct Xxh3;
+
+    impl Xxh3 {
+        pub fn new() -> Self {
+            Self
+        }
+
+        pub fn update(&mut self, _: &[u8]) {}
+
+        pub fn digest(&self) -> u64 {
+            0
+        }
+    }
 }

@@ -97,8 +97,8 @@ fn close(problem: &Problem, workers: usize, memory_bytes: Option<u64>) -> anyhow
             figures.add(worker);
             *work += worker.work;
         }
-        for (rule, derived) in rules.rules.iter().zip(&figures.derived_by_rule) {
-            *by_rule.entry(rule.name.clone()).or_default() += derived;
+        for (rule, derived) in figures.by_rule(rules.rules.iter().map(|rule| &rule.name)) {
+            *by_rule.entry(rule).or_default() += derived;
         }
         let Figures { derived, new, seconds, .. } = figures;
         progress.line(format!(

@@ -73,7 +73,9 @@ fn other_rules_take_effect_with_the_next_version_which_records_them() {
         "<urn:d> <urn:inhibits> <urn:p> .\n<urn:p> <urn:causes> <urn:gout> .\n<urn:d> {SAME_AS} <urn:e> .\n"
     );
     site.save("drugs", data.as_bytes());
-    site.run(false);
+    // Of `d` and `e`, the one that fewer triples mention gives way.
+    let rewritten = site.run(false).derived_by_rule.into_iter().find(|it| it.rule == "equality");
+    assert_eq!(rewritten.map(|it| it.derived), Some(1));
     let (by_mine, by_equality) = ("<urn:d> <urn:mayTreat> <urn:gout>", "<urn:e> <urn:inhibits> <urn:p>");
 
     site.tessera(&["admin", "rules", rules.to_str().unwrap()]);
@@ -104,7 +106,9 @@ fn a_report_counts_predicates_as_the_exports_do_and_outlasts_its_version() {
     assert!(changes.predicates.iter().all(|it| added[&it.predicate] == it.added), "{changes:?}\n{added:?}");
 
     let derived: u64 = report.rounds.iter().map(|round| round.derived).sum();
-    assert!((1..=derived).contains(&report.derived_by_rule.iter().map(|rule| rule.derived).sum()));
+    let (equality, rules): (Vec<_>, Vec<_>) =
+        report.derived_by_rule.iter().partition(|it| it.rule == "equality");
+    assert!((1..=derived).contains(&rules.iter().map(|rule| rule.derived).sum()) && equality.len() == 1);
     // A set of four that only one subject gets is five entries.
     assert!((1..=report.rounds[1].derived * 5 / 4).contains(&report.rounds[1].shipped));
     assert_eq!(Vec::from_iter(report.load.iter().map(|node| node.work.len())), [2, 2, 2]);

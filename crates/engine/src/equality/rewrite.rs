@@ -44,6 +44,7 @@ impl Worker<'_> {
             replacements,
             candidates: Outbox::new(Channel::Candidates, &self.mesh),
             mesh: &mut self.mesh,
+            rewritten: &mut self.figures.rewritten,
         };
         for stored in self.partitions.iter().map(|owned| &owned.stored) {
             rewriter.rewrite_partition(stored, &replaced[stored.index], &mut inbox);
@@ -57,6 +58,7 @@ struct Rewriter<'a, 'm> {
     replacements: &'a Replacements,
     candidates: Outbox,
     mesh: &'a mut Mesh<'m>,
+    rewritten: &'a mut u64,
 }
 
 impl Rewriter<'_, '_> {
@@ -92,6 +94,7 @@ impl Rewriter<'_, '_> {
     }
 
     fn retire(&mut self, entry: Entry) {
+        *self.rewritten += u64::from(entry.predicate() != Id::ALIAS_OF);
         self.candidates.push(self.mesh, entry.bare().with(Flags::RETIRED));
     }
 

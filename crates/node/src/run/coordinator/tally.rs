@@ -67,8 +67,7 @@ impl Tally {
         let Figures { derived, shipped, new, bytes_shipped: shipped_bytes, seconds, .. } = figures;
         let micros = (seconds * 1e6) as u64;
         checkpoint.rounds = vec![Round { round, derived, shipped, new, shipped_bytes, micros }];
-        let by_rule = self.rules.iter().cloned().zip(figures.derived_by_rule.iter().copied());
-        checkpoint.derived_by_rule = by_rule.filter(|(_, derived)| *derived > 0).collect();
+        checkpoint.derived_by_rule = figures.by_rule(self.rules.iter());
         (self.last, self.straggler) = (Some((round, figures)), self.find_straggler());
     }
 
