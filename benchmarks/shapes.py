@@ -10,7 +10,8 @@ TYPE = "<http://www.w3.org/1999/02/22-rdf-syntax-ns#type>"
 rdfs = "<http://www.w3.org/2000/01/rdf-schema#{}>".format
 owl = "<http://www.w3.org/2002/07/owl#{}>".format
 term = "<http://example.org/{}/{}>".format
-pick = random.Random(1).randrange
+dice = random.Random(1)
+pick, sample = dice.randrange, dice.sample
 
 
 def uneven(count):
@@ -65,6 +66,20 @@ def long_path(n):
     yield term("p", 0), TYPE, owl("TransitiveProperty")
     for i in range(int((2 * n) ** 0.5)):
         yield term("n", i), term("p", 0), term("n", i + 1)
+
+
+def flood(n):
+    """One of the generator's late rounds, as wide as asked for: 38 million triples is that round at 3 billion."""
+    for marker in range(64):
+        yield term("m", marker), owl("onProperty"), term("p", marker % 2)
+        yield term("m", marker), owl(("allValuesFrom", "someValuesFrom")[marker % 2]), term("m", marker)
+    for step in range(n // 38):
+        group = step // 48
+        for place in range(16):
+            yield term("a", step), TYPE, term("m", (group % 16 // 2 * 4 + place) % 32 * 2 + group % 2)
+        for before in sample(range(group * 48, group * 48 + 48), 22):
+            ends = term("a", before), term("b", step)
+            yield ends[group % 2], term("p", group % 2), ends[1 - group % 2]
 
 
 def three_way(n):

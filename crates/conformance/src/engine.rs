@@ -78,7 +78,7 @@ impl Setting {
             merge_fan_in: [2, 3, usual.merge_fan_in][rng.usize(..3)],
             set_members_min: [1, 2, usual.set_members_min][rng.usize(..3)],
             steps_before_leaping: rng.u64(..4),
-            round_cost_triples: [2, usual.round_cost_triples][rng.usize(..2)],
+            round_cost_triples: [0, usual.round_cost_triples][rng.usize(..2)],
             ..usual
         };
         Self { workers, placement: rng.u64(..), tuning }

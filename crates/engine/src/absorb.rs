@@ -56,7 +56,7 @@ impl Worker<'_> {
             .for_each(|outbox| outbox.flush(&mut self.mesh));
         let changed = by_subject.iter().map(Run::len).sum();
         let (mut inbox, votes) =
-            self.mesh.meet(Votes { changed, links: out.links.len() as u64, ..Votes::default() });
+            self.mesh.meet(Votes { changed, links: out.links.len() as u64, deferred: 0 });
 
         for (partition, by_subject) in by_subject.into_iter().enumerate() {
             let address = Address::Partition(self.partitions[partition].stored.index);

@@ -94,9 +94,9 @@ pub struct Tuning {
     pub merge_fan_in: usize,
     /// How many objects a subject must get at once, at the least, for them to travel as a set.
     pub set_members_min: usize,
-    /// How many rounds new input gets before transitive chains may leap.
+    /// How many joins new input gets before transitive chains may leap.
     pub steps_before_leaping: u64,
-    /// How many triples a worker could derive in the time that an empty round takes. At least 1.
+    /// How many triples a worker could derive in the time that an empty round takes. Leaps may waste as many.
     pub round_cost_triples: u64,
 }
 
@@ -110,7 +110,7 @@ impl Default for Tuning {
             hub_entries_min: 256,
             gathered_links_max: 500_000,
             merge_fan_in: 6,
-            steps_before_leaping: 8,
+            steps_before_leaping: 4,
             round_cost_triples: 32_000,
             set_members_min: 4,
         }

@@ -95,7 +95,7 @@ impl<'a> Worker<'a> {
             partitions,
             mirror: Mirror::default(),
             program: Program::new(&job.rules),
-            pace: Pace::new(job),
+            pace: Pace::default(),
             sent: SentFilter::default(),
             figures: Figures::default(),
             room_bytes: job.budget().segment_bytes,
@@ -121,28 +121,27 @@ impl<'a> Worker<'a> {
                 if !has_input && self.header.generation > 0 {
                     break;
                 }
-                (feed, started, self.pace) = (feed + 1, Instant::now(), Pace::new(self.job));
+                (feed, started, self.pace) = (feed + 1, Instant::now(), Pace::default());
                 self.timed(|phases| &mut phases.load, |worker| worker.load(has_input))?
             } else {
                 started = Instant::now();
                 self.timed(|phases| &mut phases.join, Self::join)
             };
             let changed = self.store(candidates);
-            self.pace.advance(changed);
             self.timed(|phases| &mut phases.upkeep, Self::prepare_next_round);
-            self.header.fixpoint = changed == 0 && self.header.unsettled.is_empty();
+            self.header.fixpoint = !changed && self.header.unsettled.is_empty();
             self.report(round, started)?;
         }
         self.mesh.finish();
         Ok(())
     }
 
-    /// Makes the next delta of the candidates that are new. Returns how many entries all workers changed.
-    fn store(&mut self, candidates: Inbox) -> u64 {
+    /// Makes the next delta of the candidates that are new. Returns whether any worker changed anything.
+    fn store(&mut self, candidates: Inbox) -> bool {
         self.header.generation += 1;
         let (mut links, mut votes) =
             self.timed(|phases| &mut phases.absorb, |worker| worker.absorb(candidates));
-        let changed = votes.changed;
+        let changed = votes.changed > 0;
         while votes.links > 0 {
             (links, votes) = self.timed(
                 |phases| &mut phases.equality,
@@ -158,7 +157,8 @@ impl<'a> Worker<'a> {
     fn prepare_next_round(&mut self) {
         // The schema decides the plans, and the plans decide which of the hubs' triples are mirrored.
         self.refresh_mirror();
-        self.header.unsettled = self.program.replan(&self.mirror, self.pace.leaps);
+        let leaps = self.pace.advance(self.figures.new, &self.job.tuning);
+        self.header.unsettled = self.program.replan(&self.mirror, leaps);
         self.refresh_mirror();
         (0..self.partitions.len()).for_each(|partition| self.merge_segments(partition));
     }

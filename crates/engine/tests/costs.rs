@@ -141,18 +141,16 @@ fn a_long_path_takes_few_rounds_and_few_duplicates() {
 }
 
 #[test]
-fn a_leap_that_was_mostly_duplicates_is_not_soon_repeated() {
-    const SIDE: u64 = 24;
-    let cell = |n| {
-        let (row, column) = (n / SIDE, n % SIDE);
-        format!(":n{row}_{column} :partOf :n{}_{column}, :n{row}_{} .\n", row + 1, column + 1)
-    };
-    let grid = turtle((0..SIDE * SIDE).map(cell).chain([":partOf a owl:TransitiveProperty .".to_owned()]));
-    let (_, rounds) =
-        extend(Closure::empty(16), &grid, Tuning { round_cost_triples: 1000, ..Tuning::default() });
-    // Steps alone derive each triple twice, and leaping as often as possible more than five times.
+fn leaps_that_are_mostly_duplicates_cost_little_more_than_steps() {
+    const NODES: u64 = 400;
+    let node = |n| format!(":n{n} :reaches :n{}, :n{} .\n", (n + 1) % NODES, n * 7 % NODES);
+    let tangle = turtle((0..NODES).map(node).chain([":reaches a owl:TransitiveProperty .".to_owned()]));
+    let (closure, rounds) =
+        extend(Closure::empty(16), &tangle, Tuning { round_cost_triples: 0, ..Tuning::default() });
+    assert_exact(&closure, &[tangle], "a tangle");
+    // Steps alone derive each triple twice.
     let [derived, new] = [sum(&rounds, |round| round.derived), sum(&rounds, |round| round.new)];
-    assert!(derived <= 4 * new, "{derived} for {new}");
+    assert!(derived <= 5 * new, "{derived} for {new}");
 }
 
 #[test]

@@ -5,7 +5,7 @@
 
 use hashbrown::HashSet;
 use tessera_rules::Test;
-use tessera_store::{Entry, Id, Order, Reader, Span};
+use tessera_store::{Entry, Flags, Id, Order, Reader, Span};
 
 use super::{
     output::{Output, Stage},
@@ -278,10 +278,16 @@ impl<'a> Search<'a> {
         route: Route,
         output: &mut Output,
     ) {
-        lookup.fetch(self.site, probe, wanted, route);
-        if let (Some(product), Some(_)) = (&mut self.product, probe.factor) {
-            product.restart(&lookup.matches, output);
+        let Some(product) = self.product.as_mut().filter(|_| probe.factor.is_some()) else {
+            return lookup.fetch(self.site, probe, wanted, route);
+        };
+        product.multiply(output);
+        if product.leaps && output.leap_credit <= 0 {
+            product.leaps = false;
+            lookup.stored = Some(self.site.reader(probe.order, probe.age).requiring(Flags::DIRECT));
         }
+        lookup.fetch(self.site, probe, wanted, route);
+        product.restart(&lookup.matches);
     }
 
     fn multiply(&mut self, output: &mut Output) {

@@ -37,21 +37,19 @@ impl Worker<'_> {
         };
         let sites: Vec<Site> = self.partitions.iter().map(site).collect();
         let mut output = Output::new(self.job, &mut self.mesh, &mut self.sent, plans.len());
+        output.leap_credit = self.pace.credit;
 
         let triggers = Triggers::new(&plans);
         sites.iter().for_each(|site| triggers.fire(site, &mut output));
         let mut inbox = Inbox::default();
-        self.pace.leapt = loop {
-            let votes = output.meet(&mut inbox, &plans);
-            if votes.deferred == 0 {
-                break votes.leapt;
-            }
+        while output.meet(&mut inbox) {
             for site in &sites {
                 let rows = inbox.take(Channel::Rows, Address::Partition(site.owned.stored.index));
                 carry_on(rows, &plans, std::slice::from_ref(site), &mut output);
             }
             carry_on(inbox.take(Channel::Rows, Address::Everyone), &plans, &sites, &mut output);
-        };
+        }
+        self.pace.credit = output.leap_credit;
 
         self.figures.derived_by_rule = vec![0; self.job.rules.rules.len()];
         for (rule, derived) in rules.into_iter().zip(&output.derived_by_plan) {

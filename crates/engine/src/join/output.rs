@@ -6,7 +6,6 @@ use tessera_store::{Entry, Id};
 use crate::{
     Job,
     mesh::{Address, Body, Channel, Inbox, Mesh, Outbox, Votes},
-    plan::Plan,
     sets::SetOutbox,
 };
 
@@ -70,6 +69,8 @@ pub(super) struct Output<'a, 'm> {
     rows_deferred: u64,
     pub derived_by_plan: Vec<u64>,
     pub shipped: u64,
+    /// See [`Pace::credit`](crate::plan::Pace::credit).
+    pub leap_credit: i64,
 }
 
 impl<'a, 'm> Output<'a, 'm> {
@@ -89,6 +90,7 @@ impl<'a, 'm> Output<'a, 'm> {
             rows_deferred: 0,
             derived_by_plan,
             shipped: 0,
+            leap_credit: 0,
         }
     }
 
@@ -142,24 +144,17 @@ impl<'a, 'm> Output<'a, 'm> {
         }
     }
 
-    /// Ends an exchange, adding what came to `inbox`. Returns the sums of the rows to go on with, and
-    /// of the triples that `plans` have derived by leaps.
-    pub fn meet(&mut self, inbox: &mut Inbox, plans: &[&Plan]) -> Votes {
+    /// Ends an exchange, adding what came to `inbox`. Returns whether any worker has rows to go on with.
+    pub fn meet(&mut self, inbox: &mut Inbox) -> bool {
         self.filter();
         self.flush_rows();
         self.candidates.flush(self.mesh);
         self.records.flush(self.mesh);
         self.shipped += std::mem::take(&mut self.records.shipped);
         let deferred = std::mem::take(&mut self.rows_deferred);
-        let leapt = plans
-            .iter()
-            .zip(&self.derived_by_plan)
-            .filter(|(plan, _)| plan.leaps)
-            .map(|(_, derived)| derived)
-            .sum();
-        let (arrived, votes) = self.mesh.meet(Votes { deferred, leapt, ..Votes::default() });
+        let (arrived, votes) = self.mesh.meet(Votes { deferred, ..Votes::default() });
         inbox.append(arrived);
-        votes
+        votes.deferred > 0
     }
 
     fn flush_rows(&mut self) {

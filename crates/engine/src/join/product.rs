@@ -17,6 +17,8 @@ pub(super) struct Product {
     found: Vec<Id>,
     predicate: Id,
     gathered: Vec<Id>,
+    /// Whether `found` comes from a leap, which has to be paid for.
+    pub leaps: bool,
 }
 
 /// A table can give each row any number of outcomes, so there has to be a limit.
@@ -29,13 +31,20 @@ impl Product {
             Step::Schema(_) => None,
         })?;
         let (found, gathered) = Default::default();
-        Some(Self { plan: number, flags: plan.head_flags, side, found, predicate: Id::MIN, gathered })
+        Some(Self {
+            plan: number,
+            flags: plan.head_flags,
+            side,
+            found,
+            predicate: Id::MIN,
+            gathered,
+            leaps: plan.leaps,
+        })
     }
 
-    /// Goes over to the `matches` of another look-up.
+    /// Goes over to the `matches` of another look-up, once all has been multiplied.
     #[inline]
-    pub fn restart(&mut self, matches: &[Entry], output: &mut Output) {
-        self.multiply(output);
+    pub fn restart(&mut self, matches: &[Entry]) {
         self.found.clear();
         self.found.extend(matches.iter().map(|entry| entry.value()));
     }
@@ -68,6 +77,9 @@ impl Product {
         let subjects = &subjects[..subjects.partition_point(|subject| subject.is_resource())];
         if self.predicate.is_resource() && !subjects.is_empty() {
             let like = Entry::new(self.predicate, Id::MIN, Id::MIN).with(self.flags);
+            if self.leaps {
+                output.leap_credit -= (subjects.len() * objects.len()) as i64;
+            }
             output.derive_all(self.plan, like, subjects, objects);
         }
         self.gathered.clear();

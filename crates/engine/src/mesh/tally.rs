@@ -17,8 +17,6 @@ pub(crate) struct Votes {
     pub links: u64,
     /// Work that was handed to another worker and needs a further exchange.
     pub deferred: u64,
-    /// Triples that transitive chains derived by leaping.
-    pub leapt: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,7 +79,6 @@ impl Tally {
             sum.changed += votes.changed;
             sum.links += votes.links;
             sum.deferred += votes.deferred;
-            sum.leapt += votes.leapt;
         }
         Ok(sum)
     }
