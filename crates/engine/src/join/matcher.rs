@@ -161,7 +161,7 @@ struct Search<'a> {
     plan: &'a Plan,
     site: &'a Site<'a>,
     registers: Vec<Id>,
-    /// Present if the last look-up is a factor of the conclusions.
+    /// Present if the plan has a factor.
     product: Option<Product>,
 }
 
@@ -190,7 +190,12 @@ impl<'a> Matcher<'a> {
     pub fn trigger(&mut self, entries: &[Entry], output: &mut Output) {
         let plan = self.search.plan;
         let trigger = plan.trigger.as_ref().expect("only plans with a trigger are triggered");
-        for &entry in entries {
+        for entries in entries.chunk_by(|a, b| trigger.factor.is_some() && a.key() == b.key()) {
+            let entry = entries[0];
+            if let Some(product) = self.search.product.as_mut().filter(|_| trigger.factor.is_some()) {
+                product.multiply(output);
+                product.restart(entries);
+            }
             if Some(entry.key()) != self.finished_key
                 && entry.flags().has(trigger.flags)
                 && bind(trigger, entry, &mut self.search.registers)
@@ -206,6 +211,9 @@ impl<'a> Matcher<'a> {
     pub fn resume(&mut self, step: usize, rows: &[&[Id]], output: &mut Output) {
         let Step::Data(probe) = &self.search.plan.steps[step].0 else { unreachable!("only probes defer") };
         let (lookup, later) = self.lookups[step..].split_first_mut().expect("a look-up for each step");
+        if self.search.spread().is_some() {
+            self.search.product = None;
+        }
         if let [false, true, _] = probe.given {
             lookup.prefetch(
                 self.search.site,
@@ -260,13 +268,33 @@ impl<'a> Search<'a> {
                 }
                 match lookup.route {
                     Route::Away(partition) => {
-                        output.defer(Stage { plan: self.number, step: position }, partition, &self.registers);
+                        self.defer(Stage { plan: self.number, step: position }, partition, output);
                         Key::Open
                     }
                     _ if lookup.matches.is_empty() => nothing,
                     _ => self.try_each(probe, &lookup.matches, later, output),
                 }
             }
+        }
+    }
+
+    /// The register that stands for all values of the trigger's key, if one does.
+    fn spread(&self) -> Option<usize> {
+        self.plan
+            .trigger
+            .as_ref()
+            .filter(|trigger| trigger.factor.is_some())
+            .map(|trigger| trigger.registers[2])
+    }
+
+    /// A shipped row stands only for itself, so there may have to be one for each value of the trigger's key.
+    fn defer(&mut self, stage: Stage, partition: Option<usize>, output: &mut Output) {
+        let Some((register, product)) = self.spread().zip(self.product.as_ref()) else {
+            return output.defer(stage, partition, &self.registers);
+        };
+        for &value in &product.found {
+            self.registers[register] = value;
+            output.defer(stage, partition, &self.registers);
         }
     }
 

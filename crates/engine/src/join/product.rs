@@ -1,7 +1,8 @@
 //! Conclusions that pair each of some subjects with each of some objects, kept as those two lists.
 //!
-//! One list is what a plan's last look-up found. The other gathers the outcomes of all the rows that repeat that
-//! look-up, and those come one after the other. So the plan runs once for each row instead of for each pair.
+//! One list is the values under one key: of the plan's last look-up, or of its trigger. The other gathers the
+//! outcomes of all the rows that share that key, and those come one after the other. So the plan runs once for each
+//! row instead of for each pair.
 
 use tessera_store::{Entry, Flags, Id};
 
@@ -14,7 +15,7 @@ pub(super) struct Product {
     /// The side of the head that `found` goes to.
     side: Side,
     /// Sorted.
-    found: Vec<Id>,
+    pub found: Vec<Id>,
     predicate: Id,
     gathered: Vec<Id>,
     /// Whether `found` comes from a leap, which has to be paid for.
@@ -26,10 +27,11 @@ const GATHERED_MAX: usize = 1 << 14;
 
 impl Product {
     pub fn of(number: usize, plan: &Plan) -> Option<Self> {
-        let side = plan.steps.iter().find_map(|(step, _)| match step {
+        let of_step = plan.steps.iter().find_map(|(step, _)| match step {
             Step::Data(probe) => probe.factor,
             Step::Schema(_) => None,
-        })?;
+        });
+        let side = of_step.or(plan.trigger.as_ref()?.factor)?;
         let (found, gathered) = Default::default();
         Some(Self {
             plan: number,
@@ -42,7 +44,7 @@ impl Product {
         })
     }
 
-    /// Goes over to the `matches` of another look-up, once all has been multiplied.
+    /// Goes over to the `matches` of another key, once all has been multiplied.
     #[inline]
     pub fn restart(&mut self, matches: &[Entry]) {
         self.found.clear();

@@ -45,8 +45,8 @@ pub(crate) struct Probe {
     pub flags: Flags,
     /// Whether nothing else uses what it binds, so that one entry does for all.
     pub once: bool,
-    /// Where its value goes in the head, if nothing else uses it and no data atom follows. The conclusions
-    /// are then a product: each of its entries, with each outcome of the rest of the plan.
+    /// Where its value goes in the head, if the conclusions are a product: each of its entries for one key, with
+    /// each outcome of the rest of the plan. A plan has one at most: the last look-up, or else the trigger.
     pub factor: Option<Side>,
 }
 
@@ -151,13 +151,13 @@ impl<'a> Instance<'a> {
         let data = &self.form.data;
         let mut remaining: Vec<usize> = (0..data.len()).filter(|&atom| Some(atom) != first).collect();
         let (mut bound, leaps) = (self.fixed.clone(), self.gait == Gait::Leap && first == Some(1));
-        let trigger =
+        let mut trigger =
             first.map(|first| self.probe(first, self.trigger_order(first, &remaining), age, &mut bound));
         let [predicate, key, value] = trigger.as_ref().map_or([usize::MAX; 3], |trigger| trigger.registers);
         let by_key =
             |register: &Register| self.fixed.contains(register) || [predicate, key].contains(register);
 
-        let (mut steps, mut here) = (Vec::new(), key);
+        let (mut steps, mut here, mut has_factor) = (Vec::new(), key, false);
         // The choice of triggering predicates has already checked that column.
         let mut checked: BTreeSet<Register> = &self.columns & &BTreeSet::from([predicate]);
         loop {
@@ -171,7 +171,9 @@ impl<'a> Instance<'a> {
             let Some(atom) = next else { break };
             let age = if age == Age::Delta && Some(atom) < first { Age::Old } else { Age::All };
             let mut probe = self.probe(atom, self.probe_order(data[atom], &bound, here), age, &mut bound);
-            probe.factor = self.factor(&probe).filter(|_| remaining.is_empty());
+            probe.factor =
+                self.factor(&probe).filter(|_| remaining.is_empty() && probe.given[..2] == [true; 2]);
+            has_factor = probe.factor.is_some();
             if leaps {
                 (probe.age, probe.flags) = (Age::All, Flags::NONE);
             }
@@ -179,6 +181,11 @@ impl<'a> Instance<'a> {
                 probe.registers.iter().zip(probe.given).all(|(register, given)| !given || by_key(register));
             here = probe.registers[1];
             steps.push((Step::Data(probe), keyed));
+        }
+
+        // Without a look-up to share, a key's entries would gain nothing by going together.
+        if let Some(trigger) = trigger.as_mut().filter(|_| !has_factor && data.len() > 1) {
+            trigger.factor = self.factor(trigger);
         }
 
         let shared_key = self.form.shape == Shape::SharedKey;
@@ -252,9 +259,10 @@ impl<'a> Instance<'a> {
 
     fn factor(&self, probe: &Probe) -> Option<Side> {
         let (value, &[head]) = (probe.registers[2], &self.form.head[..]) else { return None };
-        let is_free = !probe.checked[2] && !self.columns.contains(&value) && !self.is_tested(value);
+        let uses = self.form.data.iter().flatten().filter(|&&used| used == value).count();
+        let is_known = self.fixed.contains(&value) || self.columns.contains(&value);
         match head.map(|register| register == value) {
-            _ if !is_free || probe.given != [true, true, false] => None,
+            _ if uses > 1 || is_known || self.is_tested(value) => None,
             [true, false, false] => Some(Side::Subject),
             [false, false, true] => Some(Side::Object),
             _ => None,
