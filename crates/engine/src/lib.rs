@@ -25,5 +25,7 @@ mod worker;
 pub use figures::{Figures, Phases, peak_memory_bytes};
 pub use job::{Error, Header, Host, HostError, Job, RoundEnd, Tuning};
 pub use launch::{Peers, run, run_alone};
+#[cfg(feature = "fuzzing")]
+pub use mesh::fuzzing::Bundles;
 pub use solo::Closure;
 pub use timely::communication::allocator::zero_copy::stream::Stream;

@@ -14,11 +14,10 @@ pub mod xxh3 {
         0
     }
 
-    #[derive(Default)]
     pub struct Xxh3;
 
     impl Xxh3 {
-        pub fn new() -> Self {
+        pub fn with_seed(_: u64) -> Self {
             Self
         }
 

@@ -36,12 +36,12 @@ pub(super) struct Envelope {
 
 /// The envelopes that go the same way at the same time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Bundle {
+pub(super) struct Bundle {
     sender: usize,
     receiver: usize,
     /// The sender's time from now on.
     next: u64,
-    envelopes: Vec<Envelope>,
+    pub envelopes: Vec<Envelope>,
 }
 
 #[derive(Default)]

@@ -8,6 +8,8 @@
 //! when it is more waves ahead of the slowest than its budget allows.
 
 mod courier;
+#[cfg(feature = "fuzzing")]
+pub(crate) mod fuzzing;
 mod inbox;
 mod lane;
 mod outbox;
