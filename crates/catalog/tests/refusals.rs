@@ -1,8 +1,10 @@
 //! What the catalog refuses. The simulation shows that these refusals suffice; this names each of them.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use tessera_catalog::Command::{self, *};
+use tessera_catalog::coordinator::{Coordinator, Sight, Step};
 use tessera_catalog::{
     Batch, Catalog, Change, FileId, Health, History, Holder, JobId, NewChunk, NewFile, NodeId, Outcome,
     Placement, Profile, Purpose, Refusal, Rules, Version,
@@ -177,5 +179,23 @@ fn a_restore_takes_only_the_batches_of_its_backup_and_runs_only_with_all() {
         (run, Ok(Outcome::Run(1))),
     ] {
         assert_eq!(catalog.apply(&command), outcome, "{command:?}");
+    }
+}
+
+#[test]
+fn the_coordinator_lifts_a_guard_later_after_each_setback() {
+    let (mut catalog, now) = (running(), Instant::now());
+    let mut coordinator = Coordinator::new(0, None, &catalog, now);
+    for (setback, minutes) in [(1, 10), (2, 20), (3, 40)] {
+        let rules = vec![RuleFile { name: setback.to_string(), text: String::new() }];
+        catalog.apply(&SetRules { rules: Arc::new(rules) }).unwrap();
+        catalog.apply(&start_attempt(0)).unwrap();
+        let mut step_after = |minutes| {
+            let now = now + Duration::from_mins(minutes);
+            coordinator.next(&catalog, &Sight { now, at_ms: 0, slow: [].into(), straggler: None })
+        };
+        assert!(matches!([step_after(0), step_after(minutes - 1)], [Step::Wait(_), Step::Wait(_)]));
+        let Step::Propose(lift @ LiftGuard { .. }) = step_after(minutes) else { panic!("the guard stays") };
+        catalog.apply(&lift).unwrap();
     }
 }
