@@ -62,7 +62,7 @@ All runs below are of 4c3a091, with new seeds, on one busy machine of 32 cores.
 | heavier: `everything` in three parts, each on 10 nodes, with roles, proofs and a generated graph of 80,000 triples for 4,000 | 60413 | **2 of 3** | 53 | 19,821 | 3,264 |
 
 No answer was wrong and no batch lost in any of them. The failure is one of progress, and is bug 3 below. The heavier scenarios were
-throw-away ones, and are not in the suite.
+throw-away ones then, and have since joined the soak.
 
 In the first two runs a failure was noticed in a median of 3.1 s and at most 7.4 s (of 34), a run resumed within 2.2 s (of 8), and
 copies and voters were back within 10.7 s (of 3). The longest wait for a job was 71 s, under loss. With seed 39173 one node ended by
@@ -83,6 +83,13 @@ at dd871fd, and the later fixes have never met a real power loss.
 | `stale-read` | partitions | rising 5 times, saved 5 times |
 | `omitted-batch` | calm | exact, 27 times |
 
+## The real coordinator in the simulation
+The catalog's simulation had a stand-in for the coordinator. Since 0886706 the decisions are in `catalog/coordinator`, without I/O or
+a clock, and both the node and the simulation drive them. There, members' reports come late, twice and out of order, the coordinator's
+copy of the catalog lags, and proposals time out and arrive later. Seeds 1,000 to 3,999 published 12,334 versions amid faults and broke
+no promise. The ten planted bugs are still caught, and so are two new ones in the coordinator itself: a checkpoint that lacks one member,
+and a feed shared out anew for each member. The members and the engine are still toys.
+
 ## Bugs found
 No wrong answer or lost batch was ever seen without a planted bug.
 
@@ -92,11 +99,13 @@ No wrong answer or lost batch was ever seen without a planted bug.
 2. **A node whose data directory vanishes does not always stop** (`vanished-disk`, seeds 4 to 6, at 1f61ef4). It made `files/` anew,
    and served on as a voter with no `catalog/` on its disk. The reasoning process had made the folders. The node now looks
    for the very file that it has locked, and the scenario is in the suite.
-3. **Not fixed: a node with a slow link is waited for, and withdrawals can then keep a run from ending** (the heavier run, at 4c3a091).
+3. **A node with a slow link is waited for, and withdrawals can then keep a run from ending** (the heavier run, at 4c3a091).
    With the coordinator's link held to 2 Mbit/s and a closure of 218,132 triples, nothing was published within the 120 s, where a run
    had taken 1 to 2 s. All five attempts kept that node, at about half a second a round. Four were ended by a withdrawal, of which one
    came about every 30 s, and three of those went back to round 0. Uploads and queries went on. The version came after 145 s, once the
-   clients had stopped, and its count was the reference's. The test was not run again.
+   clients had stopped, and its count was the reference's. Both are fixed in 0886706 ([slow-links.md](slow-links.md)). The unchanged test
+   was then run twice, before and after the coordinator was rewritten, and passed with waits of 8 and 7 s under that fault. It is now
+   `heavy-0`, in the soak.
 
 ## Mistakes in the tests
 The first two changes were checked by a reviewer who had not written them.
