@@ -34,7 +34,7 @@ pub struct Settings {
     pub compress: Option<bool>,
     /// How long one call goes on retrying.
     pub patience: Duration,
-    /// How long a node may be silent before it is asked whether it is alive, and then has to say so.
+    /// How long a node has to say that it is alive. It is asked once it has been silent for a fifth of this.
     pub silence: Duration,
     /// Is told why a call has to be tried again.
     pub on_retry: Arc<dyn Fn(&str) + Send + Sync>,

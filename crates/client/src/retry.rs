@@ -81,7 +81,7 @@ impl Client {
         let silence = self.settings.silence;
         let death = async {
             loop {
-                tokio::time::sleep(silence).await;
+                tokio::time::sleep(silence / 5).await;
                 let probe = self.request(node, Method::GET, &["healthz"]).timeout(silence).send().await;
                 // A refused probe proves nothing: a node that is stopping still finishes what it has begun.
                 if probe.is_err_and(|error| error.is_timeout()) {

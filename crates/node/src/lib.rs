@@ -12,6 +12,7 @@ pub mod http;
 mod ingest;
 mod life;
 mod node;
+mod priority;
 pub mod read;
 mod run;
 

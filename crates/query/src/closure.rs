@@ -1,6 +1,9 @@
 //! One version of a closure, and the batched look-ups of its terms.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
 
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
@@ -47,7 +50,7 @@ pub(crate) struct Memory {
     ids: Cache<Vec<u8>, Option<(Id, Id)>>,
     pub cliques: CliqueCache,
     /// The sizes of hubs' cliques, which only all partitions together know.
-    pub hub_sizes: Cache<Id, u64>,
+    pub hub_sizes: OnceLock<Vec<u64>>,
     pub estimates: Cache<[Option<Id>; 3], Estimate>,
 }
 
@@ -58,7 +61,7 @@ impl Closure {
             layout,
             ids: Cache::new(TERMS_CACHED),
             cliques: CliqueCache::default(),
-            hub_sizes: Cache::new(TERMS_CACHED),
+            hub_sizes: OnceLock::new(),
             estimates: Cache::new(TERMS_CACHED),
         };
         Self { shards, memory: Arc::new(memory), clique_bytes_max: usize::MAX }

@@ -160,6 +160,7 @@ impl Closure {
             let (texts, terms) = expect_reply!(reply, Reply::Texts(texts, terms) => (texts, terms));
             for (position, (id, clique)) in (0..).zip(terms) {
                 names.places.insert(id, (list, position, position + 1));
+                let clique = clique.filter(|&head| self.hub_size(head) != Some(1));
                 shared.extend(clique.map(|representative| (id, representative)));
             }
             names.lists.push(List::Fetched(texts));
@@ -234,27 +235,29 @@ impl Closure {
         Ok(Sizes(asked.into_iter().zip(sizes).chain(hubs).filter(|&(_, size)| size > 1).collect()))
     }
 
-    fn hub_sizes(&self, hubs: Vec<Id>) -> Result<HashMap<Id, u64>> {
-        let cache = &self.memory.hub_sizes;
-        // No clique is empty, so 0 marks those to ask about.
-        let mut sizes: HashMap<_, _> =
-            hubs.into_iter().map(|hub| (hub, cache.get(&hub).unwrap_or(0))).collect();
-        let unknown: Vec<Id> = sizes.iter().filter(|(_, size)| **size == 0).map(|(hub, _)| *hub).collect();
-        if unknown.is_empty() {
-            return Ok(sizes);
+    fn hub_sizes(&self, hubs: Vec<Id>) -> Result<Vec<(Id, u64)>> {
+        if !hubs.is_empty() && self.memory.hub_sizes.get().is_none() {
+            self.warm()?;
         }
-        let requests =
-            self.all_partitions().into_iter().map(|owner| (owner, Request::Sizes(unknown.clone())));
-        let mut totals = vec![1; unknown.len()];
+        Ok(hubs.into_iter().filter_map(|hub| Some((hub, self.hub_size(hub)?))).collect())
+    }
+
+    /// The size of the clique of `id`, if that is a hub and the sizes have been learnt.
+    fn hub_size(&self, id: Id) -> Option<u64> {
+        Some(self.memory.hub_sizes.get()?[self.layout().hubs.binary_search(&id).ok()?])
+    }
+
+    /// Learns the sizes of the hubs' cliques, so that no query has to ask every partition merely to name a hub.
+    pub fn warm(&self) -> Result<()> {
+        let hubs = &self.layout().hubs;
+        let requests = self.all_partitions().into_iter().map(|owner| (owner, Request::Sizes(hubs.clone())));
+        let mut totals = vec![1; hubs.len()];
         for reply in self.ask(requests.collect())? {
             let parts = expect_reply!(reply, Reply::Sizes(parts) => parts);
             totals.iter_mut().zip(parts).for_each(|(total, part)| *total += part - 1);
         }
-        for (hub, size) in unknown.into_iter().zip(totals) {
-            cache.insert(hub, size);
-            sizes.insert(hub, size);
-        }
-        Ok(sizes)
+        self.memory.hub_sizes.get_or_init(|| totals);
+        Ok(())
     }
 }
 

@@ -34,6 +34,7 @@ pub fn term_hash(term: &[u8]) -> u64 {
 /// A list of terms in one allocation.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Terms {
+    #[serde(with = "serde_bytes")]
     pub(crate) text: Vec<u8>,
     pub(crate) ends: Vec<usize>,
 }

@@ -2,7 +2,7 @@
 //!
 //! What a query will cost cannot be told from its text. So each starts as a look-up, and one that turns out
 //! not to be gives its place back and waits for one of a few heavy ones. Its requests then also queue apart at
-//! the owners, where they get at most half of the cores.
+//! the owners, where they get at most half of the cores, and those at the priority of a run.
 
 use std::{
     cell::{Cell, OnceCell},
@@ -11,6 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tessera_catalog::Purpose;
 use tessera_consensus::OpenJob;
@@ -21,7 +22,7 @@ use tokio::{
     time::{timeout, timeout_at},
 };
 
-use super::{Reading, stream::QUEUED_BYTES_MAX};
+use super::{Reading, owner::Weight, stream::QUEUED_BYTES_MAX};
 use crate::{Config, Node, http::Problem};
 
 /// Each has a thread, which mostly waits for the network.
@@ -30,6 +31,12 @@ const HEAVY_QUERIES_WAITING_MAX: usize = 32;
 const EXPORTS_MAX: usize = 8;
 const QUEUE_TIME_MAX: Duration = Duration::from_secs(2);
 const QUERY_MEMORY_BYTES_MIN: usize = 32 << 20;
+
+/// Half of a gigabit link. Exports that filled the link would put every small answer behind a queue of packets.
+const EXPORT_BYTES_PER_SECOND_BESIDE_QUERIES: f64 = 64e6;
+const EXPORT_BURST: Duration = Duration::from_millis(10);
+/// With no query for this long, a node exports as fast as it can.
+const QUIET_AFTER: Duration = Duration::from_secs(1);
 
 /// A query is heavy once it passes any of these. Elapsed time alone would blame it for a busy machine.
 const LOOK_UP_CPU_TIME_MAX: Duration = Duration::from_millis(50);
@@ -44,8 +51,11 @@ pub(super) struct Admission {
     heavy_queries: Arc<Semaphore>,
     heavy_queue: Arc<Semaphore>,
     exports: Arc<Semaphore>,
-    /// For answering as an owner: light requests, and heavy ones.
-    turns: [Arc<Semaphore>; 2],
+    /// For answering as an owner: one for each [`Weight`].
+    turns: [Arc<Semaphore>; 3],
+    last_query: Mutex<Option<Instant>>,
+    /// When the exports will have had the time for what they have written.
+    exports_due: Mutex<Instant>,
     /// Together, the heavy queries get a quarter of the node's memory.
     pub query_memory_bytes: usize,
 }
@@ -53,22 +63,25 @@ pub(super) struct Admission {
 impl Admission {
     pub fn new(config: &Config) -> Self {
         let places = |count| Arc::new(Semaphore::new(count));
-        let heavy = (config.workers / 2).max(2);
+        let (light, heavy) = ((4 * config.workers).clamp(16, LOOK_UPS_MAX), (config.workers / 2).max(2));
         Self {
             look_ups: places(LOOK_UPS_MAX),
             heavy_queries: places(heavy),
             heavy_queue: places(HEAVY_QUERIES_WAITING_MAX),
             exports: places(EXPORTS_MAX),
-            turns: [places((4 * config.workers).clamp(16, LOOK_UPS_MAX)), places(config.workers.div_ceil(2))],
+            turns: [light, light, config.workers.div_ceil(2)].map(places),
+            last_query: Mutex::default(),
+            exports_due: Mutex::new(Instant::now()),
             query_memory_bytes: (config.memory_bytes as usize / 4 / heavy).max(QUERY_MEMORY_BYTES_MIN),
         }
     }
 
-    pub async fn owner_turn(&self, heavy: bool) -> Permit {
-        acquire(&self.turns[usize::from(heavy)]).await
+    pub async fn owner_turn(&self, weight: Weight) -> Permit {
+        acquire(&self.turns[weight as usize]).await
     }
 
     pub async fn look_up(&self) -> Result<Permit, Problem> {
+        *self.last_query.lock() = Some(Instant::now());
         timeout(QUEUE_TIME_MAX, acquire(&self.look_ups))
             .await
             .map_err(|_| Problem::retry("too many queries at once"))
@@ -78,6 +91,17 @@ impl Admission {
         timeout(QUEUE_TIME_MAX, acquire(&self.exports))
             .await
             .map_err(|_| Problem::retry("too many exports at once"))
+    }
+
+    /// How long an export should wait before it sends `bytes`.
+    pub fn export_pause(&self, bytes: usize, now: Instant) -> Duration {
+        if self.last_query.lock().is_none_or(|last| now > last + QUIET_AFTER) {
+            return Duration::ZERO;
+        }
+        let mut due = self.exports_due.lock();
+        *due = now.max(*due) + Duration::from_secs_f64(bytes as f64 / EXPORT_BYTES_PER_SECOND_BESIDE_QUERIES);
+        // What is overslept is not lost.
+        due.saturating_duration_since(now + EXPORT_BURST)
     }
 }
 

@@ -1,6 +1,10 @@
 //! A whole version as N-Triples.
 
-use std::sync::Arc;
+use std::{
+    io::{self, Write},
+    sync::Arc,
+    time::Instant,
+};
 
 use axum::{
     extract::{Path, Query, State},
@@ -11,8 +15,8 @@ use serde::Deserialize;
 use tessera_catalog::Purpose;
 use tessera_query::Form;
 
-use super::{open, sparql::version_headers};
-use crate::{Node, http::Problem};
+use super::{admission::Admission, open, sparql::version_headers};
+use crate::{Node, http::Problem, priority::in_background};
 
 /// Each mostly waits for the owners. Together they hold a few hundred MiB at most.
 const EXPORT_THREADS: usize = 4;
@@ -38,8 +42,23 @@ pub(super) async fn triples(
     reading.mark_heavy();
     let body = super::stream::body(http, reading.replicas.cancelled.clone(), move |out| {
         let _until_done = (permit, keeps_version);
-        reading.closure.export(form, EXPORT_THREADS, out)?;
+        in_background(|| {
+            reading.closure.export(form, EXPORT_THREADS, &mut Paced(&node.reads.admission, out))
+        })?;
         Ok(())
     });
     Ok((headers, [(CONTENT_TYPE, "application/n-triples")], body.await?).into_response())
+}
+
+struct Paced<'a, W>(&'a Admission, W);
+
+impl<W: Write> Write for Paced<'_, W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        std::thread::sleep(self.0.export_pause(bytes.len(), Instant::now()));
+        self.1.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.1.flush()
+    }
 }

@@ -96,7 +96,7 @@ async fn find(node: Arc<Node>, Find { facts, files }: Find) -> <Find as Call>::R
     let search = |file| {
         let (node, wanted) = (node.clone(), wanted.clone());
         async move {
-            let _turn = node.reads.admission.owner_turn(true).await;
+            let _turn = node.reads.admission.owner_turn(super::owner::Weight::Heavy).await;
             let chunk = read_chunk(&node, file).await?;
             node.files.on_disk(move |_| Ok(wanted.within(&chunk))).await
         }

@@ -16,7 +16,7 @@ mod sparql;
 mod stream;
 mod verify;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use axum::{
     Router,
@@ -32,7 +32,10 @@ use self::shards::{Replicas, Routes};
 use crate::{
     Config, Node,
     http::{Problem, find_version},
+    priority::in_background,
 };
+
+const WARM_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// What the reads on one node share.
 pub(crate) struct Reads {
@@ -92,17 +95,16 @@ pub struct Reading {
 
 /// Opens `version`, or the latest that any client can have seen.
 pub async fn open(node: &Arc<Node>, version: Option<u64>) -> Result<Reading, Problem> {
-    let catalog = node.catalog().await?;
-    let number = find_version(&catalog, version)?.version;
-    let dropped = || Problem::gone(format!("version {number} has been dropped"));
-    let version = node.reads.version(&catalog, number).ok_or_else(dropped)?;
-    Ok(Reading::new(node, version))
+    Reading::new(node, &*node.catalog().await?, version)
 }
 
 impl Reading {
-    fn new(node: &Arc<Node>, version: Arc<Version>) -> Self {
+    fn new(node: &Arc<Node>, catalog: &Catalog, version: Option<u64>) -> Result<Self, Problem> {
+        let number = find_version(catalog, version)?.version;
+        let dropped = || Problem::gone(format!("version {number} has been dropped"));
+        let version = node.reads.version(catalog, number).ok_or_else(dropped)?;
         let replicas = Arc::new(Replicas::new(node.clone(), version.clone()));
-        Self { version: version.number, closure: version.read_through(replicas.clone()), replicas }
+        Ok(Self { version: number, closure: version.read_through(replicas.clone()), replicas })
     }
 
     /// From now on its requests yield to those of look-ups, and wait longer for a partition to come back.
@@ -110,13 +112,14 @@ impl Reading {
         self.replicas.mark_heavy();
     }
 
-    /// Runs blocking `work` on the contents. Dropping the future stops it at its next look-up.
+    /// Runs blocking `work` on the contents, yielding to look-ups. Dropping the future stops it at its next look-up.
     async fn run<T: Send + 'static>(
         self,
         work: impl FnOnce(&Closure) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Problem> {
         let _stop = self.replicas.cancelled.clone().drop_guard();
-        Ok(tokio::task::spawn_blocking(move || work(&self.closure)).await.map_err(Problem::internal)??)
+        let work = move || in_background(move || work(&self.closure));
+        Ok(tokio::task::spawn_blocking(work).await.map_err(Problem::internal)??)
     }
 }
 
@@ -124,7 +127,23 @@ pub(crate) fn start(node: &Arc<Node>) {
     owner::start(node);
     leaves::start(node);
     node.spawn("noting changes", changes::keep_noting(node.clone()));
+    node.spawn("warming versions", keep_warm(node.clone()));
     verify::start(node);
+}
+
+/// Learns of each new version what would cost its first queries a request to every partition. That also
+/// connects this node to all others.
+async fn keep_warm(node: Arc<Node>) {
+    let (mut catalogs, mut warm) = (node.consensus.watch(), 0);
+    while catalogs.wait_for(|it| it.closures.keys().next_back().is_some_and(|&it| it != warm)).await.is_ok() {
+        node.consensus.ready().await;
+        let catalog = node.consensus.local();
+        let Some(&latest) = catalog.closures.keys().next_back() else { continue };
+        match async { Reading::new(&node, &catalog, Some(latest))?.run(Closure::warm).await }.await {
+            Ok(()) => warm = latest,
+            Err(_) => tokio::time::sleep(WARM_AGAIN_AFTER).await,
+        }
+    }
 }
 
 pub(crate) fn routes() -> Router<Arc<Node>> {

@@ -5,6 +5,7 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Catalog, FileId};
@@ -12,24 +13,36 @@ use tessera_peer::Call;
 use tessera_query::{Reply, Request};
 use tessera_store::{Layout, Partition, Segment};
 
-use crate::{Node, files::FileError};
+use crate::{Node, files::FileError, priority::in_background};
 
 /// How long to wait for this node's catalog to learn of a version that a reader already knows.
 const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(1);
 const CLOSE_EVERY: Duration = Duration::from_secs(1);
 
+/// How much some requests may cost, which decides what they yield to.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Weight {
+    Light,
+    /// For many partitions at once, so not known to be light. They yield the cores, but wait for no heavy ones.
+    Wide,
+    Heavy,
+}
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct Ask {
     pub version: u64,
-    pub heavy: bool,
+    pub weight: Weight,
     pub requests: Vec<Arc<(usize, Request)>>,
 }
 
 impl Call for Ask {
     const NAME: &'static str = "read.ask";
-    /// A reply to each request, unless none can be given.
-    type Reply = Result<Vec<Result<Reply, String>>, String>;
+    /// [`Replies`], encoded by the thread that made them: a large one would hold up the tasks that serve look-ups.
+    type Reply = Result<Bytes, String>;
 }
+
+/// One for each request.
+pub(super) type Replies = Vec<Result<Reply, String>>;
 
 /// The segments that are open.
 #[derive(Default)]
@@ -37,27 +50,36 @@ pub(super) struct Segments(RwLock<HashMap<FileId, Arc<Segment>>>);
 
 pub(super) fn start(node: &Arc<Node>) {
     let owner = node.clone();
-    node.network.handle(move |ask| answer(owner.clone(), ask));
+    let encode = |replies| postcard::to_stdvec(&replies).expect("replies are plain data").into();
+    node.network.handle(move |ask| answer(owner.clone(), ask, encode));
     node.spawn("opening segments", open_published(node.clone()));
     node.spawn("closing segments", close_unused(node.clone()));
 }
 
-pub(super) async fn answer(node: Arc<Node>, ask: Ask) -> <Ask as Call>::Reply {
+pub(super) async fn answer<T: Send + 'static>(
+    node: Arc<Node>,
+    ask: Ask,
+    pack: fn(Replies) -> T,
+) -> Result<T, String> {
     if !node.consensus.is_ready() {
         return Err("the node is catching up".to_owned());
     }
     let mut changes = node.consensus.watch();
     let known = changes.wait_for(|catalog| catalog.version(ask.version).is_some());
     drop(tokio::time::timeout(CATCH_UP_TIME_MAX, known).await);
-    let turn = node.reads.admission.owner_turn(ask.heavy).await;
+    let weight = ask.weight;
+    let turn = node.reads.admission.owner_turn(weight).await;
     let work = move || {
         let (catalog, _turn) = (node.consensus.local(), turn);
         let version =
             node.reads.version(&catalog, ask.version).ok_or("the node does not have the version")?;
         let layout = version.closure.layout();
         let reply = |request: &Arc<_>| answer_one(&node, &catalog, ask.version, layout, request);
-        Ok(ask.requests.iter().map(|request| reply(request).map_err(|error| error.to_string())).collect())
+        Ok(pack(
+            ask.requests.iter().map(|request| reply(request).map_err(|error| error.to_string())).collect(),
+        ))
     };
+    let work = move || if weight == Weight::Light { work() } else { in_background(work) };
     tokio::task::spawn_blocking(work).await.map_err(|error| error.to_string())?
 }
 

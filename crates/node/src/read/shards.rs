@@ -16,7 +16,6 @@ use std::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tessera_catalog::{Catalog, NodeId};
-use tessera_peer::Call;
 use tessera_query::{Error, Reply, Request, Shards};
 use tokio::{
     runtime::Handle,
@@ -26,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{
     Version,
-    owner::{self, Ask},
+    owner::{self, Ask, Replies, Weight},
 };
 use crate::Node;
 
@@ -37,9 +36,20 @@ struct Patience {
     limit: Duration,
 }
 
-/// A client can retry a look-up at no cost, but would lose much by restarting an export.
-const FOR_LOOK_UPS: Patience = Patience { slow: Duration::from_millis(40), limit: Duration::from_secs(10) };
-const FOR_HEAVY_READS: Patience = Patience { slow: Duration::from_secs(1), limit: Duration::from_secs(30) };
+impl Patience {
+    /// A client can retry a look-up at no cost, but would lose much by restarting an export.
+    fn with(weight: Weight) -> Self {
+        let (slow_ms, limit_s) = match weight {
+            Weight::Light => (20, 10),
+            Weight::Wide => (250, 10),
+            Weight::Heavy => (1000, 30),
+        };
+        Self { slow: Duration::from_millis(slow_ms), limit: Duration::from_secs(limit_s) }
+    }
+}
+
+/// More requests than this at once are [`Weight::Wide`].
+const LIGHT_REQUESTS_MAX: usize = 32;
 const AVOID_FOR: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// How often a look-up goes through all copies of a partition that refuse it, before it gives up early.
@@ -100,7 +110,12 @@ impl Replicas {
 
     async fn gather(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error> {
         let heavy = self.heavy.load(Relaxed);
-        let patience = if heavy { FOR_HEAVY_READS } else { FOR_LOOK_UPS };
+        let weight = match requests.len() {
+            _ if heavy => Weight::Heavy,
+            ..=LIGHT_REQUESTS_MAX => Weight::Light,
+            _ => Weight::Wide,
+        };
+        let patience = Patience::with(weight);
         let errand =
             |request| Errand { request: Arc::new(request), reply: None, asked: Vec::new(), awaited: 0 };
         let mut errands: Vec<Errand> = requests.into_iter().map(errand).collect();
@@ -117,10 +132,10 @@ impl Replicas {
             let routes = self.routes()?;
             for (server, positions) in self.assign(&routes, &mut errands, awaited_max) {
                 let requests = positions.iter().map(|&position| errands[position].request.clone()).collect();
-                let ask = Ask { version: self.version.number, heavy, requests };
+                let ask = Ask { version: self.version.number, weight, requests };
                 let address = routes.catalog.nodes[&server].profile.address.clone();
-                calls
-                    .push(async move { (server, positions, self.call(&address, ask, patience.limit).await) });
+                let replies = call(self.node.clone(), address, ask, patience.limit);
+                calls.push(async move { (server, positions, replies.await) });
             }
             awaited_max = 0;
             if calls.is_empty() {
@@ -143,6 +158,10 @@ impl Replicas {
                     errands.iter_mut().filter(|errand| errand.awaited == 0).for_each(|errand| errand.asked.clear());
                 }
             }
+        }
+        // A call that is dropped takes its connection with it, and the next read would have to dial.
+        if weight == Weight::Light && !calls.is_empty() {
+            self.runtime.spawn(calls.count());
         }
         Ok(errands.into_iter().filter_map(|errand| errand.reply).collect())
     }
@@ -177,13 +196,6 @@ impl Replicas {
         assigned
     }
 
-    async fn call(&self, address: &str, ask: Ask, time_limit: Duration) -> <Ask as Call>::Reply {
-        if address == self.node.config.advertise {
-            return owner::answer(self.node.clone(), ask).await;
-        }
-        self.node.network.call(address, &ask, time_limit).await.map_err(|error| error.to_string())?
-    }
-
     fn suspect(&self, servers: impl IntoIterator<Item = NodeId>) {
         let until = Instant::now() + AVOID_FOR;
         self.node.reads.suspects.0.lock().extend(servers.into_iter().map(|server| (server, until)));
@@ -208,8 +220,21 @@ impl Routes {
     }
 }
 
+async fn call(node: Arc<Node>, address: String, ask: Ask, time_limit: Duration) -> Result<Replies, String> {
+    if address == node.config.advertise {
+        return owner::answer(node, ask, |replies| replies).await;
+    }
+    let encoded =
+        node.network.call(&address, &ask, time_limit).await.map_err(|error| error.to_string())??;
+    postcard::from_bytes(&encoded).map_err(|error| error.to_string())
+}
+
 /// Files the replies of one call. Fails if any is missing.
-fn deliver(errands: &mut [Errand], positions: &[usize], replies: <Ask as Call>::Reply) -> Result<(), String> {
+fn deliver(
+    errands: &mut [Errand],
+    positions: &[usize],
+    replies: Result<Replies, String>,
+) -> Result<(), String> {
     positions.iter().for_each(|&position| errands[position].awaited -= 1);
     let mut outcome = Ok(());
     for (&position, reply) in positions.iter().zip(replies?) {

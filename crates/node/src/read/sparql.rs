@@ -2,6 +2,7 @@
 
 use std::{
     io::Write,
+    pin::pin,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -16,12 +17,13 @@ use axum::{
     },
     response::{IntoResponse, Response},
 };
+use futures::future::{Either, select};
 use tessera_query::{
     Error, View,
     sparql::{Limits, NAMED_GRAPHS_REFUSAL, QUERY_BYTES_MAX, Query, UPDATE_REFUSAL},
 };
 
-use super::{admission::Supervisor, negotiate::negotiate, open, stream};
+use super::{Reading, admission::Supervisor, negotiate::negotiate, open, stream};
 use crate::{Node, http::Problem};
 
 const TIME_LIMIT: Duration = Duration::from_secs(60);
@@ -47,7 +49,7 @@ pub(super) async fn endpoint(
     body: Body,
 ) -> Result<Response, Problem> {
     let parameters = Parameters::read(&head, body).await?;
-    let Some(text) = parameters.query else {
+    let Some(text) = &parameters.query else {
         return match (&head.method, head.uri.query()) {
             (&Method::POST, _) | (_, Some(_)) => {
                 Err(Problem::bad_request("the parameter `query` is missing"))
@@ -55,26 +57,51 @@ pub(super) async fn endpoint(
             _ => Ok(([(CONTENT_TYPE, "text/turtle")], DESCRIPTION).into_response()),
         };
     };
-    let reading = open(&node, parameters.version).await?;
+    let answer = |reading| answer(node.clone(), reading, &head, text.clone(), &parameters);
+    let mut confirmed = pin!(open(&node, parameters.version));
+    // Asking the leader takes as long as a look-up, so both are done at once. Nothing is sent until it has agreed.
+    let local = node.consensus.is_ready().then(|| node.consensus.local());
+    let Some(guess) = local.and_then(|catalog| Reading::new(&node, &catalog, parameters.version).ok()) else {
+        return answer(confirmed.await?).await;
+    };
+    let guessed = guess.version;
+    let (reading, early) = match select(&mut confirmed, Box::pin(answer(guess))).await {
+        Either::Left((reading, under_way)) => (reading?, Either::Left(under_way)),
+        Either::Right((early, confirmed)) => (confirmed.await?, Either::Right(async { early })),
+    };
+    if reading.version == guessed {
+        return early.await;
+    }
+    drop(early);
+    answer(reading).await
+}
+
+async fn answer(
+    node: Arc<Node>,
+    reading: Reading,
+    head: &Parts,
+    text: String,
+    &Parameters { view, plan, time_limit, .. }: &Parameters,
+) -> Result<Response, Problem> {
     let headers = version_headers(reading.version);
     let [_, (_, tag), ..] = &headers;
-    if header(&head, IF_NONE_MATCH).split(',').any(|known| known.trim() == tag) && head.method != Method::POST
+    if header(head, IF_NONE_MATCH).split(',').any(|known| known.trim() == tag) && head.method != Method::POST
     {
         return Ok((StatusCode::NOT_MODIFIED, headers).into_response());
     }
 
     let permit = node.reads.admission.look_up().await?;
-    let (accept, media_type) = (header(&head, ACCEPT).to_owned(), Arc::new(OnceLock::new()));
+    let (accept, media_type) = (header(head, ACCEPT).to_owned(), Arc::new(OnceLock::new()));
     let chosen = media_type.clone();
     let body = stream::body(head.version, reading.replicas.cancelled.clone(), move |out| {
-        let supervisor = Supervisor::new(&node, &reading, permit, parameters.time_limit);
+        let supervisor = Supervisor::new(&node, &reading, permit, time_limit);
         let limits = Limits {
             memory_bytes: node.reads.admission.query_memory_bytes,
             proceed: &|| supervisor.proceed(),
         };
         let base_iri = format!("http://{}/sparql", node.config.advertise);
-        let query = Query { text: &text, base_iri: Some(&base_iri), view: parameters.view };
-        if parameters.plan {
+        let query = Query { text: &text, base_iri: Some(&base_iri), view };
+        if plan {
             chosen.get_or_init(|| "text/plain");
             return Ok(out
                 .write_all(query.plan(&reading.closure, limits)?.as_bytes())

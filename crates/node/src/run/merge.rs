@@ -15,7 +15,6 @@ use tessera_store::{Segment, guarded, segments_to_merge};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use super::child::lower_priority;
 use super::{file_error, stage};
 use crate::Node;
 use crate::files::{FileError, FileStore};
@@ -86,7 +85,7 @@ async fn carry_out(node: &Node, me: NodeId, Merge { replaced, backups }: Merge) 
 
     let (store, parts, (done, written)) = (node.files.store.clone(), replaced.clone(), oneshot::channel());
     thread::spawn(move || {
-        lower_priority();
+        crate::priority::lower();
         done.send(write_merged(&store, &parts, id))
     });
     let bytes = written.await.map_err(Problem::internal)??;

@@ -104,3 +104,17 @@ fn a_hub_subject_is_read_in_pages_without_loss() {
         ],
     );
 }
+
+#[test]
+fn a_warm_reader_names_a_hub_like_any_other_term() {
+    let text: String = (0..5000).map(|n| format!(":n{n} :in :popular . ")).collect();
+    let shards = Metered::build(&[chunk(&text)], 8, 256);
+    let reader = shards.reader();
+    assert!(!reader.layout().hubs.is_empty());
+    reader.warm().unwrap();
+    assert_eq!(
+        ask(&reader, View::Expanded, LIMITS, "SELECT ?g { :n7 :in ?g }").unwrap(),
+        ["<http://e/popular>"]
+    );
+    assert_eq!(shards.round_trips.load(Relaxed), 1 + 3);
+}

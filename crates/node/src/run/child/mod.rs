@@ -19,7 +19,6 @@ use tessera_rules::RuleSet;
 use self::host::ClusterHost;
 pub(super) use self::mesh::PORT_OFFSET;
 use self::parent::Parent;
-pub(super) use self::system::lower_priority;
 use super::calls::{Fault, fault_of_files};
 use super::file_error;
 use super::pipe::{Event, Plan};
@@ -76,7 +75,7 @@ fn reason(plan: &Plan, parent: &Parent) -> Result<(), Fault> {
     let host = ClusterHost::new(plan, parent, &store)?;
 
     // Threads inherit this. Those that talk to the node and write segments have been started already.
-    lower_priority();
+    crate::priority::lower();
     parent.tell(&Event::Reached(plan.first_round));
     tessera_engine::run(&job, &host, Peers { process: plan.process, sockets }).map_err(|error| match error {
         tessera_engine::Error::Store(error) => fault_of_files(plan.member(), &file_error(&store, &error)),
