@@ -122,10 +122,15 @@ paths:
       parameters:
         - { name: sample, in: query, schema: { type: integer, default: 1000 }, description: About how many facts to prove. }
         - { name: fingerprint-only, in: query, schema: { type: boolean, default: false }, description: Check nothing but the number of triples. }
+        - { name: progress, in: query, schema: { type: boolean, default: false }, description: Answer with lines of JSON as it goes. }
       responses:
         "200":
-          description: What was found.
-          content: { application/json: { schema: { $ref: "#/components/schemas/Verification" } } }
+          description: >-
+            What was found. With `progress`, lines `{"step": {"step", "done", "total"}}`, and one that is
+            `{"done": what was found}` or `{"failed": why}`, after which asking again may help.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/Verification" } }
+            application/x-ndjson: {}
         "404": { $ref: "#/components/responses/Unpublished" }
         "410": { $ref: "#/components/responses/Dropped" }
         default: { $ref: "#/components/responses/Problem" }

@@ -111,6 +111,25 @@ pub struct Version {
     pub triples: u64,
 }
 
+/// One line of the answer to `POST /versions/{n}/verify?progress=true`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Verifying {
+    /// How far it has got.
+    Step {
+        /// What is being done, in words.
+        step: String,
+        /// How many parts of that are finished.
+        done: usize,
+        /// How many there are.
+        total: usize,
+    },
+    /// What was found.
+    Done(Verification),
+    /// Why the checks could not be made. Asking again may help.
+    Failed(String),
+}
+
 /// The answer to `POST /versions/{n}/verify?sample=N`. The version is sound if there are no `problems`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Verification {

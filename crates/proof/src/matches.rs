@@ -9,7 +9,7 @@ use crate::rules::{Atom, Values};
 use crate::{Pattern, Triple};
 
 /// Beyond this many patterns and triples, all that was read is forgotten.
-const REMEMBERED_MAX: usize = 1 << 19;
+const REMEMBERED_MAX: usize = 1 << 21;
 
 /// Some stored triples that match a pattern.
 #[derive(Clone)]
@@ -36,9 +36,7 @@ impl Matches {
         choices: &[(&Values, &[Atom])],
         limit: usize,
     ) -> Result<Vec<(usize, Found)>, Error> {
-        if self.remembered > REMEMBERED_MAX {
-            (self.found, self.remembered) = Default::default();
-        }
+        self.make_room();
         // Patterns that one partition can answer come first. The rest are asked only if none of those is narrow.
         let layout = self.closure.layout();
         let is_local = |[s, _, o]: &Pattern| s.is_some() || o.is_some_and(|object| !layout.is_hub(object));
@@ -52,6 +50,27 @@ impl Matches {
         Ok(best.into_iter().map(|best| best.expect("an atom to choose")).collect())
     }
 
+    /// About `limit` matches at most of each of `patterns`.
+    pub fn of(&mut self, patterns: &[Pattern], limit: usize) -> Result<Vec<Found>, Error> {
+        self.make_room();
+        let found = Vec::from_iter(patterns.iter().map(|pattern| self.known(pattern, limit).cloned()));
+        let unknown = patterns.iter().zip(&found).filter(|(_, found)| found.is_none());
+        self.read(self.unread(unknown.map(|(pattern, _)| *pattern), limit), limit)?;
+        let read =
+            |(found, pattern): (Option<Found>, _)| found.unwrap_or_else(|| self.found[pattern].clone());
+        Ok(found.into_iter().zip(patterns).map(read).collect())
+    }
+
+    fn make_room(&mut self) {
+        if self.remembered > REMEMBERED_MAX {
+            (self.found, self.remembered) = Default::default();
+        }
+    }
+
+    fn known(&self, pattern: &Pattern, limit: usize) -> Option<&Found> {
+        self.found.get(pattern).filter(|found| found.is_all || found.triples.len() >= limit)
+    }
+
     fn best(&self, choice: &(&Values, &[Atom])) -> Option<(usize, Found)> {
         let read = patterns(choice)
             .enumerate()
@@ -61,9 +80,8 @@ impl Matches {
     }
 
     fn unread(&self, patterns: impl Iterator<Item = Pattern>, limit: usize) -> Vec<Pattern> {
-        let is_enough = |found: &Found| found.is_all || found.triples.len() >= limit;
         let unread: HashSet<Pattern> =
-            patterns.filter(|pattern| !self.found.get(pattern).is_some_and(is_enough)).collect();
+            patterns.filter(|pattern| self.known(pattern, limit).is_none()).collect();
         unread.into_iter().collect()
     }
 

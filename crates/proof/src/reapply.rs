@@ -5,26 +5,32 @@
 
 use std::mem::take;
 
-use hashbrown::HashSet;
-use tessera_query::{Closure, Error, View};
+use tessera_query::{Closure, Error};
+use tessera_store::{Entry, Id, Order};
 
-use crate::matches::Matches;
+use crate::Triple;
+use crate::matches::{Found, Matches};
 use crate::rules::{Atom, Rule, Rules, Values};
-use crate::{Pattern, Triple};
 
 /// How many matches of a pattern are read at first. Where that is not enough, 64 times as many are.
 const FIRST_LIMIT: usize = 64;
-/// These bound the memory that each atom of a rule can take.
-const ROWS_MAX: usize = 1 << 14;
-const MATCHES_MAX: usize = 1 << 20;
+/// These bound the memory that each atom of a rule can take. The larger they are, the fewer the round trips.
+const ROWS_MAX: usize = 1 << 17;
+const MATCHES_MAX: usize = ROWS_MAX * FIRST_LIMIT;
+const UNCHECKED_MAX: usize = 1 << 20;
+/// So many rows choose the next atom for all that come with them.
+const VOTERS: usize = 8;
 const MISSING_MAX: usize = 20;
+
+/// The slots of many [`Values`] of one rule, end to end.
+type Rows = Vec<Option<Id>>;
 
 pub(crate) struct Reapplication<'a> {
     closure: &'a Closure,
     rules: &'a Rules,
     matches: Matches,
     /// Conclusions of the current rule that have yet to be looked up.
-    unchecked: HashSet<Triple>,
+    unchecked: Vec<Entry>,
     /// The first few conclusions that the closure lacks, with their rules.
     pub missing: Vec<(&'a str, Triple)>,
 }
@@ -35,7 +41,7 @@ impl<'a> Reapplication<'a> {
             closure,
             rules,
             matches: Matches::new(closure.clone()),
-            unchecked: HashSet::new(),
+            unchecked: Vec::new(),
             missing: Vec::new(),
         }
     }
@@ -43,7 +49,7 @@ impl<'a> Reapplication<'a> {
     /// Applies the rules that have no body.
     pub fn apply_unconditional(&mut self) -> Result<(), Error> {
         for rule in self.rules.list.iter().filter(|rule| rule.body.is_empty()) {
-            self.extend(rule, vec![self.rules.constants_as_stored(rule)], &[], FIRST_LIMIT)?;
+            self.conclude(rule, &self.rules.constants_as_stored(rule))?;
             self.check(rule)?;
         }
         Ok(())
@@ -59,7 +65,8 @@ impl<'a> Reapplication<'a> {
             if !values.bind(anchor[1], triples[0][1]) || !self.may_match(&values, &others)? {
                 continue;
             }
-            let rows = triples.iter().filter_map(|&triple| values.matching(anchor, triple)).collect();
+            let mut rows = Rows::new();
+            self.multiply(rule, (values.clone().slots(), &mut values), anchor, triples, &others, &mut rows)?;
             self.extend(rule, rows, &others, FIRST_LIMIT)?;
             self.check(rule)?;
         }
@@ -72,55 +79,97 @@ impl<'a> Reapplication<'a> {
     }
 
     /// Matches the `unmatched` atoms in every way, for each of `rows`.
-    fn extend(
-        &mut self,
-        rule: &'a Rule,
-        rows: Vec<Values>,
-        unmatched: &[Atom],
-        limit: usize,
-    ) -> Result<(), Error> {
-        if unmatched.is_empty() {
-            rows.iter().for_each(|values| self.conclude(rule, values));
-            return if self.unchecked.len() >= ROWS_MAX { self.check(rule) } else { Ok(()) };
-        }
+    fn extend(&mut self, rule: &'a Rule, rows: Rows, unmatched: &[Atom], limit: usize) -> Result<(), Error> {
+        let (mut values, width) = (rule.values.clone(), rule.values.slots().len());
         let without = |atom: usize| [&unmatched[..atom], &unmatched[atom + 1..]].concat();
-        for rows in rows.chunks((MATCHES_MAX / limit).max(1)) {
-            let choices: Vec<_> = rows.iter().map(|values| (values, unmatched)).collect();
-            let (mut longer, mut wider) = (vec![Vec::new(); unmatched.len()], Vec::new());
-            for (values, (atom, found)) in rows.iter().zip(self.matches.narrowest(&choices, limit)?) {
-                if !found.is_all {
-                    wider.push(values.clone());
-                    continue;
-                }
-                for &triple in found.triples.iter() {
-                    longer[atom].extend(values.matching(unmatched[atom], triple));
-                    if longer[atom].len() == ROWS_MAX {
-                        self.extend(rule, take(&mut longer[atom]), &without(atom), FIRST_LIMIT)?;
-                    }
+        let rests = Vec::from_iter((0..unmatched.len()).map(without));
+        for rows in rows.chunks((MATCHES_MAX / limit).max(1) * width) {
+            let (mut longer, mut wider) = (vec![Rows::new(); unmatched.len()], Rows::new());
+            for (row, (atom, found)) in rows.chunks(width).zip(self.choose(rule, rows, unmatched, limit)?) {
+                if found.is_all {
+                    let (rest, longer) = (&rests[atom], &mut longer[atom]);
+                    self.multiply(rule, (row, &mut values), unmatched[atom], &found.triples, rest, longer)?;
+                } else {
+                    wider.extend_from_slice(row);
                 }
             }
-            for (atom, rows) in longer.into_iter().enumerate() {
-                self.extend(rule, rows, &without(atom), FIRST_LIMIT)?;
+            for (rest, rows) in rests.iter().zip(longer) {
+                self.extend(rule, rows, rest, FIRST_LIMIT)?;
             }
             self.extend(rule, wider, unmatched, limit * FIRST_LIMIT)?;
         }
         Ok(())
     }
 
-    fn conclude(&mut self, rule: &Rule, values: &Values) {
-        if rule.tests.iter().all(|&test| values.passes(test)) {
-            let conclusions = rule.head.iter().map(|&atom| values.triple(atom));
-            self.unchecked
-                .extend(conclusions.filter(|triple| triple[0].is_resource() && triple[1].is_resource()));
+    /// For each of `rows`, the atom to match next and its matches. At first a few rows choose for all, which spares
+    /// looking up the other atoms. Those for which that choice proves wide come back, and choose for themselves.
+    fn choose(
+        &mut self,
+        rule: &Rule,
+        rows: &[Option<Id>],
+        atoms: &[Atom],
+        limit: usize,
+    ) -> Result<Vec<(usize, Found)>, Error> {
+        let rows = rows.chunks(rule.values.slots().len());
+        let is_first = limit == FIRST_LIMIT;
+        let values = |row| {
+            let mut values = rule.values.clone();
+            values.load(row);
+            values
+        };
+        let voters = rows.clone().step_by(if is_first { rows.len().div_ceil(VOTERS) } else { 1 });
+        let voters = Vec::from_iter(voters.map(values));
+        let votes =
+            self.matches.narrowest(&Vec::from_iter(voters.iter().map(|voter| (voter, atoms))), limit)?;
+        if votes.len() == rows.len() {
+            return Ok(votes);
         }
+        let support = |atom: &usize| votes.iter().filter(|vote| vote.0 == *atom).count();
+        let atom = (0..atoms.len()).max_by_key(support).expect("an atom");
+        let patterns = Vec::from_iter(rows.map(|row| atoms[atom].map(|slot| row[slot])));
+        Ok(self.matches.of(&patterns, limit)?.into_iter().map(|found| (atom, found)).collect())
+    }
+
+    /// Extends a row by each of `triples` as `atom`. The results wait in `longer` for the `rest` of the atoms.
+    fn multiply(
+        &mut self,
+        rule: &'a Rule,
+        (row, scratch): (&[Option<Id>], &mut Values),
+        atom: Atom,
+        triples: &[Triple],
+        rest: &[Atom],
+        longer: &mut Rows,
+    ) -> Result<(), Error> {
+        for &triple in triples {
+            scratch.load(row);
+            if !scratch.bind_all(atom, triple) {
+                continue;
+            } else if rest.is_empty() {
+                self.conclude(rule, scratch)?;
+                continue;
+            }
+            longer.extend_from_slice(scratch.slots());
+            if longer.len() == ROWS_MAX * row.len() {
+                self.extend(rule, take(longer), rest, FIRST_LIMIT)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn conclude(&mut self, rule: &'a Rule, values: &Values) -> Result<(), Error> {
+        if rule.tests.iter().all(|&test| values.passes(test)) {
+            for [subject, predicate, object] in rule.head.iter().map(|&atom| values.triple(atom)) {
+                if subject.is_resource() && predicate.is_resource() {
+                    self.unchecked.push(Entry::new(predicate, subject, object));
+                }
+            }
+        }
+        if self.unchecked.len() >= UNCHECKED_MAX { self.check(rule) } else { Ok(()) }
     }
 
     fn check(&mut self, rule: &'a Rule) -> Result<(), Error> {
-        let conclusions: Vec<Triple> = self.unchecked.drain().collect();
-        let patterns: Vec<Pattern> = conclusions.iter().map(|triple| triple.map(Some)).collect();
-        let found = conclusions.into_iter().zip(self.closure.triples(View::Stored, &patterns, None)?);
-        let missing =
-            found.filter(|(_, found)| found.is_empty()).map(|(triple, _)| (rule.name.as_str(), triple));
+        let lacking = self.closure.lacking(self.unchecked.drain(..))?.into_iter();
+        let missing = lacking.map(|entry| (rule.name.as_str(), entry.triple(Order::BySubject)));
         self.missing.extend(missing.take(MISSING_MAX - self.missing.len()));
         Ok(())
     }

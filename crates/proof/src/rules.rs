@@ -15,6 +15,20 @@ pub(crate) type Atom = [usize; 3];
 pub(crate) struct Values(Vec<Option<Id>>);
 
 impl Values {
+    pub fn slots(&self) -> &[Option<Id>] {
+        &self.0
+    }
+
+    /// Becomes the values whose [`Values::slots`] these are.
+    pub fn load(&mut self, slots: &[Option<Id>]) {
+        self.0.copy_from_slice(slots);
+    }
+
+    /// Binds `atom` to `triple`, and says whether it is that now.
+    pub fn bind_all(&mut self, atom: Atom, triple: Triple) -> bool {
+        (0..3).all(|at| self.bind(atom[at], triple[at]))
+    }
+
     pub fn pattern(&self, atom: Atom) -> Pattern {
         atom.map(|slot| self.0[slot])
     }
@@ -51,8 +65,7 @@ impl Values {
     pub fn matching(&self, atom: Atom, triple: Triple) -> Option<Self> {
         let agrees = |(value, term): (Option<Id>, Id)| value.is_none_or(|value| value == term);
         let mut values = self.pattern(atom).into_iter().zip(triple).all(agrees).then(|| self.clone())?;
-        values.fill(atom, triple);
-        (values.triple(atom) == triple).then_some(values)
+        values.bind_all(atom, triple).then_some(values)
     }
 
     pub fn map(&self, rename: impl Fn(Id) -> Id) -> Self {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tessera_conformance::engine::{Checkpoint, Setting};
 use tessera_conformance::{Case, check_random_cases, chunk};
-use tessera_proof::audit::{Findings, check_chunk, check_partition};
+use tessera_proof::audit::{Audit, Findings, Tables};
 use tessera_query::{Closure, Error, LocalShards, Reply, Request, Shards, View};
 use tessera_reference::Form;
 use tessera_rules::RuleSet;
@@ -22,10 +22,13 @@ fn close(case: &Case, rules: &RuleSet) -> Checkpoint {
 
 /// Audits `closure` as that of `case`, with every fact in the sample.
 fn audit(case: &Case, rules: &RuleSet, closure: &Closure) -> Findings {
-    let mut findings = check_chunk(closure, &chunk(&case.triples())).unwrap();
-    for partition in closure.all_partitions() {
-        findings.merge(check_partition(closure, rules, partition, usize::MAX).unwrap());
-    }
+    let memory_bytes = if case.seed.is_multiple_of(8) { 0 } else { u64::MAX };
+    let tables = &Tables::new(closure.layout().partitions, memory_bytes, std::env::temp_dir());
+    let audit = Audit { closure, rules, sample: Some(usize::MAX), tables, peers: tables };
+    let (partitions, mut findings) = (closure.all_partitions(), Findings::default());
+    partitions.iter().for_each(|&partition| findings.merge(audit.hash_terms(partition).unwrap()));
+    partitions.iter().for_each(|&partition| findings.merge(audit.check_partition(partition).unwrap()));
+    findings.merge(audit.check_chunk(&chunk(&case.triples())).unwrap());
     findings.check_orders_agree();
     findings
 }

@@ -106,10 +106,11 @@ impl Closure {
     }
 
     fn ids_and_representatives(&self, terms: &[&[u8]]) -> Result<Vec<Option<(Id, Id)>>> {
-        let mut found = vec![None; terms.len()];
+        // So many would only push out those that queries use.
+        let (mut found, caches) = (vec![None; terms.len()], terms.len() < TERMS_CACHED / 8);
         let mut wanted = BTreeMap::<usize, (Terms, Vec<usize>)>::new();
         for (position, &term) in terms.iter().enumerate() {
-            if let Some(known) = self.memory.ids.get(term) {
+            if let Some(known) = caches.then(|| self.memory.ids.get(term)).flatten() {
                 found[position] = known;
             } else {
                 let (terms, positions) = wanted.entry(self.layout().partition_of(term)).or_default();
@@ -125,7 +126,7 @@ impl Closure {
         let ids = replies.flat_map(|reply| expect_reply!(reply, Reply::Ids(ids) => ids));
         for (position, ids) in positions.into_iter().flatten().zip(ids) {
             found[position] = ids;
-            if terms[position].len() <= CACHED_TERM_BYTES_MAX {
+            if caches && terms[position].len() <= CACHED_TERM_BYTES_MAX {
                 self.memory.ids.insert(terms[position].to_vec(), ids);
             }
         }

@@ -4,6 +4,7 @@
 //! partition [`answer`]s each from that partition alone, in bounded time, and remembers nothing. So any copy
 //! can take over at any moment, and a reader that stops asking has cancelled its work everywhere.
 
+mod bulk;
 mod changes;
 mod closure;
 mod error;

@@ -31,9 +31,9 @@ const SLACK_BYTES_PER_OWNER: usize = 1 << 15;
 pub(crate) struct Clique {
     /// The representative first.
     ids: Vec<Id>,
-    texts: Terms,
+    pub texts: Terms,
     /// The position of the least IRI, or else of the representative.
-    canonical: usize,
+    pub canonical: usize,
 }
 
 impl Clique {
@@ -189,12 +189,17 @@ impl Closure {
     /// The members of the clique of each of `representatives`, that one first.
     pub fn members(&self, representatives: &[Id]) -> Result<Vec<Vec<Id>>> {
         let aliases = [Slot::Variable(0), Slot::Constant(Id::ALIAS_OF), Slot::Variable(1)];
-        let seeds = representatives.iter().map(|&id| vec![None, Some(id)]).collect();
+        let asked = Vec::from_iter(
+            (0..representatives.len()).filter(|&at| self.hub_size(representatives[at]) != Some(1)),
+        );
+        let seeds = asked.iter().map(|&at| vec![None, Some(representatives[at])]).collect();
         let mut members: Vec<_> = representatives.iter().map(|&id| vec![id]).collect();
         let mut room = self.clique_bytes_max / MEMBER_BYTES;
         self.search(self.search_for(View::Stored, vec![aliases])?, seeds, WAVE_ROWS, &mut |found| {
             room = room.checked_sub(found.len()).ok_or_else(clique_too_large)?;
-            found.into_iter().for_each(|found| members[found.binding.seed].extend(found.binding.ids[0]));
+            found
+                .into_iter()
+                .for_each(|found| members[asked[found.binding.seed]].extend(found.binding.ids[0]));
             Ok(())
         })?;
         Ok(members)

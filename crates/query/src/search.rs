@@ -194,8 +194,8 @@ impl Closure {
         waiting
     }
 
-    /// The triples that match each of `patterns`, whose `None`s match anything; at most `limit` for each.
-    pub fn triples(
+    /// [`Closure::triples`] for any patterns, in any view.
+    pub(crate) fn search_triples(
         &self,
         view: View,
         patterns: &[[Option<Id>; 3]],

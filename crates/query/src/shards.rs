@@ -33,6 +33,12 @@ pub enum Request {
     Sift(View, Sieve, Vec<Id>),
     /// The first page of some entries.
     Scan(Order, Span),
+    /// So many live matches at most of each of some patterns, which have a predicate and a key of this partition.
+    Values(Vec<[Option<Id>; 3]>, usize),
+    /// Which of some by-subject entries are not live here. They come as the bytes of a run.
+    Lacking(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// A page of the terms from a sequence number on.
+    Terms(u32),
     /// How many live triples there are.
     Census,
     /// How many triples each predicate has, and which cliques are largest.
@@ -58,6 +64,12 @@ pub enum Reply {
     Sift(Vec<(Id, bool)>),
     /// The entries, live or not, and what is left of the span.
     Scan(Vec<Entry>, Span),
+    /// How many matches each pattern has, and the values of all their entries.
+    Values(Vec<usize>, Vec<Id>),
+    /// The entries.
+    Lacking(Vec<Entry>),
+    /// None after the last.
+    Terms(Terms),
     /// Counts for the subjects of this partition.
     Census {
         /// The triples whose predicate is an IRI.
@@ -82,7 +94,9 @@ impl Reply {
             Self::Sizes(items) => items.len(),
             Self::Texts(_, items) => items.len(),
             Self::Sift(items) => items.len(),
-            Self::Scan(items, _) => items.len(),
+            Self::Scan(items, _) | Self::Lacking(items) => items.len(),
+            Self::Values(counts, values) => counts.len() + values.len(),
+            Self::Terms(terms) => terms.len(),
             Self::Census { .. } | Self::Estimate(_) => 1,
             Self::Survey(survey) => survey.triples.len() + survey.aliases.len(),
             Self::Search(page) => page.work,

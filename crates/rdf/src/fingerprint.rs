@@ -14,7 +14,7 @@ use crate::Kind;
 
 /// All that a fingerprint needs to know of a term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TermDigest([u8; 16]);
+pub struct TermDigest(pub [u8; 16]);
 
 impl TermDigest {
     /// The digest of a term in canonical text.

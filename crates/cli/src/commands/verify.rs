@@ -1,12 +1,19 @@
 //! `tessera verify`
 
-use tessera_api::Verification;
-use tessera_client::Method;
+use std::io::BufRead;
+use std::time::Duration;
+
+use tessera_api::{Verification, Verifying};
+use tessera_client::{Client, Method};
 
 use crate::connection::Connection;
 use crate::output::print;
 use crate::progress::Progress;
 use crate::units::{count, parse_count};
+
+/// An audit starts again if a node fails in the middle of it.
+const TRIES_MAX: usize = 10;
+const PAUSE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -28,11 +35,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let client = args.connection.client()?;
     let version = client.version(args.version)?.version;
     let progress = Progress::start();
-    progress.show(format!("verifying version {version}"), None);
-    let path = ["versions", &version.to_string(), "verify"];
-    let found: Verification = client.call(Method::POST, &path, |request| {
-        request.query(&[("sample", args.sample)]).query(&[("fingerprint-only", args.fingerprint_only)])
-    })?;
+    let found = audit(&client, version, &args, &progress)?;
     anyhow::ensure!(found.problems.is_empty(), "version {version} fails:\n  {}", found.problems.join("\n  "));
     if args.fingerprint_only {
         drop(progress);
@@ -53,4 +56,27 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     ));
     drop(progress);
     print(found.fingerprint)
+}
+
+fn audit(client: &Client, version: u64, args: &Args, progress: &Progress) -> anyhow::Result<Verification> {
+    for _ in 0..TRIES_MAX {
+        let lines = client.open(Method::POST, &["versions", &version.to_string(), "verify"], |request| {
+            let switches = [("fingerprint-only", args.fingerprint_only), ("progress", true)];
+            request.query(&[("sample", args.sample)]).query(&switches)
+        })?;
+        let mut why = "the answer broke off".to_owned();
+        for line in lines.lines().map_while(Result::ok) {
+            match serde_json::from_str(&line)? {
+                Verifying::Step { step, done, total } => {
+                    progress
+                        .show(format!("version {version}: {step}"), Some(done as f64 / total.max(1) as f64));
+                }
+                Verifying::Done(found) => return Ok(found),
+                Verifying::Failed(reason) => why = reason,
+            }
+        }
+        progress.line(format!("the checks could not be finished: {why}"));
+        std::thread::sleep(PAUSE);
+    }
+    anyhow::bail!("version {version} could not be checked in {TRIES_MAX} tries")
 }

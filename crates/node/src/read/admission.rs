@@ -29,6 +29,7 @@ use crate::{Config, Node, http::Problem};
 const LOOK_UPS_MAX: usize = 128;
 const HEAVY_QUERIES_WAITING_MAX: usize = 32;
 const EXPORTS_MAX: usize = 8;
+const AUDITS_MAX: usize = 2;
 const QUEUE_TIME_MAX: Duration = Duration::from_secs(2);
 const QUERY_MEMORY_BYTES_MIN: usize = 32 << 20;
 
@@ -51,8 +52,9 @@ pub(super) struct Admission {
     heavy_queries: Arc<Semaphore>,
     heavy_queue: Arc<Semaphore>,
     exports: Arc<Semaphore>,
+    audits: Arc<Semaphore>,
     /// For answering as an owner: one for each [`Weight`].
-    turns: [Arc<Semaphore>; 3],
+    turns: [Arc<Semaphore>; 4],
     last_query: Mutex<Option<Instant>>,
     /// When the exports will have had the time for what they have written.
     exports_due: Mutex<Instant>,
@@ -69,7 +71,8 @@ impl Admission {
             heavy_queries: places(heavy),
             heavy_queue: places(HEAVY_QUERIES_WAITING_MAX),
             exports: places(EXPORTS_MAX),
-            turns: [light, light, config.workers.div_ceil(2)].map(places),
+            audits: places(AUDITS_MAX),
+            turns: [light, light, config.workers.div_ceil(2), config.workers].map(places),
             last_query: Mutex::default(),
             exports_due: Mutex::new(Instant::now()),
             query_memory_bytes: (config.memory_bytes as usize / 4 / heavy).max(QUERY_MEMORY_BYTES_MIN),
@@ -91,6 +94,12 @@ impl Admission {
         timeout(QUEUE_TIME_MAX, acquire(&self.exports))
             .await
             .map_err(|_| Problem::retry("too many exports at once"))
+    }
+
+    pub async fn audit(&self) -> Result<Permit, Problem> {
+        timeout(QUEUE_TIME_MAX, acquire(&self.audits))
+            .await
+            .map_err(|_| Problem::retry("too many audits at once"))
     }
 
     /// How long an export should wait before it sends `bytes`.

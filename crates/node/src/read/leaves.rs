@@ -41,6 +41,9 @@ pub(super) async fn batches(
     version: u64,
     facts: Arc<[Fact]>,
 ) -> Result<HashMap<Fact, String>, Problem> {
+    if facts.is_empty() {
+        return Ok(HashMap::new());
+    }
     let catalog = node.consensus.local();
     let mut shares = BTreeMap::<NodeId, (Vec<&String>, Vec<FileId>)>::new();
     for (batch, file) in chunks(&catalog, version) {

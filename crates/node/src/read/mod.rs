@@ -42,13 +42,14 @@ pub(crate) struct Reads {
     versions: Mutex<BTreeMap<u64, Arc<Version>>>,
     segments: owner::Segments,
     suspects: shards::Suspects,
+    audits: verify::auditor::Audits,
     admission: admission::Admission,
 }
 
 impl Reads {
     pub fn new(config: &Config) -> Self {
-        let (versions, segments, suspects) = Default::default();
-        Self { versions, segments, suspects, admission: admission::Admission::new(config) }
+        let (versions, segments, suspects, audits) = Default::default();
+        Self { versions, segments, suspects, audits, admission: admission::Admission::new(config) }
     }
 
     /// What this node has learnt of `number`, which `catalog` must still keep.
@@ -109,7 +110,7 @@ impl Reading {
 
     /// From now on its requests yield to those of look-ups, and wait longer for a partition to come back.
     pub fn mark_heavy(&self) {
-        self.replicas.mark_heavy();
+        self.replicas.weigh(owner::Weight::Heavy);
     }
 
     /// Runs blocking `work` on the contents, yielding to look-ups. Dropping the future stops it at its next look-up.
@@ -128,7 +129,7 @@ pub(crate) fn start(node: &Arc<Node>) {
     leaves::start(node);
     node.spawn("noting changes", changes::keep_noting(node.clone()));
     node.spawn("warming versions", keep_warm(node.clone()));
-    verify::start(node);
+    verify::auditor::start(node);
 }
 
 /// Learns of each new version what would cost its first queries a request to every partition. That also

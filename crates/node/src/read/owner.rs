@@ -20,12 +20,14 @@ const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(1);
 const CLOSE_EVERY: Duration = Duration::from_secs(1);
 
 /// How much some requests may cost, which decides what they yield to.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Weight {
     Light,
     /// For many partitions at once, so not known to be light. They yield the cores, but wait for no heavy ones.
     Wide,
     Heavy,
+    /// All nodes send these to each other, so they may have every core that is idle.
+    Audit,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use std::{
     collections::{BTreeMap, HashMap},
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -43,6 +43,7 @@ impl Patience {
             Weight::Light => (20, 10),
             Weight::Wide => (250, 10),
             Weight::Heavy => (1000, 30),
+            Weight::Audit => (10_000, 120),
         };
         Self { slow: Duration::from_millis(slow_ms), limit: Duration::from_secs(limit_s) }
     }
@@ -74,7 +75,7 @@ pub(super) struct Replicas {
     node: Arc<Node>,
     version: Arc<Version>,
     runtime: Handle,
-    heavy: AtomicBool,
+    weight: Mutex<Weight>,
     /// What the read has cost the owners so far, in the units of [`Reply::work`].
     pub work: AtomicUsize,
     pub cancelled: CancellationToken,
@@ -100,21 +101,18 @@ impl Shards for Replicas {
 
 impl Replicas {
     pub fn new(node: Arc<Node>, version: Arc<Version>) -> Self {
-        let (heavy, work, cancelled) = (false.into(), 0.into(), node.stopped.child_token());
-        Self { node, version, runtime: Handle::current(), heavy, work, cancelled }
+        let (weight, work, cancelled) = (Weight::Light.into(), 0.into(), node.stopped.child_token());
+        Self { node, version, runtime: Handle::current(), weight, work, cancelled }
     }
 
-    pub fn mark_heavy(&self) {
-        self.heavy.store(true, Relaxed);
+    /// The least weight of its requests from now on.
+    pub fn weigh(&self, weight: Weight) {
+        *self.weight.lock() = weight;
     }
 
     async fn gather(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error> {
-        let heavy = self.heavy.load(Relaxed);
-        let weight = match requests.len() {
-            _ if heavy => Weight::Heavy,
-            ..=LIGHT_REQUESTS_MAX => Weight::Light,
-            _ => Weight::Wide,
-        };
+        let by_width = if requests.len() > LIGHT_REQUESTS_MAX { Weight::Wide } else { Weight::Light };
+        let weight = by_width.max(*self.weight.lock());
         let patience = Patience::with(weight);
         let errand =
             |request| Errand { request: Arc::new(request), reply: None, asked: Vec::new(), awaited: 0 };
@@ -123,7 +121,7 @@ impl Replicas {
         let (mut overdue_at, mut awaited_max, mut tries) = (started + patience.slow, 0, 0);
         let mut trouble = "no node that is up holds it".to_owned();
         while let Some(open) = errands.iter().find(|errand| errand.reply.is_none()) {
-            if started.elapsed() > patience.limit || (!heavy && tries == LOOK_UP_TRIES_MAX) {
+            if started.elapsed() > patience.limit || (weight < Weight::Heavy && tries == LOOK_UP_TRIES_MAX) {
                 let (partition, version) = (open.request.0, self.version.number);
                 return Err(Error::Unavailable(format!(
                     "cannot read partition {partition} of version {version}: {trouble}"

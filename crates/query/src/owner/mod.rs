@@ -4,12 +4,14 @@ mod matching;
 mod scanner;
 
 use tessera_rdf::{Kind, Terms};
-use tessera_store::{Entry, Id, Layout, Order, Partition, Reader, Span, guarded};
+use tessera_store::{Entry, Id, Layout, Order, Partition, Reader, Run, Span, guarded};
 
-use crate::{Reply, Request, View, changes::Survey, statistics::Estimate};
+use crate::{Reply, Request, View, bulk::span, changes::Survey, search::route, statistics::Estimate};
 
 /// Large, so that an export unpacks each block of text for many terms at once.
 const SCAN_ENTRIES_MAX: usize = 1 << 17;
+const TERMS_MAX: u32 = 1 << 17;
+const TERMS_BYTES_MAX: usize = 16 << 20;
 const SIFTED_BYTES_MAX: usize = 4 << 20;
 
 /// The entries whose predicate is an IRI, which are those that users see.
@@ -57,6 +59,28 @@ pub fn answer(
             }
             Reply::Scan(page, rest)
         }
+        Request::Values(patterns, limit) => values(layout, partition, patterns, *limit),
+        Request::Lacking(run) => {
+            let (mut stored, mut lacking) = (partition.reader(Order::BySubject), Vec::new());
+            Reader::new([&Run::from_bytes(run).expect("a reader's run")]).for_each(Span::ALL, |entry| {
+                if !stored.get(entry).is_some_and(Entry::is_live) {
+                    lacking.push(entry);
+                }
+            });
+            Reply::Lacking(lacking)
+        }
+        Request::Terms(first) => {
+            let sequences = *first..partition.term_count().min(first + TERMS_MAX);
+            // A text is found by its sequence number, whatever its kind.
+            let ids = Vec::from_iter(sequences.map(|sequence| Id::new(Kind::Iri, partition.index, sequence)));
+            let mut terms = Terms::default();
+            partition.texts(&ids, |_, text| {
+                if terms.text_bytes() < TERMS_BYTES_MAX {
+                    terms.push(text);
+                }
+            });
+            Reply::Terms(terms)
+        }
         Request::Census => {
             let mut reader = partition.reader(Order::BySubject);
             let visible = reader.count(visible());
@@ -66,6 +90,21 @@ pub fn answer(
         Request::Estimate(pattern) => Reply::Estimate(Estimate::within(partition, *pattern)),
         Request::Search(request) => Reply::Search(matching::page(layout, partition, request)),
     })
+}
+
+fn values(layout: &Layout, partition: &Partition, patterns: &[[Option<Id>; 3]], limit: usize) -> Reply {
+    let mut readers = [Order::BySubject, Order::ByObject].map(|order| partition.reader(order));
+    let (mut values, mut entries) = (Vec::new(), Vec::new());
+    let counts = patterns.iter().map(|&pattern| {
+        let (order, start) = (route(layout, pattern).1, values.len());
+        let mut span = span(order, pattern);
+        while values.len() < start + limit && readers[order as usize].read(&mut span, &mut entries) {
+            values.extend(entries.iter().filter(|entry| entry.is_live()).map(|entry| entry.value()));
+        }
+        values.truncate(start + limit);
+        values.len() - start
+    });
+    Reply::Values(counts.collect(), values)
 }
 
 /// The texts of `ids` that fit `bytes_max`, each with its id, and with its representative if `view` may name

@@ -1,0 +1,182 @@
+//! One node's part in an audit. It makes the checks that come down a channel, and lets the other auditors ask its
+//! tables. All of that goes when the channel closes. The tables have no copies, so losing a node ends the audit.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tessera_catalog::FileId;
+use tessera_peer::{Call, Channel, PeerError};
+use tessera_proof::audit::{Audit, Findings, Peers, Question, Tables};
+use tessera_query::Error;
+use tessera_rules::RuleSet;
+use tokio::runtime::Handle;
+
+use crate::read::{Reading, leaves::read_chunk, open, owner::Weight};
+use crate::{Node, http::Problem, priority::in_background};
+
+pub(super) const SERVICE: &str = "read.audit";
+const CONSULT_TIME_MAX: Duration = Duration::from_secs(120);
+/// The tables of one audit may take the node's memory divided by this.
+const MEMORY_SHARE: u64 = 6;
+
+/// The first message. Each later one is a list of [`Check`]s, and each of those is answered with its findings.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Brief {
+    pub id: u64,
+    pub version: u64,
+    /// For each partition.
+    pub sample: Option<usize>,
+    /// The address of each partition's auditor.
+    pub owners: Vec<String>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Check {
+    Terms(usize),
+    Triples(usize),
+    Chunk(FileId),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Consult {
+    audit: u64,
+    questions: Vec<(usize, Question)>,
+}
+
+impl Call for Consult {
+    const NAME: &'static str = "read.consult";
+    type Reply = Result<Vec<Bytes>, String>;
+}
+
+#[derive(Default)]
+pub(in crate::read) struct Audits(Mutex<HashMap<u64, Weak<Auditor>>>);
+
+struct Auditor {
+    node: Arc<Node>,
+    brief: Brief,
+    reading: Reading,
+    rules: RuleSet,
+    tables: Tables,
+    runtime: Handle,
+    _place: tokio::sync::OwnedSemaphorePermit,
+}
+
+pub(in crate::read) fn start(node: &Arc<Node>) {
+    let (auditor, consulted) = (node.clone(), node.clone());
+    node.network.handle_channel(SERVICE, move |channel| {
+        let node = auditor.clone();
+        async move { drop(serve(node, channel).await) }
+    });
+    node.network.handle(move |question| consult(consulted.clone(), question));
+}
+
+async fn serve(node: Arc<Node>, Channel { mut sender, mut receiver }: Channel) -> Result<(), PeerError> {
+    let auditor = Auditor::new(&node, receiver.receive().await?).await.map_err(|problem| problem.to_string());
+    let _stop = auditor.as_ref().map(|auditor| auditor.reading.replicas.cancelled.clone().drop_guard());
+    let mut checks: Vec<Check> = receiver.receive().await?;
+    loop {
+        let work = async {
+            let check = |check| {
+                let auditor = auditor.clone();
+                async move { auditor?.check(check).await.map_err(|problem| problem.to_string()) }
+            };
+            let mut outcomes = stream::iter(checks).map(check).buffer_unordered(node.config.workers);
+            while let Some(outcome) = outcomes.next().await {
+                sender.send(&outcome).await?;
+            }
+            std::future::pending().await
+        };
+        // More checks come only once these have been answered, so anything sooner is the channel closing.
+        checks = tokio::select! {
+            failed = work => return failed,
+            next = receiver.receive() => next?,
+        };
+    }
+}
+
+async fn consult(node: Arc<Node>, Consult { audit, questions }: Consult) -> <Consult as Call>::Reply {
+    let auditor =
+        node.reads.audits.0.lock().get(&audit).and_then(Weak::upgrade).ok_or("it has left the audit")?;
+    let _turn = node.reads.admission.owner_turn(Weight::Audit).await;
+    let work = tokio::task::spawn_blocking(move || in_background(|| auditor.tables.ask(questions)));
+    let answers = work.await.map_err(|error| error.to_string())?.map_err(|error| error.to_string())?;
+    Ok(answers.into_iter().map(Bytes::from).collect())
+}
+
+impl Auditor {
+    async fn new(node: &Arc<Node>, brief: Brief) -> Result<Arc<Self>, Problem> {
+        let _place = node.reads.admission.audit().await?;
+        let reading = open(node, Some(brief.version)).await?;
+        reading.replicas.weigh(Weight::Audit);
+        let rules = RuleSet::parse(&node.consensus.local().versions[&brief.version].rules)
+            .map_err(Problem::internal)?;
+        let tables = Tables::new(
+            brief.owners.len(),
+            node.config.memory_bytes / MEMORY_SHARE,
+            node.config.data.clone(),
+        );
+        let auditor = Arc::new(Self {
+            node: node.clone(),
+            brief,
+            reading,
+            rules,
+            tables,
+            runtime: Handle::current(),
+            _place,
+        });
+        let mut audits = node.reads.audits.0.lock();
+        audits.retain(|_, earlier| earlier.strong_count() > 0);
+        audits.insert(auditor.brief.id, Arc::downgrade(&auditor));
+        Ok(auditor)
+    }
+
+    async fn check(self: Arc<Self>, check: Check) -> Result<Findings, Problem> {
+        let work = move || {
+            let Self { reading, rules, tables, brief, .. } = &*self;
+            let audit =
+                Audit { closure: &reading.closure, rules, sample: brief.sample, tables, peers: &*self };
+            Ok(match check {
+                Check::Terms(partition) => audit.hash_terms(partition)?,
+                Check::Triples(partition) => audit.check_partition(partition)?,
+                Check::Chunk(file) => audit.check_chunk(
+                    &self.runtime.block_on(read_chunk(&self.node, file)).map_err(Problem::retry)?,
+                )?,
+            })
+        };
+        tokio::task::spawn_blocking(|| in_background(work)).await.map_err(Problem::internal)?
+    }
+}
+
+impl Peers for Auditor {
+    fn ask(&self, questions: Vec<(usize, Question)>) -> Result<Vec<Vec<u8>>, Error> {
+        let mut answers = vec![Vec::new(); questions.len()];
+        let mut shares = BTreeMap::<&str, (Vec<usize>, Vec<_>)>::new();
+        for (position, question) in questions.into_iter().enumerate() {
+            let (positions, share) = shares.entry(&self.brief.owners[question.0]).or_default();
+            positions.push(position);
+            share.push(question);
+        }
+        let calls = shares.into_iter().map(async |(address, (positions, questions))| {
+            let consult = Consult { audit: self.brief.id, questions };
+            let reply = self.node.network.call(address, &consult, CONSULT_TIME_MAX).await;
+            let reply = reply.unwrap_or_else(|error| Err(error.to_string()));
+            Ok::<_, Error>(
+                positions
+                    .into_iter()
+                    .zip(reply.map_err(|why| Error::Unavailable(format!("{address}: {why}")))?),
+            )
+        });
+        let replies =
+            self.runtime.block_on(self.reading.replicas.cancelled.run_until_cancelled(try_join_all(calls)));
+        for (position, answer) in replies.ok_or(Error::Cancelled)??.into_iter().flatten() {
+            answers[position] = answer.into();
+        }
+        Ok(answers)
+    }
+}

@@ -1,0 +1,174 @@
+//! The checks behind `tessera verify`. Each concerns one chunk or one partition, so a cluster can share them out.
+//!
+//! Fetching a term's text from another partition unpacks a whole block, which is too slow to do for every triple.
+//! So an audit goes in three steps, each finished everywhere before the next, and leaves [`Tables`] of hashes:
+//! 1. [`Audit::hash_terms`] reads each dictionary once.
+//! 2. [`Audit::check_partition`] reads the triples, and asks for the hashes of their terms.
+//! 3. [`Audit::check_chunk`] hashes the triples of the batches, and asks whether step 2 saw them as asserted.
+
+mod partition;
+mod tables;
+
+use std::collections::BTreeSet;
+
+use hashbrown::HashMap;
+use serde::{Deserialize, Serialize};
+use tessera_query::{Closure, Error, View};
+use tessera_rdf::{Chunk, Fingerprint, Kind, TermDigest, term_hash};
+use tessera_rules::{RuleSet, SAME_AS};
+use tessera_store::Id;
+
+use self::tables::{Hashes, line_hash};
+pub use self::tables::{Peers, Question, Tables};
+use crate::Fact;
+
+/// One fault tends to show many times.
+const PROBLEMS_MAX: usize = 20;
+
+/// What some checks found. Those of all chunks and partitions [merge](Findings::merge) into the closure's.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Findings {
+    /// The first few things that are wrong, in words.
+    pub problems: Vec<String>,
+    /// How many triples of batches were looked for.
+    pub asserted: u64,
+    /// How many sampled facts were proved.
+    pub proved: u64,
+    /// How many sampled facts were neither proved nor refuted within a search's limits.
+    pub undecided: u64,
+    /// The triples that the proofs rest on. That a batch has each is for the caller to check.
+    pub leaves: BTreeSet<Fact>,
+    /// Of the canonical form.
+    pub fingerprint: Fingerprint,
+    /// The hashes of the triples filed by subject, less those of the triples filed by object.
+    imbalance: u64,
+}
+
+impl Findings {
+    /// Takes in the findings of other checks.
+    pub fn merge(&mut self, other: Self) {
+        other.problems.into_iter().for_each(|problem| self.report(problem));
+        self.asserted += other.asserted;
+        self.proved += other.proved;
+        self.undecided += other.undecided;
+        self.leaves.extend(other.leaves);
+        self.fingerprint.merge(other.fingerprint);
+        self.imbalance = self.imbalance.wrapping_add(other.imbalance);
+    }
+
+    /// Notes something that is wrong.
+    pub fn report(&mut self, problem: String) {
+        if self.problems.len() < PROBLEMS_MAX {
+            self.problems.push(problem);
+        }
+    }
+
+    /// Makes the check that needs the findings of every partition.
+    pub fn check_orders_agree(&mut self) {
+        if self.imbalance != 0 {
+            self.report("the triples filed by object are not those filed by subject".into());
+        }
+    }
+}
+
+/// One machine's part in an audit.
+pub struct Audit<'a> {
+    /// What is audited.
+    pub closure: &'a Closure,
+    /// The rules that it should be closed under.
+    pub rules: &'a RuleSet,
+    /// How many facts of each partition to prove. With `None`, it is only fingerprinted.
+    pub sample: Option<usize>,
+    /// Those of the partitions that this machine is given, which must be the same in steps 1 and 2.
+    pub tables: &'a Tables,
+    /// The way to everybody's tables.
+    pub peers: &'a dyn Peers,
+}
+
+impl Audit<'_> {
+    /// Hashes the terms of a partition, and checks that each can be looked up. Fingerprints the lines of its cliques.
+    pub fn hash_terms(&self, partition: usize) -> Result<Findings, Error> {
+        let (mut findings, mut canonical_names) = (Findings::default(), HashMap::new());
+        self.closure.for_each_clique(partition, |representative, names, canonical| {
+            canonical_names.insert(representative.sequence(), TermDigest::of(names.get(canonical)));
+            for member in (0..names.len()).filter(|&member| member != canonical) {
+                findings.fingerprint.add([names.get(member), SAME_AS.as_bytes(), names.get(canonical)]);
+            }
+        })?;
+        let mut table = self.tables.write_terms(partition);
+        self.closure.for_each_term(partition, |first, terms| {
+            let terms = Vec::from_iter(terms.iter());
+            for (sequence, term) in (first..).zip(&terms) {
+                let canonical = canonical_names.remove(&sequence).unwrap_or_else(|| TermDigest::of(term));
+                table.push_term(sequence, Hashes { own: term_hash(term), canonical })?;
+            }
+            if self.sample.is_some() {
+                for ((sequence, term), id) in
+                    (first..).zip(&terms).zip(self.closure.keys(View::Asserted, &terms)?)
+                {
+                    if id != Some(Id::new(Kind::of(term), partition, sequence)) {
+                        findings
+                            .report(format!("a term cannot be looked up: {}", String::from_utf8_lossy(term)));
+                    }
+                }
+            }
+            Ok(())
+        })?;
+        table.finish()?;
+        Ok(findings)
+    }
+
+    /// Checks that each triple of `chunk` is in the closure, and is marked as asserted.
+    pub fn check_chunk(&self, chunk: &Chunk) -> Result<Findings, Error> {
+        let mut findings = Findings { asserted: chunk.triples.len() as u64, ..Findings::default() };
+        let hashes = Vec::from_iter(chunk.terms.iter().map(term_hash));
+        let owners = Vec::from_iter(chunk.terms.iter().map(|term| self.closure.layout().partition_of(term)));
+        let line = |triple: &[u32; 3]| {
+            (owners[triple[0] as usize], line_hash(triple.map(|term| hashes[term as usize])))
+        };
+        let unseen = tables::unseen(self.peers, chunk.triples.iter().map(line))?;
+        for position in unseen.into_iter().take(PROBLEMS_MAX) {
+            let terms = chunk.triples[position].map(|term| chunk.terms.get(term as usize));
+            let is_stored = match self.closure.keys(View::Stored, &terms)?[..] {
+                [s @ Some(_), p @ Some(_), o @ Some(_)] => {
+                    !self.closure.triples(View::Stored, &[[s, p, o]], None)?[0].is_empty()
+                }
+                _ => false,
+            };
+            let complaint = if is_stored { "is not marked so" } else { "is missing" };
+            findings.report(format!(
+                "an asserted triple {complaint}: {}",
+                terms.map(String::from_utf8_lossy).join(" ")
+            ));
+        }
+        Ok(findings)
+    }
+}
+
+/// Finds which of some facts a chunk has.
+pub struct Wanted {
+    terms: HashMap<Vec<u8>, usize>,
+    facts: HashMap<[usize; 3], usize>,
+}
+
+impl Wanted {
+    /// Prepares to look for `facts`, which must not repeat.
+    pub fn new(facts: &[Fact]) -> Self {
+        let terms: HashMap<_, _> =
+            facts.as_flattened().iter().map(|term| term.clone().into_bytes()).zip(0..).collect();
+        let facts =
+            facts.iter().map(|fact| fact.each_ref().map(|term| terms[term.as_bytes()])).zip(0..).collect();
+        Self { terms, facts }
+    }
+
+    /// The positions among the wanted facts of those that `chunk` has.
+    pub fn within(&self, chunk: &Chunk) -> Vec<usize> {
+        let numbers: Vec<Option<usize>> =
+            chunk.terms.iter().map(|term| self.terms.get(term).copied()).collect();
+        let position = |triple: &[u32; 3]| {
+            let [subject, predicate, object] = triple.map(|term| numbers[term as usize]);
+            self.facts.get(&[subject?, predicate?, object?]).copied()
+        };
+        chunk.triples.iter().filter_map(position).collect()
+    }
+}

@@ -1,0 +1,198 @@
+//! The checks of one partition's triples, a page at a time.
+
+use tessera_query::{Closure, Error, View};
+use tessera_rdf::Kind;
+use tessera_rules::SAME_AS;
+use tessera_store::{Entry, Flags, Id, Order, Span};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::tables::{self, LineWriter, line_hash};
+use super::{Audit, Findings, PROBLEMS_MAX};
+use crate::reapply::Reapplication;
+use crate::rules::Rules;
+use crate::{Fact, Prover, Triple, Verdict};
+
+/// The terms of so many triples are asked for together, as each time costs a call to every machine.
+const HASHED_AT_ONCE: usize = 1 << 19;
+
+impl Audit<'_> {
+    /// Fingerprints a partition, applies every rule to its triples once more, and proves a random sample of its
+    /// triples and its members of cliques.
+    pub fn check_partition(&self, partition: usize) -> Result<Findings, Error> {
+        let mut findings = Findings::default();
+        self.hash_triples(partition, &mut findings)?;
+        let Some(sample) = self.sample else { return Ok(findings) };
+        let (closure, rules) = (self.closure, Rules::new(self.closure, self.rules)?);
+        let mut reapplication = Reapplication::new(closure, &rules);
+        if partition == 0 {
+            reapplication.apply_unconditional()?;
+        }
+        let (mut chosen, mut seen, mut dice) = (Vec::new(), 0, fastrand::Rng::new());
+        closure.scan(partition, Order::BySubject, Span::ALL, |entries| {
+            check_rewritten(closure, &entries, &mut findings)?;
+            let triples = check_filed(closure, partition, Order::BySubject, entries, &mut findings)?;
+            for &triple in &triples {
+                seen += 1;
+                if chosen.len() < sample {
+                    chosen.push(triple);
+                } else if let Some(replaced) = chosen.get_mut(dice.usize(..seen)) {
+                    *replaced = triple;
+                }
+            }
+            triples.chunk_by(|one, other| one[1] == other[1]).try_for_each(|triples| {
+                check_merged(closure, &rules, triples, &mut findings)?;
+                if triples[0][1] == Id::ALIAS_OF { Ok(()) } else { reapplication.apply_to(triples) }
+            })
+        })?;
+        closure.scan(partition, Order::ByObject, Span::ALL, |entries| {
+            check_filed(closure, partition, Order::ByObject, entries, &mut findings).map(drop)
+        })?;
+        if seen > 0 && rules.list.len() < self.rules.rules.len() {
+            findings.report("the closure lacks a term that its rules name".into());
+        }
+        for (rule, triple) in reapplication.missing {
+            report(closure, &format!("{rule} gives a fact that is missing"), [triple], &mut findings)?;
+        }
+        prove_all(Prover::new(closure, self.rules)?, facts(closure, &chosen)?, &mut findings)?;
+        Ok(findings)
+    }
+
+    /// Fingerprints the triples that users see, and notes the asserted ones for step 3.
+    fn hash_triples(&self, partition: usize, findings: &mut Findings) -> Result<(), Error> {
+        let (mut waiting, mut lines) = (Vec::new(), self.tables.write_lines(partition));
+        let mut hash = |entries: &mut Vec<Entry>, lines: &mut LineWriter| {
+            let hashes = tables::hashes(self.peers, entries)?;
+            for (entry, terms) in entries.drain(..).zip(hashes) {
+                if entry.is_live() && entry.predicate().kind() == Kind::Iri {
+                    findings.fingerprint.add_digests(terms.map(|term| term.canonical));
+                }
+                if self.sample.is_some() && entry.flags().has(Flags::ASSERTED) {
+                    lines.push(line_hash(terms.map(|term| term.own)))?;
+                }
+            }
+            Ok::<_, Error>(())
+        };
+        self.closure.scan(partition, Order::BySubject, Span::FACTS, |entries| {
+            waiting.extend(entries);
+            if waiting.len() >= HASHED_AT_ONCE { hash(&mut waiting, &mut lines) } else { Ok(()) }
+        })?;
+        hash(&mut waiting, &mut lines)?;
+        lines.finish()
+    }
+}
+
+/// An asserted triple that has been retired must be there between representatives.
+fn check_rewritten(closure: &Closure, entries: &[Entry], findings: &mut Findings) -> Result<(), Error> {
+    let retired = entries.iter().filter(|entry| !entry.is_live() && entry.flags().has(Flags::ASSERTED));
+    let stored =
+        closure.representatives(&Vec::from_iter(retired.flat_map(|entry| entry.triple(Order::BySubject))))?;
+    let lacking = closure.lacking(stored.as_chunks().0.iter().map(|&[s, p, o]| Entry::new(p, s, o)))?;
+    let lacking = lacking.iter().map(|entry| entry.triple(Order::BySubject));
+    report(closure, "an asserted triple is missing", lacking, findings)
+}
+
+/// Returns the live triples among `entries`. Each must lie where look-ups go, and have representatives as its
+/// predicate and its key. The other term is the key in the other order, and the orders must agree.
+fn check_filed(
+    closure: &Closure,
+    partition: usize,
+    order: Order,
+    mut entries: Vec<Entry>,
+    findings: &mut Findings,
+) -> Result<Vec<Triple>, Error> {
+    let is_astray =
+        |key: Id| key.partition() != partition && !(order == Order::ByObject && closure.layout().is_hub(key));
+    let astray = entries.iter().filter(|entry| is_astray(entry.key())).map(|entry| entry.triple(order));
+    report(closure, "a triple lies in the wrong partition", astray, findings)?;
+
+    entries.retain(|entry| entry.is_live());
+    let mut terms = Vec::new();
+    for alike in entries.chunk_by(|one, other| one.predicate() == other.predicate()) {
+        let predicate = Some(alike[0].predicate()).filter(|&predicate| predicate != Id::ALIAS_OF);
+        if predicate.is_some() || order == Order::ByObject {
+            terms.extend(
+                predicate
+                    .into_iter()
+                    .chain(alike.iter().map(|entry| entry.key()).filter(|key| key.is_resource())),
+            );
+        }
+    }
+    terms.dedup();
+    let triples = Vec::from_iter(entries.iter().map(|entry| entry.triple(order)));
+    if let Some((alias, _)) =
+        terms.iter().zip(closure.representatives(&terms)?).find(|(term, stored)| *term != stored)
+    {
+        report(closure, UNMERGED, triples.iter().copied().find(|triple| triple.contains(alias)), findings)?;
+    }
+
+    let hash = |&[s, p, o]: &Triple| xxh3_64(&Entry::new(p, s, o).bits().to_le_bytes());
+    let sum = triples.iter().map(hash).fold(0, u64::wrapping_add);
+    findings.imbalance =
+        findings.imbalance.wrapping_add(if order == Order::BySubject { sum } else { sum.wrapping_neg() });
+    Ok(triples)
+}
+
+const UNMERGED: &str = "equality has not been carried through at";
+
+/// The four rules of equality hold by construction, provided that triples name only representatives, that equal
+/// terms have been merged, and that each clique is the same as itself. `triples` have one predicate.
+fn check_merged(
+    closure: &Closure,
+    rules: &Rules,
+    triples: &[Triple],
+    findings: &mut Findings,
+) -> Result<(), Error> {
+    let Some(same_as) = rules.same_as.map(|id| rules.representatives[&id]) else { return Ok(()) };
+    if triples[0][1] == Id::ALIAS_OF {
+        let lacking =
+            closure.lacking(triples.iter().map(|&[_, _, clique]| Entry::new(same_as, clique, clique)))?;
+        return report(
+            closure,
+            UNMERGED,
+            lacking.iter().map(|entry| entry.triple(Order::BySubject)),
+            findings,
+        );
+    }
+    let is_unmerged = |&[s, p, o]: &Triple| p == same_as && o.is_resource() && s != o;
+    report(closure, UNMERGED, triples.iter().copied().filter(is_unmerged), findings)
+}
+
+fn report(
+    closure: &Closure,
+    complaint: &str,
+    triples: impl IntoIterator<Item = Triple>,
+    findings: &mut Findings,
+) -> Result<(), Error> {
+    for fact in facts(closure, &Vec::from_iter(triples.into_iter().take(PROBLEMS_MAX)))? {
+        findings.report(format!("{complaint}: {}", fact.join(" ")));
+    }
+    Ok(())
+}
+
+fn prove_all(mut prover: Prover, facts: Vec<Fact>, findings: &mut Findings) -> Result<(), Error> {
+    for fact in facts {
+        match prover.prove(&fact) {
+            Ok(Verdict::Proved(proof)) => {
+                findings.proved += 1;
+                findings.leaves.extend(proof.leaves().cloned());
+            }
+            Ok(Verdict::Unfounded) => findings.report(format!("a fact has no proof: {}", fact.join(" "))),
+            Ok(Verdict::Absent) => {
+                findings.report(format!("a stored fact cannot be looked up: {}", fact.join(" ")))
+            }
+            Err(Error::OverLimit(_)) => findings.undecided += 1,
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
+}
+
+/// Stored triples in text, with the record of a clique's member as the `owl:sameAs` that it stands for.
+fn facts(closure: &Closure, triples: &[Triple]) -> Result<Vec<Fact>, Error> {
+    let names = closure
+        .names(View::Stored, triples.concat().into_iter().filter(|&id| id != Id::ALIAS_OF).collect())?;
+    let text = |id| {
+        if id == Id::ALIAS_OF { SAME_AS.into() } else { String::from_utf8_lossy(names.one(id)).into_owned() }
+    };
+    Ok(triples.iter().map(|triple| triple.map(text)).collect())
+}
