@@ -7,6 +7,7 @@
 
 pub mod audit;
 mod backward;
+mod context;
 mod forward;
 mod matches;
 mod proof;

@@ -9,6 +9,7 @@ use tessera_query::{Closure, Error};
 use tessera_store::{Entry, Id, Order};
 
 use crate::Triple;
+use crate::context::Context;
 use crate::matches::{Found, Matches};
 use crate::rules::{Atom, Rule, Rules, Values};
 
@@ -29,6 +30,8 @@ pub(crate) struct Reapplication<'a> {
     closure: &'a Closure,
     rules: &'a Rules,
     matches: Matches,
+    /// Of the current rule, with room for joining a row with it.
+    context: (Context, Values),
     /// Conclusions of the current rule that have yet to be looked up.
     unchecked: Vec<Entry>,
     /// The first few conclusions that the closure lacks, with their rules.
@@ -41,6 +44,7 @@ impl<'a> Reapplication<'a> {
             closure,
             rules,
             matches: Matches::new(closure.clone()),
+            context: Default::default(),
             unchecked: Vec::new(),
             missing: Vec::new(),
         }
@@ -49,7 +53,9 @@ impl<'a> Reapplication<'a> {
     /// Applies the rules that have no body.
     pub fn apply_unconditional(&mut self) -> Result<(), Error> {
         for rule in self.rules.list.iter().filter(|rule| rule.body.is_empty()) {
-            self.conclude(rule, &self.rules.constants_as_stored(rule))?;
+            let values = self.rules.constants_as_stored(rule);
+            self.context = (Context::trivial(&values), values.clone());
+            self.conclude(rule, &values)?;
             self.check(rule)?;
         }
         Ok(())
@@ -63,6 +69,11 @@ impl<'a> Reapplication<'a> {
             let mut values = self.rules.constants_as_stored(rule);
             // The predicate alone rules out most rules, such as all those about kinds of property that it is not.
             if !values.bind(anchor[1], triples[0][1]) || !self.may_match(&values, &others)? {
+                continue;
+            }
+            self.context =
+                (Context::split_off(&mut others, anchor, &values, &mut self.matches)?, values.clone());
+            if self.context.0.is_empty() {
                 continue;
             }
             let mut rows = Rows::new();
@@ -140,8 +151,11 @@ impl<'a> Reapplication<'a> {
         rest: &[Atom],
         longer: &mut Rows,
     ) -> Result<(), Error> {
-        for &triple in triples {
+        if !triples.is_empty() {
             scratch.load(row);
+        }
+        for &triple in triples {
+            scratch.reload(atom, row);
             if !scratch.bind_all(atom, triple) {
                 continue;
             } else if rest.is_empty() {
@@ -157,8 +171,12 @@ impl<'a> Reapplication<'a> {
     }
 
     fn conclude(&mut self, rule: &'a Rule, values: &Values) -> Result<(), Error> {
-        if rule.tests.iter().all(|&test| values.passes(test)) {
-            for [subject, predicate, object] in rule.head.iter().map(|&atom| values.triple(atom)) {
+        let (context, whole) = &mut self.context;
+        for solution in context.candidates(values) {
+            if !whole.unite(values, solution) || !rule.tests.iter().all(|&test| whole.passes(test)) {
+                continue;
+            }
+            for [subject, predicate, object] in rule.head.iter().map(|&atom| whole.triple(atom)) {
                 if subject.is_resource() && predicate.is_resource() {
                     self.unchecked.push(Entry::new(predicate, subject, object));
                 }

@@ -11,7 +11,7 @@ use crate::{Pattern, Triple};
 pub(crate) type Atom = [usize; 3];
 
 /// What a rule's variables stand for so far, followed by its constants.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct Values(Vec<Option<Id>>);
 
 impl Values {
@@ -22,6 +22,19 @@ impl Values {
     /// Becomes the values whose [`Values::slots`] these are.
     pub fn load(&mut self, slots: &[Option<Id>]) {
         self.0.copy_from_slice(slots);
+    }
+
+    /// [`Values::load`] for the slots of `atom` alone.
+    pub fn reload(&mut self, atom: Atom, slots: &[Option<Id>]) {
+        atom.into_iter().for_each(|slot| self.0[slot] = slots[slot]);
+    }
+
+    /// Becomes the union of two sets of values, and says whether they agree.
+    pub fn unite(&mut self, one: &Self, other: &Self) -> bool {
+        self.0.iter_mut().zip(one.0.iter().zip(&other.0)).all(|(slot, (one, other))| {
+            *slot = one.or(*other);
+            other.is_none() || slot == other
+        })
     }
 
     /// Binds `atom` to `triple`, and says whether it is that now.

@@ -121,7 +121,7 @@ impl Replicas {
         let (mut overdue_at, mut awaited_max, mut tries) = (started + patience.slow, 0, 0);
         let mut trouble = "no node that is up holds it".to_owned();
         while let Some(open) = errands.iter().find(|errand| errand.reply.is_none()) {
-            if started.elapsed() > patience.limit || (weight < Weight::Heavy && tries == LOOK_UP_TRIES_MAX) {
+            if started.elapsed() > patience.limit || (weight != Weight::Heavy && tries == LOOK_UP_TRIES_MAX) {
                 let (partition, version) = (open.request.0, self.version.number);
                 return Err(Error::Unavailable(format!(
                     "cannot read partition {partition} of version {version}: {trouble}"
