@@ -37,5 +37,5 @@ pub use refusal::Refusal;
 pub use report::{AttemptReport, Report, Round, RunState};
 pub use restore::{History, Restore};
 pub use runs::{Attempt, Change, Checkpoint, Run};
-pub use state::Catalog;
+pub use state::{Catalog, read_map};
 pub use versions::{Closure, Placement, Rules, Version};

@@ -116,7 +116,7 @@ impl Catalog {
 }
 
 /// Left to itself an `OrdMap` reserves room for as many entries as the bytes claim, and so can abort the process.
-pub(crate) fn read_map<'de, D, K, V>(bytes: D) -> Result<OrdMap<K, V>, D::Error>
+pub fn read_map<'de, D, K, V>(bytes: D) -> Result<OrdMap<K, V>, D::Error>
 where
     D: Deserializer<'de>,
     K: Deserialize<'de> + Ord + Clone,

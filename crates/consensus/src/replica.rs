@@ -52,6 +52,7 @@ pub struct Replica {
     pub applied: Option<LogId>,
     pub seating: Seating,
     pub catalog: Arc<Catalog>,
+    #[serde(deserialize_with = "tessera_catalog::read_map")]
     verdicts: OrdMap<u64, Verdict>,
     /// The keys of `verdicts`, oldest first.
     proposals: Vector<u64>,
@@ -122,5 +123,14 @@ mod tests {
             apply(&Proposal::new(after, Command::SetRules { rules: Rules::default() }));
         }
         assert_eq!(apply(&first), (None, 1));
+    }
+
+    #[test]
+    fn a_replica_that_claims_more_verdicts_than_it_has_is_refused() {
+        let mut bytes = postcard::to_stdvec(&Replica::default()).unwrap();
+        // It ends with the numbers of verdicts and of proposals.
+        bytes.truncate(bytes.len() - 2);
+        bytes.extend(postcard::to_stdvec(&(1_u64 << 50)).unwrap());
+        assert!(postcard::from_bytes::<Replica>(&bytes).is_err());
     }
 }

@@ -8,11 +8,11 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::net::{TcpListener, TcpStream};
@@ -25,6 +25,8 @@ use crate::wire::{self, Connection, Side};
 use crate::{Channel, Lobby, PeerError, Secret, Stranger};
 
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
+/// Anybody can be refused, which must not fill the log.
+const WARNING_GAP_MIN: Duration = Duration::from_secs(1);
 
 /// A request that one node makes of another.
 ///
@@ -114,15 +116,19 @@ impl Network {
     /// Answers peers on `listener`. Dropping the future closes it and all its connections.
     pub async fn serve(self, listener: TcpListener) {
         let (mut connections, lobby) = (tokio::task::JoinSet::new(), Lobby::default());
+        let quiet_until = Arc::new(Mutex::new(Instant::now()));
         loop {
             match listener.accept().await {
                 Ok((socket, from)) => {
                     let (network, evicted) = (self.clone(), Arc::new(Notify::new()));
-                    let eviction = evicted.clone();
+                    let (eviction, quiet_until) = (evicted.clone(), quiet_until.clone());
                     let stranger = lobby.enter(from.ip(), move || eviction.notify_one());
                     connections.spawn(async move {
                         match network.answer(socket, stranger, &evicted).await {
-                            Err(PeerError::Refused(why)) => tracing::warn!(%from, why, "refused"),
+                            Err(PeerError::Refused(why)) if Instant::now() >= *quiet_until.lock() => {
+                                *quiet_until.lock() = Instant::now() + WARNING_GAP_MIN;
+                                tracing::warn!(%from, why, "refused");
+                            }
                             ended => tracing::trace!(%from, ?ended, "a peer left"),
                         }
                     });

@@ -10,6 +10,8 @@ use crate::Refusal;
 /// Terse facts cost about 50 times their text, and rules less.
 const EXPANSION_MAX: usize = 128;
 const FREE_BYTES: usize = 256 << 10;
+/// What the parser keeps for an open bracket.
+const BRACKET_BYTES: usize = 256;
 
 /// What a file may still cost.
 pub(crate) struct Allowance {
@@ -37,8 +39,9 @@ impl Allowance {
         self.unfinished_bytes += piece.len();
         self.may_be_in_long_string |= has_long_quotes(piece);
         let uses = piece.matches([':', '<']).count();
+        let brackets = piece.matches(['(', '[', '{']).count();
         // Scanning a byte costs far less than keeping it.
-        self.spend(uses * self.longest_declared_bytes + self.unfinished_bytes / 16)
+        self.spend(uses * self.longest_declared_bytes + brackets * BRACKET_BYTES + self.unfinished_bytes / 16)
     }
 
     /// Takes note of what the parser made of `piece`: if any statement, all terms before it are finished.

@@ -109,6 +109,7 @@ fn what_a_file_costs_is_bounded_by_its_size() {
     let long = "a".repeat(100_000);
     let numbered = |count, text: fn(usize) -> String| (0..count).map(text).collect::<String>();
     let cases = [
+        (format!(":s :p {}", "(".repeat(100_000)), "expands"),
         (format!("@prefix l: <x:{long}>. l: l: {}", "[ l: ".repeat(2000)), "expands"),
         (format!("@base <x:/{long}/>. <> <> {}", "[ <> ".repeat(2000)), "expands"),
         (format!("<x:{long}> :p {} 1.", "1,".repeat(2000)), "expands"),

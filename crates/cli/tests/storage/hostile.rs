@@ -21,6 +21,7 @@ fn what_is_too_large_too_deep_or_out_of_bounds_is_refused() {
     let laughs: String = (0..40).map(|n| format!("<!ENTITY e{} \"&e{n};&e{n};\">", n + 1)).collect();
     let cases = [
         (batch, nt, long.repeat(17), 400, "longer than 16 MiB"),
+        (batch, turtle, format!("<e:s> <e:p> {long}:o ."), 400, "prefix"),
         (batch, turtle, format!("<e:s> <e:p> {}", "(".repeat(1 << 20)), 400, "nest"),
         (batch, turtle, format!("@prefix : <e:{long}> . : : {}", "[ : ".repeat(4000)), 400, "8 KiB"),
         (batch, xml, format!("<e:C {NAMESPACES}>{}", "<e:p><e:C>".repeat(100_000)), 400, "nest"),
@@ -45,12 +46,13 @@ fn what_is_too_large_too_deep_or_out_of_bounds_is_refused() {
         (query, sparql, long.repeat(4), 413, "limit"),
         (query, sparql, format!("ASK {{ FILTER {}", "(".repeat(100_000)), 400, "nests"),
         (rules, json, long.repeat(3), 413, "limit"),
-        (rules, json, format!(r#"[{{"name": "a", "text": "{}"}}]"#, "{".repeat(100_000)), 400, "end of file"),
+        (rules, json, format!(r#"[{{"name": "a", "text": "{}"}}]"#, "{".repeat(100_000)), 400, "expands"),
         (("PUT", "/admin/restore/batches/a"), nt, long.clone(), 404, "no restore"),
     ];
     for (case, ((method, path), kind, body, status, words)) in cases.into_iter().enumerate() {
         let answer = retried(|| cluster.send(0, method, path, kind, &body));
         assert!(answer.status == status && answer.text.contains(words), "case {case}: {answer:?}");
+        assert!(answer.text.len() < 10_000, "case {case} is quoted at length");
     }
 
     let comments = zstd::encode_all(format!("#{long}\n").as_bytes(), 1).unwrap().repeat(2000);
@@ -66,7 +68,7 @@ fn what_is_too_large_too_deep_or_out_of_bounds_is_refused() {
 }
 
 #[test]
-fn uploads_stay_within_a_small_memory() {
+fn uploads_and_long_queries_stay_within_a_small_memory() {
     let mut cluster = Cluster::stopped(TESSERA, 1);
     cluster.start_node(0, &[("TESSERA_MEMORY", "256MiB")]);
     cluster.init();
@@ -83,6 +85,19 @@ fn uploads_stay_within_a_small_memory() {
             });
         }
     });
+    let query = format!("ASK {{}}{}", " ".repeat(1_000_000));
+    let head = format!(
+        "POST /sparql HTTP/1.1\r\ncontent-type: application/sparql-query\r\ncontent-length: {}",
+        query.len() + 1
+    );
+    let unfinished = Vec::from_iter((0..300).map(|_| {
+        let mut socket = TcpStream::connect(cluster.address(0)).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        let _ = socket.write_all(format!("{head}\r\n\r\n{query}").as_bytes());
+        socket
+    }));
+    assert_eq!(cluster.send(0, "POST", "/sparql", "application/sparql-query", "ASK {}").status, 200);
+    drop(unfinished);
     let peak = cluster.peak_memory_bytes(0) >> 20;
     assert!(peak < 256, "{peak} MiB");
 }
@@ -119,6 +134,12 @@ fn strangers_cannot_hold_a_port() {
     wait_until("the first two strangers are gone", || {
         crowd[..2].iter_mut().all(|socket| ask(socket, "/healthz", "").is_none())
     });
+    for _ in 0..200 {
+        let mut socket = connect(&tessera_peer::offset_port(&address, 1).unwrap());
+        socket.write_all(b"stranger!").unwrap();
+        socket.read_to_end(&mut Vec::new()).unwrap();
+    }
+    assert!((1..100).contains(&cluster.log(0).matches("not a tessera node").count()));
     for socket in [&mut reader, &mut connect(&address)] {
         assert_eq!(ask(socket, "/nowhere", token).unwrap(), "404");
     }

@@ -126,9 +126,14 @@ impl Body {
     pub fn into_bytes(self) -> Vec<u8> {
         match self {
             Self::Bytes(bytes) | Self::Packed(Packing::Plain, bytes) => bytes,
-            Self::Packed(Packing::Compressed { unpacked_bytes }, packed) => DECOMPRESSOR
-                .with_borrow_mut(|zstd| zstd.decompress(&packed, unpacked_bytes))
-                .expect("bytes as they were packed"),
+            Self::Packed(Packing::Compressed { unpacked_bytes }, packed) => {
+                let mut bytes = Vec::new();
+                bytes.try_reserve_exact(unpacked_bytes).expect("a size as it was packed");
+                let unpacked =
+                    DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress_to_buffer(&packed, &mut bytes));
+                assert_eq!(unpacked.ok(), Some(unpacked_bytes), "bytes as they were packed");
+                bytes
+            }
             _ => unreachable!("a channel carries one sort of body"),
         }
     }

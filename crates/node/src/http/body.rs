@@ -1,21 +1,33 @@
-//! Bounds how long a request's body may keep a node waiting.
+//! Bounds how long a request's body may keep a node waiting, and how much of the bodies of queries it holds.
 
 use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::middleware::Next;
+use axum::response::Response;
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Frame, SizeHint};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
+use super::Problem;
 use super::server::{IDLE_TIME_MAX, STALL_TIME_MAX};
 
 /// Waiting for a body uses up its allowance, and each byte earns this much back. So one that
 /// only drips, at under 1,000 bytes a second, cannot hold a connection or an upload's turn for long.
 const TIME_PER_BYTE: Duration = Duration::from_millis(1);
+
+/// The longest that is read.
+const QUERY_BYTES_MAX: u64 = 1 << 20;
+const QUERIES_MEMORY_PART: u64 = 32;
+/// These never wait for room, so long ones cannot hold them up.
+const SHORT_QUERY_BYTES: u64 = 16 << 10;
 
 /// A body that fails if it is too slow. Time in which the node does not ask for more is not counted.
 pub(super) struct Paced {
@@ -69,6 +81,26 @@ impl Drop for Paced {
             ));
         }
     }
+}
+
+/// Room for the bodies of queries, in KiB. Uploads have their own, and only administrators send other bodies.
+pub(super) fn room_for_queries(memory_bytes: u64) -> Arc<Semaphore> {
+    Arc::new(Semaphore::new(((memory_bytes / QUERIES_MEMORY_PART).max(4 * QUERY_BYTES_MAX) >> 10) as usize))
+}
+
+/// Leaves a long query unread until there is room for it.
+pub(super) async fn make_room(
+    State(room): State<Arc<Semaphore>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    let bytes = request.body().size_hint().upper().unwrap_or(u64::MAX).min(QUERY_BYTES_MAX);
+    if request.uri().path() != "/sparql" || bytes <= SHORT_QUERY_BYTES {
+        return Ok(next.run(request).await);
+    }
+    let taken = timeout(IDLE_TIME_MAX, room.acquire_many((bytes >> 10) as u32)).await;
+    let _taken = taken.map_err(|_| Problem::retry("this node is busy with other long queries"))?;
+    Ok(next.run(request).await)
 }
 
 #[tokio::test(start_paused = true)]

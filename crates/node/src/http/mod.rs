@@ -48,6 +48,10 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
 /// Puts all routes behind the check of tokens, and logs what they answer.
 pub(crate) fn guarded(routes: Router<Arc<Node>>, node: &Arc<Node>, secret: Option<&Secret>) -> Router {
     routes
+        .layer(middleware::from_fn_with_state(
+            body::room_for_queries(node.config.memory_bytes),
+            body::make_room,
+        ))
         .layer(middleware::from_fn_with_state(access::Gate::new(secret), access::guard))
         .layer(middleware::map_response(problem::dress_plain_errors))
         .layer(middleware::map_response(forbid_sniffing))
