@@ -3,6 +3,8 @@
 //! A triple's subject's owner alone decides whether it is new. The by-object entry then goes to the object's
 //! owner, unless the object is a hub. Any partition may declare a hub by itself: look-ups by a hub ask all
 //! partitions, so it does not matter where its entries lie, as long as everyone knows before the next join.
+//!
+//! Candidates that are too many to be sorted at once are absorbed in several passes, each with its own segment.
 
 use std::{mem, sync::Arc};
 
@@ -11,13 +13,15 @@ use tessera_store::{Entry, Flags, Id, Order, Partition, Run, Segment};
 use crate::{
     mesh::{Address, Channel, Delivery, Inbox, Outbox, Votes},
     sets::Records,
-    worker::Worker,
+    worker::{Owned, Worker},
 };
 
 /// An object becomes a hub when its entries alone would add a quarter to its owner's share of the delta.
 const HUB_SHARE_OF_PARTITION: usize = 4;
-/// How many times an object at that threshold is expected in the sample.
-const HUB_SAMPLES: usize = 16;
+/// How many times an object must be in a partition's sample for that to be more than chance.
+const HUB_SAMPLES: usize = 8;
+/// What is left of a word beside an object, to tell its subjects apart.
+const SUBJECT_BITS: u32 = u64::BITS - Id::BITS;
 
 /// Beyond this many candidates, duplicates are folded while a partition's parcels are still being opened.
 const UNFOLDED_ENTRIES_MAX: usize = 8 << 20;
@@ -36,16 +40,31 @@ struct Consequences {
 impl Worker<'_> {
     /// Returns the new links that this worker found, and the votes of all.
     pub fn absorb(&mut self, mut inbox: Inbox) -> (Vec<Link>, Votes) {
+        let parcels = |owned: &Owned| inbox.take(Channel::Candidates, Address::Partition(owned.stored.index));
+        let mut waiting: Vec<_> = self.partitions.iter().map(parcels).collect();
+        let popular = Records::new(&mut inbox);
+        let (mut links, mut total) = (Vec::new(), Votes::default());
+        loop {
+            let (found, votes) = self.absorb_some(&mut waiting, &popular);
+            links.extend(found);
+            total.changed += votes.changed;
+            total.links += votes.links;
+            if votes.deferred == 0 {
+                return (links, total);
+            }
+        }
+    }
+
+    /// One pass over the parcels that are `waiting` at each partition. Those left over are voted as deferred.
+    fn absorb_some(&mut self, waiting: &mut [Vec<Delivery>], popular: &Records) -> (Vec<Link>, Votes) {
         let [objects, hubs, mirrored] = [Channel::Objects, Channel::Hubs, Channel::Mirror]
             .map(|channel| Outbox::new(channel, &self.mesh));
         let mut out = Consequences { objects, hubs, mirrored, links: Vec::new() };
-        let (mut by_subject, popular) = (Vec::new(), Records::new(&mut inbox));
-        for partition in 0..self.partitions.len() {
+        let mut by_subject = Vec::new();
+        for (partition, parcels) in waiting.iter_mut().enumerate() {
+            let mut entries = self.sort_some(parcels, popular.clone());
             let stored = &self.partitions[partition].stored;
             let index = stored.index;
-            let mut entries =
-                sort(inbox.take(Channel::Candidates, Address::Partition(index)), popular.clone());
-            self.figures.work += entries.len() as u64;
             self.figures.new += keep_changes(&mut entries, stored);
             self.find_hubs(&entries, &mut out.hubs);
             self.pass_on(&mut entries, index, &mut out);
@@ -55,8 +74,9 @@ impl Worker<'_> {
             .into_iter()
             .for_each(|outbox| outbox.flush(&mut self.mesh));
         let changed = by_subject.iter().map(Run::len).sum();
+        let deferred = waiting.iter().map(|parcels| parcels.len() as u64).sum();
         let (mut inbox, votes) =
-            self.mesh.meet(Votes { changed, links: out.links.len() as u64, deferred: 0 });
+            self.mesh.meet(Votes { changed, links: out.links.len() as u64, deferred });
 
         for (partition, by_subject) in by_subject.into_iter().enumerate() {
             let address = Address::Partition(self.partitions[partition].stored.index);
@@ -68,7 +88,9 @@ impl Worker<'_> {
                 owned.stored.segments.push(Arc::new(segment));
             }
         }
-        self.mirror.apply(&inbox.take_entries(Channel::Mirror, Address::Everyone));
+        let triples = inbox.take_entries(Channel::Mirror, Address::Everyone);
+        self.figures.work += triples.len() as u64;
+        self.mirror.apply(&triples);
         self.hubs.extend(inbox.take_entries(Channel::Hubs, Address::Everyone).iter().map(|hub| hub.key()));
         if self.hubs.len() > self.header.layout.hubs.len() {
             self.header.layout.hubs = self.hubs.iter().copied().collect();
@@ -77,16 +99,41 @@ impl Worker<'_> {
         (out.links, votes)
     }
 
+    /// Opens as many of `parcels` as the budget allows. Returns one entry for each triple, in order.
+    fn sort_some(&mut self, parcels: &mut Vec<Delivery>, mut records: Records) -> Vec<Entry> {
+        let room = self.job.budget().sorted_entries;
+        let (mut entries, mut folded) = (Vec::new(), 0);
+        while folded <= room / 2
+            && let Some(parcel) = parcels.pop()
+        {
+            self.figures.work += records.open(parcel, &mut entries) as u64;
+            if entries.len() + records.triples > UNFOLDED_ENTRIES_MAX.max(2 * folded).min(room) {
+                records.fold_into(&mut entries);
+                folded = entries.len();
+            }
+        }
+        records.fold_into(&mut entries);
+        self.figures.work += entries.len() as u64;
+        entries
+    }
+
     /// Declares as hubs the objects that are frequent in a sample of one partition's changes.
     fn find_hubs(&mut self, entries: &[Entry], announcements: &mut Outbox) {
-        let threshold = entries.len() / (HUB_SHARE_OF_PARTITION * self.job.owners.len());
-        let threshold = threshold.max(self.job.tuning.hub_entries_min);
-        let stride = threshold.div_ceil(HUB_SAMPLES);
-        let mut sample: Vec<Id> = entries.iter().step_by(stride).map(|entry| entry.value()).collect();
+        let (partitions, entries_min) = (self.job.owners.len(), self.job.tuning.hub_entries_min);
+        let samples_min = HUB_SAMPLES.min(entries_min);
+        let threshold = (entries.len() / HUB_SHARE_OF_PARTITION).max(entries_min) / partitions;
+        let stride = (threshold / samples_min).max(1);
+        // Subjects are spread by hash, so only different ones tell anything about the other partitions.
+        let pair = |entry: &Entry| {
+            entry.value().bits() << SUBJECT_BITS | u64::from(entry.key().sequence()) % (1 << SUBJECT_BITS)
+        };
+        let mut sample: Vec<u64> = entries.iter().step_by(stride).map(pair).collect();
         sample.sort_unstable();
-        for same in sample.chunk_by(|a, b| a == b).filter(|same| same.len() * stride >= threshold) {
-            if self.hubs.insert(same[0]) {
-                announcements.push_to_everyone(&mut self.mesh, Entry::new(Id::MIN, same[0], Id::MIN));
+        sample.dedup();
+        for same in sample.chunk_by(|a, b| a >> SUBJECT_BITS == b >> SUBJECT_BITS) {
+            let object = Id::from_bits(same[0] >> SUBJECT_BITS);
+            if same.len() >= samples_min.max(threshold / stride) && self.hubs.insert(object) {
+                announcements.push_to_everyone(&mut self.mesh, Entry::new(Id::MIN, object, Id::MIN));
             }
         }
     }
@@ -123,20 +170,6 @@ impl Worker<'_> {
         self.fit(run.memory_bytes(), |scratch| run.spill(scratch));
         run
     }
-}
-
-/// Returns one entry for each triple of `parcels`, in order.
-fn sort(parcels: Vec<Delivery>, mut records: Records) -> Vec<Entry> {
-    let (mut entries, mut folded) = (Vec::new(), 0);
-    for parcel in parcels {
-        records.open(parcel, &mut entries);
-        if entries.len() + records.triples > UNFOLDED_ENTRIES_MAX.max(2 * folded) {
-            records.fold_into(&mut entries);
-            folded = entries.len();
-        }
-    }
-    records.fold_into(&mut entries);
-    entries
 }
 
 /// Turns sorted candidates into the entries that they add to `stored`. Returns how many are new triples.

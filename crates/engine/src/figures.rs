@@ -18,8 +18,8 @@ pub struct Figures {
     pub merged: u64,
     /// Triples that were put in other terms because of that. They are not part of `derived`.
     pub rewritten: u64,
-    /// A measure of load that does not depend on the machine: terms numbered, triples derived, and entries
-    /// checked or filed.
+    /// A measure of load that does not depend on the machine: terms numbered, entries read, look-ups made,
+    /// triples derived or rewritten, candidates sorted, entries filed or mirrored, and links followed.
     pub work: u64,
     /// Bytes of messages to other processes.
     pub bytes_shipped: u64,

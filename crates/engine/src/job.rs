@@ -5,7 +5,7 @@ use std::{path::PathBuf, sync::Arc};
 use serde::{Deserialize, Serialize};
 use tessera_rdf::Chunk;
 use tessera_rules::RuleSet;
-use tessera_store::{Layout, Partition, Segment};
+use tessera_store::{Entry, Layout, Partition, Segment};
 
 use crate::Figures;
 
@@ -26,7 +26,7 @@ pub struct Job {
     pub tuning: Tuning,
 }
 
-/// One worker's share of the memory. What is left of it is for sorting a partition's candidates.
+/// One worker's share of the memory.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Budget {
     pub wave_bytes: usize,
@@ -34,6 +34,8 @@ pub(crate) struct Budget {
     pub waves_ahead: u64,
     pub inbox_bytes: usize,
     pub segment_bytes: u64,
+    /// How many candidates are sorted at a time.
+    pub sorted_entries: usize,
 }
 
 /// What a worker needs whatever the data: for a chunk being parsed, for waves in flight, and for its caches.
@@ -51,7 +53,9 @@ impl Job {
         let for_data = share.saturating_sub(WORKING_BYTES).max(share / 4);
         let (inbox_bytes, segment_bytes) = ((for_data / 3) as usize, for_data / 3);
         let waves_ahead = (inbox_bytes / 4 / wave_bytes).clamp(3, 16) as u64;
-        Budget { wave_bytes, waves_ahead, inbox_bytes, segment_bytes }
+        // The last third is for them, and a vector that grows may take twice its length.
+        let sorted_entries = (inbox_bytes / 2).max(wave_bytes) / size_of::<Entry>();
+        Budget { wave_bytes, waves_ahead, inbox_bytes, segment_bytes, sorted_entries }
     }
 }
 
@@ -86,7 +90,7 @@ pub struct Tuning {
     pub compress_terms: bool,
     /// How much a worker sends before it lets the others catch up.
     pub wave_bytes: usize,
-    /// How often an object must occur in one partition's delta, at the least, to become a hub.
+    /// How often an object must seem to occur in one delta, at the least, to become a hub.
     pub hub_entries_min: usize,
     /// Up to this many links between terms are resolved by one worker alone.
     pub gathered_links_max: u64,
@@ -107,7 +111,7 @@ impl Default for Tuning {
             scratch: std::env::temp_dir(),
             compress_terms: true,
             wave_bytes: 16 << 20,
-            hub_entries_min: 256,
+            hub_entries_min: 4096,
             gathered_links_max: 500_000,
             merge_fan_in: 6,
             steps_before_leaping: 4,

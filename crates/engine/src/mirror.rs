@@ -86,7 +86,9 @@ impl Worker<'_> {
             self.mirror = Mirror { scope, hubs: self.hubs.clone(), revision, ..Mirror::default() };
             self.send_mirrored();
             let (mut inbox, _) = self.mesh.meet(Votes::default());
-            self.mirror.apply(&inbox.take_entries(Channel::Mirror, Address::Everyone));
+            let triples = inbox.take_entries(Channel::Mirror, Address::Everyone);
+            self.figures.work += triples.len() as u64;
+            self.mirror.apply(&triples);
         }
         self.mirror.packed.get_or_insert_with(|| self.mirror.triples.iter().copied().collect());
     }

@@ -25,11 +25,12 @@ pub(super) struct Search<'a, 'm> {
     job: &'a Job,
     /// What arrived on other channels meanwhile.
     inbox: Inbox,
+    pub pairs_received: u64,
 }
 
 impl<'a, 'm> Search<'a, 'm> {
     pub fn new(mesh: &'a mut Mesh<'m>, job: &'a Job) -> Self {
-        Self { mesh, job, inbox: Inbox::default() }
+        Self { mesh, job, inbox: Inbox::default(), pairs_received: 0 }
     }
 
     pub fn into_inbox(self) -> Inbox {
@@ -109,6 +110,7 @@ impl<'a, 'm> Search<'a, 'm> {
         let (arrived, votes) = self.mesh.meet(Votes { links: vote, ..Votes::default() });
         self.inbox.append(arrived);
         let pairs = self.inbox.take_all_entries(Channel::Links);
+        self.pairs_received += pairs.len() as u64;
         (pairs.iter().map(|pair| (pair.key(), pair.value())).collect(), votes.links)
     }
 }

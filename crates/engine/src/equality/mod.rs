@@ -60,6 +60,7 @@ impl Worker<'_> {
         outbox.flush(&mut self.mesh);
         let mut search = components::Search::new(&mut self.mesh, self.job);
         let mut members = search.roots(links, total);
+        self.figures.work += search.pairs_received;
         let mut inbox = search.into_inbox();
         let predicates =
             inbox.take_all_entries(Channel::Predicates).iter().map(|entry| entry.key()).collect();
@@ -79,6 +80,7 @@ impl Worker<'_> {
         outbox.flush(&mut self.mesh);
         let ballots = self.mesh.meet(Votes::default()).0.take_all_entries(Channel::Links);
 
+        self.figures.work += (members.len() + ballots.len()) as u64;
         for clique in ballots.chunk_by(|a, b| a.predicate() == b.predicate()) {
             let (winner, losers) = clique.split_last().expect("a clique has members");
             for loser in losers {

@@ -42,6 +42,7 @@ impl Worker<'_> {
 
         let mut rewriter = Rewriter {
             replacements,
+            work: 0,
             candidates: Outbox::new(Channel::Candidates, &self.mesh),
             mesh: &mut self.mesh,
             rewritten: &mut self.figures.rewritten,
@@ -49,6 +50,7 @@ impl Worker<'_> {
         for stored in self.partitions.iter().map(|owned| &owned.stored) {
             rewriter.rewrite_partition(stored, &replaced[stored.index], &mut inbox);
         }
+        self.figures.work += rewriter.work;
         rewriter.candidates.flush(rewriter.mesh);
         rewriter.mesh.meet(Votes::default()).0
     }
@@ -56,6 +58,7 @@ impl Worker<'_> {
 
 struct Rewriter<'a, 'm> {
     replacements: &'a Replacements,
+    work: u64,
     candidates: Outbox,
     mesh: &'a mut Mesh<'m>,
     rewritten: &'a mut u64,
@@ -95,11 +98,13 @@ impl Rewriter<'_, '_> {
 
     fn retire(&mut self, entry: Entry) {
         *self.rewritten += u64::from(entry.predicate() != Id::ALIAS_OF);
+        self.work += 1;
         self.candidates.push(self.mesh, entry.bare().with(Flags::RETIRED));
     }
 
     /// Proposes a triple whose object is a representative, with its subject and predicate replaced.
     fn propose(&mut self, entry: Entry) {
+        self.work += 1;
         let [predicate, subject] = [entry.predicate(), entry.key()]
             .map(|term| self.replacements.get(&term).copied().unwrap_or(term));
         // Under another predicate, the chain that the triple came from may not apply.

@@ -3,6 +3,8 @@
 //! Triggers come sorted by the key that the next atom is looked up by, so the look-ups only move forward
 //! and amount to a merge join.
 
+use std::cell::Cell;
+
 use hashbrown::HashSet;
 use tessera_rules::Test;
 use tessera_store::{Entry, Flags, Id, Order, Reader, Span};
@@ -25,9 +27,15 @@ pub(super) struct Site<'a> {
     pub generation: u64,
     pub hubs: &'a HashSet<Id>,
     pub mirror: &'a Mirror,
+    /// Entries read, look-ups made and rows taken up.
+    pub work: Cell<u64>,
 }
 
 impl<'a> Site<'a> {
+    pub fn count(&self, work: usize) {
+        self.work.update(|sum| sum + work as u64);
+    }
+
     pub fn reader(&self, order: Order, age: Age) -> Reader<'a> {
         let (old, delta) = self.owned.split_at(self.generation);
         let [old, delta] =
@@ -109,6 +117,7 @@ impl<'a> Lookup<'a> {
         while reader.read(&mut span, &mut self.buffer) {
             self.matches.extend(self.buffer.iter().filter(|entry| entry.is_live()));
         }
+        site.count(1 + self.matches.len());
     }
 
     /// Reads what the sorted `keys` have under any predicate.
@@ -120,6 +129,7 @@ impl<'a> Lookup<'a> {
                 self.prefetched.extend(self.buffer.iter().filter(|entry| entry.is_live()));
             }
         });
+        site.count(self.prefetched.len());
         self.prefetched.sort_unstable_by_key(ends);
     }
 }
@@ -221,6 +231,7 @@ impl<'a> Matcher<'a> {
                 rows.iter().map(|row| row[probe.registers[1]]).collect(),
             );
         }
+        self.search.site.count(rows.len());
         for row in rows {
             self.search.registers.copy_from_slice(row);
             let wanted = wanted(probe, row);

@@ -7,7 +7,7 @@ mod matcher;
 mod output;
 mod product;
 
-use std::collections::BTreeMap;
+use std::{cell::Cell, collections::BTreeMap};
 
 use tessera_store::{Id, Order, Span};
 
@@ -34,6 +34,7 @@ impl Worker<'_> {
             generation: self.header.generation,
             hubs: &self.hubs,
             mirror: &self.mirror,
+            work: Cell::new(0),
         };
         let sites: Vec<Site> = self.partitions.iter().map(site).collect();
         let mut output = Output::new(self.job, &mut self.mesh, &mut self.sent, plans.len());
@@ -56,6 +57,7 @@ impl Worker<'_> {
             self.figures.derived_by_rule[rule] += derived;
             self.figures.derived += derived;
         }
+        self.figures.work += sites.iter().map(|site| site.work.get()).sum::<u64>();
         self.figures.shipped += output.shipped;
         inbox
     }
@@ -109,6 +111,7 @@ impl<'a> Triggers<'a> {
                     numbers.map(|&number| Matcher::new(number, self.plans[number], site)).collect();
                 let mut span = Span::predicate(predicate);
                 while !matchers.is_empty() && reader.read(&mut span, &mut entries) {
+                    site.count(entries.len());
                     entries.retain(|entry| entry.is_live());
                     matchers.iter_mut().for_each(|matcher| matcher.trigger(&entries, output));
                 }
