@@ -9,7 +9,7 @@ use tessera_conformance::{Case, check_random_cases, chunk, compare, naive};
 use tessera_query::{Form, View};
 use tessera_rdf::Chunk;
 use tessera_rules::SAME_AS;
-use tessera_store::{Order, Span};
+use tessera_store::{Flags, Order, Span};
 
 #[test]
 fn in_one_go() {
@@ -156,7 +156,10 @@ fn entries(checkpoint: &Checkpoint, order: Order) -> Vec<String> {
     let mut triples = Vec::new();
     for partition in &checkpoint.partitions {
         partition.reader(order).for_each(Span::ALL, |entry| {
-            triples.extend(entry.is_live().then(|| format!("{:?}", entry.triple(order))));
+            let (triple, flags) = (entry.triple(order), entry.flags().without(Flags::AMENDS));
+            triples.extend(
+                (entry.is_live() || flags.has(Flags::ASSERTED)).then(|| format!("{triple:?} {flags:?}")),
+            );
         });
     }
     triples.sort_unstable();

@@ -1,27 +1,21 @@
 //! Drops the candidates that are known, and files the rest in both orders as a new segment.
 //!
-//! A triple's subject's owner alone decides whether it is new. The by-object entry then goes to the object's
-//! owner, unless the object is a hub. Any partition may declare a hub by itself: look-ups by a hub ask all
-//! partitions, so it does not matter where its entries lie, as long as everyone knows before the next join.
+//! One partition alone decides whether a triple is new: its subject's owner or, for a hub subject, its object's (see
+//! [`Layout`](tessera_store::Layout)). It files both entries if one end is a hub, and else sends one to the other end.
 //!
-//! Candidates that are too many to be sorted at once are absorbed in several passes, each with its own segment.
+//! This usually takes one *pass*, which ends in an exchange. It takes more, each with its own segment, if the
+//! candidates are too many to be sorted at once, were withheld, or must be passed on because a subject has just
+//! become a hub.
 
 use std::{mem, sync::Arc};
 
-use tessera_store::{Entry, Flags, Id, Order, Partition, Run, Segment};
+use tessera_store::{Entry, Flags, Id, Partition, Run, Segment};
 
 use crate::{
     mesh::{Address, Channel, Delivery, Inbox, Outbox, Votes},
     sets::Records,
-    worker::{Owned, Worker},
+    worker::Worker,
 };
-
-/// An object becomes a hub when its entries alone would add a quarter to its owner's share of the delta.
-const HUB_SHARE_OF_PARTITION: usize = 4;
-/// How many times an object must be in a partition's sample for that to be more than chance.
-const HUB_SAMPLES: usize = 8;
-/// What is left of a word beside an object, to tell its subjects apart.
-const SUBJECT_BITS: u32 = u64::BITS - Id::BITS;
 
 /// Beyond this many candidates, duplicates are folded while a partition's parcels are still being opened.
 const UNFOLDED_ENTRIES_MAX: usize = 8 << 20;
@@ -29,24 +23,41 @@ const UNFOLDED_ENTRIES_MAX: usize = 8 << 20;
 /// Two terms that are equal.
 pub(crate) type Link = (Id, Id);
 
-/// What leaves a partition when its entries change.
+/// What leaves a partition in a pass.
 struct Consequences {
     objects: Outbox,
+    subjects: Outbox,
+    candidates: Outbox,
     hubs: Outbox,
+    hub_subjects: Outbox,
     mirrored: Outbox,
     links: Vec<Link>,
+    votes: Votes,
 }
 
 impl Worker<'_> {
     /// Returns the new links that this worker found, and the votes of all.
     pub fn absorb(&mut self, mut inbox: Inbox) -> (Vec<Link>, Votes) {
-        let parcels = |owned: &Owned| inbox.take(Channel::Candidates, Address::Partition(owned.stored.index));
-        let mut waiting: Vec<_> = self.partitions.iter().map(parcels).collect();
-        let popular = Records::new(&mut inbox);
-        let (mut links, mut total) = (Vec::new(), Votes::default());
+        let mut waiting: Vec<Vec<Delivery>> = self.partitions.iter().map(|_| Vec::new()).collect();
+        let (mut withheld, mut released) = (inbox.take(Channel::Withheld, Address::Everyone), Vec::new());
+        let (popular, mut links, mut total) = (Records::new(&mut inbox), Vec::new(), Votes::default());
         loop {
-            let (found, votes) = self.absorb_some(&mut waiting, &popular);
-            links.extend(found);
+            let mut out = self.consequences();
+            self.release(released, &mut out);
+            released = mem::take(&mut withheld);
+            let mut by_subject = Vec::new();
+            for (partition, parcels) in waiting.iter_mut().enumerate() {
+                let index = self.partitions[partition].stored.index;
+                parcels.extend(inbox.take(Channel::Candidates, Address::Partition(index)));
+                let candidates = self.sort_some(parcels, popular.clone());
+                by_subject.push(self.decide(candidates, partition, &mut out));
+            }
+            out.votes.deferred += waiting.iter().chain([&released]).map(Vec::len).sum::<usize>() as u64;
+            links.append(&mut out.links);
+
+            let votes;
+            (inbox, votes) = self.end_pass(out);
+            self.file(by_subject, &mut inbox);
             total.changed += votes.changed;
             total.links += votes.links;
             if votes.deferred == 0 {
@@ -55,48 +66,43 @@ impl Worker<'_> {
         }
     }
 
-    /// One pass over the parcels that are `waiting` at each partition. Those left over are voted as deferred.
-    fn absorb_some(&mut self, waiting: &mut [Vec<Delivery>], popular: &Records) -> (Vec<Link>, Votes) {
-        let [objects, hubs, mirrored] = [Channel::Objects, Channel::Hubs, Channel::Mirror]
-            .map(|channel| Outbox::new(channel, &self.mesh));
-        let mut out = Consequences { objects, hubs, mirrored, links: Vec::new() };
-        let mut by_subject = Vec::new();
-        for (partition, parcels) in waiting.iter_mut().enumerate() {
-            let mut entries = self.sort_some(parcels, popular.clone());
-            let stored = &self.partitions[partition].stored;
-            let index = stored.index;
-            self.figures.new += keep_changes(&mut entries, stored);
-            self.find_hubs(&entries, &mut out.hubs);
-            self.pass_on(&mut entries, index, &mut out);
-            by_subject.push(self.pack(entries));
+    fn consequences(&self) -> Consequences {
+        let outbox = |channel| Outbox::new(channel, &self.mesh);
+        Consequences {
+            objects: outbox(Channel::Objects),
+            subjects: outbox(Channel::Subjects),
+            candidates: outbox(Channel::Candidates),
+            hubs: outbox(Channel::Hubs),
+            hub_subjects: outbox(Channel::HubSubjects),
+            mirrored: outbox(Channel::Mirror),
+            links: Vec::new(),
+            votes: Votes::default(),
         }
-        [&mut out.objects, &mut out.hubs, &mut out.mirrored]
-            .into_iter()
-            .for_each(|outbox| outbox.flush(&mut self.mesh));
-        let changed = by_subject.iter().map(Run::len).sum();
-        let deferred = waiting.iter().map(|parcels| parcels.len() as u64).sum();
-        let (mut inbox, votes) =
-            self.mesh.meet(Votes { changed, links: out.links.len() as u64, deferred });
+    }
 
-        for (partition, by_subject) in by_subject.into_iter().enumerate() {
-            let address = Address::Partition(self.partitions[partition].stored.index);
-            let by_object = self.pack(inbox.take_entries(Channel::Objects, address));
-            let owned = &mut self.partitions[partition];
-            let dictionary = mem::take(&mut owned.new_terms);
-            let segment = Segment { by_subject, by_object, dictionary, generation: self.header.generation };
-            if segment.bytes() > 0 {
-                owned.stored.segments.push(Arc::new(segment));
+    fn end_pass(&mut self, out: Consequences) -> (Inbox, Votes) {
+        for mut outbox in
+            [out.objects, out.subjects, out.candidates, out.hubs, out.hub_subjects, out.mirrored]
+        {
+            outbox.flush(&mut self.mesh);
+        }
+        let (mut inbox, votes) = self.mesh.meet(out.votes);
+        self.learn_hubs(&mut inbox);
+        self.update_mirror(&mut inbox);
+        (inbox, votes)
+    }
+
+    /// Sends the candidates that this worker withheld.
+    fn release(&mut self, parcels: Vec<Delivery>, out: &mut Consequences) {
+        for parcel in parcels {
+            let mut candidates = Vec::new();
+            parcel.open().append_entries_to(&mut candidates);
+            self.figures.work += candidates.len() as u64;
+            out.votes.deferred += 1;
+            for candidate in candidates {
+                out.candidates.push_to(&mut self.mesh, self.header.layout.decider(candidate), candidate);
             }
         }
-        let triples = inbox.take_entries(Channel::Mirror, Address::Everyone);
-        self.figures.work += triples.len() as u64;
-        self.mirror.apply(&triples);
-        self.hubs.extend(inbox.take_entries(Channel::Hubs, Address::Everyone).iter().map(|hub| hub.key()));
-        if self.hubs.len() > self.header.layout.hubs.len() {
-            self.header.layout.hubs = self.hubs.iter().copied().collect();
-            self.header.layout.hubs.sort_unstable();
-        }
-        (out.links, votes)
     }
 
     /// Opens as many of `parcels` as the budget allows. Returns one entry for each triple, in order.
@@ -117,50 +123,71 @@ impl Worker<'_> {
         entries
     }
 
-    /// Declares as hubs the objects that are frequent in a sample of one partition's changes.
-    fn find_hubs(&mut self, entries: &[Entry], announcements: &mut Outbox) {
-        let (partitions, entries_min) = (self.job.owners.len(), self.job.tuning.hub_entries_min);
-        let samples_min = HUB_SAMPLES.min(entries_min);
-        let threshold = (entries.len() / HUB_SHARE_OF_PARTITION).max(entries_min) / partitions;
-        let stride = (threshold / samples_min).max(1);
-        // Subjects are spread by hash, so only different ones tell anything about the other partitions.
-        let pair = |entry: &Entry| {
-            entry.value().bits() << SUBJECT_BITS | u64::from(entry.key().sequence()) % (1 << SUBJECT_BITS)
-        };
-        let mut sample: Vec<u64> = entries.iter().step_by(stride).map(pair).collect();
-        sample.sort_unstable();
-        sample.dedup();
-        for same in sample.chunk_by(|a, b| a >> SUBJECT_BITS == b >> SUBJECT_BITS) {
-            let object = Id::from_bits(same[0] >> SUBJECT_BITS);
-            if same.len() >= samples_min.max(threshold / stride) && self.hubs.insert(object) {
-                announcements.push_to_everyone(&mut self.mesh, Entry::new(Id::MIN, object, Id::MIN));
+    /// Returns the entries that the sorted candidates add to a partition by subject.
+    fn decide(&mut self, mut entries: Vec<Entry>, partition: usize, out: &mut Consequences) -> Run {
+        let index = self.partitions[partition].stored.index;
+        self.find_hub_subjects(&entries, &mut out.hub_subjects);
+        let layout = &self.header.layout;
+        if layout.hub_subjects.keys().any(|subject| subject.partition() == index) {
+            for entry in entries.extract_if(.., |entry| layout.decider(*entry) != index) {
+                out.candidates.push_to(&mut self.mesh, layout.decider(entry), entry);
+                out.votes.deferred += 1;
             }
         }
+        self.figures.new += keep_changes(&mut entries, &self.partitions[partition].stored);
+        out.votes.changed += entries.len() as u64;
+        self.find_hub_objects(&entries, &mut out.hubs);
+        for entries in entries.chunk_by(|a, b| a.predicate() == b.predicate()) {
+            self.mirror.send_changes(entries, &mut out.mirrored, &mut self.mesh);
+        }
+        self.pass_on(&mut entries, index, out);
+        self.pack(entries)
     }
 
-    fn pass_on(&mut self, entries: &mut [Entry], partition: usize, out: &mut Consequences) {
+    /// Sends each entry's twin to its place, and leaves the entries that belong here.
+    fn pass_on(&mut self, entries: &mut Vec<Entry>, here: usize, out: &mut Consequences) {
         let same_as = self.program.same_as();
-        for entries in entries.chunk_by_mut(|a, b| a.predicate() == b.predicate()) {
-            let predicate = entries[0].predicate();
-            let mirrored = self.mirror.watches(predicate);
-            for entry in entries {
-                // An amendment must follow the entry that it amends, even if the object is a hub by now.
-                if !entry.flags().has(Flags::AMENDS) && self.hubs.contains(&entry.value()) {
-                    *entry = entry.with(Flags::KEPT);
-                }
-                let home = if entry.flags().has(Flags::KEPT) { partition } else { entry.value().partition() };
-                out.objects.push_to(&mut self.mesh, home, entry.flipped());
-                if mirrored && self.mirror.covers(*entry) {
-                    out.mirrored.push_to_everyone(&mut self.mesh, *entry);
-                }
-                if Some(predicate) == same_as
-                    && entry.is_live()
-                    && entry.value().is_resource()
-                    && entry.key() != entry.value()
-                {
-                    out.links.push((entry.key(), entry.value()));
-                }
+        entries.retain_mut(|entry| {
+            let (subject, object) = (entry.key(), entry.value());
+            // An amendment must follow the entry that it amends, even if one end is a hub by now.
+            if !entry.flags().has(Flags::AMENDS)
+                && (subject.partition() != here || self.hubs.contains(&object))
+            {
+                *entry = entry.with(Flags::KEPT);
             }
+            if Some(entry.predicate()) == same_as
+                && entry.is_live()
+                && object.is_resource()
+                && subject != object
+            {
+                out.links.push((subject, object));
+                out.votes.links += 1;
+            }
+            let place = |term: Id| if entry.flags().has(Flags::KEPT) { here } else { term.partition() };
+            out.objects.push_to(&mut self.mesh, place(object), entry.flipped());
+            if place(subject) != here {
+                out.subjects.push(&mut self.mesh, *entry);
+            }
+            place(subject) == here
+        });
+    }
+
+    /// Makes segments of a pass's entries.
+    fn file(&mut self, by_subject: Vec<Run>, inbox: &mut Inbox) {
+        let generation = self.header.generation;
+        for (partition, by_subject) in by_subject.into_iter().enumerate() {
+            let address = Address::Partition(self.partitions[partition].stored.index);
+            let [by_object, amended] = [Channel::Objects, Channel::Subjects]
+                .map(|channel| self.pack(inbox.take_entries(channel, address)));
+            let owned = &mut self.partitions[partition];
+            let segments = [
+                Segment { by_subject, by_object, dictionary: mem::take(&mut owned.new_terms), generation },
+                Segment { by_subject: amended, generation, ..Segment::default() },
+            ];
+            owned
+                .stored
+                .segments
+                .extend(segments.into_iter().filter(|segment| segment.bytes() > 0).map(Arc::new));
         }
     }
 
@@ -177,10 +204,10 @@ impl Worker<'_> {
 /// Deriving a known triple again changes nothing. A candidate amends it only by being asserted or retired,
 /// or by carrying [`Flags::AMENDS`] itself, which insists on its other flags.
 fn keep_changes(candidates: &mut Vec<Entry>, stored: &Partition) -> u64 {
-    let (mut reader, mut new) = (stored.reader(Order::BySubject), 0);
+    let (mut find, mut new) = (stored.finder(), 0);
     candidates.retain_mut(|candidate| {
         let flags = candidate.flags().without(Flags::AMENDS);
-        let Some(known) = reader.get(*candidate) else {
+        let Some(known) = find(*candidate) else {
             *candidate = candidate.bare().with(flags);
             new += u64::from(candidate.is_live() && candidate.predicate() != Id::ALIAS_OF);
             return true;

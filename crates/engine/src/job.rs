@@ -36,10 +36,16 @@ pub(crate) struct Budget {
     pub segment_bytes: u64,
     /// How many candidates are sorted at a time.
     pub sorted_entries: usize,
+    /// How many of the hubs' triples all workers together may have mirrored.
+    pub mirrored_entries: usize,
 }
 
 /// What a worker needs whatever the data: for a chunk being parsed, for waves in flight, and for its caches.
 const WORKING_BYTES: u64 = 192 << 20;
+/// In a message, in a tree, and packed.
+const MIRRORED_ENTRY_BYTES: u64 = 64;
+/// Every worker packs its mirror anew when it changes, so memory is not the only limit.
+const MIRRORED_ENTRIES_MAX: u64 = 2 << 20;
 
 impl Job {
     /// The number of workers in all processes, leaving out the last ones if they own nothing.
@@ -55,7 +61,8 @@ impl Job {
         let waves_ahead = (inbox_bytes / 4 / wave_bytes).clamp(3, 16) as u64;
         // The last third is for them, and a vector that grows may take twice its length.
         let sorted_entries = (inbox_bytes / 2).max(wave_bytes) / size_of::<Entry>();
-        Budget { wave_bytes, waves_ahead, inbox_bytes, segment_bytes, sorted_entries }
+        let mirrored_entries = (share / 16 / MIRRORED_ENTRY_BYTES).min(MIRRORED_ENTRIES_MAX) as usize;
+        Budget { wave_bytes, waves_ahead, inbox_bytes, segment_bytes, sorted_entries, mirrored_entries }
     }
 }
 
@@ -92,6 +99,8 @@ pub struct Tuning {
     pub wave_bytes: usize,
     /// How often an object must seem to occur in one delta, at the least, to become a hub.
     pub hub_entries_min: usize,
+    /// The same for a subject.
+    pub hub_subject_entries_min: usize,
     /// Up to this many links between terms are resolved by one worker alone.
     pub gathered_links_max: u64,
     /// How many segments of like size are merged.
@@ -112,6 +121,7 @@ impl Default for Tuning {
             compress_terms: true,
             wave_bytes: 16 << 20,
             hub_entries_min: 4096,
+            hub_subject_entries_min: 32_768,
             gathered_links_max: 500_000,
             merge_fan_in: 6,
             steps_before_leaping: 4,

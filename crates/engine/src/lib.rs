@@ -7,8 +7,10 @@
 //! The engine knows nothing of catalogs, copies or clients. Its [`Host`] gives it input and gets checkpoints.
 
 mod absorb;
+mod candidates;
 mod equality;
 mod figures;
+mod hubs;
 mod job;
 mod join;
 mod launch;

@@ -11,7 +11,8 @@ use tessera_store::{Dictionary, Entry, Flags, Id};
 
 use crate::{
     Error,
-    mesh::{Address, Body, Channel, Delivery, Inbox, Outbox, Parcel, Votes},
+    candidates::Candidates,
+    mesh::{Address, Body, Channel, Delivery, Inbox, Parcel, Votes},
     worker::Worker,
 };
 
@@ -45,7 +46,7 @@ impl Worker<'_> {
         if !has_input {
             return Ok(Inbox::default());
         }
-        let mut candidates = Outbox::new(Channel::Candidates, &self.mesh);
+        let mut candidates = Candidates::new(self.job, &self.header.layout, &self.mesh);
         for chunk in chunks {
             let (terms, triples) = number(chunk, &mut answers);
             self.assert_triples(&terms, &triples, &mut candidates);
@@ -133,7 +134,7 @@ impl Worker<'_> {
         numbered
     }
 
-    fn assert_triples(&mut self, terms: &[Numbered], triples: &[[u32; 3]], candidates: &mut Outbox) {
+    fn assert_triples(&mut self, terms: &[Numbered], triples: &[[u32; 3]], candidates: &mut Candidates) {
         for triple in triples {
             let [subject, predicate, object] = triple.map(|position| terms[position as usize]);
             let as_written = Entry::new(predicate.0, subject.0, object.0);

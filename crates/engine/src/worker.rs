@@ -62,7 +62,7 @@ pub(crate) struct Worker<'a> {
     pub host: &'a dyn Host,
     pub mesh: Mesh<'a>,
     pub header: Header,
-    /// The layout's hubs, for asking quickly.
+    /// The layout's hub objects, for asking quickly, and those that this worker has just declared.
     pub hubs: HashSet<Id>,
     pub partitions: Vec<Owned>,
     pub mirror: Mirror,
@@ -91,7 +91,7 @@ impl<'a> Worker<'a> {
             host,
             mesh,
             header: job.start.clone(),
-            hubs: job.start.layout.hubs.iter().copied().collect(),
+            hubs: job.start.layout.hubs.keys().copied().collect(),
             partitions,
             mirror: Mirror::default(),
             program: Program::new(&job.rules),

@@ -97,6 +97,61 @@ fn a_giant_class_is_spread_over_all_partitions() {
 }
 
 #[test]
+fn a_giant_subject_is_spread_over_all_partitions() {
+    let lines = |line: fn(u64) -> String| turtle((0..MEMBERS).map(line));
+    let small = turtle((0..50).map(|n| format!(":hub :has :m{n} ; a :Panel . :other :has :m{n} .\n")));
+    let schema =
+        turtle([":has owl:inverseOf :in . :Panel owl:onProperty :has ; owl:allValuesFrom :Part .".into()]);
+    let (has, is_in) = (lines(|n| format!(":hub :has :m{n} .\n")), lines(|n| format!(":m{n} :in :hub .\n")));
+    let renamed = [turtle(
+        (0..MEMBERS).map(|n| format!("_:hub :has :m{n} .\n")).chain(["_:hub owl:sameAs :hub .".into()]),
+    )];
+    let cases: [(_, &[Chunk]); 4] = [
+        ("from the start", std::slice::from_ref(&has)),
+        ("on a later night", &[small.clone(), schema.clone(), has.clone()]),
+        ("by derivation", &[small, schema, is_in]),
+        ("by a merge", &renamed),
+    ];
+    for (case, nights) in cases {
+        let tuning = Tuning { hub_subject_entries_min: 1000, ..Tuning::default() };
+        let mut closure = Closure::empty(64);
+        for night in nights {
+            let (input, mut work) = (Mutex::new(Some(night.clone())), [0; 16]);
+            let report = |_, workers: &[Figures], _: &Closure| {
+                work.iter_mut().zip(workers).for_each(|(sum, worker)| *sum += worker.work - worker.derived);
+            };
+            let input = || Ok(input.lock().unwrap().take());
+            closure = closure.extend(&owl_horst(), 16, tuning.clone(), input, report).unwrap();
+            // The one worker that loads the chunk has more to do, but the hub's owner must not.
+            work.sort_unstable();
+            assert!(work[14] < work[0] * 3 / 2 + 1000, "{case}: {work:?}");
+        }
+        assert_exact(&closure, nights, case);
+        let entries = entries_by_partition(&closure);
+        assert!(
+            entries.iter().max().unwrap() * 64 < entries.iter().sum::<u64>() * 5 / 4,
+            "{case}: {entries:?}"
+        );
+    }
+}
+
+#[test]
+fn a_budget_bounds_what_is_sorted_at_once_and_what_is_mirrored() {
+    const NODES: u64 = 200_000;
+    let schema = ":next a owl:TransitiveProperty .".to_owned();
+    let chunk = turtle((0..NODES).map(|n| format!(":hub :next :n{n} .\n")).chain([schema]));
+    let [free, tight] = [None, Some(4 << 20)].map(|memory_bytes| {
+        let tuning =
+            Tuning { memory_bytes, hub_subject_entries_min: 1000, wave_bytes: 1 << 16, ..Tuning::default() };
+        let (closure, rounds) = extend(Closure::empty(4), &chunk, tuning);
+        assert_exact(&closure, std::slice::from_ref(&chunk), "a tight budget");
+        rounds.into_iter().next().unwrap()
+    });
+    assert!(tight.exchanges > free.exchanges + 10, "too few passes: {tight:?}");
+    assert!(tight.work + 3 * NODES < free.work, "all four workers have mirrored the hub: {tight:?}");
+}
+
+#[test]
 fn a_users_rule_does_not_multiply_what_is_unrelated_or_unused() {
     const NODES: u64 = 20_000;
     let node =

@@ -39,7 +39,10 @@ impl Matches {
         self.make_room();
         // Patterns that one partition can answer come first. The rest are asked only if none of those is narrow.
         let layout = self.closure.layout();
-        let is_local = |[s, _, o]: &Pattern| s.is_some() || o.is_some_and(|object| !layout.is_hub(object));
+        let is_local = |[s, _, o]: &Pattern| {
+            s.is_some_and(|subject| !layout.is_hub_subject(subject))
+                || o.is_some_and(|object| !layout.is_hub(object))
+        };
         self.read(self.unread(choices.iter().flat_map(patterns).filter(is_local), limit), limit)?;
         let mut best: Vec<_> = choices.iter().map(|choice| self.best(choice)).collect();
 

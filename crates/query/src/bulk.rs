@@ -52,7 +52,7 @@ impl Closure {
     /// Those of some by-subject `entries` whose triples are not stored and live, each once.
     pub fn lacking(&self, entries: impl IntoIterator<Item = Entry>) -> Result<Vec<Entry>> {
         let mut by_owner = vec![Vec::new(); self.layout().partitions];
-        entries.into_iter().for_each(|entry| by_owner[entry.key().partition()].push(entry.bare()));
+        entries.into_iter().for_each(|entry| by_owner[self.layout().decider(entry)].push(entry.bare()));
         let request = |(owner, mut entries): (usize, Vec<Entry>)| {
             entries.sort_unstable();
             entries.dedup();
@@ -86,7 +86,7 @@ impl Closure {
     /// Hands `take` each clique whose representative belongs to `partition`: that representative, the names of
     /// the members, and which of them is the canonical one.
     pub fn for_each_clique(&self, partition: usize, mut take: impl FnMut(Id, &Terms, usize)) -> Result<()> {
-        let mut heads = self.layout().hubs.clone();
+        let mut heads = Vec::from_iter(self.layout().hubs.keys().copied());
         self.scan(partition, Order::ByObject, Span::predicate(Id::ALIAS_OF), |entries| {
             heads.extend(entries.iter().filter(|entry| entry.is_live()).map(|entry| entry.key()));
             Ok(())

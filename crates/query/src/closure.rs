@@ -50,7 +50,7 @@ pub(crate) struct Memory {
     ids: Cache<Vec<u8>, Option<(Id, Id)>>,
     pub cliques: CliqueCache,
     /// The sizes of hubs' cliques, which only all partitions together know.
-    pub hub_sizes: OnceLock<Vec<u64>>,
+    pub hub_sizes: OnceLock<BTreeMap<Id, u64>>,
     pub estimates: Cache<[Option<Id>; 3], Estimate>,
 }
 

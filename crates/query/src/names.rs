@@ -249,19 +249,19 @@ impl Closure {
 
     /// The size of the clique of `id`, if that is a hub and the sizes have been learnt.
     fn hub_size(&self, id: Id) -> Option<u64> {
-        Some(self.memory.hub_sizes.get()?[self.layout().hubs.binary_search(&id).ok()?])
+        self.memory.hub_sizes.get()?.get(&id).copied()
     }
 
     /// Learns the sizes of the hubs' cliques, so that no query has to ask every partition merely to name a hub.
     pub fn warm(&self) -> Result<()> {
-        let hubs = &self.layout().hubs;
+        let hubs = Vec::from_iter(self.layout().hubs.keys().copied());
         let requests = self.all_partitions().into_iter().map(|owner| (owner, Request::Sizes(hubs.clone())));
         let mut totals = vec![1; hubs.len()];
         for reply in self.ask(requests.collect())? {
             let parts = expect_reply!(reply, Reply::Sizes(parts) => parts);
             totals.iter_mut().zip(parts).for_each(|(total, part)| *total += part - 1);
         }
-        self.memory.hub_sizes.get_or_init(|| totals);
+        self.memory.hub_sizes.get_or_init(|| hubs.into_iter().zip(totals).collect());
         Ok(())
     }
 }

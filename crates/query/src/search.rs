@@ -102,9 +102,11 @@ pub struct Page {
 /// The one partition that holds all matches of `pattern`, if there is one, and the order to read.
 pub(crate) fn route(layout: &Layout, pattern: [Option<Id>; 3]) -> (Option<usize>, Order) {
     match pattern {
-        [Some(subject), _, _] => (Some(subject.partition()), Order::BySubject),
-        [None, _, Some(object)] => ((!layout.is_hub(object)).then(|| object.partition()), Order::ByObject),
-        [None, _, None] => (None, Order::BySubject),
+        [Some(subject), _, _] if !layout.is_hub_subject(subject) => {
+            (Some(subject.partition()), Order::BySubject)
+        }
+        [_, _, Some(object)] => ((!layout.is_hub(object)).then(|| object.partition()), Order::ByObject),
+        [_, _, None] => (None, Order::BySubject),
     }
 }
 

@@ -79,6 +79,7 @@ impl Closure {
     fn guess(&self, pattern: [Option<Id>; 3]) -> Option<Estimate> {
         let triples = match pattern {
             [Some(_), _, Some(_)] => 1.0,
+            [Some(subject), None, None] if self.layout().is_hub_subject(subject) => 1e9,
             [Some(_), None, None] => 30.0,
             [None, None, Some(object)] if self.layout().is_hub(object) => 1e9,
             [None, None, Some(_)] => 100.0,

@@ -9,7 +9,7 @@ use crate::Id;
 /// The two ways in which a triple is filed. Both sort by predicate first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Order {
-    /// The key is the subject, in the subject's partition.
+    /// The key is the subject, in the subject's partition unless it is a hub.
     BySubject,
     /// The key is the object, in the object's partition unless it is a hub.
     ByObject,
@@ -27,7 +27,7 @@ impl Flags {
     pub const ASSERTED: Self = Self(1);
     /// The triple has a reason other than being passed along a transitive predicate.
     pub const DIRECT: Self = Self(2);
-    /// The triple's by-object entry lies in its subject's partition, because the object is a hub.
+    /// Both of the triple's entries lie in one partition, because its subject or its object is a hub.
     pub const KEPT: Self = Self(4);
     /// One of the terms has been replaced by its clique's representative, and so has the triple.
     pub const RETIRED: Self = Self(8);

@@ -1,7 +1,7 @@
 //! How terms are numbered, and where their triples lie.
 
 use serde::{Deserialize, Serialize};
-use tessera_rdf::{Kind, term_hash};
+use tessera_rdf::Kind;
 
 const PARTITION_BITS: u32 = 12;
 const SEQUENCE_BITS: u32 = 27;
@@ -48,7 +48,7 @@ impl Id {
         self.0
     }
 
-    /// The partition that owns the term: its text, and the triples that have it as subject.
+    /// The partition that owns the term: its text and, unless it is a hub, the triples filed under it.
     #[inline]
     pub fn partition(self) -> usize {
         self.0 as usize % PARTITIONS_MAX
@@ -74,34 +74,5 @@ impl Id {
     #[inline]
     pub fn is_resource(self) -> bool {
         self.0 >> KIND_SHIFT < 2
-    }
-}
-
-/// All that one must know of a closure to find the partition that holds something.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Layout {
-    /// The number of partitions.
-    pub partitions: usize,
-    /// Objects so common that their by-object entries may lie in any partition, sorted. Those of all other
-    /// objects lie with the object's owner. A term never stops being a hub.
-    pub hubs: Vec<Id>,
-}
-
-impl Layout {
-    /// The layout of an empty closure.
-    pub fn new(partitions: usize) -> Self {
-        assert!((1..=PARTITIONS_MAX).contains(&partitions), "a closure has 1 to {PARTITIONS_MAX} partitions");
-        Self { partitions, hubs: Vec::new() }
-    }
-
-    /// The partition whose dictionary holds `term`, if any does.
-    #[inline]
-    pub fn partition_of(&self, term: &[u8]) -> usize {
-        (((term_hash(term) >> 32) * self.partitions as u64) >> 32) as usize
-    }
-
-    /// Whether a look-up by `object` must ask every partition.
-    pub fn is_hub(&self, object: Id) -> bool {
-        self.hubs.binary_search(&object).is_ok()
     }
 }

@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc};
 use tessera_rdf::{Kind, Terms};
 
 use crate::{
-    Id, Order, Reader, Segment, Span,
+    Entry, Id, Order, Reader, Segment, Span,
     dictionary::{Page, index_span},
 };
 
@@ -22,6 +22,19 @@ impl Partition {
     /// A reader of all the entries in `order`.
     pub fn reader(&self, order: Order) -> Reader<'_> {
         Reader::new(self.segments.iter().map(|segment| segment.run(order)))
+    }
+
+    /// Finds what is stored for the by-subject entries of which this is the [decider](crate::Layout::decider).
+    pub fn finder(&self) -> impl FnMut(Entry) -> Option<Entry> {
+        let [mut by_subject, mut by_object] =
+            [Order::BySubject, Order::ByObject].map(|order| self.reader(order));
+        move |entry| {
+            if entry.key().partition() == self.index {
+                by_subject.get(entry)
+            } else {
+                by_object.get(entry.flipped()).map(Entry::flipped)
+            }
+        }
     }
 
     /// The number of terms, which is also the next sequence number.

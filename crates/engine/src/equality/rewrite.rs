@@ -1,12 +1,15 @@
 //! Retires each triple that mentions a replaced term, and proposes it again in the new terms.
 //!
 //! No worker knows all the replacements. So first the holders of by-object entries replace the objects and
-//! tell the subjects' owners, who then replace subjects and predicates.
+//! tell the holders of the by-subject entries, who then replace subjects and predicates.
+
+use std::collections::BTreeMap;
 
 use tessera_store::{Entry, Flags, Id, Order, Partition, Span};
 
 use super::Replacements;
 use crate::{
+    candidates::Candidates,
     leapfrog::for_each_key,
     mesh::{Address, Channel, Inbox, Mesh, Outbox, Votes},
     worker::Worker,
@@ -17,21 +20,26 @@ impl Worker<'_> {
     pub(super) fn rewrite(&mut self, replacements: &Replacements) -> Inbox {
         let mut replaced = vec![Vec::new(); self.job.owners.len()];
         replacements.keys().for_each(|term| replaced[term.partition()].push(*term));
-        replaced.iter_mut().for_each(|terms| terms.sort_unstable());
-        let replaced_hubs: Vec<Id> =
-            replacements.keys().copied().filter(|term| self.hubs.contains(term)).collect();
+        let layout = &self.header.layout;
+        // The replaced terms that may be keys in a partition: its own, and the hubs.
+        let keys = |partition: usize, hubs: &BTreeMap<Id, usize>| {
+            let mut keys = replaced[partition].clone();
+            keys.extend(hubs.keys().filter(|&hub| replacements.contains_key(hub)));
+            keys.sort_unstable();
+            keys.dedup();
+            keys
+        };
 
         let [mut retired, mut moved] =
             [Channel::Retired, Channel::Moved].map(|channel| Outbox::new(channel, &self.mesh));
         for stored in self.partitions.iter().map(|owned| &owned.stored) {
-            let mut objects = [&replaced[stored.index][..], &replaced_hubs].concat();
-            objects.sort_unstable();
-            objects.dedup();
-            for_each_live(stored, Order::ByObject, &objects, |entry| {
+            for_each_live(stored, Order::ByObject, &keys(stored.index, &layout.hubs), |entry| {
                 let (predicate, subject, object) = (entry.predicate(), entry.value(), entry.key());
-                retired.push(&mut self.mesh, Entry::new(predicate, subject, object));
-                moved.push(
+                let holder = if entry.flags().has(Flags::KEPT) { stored.index } else { subject.partition() };
+                retired.push_to(&mut self.mesh, holder, Entry::new(predicate, subject, object));
+                moved.push_to(
                     &mut self.mesh,
+                    holder,
                     Entry::new(predicate, subject, replacements[&object]).with(directness(entry)),
                 );
             });
@@ -43,12 +51,12 @@ impl Worker<'_> {
         let mut rewriter = Rewriter {
             replacements,
             work: 0,
-            candidates: Outbox::new(Channel::Candidates, &self.mesh),
+            candidates: Candidates::new(self.job, layout, &self.mesh),
             mesh: &mut self.mesh,
             rewritten: &mut self.figures.rewritten,
         };
         for stored in self.partitions.iter().map(|owned| &owned.stored) {
-            rewriter.rewrite_partition(stored, &replaced[stored.index], &mut inbox);
+            rewriter.rewrite_partition(stored, &keys(stored.index, &layout.hub_subjects), &mut inbox);
         }
         self.figures.work += rewriter.work;
         rewriter.candidates.flush(rewriter.mesh);
@@ -59,7 +67,7 @@ impl Worker<'_> {
 struct Rewriter<'a, 'm> {
     replacements: &'a Replacements,
     work: u64,
-    candidates: Outbox,
+    candidates: Candidates,
     mesh: &'a mut Mesh<'m>,
     rewritten: &'a mut u64,
 }
@@ -91,7 +99,7 @@ impl Rewriter<'_, '_> {
                 }
             });
         }
-        for subject in subjects {
+        for subject in subjects.iter().filter(|subject| subject.partition() == stored.index) {
             self.candidates.push(self.mesh, Entry::new(Id::ALIAS_OF, *subject, replacements[subject]));
         }
     }

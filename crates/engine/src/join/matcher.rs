@@ -7,7 +7,7 @@ use std::cell::Cell;
 
 use hashbrown::HashSet;
 use tessera_rules::Test;
-use tessera_store::{Entry, Flags, Id, Order, Reader, Span};
+use tessera_store::{Entry, Flags, Id, Layout, Order, Reader, Span};
 
 use super::{
     output::{Output, Stage},
@@ -25,6 +25,8 @@ pub(super) struct Site<'a> {
     pub owned: &'a Owned,
     /// That of the delta.
     pub generation: u64,
+    pub layout: &'a Layout,
+    /// The layout's hub objects.
     pub hubs: &'a HashSet<Id>,
     pub mirror: &'a Mirror,
     /// Entries read, look-ups made and rows taken up.
@@ -47,16 +49,23 @@ impl<'a> Site<'a> {
         }
     }
 
-    fn route(&self, probe: &Probe, [predicate, key, _]: Wanted) -> Route {
+    fn route(&self, probe: &Probe, [predicate, key, value]: Wanted) -> Route {
         let Some(key) = key else { return Route::Away(None) };
+        let is_mirrored = || predicate.is_some_and(|predicate| self.mirror.holds(predicate, key));
         match probe.order {
             Order::ByObject if self.hubs.contains(&key) => Route::Away(None),
+            Order::BySubject if self.layout.is_hub_subject(key) => match value {
+                _ if is_mirrored() => Route::Mirror,
+                Some(value) if value.partition() != key.partition() => {
+                    Route::Ends([key, value].map(Id::partition))
+                }
+                Some(_) => Route::Away(Some(key.partition())),
+                None => Route::Away(None),
+            },
             Order::BySubject if !key.is_resource() => Route::Here,
             // Without a predicate, keys are only affordable in bulk, which is how shipped rows come.
             _ if key.partition() == self.owned.stored.index && predicate.is_some() => Route::Here,
-            Order::BySubject if predicate.is_some_and(|predicate| self.mirror.holds(predicate, key)) => {
-                Route::Mirror
-            }
+            Order::BySubject if is_mirrored() => Route::Mirror,
             _ => Route::Away(Some(key.partition())),
         }
     }
@@ -77,6 +86,8 @@ enum Route {
     Mirror,
     /// In one other partition, or in all.
     Away(Option<usize>),
+    /// With the subject or with the object.
+    Ends([usize; 2]),
 }
 
 /// A step's latest look-up, which the next row is likely to repeat.
@@ -101,7 +112,7 @@ impl<'a> Lookup<'a> {
                 self.stored.get_or_insert_with(|| site.reader(probe.order, probe.age).requiring(probe.flags))
             }
             Route::Mirror => self.mirrored.get_or_insert_with(|| site.mirror.reader()),
-            Route::Away(_) => return,
+            Route::Away(_) | Route::Ends(_) => return,
         };
         let mut span = match wanted {
             [Some(predicate), Some(key), Some(value)] => Span::triple(Entry::new(predicate, key, value)),
@@ -277,9 +288,14 @@ impl<'a> Search<'a> {
                 if lookup.wanted != Some(wanted) {
                     self.look_up(lookup, probe, wanted, self.site.route(probe, wanted), output);
                 }
+                let stage = Stage { plan: self.number, step: position };
                 match lookup.route {
                     Route::Away(partition) => {
-                        self.defer(Stage { plan: self.number, step: position }, partition, output);
+                        self.defer(stage, partition, output);
+                        Key::Open
+                    }
+                    Route::Ends(ends) => {
+                        ends.into_iter().for_each(|end| self.defer(stage, Some(end), output));
                         Key::Open
                     }
                     _ if lookup.matches.is_empty() => nothing,

@@ -1,4 +1,4 @@
-//! Carries out a round's plans over each partition, and ships what they derive to its subject's owner.
+//! Carries out a round's plans over each partition, and ships what they derive as candidates.
 //!
 //! A match that needs an atom from elsewhere is shipped there as a *row* and carried on after an exchange.
 //! The join is over when an exchange ends in which no worker shipped a row.
@@ -32,12 +32,14 @@ impl Worker<'_> {
         let site = |owned| Site {
             owned,
             generation: self.header.generation,
+            layout: &self.header.layout,
             hubs: &self.hubs,
             mirror: &self.mirror,
             work: Cell::new(0),
         };
         let sites: Vec<Site> = self.partitions.iter().map(site).collect();
-        let mut output = Output::new(self.job, &mut self.mesh, &mut self.sent, plans.len());
+        let mut output =
+            Output::new(self.job, &self.header.layout, &mut self.mesh, &mut self.sent, plans.len());
         output.leap_credit = self.pace.credit;
 
         let triggers = Triggers::new(&plans);

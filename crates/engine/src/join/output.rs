@@ -1,11 +1,12 @@
 //! Where a join puts what it finds: candidates, and rows that must go on elsewhere.
 
 use hashbrown::HashMap;
-use tessera_store::{Entry, Id};
+use tessera_store::{Entry, Id, Layout};
 
 use crate::{
     Job,
-    mesh::{Address, Body, Channel, Inbox, Mesh, Outbox, Votes},
+    candidates::Candidates,
+    mesh::{Address, Body, Channel, Inbox, Mesh, Votes},
     sets::SetOutbox,
 };
 
@@ -59,7 +60,7 @@ pub(super) struct Output<'a, 'm> {
     mesh: &'a mut Mesh<'m>,
     sent: &'a mut SentFilter,
     unfiltered: Vec<Entry>,
-    candidates: Outbox,
+    candidates: Candidates,
     records: SetOutbox,
     set_members_min: usize,
     /// By stage and partition, where `None` is all of them.
@@ -74,8 +75,14 @@ pub(super) struct Output<'a, 'm> {
 }
 
 impl<'a, 'm> Output<'a, 'm> {
-    pub fn new(job: &Job, mesh: &'a mut Mesh<'m>, sent: &'a mut SentFilter, plans: usize) -> Self {
-        let (candidates, records) = (Outbox::new(Channel::Candidates, mesh), SetOutbox::new(job, mesh));
+    pub fn new(
+        job: &Job,
+        layout: &Layout,
+        mesh: &'a mut Mesh<'m>,
+        sent: &'a mut SentFilter,
+        plans: usize,
+    ) -> Self {
+        let (candidates, records) = (Candidates::new(job, layout, mesh), SetOutbox::new(job, mesh));
         let (rows, derived_by_plan) = (HashMap::new(), vec![0; plans]);
         Self {
             mesh,
@@ -106,7 +113,7 @@ impl<'a, 'm> Output<'a, 'm> {
     /// Derives each of `subjects` with each of the sorted `objects`, and the predicate and flags of `like`.
     #[inline]
     pub fn derive_all(&mut self, plan: usize, like: Entry, subjects: &[Id], objects: &[Id]) {
-        if objects.len() >= self.set_members_min {
+        if objects.len() >= self.set_members_min && !self.candidates.any_hub(subjects) {
             self.derived_by_plan[plan] += (subjects.len() * objects.len()) as u64;
             return self.records.push(self.mesh, like, subjects, objects);
         }

@@ -25,14 +25,20 @@ pub(crate) enum Channel {
     Ids,
     /// Triples that wait for them.
     Chunks,
-    /// Triples that may be new, for their subject's owner.
+    /// Triples that may be new, for the partition that decides.
     Candidates,
+    /// The same, waiting with their sender.
+    Withheld,
+    /// Amendments to the by-subject order, from a hub subject's objects.
+    Subjects,
     /// Sets of objects that candidates refer to.
     Sets,
     /// New entries for the by-object order.
     Objects,
-    /// Terms that have become hubs.
+    /// Objects that have become hubs.
     Hubs,
+    /// Subjects that have.
+    HubSubjects,
     /// Entries that every worker mirrors.
     Mirror,
     /// Partial matches of a rule, for where its next atom lies.

@@ -80,13 +80,11 @@ pub(crate) struct Plan {
 }
 
 impl Plan {
-    /// The fixed predicates under which the plan may look up a hub away from the hub's own partition.
+    /// The fixed predicates under which the plan looks up a subject, which may be a hub.
     pub(super) fn predicates_asked_of_hubs(&self) -> impl Iterator<Item = Id> {
-        let at_home = self.trigger.as_ref().filter(|trigger| trigger.order == Order::BySubject);
-        let home = at_home.map(|trigger| trigger.registers[1]);
-        self.steps.iter().filter_map(move |(step, _)| match step {
-            Step::Data(Probe { order: Order::BySubject, registers: [predicate, key, _], .. })
-                if self.fixed.contains(predicate) && Some(*key) != home =>
+        self.steps.iter().filter_map(|(step, _)| match step {
+            Step::Data(Probe { order: Order::BySubject, registers: [predicate, ..], .. })
+                if self.fixed.contains(predicate) =>
             {
                 Some(self.registers[*predicate])
             }

@@ -123,12 +123,17 @@ impl Audit<'_> {
         let mut findings = Findings { asserted: chunk.triples.len() as u64, ..Findings::default() };
         let hashes = Vec::from_iter(chunk.terms.iter().map(term_hash));
         let owners = Vec::from_iter(chunk.terms.iter().map(|term| self.closure.layout().partition_of(term)));
-        let line = |triple: &[u32; 3]| {
-            (owners[triple[0] as usize], line_hash(triple.map(|term| hashes[term as usize])))
-        };
-        let unseen = tables::unseen(self.peers, chunk.triples.iter().map(line))?;
-        for position in unseen.into_iter().take(PROBLEMS_MAX) {
-            let terms = chunk.triples[position].map(|term| chunk.terms.get(term as usize));
+        let mut unseen = chunk.triples.clone();
+        // A triple lies with its subject or, if that is a hub, perhaps with its object.
+        for end in [0, 2] {
+            let line = |triple: &[u32; 3]| {
+                (owners[triple[end] as usize], line_hash(triple.map(|term| hashes[term as usize])))
+            };
+            let positions = tables::unseen(self.peers, unseen.iter().map(line))?;
+            unseen = positions.into_iter().map(|position| unseen[position]).collect();
+        }
+        for triple in unseen.into_iter().take(PROBLEMS_MAX) {
+            let terms = triple.map(|term| chunk.terms.get(term as usize));
             let is_stored = match self.closure.keys(View::Stored, &terms)?[..] {
                 [s @ Some(_), p @ Some(_), o @ Some(_)] => {
                     !self.closure.triples(View::Stored, &[[s, p, o]], None)?[0].is_empty()

@@ -222,7 +222,7 @@ pub(super) fn hashes(
     Ok(numbered.into_iter().map(move |triple| triple.map(|number| hashes[number as usize])))
 }
 
-/// The positions of those `lines`, each a subject's partition and a hash, that are not asserted there.
+/// The positions of those `lines`, each a partition and a hash, that are not asserted there.
 pub(super) fn unseen(
     peers: &dyn Peers,
     lines: impl Iterator<Item = (usize, u64)>,

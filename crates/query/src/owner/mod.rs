@@ -61,9 +61,9 @@ pub fn answer(
         }
         Request::Values(patterns, limit) => values(layout, partition, patterns, *limit),
         Request::Lacking(run) => {
-            let (mut stored, mut lacking) = (partition.reader(Order::BySubject), Vec::new());
+            let (mut find, mut lacking) = (partition.finder(), Vec::new());
             Reader::new([&Run::from_bytes(run).expect("a reader's run")]).for_each(Span::ALL, |entry| {
-                if !stored.get(entry).is_some_and(Entry::is_live) {
+                if !find(entry).is_some_and(Entry::is_live) {
                     lacking.push(entry);
                 }
             });

@@ -46,8 +46,10 @@ impl Metered {
     pub fn build(nights: &[Chunk], partitions: usize, hub_entries_min: usize) -> Arc<Self> {
         let mut closure = tessera_engine::Closure::empty(partitions);
         for night in nights {
-            let (input, tuning) =
-                (Mutex::new(Some(night.clone())), Tuning { hub_entries_min, ..Tuning::default() });
+            let (input, tuning) = (
+                Mutex::new(Some(night.clone())),
+                Tuning { hub_entries_min, hub_subject_entries_min: hub_entries_min, ..Tuning::default() },
+            );
             closure = closure
                 .extend(&equality(), 1, tuning, || Ok(input.lock().unwrap().take()), |_, _, _| {})
                 .unwrap();

@@ -1,0 +1,95 @@
+//! Sends candidates to the partitions that decide on them.
+//!
+//! A subject's first flood comes before anyone knows that it is a hub. So a sender gives no partition much more than
+//! the others, and *withholds* the rest until `absorb` has made one pass. By then the subject's owner has seen
+//! enough to declare it. None of this bears on exactness: an owner passes on whatever it should not have got.
+
+use std::mem;
+
+use tessera_store::{Entry, Id, Layout};
+
+use crate::{
+    Job,
+    mesh::{Address, Body, Channel, Mesh, Outbox, Parcel},
+};
+
+/// A partition gets at most this many times the mean, beyond a start of its own.
+const SHARE_MAX: i64 = 2;
+/// That start is what this many senders together need to get a subject declared.
+const SENDERS_TO_DECLARE: usize = 8;
+
+/// Candidates on their way out. It must be flushed before the workers meet.
+pub(crate) struct Candidates {
+    layout: Layout,
+    /// Whether a partition owns a hub subject.
+    owns_hub: Vec<bool>,
+    /// How many each partition has been sent beyond its start.
+    sent: Vec<i64>,
+    total: i64,
+    outbox: Outbox,
+    withheld: Vec<Entry>,
+    withheld_max: usize,
+}
+
+impl Candidates {
+    pub fn new(job: &Job, layout: &Layout, mesh: &Mesh) -> Self {
+        let mut owns_hub = vec![false; layout.partitions];
+        layout.hub_subjects.keys().for_each(|subject| owns_hub[subject.partition()] = true);
+        // Most of what a join derives is about its own subjects, and would wait here in any case.
+        let start = |&owner: &usize| {
+            if owner == mesh.index() {
+                usize::MAX
+            } else {
+                job.tuning.hub_subject_entries_min / SENDERS_TO_DECLARE
+            }
+        };
+        Self {
+            layout: layout.clone(),
+            owns_hub,
+            sent: job.owners.iter().map(|owner| -(start(owner).min(1 << 48) as i64)).collect(),
+            total: 0,
+            outbox: Outbox::new(Channel::Candidates, mesh),
+            withheld: Vec::new(),
+            withheld_max: job.budget().wave_bytes / size_of::<Entry>(),
+        }
+    }
+
+    #[inline]
+    pub fn push(&mut self, mesh: &mut Mesh, candidate: Entry) {
+        let owner = candidate.key().partition();
+        let partition = if self.owns_hub[owner] { self.layout.decider(candidate) } else { owner };
+        self.total += 1;
+        if self.sent[partition] * self.layout.partitions as i64 <= SHARE_MAX * self.total {
+            self.sent[partition] += 1;
+            self.outbox.push_to(mesh, partition, candidate);
+        } else {
+            self.withheld.push(candidate);
+            if self.withheld.len() >= self.withheld_max {
+                self.put_aside(mesh);
+            }
+        }
+    }
+
+    /// Whether the candidates of any of `subjects` go elsewhere than to its owner.
+    pub fn any_hub(&self, subjects: &[Id]) -> bool {
+        subjects
+            .iter()
+            .any(|&subject| self.owns_hub[subject.partition()] && self.layout.is_hub_subject(subject))
+    }
+
+    pub fn flush(&mut self, mesh: &mut Mesh) {
+        self.outbox.flush(mesh);
+        if !self.withheld.is_empty() {
+            self.put_aside(mesh);
+        }
+    }
+
+    #[cold]
+    fn put_aside(&mut self, mesh: &mut Mesh) {
+        let body = Body::Entries(mem::take(&mut self.withheld));
+        mesh.post(
+            mesh.index(),
+            Parcel { channel: Channel::Withheld, address: Address::Everyone, tag: 0, body },
+        );
+    }
+}

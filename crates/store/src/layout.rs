@@ -1,0 +1,65 @@
+//! Where a triple's two entries lie, and which partition decides whether it is new.
+//!
+//! As a rule the subject's owner decides, files the entry by subject, and sends the other to the object's owner.
+//! Hubs are terms with too many triples for that. Their entries are [kept](crate::Flags::KEPT) at the other end:
+//! those of a hub object with the subjects, and those of a hub subject with the objects.
+//!
+//! Nothing moves when a term becomes a hub, so the partition that decides must have an entry for every such triple
+//! from before. The object's owner has, unless the object was a hub first; and in that case the subject's owner
+//! has never stopped deciding. So of two hubs, the triples between them lie with the later one.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tessera_rdf::term_hash;
+
+use crate::{Entry, Id, PARTITIONS_MAX};
+
+/// All that one must know of a closure to find the partition that holds something.
+///
+/// A term never stops being a hub. Each comes with its date: how many hub objects were known before it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    /// The number of partitions.
+    pub partitions: usize,
+    /// Objects whose by-object entries may lie in any partition.
+    pub hubs: BTreeMap<Id, usize>,
+    /// Subjects whose by-subject entries may lie in any partition.
+    pub hub_subjects: BTreeMap<Id, usize>,
+}
+
+impl Layout {
+    /// The layout of an empty closure.
+    pub fn new(partitions: usize) -> Self {
+        assert!((1..=PARTITIONS_MAX).contains(&partitions), "a closure has 1 to {PARTITIONS_MAX} partitions");
+        Self { partitions, hubs: BTreeMap::new(), hub_subjects: BTreeMap::new() }
+    }
+
+    /// The partition whose dictionary holds `term`, if any does.
+    #[inline]
+    pub fn partition_of(&self, term: &[u8]) -> usize {
+        (((term_hash(term) >> 32) * self.partitions as u64) >> 32) as usize
+    }
+
+    /// Whether a look-up by `object` must ask every partition.
+    pub fn is_hub(&self, object: Id) -> bool {
+        self.hubs.contains_key(&object)
+    }
+
+    /// Whether a look-up by `subject` must ask every partition.
+    #[inline]
+    pub fn is_hub_subject(&self, subject: Id) -> bool {
+        self.hub_subjects.contains_key(&subject)
+    }
+
+    /// The one partition that knows whether the triple of this by-subject entry is stored.
+    #[inline]
+    pub fn decider(&self, entry: Entry) -> usize {
+        let (subject, object) = (entry.key(), entry.value());
+        let comes_first = |date| self.hubs.get(&object).is_none_or(|objects_date| date <= objects_date);
+        // A term's representative is always found where its text is.
+        let spread =
+            self.hub_subjects.get(&subject).is_some_and(comes_first) && entry.predicate() != Id::ALIAS_OF;
+        if spread { object.partition() } else { subject.partition() }
+    }
+}
