@@ -28,4 +28,4 @@ The alternatives were only reasoned about.
 - An atom with a free predicate is looked up under every predicate of its partition. With 200,000 predicates and as many
   subjects, `{ ?s a :C . ?s ?p ?o } => ...` was stopped after 25 s. Curing that needs a third order.
 - Schema atoms are mirrored on every worker whatever `--memory` says, and a rule over reified statements makes all of them schema.
-- One match of a regular expression cannot be interrupted.
+- One search of a regular expression cannot be interrupted. Its worst case has since been bounded (`sparql/regular.rs`).

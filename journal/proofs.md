@@ -34,3 +34,25 @@ ones took 19 s for a fact among 19,000. A hint of each triple's round would cure
 The engine can do this, but only as an attempt, and a cluster has one attempt at a time. `verify` does it by look-ups instead (94fcaef), which
 also catches a rule that the planner always gets wrong. The price is time: at 20 million triples on three nodes of four workers, all of
 `verify` took 107 s, 9 minutes of CPU and 0.85 GB a node, where the run took 20 s. It has not been tried at a larger size.
+
+## Making `verify` fast
+At 3 billion triples it had not finished after 200 s. Both it and the fingerprint fetched the text of each term from its owner, which unpacks
+8 KiB for one term once a page of triples is spread over 800 partitions. CPU seconds of four nodes, for 46.9 million facts, one run each,
+on a machine with a load average of 80 to 460. All gave the same fingerprint.
+
+| | fingerprint | all of `verify` |
+|---|---|---|
+| before | 160 | about 800 |
+| tables of hashes, compact look-ups, rows in one allocation | 21 | 425 |
+| and the schema part of a rule solved once a page (06f116a) | 17 | 140 |
+
+We expected the second row to be the last. But with 32 restrictions on a property, each of its triples was still carried through each
+of them, for rules that could not apply at all.
+
+The tables belong to the audit and have no copies, so a node that fails ends it. Only reasoned about: caching them at the owners, which
+keeps failover, but they need each other to be built (a clique's canonical name lies elsewhere) and nobody knows when to drop them; and
+comparing sums of hashes with the batches, which needs no table but fails on a triple that two chunks have.
+
+## Naming the batches
+Every `explain` had all chunks read. Now a summary of 40-bit hashes, made in idle time, rules chunks out. Only reasoned about: storing it
+with the chunk, which ingestion would pay for three times; and a Bloom filter, whose one error in a thousand is 15 chunks for each leaf.

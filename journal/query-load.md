@@ -41,3 +41,14 @@ On 50 machines with 3 billion triples, a first run had a p50 of 13 ms but a p99 
 two seconds; afterwards p99 was about 50 ms. Connections were being made and segments opened. So nodes now open a version's
 segments when it is published, and the load connects before its clock starts. The effect has not been measured
 there. Later local figures are in [BENCHMARKS.md](../BENCHMARKS.md).
+
+## Reading the code with 50 machines in mind
+These were found by reading and counting, not by measuring at that size.
+- A count's first wave goes to all 800 partitions before the query is known to be heavy. It ran at full priority, and being slower than
+  the hedge, it made every node a suspect and was sent twice. Wide requests now yield the cores and are given 250 ms.
+- Heavy replies were encoded, byte by byte, on the threads that serve look-ups. Heavy work now has the priority of a run, encoding included.
+- The loser of a hedge was dropped with its connection. It is now left to finish, so the hedge can come at 20 ms.
+- Naming a hub asked every partition for its aliases, once for each node and version. A node now asks about all hubs when a version
+  appears, which also connects it to its peers.
+- The linearizable read is two shared round trips, with a wait for the one in flight before each. The query now runs meanwhile.
+- One export could fill its node's link. It is held to 64 MB/s while that node is being queried.

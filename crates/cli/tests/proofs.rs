@@ -70,6 +70,12 @@ fn verify_prints_the_fingerprint_that_the_reference_does() {
         assert_eq!(cluster.tessera(&["verify", "--sample", "100"]), expected);
         assert_eq!(cluster.tessera(&["verify", "--fingerprint-only"]), expected);
     }
+    let news =
+        retried(|| cluster.send(1, "POST", "/versions/2/verify?sample=0&progress=true", "text/plain", ""));
+    assert!(
+        news.text.starts_with(r#"{"step":"#) && news.text.contains(r#"{"done":{"version":2,"problems":[]"#),
+        "{news:?}"
+    );
 }
 
 #[test]

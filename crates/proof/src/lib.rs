@@ -14,6 +14,7 @@ mod proof;
 mod reapply;
 mod rules;
 mod search;
+pub mod sources;
 mod steps;
 
 use tessera_query::{Closure, Error, View};

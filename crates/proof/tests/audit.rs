@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tessera_conformance::engine::{Checkpoint, Setting};
 use tessera_conformance::{Case, check_random_cases, chunk};
 use tessera_proof::audit::{Audit, Findings, Tables};
+use tessera_proof::sources::{Summary, Wanted};
 use tessera_query::{Closure, Error, LocalShards, Reply, Request, Shards, View};
 use tessera_reference::Form;
 use tessera_rules::RuleSet;
@@ -113,4 +114,16 @@ impl Shards for LosingOneOrder {
             _ => self.0.ask(requests),
         }
     }
+}
+
+#[test]
+fn a_summary_rules_out_the_facts_that_its_chunk_lacks() {
+    let fact = |number: usize| [format!("<x:{}>", number / 7), "<x:p>".to_owned(), format!("\"{number}\"")];
+    let even = chunk(&Vec::from_iter((0..40_000).step_by(2).map(fact)));
+    let summary = Summary::of(&even, &std::env::temp_dir()).unwrap();
+    let wanted = Wanted::new(&Vec::from_iter((0..1000).map(fact)));
+    let mut perhaps = wanted.perhaps_within(&summary).unwrap();
+    perhaps.sort_unstable();
+    assert_eq!(perhaps, Vec::from_iter((0..1000).step_by(2)));
+    assert_eq!(perhaps, wanted.within(&even));
 }

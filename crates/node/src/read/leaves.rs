@@ -1,38 +1,53 @@
 //! Finds the batches that asserted triples came from.
 //!
 //! A closure marks a triple as asserted but does not say by whom, which would cost every run something. So
-//! the nodes read the batches instead, each an equal share of those that it holds.
+//! each chunk has one *finder* among its holders, which summarises it when no run is under way, and reads it again
+//! only for a fact that the summary has. Summaries are scratch: without one, the chunk is simply read.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Catalog, FileId, NodeId};
 use tessera_peer::Call;
-use tessera_proof::{Fact, audit::Wanted};
+use tessera_proof::{
+    Fact,
+    sources::{Summary, Wanted},
+};
 use tessera_rdf::Chunk;
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Node, files::FileError, http::Problem};
+use super::owner::Weight;
+use crate::{Node, files::FileError, http::Problem, priority::in_background};
 
 const TIME_MAX: Duration = Duration::from_secs(3600);
+/// Summaries must not take the last of a disk.
+const ROOM_BYTES_MIN: u64 = 1 << 30;
+const SUMMARISE_EVERY: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Summaries(Mutex<HashMap<FileId, Arc<Summary>>>);
 
 #[derive(Serialize, Deserialize)]
 struct Find {
     facts: Arc<[Fact]>,
+    /// Those of earlier batches first.
     files: Vec<FileId>,
 }
 
 impl Call for Find {
     const NAME: &'static str = "read.find";
-    /// For each file, the positions of the facts that it has.
+    /// For each file, the positions of the facts that it has. It may leave out those that an earlier file has.
     type Reply = Result<Vec<Vec<usize>>, FileError>;
 }
 
 pub(super) fn start(node: &Arc<Node>) {
     let holder = node.clone();
     node.network.handle(move |request| find(holder.clone(), request));
+    node.spawn("summarising batches", keep_summarising(node.clone()));
 }
 
 /// The earliest batch of `version` that has each of `facts`, if any has.
@@ -46,11 +61,11 @@ pub(super) async fn batches(
     }
     let catalog = node.consensus.local();
     let mut shares = BTreeMap::<NodeId, (Vec<&String>, Vec<FileId>)>::new();
-    for (batch, file) in chunks(&catalog, version) {
-        let load = |holder: &NodeId| shares.get(holder).map_or(0, |(_, files)| files.len());
-        let holder = holders_up(&catalog, file).min_by_key(load);
-        let holder =
-            holder.ok_or_else(|| Problem::retry(format!("no node that is up has all of batch {batch}")))?;
+    let mut chunks = chunks(&catalog, version);
+    chunks.sort_by_cached_key(|&(batch, _)| (catalog.batches[batch].version, batch));
+    for (batch, file) in chunks {
+        let holder = finder(&catalog, file)
+            .ok_or_else(|| Problem::retry(format!("no node that is up has all of batch {batch}")))?;
         let (batches, files) = shares.entry(holder).or_default();
         batches.push(batch);
         files.push(file);
@@ -85,24 +100,77 @@ pub(super) fn holders_up(catalog: &Catalog, file: FileId) -> impl Iterator<Item 
     holders.copied().filter(|&holder| catalog.is_up(holder))
 }
 
-/// A part of a batch, from this node's disk or else from another holder's.
-pub(super) async fn read_chunk(node: &Node, file: FileId) -> Result<Chunk, FileError> {
+/// Does `work` in the background on a part of a batch, from this node's disk or else from another holder's.
+pub(super) async fn with_chunk<T: Send + 'static>(
+    node: &Node,
+    file: FileId,
+    work: impl FnOnce(Chunk) -> T + Send + 'static,
+) -> Result<T, FileError> {
     let catalog = node.consensus.local();
     let sources: Vec<_> =
         holders_up(&catalog, file).map(|holder| catalog.nodes[&holder].profile.address.clone()).collect();
     let bytes = node.files.get(file, &sources).await?;
-    node.files.on_disk(move |_| Chunk::decode(&bytes).map_err(|_| FileError::Corrupt(file))).await
+    node.files
+        .on_disk(move |_| {
+            in_background(|| Chunk::decode(&bytes).map(work).map_err(|_| FileError::Corrupt(file)))
+        })
+        .await
+}
+
+/// Spread evenly, and the same for as long as that holder is up.
+fn finder(catalog: &Catalog, file: FileId) -> Option<NodeId> {
+    holders_up(catalog, file).min_by_key(|&holder| xxh3_64(format!("{file} {holder}").as_bytes()))
 }
 
 async fn find(node: Arc<Node>, Find { facts, files }: Find) -> <Find as Call>::Reply {
     let wanted = Arc::new(Wanted::new(&facts));
-    let search = |file| {
-        let (node, wanted) = (node.clone(), wanted.clone());
-        async move {
-            let _turn = node.reads.admission.owner_turn(super::owner::Weight::Heavy).await;
-            let chunk = read_chunk(&node, file).await?;
-            node.files.on_disk(move |_| Ok(wanted.within(&chunk))).await
+    let summaries = Vec::from_iter(files.iter().map(|file| node.reads.summaries.0.lock().get(file).cloned()));
+    let asked = wanted.clone();
+    let consult = move |summary: Option<Arc<Summary>>| asked.perhaps_within(&*summary?).ok();
+    let candidates = node.files.on_disk(|_| Ok(Vec::from_iter(summaries.into_iter().map(consult)))).await?;
+
+    let located = &Mutex::new(HashSet::new());
+    let (node, wanted) = (&node, &wanted);
+    let search = |(file, candidates): (FileId, Option<Vec<usize>>)| async move {
+        if candidates.is_some_and(|candidates| candidates.iter().all(|fact| located.lock().contains(fact))) {
+            return Ok(Vec::new());
         }
+        let _turn = node.reads.admission.owner_turn(Weight::Wide).await;
+        let wanted = wanted.clone();
+        with_chunk(node, file, move |chunk| wanted.within(&chunk)).await
     };
-    stream::iter(files).map(search).buffered(node.config.workers).try_collect().await
+    let found = stream::iter(files.into_iter().zip(candidates)).map(search).buffered(node.config.workers);
+    found.inspect_ok(|facts| located.lock().extend(facts.iter().copied())).try_collect().await
+}
+
+/// Keeps a summary of each chunk of the latest version whose finder this node is.
+async fn keep_summarising(node: Arc<Node>) {
+    let (mut changes, Summaries(summaries)) = (node.consensus.watch(), &node.reads.summaries);
+    while changes.changed().await.is_ok() {
+        let me = node.consensus.ready().await.node;
+        tokio::time::sleep(SUMMARISE_EVERY).await;
+        let catalog = changes.borrow_and_update().clone();
+        let Some(&latest) = catalog.closures.keys().next_back().filter(|_| catalog.attempt().is_none())
+        else {
+            continue;
+        };
+        let held = |file: &FileId| catalog.files.get(file).is_some_and(|file| file.holders.contains(&me));
+        summaries.lock().retain(|file, _| held(file));
+        let files = chunks(&catalog, latest).into_iter().map(|(_, file)| file);
+        let due = files.filter(|file| {
+            held(file) && !summaries.lock().contains_key(file) && finder(&catalog, *file) == Some(me)
+        });
+        for file in due.collect::<Vec<_>>() {
+            if node.consensus.local().attempt().is_some()
+                || node.files.store.room_bytes().unwrap_or(0) < ROOM_BYTES_MIN
+            {
+                break;
+            }
+            let scratch = node.config.data.clone();
+            if let Ok(Ok(summary)) = with_chunk(&node, file, move |chunk| Summary::of(&chunk, &scratch)).await
+            {
+                summaries.lock().insert(file, Arc::new(summary));
+            }
+        }
+    }
 }

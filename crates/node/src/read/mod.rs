@@ -42,14 +42,15 @@ pub(crate) struct Reads {
     versions: Mutex<BTreeMap<u64, Arc<Version>>>,
     segments: owner::Segments,
     suspects: shards::Suspects,
+    summaries: leaves::Summaries,
     audits: verify::auditor::Audits,
     admission: admission::Admission,
 }
 
 impl Reads {
     pub fn new(config: &Config) -> Self {
-        let (versions, segments, suspects, audits) = Default::default();
-        Self { versions, segments, suspects, audits, admission: admission::Admission::new(config) }
+        let (versions, segments, suspects, summaries, audits) = Default::default();
+        Self { versions, segments, suspects, summaries, audits, admission: admission::Admission::new(config) }
     }
 
     /// What this node has learnt of `number`, which `catalog` must still keep.

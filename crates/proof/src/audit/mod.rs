@@ -18,9 +18,9 @@ use tessera_rdf::{Chunk, Fingerprint, Kind, TermDigest, term_hash};
 use tessera_rules::{RuleSet, SAME_AS};
 use tessera_store::Id;
 
-use self::tables::{Hashes, line_hash};
+use self::tables::Hashes;
 pub use self::tables::{Peers, Question, Tables};
-use crate::Fact;
+use crate::{Fact, sources::line_hash};
 
 /// One fault tends to show many times.
 const PROBLEMS_MAX: usize = 20;
@@ -147,33 +147,5 @@ impl Audit<'_> {
             ));
         }
         Ok(findings)
-    }
-}
-
-/// Finds which of some facts a chunk has.
-pub struct Wanted {
-    terms: HashMap<Vec<u8>, usize>,
-    facts: HashMap<[usize; 3], usize>,
-}
-
-impl Wanted {
-    /// Prepares to look for `facts`, which must not repeat.
-    pub fn new(facts: &[Fact]) -> Self {
-        let terms: HashMap<_, _> =
-            facts.as_flattened().iter().map(|term| term.clone().into_bytes()).zip(0..).collect();
-        let facts =
-            facts.iter().map(|fact| fact.each_ref().map(|term| terms[term.as_bytes()])).zip(0..).collect();
-        Self { terms, facts }
-    }
-
-    /// The positions among the wanted facts of those that `chunk` has.
-    pub fn within(&self, chunk: &Chunk) -> Vec<usize> {
-        let numbers: Vec<Option<usize>> =
-            chunk.terms.iter().map(|term| self.terms.get(term).copied()).collect();
-        let position = |triple: &[u32; 3]| {
-            let [subject, predicate, object] = triple.map(|term| numbers[term as usize]);
-            self.facts.get(&[subject?, predicate?, object?]).copied()
-        };
-        chunk.triples.iter().filter_map(position).collect()
     }
 }

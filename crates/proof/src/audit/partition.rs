@@ -6,10 +6,11 @@ use tessera_rules::SAME_AS;
 use tessera_store::{Entry, Flags, Id, Layout, Order, Span};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::tables::{self, LineWriter, line_hash};
+use super::tables::{self, LineWriter};
 use super::{Audit, Findings, PROBLEMS_MAX};
 use crate::reapply::Reapplication;
 use crate::rules::Rules;
+use crate::sources::line_hash;
 use crate::{Fact, Prover, Triple, Verdict};
 
 /// The terms of so many triples are asked for together, as each time costs a call to every machine.

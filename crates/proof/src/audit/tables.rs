@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 use tessera_query::Error;
 use tessera_rdf::TermDigest;
 use tessera_store::{Entry, Id, Order, Reader, Run, RunWriter, Span, guarded};
-use xxhash_rust::xxh3::xxh3_64;
 
 /// Bounds the memory that writing a table takes.
 const RUN_ENTRIES_MAX: usize = 1 << 23;
@@ -28,10 +27,6 @@ pub(super) struct Hashes {
     pub own: u64,
     /// Of the name that the canonical form gives it.
     pub canonical: TermDigest,
-}
-
-pub(super) fn line_hash(terms: [u64; 3]) -> u64 {
-    xxh3_64(terms.map(u64::to_le_bytes).as_flattened())
 }
 
 /// What may be asked of one partition's tables. The items rise.

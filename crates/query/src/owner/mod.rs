@@ -12,7 +12,6 @@ use crate::{Reply, Request, View, bulk::span, changes::Survey, search::route, st
 const SCAN_ENTRIES_MAX: usize = 1 << 17;
 const TERMS_MAX: u32 = 1 << 17;
 const TERMS_BYTES_MAX: usize = 16 << 20;
-const SIFTED_BYTES_MAX: usize = 4 << 20;
 
 /// The entries whose predicate is an IRI, which are those that users see.
 pub(crate) fn visible() -> Span {
@@ -42,7 +41,7 @@ pub fn answer(
             Reply::Texts(texts, terms)
         }
         Request::Sift(view, sieve, ids) => {
-            let (texts, terms) = texts(layout, partition, *view, ids, SIFTED_BYTES_MAX);
+            let (texts, terms) = texts(layout, partition, *view, ids, sieve.bytes_max);
             let verdicts = terms.into_iter().zip(sieve.apply(texts.iter()));
             Reply::Sift(
                 verdicts

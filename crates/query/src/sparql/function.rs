@@ -15,14 +15,18 @@ use spargebra::{
     algebra::{Expression, Function, GraphPattern},
 };
 
+use super::{
+    algebra::{Part, operands_mut},
+    regular::{self, Replacer},
+};
 use crate::{Error, error::Result};
 
 const SERVICE: &str = "urn:tessera:inputs";
 
-/// A regular expression cannot be interrupted, and compiling one may take thousands of times its length.
+/// Compiling a regular expression cannot be interrupted, and may take thousands of times its length.
 pub(super) const PATTERN_BYTES_MAX: usize = 16 << 10;
-/// Replacing all matches of a pattern that repeats can take time quadratic in the text.
-const REPLACED_BYTES_MAX: usize = 64 << 10;
+/// `REPLACE` keeps the places of all groups at each position of its pattern.
+const GROUPS_MAX: usize = 64;
 
 /// The terms that a [`Formula`] is applied to, in order.
 pub(super) type Arguments = Vec<Option<Term>>;
@@ -53,6 +57,8 @@ pub(super) struct Formula {
     query: Query,
     inputs: Arc<[Variable]>,
     expression: Expression,
+    /// Of the regular expressions within it, which search its inputs.
+    steps_per_byte: usize,
 }
 
 /// The variable that stands for the argument at `position`.
@@ -68,14 +74,20 @@ impl Formula {
         let name = NamedNode::new_unchecked(SERVICE).into();
         let inner = Box::new(GraphPattern::Service { name, inner, silent: false });
         let result = Variable::new_unchecked("result");
-        let inner = Box::new(GraphPattern::Extend {
-            inner,
-            variable: result.clone(),
-            expression: expression.clone(),
-        });
+        let mut corrected = expression.clone();
+        compare_dates_by_order(&mut corrected);
+        let inner = Box::new(GraphPattern::Extend { inner, variable: result.clone(), expression: corrected });
         let pattern = GraphPattern::Project { inner, variables: vec![result] };
-        let formula = Self { query: Query::Select { dataset: None, pattern, base_iri }, inputs, expression };
-        formula.apply(Vec::new(), |_| Ok(()))?;
+        let steps = Part::Expression(&expression).descendants().map(|(part, _)| match part {
+            Part::Expression(Expression::FunctionCall(Function::Regex, arguments)) => match &arguments[1] {
+                Expression::Literal(pattern) => regular::steps_per_byte(pattern.value()),
+                _ => 0,
+            },
+            _ => 0,
+        });
+        let (query, steps_per_byte) = (Query::Select { dataset: None, pattern, base_iri }, steps.sum());
+        let formula = Self { query, inputs, expression, steps_per_byte };
+        formula.apply(Vec::new(), &|| Ok(()), |_| Ok(()))?;
         Ok(formula)
     }
 
@@ -83,21 +95,32 @@ impl Formula {
         &self.expression
     }
 
+    /// How much text its regular expressions get through in the time that one search may take.
+    pub fn searched_bytes_max(&self) -> usize {
+        regular::STEPS_MAX / self.steps_per_byte.max(1)
+    }
+
     /// A bound on one result of the functions that can make much more than they are given. Refuses the
     /// arguments on which a regular expression would not come back in time.
     pub fn admit(&self, arguments: &Arguments) -> Result<usize> {
         let text = |position: usize| match &arguments[position] {
             Some(Term::Literal(literal)) => literal.value(),
+            Some(Term::NamedNode(iri)) => iri.as_str(),
             _ => "",
         };
         let refuse = |why: &str| Err(Error::OverLimit(why.to_owned()));
+        let too_slow = "a regular expression is too large for so long a text: simplify it, or use SUBSTR";
+        if (0..arguments.len()).any(|position| text(position).len() > self.searched_bytes_max()) {
+            return refuse(too_slow);
+        }
         let Expression::FunctionCall(function, _) = &self.expression else { return Ok(0) };
         match function {
             Function::Regex | Function::Replace if text(1).len() > PATTERN_BYTES_MAX => {
                 refuse("a regular expression is longer than 16 KiB: split it")
             }
-            Function::Replace if text(0).len() > REPLACED_BYTES_MAX && text(1).contains(['*', '+', '{']) => {
-                refuse("REPLACE with `*`, `+` or `{` takes at most 64 KiB of text: shorten it with SUBSTR")
+            Function::Regex | Function::Replace if !regular::fits(text(1), text(0).len()) => refuse(too_slow),
+            Function::Replace if text(1).matches('(').count() > GROUPS_MAX => {
+                refuse("the pattern of a REPLACE has more than 64 brackets: split it")
             }
             Function::Replace => Ok((text(0).len() + 1).saturating_mul(text(2).len() + 1)),
             Function::Concat => Ok((0..arguments.len()).map(|position| text(position).len()).sum()),
@@ -109,8 +132,13 @@ impl Formula {
     pub fn apply(
         &self,
         rows: Vec<Arguments>,
+        proceed: &dyn Fn() -> Result<()>,
         mut take: impl FnMut(Option<&Term>) -> Result<()>,
     ) -> Result<()> {
+        if let Expression::FunctionCall(Function::Replace, _) = self.expression {
+            let mut replacer = Replacer::default();
+            return rows.iter().try_for_each(|arguments| take(replacer.apply(arguments, proceed)?.as_ref()));
+        }
         if let Expression::FunctionCall(Function::StrDt, _) = self.expression {
             return rows.iter().try_for_each(|arguments| take(typed_literal(arguments).as_ref()));
         }
@@ -126,6 +154,36 @@ impl Formula {
             unreachable!("a SELECT has solutions")
         };
         results.try_for_each(|solution| take(solution.map_err(refused)?.get(0)))
+    }
+}
+
+/// Whether the value of `expression` could be an `xsd:date`.
+pub(super) fn may_be_date(expression: &Expression) -> bool {
+    use Expression::{Add, Coalesce, FunctionCall, If, Literal, Subtract, Variable};
+    match expression {
+        Literal(literal) => literal.datatype() == xsd::DATE,
+        FunctionCall(function, _) => {
+            matches!(function, Function::Custom(_) | Function::StrDt | Function::Adjust)
+        }
+        other => matches!(other, Variable(_) | Add(..) | Subtract(..) | If(..) | Coalesce(_)),
+    }
+}
+
+/// By XML Schema, a date without a time zone is neither equal nor unequal to a near one that has one. `spareval`
+/// knows that in `<=` and `>=`, but not in `=`. The compiler has made such operands inputs or constants.
+fn compare_dates_by_order(expression: &mut Expression) {
+    use Expression::{And, Coalesce, Equal, FunctionCall, GreaterOrEqual, If, LessOrEqual, SameTerm};
+    operands_mut(expression).into_iter().for_each(compare_dates_by_order);
+    let Equal(one, other) = &*expression else { return };
+    if may_be_date(one) && may_be_date(other) {
+        let is_date = |operand: &Expression| {
+            let datatype = FunctionCall(Function::Datatype, vec![operand.clone()]);
+            Box::new(SameTerm(datatype.into(), Box::new(xsd::DATE.into_owned().into())))
+        };
+        let are_dates = Coalesce(vec![And(is_date(one), is_date(other)), Literal::from(false).into()]);
+        let [below, above] =
+            [LessOrEqual, GreaterOrEqual].map(|order| order(one.clone(), other.clone()).into());
+        *expression = If(are_dates.into(), And(below, above).into(), expression.clone().into());
     }
 }
 

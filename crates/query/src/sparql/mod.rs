@@ -11,6 +11,7 @@ mod evaluate;
 mod function;
 mod output;
 mod plan;
+mod regular;
 mod row;
 mod screen;
 mod sieve;
@@ -52,11 +53,12 @@ impl Query<'_> {
         out: &mut dyn Write,
     ) -> std::result::Result<(), E> {
         stacker::grow(STACK_BYTES, || {
-            let (appearances, budget) = (screen::screen(self.text)?, budget::Budget::new(limits));
-            let (query, closure) = (self.parse()?, &closure.within(limits.memory_bytes));
+            let (screened, budget) = (screen::screen(self.text)?, budget::Budget::new(limits));
+            let (query, closure) = (self.parse(&screened)?, &closure.within(limits.memory_bytes));
             let format = choose(Shape::of(&query))?;
             let mut program = compile::compile(&query, closure, self.view, &budget)?;
-            if let (plan::Output::Select(columns), Some(names)) = (&mut program.output, appearances) {
+            if let (plan::Output::Select(columns), Some(names)) = (&mut program.output, screened.appearances)
+            {
                 columns
                     .sort_by_cached_key(|(column, _)| names.iter().position(|&name| name == column.as_str()));
             }
@@ -69,19 +71,18 @@ impl Query<'_> {
     pub fn plan(self, closure: &Closure, limits: Limits) -> Result<String> {
         stacker::grow(STACK_BYTES, || {
             let budget = budget::Budget::new(limits);
-            screen::screen(self.text)?;
-            Ok(compile::compile(&self.parse()?, &closure.within(limits.memory_bytes), self.view, &budget)?
+            let query = self.parse(&screen::screen(self.text)?)?;
+            Ok(compile::compile(&query, &closure.within(limits.memory_bytes), self.view, &budget)?
                 .to_string())
         })
     }
 
-    /// Safe only on a text that has been screened.
-    fn parse(self) -> Result<spargebra::Query> {
+    fn parse(self, screen::Screened { text, .. }: &screen::Screened) -> Result<spargebra::Query> {
         let mut parser = SparqlParser::new();
         if let Some(base_iri) = self.base_iri {
             parser = parser.with_base_iri(base_iri).map_err(|error| Error::BadQuery(error.to_string()))?;
         }
-        parser.clone().parse_query(self.text).map_err(|error| match parser.parse_update(self.text) {
+        parser.clone().parse_query(text).map_err(|error| match parser.parse_update(text) {
             Ok(update) if !update.operations.is_empty() => Error::BadQuery(UPDATE_REFUSAL.to_owned()),
             _ => Error::BadQuery(error.to_string()),
         })

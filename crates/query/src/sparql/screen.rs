@@ -3,7 +3,8 @@
 //! The parser recurses on brackets and chains of operators, is quadratic in variables, and reads what follows
 //! `!` and a few functions twice, which is exponential when they nest. It also writes out every abbreviation,
 //! and it cannot be interrupted. So all of these are counted first. That needs only to know what is inside
-//! strings, IRIs and comments.
+//! strings, IRIs and comments. The same pass makes up for the parser having no tokens: it knows booleans only in
+//! lower case, and would read `?x<?a&&?b>?y` as comparisons, where the standard sees an IRI.
 
 use crate::{Error, error::Result};
 
@@ -17,9 +18,15 @@ const READINGS_MAX: u64 = 1 << 22;
 const WRITTEN_OUT_BYTES_MAX: usize = 64 << 20;
 const READ_TWICE: [&[u8]; 4] = [b"regex", b"substr", b"replace", b"group_concat"];
 
-/// For `SELECT *`, returns the variables as they appear, which is the order that people expect of its columns
-/// and one that the parser forgets.
-pub(super) fn screen(query: &str) -> Result<Option<Vec<&str>>> {
+pub(super) struct Screened<'a> {
+    /// What the parser is to read.
+    pub text: String,
+    /// For `SELECT *`, the variables as they appear, which is the order that people expect of its columns and one
+    /// that the parser forgets.
+    pub appearances: Option<Vec<&'a str>>,
+}
+
+pub(super) fn screen(query: &str) -> Result<Screened<'_>> {
     let refuse = |why: &str| Err(Error::BadQuery(why.to_owned()));
     let text = query.as_bytes();
     if text.len() > QUERY_BYTES_MAX {
@@ -30,7 +37,7 @@ pub(super) fn screen(query: &str) -> Result<Option<Vec<&str>>> {
     let (mut negated, mut ambiguous_call, mut previous) = (false, false, b'(');
     let (mut at, mut readings, mut operators, mut mentions) = (0, 0, 0, 0);
     let (mut selects_all, mut variables) = (false, Vec::new());
-    let mut copies = Copies::default();
+    let (mut copies, mut screened, mut in_name) = (Copies::default(), query.to_owned(), false);
     while let Some(&byte) = text.get(at) {
         let (rest, (bracket, times)) = (&text[at..], open[open.len() - 1]);
         let mut length = 1;
@@ -60,6 +67,10 @@ pub(super) fn screen(query: &str) -> Result<Option<Vec<&str>>> {
             b'!' => negated |= rest.get(1) != Some(&b'='),
             _ => ambiguous_call |= READ_TWICE.iter().any(|name| starts_with_ignoring_case(rest, name)),
         }
+        if !in_name && let Some(boolean) = boolean_length(rest) {
+            screened[at..at + boolean].make_ascii_lowercase();
+        }
+        in_name = b"?$@".contains(&byte) || is_in_names(byte) || in_name && byte == b'.';
         // What looks like an IRI may be a comparison after all, as in `?a<?b+?c&&?d>1`.
         let code = if byte == b'<' && may_be_code(&rest[..length]) { &rest[..length] } else { &rest[..1] };
         operators += code.iter().filter(|byte| b"+-*/|&!^{".contains(byte)).count();
@@ -80,7 +91,7 @@ pub(super) fn screen(query: &str) -> Result<Option<Vec<&str>>> {
     if copies.bytes(operators) > WRITTEN_OUT_BYTES_MAX {
         return refuse("the query is too large once its prefixes and lists are written out: split it");
     }
-    Ok(selects_all.then_some(variables))
+    Ok(Screened { text: screened, appearances: selects_all.then_some(variables) })
 }
 
 /// What the parser copies: a prefix or the base into each name, and a subject and a path for each `,` and `;`.
@@ -115,6 +126,17 @@ impl Copies {
     }
 }
 
+fn is_in_names(byte: u8) -> bool {
+    byte.is_ascii_alphanumeric() || !byte.is_ascii() || b"_-:%\\".contains(&byte)
+}
+
+fn boolean_length(text: &[u8]) -> Option<usize> {
+    let length =
+        ["true", "false"].into_iter().find(|word| starts_with_ignoring_case(text, word.as_bytes()))?.len();
+    let next = text[length..].iter().find(|&&byte| byte != b'.');
+    next.is_none_or(|&byte| !is_in_names(byte)).then_some(length)
+}
+
 fn starts_with_ignoring_case(text: &[u8], word: &[u8]) -> bool {
     text.get(..word.len()).is_some_and(|start| start.eq_ignore_ascii_case(word))
 }
@@ -140,7 +162,8 @@ fn may_be_code(iri: &[u8]) -> bool {
     !iri[1 + scheme..].starts_with(b"://")
 }
 
-/// Whether `iri` could be an expression that opens or closes something.
+/// Whether `iri` could be an expression that opens, closes or joins something.
 fn may_compare(iri: &[u8]) -> bool {
-    may_be_code(iri) && iri.iter().any(|byte| b"()[]'#".contains(byte))
+    may_be_code(iri)
+        && (iri.iter().any(|byte| b"()[]'#".contains(byte)) || iri.windows(2).any(|two| two == b"&&"))
 }

@@ -20,6 +20,9 @@ use super::{
 /// Owners parse the test for each request, and on an ordinary stack.
 const PARTS_MAX: usize = 64;
 const DEPTH_MAX: usize = 8;
+/// An owner cannot be interrupted, and may be asked about many partitions at once.
+const SHARE_OF_A_SEARCH: usize = 16;
+const BYTES_MAX: usize = 4 << 20;
 
 /// A test of single terms.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,6 +30,8 @@ pub struct Sieve {
     /// In SPARQL, over one input for each aspect.
     test: String,
     aspects: Vec<Aspect>,
+    /// How much text one partition may test at once. The reader tests the rest.
+    pub(crate) bytes_max: usize,
 }
 
 impl Sieve {
@@ -44,7 +49,8 @@ impl Sieve {
         let portable = variables.iter().all(|&other| other == variable)
             && Part::Expression(expression).descendants().enumerate().all(fits)
             && !Part::Expression(expression).is_volatile();
-        let sieve = portable.then(|| Self { test: expression.to_string(), aspects })?;
+        let bytes_max = BYTES_MAX.min(test.formula.searched_bytes_max() / SHARE_OF_A_SEARCH);
+        let sieve = portable.then(|| Self { test: expression.to_string(), aspects, bytes_max })?;
         (sieve.parse().as_ref() == Some(expression)).then_some((variable, sieve))
     }
 
@@ -60,7 +66,7 @@ impl Sieve {
             Ok(())
         };
         Formula::new(self.parse().expect("a test that its sender could parse"), self.aspects.len(), None)
-            .and_then(|formula| formula.apply(terms.map(arguments).collect(), note))
+            .and_then(|formula| formula.apply(terms.map(arguments).collect(), &|| Ok(()), note))
             .expect("a test that its sender could compile");
         verdicts
     }

@@ -13,11 +13,11 @@ fn nested(open: &str, core: &str, close: &str, depth: usize) -> String {
 #[test]
 fn every_query_ends_in_an_answer_or_a_reason() {
     let text: String = (0..300).map(|n| format!(":s{n} :p {n} . ")).collect();
-    let closure = Metered::build(&[chunk(&text)], 2, 256).reader();
+    let long = "x".repeat(100_000);
+    let closure = Metered::build(&[chunk(&format!("{text} :long :text '{long}' ."))], 2, 256).reader();
     let filter = |test: String| format!("ASK {{ FILTER({test}) }}");
     let doubling: String = (0..40).map(|n| format!("BIND(CONCAT(?v{n}, ?v{n}) AS ?v{})", n + 1)).collect();
     let product = "{ ?a :p ?b . ?c :p ?d . ?e :p ?f . ?g :p ?h }";
-    let long = "x".repeat(100_000);
     let cases = [
         (filter(nested("(", "1", ")", 50)), "true"),
         (filter(nested("(", "1", ")", 100_000)), "nests too deeply"),
@@ -29,7 +29,8 @@ fn every_query_ends_in_an_answer_or_a_reason() {
         (filter(format!("'{}' != '#'", "(".repeat(1000))), "true"),
         (filter(format!("{}1", "!".repeat(49_000))), "error at"),
         (filter(format!("1{}", "+1".repeat(49_000))), "too many parts"),
-        (filter(format!("1<1{}&&2>1", "+1".repeat(400_000))), "too many parts"),
+        (filter(format!("1<1{}&&2>1", "+1".repeat(400_000))), "put a space"),
+        (filter(format!("IF(1<1{},2>1,true)", "+1".repeat(400_000))), "too many parts"),
         (filter(format!("1{} = 901", "+1".repeat(900))), "true"),
         (filter(format!("7 IN (0{})", ", 7".repeat(50_000))), "true"),
         (
@@ -54,8 +55,17 @@ fn every_query_ends_in_an_answer_or_a_reason() {
         (filter(format!("{}REGEX('a', 'A', 'i')", "REGEX('a', 'b') || ".repeat(9))), "true"),
         (filter(format!("REGEX('a', '{long}')")), "16 KiB"),
         (filter(format!("REGEX('a', LCASE('{long}'))")), "16 KiB"),
-        (filter(format!("REPLACE('{long}', '.*y|x', 'z') != ''")), "64 KiB"),
         (filter(format!("REPLACE('{long}', 'x', '') = ''")), "true"),
+        (filter(format!("REPLACE('{long}', 'x+', '') = ''")), "true"),
+        (filter(format!("REPLACE('x', '{}', '') = ''", "(x?)".repeat(100))), "64 brackets"),
+        (filter(format!("REGEX('{long}', '^x{{8}}-?x{{4}}x{{4}}x{{4}}x{{12}}')")), "true"),
+        (filter(format!("REGEX('{long}', '([xy]{{90}}){{90}}z')")), "so long a text"),
+        (filter(format!("REGEX('{long}', 'x{{ 9000 }}z', 'x')")), "so long a text"),
+        (
+            format!("ASK {{ BIND('{long}' AS ?x) FILTER(REGEX(LCASE(?x), 'x{{9000}}z') || false) }}"),
+            "so long a text",
+        ),
+        ("ASK { :long :text ?x FILTER REGEX(?x, '[xy]{9000}z') }".to_owned(), "so long a text"),
         (format!("ASK {{ {} }}", " ".repeat(2 << 20)), "longer than"),
         (format!("SELECT * {product} ORDER BY ?a"), "MiB of memory"),
         (format!("SELECT DISTINCT ?b ?d ?f ?h {product} OFFSET 1000000000"), "MiB of memory"),
@@ -78,6 +88,18 @@ fn every_query_ends_in_an_answer_or_a_reason() {
 }
 
 #[test]
+fn a_replace_that_searches_the_whole_text_for_each_match_can_be_stopped() {
+    let closure = Metered::build(&[chunk(":s :p 1 .")], 1, 256).reader();
+    for (pattern, is_stopped) in [("x+", false), (".*y|x", true)] {
+        let chances = Cell::new(0);
+        let proceed = || if chances.replace(chances.get() + 1) < 30 { Ok(()) } else { Err(Error::Cancelled) };
+        let query = format!("ASK {{ FILTER(REPLACE('{}', '{pattern}', '') = '') }}", "x".repeat(60_000));
+        let outcome = ask(&closure, View::Expanded, Limits { proceed: &proceed, ..LIMITS }, &query);
+        assert_eq!(outcome.is_err(), is_stopped, "{pattern}");
+    }
+}
+
+#[test]
 fn literals_keep_their_form_and_sort_whatever_their_types() {
     let text = ":a :n '01'^^xsd:integer ; :small '2'^^xsd:int ; owl:sameAs :b ; :knows _:x . _:x :n 5 .
         :c :mixed 10, 9.5, 1e0, '5', 'z'@en, true, 'x'^^xsd:integer, '2020-01-01T00:00:00Z'^^xsd:dateTime, :iri .";
@@ -89,6 +111,15 @@ fn literals_keep_their_form_and_sort_whatever_their_types() {
         ("ASK { BIND(STRDT('2', xsd:int) AS ?n) :a :small ?n }", "true"),
         ("ASK { :a :n ?n FILTER sameTerm(?n, STRDT(STR(?n), DATATYPE(?n))) }", "true"),
         ("ASK { :a :n 1 }", "false"),
+        (
+            "SELECT (TRUE AS ?TRUE) (False AS ?true) (STR(:a.TRUE) AS ?s) ('TRUE' AS ?t) {}",
+            "true\tfalse\t\"http://e/a.TRUE\"\t\"TRUE\"",
+        ),
+        (
+            "ASK { BIND(xsd:date('2006-08-23') = '2006-08-23Z'^^xsd:date AS ?same) FILTER(!BOUND(?same)) }",
+            "true",
+        ),
+        ("ASK { VALUES (?a ?b) { (:a :a) } FILTER(?a = ?b && COALESCE(?a) = COALESCE(?b)) }", "true"),
         ("ASK { :a :n ?n FILTER(?n = 1 && !sameTerm(?n, 1)) }", "true"),
         ("ASK { :a :small ?n FILTER(DATATYPE(?n) = xsd:int) }", "true"),
         (

@@ -17,7 +17,7 @@ use tessera_query::Error;
 use tessera_rules::RuleSet;
 use tokio::runtime::Handle;
 
-use crate::read::{Reading, leaves::read_chunk, open, owner::Weight};
+use crate::read::{Reading, leaves::with_chunk, open, owner::Weight};
 use crate::{Node, http::Problem, priority::in_background};
 
 pub(super) const SERVICE: &str = "read.audit";
@@ -145,7 +145,10 @@ impl Auditor {
                 Check::Terms(partition) => audit.hash_terms(partition)?,
                 Check::Triples(partition) => audit.check_partition(partition)?,
                 Check::Chunk(file) => audit.check_chunk(
-                    &self.runtime.block_on(read_chunk(&self.node, file)).map_err(Problem::retry)?,
+                    &self
+                        .runtime
+                        .block_on(with_chunk(&self.node, file, |chunk| chunk))
+                        .map_err(Problem::retry)?,
                 )?,
             })
         };

@@ -8,7 +8,7 @@ use crate::{
     error::Result,
     sparql::{
         algebra::{Part, operands_mut},
-        function::{Aspect, Formula, PATTERN_BYTES_MAX, input},
+        function::{Aspect, Formula, PATTERN_BYTES_MAX, input, may_be_date},
         plan::{Computation, Input, Step},
         row::Var,
         sieve::Sieve,
@@ -137,7 +137,10 @@ impl Compiler<'_> {
                     return self.stage(line, expression, aspect, needs);
                 }
                 (Function::Regex, [text, pattern, flags @ ..])
-                    if is_short_literal(pattern) && needs.patterns < PATTERNS_PER_FORMULA_MAX =>
+                    if is_short_literal(pattern)
+                        && flags.iter().all(is_short_literal)
+                        && is_about_as_long_as_an_input(text)
+                        && needs.patterns < PATTERNS_PER_FORMULA_MAX =>
                 {
                     needs.patterns += 1;
                     return [text]
@@ -164,6 +167,15 @@ impl Compiler<'_> {
                     return arguments.iter_mut().try_for_each(|it| self.extract_inputs(line, it, needs));
                 }
             },
+            // `Formula` repeats these.
+            Expression::Equal(one, other) if may_be_date(one) && may_be_date(other) => {
+                return [one, other].into_iter().try_for_each(|operand| match **operand {
+                    Expression::Variable(_) | Expression::Literal(_) => {
+                        self.extract_inputs(line, operand, needs)
+                    }
+                    _ => self.stage(line, operand, Aspect::Term, needs),
+                });
+            }
             // `spareval` copies what is left of IN for each member of the list.
             Expression::In(tested, list) => {
                 self.stage(line, tested, Aspect::Term, needs)?;
@@ -207,6 +219,17 @@ impl Needs {
 
 fn is_short_literal(expression: &Expression) -> bool {
     matches!(expression, Expression::Literal(literal) if literal.value().len() <= PATTERN_BYTES_MAX)
+}
+
+/// `Formula` knows the lengths of its inputs only, and must bound the time of a search by them.
+fn is_about_as_long_as_an_input(text: &Expression) -> bool {
+    Part::Expression(text).descendants().all(|(part, _)| match part {
+        Part::Expression(Expression::Literal(literal)) => literal.value().len() <= 16,
+        Part::Expression(Expression::FunctionCall(function, _)) => {
+            !matches!(function, Function::EncodeForUri | Function::Iri)
+        }
+        _ => true,
+    })
 }
 
 /// Whether its value may be a literal that is not written in the usual way.

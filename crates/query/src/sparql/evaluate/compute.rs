@@ -30,7 +30,7 @@ impl<'a> Evaluator<'a> {
         let _being_made =
             self.budget.hold(sizes.try_fold(0, |most, size| size.map(|size| size.max(most)))?)?;
         let (mut results, mut held) = (Vec::with_capacity(rows.len()), self.budget.hold(0)?);
-        computation.formula.apply(arguments, |result| {
+        computation.formula.apply(arguments, &|| self.budget.proceed(), |result| {
             held.grow(bytes(result))?;
             results.push(result.cloned());
             // One result can take long, as with a large regular expression.

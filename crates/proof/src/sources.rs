@@ -1,0 +1,89 @@
+//! Finds the chunks that asserted triples came from. A [`Summary`] rules out nearly all, and the text decides.
+
+use std::path::Path;
+
+use hashbrown::HashMap;
+use tessera_rdf::{Chunk, term_hash};
+use tessera_store::{Entry, Error, Id, Reader, Run, guarded};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Fact;
+
+/// Among 3 billion triples, one fact in 400 then has some chunk read in vain. A summary takes 4 bytes a triple.
+const SUMMARY_BITS: u32 = 40;
+/// A smaller summary is not worth a file.
+const SPILLED_BYTES_MIN: u64 = 16 << 10;
+
+/// The hash of a triple, from the [`term_hash`]es of its terms.
+pub(crate) fn line_hash(terms: [u64; 3]) -> u64 {
+    xxh3_64(terms.map(u64::to_le_bytes).as_flattened())
+}
+
+fn summary_entry(terms: [u64; 3]) -> Entry {
+    Entry::new(Id::MIN, Id::from_bits(line_hash(terms) >> (u64::BITS - SUMMARY_BITS)), Id::MIN)
+}
+
+/// Part of the hash of each triple of one chunk, in order.
+pub struct Summary(Run);
+
+impl Summary {
+    /// The summary of `chunk`, kept in a nameless file in `scratch`.
+    pub fn of(chunk: &Chunk, scratch: &Path) -> Result<Self, Error> {
+        let hashes = Vec::from_iter(chunk.terms.iter().map(term_hash));
+        let mut entries = Vec::from_iter(
+            chunk.triples.iter().map(|triple| summary_entry(triple.map(|term| hashes[term as usize]))),
+        );
+        entries.sort_unstable();
+        entries.dedup();
+        let mut run = Run::from_iter(entries);
+        if run.memory_bytes() >= SPILLED_BYTES_MIN {
+            run.spill(scratch)?;
+        }
+        Ok(Self(run))
+    }
+}
+
+/// Finds which of some facts a chunk has.
+pub struct Wanted {
+    terms: HashMap<Vec<u8>, usize>,
+    facts: HashMap<[usize; 3], usize>,
+    /// Their entries in a summary, in order, each with its position.
+    entries: Vec<(Entry, usize)>,
+}
+
+impl Wanted {
+    /// Prepares to look for `facts`, which must not repeat.
+    pub fn new(facts: &[Fact]) -> Self {
+        let entry = |fact: &Fact| summary_entry(fact.each_ref().map(|term| term_hash(term.as_bytes())));
+        let mut entries = Vec::from_iter(facts.iter().map(entry).zip(0..));
+        entries.sort_unstable();
+        let terms: HashMap<_, _> =
+            facts.as_flattened().iter().map(|term| term.clone().into_bytes()).zip(0..).collect();
+        let facts =
+            facts.iter().map(|fact| fact.each_ref().map(|term| terms[term.as_bytes()])).zip(0..).collect();
+        Self { terms, facts, entries }
+    }
+
+    /// The positions among the wanted facts of all that the chunk of `summary` has, and very few others.
+    pub fn perhaps_within(&self, summary: &Summary) -> Result<Vec<usize>, Error> {
+        let mut reader = Reader::new([&summary.0]);
+        guarded(|| {
+            self.entries
+                .iter()
+                .filter(|(entry, _)| reader.get(*entry).is_some())
+                .map(|&(_, position)| position)
+                .collect()
+        })
+    }
+
+    /// The positions among the wanted facts of those that `chunk` has.
+    pub fn within(&self, chunk: &Chunk) -> Vec<usize> {
+        let numbers: Vec<Option<usize>> =
+            chunk.terms.iter().map(|term| self.terms.get(term).copied()).collect();
+        let position = |triple: &[u32; 3]| {
+            let [subject, predicate, object] = triple.map(|term| numbers[term as usize]);
+            self.facts.get(&[subject?, predicate?, object?]).copied()
+        };
+        chunk.triples.iter().filter_map(position).collect()
+    }
+}
