@@ -193,7 +193,7 @@ impl Worker<'_> {
 
     fn pack(&mut self, entries: Vec<Entry>) -> Run {
         self.figures.work += entries.len() as u64;
-        let mut run: Run = entries.into_iter().collect();
+        let mut run = Run::of_sorted(&entries);
         self.fit(run.memory_bytes(), |scratch| run.spill(scratch));
         run
     }

@@ -54,7 +54,7 @@ impl<'a> Reader<'a> {
             if sources == 0 {
                 break;
             }
-            self.cursors.iter_mut().for_each(|cursor| cursor.read_until(end, |entry| entries.push(entry)));
+            self.cursors.iter_mut().for_each(|cursor| cursor.read_until(end, entries));
             if sources > 1 {
                 keep_newest(entries);
             }
@@ -73,14 +73,7 @@ impl<'a> Reader<'a> {
     /// The stored entry for the triple of `entry`.
     #[inline]
     pub fn get(&mut self, entry: Entry) -> Option<Entry> {
-        let Span { start, end } = Span::triple(entry);
-        self.cursors.iter_mut().rev().find_map(|cursor| {
-            let mut found = None;
-            if cursor.seek(start) < end {
-                cursor.read_until(end, |entry| found = Some(entry));
-            }
-            found
-        })
+        self.cursors.iter_mut().rev().find_map(|cursor| cursor.get(entry.bare()))
     }
 
     /// The least bare entry at or after `start` for which some run has an entry, live or not.

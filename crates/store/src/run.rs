@@ -12,6 +12,10 @@ use crate::{Entry, Error, Flags, Id, blocks::Blocks};
 const BLOCK_ENTRIES: usize = 256;
 /// A field is read as eight bytes, so the last one needs some after it.
 const PADDING_BYTES: usize = 8;
+/// What fits those eight bytes, wherever in the first of them it starts.
+const WORD_BITS_MAX: usize = 56;
+/// After this many searches a block is unpacked, since more are likely and they are then much cheaper.
+const PACKED_SEARCHES_MAX: usize = 8;
 
 /// How to unpack one block.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -89,6 +93,18 @@ impl Run {
         (run.blocks.fill(blocks) && run.is_consistent()).then_some(run)
     }
 
+    /// The run of `entries`, which must be sorted and hold one at most for each triple.
+    pub fn of_sorted(entries: &[Entry]) -> Self {
+        let mut writer = RunWriter::default();
+        writer.write_blocks(entries);
+        writer.finish()
+    }
+
+    /// Appends all the entries to `all`.
+    pub fn unpack_into(&self, all: &mut Vec<Entry>) {
+        (0..self.headers.len()).for_each(|index| Block::open(self, index).unpack_into(0, all));
+    }
+
     pub(crate) fn amends_any(&self) -> bool {
         self.amendments > 0
     }
@@ -127,37 +143,55 @@ impl RunWriter {
     /// Appends an entry, whose triple must come after all so far.
     #[inline]
     pub fn push(&mut self, entry: Entry) {
-        assert!(entry >= self.floor, "a run must be sorted and free of duplicates");
-        self.floor = entry.successor();
         let other_predicate = self.pending.last().is_some_and(|last| last.predicate() != entry.predicate());
         if other_predicate || self.pending.len() == BLOCK_ENTRIES {
-            self.close_block();
+            self.write_pending();
         }
         self.pending.push(entry);
     }
 
     /// The run of all that was pushed.
     pub fn finish(mut self) -> Run {
-        if !self.pending.is_empty() {
-            self.close_block();
-        }
+        self.write_pending();
         self.run.blocks.shrink_to_fit();
         self.run
     }
 
-    fn close_block(&mut self) {
-        let first = self.pending[0].columns();
-        let (mut least, mut most, mut varying, mut amendments, mut live) = (first, first, [0; 3], 0, 0);
-        for entry in &self.pending {
-            let fields = entry.columns();
-            for column in 0..3 {
-                least[column] = least[column].min(fields[column]);
-                most[column] = most[column].max(fields[column]);
-                varying[column] |= fields[column] ^ first[column];
-            }
-            live += i64::from(entry.is_live());
-            amendments += i64::from(entry.flags().has(Flags::AMENDS));
+    fn write_pending(&mut self) {
+        let mut pending = std::mem::take(&mut self.pending);
+        self.write_blocks(&pending);
+        pending.clear();
+        self.pending = pending;
+    }
+
+    fn write_blocks(&mut self, mut entries: &[Entry]) {
+        while let Some(first) = entries.first() {
+            let next = &entries[..entries.len().min(BLOCK_ENTRIES)];
+            let alike = next.partition_point(|entry| entry.predicate() == first.predicate());
+            self.write_block(entries.split_off(..alike).expect("a place among them"));
         }
+    }
+
+    fn write_block(&mut self, entries: &[Entry]) {
+        let (first, last) = (entries[0].columns(), entries[entries.len() - 1].columns());
+        let (mut least, mut most, mut varying) = (first, [last[0], first[1], 0], 0);
+        let (mut floor, mut rising) = (self.floor, true);
+        for entry in entries {
+            let value = entry.value().bits();
+            (least[1], most[1]) = (least[1].min(value), most[1].max(value));
+            varying |= entry.bits() ^ entries[0].bits();
+            rising &= *entry >= floor;
+            floor = entry.successor();
+        }
+        assert!(rising, "a run must be sorted and free of duplicates");
+        self.floor = floor;
+        let varying = Entry::from_bits(varying).columns();
+        (least[2], most[2]) = (first[2] & !varying[2], first[2] | varying[2]);
+        let count = |flags: Flags| match most[2] & u64::from(flags.0) {
+            0 => 0,
+            _ => entries.iter().filter(|entry| entry.flags().has(flags)).count() as i64,
+        };
+        let (live, amendments) = (entries.len() as i64 - count(Flags::RETIRED), count(Flags::AMENDS));
         self.run.amendments += amendments as u64;
         let weight_through =
             self.run.headers.last().map_or(0, |header| header.weight_through) + live - amendments;
@@ -168,7 +202,7 @@ impl RunWriter {
         // Bits are written a whole word at a time, and the next word overwrites all that were not needed.
         let record_bits: usize = widths.iter().map(|&width| usize::from(width)).sum();
         self.packed.clear();
-        self.packed.resize((record_bits * self.pending.len()).div_ceil(8) + PADDING_BYTES, 0);
+        self.packed.resize((record_bits * entries.len()).div_ceil(8) + PADDING_BYTES, 0);
         let (packed, mut at, mut word, mut filled) = (&mut self.packed[..], 0, 0_u64, 0_u8);
         let mut write = |bits: u64, width: u8| {
             word |= bits << filled;
@@ -178,19 +212,23 @@ impl RunWriter {
             word >>= filled & !7;
             filled %= 8;
         };
-        for entry in &self.pending {
+        for entry in entries {
             let fields = entry.columns();
             let packed = |column: usize| (fields[column] - least[column]) >> shifts[column];
-            write(packed(0), widths[0]);
-            write(packed(1) | packed(2) << widths[1], widths[1] + widths[2]);
+            let rest = packed(1) | packed(2) << widths[1];
+            if record_bits <= WORD_BITS_MAX {
+                write(packed(0) | rest << widths[0], record_bits as u8);
+            } else {
+                write(packed(0), widths[0]);
+                write(rest, widths[1] + widths[2]);
+            }
         }
 
-        let (value_base, flags_base, entries) = (least[1], least[2] as u8, self.pending.len() as u16);
+        self.run.firsts.push(entries[0].bare());
+        let (value_base, flags_base, entries) = (least[1], least[2] as u8, entries.len() as u16);
         self.run.headers.push(Header { value_base, flags_base, shifts, widths, entries, weight_through });
-        self.run.firsts.push(self.pending[0].bare());
         self.run.blocks.push(&self.packed);
         self.run.entries += u64::from(entries);
-        self.pending.clear();
     }
 }
 
@@ -239,6 +277,10 @@ impl<'a> Block<'a> {
         )
     }
 
+    fn unpack_into(&self, from: usize, all: &mut Vec<Entry>) {
+        all.extend((from..self.entries).map(|index| self.entry(index)));
+    }
+
     /// The first entry from `from` on that is at or after the bare `target`, which is not before the block.
     #[inline]
     fn find(&self, from: usize, target: Entry) -> usize {
@@ -267,6 +309,20 @@ fn gallop(mut from: usize, to: usize, below: impl Fn(usize) -> bool) -> usize {
     from
 }
 
+/// The first index from `from` on whose entry is not below `target`. There must be one.
+#[inline(always)]
+fn scan(entries: &[Entry], mut from: usize, target: Entry) -> usize {
+    const STRIDE: usize = 4;
+    while let Some(next) = entries[from..].first_chunk::<STRIDE>() {
+        let below = next.iter().filter(|&&entry| entry < target).count();
+        if below < STRIDE {
+            return from + below;
+        }
+        from += STRIDE;
+    }
+    from + entries[from..].partition_point(|&entry| entry < target)
+}
+
 /// A place in a run. Moving a little way forward is cheapest, so sort the keys before looking them up.
 #[derive(Debug)]
 pub(crate) struct Cursor<'a> {
@@ -277,6 +333,9 @@ pub(crate) struct Cursor<'a> {
     blocks_begun: usize,
     block: Block<'a>,
     index: usize,
+    /// How often the block has been searched, and all its entries once that was often enough.
+    searches: usize,
+    unpacked: Vec<Entry>,
     /// The entry at the cursor. If that is the first of a block that has not been read, it lacks its flags.
     head: Entry,
     /// No entry lies between this and `head`.
@@ -292,6 +351,8 @@ impl<'a> Cursor<'a> {
             blocks_begun: 0,
             block: Block::default(),
             index: 0,
+            searches: 0,
+            unpacked: Vec::new(),
             head,
             floor: Entry::default(),
         }
@@ -300,7 +361,10 @@ impl<'a> Cursor<'a> {
     /// Moves to the first entry at or after the bare `target`, and returns it, though perhaps without flags.
     #[inline]
     pub fn seek(&mut self, target: Entry) -> Entry {
-        if target < self.floor || target > self.head {
+        if target > self.head && self.unpacked.last().is_some_and(|&last| target <= last) {
+            self.index = scan(&self.unpacked, self.index, target);
+            (self.floor, self.head) = (target, self.unpacked[self.index]);
+        } else if target < self.floor || target > self.head {
             self.search(target);
         }
         self.head
@@ -320,44 +384,60 @@ impl<'a> Cursor<'a> {
         self.index = self.block.find(self.index, target);
         self.floor = target;
         self.find_head();
+        self.searches += 1;
+        if self.searches == PACKED_SEARCHES_MAX && self.index < self.block.entries / 2 {
+            self.block.unpack_into(0, &mut self.unpacked);
+        }
     }
 
     fn enter(&mut self, blocks_begun: usize) {
         let wanted = blocks_begun.checked_sub(1).filter(|&last| self.run.headers[last].may_have(self.needed));
         self.block = wanted.map(|last| Block::open(self.run, last)).unwrap_or_default();
-        (self.blocks_begun, self.index) = (blocks_begun, 0);
+        (self.blocks_begun, self.index, self.searches) = (blocks_begun, 0, 0);
+        self.unpacked.clear();
     }
 
     #[inline]
     fn find_head(&mut self) {
-        self.head = if self.index < self.block.entries {
+        self.head = if let Some(&entry) = self.unpacked.get(self.index) {
+            entry
+        } else if self.index < self.block.entries {
             self.block.entry(self.index)
         } else {
             self.run.firsts.get(self.blocks_begun).copied().unwrap_or(Entry::END)
         };
     }
 
-    /// Hands over the entries before the bare `end`, moving past them.
+    /// The entry for the triple of the bare `target`.
     #[inline]
-    pub fn read_until(&mut self, end: Entry, mut take: impl FnMut(Entry)) {
-        let needed = self.needed;
-        let mut take = |entry: Entry| {
-            if entry.flags().has(needed) {
-                take(entry);
-            }
-        };
+    pub fn get(&mut self, target: Entry) -> Option<Entry> {
+        // A block's first entry is known without its flags, but searching for it opens the block.
+        if self.seek(target).bare() == target && self.index == self.block.entries {
+            self.search(target);
+        }
+        let is_read = self.index < self.block.entries;
+        (is_read && self.head.bare() == target && self.head.flags().has(self.needed)).then_some(self.head)
+    }
+
+    /// Appends the entries before the bare `end` to `all`, moving past them.
+    #[inline]
+    pub fn read_until(&mut self, end: Entry, all: &mut Vec<Entry>) {
+        let start = all.len();
         while self.head < end {
             if self.index == self.block.entries {
                 self.enter(self.blocks_begun + 1);
             } else if self.horizon(0) <= end {
                 // The next block starts before `end`, so all the rest of this one is wanted.
-                (self.index..self.block.entries).for_each(|index| take(self.block.entry(index)));
+                self.block.unpack_into(self.index, all);
                 self.index = self.block.entries;
             } else {
-                take(self.head);
+                all.push(self.head);
                 self.index += 1;
             }
             self.find_head();
+        }
+        if self.needed != Flags::NONE {
+            all.extract_if(start.., |entry| !entry.flags().has(self.needed)).for_each(drop);
         }
         self.floor = self.floor.max(end);
     }

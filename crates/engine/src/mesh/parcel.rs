@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 
 use serde::{Deserialize, Serialize};
-use tessera_store::{Entry, Reader, Run, Span};
+use tessera_store::{Entry, Run};
 
 use crate::sort::consolidate;
 
@@ -101,7 +101,7 @@ impl Body {
         match self {
             Self::Entries(entries) => {
                 consolidate(entries);
-                *self = Self::Packed(Packing::Run, entries.iter().copied().collect::<Run>().to_bytes());
+                *self = Self::Packed(Packing::Run, Run::of_sorted(entries).to_bytes());
             }
             Self::Bytes(bytes) if bytes.len() < COMPRESSED_BYTES_MIN => {
                 *self = Self::Packed(Packing::Plain, std::mem::take(bytes));
@@ -122,8 +122,7 @@ impl Body {
             Self::Entries(entries) if all.is_empty() => *all = entries,
             Self::Entries(entries) => all.extend(entries),
             Self::Packed(Packing::Run, bytes) => {
-                let run = Run::from_bytes(&bytes).expect("a run as it was packed");
-                Reader::new([&run]).for_each(Span::ALL, |entry| all.push(entry));
+                Run::from_bytes(&bytes).expect("a run as it was packed").unpack_into(all);
             }
             _ => unreachable!("a channel carries one sort of body"),
         }
