@@ -117,22 +117,24 @@ impl<'a, 'm> Search<'a, 'm> {
 
 /// Each term of `links` with its component's root.
 fn union_find(links: &[Link]) -> Vec<(Id, Id)> {
-    fn root(parents: &mut Parents, mut term: Id) -> Id {
-        loop {
-            let parent = *parents.entry(term).or_insert(term);
-            if parent == term {
-                return term;
-            }
-            let grandparent = parents[&parent];
-            parents.insert(term, grandparent);
-            term = grandparent;
+    fn root(parents: &mut [usize], mut term: usize) -> usize {
+        while parents[term] != term {
+            parents[term] = parents[parents[term]];
+            term = parents[term];
         }
+        term
     }
-    let mut parents = Parents::new();
+    let (mut numbers, mut terms, mut parents) = (HashMap::with_capacity(2 * links.len()), Vec::new(), Vec::new());
     for &(a, b) in links {
-        let (a, b) = (root(&mut parents, a), root(&mut parents, b));
-        parents.insert(a, b);
+        let [a, b] = [a, b].map(|term| {
+            let number = *numbers.entry(term).or_insert(terms.len());
+            if number == terms.len() {
+                terms.push(term);
+                parents.push(number);
+            }
+            root(&mut parents, number)
+        });
+        parents[a] = b;
     }
-    let terms: Vec<Id> = parents.keys().copied().collect();
-    terms.into_iter().map(|term| (term, root(&mut parents, term))).collect()
+    (0..terms.len()).map(|number| (terms[number], terms[root(&mut parents, number)])).collect()
 }
