@@ -124,7 +124,8 @@ fn union_find(links: &[Link]) -> Vec<(Id, Id)> {
         }
         term
     }
-    let (mut numbers, mut terms, mut parents) = (HashMap::with_capacity(2 * links.len()), Vec::new(), Vec::new());
+    let (mut numbers, mut terms, mut parents) =
+        (HashMap::with_capacity(2 * links.len()), Vec::new(), Vec::new());
     for &(a, b) in links {
         let [a, b] = [a, b].map(|term| {
             let number = *numbers.entry(term).or_insert(terms.len());

@@ -1,15 +1,15 @@
 //! Lets a fuzzer at what one process of the dataflow sends another.
 
-use super::{Body, lane::Bundle, parcel::Packing};
+use super::{Body, lane::Envelope, parcel::Packing};
 
 /// The part of a message that is ours; timely puts a header before it.
 #[derive(serde::Deserialize)]
-pub struct Bundles(Vec<Bundle>);
+pub struct Bundles(Vec<Envelope>);
 
 impl Bundles {
     /// Opens every parcel as its receiver would.
     pub fn open(self) {
-        let envelopes = self.0.into_iter().flat_map(|bundle| bundle.envelopes);
+        let envelopes = self.0.into_iter();
         for mut parcel in envelopes.flat_map(|envelope| envelope.parcels) {
             // As when it overflows into a file.
             if parcel.tag % 2 == 1 {

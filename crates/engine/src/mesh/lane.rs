@@ -1,20 +1,20 @@
-//! One timely dataflow, which takes envelopes from some of its workers to some others, and has a frontier.
+//! A timely channel for envelopes, beside a dataflow that carries only time.
 //!
-//! Timely tells everyone each time that anyone has consumed something, and bundles arrive one at a time, so
-//! those reports would outnumber the bundles many times over. A receiver therefore reports a timestamp only
-//! when every sender has gone past it. Reporting late can hold the frontier back, but never hurry it.
+//! A sender pushes its envelopes and then advances its input, and timely delivers all that one worker sends
+//! another in order. So whoever sees the frontier pass a time already has every envelope from before it. Were
+//! the envelopes inside the dataflow, each receiver would have to tell all others that it has consumed them,
+//! which is a second trip over the network. The tally would notice if the order did not hold.
 
-use std::{cell::RefCell, collections::BTreeMap, mem, ops::Range, rc::Rc};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use timely::{
-    communication::Pull,
+    Bincode,
+    communication::{Pull, Push},
     dataflow::{
-        InputHandleVec,
-        channels::pact::Exchange,
-        operators::{Input, generic::builder_raw::OperatorBuilder},
+        InputHandleVec, ProbeHandle,
+        operators::{Input, Probe},
     },
-    progress::frontier::MutableAntichain,
     worker::Worker,
 };
 
@@ -35,82 +35,51 @@ pub(super) struct Envelope {
 }
 
 /// The envelopes that go the same way at the same time.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Bundle {
-    sender: usize,
-    receiver: usize,
-    /// The sender's time from now on.
-    next: u64,
-    pub envelopes: Vec<Envelope>,
-}
-
-#[derive(Default)]
-struct Arrivals {
-    envelopes: Vec<Envelope>,
-    frontier: u64,
-}
+type Bundle = Bincode<Vec<Envelope>>;
 
 /// One timely worker's end of a lane. All the workers of an allocator must make their lanes in the same order.
 pub(super) struct Lane {
-    index: usize,
-    receivers: Range<usize>,
-    input: Option<InputHandleVec<u64, Bundle>>,
-    arrivals: Rc<RefCell<Arrivals>>,
+    receivers: Vec<Box<dyn Push<Bundle>>>,
+    arrivals: Box<dyn Pull<Bundle>>,
+    /// Held by each sender until the [`END`].
+    clock: Option<InputHandleVec<u64, ()>>,
+    probe: ProbeHandle<u64>,
 }
 
 impl Lane {
     pub fn new(worker: &mut Worker, senders: Range<usize>, receivers: Range<usize>) -> Self {
-        let (index, mut input) = (worker.index(), InputHandleVec::new());
-        let shared = Rc::new(RefCell::new(Arrivals::default()));
-        let arrivals = shared.clone();
-        worker.dataflow(|scope| {
-            let mut operator = OperatorBuilder::new("collect".to_owned(), scope);
-            let to_receiver = Exchange::new(|bundle: &Bundle| bundle.receiver as u64);
-            let mut messages = operator.new_input(scope.input_from(&mut input), to_receiver);
-            let (first_sender, mut reached) = (senders.start, vec![0; senders.len()]);
-            let (mut unreported, mut frontier) = (BTreeMap::<u64, i64>::new(), MutableAntichain::new());
-            operator.build(move |progress| {
-                let arrivals = &mut *shared.borrow_mut();
-                while let Some(message) = messages.pull() {
-                    for bundle in message.data.drain(..) {
-                        let time = mem::replace(&mut reached[bundle.sender - first_sender], bundle.next);
-                        *unreported.entry(time).or_default() += 1;
-                        arrivals.envelopes.extend(bundle.envelopes);
-                    }
-                }
-                let slowest = reached.iter().min().expect("a lane has a sender");
-                progress.consumeds[0].extend(unreported.extract_if(..*slowest, |_, _| true));
-                frontier.update_iter(progress.frontiers[0].drain());
-                arrivals.frontier = frontier.frontier().first().copied().unwrap_or(END);
-                false
-            });
+        let (mut clock, probe) = (InputHandleVec::new(), ProbeHandle::new());
+        let (mut everyone, arrivals) = worker.dataflow(|scope| {
+            scope.input_from(&mut clock).probe_with(&probe);
+            scope.worker().allocate(scope.worker().new_identifier(), scope.addr())
         });
-        Self { index, receivers, input: senders.contains(&index).then_some(input), arrivals }
+        // Until it has first run, the probe knows of no frontier at all.
+        worker.step();
+        let clock = senders.contains(&worker.index()).then_some(clock);
+        Self { receivers: everyone.drain(receivers).collect(), arrivals, clock, probe }
     }
 
     /// The time at which this end sends.
     pub fn time(&self) -> u64 {
-        self.input.as_ref().map_or(END, |input| *input.time())
+        self.clock.as_ref().map_or(END, |clock| *clock.time())
     }
 
     /// Sends each envelope to the receiver that `route` counts off, and moves on to the time `next`.
     pub fn send(&mut self, envelopes: Vec<Envelope>, route: impl Fn(&Envelope) -> usize, next: u64) {
         let mut shares = vec![Vec::new(); self.receivers.len()];
         envelopes.into_iter().for_each(|envelope| shares[route(&envelope)].push(envelope));
-        let input = self.input.as_mut().expect("only a sender sends, and not after the end");
-        for (receiver, envelopes) in self.receivers.clone().zip(shares) {
-            if next > *input.time() || !envelopes.is_empty() {
-                input.send(Bundle { sender: self.index, receiver, next, envelopes });
-            }
+        for (receiver, share) in self.receivers.iter_mut().zip(shares).filter(|(_, share)| !share.is_empty())
+        {
+            receiver.send(share.into());
+            receiver.done();
         }
-        input.flush();
-        input.advance_to(next);
-        self.input.take_if(|_| next == END);
+        self.clock.as_mut().expect("only a sender sends, and not after the end").advance_to(next);
+        self.clock.take_if(|_| next == END);
     }
 
     /// What has arrived, and the time before which nothing more can.
     pub fn receive(&mut self) -> (Vec<Envelope>, u64) {
-        let mut arrivals = self.arrivals.borrow_mut();
-        (mem::take(&mut arrivals.envelopes), arrivals.frontier)
+        let frontier = self.probe.with_frontier(|frontier| frontier.first().copied().unwrap_or(END));
+        (std::iter::from_fn(|| self.arrivals.recv()).flat_map(|bundle| bundle.payload).collect(), frontier)
     }
 }

@@ -1,8 +1,8 @@
 //! Moves parcels between workers, and decides when an exchange is over.
 //!
 //! All workers go through the same sequence of *exchanges*. In each they send what they like and then
-//! [`Mesh::meet`], which returns once timely's frontier has passed the exchange. The frontier counts messages
-//! in flight, so silence proves nothing and no clock is involved. The [`Tally`] then confirms it independently.
+//! [`Mesh::meet`], which returns once timely's frontier has passed the exchange. The frontier cannot overtake a
+//! message, so silence proves nothing and no clock is involved. The [`Tally`] then confirms it independently.
 //!
 //! Timely has no back-pressure, so parcels leave in *waves*, each with its own timestamp, and a worker waits
 //! when it is more waves ahead of the slowest than its budget allows.

@@ -5,9 +5,11 @@
 
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
+use std::thread::ScopedJoinHandle;
 use std::time::Instant;
 
 use parking_lot::Mutex;
+use tessera_catalog::FileId;
 use tessera_engine::{Host, HostError, RoundEnd};
 use tessera_faults::failpoint;
 use tessera_rdf::Chunk;
@@ -15,7 +17,7 @@ use tessera_store::Segment;
 
 use super::parent::Parent;
 use super::writer::{Unwritten, Writer};
-use crate::files::FileStore;
+use crate::files::{FileError, FileStore};
 use crate::run::calls::{Fault, fault_of_files};
 use crate::run::pipe::{Event, Plan};
 
@@ -45,11 +47,7 @@ struct Worker {
 impl ClusterHost {
     /// Opens the segments to start with, and starts a writer for each worker.
     pub fn new(plan: &Plan, parent: &Parent, store: &FileStore) -> Result<Self, Fault> {
-        let open = |id: &_| store.open_segment(*id).map(Arc::new);
-        let start = plan.segments.iter().map(|ids| ids.iter().map(open).collect());
-        let start = start
-            .collect::<Result<Vec<Vec<_>>, _>>()
-            .map_err(|error| fault_of_files(plan.member(), &error))?;
+        let start = open_segments(plan, store).map_err(|error| fault_of_files(plan.member(), &error))?;
         let worker = |worker| {
             let writer = Writer::new(plan, worker, &start, store.clone()).spawn(parent.clone());
             Mutex::new(Worker { writer, held_seconds: 0.0 })
@@ -71,6 +69,17 @@ impl ClusterHost {
             }
         }
     }
+}
+
+/// Each partition's segments. Their tables of contents take long enough to read that all cores should.
+fn open_segments(plan: &Plan, store: &FileStore) -> Result<Vec<Vec<Arc<Segment>>>, FileError> {
+    let open = |ids: &[FileId]| ids.iter().map(|id| store.open_segment(*id).map(Arc::new)).collect();
+    std::thread::scope(|scope| {
+        let threads = plan.segments.iter().map(|ids| (!ids.is_empty()).then(|| scope.spawn(|| open(ids))));
+        let threads: Vec<_> = threads.collect();
+        let join = |thread: ScopedJoinHandle<_>| thread.join().expect("opening does not panic");
+        threads.into_iter().map(|thread| thread.map_or(Ok(Vec::new()), join)).collect()
+    })
 }
 
 impl Host for ClusterHost {
