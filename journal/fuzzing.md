@@ -14,8 +14,7 @@ machine, with overflow checks and debug assertions, without a sanitizer, and wit
 | `frames` | bytes sent to the port for peers, with and without a secret | 3 | 828,546 | 0 |
 | `messages` | requests, replies, catalogs, and commands that are then applied | 8 | 5,225,154 | 1 |
 
-The counts are of runs that ended without a find. Coverage of `sparql` and `messages` was still growing at the end. The messages
-that are private to the node, to consensus and to the dataflow have no target; only the packed runs within the last do.
+The counts are of runs that ended without a find. Coverage of `sparql` and `messages` was still growing at the end.
 
 A checksum stops nearly every mutation. Forging it in the target would tie that to the file's layout, and a switch in the store
 would be a way to turn checks off. So the fuzz build replaces the hash library with one whose every hash is zero.
@@ -27,6 +26,24 @@ The three finds, all fixed in 66135a8, needed a forged checksum or a peer that h
 - **A dictionary's index could name a term that it lacks**, which panicked (396 executions). That now reports the file as corrupt.
 - **A catalog that claimed a huge map aborted the process** on an allocation of 67 TB (13,512 executions), as the map's library
   believes the length that it is told. Maps are now read through the standard library's.
+
+## The private messages
+The calls between nodes have private types. Rather than export and list them, a build for fuzzing has `Network::handle` record the
+decoders of each call, and the target starts a real node once to collect them: 25 calls, and any that come later. They are decoded and
+encoded again but not answered, since a peer that has the secret is trusted. Timely's own headers and progress messages have no target.
+
+A second round, from empty corpora, on a machine with a load average of 100 to 200:
+
+| target | seconds | executions | finds |
+|---|---:|---:|---:|
+| `calls`: every request and reply of the node and of consensus | 120 | 1,324,329 | 1 |
+| `dataflow`: bundles of envelopes, whose parcels are then opened | 120 | 5,935,979 | 1 |
+| `rdf`, `rules` | 120 each | 499,161; 663,068 | 0 |
+| `segment`, `chunk`, `frames` | 120 each | 1,158,025; 2,224,151; 403,980 | 0 |
+| `messages`, `sparql` | 150 each | 1,630,734; 389,783 | 0 |
+
+Both finds aborted the process on a huge allocation, and are fixed in d4144e1; the counts are of the runs after that. A replica's table of
+verdicts had the catalog's old flaw (141,324 executions), and a compressed parcel was believed about its size (382,619).
 
 ## What fuzzing could not find
 Inputs of 4 KiB cannot show what happens when something long is copied many times. So 23 requests of that and the usual kinds
@@ -47,9 +64,4 @@ limits are in [docs/input.md](../docs/input.md). Watching declarations slowed 44
 debug build, measured once. The first limit on a document's growth was the archive's, 2,000 times; a test showed that too loose
 to stop 600 MB from 184 kB, so it is 500.
 
-## Still open
-- Rule files, which only an administrator can send, are bounded in size but not in cost. A prefix of 1 MiB used 150,000 times
-  passed 2 GB, and 40,000 rules were not checked within 15 s.
-- A batch may be of any size, and Turtle and RDF/XML keep a little memory for each unlabelled blank node, and Turtle the terms of
-  each open bracket. So someone who may write can still exhaust a node's memory, as they can its disk, by sending enough.
-- Connections are limited in number and idle time, but not by address, so one client can hold all 4,096 without a token.
+What that left open is in [hostile-input.md](hostile-input.md#clients-that-take-too-much).

@@ -24,7 +24,39 @@ The alternatives were only reasoned about.
   groups. Passing it the distinct values of the variables that it always binds does not. Each value is evaluated once, so a hub
   among them is not counted again for each batch.
 
+## Clients that take too much
+The first limits bounded each term and each request, but not their sum. These are from debug builds on a very busy 32-core machine,
+before and after a007299 and d4144e1. The uploads are four at once, to a node with `--memory 256MiB`.
+
+| | before | after |
+|---|---|---|
+| 80 MB of N-Triples; 2 million short lines of blank nodes | 789; 1,333 MiB | 104; 116 MiB, all saved |
+| Turtle: 6 million unlabelled blank nodes; 200 brackets, each with a predicate of 1 MiB | 1,916; 893 MiB | 400 at 107; 73 MiB |
+| RDF/XML: 2 million `rdf:ID`s; a collection of a million | 900; 2,467 MiB | 400 at 66; 39 MiB |
+| 1 GiB of newlines as zstd | 25 CPU seconds | 0.9 |
+| 1,500 unfinished queries of 1 MB, with 1 GiB | 1,599 MiB | under 286 MiB |
+| 6,000 strangers with heads of 90 kB | could take every connection | a reader is answered in 0.1 to 0.8 s; 161 MiB |
+| 6,000 strangers on the port for peers | 738 kB of log | one line |
+| rules: a prefix of 1 MiB used 150,000 times | over 2 GB | 400 in 0.05 s |
+
+Parsing N-Triples from a stream is as fast as before: in release builds, the medians of 14 alternate runs were 3.4 and 3.7 million triples a
+second, with a spread of 2.5 to 4.3.
+
+- **Memory is counted as it is used.** Reserving each upload's worst case was only reasoned about: one stalled Turtle file would have taken
+  the whole budget of a small node. So every part of a reader asks for room as it grows. In the first version a stream gave up its right to
+  overdraw after each piece, while keeping what its parser held; the test then stalled until uploads timed out. Now it keeps the right until
+  the streams together are back within their share.
+- **The allocator was most of the excess.** With uploads held to 64 MiB the node still reached 312 MiB. It was 229 without huge pages, and 100 once
+  freed memory was also returned after 10 ms rather than a second. Nodes of under 2 GiB now start with those settings.
+- **Unlabelled blank nodes are counted, not forgotten.** The parser gives them random labels, which cannot be told from written ones of the same
+  form, and those may recur at any distance.
+- **Strangers are evicted, not queued.** A limit for each address would hurt clients behind one proxy, and a queue can be filled.
+
 ## Still costly
+- The budgets of uploads, queries, merges and reasoning are separate, and add up to more than `--memory`. Copies that arrive from other
+  nodes, restored chunks and connections' buffers are in none.
+- A rule file may take about 128 times its 2 MiB while it is checked.
+- Whoever has a token can still take all 4,096 seats, or keep other uploads waiting by sending slowly.
 - An atom with a free predicate is looked up under every predicate of its partition. With 200,000 predicates and as many
   subjects, `{ ?s a :C . ?s ?p ?o } => ...` was stopped after 25 s. Curing that needs a third order.
 - Schema atoms are mirrored on every worker whatever `--memory` says, and a rule over reified statements makes all of them schema.

@@ -12,6 +12,10 @@ publication. Only the third option was built (4025b50); the others were reasoned
 What rules derived cannot be had that way. The engine counts it anyway, duplicates included, so it travels with each checkpoint,
 and a crash does not lose the earlier rounds.
 
+Counting *new* triples by rule was looked at and not built. Only a triple's owner knows that it is new, so the rule's number would have to
+travel with every candidate: an entry has three bits to spare, and packing and folding candidates would have to keep them. Which of several
+rules got the credit would also depend on who came first. The report says what it counts instead, and has a line for what equality rewrote.
+
 On three nodes with a closure of 49 million triples, in a debug build on a busy 32-core machine, the changes appeared 0.4 to 0.5 s
 after publication and took 6 KB. Two ordinary nights named no clique as grown, and the night that joins two giants named that
 one, from 51,250 to 103,750. That build fetched all members of a hub's clique to learn its earlier size; the size is now taken

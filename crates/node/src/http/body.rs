@@ -23,8 +23,8 @@ use super::server::{IDLE_TIME_MAX, STALL_TIME_MAX};
 /// only drips, at under 1,000 bytes a second, cannot hold a connection or an upload's turn for long.
 const TIME_PER_BYTE: Duration = Duration::from_millis(1);
 
-/// The longest that is read.
-const QUERY_BYTES_MAX: u64 = 1 << 20;
+/// The longest query, as a form that escapes every byte.
+const QUERY_BYTES_MAX: u64 = 3 * tessera_query::sparql::QUERY_BYTES_MAX as u64;
 const QUERIES_MEMORY_PART: u64 = 32;
 /// These never wait for room, so long ones cannot hold them up.
 const SHORT_QUERY_BYTES: u64 = 16 << 10;
