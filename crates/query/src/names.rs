@@ -1,6 +1,6 @@
 //! From keys back to terms. This is the one place that knows what a clique looks like in each [`View`].
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use hashbrown::HashMap;
 use quick_cache::{Weighter, sync::Cache};
@@ -254,14 +254,15 @@ impl Closure {
 
     /// Learns the sizes of the hubs' cliques, so that no query has to ask every partition merely to name a hub.
     pub fn warm(&self) -> Result<()> {
-        let hubs = Vec::from_iter(self.layout().hubs.keys().copied());
-        let requests = self.all_partitions().into_iter().map(|owner| (owner, Request::Sizes(hubs.clone())));
-        let mut totals = vec![1; hubs.len()];
-        for reply in self.ask(requests.collect())? {
-            let parts = expect_reply!(reply, Reply::Sizes(parts) => parts);
-            totals.iter_mut().zip(parts).for_each(|(total, part)| *total += part - 1);
+        let mut sizes: BTreeMap<Id, u64> = self.layout().hubs.keys().map(|&hub| (hub, 1)).collect();
+        for reply in
+            self.ask(self.all_partitions().into_iter().map(|owner| (owner, Request::HubAliases)).collect())?
+        {
+            for (hub, aliases) in expect_reply!(reply, Reply::HubAliases(counts) => counts) {
+                *sizes.entry(hub).or_default() += aliases;
+            }
         }
-        self.memory.hub_sizes.get_or_init(|| hubs.into_iter().zip(totals).collect());
+        self.memory.hub_sizes.get_or_init(|| sizes);
         Ok(())
     }
 }

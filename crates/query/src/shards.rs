@@ -27,6 +27,8 @@ pub enum Request {
     Representatives(Vec<Id>),
     /// For some representatives, one more than their aliases here, which is all of them unless it is a hub.
     Sizes(Vec<Id>),
+    /// How many aliases the hubs have here.
+    HubAliases,
     /// The text of some terms, and which of them a view names by their cliques; as many as fit so many bytes.
     Texts(View, Vec<Id>, usize),
     /// Which of some terms pass a test, as a view names them.
@@ -58,6 +60,8 @@ pub enum Reply {
     Representatives(Vec<Id>),
     /// One for each representative.
     Sizes(Vec<u64>),
+    /// For the hubs that have any.
+    HubAliases(Vec<(Id, u64)>),
     /// The texts, each with its term, and with the representative if the term is in a clique.
     Texts(Terms, Vec<(Id, Option<Id>)>),
     /// The verdict on the terms that are alone in their cliques, and not too long together.
@@ -92,6 +96,7 @@ impl Reply {
             Self::Ids(items) => items.len(),
             Self::Representatives(items) => items.len(),
             Self::Sizes(items) => items.len(),
+            Self::HubAliases(items) => items.len(),
             Self::Texts(_, items) => items.len(),
             Self::Sift(items) => items.len(),
             Self::Scan(items, _) | Self::Lacking(items) => items.len(),

@@ -22,7 +22,7 @@ use tokio::{
     time::{timeout, timeout_at},
 };
 
-use super::{Reading, owner::Weight, stream::QUEUED_BYTES_MAX};
+use super::{Reading, export::Pace, owner::Weight, stream::QUEUED_BYTES_MAX};
 use crate::{Config, Node, http::Problem};
 
 /// Each has a thread, which mostly waits for the network.
@@ -32,12 +32,6 @@ const EXPORTS_MAX: usize = 8;
 const AUDITS_MAX: usize = 2;
 const QUEUE_TIME_MAX: Duration = Duration::from_secs(2);
 const QUERY_MEMORY_BYTES_MIN: usize = 32 << 20;
-
-/// Half of a gigabit link. Exports that filled the link would put every small answer behind a queue of packets.
-const EXPORT_BYTES_PER_SECOND_BESIDE_QUERIES: f64 = 64e6;
-const EXPORT_BURST: Duration = Duration::from_millis(10);
-/// With no query for this long, a node exports as fast as it can.
-const QUIET_AFTER: Duration = Duration::from_secs(1);
 
 /// A query is heavy once it passes any of these. Elapsed time alone would blame it for a busy machine.
 const LOOK_UP_CPU_TIME_MAX: Duration = Duration::from_millis(50);
@@ -55,9 +49,7 @@ pub(super) struct Admission {
     audits: Arc<Semaphore>,
     /// For answering as an owner: one for each [`Weight`].
     turns: [Arc<Semaphore>; 4],
-    last_query: Mutex<Option<Instant>>,
-    /// When the exports will have had the time for what they have written.
-    exports_due: Mutex<Instant>,
+    pub export_pace: Mutex<Pace>,
     /// Together, the heavy queries get a quarter of the node's memory.
     pub query_memory_bytes: usize,
 }
@@ -73,8 +65,7 @@ impl Admission {
             exports: places(EXPORTS_MAX),
             audits: places(AUDITS_MAX),
             turns: [light, light, config.workers.div_ceil(2), config.workers].map(places),
-            last_query: Mutex::default(),
-            exports_due: Mutex::new(Instant::now()),
+            export_pace: Mutex::default(),
             query_memory_bytes: (config.memory_bytes as usize / 4 / heavy).max(QUERY_MEMORY_BYTES_MIN),
         }
     }
@@ -84,7 +75,7 @@ impl Admission {
     }
 
     pub async fn look_up(&self) -> Result<Permit, Problem> {
-        *self.last_query.lock() = Some(Instant::now());
+        self.export_pace.lock().note_query(Instant::now());
         timeout(QUEUE_TIME_MAX, acquire(&self.look_ups))
             .await
             .map_err(|_| Problem::retry("too many queries at once"))
@@ -100,17 +91,6 @@ impl Admission {
         timeout(QUEUE_TIME_MAX, acquire(&self.audits))
             .await
             .map_err(|_| Problem::retry("too many audits at once"))
-    }
-
-    /// How long an export should wait before it sends `bytes`.
-    pub fn export_pause(&self, bytes: usize, now: Instant) -> Duration {
-        if self.last_query.lock().is_none_or(|last| now > last + QUIET_AFTER) {
-            return Duration::ZERO;
-        }
-        let mut due = self.exports_due.lock();
-        *due = now.max(*due) + Duration::from_secs_f64(bytes as f64 / EXPORT_BYTES_PER_SECOND_BESIDE_QUERIES);
-        // What is overslept is not lost.
-        due.saturating_duration_since(now + EXPORT_BURST)
     }
 }
 

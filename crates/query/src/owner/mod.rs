@@ -36,6 +36,11 @@ pub fn answer(
             let mut cliques = CliqueSizes::new(partition);
             Reply::Sizes(ids.iter().map(|&id| cliques.of(id)).collect())
         }
+        Request::HubAliases => {
+            let mut cliques = CliqueSizes::new(partition);
+            let counts = layout.hubs.keys().map(|&hub| (hub, cliques.of(hub) - 1));
+            Reply::HubAliases(counts.filter(|&(_, aliases)| aliases > 0).collect())
+        }
         Request::Texts(view, ids, bytes_max) => {
             let (texts, terms) = texts(layout, partition, *view, ids, *bytes_max);
             Reply::Texts(texts, terms)
