@@ -70,11 +70,13 @@ impl Candidates {
         }
     }
 
-    /// Whether the candidates of any of `subjects` go elsewhere than to its owner.
-    pub fn any_hub(&self, subjects: &[Id]) -> bool {
-        subjects
-            .iter()
-            .any(|&subject| self.owns_hub[subject.partition()] && self.layout.is_hub_subject(subject))
+    /// Whether giving `subjects` these `objects` may flood an owner, so that the triples should go one by one.
+    /// It may if a subject is a hub, or if the objects are this partition's part of a hub's and will make it one.
+    pub fn may_flood(&self, subjects: &[Id], objects: &[Id]) -> bool {
+        let is_hub =
+            |&subject: &Id| self.owns_hub[subject.partition()] && self.layout.is_hub_subject(subject);
+        let lie_together = || objects.iter().all(|object| object.partition() == objects[0].partition());
+        !self.layout.hub_subjects.is_empty() && (subjects.iter().any(is_hub) || lie_together())
     }
 
     pub fn flush(&mut self, mesh: &mut Mesh) {

@@ -1,11 +1,11 @@
 //! The few triples that every worker holds, so that the many can be joined where they lie.
 //!
 //! These are the schema, which tells rules about predicates, and what rules ask about hubs, such as the
-//! superclasses of a giant class. Changes within the scope arrive with each round, and a new hub's triples are
-//! fetched before the next join. When the scope itself changes, everything is fetched again.
+//! superclasses of a giant class, or what a giant subject is part of. Changes within the scope arrive with each
+//! round, and a new hub's triples are fetched before the next join. When the scope itself changes, everything is.
 //!
 //! The schema has to be here, but the hubs' triples only save messages. So each worker has an allowance for those
-//! that it sends. Where that does not suffice it *withdraws* the predicate and subject, and rows go to them instead.
+//! that it sends. Where that does not suffice it *withdraws* the look-up, and rows go to the triples instead.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,42 +17,48 @@ use crate::{
     worker::Worker,
 };
 
-/// The object of an entry that withdraws its predicate and subject.
-const WITHDRAWN: Id = Id::MAX;
+/// A look-up by a hub, as a triple whose other end is no term. Sent as a change, it withdraws the look-up.
+fn look_up(order: Order, predicate: Id, hub: Id) -> Entry {
+    by_subject(order, Entry::new(predicate, hub, Id::MAX))
+}
+
+fn by_subject(order: Order, entry: Entry) -> Entry {
+    if order == Order::BySubject { entry } else { entry.flipped() }
+}
 
 /// Which triples are mirrored.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Scope {
     /// Predicates, each with the objects that matter, where `None` stands for any.
     pub schema: BTreeMap<Id, BTreeSet<Option<Id>>>,
-    /// Predicates that matter when the subject is a hub.
-    pub of_hubs: BTreeSet<Id>,
+    /// Predicates that matter when the key is a hub, each with the order that has that key.
+    pub of_hubs: HashSet<(Order, Id)>,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Mirror {
     scope: Scope,
-    /// Hubs of either sort.
-    hubs: HashSet<Id>,
-    /// Predicates and hubs whose triples are not all here, nor up to date.
-    withdrawn: HashSet<(Id, Id)>,
+    /// The keys in each order: all hubs by subject, and hub subjects by object too.
+    hubs: [HashSet<Id>; 2],
+    /// Look-ups whose triples are not all here, nor up to date.
+    withdrawn: HashSet<Entry>,
     /// How many more of the hubs' triples this worker may send.
     allowance: usize,
     /// Live triples by subject, without flags.
     triples: BTreeSet<Entry>,
-    /// The same, to be read like a partition. `None` while it is out of date.
-    packed: Option<Run>,
+    /// The same in each order, to be read like a partition. `None` while it is out of date.
+    packed: Option<[Run; 2]>,
     /// Rises with each change.
     pub revision: u64,
 }
 
 impl Mirror {
-    /// Whether all the triples with this predicate and subject are here.
+    /// Whether all the entries with this predicate and key are here.
     #[inline]
-    pub fn holds(&self, predicate: Id, subject: Id) -> bool {
-        self.hubs.contains(&subject)
-            && self.scope.of_hubs.contains(&predicate)
-            && !self.withdrawn.contains(&(predicate, subject))
+    pub fn holds(&self, order: Order, predicate: Id, key: Id) -> bool {
+        self.hubs[order as usize].contains(&key)
+            && self.scope.of_hubs.contains(&(order, predicate))
+            && !self.withdrawn.contains(&look_up(order, predicate, key))
     }
 
     /// Sends those of one predicate's sorted `changes` that are in scope.
@@ -62,35 +68,41 @@ impl Mirror {
             let wanted = |entry: &&Entry| objects.contains(&None) || objects.contains(&Some(entry.value()));
             changes.iter().filter(wanted).for_each(|&entry| outbox.push_to_everyone(mesh, entry));
         }
-        if self.scope.of_hubs.contains(&predicate) {
-            for changes in changes.chunk_by(|a, b| a.key() == b.key()) {
-                let subject = changes[0].key();
-                if self.holds(predicate, subject)
-                    && self.afford(predicate, subject, changes.len(), outbox, mesh)
-                {
-                    changes.iter().for_each(|&entry| outbox.push_to_everyone(mesh, entry));
+        for order in [Order::BySubject, Order::ByObject] {
+            if !self.scope.of_hubs.contains(&(order, predicate)) {
+                continue;
+            }
+            let keyed = changes.iter().map(|&entry| by_subject(order, entry));
+            let mut held: Vec<Entry> =
+                keyed.filter(|entry| self.holds(order, predicate, entry.key())).collect();
+            held.sort_unstable();
+            for changes in held.chunk_by(|a, b| a.key() == b.key()) {
+                if self.afford(look_up(order, predicate, changes[0].key()), changes.len(), outbox, mesh) {
+                    changes.iter().for_each(|&entry| outbox.push_to_everyone(mesh, by_subject(order, entry)));
                 }
             }
         }
     }
 
-    /// Whether `count` triples of a hub may be sent. If not, they are withdrawn.
-    fn afford(&mut self, predicate: Id, hub: Id, count: usize, outbox: &mut Outbox, mesh: &mut Mesh) -> bool {
+    /// Whether `count` triples may be sent for a look-up. If not, it is withdrawn.
+    fn afford(&mut self, look_up: Entry, count: usize, outbox: &mut Outbox, mesh: &mut Mesh) -> bool {
         // The large must leave something for the small, which are the ones worth having.
         let affordable = count <= self.allowance / 2;
         if affordable {
             self.allowance -= count;
         } else {
-            outbox.push_to_everyone(mesh, Entry::new(predicate, hub, WITHDRAWN));
+            outbox.push_to_everyone(mesh, look_up);
         }
         affordable
     }
 
     fn apply(&mut self, change: Entry) {
-        let changed = match change.value() {
-            WITHDRAWN => self.withdrawn.insert((change.predicate(), change.key())),
-            _ if change.is_live() => self.triples.insert(change.bare()),
-            _ => self.triples.remove(&change.bare()),
+        let changed = if change.key() == Id::MAX || change.value() == Id::MAX {
+            self.withdrawn.insert(change)
+        } else if change.is_live() {
+            self.triples.insert(change.bare())
+        } else {
+            self.triples.remove(&change.bare())
         };
         if changed {
             self.packed = None;
@@ -103,8 +115,19 @@ impl Mirror {
         self.triples.range(start..end).copied()
     }
 
-    pub fn reader(&self) -> Reader<'_> {
-        Reader::new([self.packed.as_ref().expect("the mirror is refreshed before each join")])
+    pub fn reader(&self, order: Order) -> Reader<'_> {
+        Reader::new(
+            [&self.packed.as_ref().expect("the mirror is refreshed before each join")[order as usize]],
+        )
+    }
+
+    fn pack(&mut self) {
+        self.packed.get_or_insert_with(|| {
+            let flipped = self.triples.iter().map(|entry| entry.flipped());
+            let by_object: BTreeSet<Entry> =
+                flipped.filter(|entry| self.hubs[Order::ByObject as usize].contains(&entry.key())).collect();
+            [&self.triples, &by_object].map(|entries| entries.iter().copied().collect())
+        });
     }
 }
 
@@ -118,7 +141,10 @@ impl Worker<'_> {
 
     /// Makes the mirror hold what the program needs. All workers come to the same view of that.
     pub fn refresh_mirror(&mut self) {
-        let (scope, mut outbox) = (self.program.mirror_scope(), Outbox::new(Channel::Mirror, &self.mesh));
+        let (mut scope, mut outbox) = (self.program.mirror_scope(), Outbox::new(Channel::Mirror, &self.mesh));
+        scope
+            .of_hubs
+            .retain(|&(order, _)| order == Order::BySubject || !self.header.layout.hub_subjects.is_empty());
         let other_scope = scope != self.mirror.scope;
         if other_scope {
             let senders = self.job.owning_workers();
@@ -128,15 +154,19 @@ impl Worker<'_> {
             self.send_schema(&mut outbox);
         }
         let layout = &self.header.layout;
-        let hubs = layout.hubs.keys().chain(layout.hub_subjects.keys()).copied();
-        let new_hubs: Vec<Id> = hubs.filter(|&hub| self.mirror.hubs.insert(hub)).collect();
+        let hubs = (layout.hubs.keys().map(|&hub| (Order::BySubject, hub))).chain(
+            layout.hub_subjects.keys().flat_map(|&hub| [(Order::BySubject, hub), (Order::ByObject, hub)]),
+        );
+        let new_hubs: Vec<_> =
+            hubs.filter(|&(order, hub)| self.mirror.hubs[order as usize].insert(hub)).collect();
         if other_scope || !new_hubs.is_empty() {
             self.send_hubs(&new_hubs, &mut outbox);
             outbox.flush(&mut self.mesh);
             let (mut inbox, _) = self.mesh.meet(Votes::default());
             self.update_mirror(&mut inbox);
+            self.mirror.packed = None;
         }
-        self.mirror.packed.get_or_insert_with(|| self.mirror.triples.iter().copied().collect());
+        self.mirror.pack();
     }
 
     fn send_schema(&mut self, outbox: &mut Outbox) {
@@ -153,17 +183,18 @@ impl Worker<'_> {
         }
     }
 
-    fn send_hubs(&mut self, hubs: &[Id], outbox: &mut Outbox) {
-        let predicates = self.mirror.scope.of_hubs.clone();
-        for stored in self.partitions.iter().map(|owned| &owned.stored) {
-            let may_be_here =
-                |hub: &&Id| hub.partition() == stored.index || self.header.layout.is_hub_subject(**hub);
-            for &hub in hubs.iter().filter(may_be_here) {
-                for &predicate in &predicates {
-                    let (mut reader, span) = (stored.reader(Order::BySubject), Span::key(predicate, hub));
-                    if self.mirror.afford(predicate, hub, reader.count(span) as usize, outbox, &mut self.mesh)
-                    {
-                        send_live(reader, Order::BySubject, span, outbox, &mut self.mesh);
+    fn send_hubs(&mut self, hubs: &[(Order, Id)], outbox: &mut Outbox) {
+        let asked = self.mirror.scope.of_hubs.clone();
+        for &(order, hub) in hubs {
+            let is_spread = self.header.layout.is_spread(order, hub);
+            for owned in
+                self.partitions.iter().filter(|owned| is_spread || owned.stored.index == hub.partition())
+            {
+                for &(_, predicate) in asked.iter().filter(|asked| asked.0 == order) {
+                    let (mut reader, span) = (owned.stored.reader(order), Span::key(predicate, hub));
+                    let count = reader.count(span) as usize;
+                    if self.mirror.afford(look_up(order, predicate, hub), count, outbox, &mut self.mesh) {
+                        send_live(reader, order, span, outbox, &mut self.mesh);
                     }
                 }
             }
@@ -174,8 +205,7 @@ impl Worker<'_> {
 fn send_live(mut reader: Reader, order: Order, span: Span, outbox: &mut Outbox, mesh: &mut Mesh) {
     reader.for_each(span, |entry| {
         if entry.is_live() {
-            let [subject, predicate, object] = entry.triple(order);
-            outbox.push_to_everyone(mesh, Entry::new(predicate, subject, object));
+            outbox.push_to_everyone(mesh, by_subject(order, entry.bare()));
         }
     });
 }

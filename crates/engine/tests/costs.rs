@@ -106,7 +106,9 @@ fn a_giant_subject_is_spread_over_all_partitions() {
     let renamed = [turtle(
         (0..MEMBERS).map(|n| format!("_:hub :has :m{n} .\n")).chain(["_:hub owl:sameAs :hub .".into()]),
     )];
-    let cases: [(_, &[Chunk]); 4] = [
+    let transitive = turtle([":has a owl:TransitiveProperty . :whole :has :hub .".into()]);
+    let cases: [(_, &[Chunk]); 5] = [
+        ("on a transitive predicate", &[transitive, has.clone()]),
         ("from the start", std::slice::from_ref(&has)),
         ("on a later night", &[small.clone(), schema.clone(), has.clone()]),
         ("by derivation", &[small, schema, is_in]),

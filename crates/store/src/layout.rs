@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tessera_rdf::term_hash;
 
-use crate::{Entry, Id, PARTITIONS_MAX};
+use crate::{Entry, Id, Order, PARTITIONS_MAX};
 
 /// All that one must know of a closure to find the partition that holds something.
 ///
@@ -50,6 +50,11 @@ impl Layout {
     #[inline]
     pub fn is_hub_subject(&self, subject: Id) -> bool {
         self.hub_subjects.contains_key(&subject)
+    }
+
+    /// Whether the entries under `key` in `order` may lie in any partition.
+    pub fn is_spread(&self, order: Order, key: Id) -> bool {
+        if order == Order::BySubject { self.is_hub_subject(key) } else { self.is_hub(key) }
     }
 
     /// The one partition that knows whether the triple of this by-subject entry is stored.

@@ -51,8 +51,10 @@ impl<'a> Site<'a> {
 
     fn route(&self, probe: &Probe, [predicate, key, value]: Wanted) -> Route {
         let Some(key) = key else { return Route::Away(None) };
-        let is_mirrored = || predicate.is_some_and(|predicate| self.mirror.holds(predicate, key));
+        let is_mirrored =
+            || predicate.is_some_and(|predicate| self.mirror.holds(probe.order, predicate, key));
         match probe.order {
+            Order::ByObject if is_mirrored() => Route::Mirror,
             Order::ByObject if self.hubs.contains(&key) => Route::Away(None),
             Order::BySubject if self.layout.is_hub_subject(key) => match value {
                 _ if is_mirrored() => Route::Mirror,
@@ -111,7 +113,7 @@ impl<'a> Lookup<'a> {
             Route::Here => {
                 self.stored.get_or_insert_with(|| site.reader(probe.order, probe.age).requiring(probe.flags))
             }
-            Route::Mirror => self.mirrored.get_or_insert_with(|| site.mirror.reader()),
+            Route::Mirror => self.mirrored.get_or_insert_with(|| site.mirror.reader(probe.order)),
             Route::Away(_) | Route::Ends(_) => return,
         };
         let mut span = match wanted {

@@ -113,7 +113,7 @@ impl<'a, 'm> Output<'a, 'm> {
     /// Derives each of `subjects` with each of the sorted `objects`, and the predicate and flags of `like`.
     #[inline]
     pub fn derive_all(&mut self, plan: usize, like: Entry, subjects: &[Id], objects: &[Id]) {
-        if objects.len() >= self.set_members_min && !self.candidates.any_hub(subjects) {
+        if objects.len() >= self.set_members_min && !self.candidates.may_flood(subjects, objects) {
             self.derived_by_plan[plan] += (subjects.len() * objects.len()) as u64;
             return self.records.push(self.mesh, like, subjects, objects);
         }

@@ -80,13 +80,11 @@ pub(crate) struct Plan {
 }
 
 impl Plan {
-    /// The fixed predicates under which the plan looks up a subject, which may be a hub.
-    pub(super) fn predicates_asked_of_hubs(&self) -> impl Iterator<Item = Id> {
+    /// The orders and fixed predicates under which the plan looks up a term, which may be a hub.
+    pub(super) fn asked_of_hubs(&self) -> impl Iterator<Item = (Order, Id)> {
         self.steps.iter().filter_map(|(step, _)| match step {
-            Step::Data(Probe { order: Order::BySubject, registers: [predicate, ..], .. })
-                if self.fixed.contains(predicate) =>
-            {
-                Some(self.registers[*predicate])
+            Step::Data(Probe { order, registers: [predicate, ..], .. }) if self.fixed.contains(predicate) => {
+                Some((*order, self.registers[*predicate]))
             }
             _ => None,
         })

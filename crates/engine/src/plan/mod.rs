@@ -114,7 +114,7 @@ impl<'a> Program<'a> {
                 scope.schema.entry(registers[predicate]).or_default().insert(object);
             }
         }
-        scope.of_hubs = self.plans().flat_map(|(_, plan)| plan.predicates_asked_of_hubs()).collect();
+        scope.of_hubs = self.plans().flat_map(|(_, plan)| plan.asked_of_hubs()).collect();
         scope
     }
 

@@ -3,7 +3,7 @@
 use tessera_query::{Closure, Error, View};
 use tessera_rdf::Kind;
 use tessera_rules::SAME_AS;
-use tessera_store::{Entry, Flags, Id, Layout, Order, Span};
+use tessera_store::{Entry, Flags, Id, Order, Span};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::tables::{self, LineWriter};
@@ -101,8 +101,7 @@ fn check_filed(
     mut entries: Vec<Entry>,
     findings: &mut Findings,
 ) -> Result<Vec<Triple>, Error> {
-    let is_hub = if order == Order::BySubject { Layout::is_hub_subject } else { Layout::is_hub };
-    let is_astray = |key: Id| key.partition() != partition && !is_hub(closure.layout(), key);
+    let is_astray = |key: Id| key.partition() != partition && !closure.layout().is_spread(order, key);
     let astray = entries.iter().filter(|entry| is_astray(entry.key())).map(|entry| entry.triple(order));
     report(closure, "a triple lies in the wrong partition", astray, findings)?;
 
