@@ -48,10 +48,13 @@ impl Link {
         Some(Self { echo_seconds: median(|link| link.echo_seconds)?, bytes_per_second })
     }
 
-    pub fn is_slow(self, typical: Self, was_slow: bool) -> bool {
-        let late_seconds = if was_slow { LATE_SECONDS.1 } else { LATE_SECONDS.0 };
-        self.echo_seconds > late_seconds.max(RATIO * typical.echo_seconds)
-            && (was_slow || RATIO * self.bytes_per_second < typical.bytes_per_second)
+    pub fn is_slow(self, typical: Self) -> bool {
+        self.echo_seconds > LATE_SECONDS.0.max(RATIO * typical.echo_seconds)
+            && RATIO * self.bytes_per_second < typical.bytes_per_second
+    }
+
+    pub fn stays_slow(self, typical: Self) -> bool {
+        self.echo_seconds > LATE_SECONDS.1.max(RATIO * typical.echo_seconds)
     }
 
     fn best(self, other: Self) -> Self {
@@ -93,7 +96,7 @@ impl Consensus {
             echoes.truncate(ECHOES_KEPT);
             let best = echoes.iter().copied().fold(echo, Link::best);
             let is_known = echoes.len() == ECHOES_KEPT;
-            self.0.fitness.lock().link = is_known.then_some(best);
+            self.0.fitness.lock().link = is_known.then_some([best, echo]);
 
             let is_late = |link: Link| link.echo_seconds > LATE_SECONDS.0;
             if is_known && is_late(echo) == is_late(best) {

@@ -22,14 +22,20 @@ const NODES_PER_SLOW_LINK: usize = 10;
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Fitness {
     is_stalling: bool,
-    link: Option<Link>,
+    /// The best of its last few echoes, and the very last.
+    link: Option<[Link; 2]>,
 }
 
 /// The slow nodes, given those that were slow `before`. None, unless they are a minority.
 pub fn verdict(nodes: &BTreeMap<NodeId, Fitness>, before: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
     let mut links = Vec::from_iter(nodes.iter().filter_map(|(node, fitness)| Some((*node, fitness.link?))));
-    if let Some(typical) = Link::typical(links.iter().map(|(_, link)| *link)) {
-        links.retain(|(node, link)| link.is_slow(typical, before.contains(node)));
+    let typical = |which: usize| Link::typical(links.iter().map(|(_, link)| link[which]));
+    if let (Some(best), Some(last)) = (typical(0), typical(1)) {
+        // When all links worsen at once, the first node to find out must not be held against the others' past.
+        links.retain(|(node, [link, _])| match before.contains(node) {
+            true => link.stays_slow(best),
+            false => link.is_slow(last),
+        });
     }
     links.sort_by_key(|(node, _)| !before.contains(node));
     let slow_links = links.iter().take(nodes.len().div_ceil(NODES_PER_SLOW_LINK)).map(|(node, _)| *node);
@@ -40,27 +46,29 @@ pub fn verdict(nodes: &BTreeMap<NodeId, Fitness>, before: &BTreeSet<NodeId>) -> 
 
 #[test]
 fn only_a_link_that_is_slow_in_itself_counts() {
-    // A link is the milliseconds of an echo, and the megabytes a second that its machine moved meanwhile.
+    // The milliseconds of an echo, and the megabytes a second that its machine moved meanwhile.
     let (idle, full) = ((2, 60.0), (400, 120.0));
-    // (case, most links, the odd ones, how many of those, whether they were slow, how many are slow)
+    // (case, the best and last echoes of most, those of the odd ones, how many are odd, whether they were slow, how many are)
     let cases = [
-        ("2 Mbit/s", idle, (600, 0.25), 1, false, 1),
-        ("2 Mbit/s among full links", full, (4_000, 0.25), 1, false, 1),
-        ("all links are full", full, (1_500, 60.0), 1, false, 0),
-        ("one node has all the traffic", idle, full, 1, false, 0),
-        ("the same on a slow network", (100, 1.3), (1_500, 2.4), 1, false, 0),
-        ("a busy processor", idle, (150, 0.9), 1, false, 0),
-        ("all links are slow", (600, 0.25), (1_500, 0.1), 1, false, 0),
-        ("a slow link that is idle, being left out", idle, (60, 2.0), 1, true, 1),
-        ("recovery", (1, 900.0), (15, 9.0), 1, true, 0),
-        ("a third of the links", idle, (600, 0.25), 17, false, 5),
+        ("2 Mbit/s", [idle; 2], (600, 0.25), 1, false, 1),
+        ("2 Mbit/s among full links", [full; 2], (4_000, 0.25), 1, false, 1),
+        ("all links are full", [full; 2], (1_500, 60.0), 1, false, 0),
+        ("one node has all the traffic", [idle; 2], full, 1, false, 0),
+        ("the same on a slow network", [(100, 1.3); 2], (1_500, 2.4), 1, false, 0),
+        ("a busy processor", [idle; 2], (150, 0.9), 1, false, 0),
+        ("all links are slow", [(600, 0.25); 2], (1_500, 0.1), 1, false, 0),
+        ("all links have just become slow", [idle, (200, 1.0)], (400, 0.8), 1, false, 0),
+        ("a slow link that is idle, being left out", [idle, full], (60, 2.0), 1, true, 1),
+        ("recovery", [(1, 900.0); 2], (15, 9.0), 1, true, 0),
+        ("a third of the links", [idle; 2], (600, 0.25), 17, false, 5),
     ];
     for (case, most, odd, count, were_slow, expected) in cases {
-        let fitness = |(ms, megabytes): (u32, f32)| Fitness {
-            is_stalling: false,
-            link: Some(Link { echo_seconds: ms as f32 / 1e3, bytes_per_second: megabytes * 1e6 }),
+        let link = |(ms, megabytes): (u32, f32)| Link {
+            echo_seconds: ms as f32 / 1e3,
+            bytes_per_second: megabytes * 1e6,
         };
-        let nodes = (0..50).map(|node| (NodeId(node), fitness(if node < count { odd } else { most })));
+        let fitness = |echoes: [_; 2]| Fitness { is_stalling: false, link: Some(echoes.map(link)) };
+        let nodes = (0..50).map(|node| (NodeId(node), fitness(if node < count { [odd; 2] } else { most })));
         let before = (0..count).map(NodeId).filter(|_| were_slow).collect();
         assert_eq!(verdict(&nodes.collect(), &before), (0..expected).map(NodeId).collect(), "{case}");
     }
