@@ -90,6 +90,14 @@ copy of the catalog lags, and proposals time out and arrive later. Seeds 1,000 t
 no promise. The ten planted bugs are still caught, and so are two new ones in the coordinator itself: a checkpoint that lacks one member,
 and a feed shared out anew for each member. The members and the engine are still toys.
 
+With that and [slow-links.md](slow-links.md), the suite has 34 scenarios. It was run by the author of those changes, on one machine with a
+load average of 40 to 450. Both times `faults planted` caught all six bugs.
+
+| | seed | passed | faults | operations | answers compared | to notice a failure: median, most |
+|---|---|---|---|---|---|---|
+| after 0886706 | 40081 | 34 | 273 | 39,818 | 5,023 | 3.2 s, 4.1 s |
+| after the fix for links that all worsen at once | 18385 | 34 | 269 | 40,521 | 5,793 | 3.1 s, 4.1 s |
+
 ## Bugs found
 No wrong answer or lost batch was ever seen without a planted bug.
 
@@ -104,7 +112,7 @@ No wrong answer or lost batch was ever seen without a planted bug.
    had taken 1 to 2 s. All five attempts kept that node, at about half a second a round. Four were ended by a withdrawal, of which one
    came about every 30 s, and three of those went back to round 0. Uploads and queries went on. The version came after 145 s, once the
    clients had stopped, and its count was the reference's. Both are fixed in 0886706 ([slow-links.md](slow-links.md)). The unchanged test
-   was then run twice, before and after the coordinator was rewritten, and passed with waits of 8 and 7 s under that fault. It is now
+   was then run once on each of three builds, and passed with waits of 8, 7 and 8 s under that fault. It is now
    `heavy-0`, in the soak.
 
 ## Mistakes in the tests

@@ -23,8 +23,13 @@ echo ten times quicker than leaving did.
 | `slow-links`: 2 Mbit/s out of or into the coordinator or another node, under load | never left out in 145 s | the first job without it ends after a median of 8.5 s, at most 10.6 s |
 | `saturated-links`: all five at 20 Mbit/s, and full | nobody left out | nobody left out |
 
-Fifty full links, and one node with all the traffic, are only rows in a unit test with assumed figures. Ninety real nodes on an overloaded
-machine (load average 227) finished a run in one attempt. A link above 50 Mbit/s is never called slow, however fast the others are.
+**The first version blamed healthy nodes.** In a throw-away trial, all links of 50 nodes were cut to 10 Mbit/s each way just before a
+rebuild, and three nodes were left out within 4 s: the first to have four late echoes were held against the others' best, which dated from
+before. A link is now held against the others' *latest* echoes. The same trial then kept all 50 in one attempt, at a mean of 4 Mbit/s each,
+and a coordinator at 2 Mbit/s was still left out, with the job done after 11 s.
+
+One node with all the traffic is only a row in a unit test, with assumed figures. Ninety real nodes on an overloaded machine (load average
+227) finished a run in one attempt. A link above 50 Mbit/s is never called slow, however fast the others are.
 
 ## Withdrawals
 A withdrawal belongs to the next version, so it must either undo the run or wait for it. Making all of them wait would publish a version
