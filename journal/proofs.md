@@ -56,3 +56,4 @@ comparing sums of hashes with the batches, which needs no table but fails on a t
 ## Naming the batches
 Every `explain` had all chunks read. Now a summary of 40-bit hashes, made in idle time, rules chunks out. Only reasoned about: storing it
 with the chunk, which ingestion would pay for three times; and a Bloom filter, whose one error in a thousand is 15 chunks for each leaf.
+At 20 million triples, a short proof cost 1.2 CPU seconds before the summaries were there and 0.1 to 0.2 after.

@@ -52,3 +52,14 @@ These were found by reading and counting, not by measuring at that size.
   appears, which also connects it to its peers.
 - The linearizable read is two shared round trips, with a wait for the one in flight before each. The query now runs meanwhile.
 - One export could fill its node's link. It is held to 64 MB/s while that node is being queried.
+
+Then measured: four nodes of four workers with 20 million triples, all confined to the same 8 cores, beside three heavy clients and an
+export. Runs of 4 s in turn, load average 26 to 32, with no error or wrong answer. The old build also has the older engine.
+
+| small queries, ms | p50 before | p50 at 1b1ebbd | p99 before | p99 at 1b1ebbd |
+|---|---|---|---|---|
+| at rest | 24.5, 23.7, 31.1 | 2.9, 2.8, 2.7 | 83, 64, 82 | 16, 12, 10 |
+| during a rebuild | 18.5 | 4.3 | 56 | 44 |
+
+With a node killed, the worst second had a p99 of 25 ms. The price is the export, which went at about 55 MiB/s where it had gone at 200. With a load
+average over 100 from other work, the new build had a p99 from 70 ms to several seconds; the old one was not measured in turn with it there.
