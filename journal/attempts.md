@@ -55,3 +55,9 @@ matter, checkpoint every other round while rounds are short.
 - I expected workers' busy time and the time to save to reveal any slow machine. They reveal a slow disk, but not a process that is
   frozen 99% of the time in a tiny run, which is nearly always frozen while it waits. The fault suite found that: 82 s for a
   0.3 s run. Nodes now measure their own stalls too (e719677).
+
+## A cause hidden by its consequence
+`corrupt_files_that_a_run_comes_upon_are_replaced` failed at cdcb4cd, with nearly every attempt ended by "MergeQueue poisoned". When a worker
+failed, the courier unwound and dropped its end of timely's transport, whose threads then panicked. That panic reached the node first, and the
+process was killed before it could name the corrupt file. The courier now leaves the transport alone when it gives up. The test is unchanged,
+and one in the engine shows the stray panic without the fix.

@@ -124,3 +124,48 @@ fn a_round_that_looks_empty_is_not_over_while_its_message_is_in_flight() {
         |n| closure.header.layout.partition_of(format!("<http://example.org/n{n}>").as_bytes()) / WORKERS;
     assert!((0..23).any(|n| process(n) + process(n + 1) == 1), "the path must cross the slow link");
 }
+
+struct Failing;
+
+impl Host for Failing {
+    fn segments(&self, _: usize) -> Result<Vec<Arc<Segment>>, HostError> {
+        Err("the real cause".into())
+    }
+
+    fn open_feed(&self, _: u32) -> Result<bool, HostError> {
+        unreachable!()
+    }
+
+    fn next_chunk(&self) -> Result<Option<Chunk>, HostError> {
+        unreachable!()
+    }
+
+    fn round_ended(&self, _: RoundEnd) -> Result<(), HostError> {
+        unreachable!()
+    }
+}
+
+/// A node ends an attempt at the first panic, so one in the transport would hide the cause.
+#[test]
+fn a_process_that_fails_tells_why_and_leaves_its_transport_running() {
+    let (sender, panics) = std::sync::mpsc::channel();
+    let print = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        let _ = sender.send(panic.to_string());
+        print(panic);
+    }));
+    let job = Job {
+        rules: owl_horst(),
+        start: Header::empty(PARTITIONS),
+        first_round: 0,
+        workers: PARTITIONS / 2,
+        owners: (0..PARTITIONS).collect(),
+        tuning: Tuning::default(),
+    };
+    let (ours, theirs) = connection();
+    let error = run(&job, &Failing, Peers { process: 0, sockets: vec![None, Some(ours)] }).unwrap_err();
+    assert!(error.to_string().contains("the real cause"), "{error}");
+    assert_eq!(panics.recv_timeout(Duration::from_secs(1)).ok(), None);
+    // Closing it would make the transport panic after all.
+    std::mem::forget(theirs);
+}

@@ -5,7 +5,11 @@
 //! A courier's time on each lane follows the frontier of the lane before, and only after it has passed on all
 //! that came by that. So when a worker's frontier has passed a time, nothing older is on any lane for it.
 
-use std::{mem, sync::atomic::AtomicBool, time::Duration};
+use std::{
+    mem::{self, ManuallyDrop},
+    sync::atomic::AtomicBool,
+    time::Duration,
+};
 
 use timely::worker::Worker;
 
@@ -24,10 +28,12 @@ pub(super) fn local_lanes(timely: &mut Worker) -> (Lane, Lane) {
 }
 
 /// Works among this process's workers as `local`, and among the couriers as `global`, until all have finished.
-pub(crate) fn carry(mut local: Worker, mut global: Worker, job: &Job, abandoned: &AtomicBool) {
+pub(crate) fn carry(mut local: Worker, global: Worker, job: &Job, abandoned: &AtomicBool) {
+    // Dropped while unwinding, these would make the transport panic, and that would hide the failure's cause.
+    let mut global = ManuallyDrop::new(global);
     let (mut outward, mut inward) = local_lanes(&mut local);
     let couriers = 0..global.peers();
-    let mut across = Lane::new(&mut global, couriers.clone(), couriers);
+    let mut across = ManuallyDrop::new(Lane::new(&mut global, couriers.clone(), couriers));
     let mut held = Vec::new();
     while local.has_dataflows() || global.has_dataflows() {
         // Both wake the same thread, so it is enough to park in one of them.
@@ -48,4 +54,5 @@ pub(crate) fn carry(mut local: Worker, mut global: Worker, job: &Job, abandoned:
         }
         unwind_if(abandoned);
     }
+    drop((ManuallyDrop::into_inner(across), ManuallyDrop::into_inner(global)));
 }
