@@ -64,13 +64,35 @@ pub struct Checkpoint {
     /// Whether nothing is left to derive from those feeds.
     pub fixpoint: bool,
     /// What the engine needs beside the segments.
-    pub header: Vec<u8>,
+    pub header: Patch,
     /// The partitions that changed.
     pub changes: Vec<Change>,
     /// The figures of the rounds since the checkpoint before.
     pub rounds: Vec<Round>,
     /// What rules derived in those rounds, duplicates included.
     pub derived_by_rule: Vec<(String, u64)>,
+}
+
+/// New bytes: the first `keep` of the old ones, then `tail`.
+///
+/// The engine's header lists its hubs, which are many and seldom change, and every node gets every checkpoint.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Patch {
+    keep: usize,
+    tail: Vec<u8>,
+}
+
+impl Patch {
+    /// What turns `old` into `new`.
+    pub fn between(old: &[u8], new: &[u8]) -> Self {
+        let keep = old.iter().zip(new).take_while(|(old, new)| old == new).count();
+        Self { keep, tail: new[keep..].to_vec() }
+    }
+
+    fn applied_to(&self, old: &[u8]) -> Result<Arc<[u8]>, Refusal> {
+        require(self.keep <= old.len(), "a change to the header that is there")?;
+        Ok([&old[..self.keep], &self.tail].concat().into())
+    }
 }
 
 /// A partition's new list of segments: the first `keep` of the old list, then `segments`.
@@ -185,7 +207,7 @@ impl Catalog {
 
         let mut closure = self.checkpointed().clone();
         closure.batches.extend(taken.into_iter().flatten().flatten().cloned());
-        closure.header.clone_from(&checkpoint.header);
+        closure.header = checkpoint.header.applied_to(&closure.header)?;
         closure.fixpoint = checkpoint.fixpoint;
         let mut replaced = Vec::new();
         for change in &checkpoint.changes {

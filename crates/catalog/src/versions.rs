@@ -45,7 +45,7 @@ pub struct Closure {
     /// The segments of each partition, oldest first.
     pub partitions: Vec<Vec<FileId>>,
     /// What the engine needs beside the segments. Empty before the first checkpoint.
-    pub header: Vec<u8>,
+    pub header: Arc<[u8]>,
     /// The batches that went into it.
     pub batches: OrdSet<String>,
     /// The rules that were applied.

@@ -69,7 +69,7 @@ impl Job {
 /// All the state of a closure that is not in its partitions' segments.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
-    /// Where things lie.
+    /// Where things lie. It comes first, so that the bytes of two rounds' headers mostly differ only at the end.
     pub layout: Layout,
     /// The number of rounds in the closure's life. The segments of this generation are the delta.
     pub generation: u64,

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, FileId, NodeId};
+use crate::{Change, FileId, NodeId, Patch};
 
 /// One member has finished a round, and all that it made is fsynced on its partitions' homes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -16,7 +16,7 @@ pub struct Saved {
     /// Whether nothing is left to derive from those feeds.
     pub fixpoint: bool,
     /// What the engine needs beside the segments.
-    pub header: Vec<u8>,
+    pub header: Patch,
     /// Those of the member's partitions that changed.
     pub changes: Vec<Change>,
     /// The lines that the member's partitions add to the canonical form, at a fixpoint.

@@ -111,7 +111,7 @@ impl Members {
                 round: self.round,
                 feeds_taken: self.feeds_taken,
                 fixpoint: new.is_empty(),
-                header: Vec::new(),
+                header: Default::default(),
                 changes: changes.iter().filter(|change| change.holders[0] == member).cloned().collect(),
                 lines: 0,
             };

@@ -5,8 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 pub use tessera_catalog::coordinator::{Fault, Saved, Share};
-use tessera_catalog::{JobId, NodeId};
-use tessera_engine::{Figures, Header};
+use tessera_catalog::{JobId, NodeId, Patch};
+use tessera_engine::Figures;
 use tessera_peer::Call;
 
 use crate::files::FileError;
@@ -22,7 +22,8 @@ pub struct SavedRound {
 /// What all workers must agree on after a round.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RoundState {
-    pub header: Header,
+    pub header: Patch,
+    pub fixpoint: bool,
     pub feeds_taken: u32,
 }
 

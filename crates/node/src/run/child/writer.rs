@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Instant;
 
-use tessera_catalog::{Change, FileId, NodeId};
+use tessera_catalog::{Change, FileId, NodeId, Patch};
 use tessera_engine::{RoundEnd, peak_memory_bytes};
 use tessera_rdf::Kind;
 use tessera_store::{Entry, Id, Order, Partition, Segment, Span, guarded};
@@ -33,6 +33,8 @@ pub struct Writer {
     /// Workers number their files in turn, so no two of an attempt use the same number.
     next_file: FileId,
     all_workers: u64,
+    /// The header of the round before, if that was in this attempt.
+    header: Vec<u8>,
     /// Each of the worker's partitions as of the round before.
     partitions: HashMap<usize, Vec<Filed>>,
 }
@@ -67,6 +69,7 @@ impl Writer {
             store,
             next_file: FileId { job: plan.attempt, number: owner as u64 },
             all_workers: (plan.members.len() * plan.workers) as u64,
+            header: Vec::new(),
             partitions: owned.map(|partition| (partition, filed(partition))).collect(),
         }
     }
@@ -100,11 +103,14 @@ impl Writer {
             changes.extend(self.write_partition(partition, &mut new)?);
         }
         let count = || if end.header.fixpoint { end.partitions.iter().map(canonical_lines).sum() } else { 0 };
+        let header = postcard::to_stdvec(&end.header).expect("a vector takes any header");
+        let patch = Patch::between(&self.header, &header);
+        self.header = header;
         Ok(Written {
             worker: self.worker,
             round: end.round,
             lines: guarded(count).map_err(|error| file_error(&self.store, &error))?,
-            state: RoundState { header: end.header, feeds_taken },
+            state: RoundState { header: patch, fixpoint: end.header.fixpoint, feeds_taken },
             changes,
             new_bytes: new.iter().map(|(_, file)| file.bytes).sum(),
             new: new.into_iter().map(|(partition, file)| (partition, file.id)).collect(),

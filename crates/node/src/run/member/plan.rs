@@ -33,7 +33,7 @@ pub fn plan(config: &Config, catalog: &Catalog, member: NodeId) -> Result<Plan, 
     let own =
         |(segments, homes): (&Vec<_>, &Vec<_>)| if homes[0] == member { segments.clone() } else { vec![] };
 
-    let mut start = match closure.header.as_slice() {
+    let mut start = match &*closure.header {
         [] => Header::empty(homes.len()),
         header => postcard::from_bytes(header).map_err(|error| Fault::Stopped(error.to_string()))?,
     };

@@ -12,7 +12,7 @@ use tessera_faults::failpoint;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::Member;
-use crate::run::calls::{Costs, Fault, Saved, SavedRound, fault_of_files};
+use crate::run::calls::{Costs, Fault, RoundState, Saved, SavedRound, fault_of_files};
 use crate::run::pipe::{Order, Written};
 
 /// A disk hangs if syncing a round's segments takes longer than this, plus their size at the pace below.
@@ -67,8 +67,7 @@ impl Member {
         for change in &mut changes {
             change.holders.clone_from(&self.placement.homes[change.partition as usize]);
         }
-        let header = postcard::to_stdvec(&state.header).expect("a vector takes any header");
-        let (feeds_taken, fixpoint) = (state.feeds_taken, state.header.fixpoint);
+        let RoundState { header, fixpoint, feeds_taken } = state;
         let saved = Saved { member: self.id, round, feeds_taken, fixpoint, header, changes, lines };
         self.ask(&SavedRound { attempt: self.attempt, saved, costs }).await;
         Ok(())
