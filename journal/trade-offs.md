@@ -26,7 +26,7 @@ Doubling nearly doubles all derivations, for the sake of a hierarchy that is fin
 one path of 1,000 edges, with 4 workers, linear took 1,001 rounds and 0.51 to 0.73 s; doubling took 12 rounds, 333 derivations for
 each fact, 1.7 GB and 1.7 to 2.4 s. **On 50 machines this case would turn round**, since an empty round costs 85 ms there: 85 s
 against a few. A switch to doubling once a chain's delta is tiny would get both. Component-wise closure was not built: the class
-hierarchy is one component.
+hierarchy is one component. Both were built later: see [transitivity.md](transitivity.md).
 
 ## The sender's filter: small
 We expected it to remove most of a duplicate flood. It removes 9% of what is derived, and on one machine saves no time. The twenty
@@ -36,7 +36,7 @@ that crosses a network costs more than a cache look-up; the large one costs 2 GB
 So the target of three duplicates on the wire for each new fact is **missed: about 20 cross**, at 5 bytes each. They are under a
 third of a rebuild's bytes and a fifth of its time. Only placement could remove them: if the edges of one pathway lay on one machine,
 its duplicates would die there. That means partitioning subjects by community rather than by hash, for the predicates that such rules
-follow.
+follow. What was done instead is in [duplicates.md](duplicates.md).
 
 ## Merging during a run: only small segments, six at a time
 Never merging is about 5% faster over 44 rounds, which we had not expected, but takes 4.2 s instead of 0.63 s on the path of 1,000

@@ -212,17 +212,20 @@ fn leaps_that_are_mostly_duplicates_cost_little_more_than_steps() {
 
 #[test]
 fn values_that_travel_along_the_same_edges_are_shipped_as_one_record() {
-    const WIDTH: u64 = 30;
+    const WIDTH: u64 = 600;
     let markers = (0..16).map(|marker| {
         let start: String = (0..WIDTH).map(|step| format!(":s0_{step} a :M{marker} .\n")).collect();
         let restrictions = format!("owl:allValuesFrom :M{marker} ; owl:someValuesFrom :M{marker}");
         format!(":M{marker} owl:onProperty :to ; {restrictions} .\n{start}")
     });
-    let edge = |n| format!(":s{}_{} :to :s{}_{} .\n", n % 3, n / 3 % WIDTH, n % 3 + 1, n / 3 / WIDTH);
-    let chunk = turtle(markers.chain((0..3 * WIDTH * WIDTH).map(edge)));
+    let edges = |n| {
+        let (layer, step, next) = (n / WIDTH, n % WIDTH, n / WIDTH + 1);
+        format!(":s{layer}_{step} :to :s{next}_{step}, :s{next}_{} .\n", (step + 1) % WIDTH)
+    };
+    let chunk = turtle(markers.chain((0..3 * WIDTH).map(edges)));
     let (closure, rounds) = extend(Closure::empty(16), &chunk, Tuning::default());
     assert_exact(&closure, &[chunk], "layers");
     let [derived, shipped] =
         [sum(&rounds[1..], |round| round.derived), sum(&rounds[1..], |round| round.shipped)];
-    assert!(derived >= 6 * 16 * WIDTH * WIDTH && shipped < derived / 10, "{shipped} for {derived}");
+    assert!(derived >= 6 * 16 * 2 * WIDTH && shipped < derived / 10, "{shipped} for {derived}");
 }
