@@ -65,8 +65,9 @@ sorted even within a partition, so that keys and predicates can leap over each o
 
 On eight local nodes of 4 workers with 50 million triples, a full closure shipped 1.01 GiB instead of 1.33, and took 7.00, 6.67 and
 7.51 s instead of 7.87, 7.07 and 7.27. **The nights there were slower**, by 3%; and with 9b7efd5 against its parent, five nights
-took 8.3 to 9.9 s instead of 7.9 to 8.3 in four runs. We have not found why. The engine alone, over sockets and from one base in
-memory, takes 0.35 s for a night with or without records and leaps.
+took 8.3 to 9.9 s instead of 7.9 to 8.3 in four runs. With f45ed40, four nights took 6.36, 6.56 and 5.86 s instead of 5.70,
+5.91 and 5.85. The engine's phases were level there, and the difference was nearly all in waiting for checkpoints, on one shared disk.
+We have not found why; the new code always ran second. The engine alone takes 0.35 s for a night with or without records and leaps.
 
 ## The other duplicates
 Outside the late rounds, 10 million triples derive 22 million for 12 million new facts. 15 million of those come from `rdfs9`, mostly,
