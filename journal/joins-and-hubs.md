@@ -28,6 +28,4 @@ scan, and the columns of a block alike, which is where the 11.6 bytes a fact com
 term" costs a step for each predicate. Equality asks that in bulk, and leaps over what is absent. With 5,000 predicates
 (`benchmarks/shapes.py predicates`) there was no cliff: 6.9 million facts in 2.9 s of CPU.
 
-## Left open
-A hub *subject* is not split: all its triples lie in one partition. One subject with a tenth of the input left the busiest of four
-workers at 1.11 times the mean, and the busiest of 128 at 3.4 times.
+Hub *subjects*, and the thresholds for many partitions, came later: see [skew.md](skew.md).

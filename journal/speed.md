@@ -51,4 +51,4 @@ All in all, the nightly job on six local nodes is as fast as the baseline and no
 1. One exchange a round instead of two, by letting by-object entries travel with the next round's candidates. At 50 machines that is
    up to 1.8 s of a night.
 2. One envelope between two processes instead of sixteen.
-3. Splitting hub subjects. One subject with a tenth of the triples gives the busiest of 128 workers 3.4 times the mean.
+3. Splitting hub subjects. Since done: see [skew.md](skew.md).
