@@ -16,7 +16,7 @@ use crate::calls::Request;
 use crate::identity::Identity;
 use crate::leader::{self, Propose, ReadIndex};
 use crate::member::{Leader, Ping, Pulse, Push};
-use crate::read::SharedRead;
+use crate::read::{Committed, SharedRead, readable_version};
 use crate::recovery::Probe;
 use crate::replica::{Position, Proposal, Replica};
 use crate::seat::{self, Fence, Found, Keeper, Seat, TakeSeat, Vacate};
@@ -178,11 +178,30 @@ impl Consensus {
 
     /// The catalog, with everything that was committed before this call.
     pub async fn read(&self) -> Result<Arc<Catalog>, Error> {
+        self.read_after(self.synchronise()).await
+    }
+
+    /// A catalog with every version that was published before this call. It may lack other changes, so a reader of
+    /// the latest version does not wait while checkpoints and merges are on their way to this node.
+    pub async fn read_latest_version(&self) -> Result<Arc<Catalog>, Error> {
+        self.read_after(async {
+            let Committed { position, version } = self.committed().await?;
+            let has_it = |replica: &Replica| {
+                replica.epoch == position.epoch
+                    && version.is_some()
+                    && readable_version(&replica.catalog) >= version
+            };
+            self.wait_for_copy(|replica| has_it(replica) || replica.position() >= position).await
+        })
+        .await
+    }
+
+    async fn read_after(&self, wait: impl Future<Output = Result<(), Error>>) -> Result<Arc<Catalog>, Error> {
         if !(planted("stale-read") && self.local().is_created()) {
             tokio::select! {
                 biased;
                 () = self.until_lost() => return Err(self.waiting()),
-                synchronised = self.synchronise() => synchronised?,
+                waited = wait => waited?,
             }
         }
         Ok(self.local())
@@ -286,18 +305,22 @@ impl Consensus {
 
     /// Waits until this node's copy has all that is committed.
     pub(crate) async fn synchronise(&self) -> Result<(), Error> {
-        self.catch_up(self.committed().await?).await
+        self.catch_up(self.committed().await?.position).await
     }
 
     /// How far the log is committed.
-    pub(crate) async fn committed(&self) -> Result<Position, Error> {
+    pub(crate) async fn committed(&self) -> Result<Committed, Error> {
         let read = self.0.reads.join(self.ask_leader(|cluster| ReadIndex { cluster }));
         timeout(PATIENCE, read).await.unwrap_or_else(|_| Err(Error::unavailable("no leader answers")))
     }
 
     async fn catch_up(&self, position: Position) -> Result<(), Error> {
+        self.wait_for_copy(|replica| replica.position() >= position).await
+    }
+
+    async fn wait_for_copy(&self, will_do: impl FnMut(&Replica) -> bool) -> Result<(), Error> {
         let mut replica = self.0.replica.subscribe();
-        let reached = timeout(PATIENCE, replica.wait_for(|replica| replica.position() >= position)).await;
+        let reached = timeout(PATIENCE, replica.wait_for(will_do)).await;
         reached.map(drop).map_err(|_| Error::unavailable("this node's copy is behind"))
     }
 

@@ -235,7 +235,7 @@ impl Consensus {
 
     async fn join(&self) -> Result<(), Error> {
         // The leader pushes nothing to a node that it does not know, so ask it how far the log is.
-        let after = self.committed().await?;
+        let after = self.committed().await?.position;
         self.propose_after(after, Command::Join { profile: self.0.profile.clone() }).await.map(drop)
     }
 

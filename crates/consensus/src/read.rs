@@ -5,20 +5,38 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use serde::{Deserialize, Serialize};
+use tessera_catalog::Catalog;
 use tokio::sync::Mutex;
 
 use crate::Error;
 use crate::replica::Position;
 
+/// What a read learns from the leader.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Committed {
+    pub position: Position,
+    /// The latest version at that position or after it, if there is one to read.
+    pub version: Option<u64>,
+}
+
+/// The latest version, unless the cluster is not yet created or restored.
+pub fn readable_version(catalog: &Catalog) -> Option<u64> {
+    (catalog.is_created() && !catalog.is_restoring()).then(|| catalog.latest().version)
+}
+
 #[derive(Default)]
 pub struct SharedRead {
     begun: AtomicU64,
     /// The number and result of the last read that was finished.
-    finished: Mutex<Option<(u64, Result<Position, Error>)>>,
+    finished: Mutex<Option<(u64, Result<Committed, Error>)>>,
 }
 
 impl SharedRead {
-    pub async fn join(&self, read: impl Future<Output = Result<Position, Error>>) -> Result<Position, Error> {
+    pub async fn join(
+        &self,
+        read: impl Future<Output = Result<Committed, Error>>,
+    ) -> Result<Committed, Error> {
         let begun_before = self.begun.load(Ordering::SeqCst);
         let mut finished = self.finished.lock().await;
         if let Some((_, result)) = finished.as_ref().filter(|(number, _)| *number > begun_before) {
@@ -44,9 +62,12 @@ mod tests {
             reads.set(reads.get() + 1);
             let index = reads.get();
             tokio::task::yield_now().await;
-            Ok(Position { index, ..Position::default() })
+            Ok(Committed { position: Position { index, ..Position::default() }, version: None })
         };
         let results = futures::future::join_all((0..4).map(|_| shared.join(read()))).await;
-        assert_eq!(Vec::from_iter(results.into_iter().map(|result| result.unwrap().index)), [1, 2, 2, 2]);
+        assert_eq!(
+            Vec::from_iter(results.into_iter().map(|result| result.unwrap().position.index)),
+            [1, 2, 2, 2]
+        );
     }
 }

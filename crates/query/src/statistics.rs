@@ -7,6 +7,7 @@ use crate::{Closure, Reply, Request, error::Result, search::route, shards::expec
 
 /// Subjects are spread by hash, so a few partitions speak for all.
 const PARTITIONS_SAMPLED: usize = 4;
+const TYPICAL_MATCHES_MAX: f64 = 4.0;
 
 /// About how many stored triples match a pattern.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -43,12 +44,31 @@ impl Estimate {
 }
 
 impl Closure {
-    /// An estimate for each of `patterns`, in one round trip at most.
+    /// An estimate for each of `patterns`, in one round trip at most. That also learns about their predicates, so
+    /// that the same query with other keys usually needs none.
     pub(crate) fn estimates(&self, patterns: &[[Option<Id>; 3]]) -> Result<Vec<Estimate>> {
-        let mut estimates: Vec<_> = patterns
-            .iter()
-            .map(|pattern| self.guess(*pattern).or(self.memory.estimates.get(pattern)))
-            .collect();
+        let unknown = patterns.iter().filter(|&&pattern| self.known(pattern).is_none());
+        let predicates =
+            unknown.map(|&[_, predicate, _]| [None, predicate, None]).filter(|it| !patterns.contains(it));
+        let mut estimates = self.measure(&Vec::from_iter(patterns.iter().copied().chain(predicates)))?;
+        estimates.truncate(patterns.len());
+        Ok(estimates)
+    }
+
+    fn known(&self, pattern: [Option<Id>; 3]) -> Option<Estimate> {
+        self.guess(pattern).or_else(|| self.memory.estimates.get(&pattern)).or_else(|| self.typical(pattern))
+    }
+
+    /// A key that is no hub is taken to be like the others of its predicate, if those have few matches.
+    fn typical(&self, pattern @ [subject, predicate, _]: [Option<Id>; 3]) -> Option<Estimate> {
+        route(self.layout(), pattern).0?;
+        let general = self.memory.estimates.get(&[None, predicate, None])?;
+        let triples = if subject.is_some() { general.per_subject } else { general.per_object };
+        (triples <= TYPICAL_MATCHES_MAX).then_some(Estimate { triples, per_subject: 1.0, per_object: 1.0 })
+    }
+
+    fn measure(&self, patterns: &[[Option<Id>; 3]]) -> Result<Vec<Estimate>> {
+        let mut estimates: Vec<_> = patterns.iter().map(|&pattern| self.known(pattern)).collect();
         let partitions = self.layout().partitions;
         let (mut requests, mut askers) = (Vec::new(), Vec::new());
         for (position, &pattern) in patterns.iter().enumerate().filter(|&(at, _)| estimates[at].is_none()) {

@@ -22,6 +22,7 @@ pub use seats::voters;
 
 use crate::calls::Request;
 use crate::member::Leader;
+use crate::read::{Committed, readable_version};
 use crate::replica::{Position, Proposal, Verdict};
 use crate::seat::Seat;
 use crate::{Consensus, Error};
@@ -156,15 +157,18 @@ pub struct ReadIndex {
 
 impl Request for ReadIndex {
     const NAME: &'static str = "catalog.read";
-    type Reply = Position;
+    type Reply = Committed;
 
-    async fn answer(self, node: Consensus) -> Result<Position, Error> {
+    async fn answer(self, node: Consensus) -> Result<Committed, Error> {
         node.check_cluster(self.cluster)?;
         let read = async {
             let seat = seat_in(self.cluster, &node)?;
             let read =
                 seat.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(Error::unavailable)?;
-            Ok(Position { epoch: seat.epoch, index: read.index() })
+            let position = Position { epoch: seat.epoch, index: read.index() };
+            let applied = &seat.applied.borrow().replica;
+            let version = readable_version(&applied.catalog).filter(|_| applied.position() >= position);
+            Ok(Committed { position, version })
         };
         node.0.reads_as_leader.join(read).await
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tempfile::TempDir;
-use tessera_catalog::{Command, Purpose, Rules};
+use tessera_catalog::{Checkpoint, Command, Outcome, Placement, Purpose, Rules};
 use tessera_consensus::{Config, Consensus, Error};
 use tessera_peer::Network;
 use tokio::net::{TcpListener, TcpSocket};
@@ -156,6 +156,24 @@ impl Cluster {
         })
         .await;
         self.saved.push(batch);
+    }
+
+    /// Publishes a version of one empty partition, which lies with the voters.
+    pub async fn publish(&self, through: usize) {
+        let node = self.node(through);
+        node.propose(Command::StartRun { rebuild: false, at_ms: 0 }).await.unwrap();
+        let (term, run) = (node.local().term, node.local().run.as_ref().unwrap().id);
+        let placement = Placement { homes: vec![node.status().voters] };
+        let start = Command::StartAttempt { term, run, placement, afresh: true, at_ms: 0 };
+        let Ok(Outcome::Job(attempt)) = node.propose(start).await else { panic!("no attempt") };
+        let checkpoint = Checkpoint { feeds_taken: 1, fixpoint: true, ..Checkpoint::default() };
+        for command in [
+            Command::NextFeed { attempt, feed: 0 },
+            Command::Checkpoint { attempt, checkpoint },
+            Command::Publish { attempt, triples: 0, details: String::new(), at_ms: 0 },
+        ] {
+            node.propose(command).await.unwrap();
+        }
     }
 
     /// The first answer of every running node shows everything that was acknowledged.

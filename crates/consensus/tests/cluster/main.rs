@@ -130,6 +130,20 @@ async fn a_leader_that_cannot_be_called_hands_over() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_lags_serves_the_latest_version_until_there_is_a_later_one() {
+    let mut cluster = Cluster::created(6).await;
+    let voters = cluster.voters();
+    let lagging = (0..6).find(|node| !voters.contains(node)).unwrap();
+    cluster.close_port(lagging);
+    cluster.save(voters[0]).await;
+    let catalog = cluster.node(lagging).read_latest_version().await.unwrap();
+    assert_eq!((catalog.latest().version, catalog.batches.len()), (0, 0));
+
+    cluster.publish(voters[0]).await;
+    assert!(matches!(cluster.node(lagging).read_latest_version().await, Err(Error::Unavailable(_))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_cluster_grows_from_one_node_and_then_lets_that_node_go() {
     let mut cluster = Cluster::new(4);
     cluster.start([0]).await;

@@ -24,8 +24,8 @@ use axum::{
     routing::{get, post},
 };
 use parking_lot::Mutex;
-use tessera_catalog::Catalog;
-use tessera_query::{Closure, Error};
+use tessera_catalog::{Catalog, Refusal};
+use tessera_query::{Closure, Error, Reply};
 use tessera_store::{Layout, Partition};
 
 use self::shards::{Replicas, Routes};
@@ -67,6 +67,8 @@ struct Version {
     /// Holds the caches. Each read gives it shards of its own.
     closure: Closure,
     routes: Mutex<Arc<Routes>>,
+    /// For each partition, what every node asks it at once when the version appears.
+    hub_aliases: Vec<Mutex<Option<Reply>>>,
 }
 
 impl Version {
@@ -78,7 +80,13 @@ impl Version {
             }
         };
         let empty = (0..layout.partitions).map(|index| Partition { index, segments: Vec::new() }).collect();
-        Arc::new(Self { number, closure: Closure::local(layout, empty), routes: Mutex::default() })
+        let hub_aliases = (0..layout.partitions).map(|_| Mutex::default()).collect();
+        Arc::new(Self {
+            number,
+            closure: Closure::local(layout, empty),
+            routes: Mutex::default(),
+            hub_aliases,
+        })
     }
 
     fn read_through(&self, replicas: Arc<Replicas>) -> Closure {
@@ -97,7 +105,14 @@ pub struct Reading {
 
 /// Opens `version`, or the latest that any client can have seen.
 pub async fn open(node: &Arc<Node>, version: Option<u64>) -> Result<Reading, Problem> {
-    Reading::new(node, &*node.catalog().await?, version)
+    let catalog = match version {
+        Some(_) => node.consensus.read().await?,
+        None => node.consensus.read_latest_version().await?,
+    };
+    if !catalog.is_created() {
+        return Err(Refusal::NotCreated.into());
+    }
+    Reading::new(node, &catalog, version)
 }
 
 impl Reading {

@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 use tessera_catalog::{Catalog, FileId};
 use tessera_peer::Call;
 use tessera_query::{Reply, Request};
-use tessera_store::{Layout, Partition, Segment};
+use tessera_store::{Partition, Segment};
 
+use super::Version;
 use crate::{Node, files::FileError, priority::in_background};
 
 /// How long to wait for this node's catalog to learn of a version that a reader already knows.
@@ -75,8 +76,7 @@ pub(super) async fn answer<T: Send + 'static>(
         let (catalog, _turn) = (node.consensus.local(), turn);
         let version =
             node.reads.version(&catalog, ask.version).ok_or("the node does not have the version")?;
-        let layout = version.closure.layout();
-        let reply = |request: &Arc<_>| answer_one(&node, &catalog, ask.version, layout, request);
+        let reply = |request: &Arc<_>| answer_one(&node, &catalog, &version, request);
         Ok(pack(
             ask.requests.iter().map(|request| reply(request).map_err(|error| error.to_string())).collect(),
         ))
@@ -88,15 +88,28 @@ pub(super) async fn answer<T: Send + 'static>(
 fn answer_one(
     node: &Node,
     catalog: &Catalog,
-    version: u64,
-    layout: &Layout,
+    version: &Version,
+    request: &(usize, Request),
+) -> Result<Reply, FileError> {
+    let (index, Request::HubAliases) = request else { return work_out(node, catalog, version, request) };
+    match &mut *version.hub_aliases[*index].lock() {
+        Some(known) => Ok(known.clone()),
+        unknown => Ok(unknown.insert(work_out(node, catalog, version, request)?).clone()),
+    }
+}
+
+fn work_out(
+    node: &Node,
+    catalog: &Catalog,
+    version: &Version,
     (index, request): &(usize, Request),
 ) -> Result<Reply, FileError> {
-    let (files, Segments(open)) = (&catalog.closures[&version].partitions[*index], &node.reads.segments);
+    let (files, Segments(open)) =
+        (&catalog.closures[&version.number].partitions[*index], &node.reads.segments);
     let segment = |&id: &FileId| open_segment(node, id);
     let partition =
         Partition { index: *index, segments: files.iter().map(segment).collect::<Result<_, FileError>>()? };
-    tessera_query::answer(layout, &partition, request).map_err(|error| {
+    tessera_query::answer(version.closure.layout(), &partition, request).map_err(|error| {
         // The file under that name may be a repaired one by now, so it is checked again before it is discarded.
         files.iter().for_each(|id| drop(open.write().remove(id)));
         let (tessera_store::Error::Corrupt { path, .. }
@@ -126,7 +139,10 @@ async fn open_published(node: Arc<Node>) {
         let latest = catalog.closures.values().next_back().cloned();
         if latest.as_ref().map(Arc::as_ptr) != opened.as_ref().map(Arc::as_ptr) {
             let is_held = |id: &FileId| catalog.files.get(id).is_some_and(|file| file.holders.contains(&me));
-            let files = latest.iter().flat_map(|closure| closure.partitions.iter().flatten());
+            // Every merge anywhere comes by here, so other nodes' partitions must cost nothing.
+            let partitions =
+                latest.iter().flat_map(|it| it.partitions.iter().zip(&catalog.layouts[&it.layout].homes));
+            let files = partitions.filter(|(_, homes)| homes.contains(&me)).flat_map(|(files, _)| files);
             let (held, node): (Vec<FileId>, _) = (files.copied().filter(is_held).collect(), node.clone());
             // One that fails now fails again for the first reader, who turns to another copy.
             let open_all = move || held.into_iter().for_each(|id| drop(open_segment(&node, id)));

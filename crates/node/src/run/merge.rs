@@ -23,6 +23,10 @@ use crate::http::Problem;
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(5);
 
+/// The leader tells every node of each merge, and a publication makes all partitions due at once. So a node rests this
+/// long for each node of the cluster between merges, which holds them to about a hundred a second in all.
+const REST_PER_NODE: Duration = Duration::from_millis(10);
+
 /// A look-up visits every segment, however small. So the newest are always merged, as far back as they
 /// add up to no more than this part of their partition.
 const TAIL_PART: u64 = 64;
@@ -49,6 +53,7 @@ pub async fn keep_merging(node: Arc<Node>) {
                     tracing::warn!(%problem, "a merge was given up");
                     sleep(TRY_AGAIN_AFTER).await;
                 }
+                sleep(REST_PER_NODE * node.consensus.local().nodes.len() as u32).await;
             }
         }
     }

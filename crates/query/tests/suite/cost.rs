@@ -118,3 +118,17 @@ fn a_warm_reader_names_a_hub_like_any_other_term() {
     );
     assert_eq!(shards.round_trips.load(Relaxed), 1 + 3);
 }
+
+#[test]
+fn a_new_key_of_known_predicates_needs_no_estimate() {
+    let text: String = (0..5000).map(|n| format!(":n{n} :size {n} ; :name 'node {n}' . ")).collect();
+    let shards = Metered::build(&[chunk(&text)], 8, 256);
+    let reader = shards.reader();
+    let round_trips = |n: usize| {
+        let before = shards.round_trips.load(Relaxed);
+        let query = format!("SELECT ?size {{ :n{n} :name ?name ; :size ?size }}");
+        assert_eq!(ask(&reader, View::Expanded, LIMITS, &query).unwrap(), [n.to_string()]);
+        shards.round_trips.load(Relaxed) - before
+    };
+    assert_eq!(round_trips(1), round_trips(2) + 1);
+}
