@@ -16,6 +16,7 @@ STATUSES = {
     "put": {200, 201, 400, 409},
     "batch": {200, 404},
     "withdraw": {202},
+    "withdrawal": {200, 404},
     "start-run": {202},
     "run": {200},
     "version": {200, 404},
@@ -194,6 +195,13 @@ def withdrawals_take_effect(record):
             yield from names_the_next_version(record, min(other["start"] for other in deletes), delete)
             if any(batch in held for held in record.held[delete["body"]["version"] :]):
                 yield "a withdrawn batch is still held", [delete]
+    for read in record.of("withdrawal", 200, 404):
+        deletes = record.deletes[read["batch"]]
+        answered = [delete for delete in deletes if delete["status"] == 202]
+        if read["status"] == 404 and any(delete["end"] < read["start"] for delete in answered):
+            yield "a withdrawal was forgotten", [*answered, read]
+        elif read["status"] == 200 and (not deletes or any(delete["body"] != read["body"] for delete in answered)):
+            yield "a withdrawal is not as it was acknowledged", [*deletes, read]
     for version, body in record.versions.items():
         for batch in body["withdrawn"]:
             if not any(may_have_withdrawn(record, delete, version) for delete in record.deletes[batch]):
@@ -224,6 +232,8 @@ def versions_only_rise(record):
         status, pinned = event["status"], event["pinned"]
         if status == 200 and (shown(event) is None or pinned not in (None, shown(event))):
             yield "an answer does not name the version asked for", [event]
+        elif status == 200 and event["kind"] == "query" and f'"{shown(event)}"' not in (event["etag"] or ""):
+            yield "the ETag names another version", [event]
         elif asks_for_latest(event) and shown(event) < floor:
             yield f"version {shown(event)} was served after version {floor}", [*before, event]
         elif status == 404 and (pinned is None or pinned <= floor):

@@ -45,6 +45,9 @@ class Client:
     def withdraw(self, node, batch):
         return self._request("withdraw", node, "DELETE", f"/batches/{batch}", dict(batch=batch))
 
+    def withdrawal(self, node, batch):
+        return self._request("withdrawal", node, "GET", f"/batches/{batch}/withdrawal", dict(batch=batch))
+
     def start_run(self, node, rebuild=False):
         return self._request(
             "start-run", node, "POST", "/runs?rebuild=true" if rebuild else "/runs", dict(rebuild=rebuild)
@@ -127,6 +130,7 @@ class Client:
             answer |= {"type": response.getheader("Content-Type"), "retry_after": response.getheader("Retry-After")}
         if version := response.getheader("Tessera-Version"):
             answer["version"] = int(version)
+            answer["etag"] = response.getheader("ETag")
         try:
             if lines and response.status == 200:
                 answer["digest"] = self.history.keep_received(lines(text))

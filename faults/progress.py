@@ -128,6 +128,8 @@ class Progress:
     def read_records(self, nodes):
         for version in range(self.latest(nodes) + 1):
             self.answer("a version's record is told", nodes, lambda node: self.client.version(node, version))
+        for batch in {event["batch"] for event in list(self.history.events) if event["kind"] == "withdraw"}:
+            self.answer("a withdrawal is told", nodes, lambda node: self.client.withdrawal(node, batch), (200, 404))
 
     def _settle_doubts(self, nodes):
         """Sends again each batch that was never answered for, which tells the checker what its id stands for."""

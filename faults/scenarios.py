@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from .kinds import backups, disks, failpoints, hindrances, moments, operations, partitions, processes
+from .kinds import backups, clauses, disks, failpoints, hindrances, moments, operations, partitions, processes
 from .trial import Trial
 
 
@@ -67,6 +67,13 @@ SUITE = {
     "saturated-links": Scenario(5, [hindrances.saturated_links], load=False),
     "dataflow-cut": Scenario(5, [hindrances.dataflow_cut], load=False),
     "withdrawals": Scenario(3, [hindrances.hail_of_withdrawals], load=False),
+    "held-back": Scenario(5, [clauses.withdrawals_held_back], load=False),
+    "clauses": Scenario(
+        5,
+        [clauses.last_three_versions, clauses.scheduled_runs, clauses.stranger],
+        load=False,
+        ending=clauses.damaged_backup,
+    ),
     "disks": Scenario(5, DISKS * 2),
     "vanished-disk": Scenario(5, [disks.vanished_disk] * 3),
     "corruption": Scenario(5, CORRUPTION * 2),

@@ -61,14 +61,15 @@ def good_history():
         "stranger": dict(kind="access", role="none", needs="read", status=401),
         "reader": dict(kind="access", role="read", needs="write", status=403),
         "writer": dict(kind="access", role="write", needs="read", status=200),
+        "since when": dict(kind="withdrawal", batch="a", status=200, body={"version": 2}),
         "demand": dict(kind="demand", what="it works", met=True),
     }
     for time, event in enumerate(events.values()):
-        event.update(start=time, end=time + 0.5, type="application/problem+json")
+        event.update(start=time, end=time + 0.5, type="application/problem+json", etag=f'"{event.get("version")}"')
     return events
 
 
-STALE = {"version": 1, "digest": closure("A", "B")}
+STALE = {"version": 1, "etag": '"1"', "digest": closure("A", "B")}
 
 # (the promise, words of the finding, {event: changes}). A change to "body" is merged into it.
 DOCTORED = [
@@ -93,6 +94,7 @@ DOCTORED = [
     ("rising", "served after", {"query": STALE}),
     ("rising", "does not name", {"pinned": {"pinned": 2}}),
     ("rising", "does not name", {"query": {"version": None}}),
+    ("rising", "ETag", {"query": {"etag": '"1"'}}),
     ("rising", "denied", {"dropped": {"status": 404}}),
     ("rising", "latest version was dropped", {"dropped": {"pinned": 2}}),
     ("idempotent", "two contents", {"conflict": put("a", "X", 200, 1)}),
@@ -105,6 +107,9 @@ DOCTORED = [
     ("withdrawn", "still held", {name: {"body": {"withdrawn": []}} for name in ("v2", "v2 again")}),
     ("withdrawn", "unasked", {name: {"body": {"withdrawn": ["a", "b"]}} for name in ("v2", "v2 again")}),
     ("withdrawn", "not the next", {"withdraw": {"body": {"version": 3}}}),
+    ("withdrawn", "forgotten", {"since when": {"status": 404}}),
+    ("withdrawn", "as it was acknowledged", {"since when": {"body": {"version": 3}}}),
+    ("withdrawn", "as it was acknowledged", {"since when": {"batch": "b"}}),
     ("on record", "two records", {"v1 again": {"body": {"rules": []}}}),
     ("on record", "never sent whole", {name: {"body": {"batches": ["c"]}} for name in ("v2", "v2 again")}),
     ("on record", "held twice", {name: {"body": {"batches": ["b"]}} for name in ("v2", "v2 again")}),

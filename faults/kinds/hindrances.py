@@ -25,10 +25,15 @@ def slow_link(incoming, coordinator):
 
         def goes_without(_):
             t.carry_on(victim)
-            return all(load["node"] != number for load in last_report(t, others)["load"])
+            workers = [load["node"] for load in last_report(t, others)["load"]]
+            return workers and number not in workers
+
+        def follows(status):
+            return any(member["leader"] and member["id"] != number for member in status["nodes"])
 
         with t.timing("do a job without a slow link"):
             t.progress.demand("a node with a slow link is left out", [None], goes_without)
+        t.progress.status("a node with a slow link does not lead", others, follows)
         start = t.history.now()
         t.carry_on(victim)
         seconds = t.history.now() - start
