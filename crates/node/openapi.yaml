@@ -552,7 +552,7 @@ components:
       properties:
         round: { type: integer }
         derived: { type: integer, description: Duplicates included. }
-        shipped: { type: integer, description: Those that passed their sender's filter. }
+        shipped: { type: integer, description: "What was sent for them: triples, or records and sets that stand for many." }
         new: { type: integer }
         seconds: { type: number }
         bytes_shipped: { type: integer }

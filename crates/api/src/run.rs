@@ -79,7 +79,7 @@ pub struct Round {
     pub round: u64,
     /// The triples that rules derived, duplicates included.
     pub derived: u64,
-    /// Those of them that passed their sender's filter of duplicates, and went to their owners.
+    /// What was sent for them: triples, or records and sets that stand for many.
     pub shipped: u64,
     /// The triples that were not known before.
     pub new: u64,

@@ -8,7 +8,7 @@ use tessera_conformance::engine::{Checkpoint, Setting, with_least_labels};
 use tessera_conformance::{Case, check_random_cases, chunk, compare, naive};
 use tessera_query::{Form, View};
 use tessera_rdf::Chunk;
-use tessera_rules::SAME_AS;
+use tessera_rules::{RuleFile, SAME_AS};
 use tessera_store::{Flags, Order, Span};
 
 #[test]
@@ -29,6 +29,22 @@ fn resumed_from_any_round() {
 #[test]
 fn with_a_long_transitive_chain() {
     check_random_cases(3000..3030, check_with_a_chain);
+}
+
+/// The mirror has room for the hub's triples but not for their retirement. Then one of their objects becomes a hub.
+#[test]
+fn a_replaced_hub_does_not_come_back_from_the_mirror() {
+    let triple = |terms: [&str; 3]| terms.map(String::from);
+    let star =
+        |hub, rays: Range<u32>| rays.map(|ray| triple([hub, "<c:to>", &format!("<c:{ray}>")])).collect();
+    let mut rules = vec!["{ ?x <c:to> ?y . ?y <c:to> ?z } => { ?x <c:to> ?z } .".to_owned()];
+    rules.extend(RuleFile::resolve("equality").unwrap().into_iter().map(|file| file.text));
+    let increments =
+        vec![star("_:hub", 0..400), vec![triple(["_:hub", SAME_AS, "<c:hub>"])], star("<c:0>", 400..550)];
+    let (case, mut setting) = (Case { seed: 0, rules, increments }, Setting::usual(1));
+    (setting.tuning.memory_bytes, setting.tuning.hub_subject_entries_min) = (Some(1 << 20), 100);
+    let closure = setting.finish(&case.rule_set(), &Checkpoint::empty(1), &feeds(&case)).unwrap();
+    check(&case, &setting, &closure).unwrap();
 }
 
 #[test]

@@ -110,6 +110,18 @@ impl Mirror {
         }
     }
 
+    /// Drops the triples of the hubs among the `replaced` terms, which all workers are told of. Under a withdrawn
+    /// look-up their retirement would not arrive, and a later hub at their other end would find them.
+    pub fn forget(&mut self, replaced: impl Iterator<Item = Id>) {
+        let hubs: HashSet<Id> =
+            replaced.filter(|term| self.hubs[Order::BySubject as usize].contains(term)).collect();
+        if !hubs.is_empty() {
+            self.triples.retain(|triple| !hubs.contains(&triple.key()) && !hubs.contains(&triple.value()));
+            self.packed = None;
+            self.revision += 1;
+        }
+    }
+
     pub fn with_predicate(&self, predicate: Id) -> impl Iterator<Item = Entry> {
         let Span { start, end } = Span::predicate(predicate);
         self.triples.range(start..end).copied()

@@ -82,8 +82,14 @@ fn a_hierarchy_is_not_applied_to_its_own_output() {
     let chunk = turtle(classes.chain((0..500).map(|instance| format!(":i{instance} a :c0 .\n"))));
     let in_steps = Tuning { steps_before_leaping: u64::MAX, ..Tuning::default() };
     let (closure, rounds) = extend(Closure::empty(16), &chunk, in_steps);
-    assert_exact(&closure, &[chunk], "a deep hierarchy");
+    assert_exact(&closure, std::slice::from_ref(&chunk), "a deep hierarchy");
     assert_eq!(sum(&rounds, |round| round.derived), sum(&rounds, |round| round.new));
+
+    // Leaps may repeat some of the 465 triples between classes, but none of the 15,000 about instances.
+    let (closure, rounds) = extend(Closure::empty(16), &chunk, Tuning::default());
+    assert_exact(&closure, &[chunk], "a deep hierarchy, with leaps");
+    let repeated = sum(&rounds, |round| round.derived) - sum(&rounds, |round| round.new);
+    assert!(repeated <= 465, "{repeated}");
 }
 
 #[test]

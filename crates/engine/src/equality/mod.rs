@@ -42,6 +42,7 @@ impl Worker<'_> {
         for constant in &mut self.program.constants.ids {
             *constant = replacements.get(constant).copied().unwrap_or(*constant);
         }
+        self.mirror.forget(replacements.keys().copied());
         self.rewrite(&replacements)
     }
 
