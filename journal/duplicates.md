@@ -21,7 +21,7 @@ None comes near 3. The last two also need a third copy of the edges and a third 
 ## Built: products (9b7efd5, f45ed40)
 If an atom's value goes only into the head, a plan's conclusions for one key are a list of subjects times a list of objects. The
 planner sees that in any rule. The plan then runs once for each row instead of each pair, and from four objects on, a subject gets one
-*record* that names the set. Records are shipped, sorted and folded, and only then expanded (`engine/src/sets.rs`).
+*record* that names the set. Records are shipped, sorted and folded, and only then expanded (`engine/src/candidates/records.rs`).
 
 One late round at its real width, on 50 processes of 4 workers and 800 partitions, all on one machine and joined by sockets:
 `shapes.py flood 38000000`, and an eightieth of it for a night. All figures are for each new fact.

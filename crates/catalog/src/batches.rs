@@ -76,7 +76,7 @@ impl Catalog {
     }
 
     /// Whether changes to the next version are being refused.
-    pub fn is_sealed(&self) -> bool {
+    fn is_sealed(&self) -> bool {
         self.attempt().is_some_and(|attempt| attempt.sealed)
     }
 

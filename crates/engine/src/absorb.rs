@@ -12,13 +12,11 @@ use std::{mem, sync::Arc};
 use tessera_store::{Entry, Flags, Id, Partition, Run, Segment};
 
 use crate::{
+    candidates::Records,
     mesh::{Address, Channel, Delivery, Inbox, Outbox, Votes},
-    sets::Records,
+    sort::UNFOLDED_ENTRIES_MAX,
     worker::Worker,
 };
-
-/// Beyond this many candidates, duplicates are folded while a partition's parcels are still being opened.
-const UNFOLDED_ENTRIES_MAX: usize = 8 << 20;
 
 /// Two terms that are equal.
 pub(crate) type Link = (Id, Id);
@@ -28,7 +26,7 @@ struct Consequences {
     objects: Outbox,
     subjects: Outbox,
     candidates: Outbox,
-    hubs: Outbox,
+    hub_objects: Outbox,
     hub_subjects: Outbox,
     mirrored: Outbox,
     links: Vec<Link>,
@@ -39,8 +37,10 @@ impl Worker<'_> {
     /// Returns the new links that this worker found, and the votes of all.
     pub fn absorb(&mut self, mut inbox: Inbox) -> (Vec<Link>, Votes) {
         let mut waiting: Vec<Vec<Delivery>> = self.partitions.iter().map(|_| Vec::new()).collect();
+        let popular_sets = Records::new(&mut inbox);
+        // What was withheld is released in the second pass, when the first has declared its hub subjects.
         let (mut withheld, mut released) = (inbox.take(Channel::Withheld, Address::Everyone), Vec::new());
-        let (popular, mut links, mut total) = (Records::new(&mut inbox), Vec::new(), Votes::default());
+        let (mut links, mut total) = (Vec::new(), Votes::default());
         loop {
             let mut out = self.consequences();
             self.release(released, &mut out);
@@ -49,7 +49,7 @@ impl Worker<'_> {
             for (partition, parcels) in waiting.iter_mut().enumerate() {
                 let index = self.partitions[partition].stored.index;
                 parcels.extend(inbox.take(Channel::Candidates, Address::Partition(index)));
-                let candidates = self.sort_some(parcels, popular.clone());
+                let candidates = self.sort_some(parcels, popular_sets.clone());
                 by_subject.push(self.decide(candidates, partition, &mut out));
             }
             out.votes.deferred += waiting.iter().chain([&released]).map(Vec::len).sum::<usize>() as u64;
@@ -72,7 +72,7 @@ impl Worker<'_> {
             objects: outbox(Channel::Objects),
             subjects: outbox(Channel::Subjects),
             candidates: outbox(Channel::Candidates),
-            hubs: outbox(Channel::Hubs),
+            hub_objects: outbox(Channel::HubObjects),
             hub_subjects: outbox(Channel::HubSubjects),
             mirrored: outbox(Channel::Mirror),
             links: Vec::new(),
@@ -82,7 +82,7 @@ impl Worker<'_> {
 
     fn end_pass(&mut self, out: Consequences) -> (Inbox, Votes) {
         for mut outbox in
-            [out.objects, out.subjects, out.candidates, out.hubs, out.hub_subjects, out.mirrored]
+            [out.objects, out.subjects, out.candidates, out.hub_objects, out.hub_subjects, out.mirrored]
         {
             outbox.flush(&mut self.mesh);
         }
@@ -136,7 +136,7 @@ impl Worker<'_> {
         }
         self.figures.new += keep_changes(&mut entries, &self.partitions[partition].stored);
         out.votes.changed += entries.len() as u64;
-        self.find_hub_objects(&entries, &mut out.hubs);
+        self.find_hub_objects(&entries, &mut out.hub_objects);
         for entries in entries.chunk_by(|a, b| a.predicate() == b.predicate()) {
             self.mirror.send_changes(entries, &mut out.mirrored, &mut self.mesh);
         }
@@ -151,7 +151,7 @@ impl Worker<'_> {
             let (subject, object) = (entry.key(), entry.value());
             // An amendment must follow the entry that it amends, even if one end is a hub by now.
             if !entry.flags().has(Flags::AMENDS)
-                && (subject.partition() != here || self.hubs.contains(&object))
+                && (subject.partition() != here || self.hub_objects.contains(&object))
             {
                 *entry = entry.with(Flags::KEPT);
             }

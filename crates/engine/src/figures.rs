@@ -56,14 +56,6 @@ impl Phases {
     }
 }
 
-/// The most memory that this process has had resident, or 0 if the system does not say.
-pub fn peak_memory_bytes() -> u64 {
-    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let kibibytes =
-        status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB")?.parse().ok());
-    kibibytes.unwrap_or(0_u64) << 10
-}
-
 impl Figures {
     /// What each rule derived, given their `names` in the job's order, and what was rewritten as `equality`.
     pub fn by_rule<'a>(&self, names: impl Iterator<Item = &'a String>) -> Vec<(String, u64)> {

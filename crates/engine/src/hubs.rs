@@ -37,7 +37,7 @@ impl Worker<'_> {
         sample.dedup();
         for same in sample.chunk_by(|a, b| a >> SUBJECT_BITS == b >> SUBJECT_BITS) {
             let object = Id::from_bits(same[0] >> SUBJECT_BITS);
-            if same.len() >= samples_min.max(threshold / stride) && self.hubs.insert(object) {
+            if same.len() >= samples_min.max(threshold / stride) && self.hub_objects.insert(object) {
                 announcements.push_to_everyone(&mut self.mesh, Entry::new(Id::MIN, object, Id::MIN));
             }
         }
@@ -66,9 +66,9 @@ impl Worker<'_> {
         let mut announced =
             |channel| inbox.take_entries(channel, Address::Everyone).into_iter().map(Entry::key);
         layout.hub_subjects.extend(announced(Channel::HubSubjects).map(|subject| (subject, date)));
-        for object in announced(Channel::Hubs) {
+        for object in announced(Channel::HubObjects) {
             layout.hubs.insert(object, date);
-            self.hubs.insert(object);
+            self.hub_objects.insert(object);
         }
     }
 }

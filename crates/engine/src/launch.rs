@@ -48,10 +48,11 @@ pub fn run<S: Stream + 'static>(job: &Job, host: &dyn Host, peers: Peers<S>) -> 
     let mut hooks = Hooks::default();
     hooks.refill.limit = Some(1);
     let allocators = |threads| ProcessBuilder::new_typed_vector(threads, hooks.refill.clone(), None);
-    let (mut local, alone, place) =
-        (allocators(job.workers + 1), allocators(1), [peers.process, peers.sockets.len()]);
+    let (process, processes) = (peers.process, peers.sockets.len());
+    // The workers and the courier share one timely computation, and the couriers of all processes another.
+    let mut local = allocators(job.workers + 1);
     let (mut global, connections) =
-        initialize_networking_from_sockets(alone, peers.sockets, peers.process, 1, hooks)
+        initialize_networking_from_sockets(allocators(1), peers.sockets, process, 1, hooks)
             .map_err(|error| Error::Stopped(error.to_string()))?;
 
     let (abandoned, feeds) = (&AtomicBool::new(false), &Feeds::default());
@@ -64,8 +65,8 @@ pub fn run<S: Stream + 'static>(job: &Job, host: &dyn Host, peers: Peers<S>) -> 
         })];
         threads.extend(local.into_iter().map(|builder| {
             spawn(scope, "worker", abandoned, move || {
-                let mesh =
-                    Mesh::new(timely_worker(Allocator::Process(builder.build())), place, job, abandoned);
+                let timely = timely_worker(Allocator::Process(builder.build()));
+                let mesh = Mesh::new(timely, process, processes, job, abandoned);
                 Worker::start(mesh, job, host)?.run(feeds)
             })
         }));

@@ -19,12 +19,12 @@ mod load;
 mod mesh;
 mod mirror;
 mod plan;
-mod sets;
 mod solo;
 mod sort;
+mod stack;
 mod worker;
 
-pub use figures::{Figures, Phases, peak_memory_bytes};
+pub use figures::{Figures, Phases};
 pub use job::{Error, Header, Host, HostError, Job, RoundEnd, Tuning};
 pub use launch::{Peers, run, run_alone};
 #[cfg(feature = "fuzzing")]

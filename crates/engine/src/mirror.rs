@@ -5,7 +5,7 @@
 //! round, and a new hub's triples are fetched before the next join. When the scope itself changes, everything is.
 //!
 //! The schema has to be here, but the hubs' triples only save messages. So each worker has an allowance for those
-//! that it sends. Where that does not suffice it *withdraws* the look-up, and rows go to the triples instead.
+//! that it sends. Where that does not suffice it *gives up* the look-up, and rows go to the triples instead.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,7 +17,7 @@ use crate::{
     worker::Worker,
 };
 
-/// A look-up by a hub, as a triple whose other end is no term. Sent as a change, it withdraws the look-up.
+/// A look-up by a hub, as a triple whose other end is no term. Sent as a change, it says that the look-up is given up.
 fn look_up(order: Order, predicate: Id, hub: Id) -> Entry {
     by_subject(order, Entry::new(predicate, hub, Id::MAX))
 }
@@ -41,7 +41,7 @@ pub(crate) struct Mirror {
     /// The keys in each order: all hubs by subject, and hub subjects by object too.
     hubs: [HashSet<Id>; 2],
     /// Look-ups whose triples are not all here, nor up to date.
-    withdrawn: HashSet<Entry>,
+    given_up: HashSet<Entry>,
     /// How many more of the hubs' triples this worker may send.
     allowance: usize,
     /// Live triples by subject, without flags.
@@ -58,7 +58,7 @@ impl Mirror {
     pub fn holds(&self, order: Order, predicate: Id, key: Id) -> bool {
         self.hubs[order as usize].contains(&key)
             && self.scope.of_hubs.contains(&(order, predicate))
-            && !self.withdrawn.contains(&look_up(order, predicate, key))
+            && !self.given_up.contains(&look_up(order, predicate, key))
     }
 
     /// Sends those of one predicate's sorted `changes` that are in scope.
@@ -84,7 +84,7 @@ impl Mirror {
         }
     }
 
-    /// Whether `count` triples may be sent for a look-up. If not, it is withdrawn.
+    /// Whether `count` triples may be sent for a look-up. If not, it is given up.
     fn afford(&mut self, look_up: Entry, count: usize, outbox: &mut Outbox, mesh: &mut Mesh) -> bool {
         // The large must leave something for the small, which are the ones worth having.
         let affordable = count <= self.allowance / 2;
@@ -98,7 +98,7 @@ impl Mirror {
 
     fn apply(&mut self, change: Entry) {
         let changed = if change.key() == Id::MAX || change.value() == Id::MAX {
-            self.withdrawn.insert(change)
+            self.given_up.insert(change)
         } else if change.is_live() {
             self.triples.insert(change.bare())
         } else {

@@ -5,14 +5,10 @@
 //! and the header are the whole state, and a round that changes nothing and leaves no rule unsettled is the
 //! fixpoint. All decisions here come from summed votes, so all workers take them alike.
 
-use std::{
-    mem,
-    sync::{Arc, Mutex},
-    time::Instant,
-};
+use std::{mem, sync::Mutex, time::Instant};
 
 use hashbrown::HashSet;
-use tessera_store::{Dictionary, Id, Partition, Segment, segments_to_merge};
+use tessera_store::{Id, Partition};
 
 use crate::{
     Error, Figures, Header, Host, Job, Phases, RoundEnd,
@@ -20,12 +16,11 @@ use crate::{
     mesh::{Inbox, Mesh},
     mirror::Mirror,
     plan::{Pace, Program},
+    stack::Owned,
 };
 
-/// Smaller parts of segments stay in memory whatever the budget, since each file costs a descriptor.
-const SPILLED_BYTES_MIN: u64 = 64 << 10;
-
-/// The host's answers about feeds, so that it is asked once for all the workers of a process.
+/// A *feed* is the input that joins a closure at one fixpoint. These are the host's answers to whether there is
+/// another, so that it is asked once for all the workers of a process.
 #[derive(Debug, Default)]
 pub(crate) struct Feeds(Mutex<Vec<bool>>);
 
@@ -39,23 +34,6 @@ impl Feeds {
     }
 }
 
-/// A partition that this worker owns.
-pub(crate) struct Owned {
-    pub stored: Partition,
-    /// How many of its segments the job started with.
-    inherited: usize,
-    /// Terms that were just numbered, and go into the next segment.
-    pub new_terms: Dictionary,
-}
-
-impl Owned {
-    /// The segments before the round of `generation`, and those from it.
-    pub fn split_at(&self, generation: u64) -> (&[Arc<Segment>], &[Arc<Segment>]) {
-        let segments = &self.stored.segments;
-        segments.split_at(segments.partition_point(|segment| segment.generation < generation))
-    }
-}
-
 /// One reasoning thread. The steps of a round are in the modules of their names.
 pub(crate) struct Worker<'a> {
     pub job: &'a Job,
@@ -63,7 +41,7 @@ pub(crate) struct Worker<'a> {
     pub mesh: Mesh<'a>,
     pub header: Header,
     /// The layout's hub objects, for asking quickly, and those that this worker has just declared.
-    pub hubs: HashSet<Id>,
+    pub hub_objects: HashSet<Id>,
     pub partitions: Vec<Owned>,
     pub mirror: Mirror,
     pub program: Program<'a>,
@@ -79,19 +57,14 @@ impl<'a> Worker<'a> {
         let mut partitions = Vec::new();
         for index in (0..job.owners.len()).filter(|&index| job.owners[index] == mesh.index()) {
             let segments = host.segments(index).map_err(Error::Host)?;
-            let inherited = segments.len();
-            partitions.push(Owned {
-                stored: Partition { index, segments },
-                inherited,
-                new_terms: Dictionary::default(),
-            });
+            partitions.push(Owned::new(Partition { index, segments }));
         }
         let mut worker = Self {
             job,
             host,
             mesh,
             header: job.start.clone(),
-            hubs: job.start.layout.hubs.keys().copied().collect(),
+            hub_objects: job.start.layout.hubs.keys().copied().collect(),
             partitions,
             mirror: Mirror::default(),
             program: Program::new(&job.rules),
@@ -111,6 +84,7 @@ impl<'a> Worker<'a> {
         Ok(worker)
     }
 
+    /// Runs rounds until there is a fixpoint and no more input.
     pub fn run(mut self, feeds: &Feeds) -> Result<(), Error> {
         let mut feed = 0;
         for round in self.job.first_round.. {
@@ -121,7 +95,9 @@ impl<'a> Worker<'a> {
                 if !has_input && self.header.generation > 0 {
                     break;
                 }
-                (feed, started, self.pace) = (feed + 1, Instant::now(), Pace::default());
+                feed += 1;
+                self.pace = Pace::default();
+                started = Instant::now();
                 self.timed(|phases| &mut phases.load, |worker| worker.load(has_input))?
             } else {
                 started = Instant::now();
@@ -161,40 +137,6 @@ impl<'a> Worker<'a> {
         self.header.unsettled = self.program.replan(&self.mirror, leaps);
         self.refresh_mirror();
         (0..self.partitions.len()).for_each(|partition| self.merge_segments(partition));
-    }
-
-    /// Each segment costs every look-up a step, so merging pays only for those that are small beside the
-    /// delta. The rest is left for after the job, unless the stack grows tall.
-    fn merge_segments(&mut self, partition: usize) {
-        let owned = &self.partitions[partition];
-        let (older, delta) = owned.split_at(self.header.generation);
-        let bytes: Vec<u64> = older[owned.inherited..].iter().map(|segment| segment.bytes()).collect();
-        let fan_in = self.job.tuning.merge_fan_in;
-        let small = SPILLED_BYTES_MIN.max(4 * delta.iter().map(|segment| segment.bytes()).sum::<u64>());
-        let large = bytes.iter().rposition(|&bytes| bytes > small).map_or(0, |last| last + 1);
-        let spared = if bytes.len() > 4 * fan_in { 0 } else { large };
-        let Some(range) = segments_to_merge(&bytes[spared..], fan_in) else { return };
-
-        let range = owned.inherited + spared + range.start..older.len();
-        self.room_bytes += older[range.clone()].iter().map(|segment| segment.memory_bytes()).sum::<u64>();
-        let mut merged = Segment::merge(&older[range.clone()]);
-        self.fit(merged.by_subject.memory_bytes(), |scratch| merged.by_subject.spill(scratch));
-        self.fit(merged.by_object.memory_bytes(), |scratch| merged.by_object.spill(scratch));
-        self.fit(merged.dictionary.memory_bytes(), |scratch| merged.dictionary.spill(scratch));
-        self.partitions[partition].stored.segments.splice(range, [Arc::new(merged)]);
-    }
-
-    /// Finds room in memory for a part of a segment, or has it spill.
-    pub fn fit(
-        &mut self,
-        bytes: u64,
-        spill: impl FnOnce(&std::path::Path) -> Result<(), tessera_store::Error>,
-    ) {
-        if bytes <= self.room_bytes.max(SPILLED_BYTES_MIN) {
-            self.room_bytes = self.room_bytes.saturating_sub(bytes);
-        } else {
-            spill(&self.job.tuning.scratch).unwrap_or_else(|error| error.raise());
-        }
     }
 
     fn timed<T>(&mut self, phase: fn(&mut Phases) -> &mut f64, step: impl FnOnce(&mut Self) -> T) -> T {

@@ -11,6 +11,7 @@ pub mod files;
 pub mod http;
 mod ingest;
 mod life;
+mod memory;
 mod node;
 mod priority;
 pub mod read;
@@ -18,5 +19,6 @@ mod run;
 
 pub use config::{Config, TlsFiles};
 pub use life::run_until;
+pub use memory::peak_memory_bytes;
 pub use node::Node;
 pub use run::reason_for_parent;

@@ -129,7 +129,7 @@ fn close(problem: &Problem, workers: usize, memory_bytes: Option<u64>) -> anyhow
         work_max_over_mean: Load::max_over_mean(&load),
         load,
         derived_by_rule: Derivations::ranked(&by_rule),
-        peak_memory_bytes: tessera_engine::peak_memory_bytes(),
+        peak_memory_bytes: tessera_node::peak_memory_bytes(),
         closure_bytes: segments.map(|segment| segment.bytes()).sum(),
         ..report
     };

@@ -117,7 +117,7 @@ impl Worker<'_> {
                 (term.kind() == Kind::Iri, rank::IRI),
                 (self.program.constants.ids.contains(term), rank::CONSTANT),
                 (predicates.contains(term), rank::PREDICATE),
-                (self.hubs.contains(term) || self.header.layout.is_hub_subject(*term), rank::HUB),
+                (self.hub_objects.contains(term) || self.header.layout.is_hub_subject(*term), rank::HUB),
             ];
             traits.iter().filter(|(has, _)| *has).map(|(_, bit)| bit).sum::<u64>()
                 | mentions.min(rank::HUB - 1)

@@ -3,153 +3,15 @@
 //! Triggers come sorted by the key that the next atom is looked up by, so the look-ups only move forward
 //! and amount to a merge join.
 
-use std::cell::Cell;
-
-use hashbrown::HashSet;
 use tessera_rules::Test;
-use tessera_store::{Entry, Flags, Id, Layout, Order, Reader, Span};
+use tessera_store::{Entry, Flags, Id};
 
 use super::{
+    lookup::{Lookup, Route, Site, Wanted, wanted},
     output::{Output, Stage},
     product::Product,
 };
-use crate::{
-    leapfrog::for_each_key,
-    mirror::Mirror,
-    plan::{Age, Plan, Probe, Step},
-    worker::Owned,
-};
-
-/// All that can be looked up without a message.
-pub(super) struct Site<'a> {
-    pub owned: &'a Owned,
-    /// That of the delta.
-    pub generation: u64,
-    pub layout: &'a Layout,
-    /// The layout's hub objects.
-    pub hubs: &'a HashSet<Id>,
-    pub mirror: &'a Mirror,
-    /// Entries read, look-ups made and rows taken up.
-    pub work: Cell<u64>,
-}
-
-impl<'a> Site<'a> {
-    pub fn count(&self, work: usize) {
-        self.work.update(|sum| sum + work as u64);
-    }
-
-    pub fn reader(&self, order: Order, age: Age) -> Reader<'a> {
-        let (old, delta) = self.owned.split_at(self.generation);
-        let [old, delta] =
-            [old, delta].map(|segments| segments.iter().map(move |segment| segment.run(order)));
-        match age {
-            Age::Delta => Reader::new(delta),
-            Age::Old => Reader::new(old).amended_by(delta),
-            Age::All => Reader::new(old.chain(delta)),
-        }
-    }
-
-    fn route(&self, probe: &Probe, [predicate, key, value]: Wanted) -> Route {
-        let Some(key) = key else { return Route::Away(None) };
-        let is_mirrored =
-            || predicate.is_some_and(|predicate| self.mirror.holds(probe.order, predicate, key));
-        match probe.order {
-            Order::ByObject if is_mirrored() => Route::Mirror,
-            Order::ByObject if self.hubs.contains(&key) => Route::Away(None),
-            Order::BySubject if self.layout.is_hub_subject(key) => match value {
-                _ if is_mirrored() => Route::Mirror,
-                Some(value) if value.partition() != key.partition() => {
-                    Route::Ends([key, value].map(Id::partition))
-                }
-                Some(_) => Route::Away(Some(key.partition())),
-                None => Route::Away(None),
-            },
-            Order::BySubject if !key.is_resource() => Route::Here,
-            // Without a predicate, keys are only affordable in bulk, which is how shipped rows come.
-            _ if key.partition() == self.owned.stored.index && predicate.is_some() => Route::Here,
-            Order::BySubject if is_mirrored() => Route::Mirror,
-            _ => Route::Away(Some(key.partition())),
-        }
-    }
-}
-
-/// Predicate, key and value, as far as they are known.
-type Wanted = [Option<Id>; 3];
-
-fn wanted(probe: &Probe, registers: &[Id]) -> Wanted {
-    [0, 1, 2].map(|column| probe.given[column].then(|| registers[probe.registers[column]]))
-}
-
-/// Where the entries for a look-up lie.
-#[derive(Clone, Copy, Default)]
-enum Route {
-    #[default]
-    Here,
-    Mirror,
-    /// In one other partition, or in all.
-    Away(Option<usize>),
-    /// With the subject or with the object.
-    Ends([usize; 2]),
-}
-
-/// A step's latest look-up, which the next row is likely to repeat.
-#[derive(Default)]
-struct Lookup<'a> {
-    wanted: Option<Wanted>,
-    route: Route,
-    matches: Vec<Entry>,
-    stored: Option<Reader<'a>>,
-    mirrored: Option<Reader<'a>>,
-    /// If the atom has a key but no predicate: the entries for all shipped rows, by key and value.
-    prefetched: Vec<Entry>,
-    buffer: Vec<Entry>,
-}
-
-impl<'a> Lookup<'a> {
-    fn fetch(&mut self, site: &Site<'a>, probe: &Probe, wanted: Wanted, route: Route) {
-        (self.wanted, self.route) = (Some(wanted), route);
-        self.matches.clear();
-        let reader = match route {
-            Route::Here => {
-                self.stored.get_or_insert_with(|| site.reader(probe.order, probe.age).requiring(probe.flags))
-            }
-            Route::Mirror => self.mirrored.get_or_insert_with(|| site.mirror.reader(probe.order)),
-            Route::Away(_) | Route::Ends(_) => return,
-        };
-        let mut span = match wanted {
-            [Some(predicate), Some(key), Some(value)] => Span::triple(Entry::new(predicate, key, value)),
-            [Some(predicate), Some(key), None] => Span::key(predicate, key),
-            [Some(predicate), None, _] => Span::predicate(predicate),
-            [None, None, _] => Span::FACTS,
-            [None, Some(key), value] => {
-                let [start, end] = [(key, value.unwrap_or(Id::MIN)), (key, value.unwrap_or(Id::MAX))];
-                let from = &self.prefetched[self.prefetched.partition_point(|entry| ends(entry) < start)..];
-                return self.matches.extend(from.iter().take_while(|entry| ends(entry) <= end));
-            }
-        };
-        while reader.read(&mut span, &mut self.buffer) {
-            self.matches.extend(self.buffer.iter().filter(|entry| entry.is_live()));
-        }
-        site.count(1 + self.matches.len());
-    }
-
-    /// Reads what the sorted `keys` have under any predicate.
-    fn prefetch(&mut self, site: &Site, probe: &Probe, mut keys: Vec<Id>) {
-        keys.dedup();
-        self.prefetched.clear();
-        for_each_key(&mut site.reader(probe.order, probe.age), &keys, |reader, _, mut span| {
-            while span.start < Span::FACTS.end && reader.read(&mut span, &mut self.buffer) {
-                self.prefetched.extend(self.buffer.iter().filter(|entry| entry.is_live()));
-            }
-        });
-        site.count(self.prefetched.len());
-        self.prefetched.sort_unstable_by_key(ends);
-    }
-}
-
-fn ends(entry: &Entry) -> (Id, Id) {
-    (entry.key(), entry.value())
-}
+use crate::plan::{Plan, Probe, Step};
 
 /// Fills in the atom's variables from `entry`, if it agrees with those that are set.
 #[inline(always)]
@@ -171,6 +33,7 @@ enum Key {
     Exhausted,
 }
 
+/// One plan at one partition.
 pub(super) struct Matcher<'a> {
     search: Search<'a>,
     /// One for each step.
@@ -179,6 +42,7 @@ pub(super) struct Matcher<'a> {
     finished_key: Option<Id>,
 }
 
+/// The match being built. It is apart from the look-ups, so that each step can borrow its own.
 struct Search<'a> {
     number: usize,
     plan: &'a Plan,
@@ -234,7 +98,7 @@ impl<'a> Matcher<'a> {
     pub fn resume(&mut self, step: usize, rows: &[&[Id]], output: &mut Output) {
         let Step::Data(probe) = &self.search.plan.steps[step].0 else { unreachable!("only probes defer") };
         let (lookup, later) = self.lookups[step..].split_first_mut().expect("a look-up for each step");
-        if self.search.spread().is_some() {
+        if self.search.trigger_factor().is_some() {
             self.search.product = None;
         }
         if let [false, true, _] = probe.given {
@@ -308,7 +172,7 @@ impl<'a> Search<'a> {
     }
 
     /// The register that stands for all values of the trigger's key, if one does.
-    fn spread(&self) -> Option<usize> {
+    fn trigger_factor(&self) -> Option<usize> {
         self.plan
             .trigger
             .as_ref()
@@ -318,7 +182,7 @@ impl<'a> Search<'a> {
 
     /// A shipped row stands only for itself, so there may have to be one for each value of the trigger's key.
     fn defer(&mut self, stage: Stage, partition: Option<usize>, output: &mut Output) {
-        let Some((register, product)) = self.spread().zip(self.product.as_ref()) else {
+        let Some((register, product)) = self.trigger_factor().zip(self.product.as_ref()) else {
             return output.defer(stage, partition, &self.registers);
         };
         for &value in &product.found {
@@ -327,6 +191,7 @@ impl<'a> Search<'a> {
         }
     }
 
+    /// Fetches the matches. If they are a factor, the product so far is derived first, and a new one begun.
     fn look_up(
         &mut self,
         lookup: &mut Lookup<'a>,
@@ -341,7 +206,7 @@ impl<'a> Search<'a> {
         product.multiply(output);
         if product.leaps && output.leap_credit <= 0 {
             product.leaps = false;
-            lookup.stored = Some(self.site.reader(probe.order, probe.age).requiring(Flags::DIRECT));
+            lookup.require(Flags::DIRECT, self.site, probe);
         }
         lookup.fetch(self.site, probe, wanted, route);
         product.restart(&lookup.matches);

@@ -3,6 +3,7 @@
 //! A match that needs an atom from elsewhere is shipped there as a *row* and carried on after an exchange.
 //! The join is over when an exchange ends in which no worker shipped a row.
 
+mod lookup;
 mod matcher;
 mod output;
 mod product;
@@ -13,7 +14,8 @@ use tessera_store::{Id, Order, Span};
 
 pub(crate) use self::output::SentFilter;
 use self::{
-    matcher::{Matcher, Site},
+    lookup::Site,
+    matcher::Matcher,
     output::{Output, Stage},
 };
 use crate::{
@@ -33,7 +35,7 @@ impl Worker<'_> {
             owned,
             generation: self.header.generation,
             layout: &self.header.layout,
-            hubs: &self.hubs,
+            hub_objects: &self.hub_objects,
             mirror: &self.mirror,
             work: Cell::new(0),
         };

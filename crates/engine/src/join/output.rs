@@ -5,9 +5,8 @@ use tessera_store::{Entry, Id, Layout};
 
 use crate::{
     Job,
-    candidates::Candidates,
+    candidates::{Candidates, RecordOutbox},
     mesh::{Address, Body, Channel, Inbox, Mesh, Votes},
-    sets::SetOutbox,
 };
 
 /// Small enough to stay in a core's own cache.
@@ -61,7 +60,7 @@ pub(super) struct Output<'a, 'm> {
     sent: &'a mut SentFilter,
     unfiltered: Vec<Entry>,
     candidates: Candidates,
-    records: SetOutbox,
+    records: RecordOutbox,
     set_members_min: usize,
     /// By stage and partition, where `None` is all of them.
     rows: HashMap<(u64, Option<usize>), Vec<u8>>,
@@ -82,7 +81,7 @@ impl<'a, 'm> Output<'a, 'm> {
         sent: &'a mut SentFilter,
         plans: usize,
     ) -> Self {
-        let (candidates, records) = (Candidates::new(job, layout, mesh), SetOutbox::new(job, mesh));
+        let (candidates, records) = (Candidates::new(job, layout, mesh), RecordOutbox::new(job, mesh));
         let (rows, derived_by_plan) = (HashMap::new(), vec![0; plans]);
         Self {
             mesh,

@@ -14,10 +14,7 @@ use tessera_store::{Entry, Error};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Address, Body, Channel, Parcel, parcel::Packing};
-use crate::sort::consolidate;
-
-/// Beyond this many entries, duplicates are folded while a partition's parcels are still being opened.
-const UNFOLDED_ENTRIES_MAX: usize = 8 << 20;
+use crate::sort::{UNFOLDED_ENTRIES_MAX, consolidate};
 
 /// A nameless file that goes when the last parcel in it has been opened.
 #[derive(Debug)]

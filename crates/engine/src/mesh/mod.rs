@@ -4,6 +4,9 @@
 //! [`Mesh::meet`], which returns once timely's frontier has passed the exchange. The frontier cannot overtake a
 //! message, so silence proves nothing and no clock is involved. The [`Tally`] then confirms it independently.
 //!
+//! A [`Parcel`] is what the reasoning sends. All that one worker has for another at a time travels as one
+//! [`Envelope`], which a [`courier`] carries over [`lane`]s. It waits in an [`Inbox`] until it is opened.
+//!
 //! Timely has no back-pressure, so parcels leave in *waves*, each with its own timestamp, and a worker waits
 //! when it is more waves ahead of the slowest than its budget allows.
 
@@ -82,7 +85,8 @@ impl<'a> Mesh<'a> {
     /// For a worker of `process`, one of `processes`, whose `timely` joins it to the others there and their courier.
     pub fn new(
         mut timely: timely::worker::Worker,
-        [process, processes]: [usize; 2],
+        process: usize,
+        processes: usize,
         job: &'a Job,
         abandoned: &'a AtomicBool,
     ) -> Self {

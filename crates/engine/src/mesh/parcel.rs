@@ -36,8 +36,8 @@ pub(crate) enum Channel {
     /// New entries for the by-object order.
     Objects,
     /// Objects that have become hubs.
-    Hubs,
-    /// Subjects that have.
+    HubObjects,
+    /// Subjects that have become hubs.
     HubSubjects,
     /// Entries that every worker mirrors.
     Mirror,

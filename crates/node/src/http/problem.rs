@@ -72,7 +72,7 @@ impl Problem {
     }
 
     /// Whether trying again may help.
-    pub fn is_retry(&self) -> bool {
+    fn is_retry(&self) -> bool {
         self.status == StatusCode::SERVICE_UNAVAILABLE
     }
 }

@@ -5,8 +5,8 @@
 //! named after its attempt. It ends as soon as its node does.
 
 mod host;
-mod mesh;
 mod parent;
+mod sockets;
 mod system;
 mod writer;
 
@@ -17,8 +17,8 @@ use tessera_peer::Network;
 use tessera_rules::RuleSet;
 
 use self::host::ClusterHost;
-pub(super) use self::mesh::PORT_OFFSET;
 use self::parent::Parent;
+pub(super) use self::sockets::PORT_OFFSET;
 use super::calls::{Fault, fault_of_files};
 use super::file_error;
 use super::pipe::{Event, Plan};
@@ -70,7 +70,7 @@ fn reason(plan: &Plan, parent: &Parent) -> Result<(), Fault> {
             ..Tuning::default()
         },
     };
-    let sockets = mesh::connect(plan, &network)?;
+    let sockets = sockets::connect(plan, &network)?;
     parent.wait_to_begin();
     let host = ClusterHost::new(plan, parent, &store)?;
 

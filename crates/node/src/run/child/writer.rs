@@ -9,7 +9,7 @@ use std::thread;
 use std::time::Instant;
 
 use tessera_catalog::{Change, FileId, NodeId, Patch};
-use tessera_engine::{RoundEnd, peak_memory_bytes};
+use tessera_engine::RoundEnd;
 use tessera_rdf::Kind;
 use tessera_store::{Entry, Id, Order, Partition, Segment, Span, guarded};
 
@@ -117,7 +117,7 @@ impl Writer {
             figures: end.figures,
             held_seconds,
             write_seconds: started.elapsed().as_secs_f64(),
-            peak_memory_bytes: peak_memory_bytes(),
+            peak_memory_bytes: crate::peak_memory_bytes(),
         })
     }
 

@@ -11,7 +11,7 @@ use tessera_peer::Call;
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
-use super::tally::Tally;
+use super::ledger::Ledger;
 use crate::Node;
 use crate::run::calls::{Failed, NextShare, Progress, SavedRound};
 use crate::run::now_ms;
@@ -21,8 +21,8 @@ const EARLY_MAX: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Desk {
-    /// The tally is that of the attempt being conducted.
-    seated: Mutex<Option<(Coordinator, Option<Tally>)>>,
+    /// The ledger is that of the attempt being conducted.
+    seated: Mutex<Option<(Coordinator, Option<Ledger>)>>,
     conducted: watch::Sender<Option<JobId>>,
     /// Of all the members that want a feed, one at a time asks the catalog.
     feeding: tokio::sync::Mutex<()>,
@@ -34,8 +34,8 @@ impl Desk {
     pub fn open(node: &Arc<Node>) -> Arc<Self> {
         let desk = Arc::new(Self::default());
         desk.answer(node, async |desk, _, SavedRound { attempt, saved, costs }| {
-            let report = desk.with(attempt, |conduct, tally| {
-                tally.add(saved.round, saved.member, costs);
+            let report = desk.with(attempt, |conduct, ledger| {
+                ledger.add(saved.round, saved.member, costs);
                 conduct.saved(saved);
             });
             report.await.inspect(|()| desk.news.notify_one())
@@ -46,7 +46,7 @@ impl Desk {
         });
         desk.answer(node, async |desk, node, wanted: NextShare| desk.share(&node, wanted).await);
         desk.answer(node, async |desk, node, Progress(attempt)| {
-            desk.with(attempt, |_, tally| tally.details(&node.consensus.local())).await
+            desk.with(attempt, |_, ledger| ledger.details(&node.consensus.local())).await
         });
         desk
     }
@@ -59,23 +59,25 @@ impl Desk {
     /// The coordinator's next step, with the figures for the run's report filled in.
     pub fn next(&self, node: &Node, catalog: &Catalog) -> Step {
         let mut seated = self.seated.lock();
-        let (coordinator, tally) = seated.as_mut().expect("this node leads");
+        let (coordinator, ledger) = seated.as_mut().expect("this node leads");
         let conducted = *self.conducted.borrow();
         let is_current = conducted.is_some_and(|attempt| !catalog.is_closed(attempt));
-        let straggler = tally.as_ref().filter(|_| is_current).and_then(|tally| tally.straggler);
+        let straggler = ledger.as_ref().filter(|_| is_current).and_then(|ledger| ledger.straggler);
         let sight =
             Sight { now: Instant::now(), at_ms: now_ms(), slow: node.consensus.slow_nodes(), straggler };
         let mut step = coordinator.next(catalog, &sight);
 
         let attempt = coordinator.conduct().map(|conduct| conduct.attempt());
         if attempt != conducted {
-            *tally = attempt.map(|_| Tally::new(catalog));
+            *ledger = attempt.map(|_| Ledger::new(catalog));
             self.conducted.send_replace(attempt);
         }
-        match (&mut step, tally) {
-            (Step::Propose(Command::Checkpoint { checkpoint, .. }), Some(tally)) => tally.fill_in(checkpoint),
-            (Step::Propose(Command::Publish { details, .. }), Some(tally)) => {
-                *details = tally.details(catalog)
+        match (&mut step, ledger) {
+            (Step::Propose(Command::Checkpoint { checkpoint, .. }), Some(ledger)) => {
+                ledger.fill_in(checkpoint)
+            }
+            (Step::Propose(Command::Publish { details, .. }), Some(ledger)) => {
+                *details = ledger.details(catalog)
             }
             _ => {}
         }
@@ -105,12 +107,12 @@ impl Desk {
     }
 
     /// `None` unless this node conducts the attempt.
-    async fn with<T>(&self, attempt: JobId, work: impl FnOnce(&mut Conduct, &mut Tally) -> T) -> Option<T> {
+    async fn with<T>(&self, attempt: JobId, work: impl FnOnce(&mut Conduct, &mut Ledger) -> T) -> Option<T> {
         let mut conducted = self.conducted.subscribe();
         _ = timeout(EARLY_MAX, conducted.wait_for(|conducted| *conducted >= Some(attempt))).await;
         let mut seated = self.seated.lock();
-        let (coordinator, tally) = seated.as_mut()?;
-        Some(work(coordinator.conduct().filter(|conduct| conduct.attempt() == attempt)?, tally.as_mut()?))
+        let (coordinator, ledger) = seated.as_mut()?;
+        Some(work(coordinator.conduct().filter(|conduct| conduct.attempt() == attempt)?, ledger.as_mut()?))
     }
 
     fn answer<C, F>(

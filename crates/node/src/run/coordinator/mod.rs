@@ -1,7 +1,7 @@
 //! Carries out the decisions of the catalog's [`Coordinator`] whenever this node leads.
 
 mod desk;
-mod tally;
+mod ledger;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

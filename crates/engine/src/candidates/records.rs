@@ -7,11 +7,12 @@
 //! A parcel of records brings the *definitions* of its sets along, except for the popular ones, which go to every
 //! worker once. So an owner never holds more in definitions than it gets in triples, and nothing outlives the round.
 
-use std::{hash::BuildHasher, mem, ops::Range};
+use std::mem;
 
-use hashbrown::{DefaultHashBuilder, HashMap, HashTable};
+use hashbrown::HashMap;
 use tessera_store::{Entry, Id};
 
+use super::sets::Sets;
 use crate::{
     Job,
     mesh::{Address, Body, Channel, Delivery, Inbox, Mesh},
@@ -25,35 +26,8 @@ const RECORDS: u64 = 1;
 /// The predicate of `name MEMBER object`, which defines a set. No rule derives it.
 const MEMBER: Id = Id::ALIAS_OF;
 
-/// Distinct sets, numbered from 0.
-#[derive(Clone, Debug, Default)]
-struct Sets {
-    members: Vec<Id>,
-    places: Vec<Range<usize>>,
-    numbers: HashTable<(u64, usize)>,
-    hasher: DefaultHashBuilder,
-}
-
-impl Sets {
-    fn number(&mut self, set: &[Id]) -> usize {
-        let hash = self.hasher.hash_one(set);
-        let same = |&(other, number): &(u64, usize)| other == hash && self.get(number) == set;
-        if let Some(&(_, number)) = self.numbers.find(hash, same) {
-            return number;
-        }
-        self.numbers.insert_unique(hash, (hash, self.places.len()), |&(hash, _)| hash);
-        self.places.push(self.members.len()..self.members.len() + set.len());
-        self.members.extend(set);
-        self.places.len() - 1
-    }
-
-    fn get(&self, number: usize) -> &[Id] {
-        &self.members[self.places[number].clone()]
-    }
-}
-
 /// Records on their way out. It must be flushed before the workers meet.
-pub(crate) struct SetOutbox {
+pub(crate) struct RecordOutbox {
     sets: Sets,
     /// How many records each set has.
     uses: Vec<usize>,
@@ -69,7 +43,7 @@ pub(crate) struct SetOutbox {
     pub shipped: u64,
 }
 
-impl SetOutbox {
+impl RecordOutbox {
     pub fn new(job: &Job, mesh: &Mesh) -> Self {
         assert!(mesh.index() < 1 << (Id::BITS - COUNT_BITS), "too many workers");
         Self {
@@ -88,7 +62,7 @@ impl SetOutbox {
     pub fn push(&mut self, mesh: &mut Mesh, like: Entry, mut subjects: &[Id], objects: &[Id]) {
         while !subjects.is_empty() {
             let number = self.sets.number(objects);
-            self.uses.resize(self.sets.places.len(), 0);
+            self.uses.resize(self.sets.count(), 0);
             let name = Id::from_bits(self.first_name + number as u64);
             while let Some(&subject) = subjects.split_off_first() {
                 let (records, triples) = &mut self.by_partition[subject.partition()];
@@ -96,7 +70,7 @@ impl SetOutbox {
                 *triples += objects.len();
                 self.uses[number] += 1;
                 self.held += 1;
-                if (*triples).max(self.held + self.sets.members.len()) >= self.entries_max {
+                if (*triples).max(self.held + self.sets.member_count()) >= self.entries_max {
                     self.flush(mesh);
                     break;
                 }

@@ -15,7 +15,7 @@ const STRAGGLER_RATIO: f64 = 4.0;
 /// ... and that has cost more than starting another attempt would.
 const STRAGGLER_SECONDS: f64 = 10.0;
 
-pub struct Tally {
+pub struct Ledger {
     /// A member that has been much slower than the others.
     pub straggler: Option<NodeId>,
     started: Instant,
@@ -33,7 +33,7 @@ pub struct Tally {
     peak_memory_bytes: u64,
 }
 
-impl Tally {
+impl Ledger {
     pub fn new(catalog: &Catalog) -> Self {
         let rules = RuleSet::parse(&catalog.rules).unwrap_or_default().rules;
         Self {
@@ -164,13 +164,13 @@ fn only_a_member_that_is_slow_in_itself_is_a_straggler() {
         ("not worth a new start", |member, _| if member == 2 { 8.0 } else { 1.0 }, quick, false),
     ];
     for (case, busy, saving, is_straggler) in cases {
-        let mut tally = Tally::new(&Catalog::default());
+        let mut ledger = Ledger::new(&Catalog::default());
         for member in 0..3 {
             let busy_seconds = (0..4).map(|worker| busy(member, worker)).collect();
             let save_seconds = (0..3).map(|to| (NodeId(to), saving(member, to))).collect();
-            tally.add(0, NodeId(member), Costs { busy_seconds, save_seconds, ..Costs::default() });
+            ledger.add(0, NodeId(member), Costs { busy_seconds, save_seconds, ..Costs::default() });
         }
-        tally.fill_in(&mut Checkpoint::default());
-        assert_eq!(tally.straggler, is_straggler.then_some(NodeId(2)), "{case}");
+        ledger.fill_in(&mut Checkpoint::default());
+        assert_eq!(ledger.straggler, is_straggler.then_some(NodeId(2)), "{case}");
     }
 }

@@ -1,21 +1,26 @@
-//! Sends candidates to the partitions that decide on them.
+//! Sends *candidates*, triples that may be new, to the partitions that decide on them. They go one by one, or
+//! many at once as [`records`].
 //!
 //! A subject's first flood comes before anyone knows that it is a hub. So a sender gives no partition much more than
 //! the others, and *withholds* the rest until `absorb` has made one pass. By then the subject's owner has seen
 //! enough to declare it. None of this bears on exactness: an owner passes on whatever it should not have got.
 
+mod records;
+mod sets;
+
 use std::mem;
 
 use tessera_store::{Entry, Id, Layout};
 
+pub(crate) use self::records::{RecordOutbox, Records};
 use crate::{
     Job,
     mesh::{Address, Body, Channel, Mesh, Outbox, Parcel},
 };
 
-/// A partition gets at most this many times the mean, beyond a start of its own.
+/// A sender gives a partition at most this many times the mean, beyond a first allowance.
 const SHARE_MAX: i64 = 2;
-/// That start is what this many senders together need to get a subject declared.
+/// The first allowances of this many senders are together enough to get a subject declared a hub.
 const SENDERS_TO_DECLARE: usize = 8;
 
 /// Candidates on their way out. It must be flushed before the workers meet.
@@ -23,7 +28,7 @@ pub(crate) struct Candidates {
     layout: Layout,
     /// Whether a partition owns a hub subject.
     owns_hub: Vec<bool>,
-    /// How many each partition has been sent beyond its start.
+    /// How many each partition has been sent beyond its first allowance.
     sent: Vec<i64>,
     total: i64,
     outbox: Outbox,
@@ -36,7 +41,7 @@ impl Candidates {
         let mut owns_hub = vec![false; layout.partitions];
         layout.hub_subjects.keys().for_each(|subject| owns_hub[subject.partition()] = true);
         // Most of what a join derives is about its own subjects, and would wait here in any case.
-        let start = |&owner: &usize| {
+        let allowance = |&owner: &usize| {
             if owner == mesh.index() {
                 usize::MAX
             } else {
@@ -46,7 +51,7 @@ impl Candidates {
         Self {
             layout: layout.clone(),
             owns_hub,
-            sent: job.owners.iter().map(|owner| -(start(owner).min(1 << 48) as i64)).collect(),
+            sent: job.owners.iter().map(|owner| -(allowance(owner).min(1 << 48) as i64)).collect(),
             total: 0,
             outbox: Outbox::new(Channel::Candidates, mesh),
             withheld: Vec::new(),

@@ -1,0 +1,123 @@
+//! The format of a run's blocks.
+//!
+//! A block holds up to 256 entries of one predicate. Each entry is a record of fixed width: its key, value
+//! and flags, each as the distance from the block's least, without the low bits that all of them share.
+
+use std::{borrow::Cow, hint::select_unpredictable};
+
+use serde::{Deserialize, Serialize};
+
+use super::Run;
+use crate::{Entry, Flags, Id};
+
+pub(super) const BLOCK_ENTRIES: usize = 256;
+/// A field is read as eight bytes, so the last one needs some after it.
+pub(super) const PADDING_BYTES: usize = 8;
+
+/// How to unpack one block.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Header {
+    /// The least value and the least flags. The least key is that of the block's first entry.
+    pub value_base: u64,
+    pub flags_base: u8,
+    pub shifts: [u8; 3],
+    pub widths: [u8; 3],
+    pub entries: u16,
+    /// The sum of [`Entry::weight`] over this block and all before it.
+    pub weight_through: i64,
+}
+
+impl Header {
+    /// Whether a block of `bytes` can be unpacked with this header, whatever is in it.
+    pub fn fits(&self, bytes: u64) -> bool {
+        let column_fits = |c: usize, bits| u32::from(self.widths[c]) + u32::from(self.shifts[c]) <= bits;
+        let record_bits: usize = self.widths.iter().map(|&width| usize::from(width)).sum();
+        (column_fits(0, Id::BITS) && column_fits(1, Id::BITS) && column_fits(2, Flags::BITS))
+            && self.value_base <= Id::MAX.bits()
+            && (1..=BLOCK_ENTRIES).contains(&self.entries.into())
+            && ((record_bits * usize::from(self.entries)).div_ceil(8) + PADDING_BYTES) as u64 == bytes
+    }
+
+    /// False only if no entry of the block has all of `flags`.
+    pub fn may_have(&self, flags: Flags) -> bool {
+        let varying = if self.widths[2] == 0 { 0 } else { u8::MAX << self.shifts[2] };
+        Flags(self.flags_base | varying).has(flags)
+    }
+}
+
+/// One block, ready to be read.
+#[derive(Debug, Default)]
+pub(super) struct Block<'a> {
+    bytes: Cow<'a, [u8]>,
+    predicate: Id,
+    bases: [u64; 3],
+    masks: [u64; 3],
+    shifts: [u8; 3],
+    /// Where each field starts within a record.
+    offsets: [usize; 3],
+    record_bits: usize,
+    pub entries: usize,
+}
+
+impl<'a> Block<'a> {
+    pub fn open(run: &'a Run, index: usize) -> Self {
+        let (header, first) = (&run.headers[index], run.firsts[index]);
+        let [key_bits, value_bits, flags_bits] = header.widths.map(usize::from);
+        Self {
+            bytes: run.blocks.get(index),
+            predicate: first.predicate(),
+            bases: [first.key().bits(), header.value_base, u64::from(header.flags_base)],
+            masks: header.widths.map(|width| (1 << width) - 1),
+            shifts: header.shifts,
+            offsets: [0, key_bits, key_bits + value_bits],
+            record_bits: key_bits + value_bits + flags_bits,
+            entries: usize::from(header.entries),
+        }
+    }
+
+    #[inline(always)]
+    fn field(&self, index: usize, column: usize) -> u64 {
+        let bit = index * self.record_bits + self.offsets[column];
+        let word = u64::from_le_bytes(self.bytes[bit / 8..bit / 8 + 8].try_into().expect("eight bytes"));
+        self.bases[column] + ((word >> (bit % 8) & self.masks[column]) << self.shifts[column])
+    }
+
+    #[inline(always)]
+    pub fn entry(&self, index: usize) -> Entry {
+        Entry::from_columns(
+            self.predicate,
+            [self.field(index, 0), self.field(index, 1), self.field(index, 2)],
+        )
+    }
+
+    pub fn unpack_into(&self, from: usize, all: &mut Vec<Entry>) {
+        all.extend((from..self.entries).map(|index| self.entry(index)));
+    }
+
+    /// The first entry from `from` on that is at or after the bare `target`, which is not before the block.
+    #[inline]
+    pub fn find(&self, from: usize, target: Entry) -> usize {
+        if target.predicate() != self.predicate {
+            return self.entries;
+        }
+        let [key, value, _] = target.columns();
+        let first = gallop(from, self.entries, |index| self.field(index, 0) < key);
+        gallop(first, self.entries, |index| self.field(index, 0) == key && self.field(index, 1) < value)
+    }
+}
+
+/// The first index in `from..to` that is not `below`, in time logarithmic in its distance from `from`.
+#[inline(always)]
+pub(super) fn gallop(mut from: usize, to: usize, below: impl Fn(usize) -> bool) -> usize {
+    let mut step = 1;
+    while from + step <= to && below(from + step - 1) {
+        from += step;
+        step *= 2;
+    }
+    while step > 1 {
+        step /= 2;
+        let further = (from + step).min(to);
+        from = select_unpredictable(below(further - 1), further, from);
+    }
+    from
+}

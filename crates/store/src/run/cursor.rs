@@ -1,0 +1,158 @@
+//! Finds entries in a run, unpacking no more than it pays to.
+
+use super::{
+    Run,
+    block::{Block, gallop},
+};
+use crate::{Entry, Flags};
+
+/// After this many searches a block is unpacked, since more are likely and they are then much cheaper.
+const PACKED_SEARCHES_MAX: usize = 8;
+
+/// A place in a run. Moving a little way forward is cheapest, so sort the keys before looking them up.
+#[derive(Debug)]
+pub(crate) struct Cursor<'a> {
+    run: &'a Run,
+    /// Entries without these flags are passed over, by the block where that is possible.
+    pub needed: Flags,
+    /// The number of blocks that start at or before the cursor, the last of which is `block`.
+    blocks_begun: usize,
+    block: Block<'a>,
+    index: usize,
+    /// How often the block has been searched, and all its entries once that was often enough.
+    searches: usize,
+    unpacked: Vec<Entry>,
+    /// The entry at the cursor. If that is the first of a block that has not been read, it lacks its flags.
+    head: Entry,
+    /// No entry lies between this and `head`.
+    floor: Entry,
+}
+
+impl<'a> Cursor<'a> {
+    pub fn new(run: &'a Run, needed: Flags) -> Self {
+        let head = run.firsts.first().copied().unwrap_or(Entry::END);
+        Self {
+            run,
+            needed,
+            blocks_begun: 0,
+            block: Block::default(),
+            index: 0,
+            searches: 0,
+            unpacked: Vec::new(),
+            head,
+            floor: Entry::default(),
+        }
+    }
+
+    /// Moves to the first entry at or after the bare `target`, and returns it, though perhaps without flags.
+    #[inline]
+    pub fn seek(&mut self, target: Entry) -> Entry {
+        if target > self.head && self.unpacked.last().is_some_and(|&last| target <= last) {
+            self.index = scan(&self.unpacked, self.index, target);
+            (self.floor, self.head) = (target, self.unpacked[self.index]);
+        } else if target < self.floor || target > self.head {
+            self.search(target);
+        }
+        self.head
+    }
+
+    fn search(&mut self, target: Entry) {
+        let firsts = &self.run.firsts;
+        let begun = if target < self.floor {
+            self.index = 0;
+            firsts.partition_point(|&first| first <= target)
+        } else {
+            gallop(self.blocks_begun, firsts.len(), |block| firsts[block] <= target)
+        };
+        if begun != self.blocks_begun {
+            self.enter(begun);
+        }
+        self.index = self.block.find(self.index, target);
+        self.floor = target;
+        self.find_head();
+        self.searches += 1;
+        if self.searches == PACKED_SEARCHES_MAX && self.index < self.block.entries / 2 {
+            self.block.unpack_into(0, &mut self.unpacked);
+        }
+    }
+
+    fn enter(&mut self, blocks_begun: usize) {
+        let wanted = blocks_begun.checked_sub(1).filter(|&last| self.run.headers[last].may_have(self.needed));
+        self.block = wanted.map(|last| Block::open(self.run, last)).unwrap_or_default();
+        (self.blocks_begun, self.index, self.searches) = (blocks_begun, 0, 0);
+        self.unpacked.clear();
+    }
+
+    #[inline]
+    fn find_head(&mut self) {
+        self.head = if let Some(&entry) = self.unpacked.get(self.index) {
+            entry
+        } else if self.index < self.block.entries {
+            self.block.entry(self.index)
+        } else {
+            self.run.firsts.get(self.blocks_begun).copied().unwrap_or(Entry::END)
+        };
+    }
+
+    /// The entry for the triple of the bare `target`.
+    #[inline]
+    pub fn get(&mut self, target: Entry) -> Option<Entry> {
+        // A block's first entry is known without its flags, but searching for it opens the block.
+        if self.seek(target).bare() == target && self.index == self.block.entries {
+            self.search(target);
+        }
+        let is_read = self.index < self.block.entries;
+        (is_read && self.head.bare() == target && self.head.flags().has(self.needed)).then_some(self.head)
+    }
+
+    /// Appends the entries before the bare `end` to `all`, moving past them.
+    #[inline]
+    pub fn read_until(&mut self, end: Entry, all: &mut Vec<Entry>) {
+        let start = all.len();
+        while self.head < end {
+            if self.index == self.block.entries {
+                self.enter(self.blocks_begun + 1);
+            } else if self.horizon(0) <= end {
+                // The next block starts before `end`, so all the rest of this one is wanted.
+                self.block.unpack_into(self.index, all);
+                self.index = self.block.entries;
+            } else {
+                all.push(self.head);
+                self.index += 1;
+            }
+            self.find_head();
+        }
+        if self.needed != Flags::NONE {
+            all.extract_if(start.., |entry| !entry.flags().has(self.needed)).for_each(drop);
+        }
+        self.floor = self.floor.max(end);
+    }
+
+    /// The start of the block that lies `blocks` ahead.
+    #[inline]
+    pub fn horizon(&self, blocks: usize) -> Entry {
+        self.run.firsts.get(self.blocks_begun + blocks).copied().unwrap_or(Entry::END)
+    }
+
+    /// The sum of [`Entry::weight`] over the entries before the bare `target`.
+    pub fn weight_before(&mut self, target: Entry) -> i64 {
+        self.seek(target);
+        let through =
+            self.blocks_begun.checked_sub(1).map_or(0, |last| self.run.headers[last].weight_through);
+        through - (self.index..self.block.entries).map(|index| self.block.entry(index).weight()).sum::<i64>()
+    }
+}
+
+/// The first index from `from` on whose entry is not below `target`. There must be one.
+#[inline(always)]
+fn scan(entries: &[Entry], mut from: usize, target: Entry) -> usize {
+    const STRIDE: usize = 4;
+    while let Some(next) = entries[from..].first_chunk::<STRIDE>() {
+        let below = next.iter().filter(|&&entry| entry < target).count();
+        if below < STRIDE {
+            return from + below;
+        }
+        from += STRIDE;
+    }
+    from + entries[from..].partition_point(|&entry| entry < target)
+}

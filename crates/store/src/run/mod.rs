@@ -1,0 +1,95 @@
+//! Sorted entries, bit-packed so that any one can be read without unpacking its neighbours.
+
+mod block;
+mod cursor;
+mod writer;
+
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+use self::block::{Block, Header};
+pub(crate) use self::cursor::Cursor;
+pub use self::writer::RunWriter;
+use crate::{Entry, Error, blocks::Blocks};
+
+/// Entries in rising order, one at most for each triple.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Run {
+    /// The first entry of each block, without flags.
+    firsts: Vec<Entry>,
+    headers: Vec<Header>,
+    entries: u64,
+    amendments: u64,
+    pub(crate) blocks: Blocks,
+}
+
+impl Run {
+    /// The number of entries, live or not.
+    pub fn len(&self) -> u64 {
+        self.entries
+    }
+
+    /// Whether there is no entry.
+    pub fn is_empty(&self) -> bool {
+        self.entries == 0
+    }
+
+    /// How much [`Run::spill`] would free.
+    pub fn memory_bytes(&self) -> u64 {
+        self.blocks.memory_bytes()
+    }
+
+    /// Moves the entries out of memory, to a nameless file in `directory`.
+    pub fn spill(&mut self, directory: &Path) -> Result<(), Error> {
+        self.blocks.spill(directory)
+    }
+
+    /// The run as a message.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = postcard::to_stdvec(self).expect("a run is plain data");
+        self.blocks.write_to(&mut bytes).expect("writing to memory succeeds");
+        bytes
+    }
+
+    /// The run that [`Run::to_bytes`] wrote, unless the bytes plainly are not one.
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (mut run, blocks) = postcard::take_from_bytes::<Self>(bytes).ok()?;
+        (run.blocks.fill(blocks) && run.is_consistent()).then_some(run)
+    }
+
+    /// The run of `entries`, which must be sorted and hold one at most for each triple.
+    pub fn of_sorted(entries: &[Entry]) -> Self {
+        let mut writer = RunWriter::default();
+        writer.write_blocks(entries);
+        writer.finish()
+    }
+
+    /// Appends all the entries to `all`.
+    pub fn unpack_into(&self, all: &mut Vec<Entry>) {
+        (0..self.headers.len()).for_each(|index| Block::open(self, index).unpack_into(0, all));
+    }
+
+    pub(crate) fn amends_any(&self) -> bool {
+        self.amendments > 0
+    }
+
+    pub(crate) fn is_consistent(&self) -> bool {
+        self.firsts.len() == self.blocks.len()
+            && self.headers.len() == self.blocks.len()
+            && self.firsts.is_sorted_by(|a, b| a < b)
+            && self
+                .headers
+                .iter()
+                .enumerate()
+                .all(|(index, header)| header.fits(self.blocks.block_bytes(index)))
+    }
+}
+
+impl FromIterator<Entry> for Run {
+    fn from_iter<I: IntoIterator<Item = Entry>>(entries: I) -> Self {
+        let mut writer = RunWriter::default();
+        entries.into_iter().for_each(|entry| writer.push(entry));
+        writer.finish()
+    }
+}

@@ -1,0 +1,113 @@
+//! Packs sorted entries into [blocks](super::block).
+
+use super::{
+    Run,
+    block::{BLOCK_ENTRIES, Header, PADDING_BYTES},
+};
+use crate::{Entry, Flags};
+
+/// How many bits fit in eight bytes, wherever in the first of them they start.
+const WORD_BITS_MAX: usize = 56;
+
+/// Packs a [`Run`].
+#[derive(Debug, Default)]
+pub struct RunWriter {
+    run: Run,
+    pending: Vec<Entry>,
+    packed: Vec<u8>,
+    /// The least entry that may come next.
+    floor: Entry,
+}
+
+impl RunWriter {
+    /// Appends an entry, whose triple must come after all so far.
+    #[inline]
+    pub fn push(&mut self, entry: Entry) {
+        let other_predicate = self.pending.last().is_some_and(|last| last.predicate() != entry.predicate());
+        if other_predicate || self.pending.len() == BLOCK_ENTRIES {
+            self.write_pending();
+        }
+        self.pending.push(entry);
+    }
+
+    /// The run of all that was pushed.
+    pub fn finish(mut self) -> Run {
+        self.write_pending();
+        self.run.blocks.shrink_to_fit();
+        self.run
+    }
+
+    fn write_pending(&mut self) {
+        let mut pending = std::mem::take(&mut self.pending);
+        self.write_blocks(&pending);
+        pending.clear();
+        self.pending = pending;
+    }
+
+    pub(super) fn write_blocks(&mut self, mut entries: &[Entry]) {
+        while let Some(first) = entries.first() {
+            let next = &entries[..entries.len().min(BLOCK_ENTRIES)];
+            let alike = next.partition_point(|entry| entry.predicate() == first.predicate());
+            self.write_block(entries.split_off(..alike).expect("a place among them"));
+        }
+    }
+
+    fn write_block(&mut self, entries: &[Entry]) {
+        let (first, last) = (entries[0].columns(), entries[entries.len() - 1].columns());
+        let (mut least, mut most, mut varying) = (first, [last[0], first[1], 0], 0);
+        let (mut floor, mut rising) = (self.floor, true);
+        for entry in entries {
+            let value = entry.value().bits();
+            (least[1], most[1]) = (least[1].min(value), most[1].max(value));
+            varying |= entry.bits() ^ entries[0].bits();
+            rising &= *entry >= floor;
+            floor = entry.successor();
+        }
+        assert!(rising, "a run must be sorted and free of duplicates");
+        self.floor = floor;
+        let varying = Entry::from_bits(varying).columns();
+        (least[2], most[2]) = (first[2] & !varying[2], first[2] | varying[2]);
+        let count = |flags: Flags| match most[2] & u64::from(flags.0) {
+            0 => 0,
+            _ => entries.iter().filter(|entry| entry.flags().has(flags)).count() as i64,
+        };
+        let (live, amendments) = (entries.len() as i64 - count(Flags::RETIRED), count(Flags::AMENDS));
+        self.run.amendments += amendments as u64;
+        let weight_through =
+            self.run.headers.last().map_or(0, |header| header.weight_through) + live - amendments;
+        let shifts = varying.map(|bits| (bits.trailing_zeros() % u64::BITS) as u8);
+        let widths =
+            [0, 1, 2].map(|c| (u64::BITS - ((most[c] - least[c]) >> shifts[c]).leading_zeros()) as u8);
+
+        // Bits are written a whole word at a time, and the next word overwrites all that were not needed.
+        let record_bits: usize = widths.iter().map(|&width| usize::from(width)).sum();
+        self.packed.clear();
+        self.packed.resize((record_bits * entries.len()).div_ceil(8) + PADDING_BYTES, 0);
+        let (packed, mut at, mut word, mut filled) = (&mut self.packed[..], 0, 0_u64, 0_u8);
+        let mut write = |bits: u64, width: u8| {
+            word |= bits << filled;
+            filled += width;
+            packed[at..at + 8].copy_from_slice(&word.to_le_bytes());
+            at += usize::from(filled / 8);
+            word >>= filled & !7;
+            filled %= 8;
+        };
+        for entry in entries {
+            let fields = entry.columns();
+            let packed = |column: usize| (fields[column] - least[column]) >> shifts[column];
+            let rest = packed(1) | packed(2) << widths[1];
+            if record_bits <= WORD_BITS_MAX {
+                write(packed(0) | rest << widths[0], record_bits as u8);
+            } else {
+                write(packed(0), widths[0]);
+                write(rest, widths[1] + widths[2]);
+            }
+        }
+
+        self.run.firsts.push(entries[0].bare());
+        let (value_base, flags_base, entries) = (least[1], least[2] as u8, entries.len() as u16);
+        self.run.headers.push(Header { value_base, flags_base, shifts, widths, entries, weight_through });
+        self.run.blocks.push(&self.packed);
+        self.run.entries += u64::from(entries);
+    }
+}
