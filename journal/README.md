@@ -1,7 +1,8 @@
 # The journal
 
 One entry for each key decision: the problem, what was tried, the numbers, and the wrong guesses. Entries are written when the
-decision is made and say what was true then. [BENCHMARKS.md](../BENCHMARKS.md) has the present figures.
+decision is made and say what was true then; where a later one overturns them, they point to it. [ARCHITECTURE.md](../ARCHITECTURE.md)
+has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figures.
 
 | | entries |
 |---|---|

@@ -41,6 +41,8 @@ matter, checkpoint every other round while rounds are short.
 | two members cut off from each other, both ways or one (by hand, in network namespaces) | next attempt after 5.0 to 5.5 s, without one of them |
 | only their dataflow port cut (likewise) | 40 s: pings pass, so it takes TCP's time limit and then a failed connection to learn whom to leave out |
 
+The last row has since come down to 5.5 s: see [slow-links.md](slow-links.md#a-cut-of-the-dataflows-port).
+
 ## What went wrong
 - The first whole run hung after its last round: the coordinator took one lock twice in one expression.
 - With all of one node's segments corrupt, each attempt found one of them, and the night took 103 s. A member that has met a bad
@@ -54,7 +56,7 @@ matter, checkpoint every other round while rounds are short.
   hold a partition, and partitions move between runs.
 - I expected workers' busy time and the time to save to reveal any slow machine. They reveal a slow disk, but not a process that is
   frozen 99% of the time in a tiny run, which is nearly always frozen while it waits. The fault suite found that: 82 s for a
-  0.3 s run. Nodes now measure their own stalls too (e719677).
+  0.3 s run. Nodes now measure their own stalls too (e719677). Nor do they reveal a [slow link](slow-links.md).
 
 ## A cause hidden by its consequence
 `corrupt_files_that_a_run_comes_upon_are_replaced` failed at cdcb4cd, with nearly every attempt ended by "MergeQueue poisoned". When a worker

@@ -28,7 +28,7 @@ Shares follow workers to within one partition. Copies that had to be made, in `t
 | 11, of 1, 4 and 16 workers | 8, 9 | 64, 64 |
 
 In the first three, all of the lost node's work went to nodes that already had its files. Chunks are not moved for balance, so a new
-node holds only chunks that are saved or repaired after it joined.
+node holds only chunks that are saved or repaired after it joined. The [review](cluster-review.md) changed that.
 
 ## What it costs
 One run of a throw-away benchmark on a busy 32-core machine (e719677), with ten segments in each partition:
@@ -38,12 +38,14 @@ One run of a throw-away benchmark on a busy 32-core machine (e719677), with ten 
 | 50, 800, 23,000 | 11 kB, 0.8 ms | 370 kB | 3 ms | 8 ms | 9 ms |
 | 200, 3,200, 92,000 | 47 kB, 5.5 ms | 1.7 MB | 33 ms | 39 ms | 195 ms |
 
-The repair plan looks at every file, on every node, twice a second. It is what would give way first.
+The repair plan looks at every file, on every node, twice a second. It is what would give way first. That
+has [since changed](many-nodes.md).
 
 ## The simulation
 `src/simulation` drives the real catalog and plans with futures that a seed interleaves. The coordinator and the engine in it are
 stand-ins, deliberately more reckless than the real ones: they go on after a refusal, and ask to publish early. The real coordinator's
-tasks are not in it; they are tested with processes.
+tasks are not in it; they are tested with processes. (Since 0886706 the coordinator's decisions are in the catalog's crate, and the
+simulation drives the real ones.)
 
 It passed its first 150 seeds, and I took that for done. Beyond them it found:
 

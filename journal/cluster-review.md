@@ -24,12 +24,14 @@ which held up drains and repair; now only that node is passed over. And a merge 
 quarter of `--memory`.
 
 An upload of 16 million triples took a node with 2 workers and `--memory 256MiB` to 1,075 MB, as up to 20 pieces of text waited for a core.
-With the core taken before the next piece is read, it was 597 MB: bounded, but still not by `--memory`.
+With the core taken before the next piece is read, it was 597 MB: bounded, but still not by `--memory`. That came
+[later](hostile-input.md#clients-that-take-too-much).
 
 ## Left as it is
 - A cut of only the dataflow's port takes about 40 s to work around. A shorter TCP timeout would also end attempts whose receiver is busy.
+  It was [later](slow-links.md#a-cut-of-the-dataflows-port) cured in another way.
 - The node that receives a batch parses it ([ingestion.md](ingestion.md)).
-- Each node walks the catalog's files twice a second.
+- Each node walks the catalog's files twice a second. It now looks [only at those that changed](many-nodes.md).
 
 ## Fault tests that were changed
 - `worker-after-round`, armed on all nodes, failed `failpoints-5`. It fires anew in each attempt before any round is saved, so no system could

@@ -58,6 +58,7 @@ second, with a spread of 2.5 to 4.3.
 - A rule file may take about 128 times its 2 MiB while it is checked.
 - Whoever has a token can still take all 4,096 seats, or keep other uploads waiting by sending slowly.
 - An atom with a free predicate is looked up under every predicate of its partition. With 200,000 predicates and as many
-  subjects, `{ ?s a :C . ?s ?p ?o } => ...` was stopped after 25 s. Curing that needs a third order.
+  subjects, `{ ?s a :C . ?s ?p ?o } => ...` was stopped after 25 s. We thought that curing it needs a third
+  order. Keys and predicates now [leap over each other](duplicates.md#what-it-costs-elsewhere); this case was not timed again.
 - Schema atoms are mirrored on every worker whatever `--memory` says, and a rule over reified statements makes all of them schema.
 - One search of a regular expression cannot be interrupted. Its worst case has since been bounded (`sparql/regular.rs`).

@@ -29,5 +29,7 @@ every partition must choose the same one, so they keep the least of the rows tha
 at 200 workers an empty round costs 80 ms. Over a whole rebuild there are 1.2 duplicates for each new fact, most of them in the late
 rounds that no ordering removes.
 
+Later, transitive chains learnt to [leap](transitivity.md), and plans to conclude [whole sets at once](duplicates.md).
+
 ## How it was checked
 Engine and reference agreed at the first run on all the real data, and then on 3,000 random cases with every threshold set tiny.

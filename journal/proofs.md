@@ -33,7 +33,7 @@ ones took 19 s for a fact among 19,000. A hint of each triple's round would cure
 ## Applying the rules once more
 The engine can do this, but only as an attempt, and a cluster has one attempt at a time. `verify` does it by look-ups instead (94fcaef), which
 also catches a rule that the planner always gets wrong. The price is time: at 20 million triples on three nodes of four workers, all of
-`verify` took 107 s, 9 minutes of CPU and 0.85 GB a node, where the run took 20 s. It has not been tried at a larger size.
+`verify` took 107 s, 9 minutes of CPU and 0.85 GB a node, where the run took 20 s. The next section is what happened at a larger size.
 
 ## Making `verify` fast
 At 3 billion triples it had not finished after 200 s. Both it and the fingerprint fetched the text of each term from its owner, which unpacks

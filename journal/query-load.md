@@ -5,7 +5,8 @@
 The alternatives here were only reasoned about.
 
 - **A slow copy gets a competitor after 40 ms**, rather than a timeout and then a retry: a paused node looks healthy to
-  the catalog for seconds, and a timeout short enough for the p99 would fail cold reads.
+  the catalog for seconds, and a timeout short enough for the p99 would fail cold reads. (Now 20 ms:
+  see [below](#reading-the-code-with-50-machines-in-mind).)
 - **Queries are sorted by what they have cost**, not by estimate: estimates are poor for filters and paths, and a
   hostile query would be written to fool them. The first rule counted round trips. But a count over a giant class makes
   few, each of them large, so owners now report their work.

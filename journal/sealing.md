@@ -15,7 +15,8 @@ uploads for all of its reasoning. With no batch waiting at a fixpoint, the seal 
 to two nights' worth of rounds on a run under a constant stream.
 
 The seal belongs to the attempt and is lifted when that ends, so a run that is waiting for machines never holds up uploads. The catalog
-decides all this in one command, which gives every asker the same answer. The coordinator only shares out the chunks.
+decides all this in one command, which gives every asker the same answer. The coordinator only shares out the chunks. A stream of withdrawals
+is the same problem, and was [dealt with later](slow-links.md#withdrawals).
 
 `runs::nights::batches_join_a_run_and_a_steady_stream_does_not_keep_it_going` uploads without pause throughout a run, and holds both
 that version and the next against the reference. With the planted bug `omitted-batch` it fails: 50,796 lines instead of 51,132.

@@ -19,7 +19,7 @@ One machine has no network, so these understate what sending costs. They were to
 
 ## Placement of the by-object order: with the object, except for hubs
 Both pure designs lose, and lose more with more workers. Without hubs the busiest of 128 workers has 2.67 times the mean, against
-1.21. Keeping everything with the subject balances well but shows each delta to every partition.
+1.21. Keeping everything with the subject balances well but shows each delta to every partition. Hub subjects came [later](skew.md).
 
 ## Transitivity: linear
 Doubling nearly doubles all derivations, for the sake of a hierarchy that is finished before the 40 dependent rounds are anyway. On
