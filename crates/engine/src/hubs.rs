@@ -59,7 +59,8 @@ impl Worker<'_> {
         }
     }
 
-    /// Enters the hubs of one pass in the layout. They all have the same date, whoever declared them.
+    /// Enters the hubs of one pass in the layout. They all get the same date (see
+    /// [`Layout`](tessera_store::Layout)), whoever declared them.
     pub fn learn_hubs(&mut self, inbox: &mut Inbox) {
         let layout = &mut self.header.layout;
         let date = layout.hubs.len();

@@ -41,12 +41,12 @@ impl Layout {
         (((term_hash(term) >> 32) * self.partitions as u64) >> 32) as usize
     }
 
-    /// Whether a look-up by `object` must ask every partition.
+    /// Whether `object` is a hub object, so that a look-up by it must ask every partition.
     pub fn is_hub(&self, object: Id) -> bool {
         self.hubs.contains_key(&object)
     }
 
-    /// Whether a look-up by `subject` must ask every partition.
+    /// Whether `subject` is a hub subject, so that a look-up by it must ask every partition.
     #[inline]
     pub fn is_hub_subject(&self, subject: Id) -> bool {
         self.hub_subjects.contains_key(&subject)

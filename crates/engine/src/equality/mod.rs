@@ -49,7 +49,19 @@ impl Worker<'_> {
     /// Finds the new cliques, and for each the member that is dearest to move.
     /// Returns the replacements of this worker's terms, and of those that are widely known.
     fn elect(&mut self, links: Vec<Link>, total: u64) -> Replacements {
-        // Only the partitions that use a predicate know that it is one, and its owner needs to.
+        self.announce_predicates();
+        let mut search = components::Search::new(&mut self.mesh, self.job);
+        let members = search.roots(links, total);
+        self.figures.work += search.pairs_received;
+        let mut inbox = search.into_inbox();
+        let predicates =
+            inbox.take_all_entries(Channel::Predicates).iter().map(|entry| entry.key()).collect();
+        let ballots = self.cast_ballots(members, &predicates);
+        self.count_ballots(&ballots)
+    }
+
+    /// Only the partitions that use a predicate know that it is one, and its owner needs to.
+    fn announce_predicates(&mut self) {
         let mut outbox = Outbox::new(Channel::Predicates, &self.mesh);
         let used = self
             .partitions
@@ -59,18 +71,16 @@ impl Worker<'_> {
             outbox.push(&mut self.mesh, Entry::new(Id::MIN, predicate, Id::MIN));
         }
         outbox.flush(&mut self.mesh);
-        let mut search = components::Search::new(&mut self.mesh, self.job);
-        let mut members = search.roots(links, total);
-        self.figures.work += search.pairs_received;
-        let mut inbox = search.into_inbox();
-        let predicates =
-            inbox.take_all_entries(Channel::Predicates).iter().map(|entry| entry.key()).collect();
+    }
 
+    /// Sends each member's rank to the owner of its clique's root, and returns the ballots that came here.
+    /// A ballot is the entry `(root, rank, member)`, so a clique's sort together, with the winner last.
+    fn cast_ballots(&mut self, mut members: Vec<Link>, predicates: &HashSet<Id>) -> Vec<Entry> {
         let mut outbox = Outbox::new(Channel::Links, &self.mesh);
         members.sort_unstable_by_key(|&(member, _)| (member.partition(), member));
         for members in members.chunk_by(|a, b| a.0.partition() == b.0.partition()) {
             let terms: Vec<Id> = members.iter().map(|&(member, _)| member).collect();
-            for (&(member, root), rank) in members.iter().zip(self.ranks(&terms, &predicates)) {
+            for (&(member, root), rank) in members.iter().zip(self.ranks(&terms, predicates)) {
                 outbox.push_to(
                     &mut self.mesh,
                     root.partition(),
@@ -80,8 +90,13 @@ impl Worker<'_> {
         }
         outbox.flush(&mut self.mesh);
         let ballots = self.mesh.meet(Votes::default()).0.take_all_entries(Channel::Links);
-
         self.figures.work += (members.len() + ballots.len()) as u64;
+        ballots
+    }
+
+    /// Tells those concerned who replaces each loser, and returns what this worker was told.
+    fn count_ballots(&mut self, ballots: &[Entry]) -> Replacements {
+        let mut outbox = Outbox::new(Channel::Links, &self.mesh);
         for clique in ballots.chunk_by(|a, b| a.predicate() == b.predicate()) {
             let (winner, losers) = clique.split_last().expect("a clique has members");
             for loser in losers {

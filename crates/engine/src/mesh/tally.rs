@@ -15,7 +15,7 @@ pub(crate) struct Votes {
     pub changed: u64,
     /// Links between terms that are yet to be merged.
     pub links: u64,
-    /// Work that was handed to another worker and needs a further exchange.
+    /// Work that was handed on or put off, and needs a further exchange.
     pub deferred: u64,
 }
 
