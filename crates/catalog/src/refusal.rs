@@ -20,7 +20,7 @@ pub enum Refusal {
     DiskInUse(NodeId),
     #[error("node {0} is down or has restarted")]
     NodeLost(NodeId),
-    #[error("node {0} still holds data; drain it first")]
+    #[error("node {0} still holds data, and can go only once it is drained")]
     NotDrained(NodeId),
     #[error("only {machines} machines would be left for {copies} copies")]
     TooFewMachines { machines: usize, copies: usize },
