@@ -110,7 +110,7 @@ impl Mirror {
         }
     }
 
-    /// Drops the triples of the hubs among the `replaced` terms, which all workers are told of. Under a withdrawn
+    /// Drops the triples of the hubs among the `replaced` terms, which all workers are told of. Under a given-up
     /// look-up their retirement would not arrive, and a later hub at their other end would find them.
     pub fn forget(&mut self, replaced: impl Iterator<Item = Id>) {
         let hubs: HashSet<Id> =
