@@ -55,7 +55,7 @@ impl Default for Place {
 
 /// A list of blocks. Serialising it writes only the table of contents.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Blocks {
+pub struct Blocks {
     /// Where each block ends, and its checksum.
     ends: Vec<(u64, u32)>,
     #[serde(skip)]
@@ -63,18 +63,21 @@ pub(crate) struct Blocks {
 }
 
 impl Blocks {
+    /// Adds a block. They must still be in memory.
     pub fn push(&mut self, block: &[u8]) {
         let Place::Memory(bytes) = &mut self.place else { unreachable!("blocks in a file are immutable") };
         bytes.extend_from_slice(block);
         self.ends.push((bytes.len() as u64, xxh3_64(block) as u32));
     }
 
+    /// Gives back the room that was kept for more.
     pub fn shrink_to_fit(&mut self) {
         if let Place::Memory(bytes) = &mut self.place {
             bytes.shrink_to_fit();
         }
     }
 
+    /// One block. If it is damaged, this unwinds to [`guarded`](crate::guarded).
     #[inline]
     pub fn get(&self, index: usize) -> Cow<'_, [u8]> {
         let start = if index == 0 { 0 } else { self.ends[index - 1].0 };
@@ -91,36 +94,37 @@ impl Blocks {
         }
     }
 
-    pub fn block_bytes(&self, index: usize) -> u64 {
+    pub(crate) fn block_bytes(&self, index: usize) -> u64 {
         self.ends[index].0 - index.checked_sub(1).map_or(0, |before| self.ends[before].0)
     }
 
     /// Reports a block that passed its checksum and yet makes no sense.
-    pub fn refuse(&self, problem: &'static str) -> ! {
+    pub(crate) fn refuse(&self, problem: &'static str) -> ! {
         match &self.place {
             Place::Memory(_) => panic!("{problem}"),
             Place::File { source, .. } => source.corrupt(problem).raise(),
         }
     }
 
-    pub fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.ends.len()
     }
 
-    pub fn bytes(&self) -> u64 {
+    pub(crate) fn bytes(&self) -> u64 {
         self.ends.last().map_or(0, |&(end, _)| end)
     }
 
+    /// How much [`Blocks::spill`] would free.
     pub fn memory_bytes(&self) -> u64 {
         if matches!(self.place, Place::Memory(_)) { self.bytes() } else { 0 }
     }
 
     /// Whether the blocks follow one another, as they do unless the table of contents is forged.
-    pub fn is_ordered(&self) -> bool {
+    pub(crate) fn is_ordered(&self) -> bool {
         self.ends.is_sorted_by_key(|&(end, _)| end)
     }
 
-    pub fn write_to(&self, out: &mut impl Write) -> io::Result<()> {
+    pub(crate) fn write_to(&self, out: &mut impl Write) -> io::Result<()> {
         match &self.place {
             Place::Memory(bytes) => out.write_all(bytes),
             Place::File { .. } => (0..self.len()).try_for_each(|index| out.write_all(&self.get(index))),
@@ -128,14 +132,14 @@ impl Blocks {
     }
 
     /// Takes `bytes` as the blocks. Returns whether they are those that the table of contents describes.
-    pub fn fill(&mut self, bytes: &[u8]) -> bool {
+    pub(crate) fn fill(&mut self, bytes: &[u8]) -> bool {
         self.place = Place::Memory(bytes.to_vec());
         let sound = |index| xxh3_64(&self.get(index)) as u32 == self.ends[index].1;
         self.is_ordered() && self.bytes() == bytes.len() as u64 && (0..self.len()).all(sound)
     }
 
     /// Says that the blocks are in `source`, from `offset` on.
-    pub fn attach(&mut self, source: Arc<Source>, offset: u64) {
+    pub(crate) fn attach(&mut self, source: Arc<Source>, offset: u64) {
         self.place = Place::File { source, offset };
     }
 

@@ -17,6 +17,7 @@ mod reader;
 mod run;
 mod segment;
 
+pub use blocks::Blocks;
 pub use dictionary::Dictionary;
 pub use entry::{Entry, Flags, Order, Span};
 pub use error::{Error, guarded};

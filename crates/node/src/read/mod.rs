@@ -42,6 +42,7 @@ pub(crate) struct Reads {
     versions: Mutex<BTreeMap<u64, Arc<Version>>>,
     segments: owner::Segments,
     suspects: shards::Suspects,
+    owed: shards::Owed,
     summaries: leaves::Summaries,
     audits: verify::auditor::Audits,
     admission: admission::Admission,
@@ -49,8 +50,16 @@ pub(crate) struct Reads {
 
 impl Reads {
     pub fn new(config: &Config) -> Self {
-        let (versions, segments, suspects, summaries, audits) = Default::default();
-        Self { versions, segments, suspects, summaries, audits, admission: admission::Admission::new(config) }
+        let (versions, segments, suspects, owed, summaries, audits) = Default::default();
+        Self {
+            versions,
+            segments,
+            suspects,
+            owed,
+            summaries,
+            audits,
+            admission: admission::Admission::new(config),
+        }
     }
 
     /// What this node has learnt of `number`, which `catalog` must still keep.

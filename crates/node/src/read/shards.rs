@@ -1,8 +1,9 @@
 //! Sends a read's requests to the nodes that hold their partitions, one call to each node.
 //!
 //! A node that fails is passed over at once. One that is slow gets a competitor, and the first reply counts.
-//! Either is avoided for a while, so few reads pay for finding out. Only if no copy of a partition answers for
-//! some time does the read fail.
+//! Either is avoided for a while, so few reads pay for finding out. Of the others, the copy that owes this node the
+//! fewest replies is asked, which takes work off a machine that is merely slower. Only if no copy of a partition
+//! answers for some time does the read fail.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -62,6 +63,20 @@ const REQUEST_WORK: usize = 100;
 /// The nodes that have lately failed or been slow, and until when to avoid them.
 #[derive(Default)]
 pub(super) struct Suspects(Mutex<HashMap<NodeId, Instant>>);
+
+/// For each node, a token of which every call to it holds a clone.
+#[derive(Default)]
+pub(super) struct Owed(Mutex<HashMap<NodeId, Arc<()>>>);
+
+impl Owed {
+    fn note(&self, server: NodeId) -> Arc<()> {
+        self.0.lock().entry(server).or_default().clone()
+    }
+
+    fn replies(&self) -> HashMap<NodeId, usize> {
+        self.0.lock().iter().map(|(&server, token)| (server, Arc::strong_count(token) - 1)).collect()
+    }
+}
 
 /// Which nodes serve each partition, by one state of the catalog.
 #[derive(Default)]
@@ -133,7 +148,11 @@ impl Replicas {
                 let ask = Ask { version: self.version.number, weight, requests };
                 let address = routes.catalog.nodes[&server].profile.address.clone();
                 let replies = call(self.node.clone(), address, ask, patience.limit);
-                calls.push(async move { (server, positions, replies.await) });
+                let owed = self.node.reads.owed.note(server);
+                calls.push(async move {
+                    let _until_answered = owed;
+                    (server, positions, replies.await)
+                });
             }
             awaited_max = 0;
             if calls.is_empty() {
@@ -179,7 +198,10 @@ impl Replicas {
         slow.retain(|node| Some(*node) != me);
         let is_avoided =
             |server| slow.contains(&server) || suspects.get(&server).is_some_and(|&until| until > now);
-        let rank = |&server: &NodeId| (is_avoided(server), Some(server) != me);
+        let owed = self.node.reads.owed.replies();
+        let rank = |&server: &NodeId| {
+            (is_avoided(server), Some(server) != me, owed.get(&server).copied().unwrap_or(0))
+        };
         for (position, errand) in errands.iter_mut().enumerate() {
             if errand.reply.is_none() && errand.awaited <= awaited_max {
                 let servers = routes.servers(self.version.number, errand.request.0).iter().copied();

@@ -100,7 +100,7 @@ impl Audit<'_> {
             let terms = Vec::from_iter(terms.iter());
             for (sequence, term) in (first..).zip(&terms) {
                 let canonical = canonical_names.remove(&sequence).unwrap_or_else(|| TermDigest::of(term));
-                table.push_term(sequence, Hashes { own: term_hash(term), canonical })?;
+                table.push(Hashes { own: term_hash(term), canonical })?;
             }
             if self.sample.is_some() {
                 for ((sequence, term), id) in

@@ -1,6 +1,7 @@
 //! What an audit remembers of a partition: the hashes of its terms, and those of its asserted triples.
 //!
-//! Both are kept as the store's runs, which are compact, and go to checksummed scratch files when memory is short.
+//! The terms' are an array, as they are asked for at random; the triples' are the store's runs, which are compact.
+//! Both go to checksummed scratch files when memory is short.
 
 use std::mem::take;
 use std::path::PathBuf;
@@ -11,15 +12,13 @@ use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 use tessera_query::Error;
 use tessera_rdf::TermDigest;
-use tessera_store::{Entry, Id, Order, Reader, Run, RunWriter, Span, guarded};
+use tessera_store::{Blocks, Entry, Id, Order, Reader, Run, guarded};
 
 /// Bounds the memory that writing a table takes.
 const RUN_ENTRIES_MAX: usize = 1 << 23;
-/// An entry's value has room for five bytes, so a term's [`Hashes`] take five entries.
-const PIECE_BYTES: usize = 5;
-const PIECES: usize = 5;
-
-type Packed = [[u8; PIECE_BYTES]; PIECES];
+const PART_TERMS: usize = 1 << 21;
+const BLOCK_TERMS: usize = 128;
+const HASHES_BYTES: usize = 24;
 
 #[derive(Clone, Copy)]
 pub(super) struct Hashes {
@@ -46,7 +45,8 @@ pub trait Peers {
 
 /// The tables on one machine.
 pub struct Tables {
-    terms: Vec<OnceLock<Vec<Run>>>,
+    /// How many terms a partition has, and their hashes in parts of [`PART_TERMS`].
+    terms: Vec<OnceLock<(usize, Vec<Blocks>)>>,
     lines: Vec<OnceLock<Vec<Run>>>,
     room_bytes: AtomicU64,
     scratch: PathBuf,
@@ -55,38 +55,41 @@ pub struct Tables {
 impl Tables {
     /// Empty tables. Beyond `memory_bytes` they go to nameless files in `scratch`.
     pub fn new(partitions: usize, memory_bytes: u64, scratch: PathBuf) -> Self {
-        let none = vec![OnceLock::new(); partitions];
-        Self { terms: none.clone(), lines: none, room_bytes: memory_bytes.into(), scratch }
+        let (terms, lines) = (vec![OnceLock::new(); partitions], vec![OnceLock::new(); partitions]);
+        Self { terms, lines, room_bytes: memory_bytes.into(), scratch }
     }
 
-    pub(super) fn write_terms(&self, partition: usize) -> Writer<'_> {
-        Writer {
-            tables: self,
-            table: &self.terms[partition],
-            runs: Vec::new(),
-            open: RunWriter::default(),
-            entries: 0,
-        }
+    pub(super) fn write_terms(&self, partition: usize) -> TermWriter<'_> {
+        let (parts, open, block) = Default::default();
+        TermWriter { tables: self, partition, parts, open, block, terms: 0 }
     }
 
     pub(super) fn write_lines(&self, partition: usize) -> LineWriter<'_> {
-        LineWriter(Writer { table: &self.lines[partition], ..self.write_terms(partition) }, Vec::new())
+        LineWriter { tables: self, partition, runs: Vec::new(), hashes: Vec::new() }
+    }
+
+    fn take_room(&self, bytes: u64) -> bool {
+        self.room_bytes.try_update(Relaxed, Relaxed, |room| room.checked_sub(bytes)).is_ok()
     }
 
     fn answer(&self, partition: usize, question: &Question) -> Option<Vec<u8>> {
         match question {
             Question::Terms(sequences) => {
-                let (mut reader, mut entries) = (Reader::new(self.terms[partition].get()?), Vec::new());
-                let mut answer = Vec::with_capacity(sequences.len() * size_of::<Packed>());
-                for &sequence in sequences {
-                    let mut span = Span { start: piece(sequence, 0, 0), end: piece(sequence + 1, 0, 0) };
-                    while reader.read(&mut span, &mut entries) {
-                        entries
-                            .iter()
-                            .for_each(|it| answer.extend(&it.value().bits().to_le_bytes()[..PIECE_BYTES]));
+                let (terms, parts) = self.terms[partition].get()?;
+                let mut answer = Vec::with_capacity(sequences.len() * HASHES_BYTES);
+                let block_of = |sequence: &u32| *sequence as usize / BLOCK_TERMS;
+                for together in sequences.chunk_by(|one, other| block_of(one) == block_of(other)) {
+                    if together.iter().any(|&sequence| sequence as usize >= *terms) {
+                        return None;
                     }
+                    let first = together[0] as usize;
+                    let block = parts[first / PART_TERMS].get(first % PART_TERMS / BLOCK_TERMS);
+                    let hashes = block.as_chunks::<HASHES_BYTES>().0;
+                    together
+                        .iter()
+                        .for_each(|&it| answer.extend_from_slice(&hashes[it as usize % BLOCK_TERMS]));
                 }
-                (answer.len() == sequences.len() * size_of::<Packed>()).then_some(answer)
+                Some(answer)
             }
             Question::Lines(hashes) => {
                 let mut reader = Reader::new(self.lines[partition].get()?);
@@ -108,78 +111,82 @@ impl Peers for Tables {
     }
 }
 
-fn piece(sequence: u32, number: usize, value: u64) -> Entry {
-    Entry::new(
-        Id::MIN,
-        Id::from_bits(u64::from(sequence) * PIECES as u64 + number as u64),
-        Id::from_bits(value),
-    )
-}
-
 fn line(hash: u64) -> Entry {
     Entry::new(Id::MIN, Id::from_bits(hash >> 32), Id::from_bits(hash << 32 >> 32))
 }
 
-pub(super) struct Writer<'a> {
+/// Takes the terms in the order of their sequence numbers.
+pub(super) struct TermWriter<'a> {
     tables: &'a Tables,
-    table: &'a OnceLock<Vec<Run>>,
-    runs: Vec<Run>,
-    open: RunWriter,
-    entries: usize,
+    partition: usize,
+    parts: Vec<Blocks>,
+    open: Blocks,
+    block: Vec<u8>,
+    terms: usize,
 }
 
-impl Writer<'_> {
-    pub fn push_term(&mut self, sequence: u32, hashes: Hashes) -> Result<(), Error> {
-        let mut packed = Packed::default();
-        packed.as_flattened_mut()[..8].copy_from_slice(&hashes.own.to_le_bytes());
-        packed.as_flattened_mut()[8..24].copy_from_slice(&hashes.canonical.0);
-        for (number, [a, b, c, d, e]) in packed.into_iter().enumerate() {
-            self.open.push(piece(sequence, number, u64::from_le_bytes([a, b, c, d, e, 0, 0, 0])));
+impl TermWriter<'_> {
+    pub fn push(&mut self, hashes: Hashes) -> Result<(), Error> {
+        self.block.extend(hashes.own.to_le_bytes());
+        self.block.extend(hashes.canonical.0);
+        self.terms += 1;
+        if self.terms.is_multiple_of(PART_TERMS) {
+            self.close_part()?;
+        } else if self.terms.is_multiple_of(BLOCK_TERMS) {
+            self.open.push(&take(&mut self.block));
         }
-        self.entries += PIECES;
-        if self.entries >= RUN_ENTRIES_MAX { self.close_run() } else { Ok(()) }
+        Ok(())
+    }
+
+    fn close_part(&mut self) -> Result<(), Error> {
+        let mut part = take(&mut self.open);
+        part.push(&take(&mut self.block));
+        part.shrink_to_fit();
+        if !self.tables.take_room(part.memory_bytes()) {
+            part.spill(&self.tables.scratch)?;
+        }
+        self.parts.push(part);
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Result<(), Error> {
+        self.close_part()?;
+        self.tables.terms[self.partition].set((self.terms, self.parts)).expect(ONCE);
+        Ok(())
+    }
+}
+
+const ONCE: &str = "each partition is audited once";
+
+/// Takes hashes in any order.
+pub(super) struct LineWriter<'a> {
+    tables: &'a Tables,
+    partition: usize,
+    runs: Vec<Run>,
+    hashes: Vec<u64>,
+}
+
+impl LineWriter<'_> {
+    pub fn push(&mut self, hash: u64) -> Result<(), Error> {
+        self.hashes.push(hash);
+        if self.hashes.len() == RUN_ENTRIES_MAX { self.close_run() } else { Ok(()) }
     }
 
     fn close_run(&mut self) -> Result<(), Error> {
-        let mut run = take(&mut self.open).finish();
-        let take_room = |room: u64| room.checked_sub(run.memory_bytes());
-        if self.tables.room_bytes.try_update(Relaxed, Relaxed, take_room).is_err() {
+        self.hashes.sort_unstable();
+        self.hashes.dedup();
+        let mut run = Run::from_iter(self.hashes.drain(..).map(line));
+        if !self.tables.take_room(run.memory_bytes()) {
             run.spill(&self.tables.scratch)?;
         }
         self.runs.push(run);
-        self.entries = 0;
         Ok(())
     }
 
     pub fn finish(mut self) -> Result<(), Error> {
         self.close_run()?;
-        self.table.set(self.runs).expect("each partition is audited once");
+        self.tables.lines[self.partition].set(self.runs).expect(ONCE);
         Ok(())
-    }
-}
-
-/// Takes hashes in any order.
-pub(super) struct LineWriter<'a>(Writer<'a>, Vec<u64>);
-
-impl LineWriter<'_> {
-    pub fn push(&mut self, hash: u64) -> Result<(), Error> {
-        self.1.push(hash);
-        if self.1.len() == RUN_ENTRIES_MAX {
-            self.sort_out();
-            self.0.close_run()?;
-        }
-        Ok(())
-    }
-
-    fn sort_out(&mut self) {
-        self.1.sort_unstable();
-        self.1.dedup();
-        self.1.drain(..).for_each(|hash| self.0.open.push(line(hash)));
-    }
-
-    pub fn finish(mut self) -> Result<(), Error> {
-        self.sort_out();
-        self.0.finish()
     }
 }
 
@@ -207,8 +214,7 @@ pub(super) fn hashes(
     });
     let answers = peers.ask(questions.collect())?;
     let mut hashes = vec![Hashes { own: 0, canonical: TermDigest([0; 16]) }; wanted.len()];
-    for (packed, &(.., number)) in
-        answers.iter().flat_map(|answer| answer.chunks(size_of::<Packed>())).zip(&wanted)
+    for (packed, &(.., number)) in answers.iter().flat_map(|answer| answer.chunks(HASHES_BYTES)).zip(&wanted)
     {
         let own = u64::from_le_bytes(packed[..8].try_into().expect("8 bytes"));
         hashes[number as usize] =
@@ -235,4 +241,21 @@ pub(super) fn unseen(
         .filter(|&(_, seen)| seen == 0)
         .map(|((_, position), _)| position)
         .collect())
+}
+
+#[test]
+fn every_term_is_found_across_blocks_and_parts_in_memory_or_not() {
+    let terms = PART_TERMS as u32 + 200;
+    for memory_bytes in [0, u64::MAX] {
+        let tables = Tables::new(1, memory_bytes, std::env::temp_dir());
+        let mut writer = tables.write_terms(0);
+        for own in 0..terms.into() {
+            writer.push(Hashes { own, canonical: TermDigest([0; 16]) }).unwrap();
+        }
+        writer.finish().unwrap();
+        let wanted = [0, 127, 128, terms - 201, terms - 200, terms - 1];
+        let answer = tables.ask(vec![(0, Question::Terms(wanted.into()))]).unwrap().remove(0);
+        assert!(answer.chunks(HASHES_BYTES).map(|hashes| &hashes[..4]).eq(wanted.map(u32::to_le_bytes)));
+        assert!(tables.ask(vec![(0, Question::Terms(vec![terms]))]).is_err());
+    }
 }
