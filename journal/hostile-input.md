@@ -53,10 +53,9 @@ second, with a spread of 2.5 to 4.3.
 - **Strangers are evicted, not queued.** A limit for each address would hurt clients behind one proxy, and a queue can be filled.
 
 ## Still costly
-- The budgets of uploads, queries, merges and reasoning are separate, and add up to more than `--memory`. Copies that arrive from other
-  nodes, restored chunks and connections' buffers are in none.
+- Copies that arrive from other nodes, exports and connections' buffers have an allowance in `--memory`, but nothing holds them to it.
 - A rule file may take about 128 times its 2 MiB while it is checked.
-- Whoever has a token can still take all 4,096 seats, or keep other uploads waiting by sending slowly.
+- Whoever has a token to write can still keep other uploads waiting by sending slowly.
 - An atom with a free predicate is looked up under every predicate of its partition. With 200,000 predicates and as many
   subjects, `{ ?s a :C . ?s ?p ?o } => ...` was stopped after 25 s. We thought that curing it needs a third
   order. Keys and predicates now [leap over each other](duplicates.md#what-it-costs-elsewhere); this case was not timed again.

@@ -12,9 +12,14 @@ publication. Only the third option was built (4025b50); the others were reasoned
 What rules derived cannot be had that way. The engine counts it anyway, duplicates included, so it travels with each checkpoint,
 and a crash does not lose the earlier rounds.
 
-Counting *new* triples by rule was looked at and not built. Only a triple's owner knows that it is new, so the rule's number would have to
-travel with every candidate: an entry has three bits to spare, and packing and folding candidates would have to keep them. Which of several
-rules got the credit would also depend on who came first. The report says what it counts instead, and has a line for what equality rewrote.
+Counting *new* triples by rule was at first left out: only a triple's owner knows that it is new, and a candidate has no room for its
+rule. It is now estimated from notes on a sample (`engine/credit.rs`). The alternatives were only reasoned about. A sample of subjects
+would be cheaper for sets, but a hub subject would count a thousandfold or not at all. A rate taken from the last delta fails when one
+schema triple sets off millions, so each worker thins its sample as it goes. Notes are looked up before absorbing, not in it, as absorbing
+may pass a candidate on to another partition.
+
+On 9 million generated triples, the estimates added up to 11,590,282 where 11,484,587 were new (+0.9%). One pair of runs, side by side
+on a busy 32-core machine, took 15.4 s of CPU without the notes and 15.1 s with them, so the cost is within the noise.
 
 On three nodes with a closure of 49 million triples, in a debug build on a busy 32-core machine, the changes appeared 0.4 to 0.5 s
 after publication and took 6 KB. Two ordinary nights named no clique as grown, and the night that joins two giants named that

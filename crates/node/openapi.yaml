@@ -537,8 +537,11 @@ components:
           type: array
           items:
             type: object
-            required: [rule, derived]
-            properties: { rule: { type: string }, derived: { type: integer, description: "Conclusions, known ones included; for the rule `equality`, triples rewritten." } }
+            required: [rule, derived, new]
+            properties:
+              rule: { type: string }
+              derived: { type: integer, description: "Conclusions, known ones included; for the rule `equality`, triples rewritten." }
+              new: { type: integer, description: "Those that were new, each credited to one rule. Exact in small rounds, estimated from a sample in large ones." }
         changes: { $ref: "#/components/schemas/Changes" }
         phases:
           type: array

@@ -109,21 +109,23 @@ impl Load {
     }
 }
 
-/// How often a rule fired.
+/// How often a rule fired, and what that added.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Derivations {
     /// The rule's name.
     pub rule: String,
     /// The triples that it derived, duplicates and known ones included.
     pub derived: u64,
+    /// The new triples credited to it: exact in small rounds, and estimated from a sample in large ones.
+    pub new: u64,
 }
 
 impl Derivations {
-    /// Lists those of `counts` that are not 0, the highest first.
-    pub fn ranked(counts: &BTreeMap<String, u64>) -> Vec<Self> {
-        let fired = counts.iter().filter(|(_, derived)| **derived > 0);
-        let mut ranked: Vec<_> = fired.map(|(rule, &derived)| Self { rule: rule.clone(), derived }).collect();
-        ranked.sort_by_key(|rule| Reverse(rule.derived));
+    /// Lists the rules with their `derived` and `new`, those that added most first.
+    pub fn ranked(counts: &BTreeMap<String, (u64, u64)>) -> Vec<Self> {
+        let mut ranked: Vec<_> =
+            counts.iter().map(|(rule, &(derived, new))| Self { rule: rule.clone(), derived, new }).collect();
+        ranked.sort_by_key(|rule| Reverse((rule.new, rule.derived)));
         ranked
     }
 }

@@ -31,8 +31,8 @@ pub struct Report {
     pub attempts: Vector<AttemptReport>,
     /// Further figures, as the JSON that came with the publication.
     pub details: String,
-    /// What each rule derived in the rounds up to its checkpoint, duplicates included.
-    pub derived_by_rule: BTreeMap<String, u64>,
+    /// What each rule derived in the rounds up to its checkpoint, duplicates included, and how much of it was new.
+    pub by_rule: BTreeMap<String, (u64, u64)>,
     /// What it changed, as JSON, once that has been worked out.
     pub changes: Option<String>,
 }
@@ -85,7 +85,7 @@ impl Report {
     pub(crate) fn add_attempt(&mut self, attempt: AttemptReport) {
         self.rounds.retain(|round| round.round < attempt.from_round);
         if attempt.from_round == 0 {
-            self.derived_by_rule.clear();
+            self.by_rule.clear();
         }
         self.attempts.push_back(attempt);
         if self.attempts.len() > ATTEMPTS_MAX {
@@ -94,8 +94,9 @@ impl Report {
     }
 
     pub(crate) fn add_checkpoint(&mut self, checkpoint: &Checkpoint) {
-        for (rule, derived) in &checkpoint.derived_by_rule {
-            *self.derived_by_rule.entry(rule.clone()).or_default() += derived;
+        for (rule, derived, new) in &checkpoint.by_rule {
+            let sums = self.by_rule.entry(rule.clone()).or_default();
+            *sums = (sums.0 + derived, sums.1 + new);
         }
         self.rounds.extend(checkpoint.rounds.iter().cloned());
         while self.rounds.len() > ROUNDS_MAX {

@@ -69,8 +69,8 @@ pub struct Checkpoint {
     pub changes: Vec<Change>,
     /// The figures of the rounds since the checkpoint before.
     pub rounds: Vec<Round>,
-    /// What rules derived in those rounds, duplicates included.
-    pub derived_by_rule: Vec<(String, u64)>,
+    /// What each rule derived in those rounds, duplicates included, and how much of it was new.
+    pub by_rule: Vec<(String, u64, u64)>,
 }
 
 /// New bytes: the first `keep` of the old ones, then `tail`.

@@ -41,7 +41,7 @@ pub fn memory_budget_bytes() -> u64 {
 /// By default it keeps what was freed for a second, and takes huge pages for each thread. That is faster,
 /// and costs several hundred megabytes. It reads its settings before `main`.
 pub fn fit_allocator(budget_bytes: u64) -> io::Result<()> {
-    const SMALL_BYTES: u64 = 2 << 30;
+    const SMALL_BYTES: u64 = 4 << 30;
     const FRUGAL: [(&str, &str); 2] = [("MIMALLOC_PURGE_DELAY", "10"), ("MIMALLOC_ALLOW_THP", "0")];
     if budget_bytes >= SMALL_BYTES || FRUGAL.iter().any(|(name, _)| std::env::var_os(name).is_some()) {
         return Ok(());

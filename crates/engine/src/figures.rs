@@ -14,6 +14,10 @@ pub struct Figures {
     pub shipped: u64,
     /// Triples that were not known before.
     pub new: u64,
+    /// The part of `new` that each rule added: exact in a small round, and else estimated from a sample.
+    pub new_by_rule: Vec<u64>,
+    /// The part of `new` that was `rewritten`.
+    pub new_by_merges: u64,
     /// Terms that stopped being the representative of their clique.
     pub merged: u64,
     /// Triples that were put in other terms because of that. They are not part of `derived`.
@@ -57,18 +61,24 @@ impl Phases {
 }
 
 impl Figures {
-    /// What each rule derived, given their `names` in the job's order, and what was rewritten as `equality`.
-    pub fn by_rule<'a>(&self, names: impl Iterator<Item = &'a String>) -> Vec<(String, u64)> {
-        let counts =
-            names.map(String::as_str).zip(&self.derived_by_rule).chain([("equality", &self.rewritten)]);
-        counts.filter(|(_, count)| **count > 0).map(|(name, count)| (name.to_owned(), *count)).collect()
+    /// What each rule derived and what it added, given their `names` in the job's order. Rewriting is `equality`.
+    pub fn by_rule<'a>(&self, names: impl Iterator<Item = &'a String>) -> Vec<(String, u64, u64)> {
+        let counts = names.map(String::as_str).zip(self.derived_by_rule.iter().zip(&self.new_by_rule));
+        let counts = counts.chain([("equality", (&self.rewritten, &self.new_by_merges))]);
+        let named = counts.map(|(name, (&derived, &new))| (name.to_owned(), derived, new));
+        named.filter(|(_, derived, new)| derived + new > 0).collect()
     }
 
     /// Takes in another worker's account of the same round: counts add up, and the longer time stands.
     pub fn add(&mut self, other: &Self) {
         self.derived += other.derived;
-        self.derived_by_rule.resize(self.derived_by_rule.len().max(other.derived_by_rule.len()), 0);
-        self.derived_by_rule.iter_mut().zip(&other.derived_by_rule).for_each(|(sum, more)| *sum += more);
+        for (sums, more) in
+            [(&mut self.derived_by_rule, &other.derived_by_rule), (&mut self.new_by_rule, &other.new_by_rule)]
+        {
+            sums.resize(sums.len().max(more.len()), 0);
+            sums.iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
+        }
+        self.new_by_merges += other.new_by_merges;
         self.shipped += other.shipped;
         self.new += other.new;
         self.merged += other.merged;

@@ -8,6 +8,7 @@
 
 mod absorb;
 mod candidates;
+mod credit;
 mod equality;
 mod figures;
 mod hubs;

@@ -117,7 +117,7 @@ impl<'a> Worker<'a> {
         self.header.generation += 1;
         let (mut links, mut votes) =
             self.timed(|phases| &mut phases.absorb, |worker| worker.absorb(candidates));
-        let changed = votes.changed > 0;
+        let (changed, new_before_merges) = (votes.changed > 0, self.figures.new);
         while votes.links > 0 {
             (links, votes) = self.timed(
                 |phases| &mut phases.equality,
@@ -127,6 +127,7 @@ impl<'a> Worker<'a> {
                 },
             );
         }
+        self.figures.new_by_merges = self.figures.new - new_before_merges;
         changed
     }
 

@@ -93,6 +93,26 @@ fn a_hierarchy_is_not_applied_to_its_own_output() {
 }
 
 #[test]
+fn new_triples_are_credited_to_their_rules() {
+    let rules = owl_horst();
+    // Each member gets one triple by the inverse, five classes at once, and the domain twice. Half know the domain.
+    let member = |n| format!(":hub :has :m{n} . :m{n} a :A ; :p 1, 2 . :m{} a :D .\n", n / 2 * 2);
+    let schema = ":has owl:inverseOf :in . :p rdfs:domain :D . :A rdfs:subClassOf :B, :C, :E, :F, :G .";
+    for (members, error_max) in [(20, 0), (MEMBERS, MEMBERS / 10)] {
+        let chunk = turtle((0..members).map(member).chain([schema.to_owned()]));
+        let (_, rounds) = extend(Closure::empty(16), &chunk, Tuning::default());
+        let mut run = Figures::default();
+        rounds.iter().for_each(|round| run.add(round));
+        let by_rule = run.by_rule(rules.rules.iter().map(|rule| &rule.name));
+        let mut new: Vec<u64> = by_rule.iter().map(|rule| rule.2).filter(|&new| new > 0).collect();
+        new.sort_unstable();
+        let expected = [members / 2, members, 5 * members];
+        let are_close = new.iter().zip(expected).all(|(new, expected)| new.abs_diff(expected) <= error_max);
+        assert!(new.len() == expected.len() && are_close, "{members} members: {by_rule:?}");
+    }
+}
+
+#[test]
 fn a_giant_class_is_spread_over_all_partitions() {
     let schema = ":Gene rdfs:subClassOf :Locus .".to_owned();
     let chunk = turtle((0..MEMBERS).map(|gene| format!(":g{gene} a :Gene .\n")).chain([schema]));

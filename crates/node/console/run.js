@@ -12,7 +12,7 @@ const TONES = { running: "busy", published: "good", failed: "bad" };
 export async function runPage(status, number) {
   if (!status.last_run) return [card("No run yet", note("Save some data with tessera ingest, then start tessera run."))];
   const run = await get(`runs/${Number(number || status.last_run)}`);
-  const rules = run.derived_by_rule.slice(0, ROWS_MAX).map(({ rule, derived }) => [rule, count(derived)]);
+  const rules = run.derived_by_rule.slice(0, ROWS_MAX).map(({ rule, derived, new: added }) => [rule, count(added), count(derived)]);
   const waiting = note("No round has finished yet.");
   return [
     heading(run, status.last_run),
@@ -24,7 +24,7 @@ export async function runPage(status, number) {
     ),
     columns(
       predicates(run),
-      card("Derived by rule", table(["rule", "#with duplicates"], rules)),
+      card("Added by rule", table(["rule", "#added, estimated", "#derived"], rules)),
     ),
     columns(cliques(run.changes), card("Attempts", attempts(run))),
   ];

@@ -7,6 +7,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tessera_peer::Secret;
 
+use crate::memory::Shares;
+
 /// One node's settings. `tessera node --help` gives the defaults.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Config {
@@ -50,6 +52,10 @@ pub struct TlsFiles {
 }
 
 impl Config {
+    pub(crate) fn memory(&self) -> Shares {
+        Shares::of(self.memory_bytes)
+    }
+
     /// Reads the secret, if there is one.
     pub fn secret(&self) -> io::Result<Option<Secret>> {
         self.secret_file.as_deref().map(Secret::read).transpose()

@@ -119,13 +119,16 @@ impl Rest<'_> {
     }
 }
 
-impl From<Chunk> for Piece {
-    fn from(chunk: Chunk) -> Self {
-        Self { content: Content::Parsed(chunk), room: Budget::unlimited().room() }
-    }
-}
-
 impl Piece {
+    /// Waits for room for a chunk and its encoding. One that is large for the `budget` takes most of it.
+    pub fn of_chunk(chunk: Chunk, budget: &Budget) -> Result<Self, Error> {
+        let bytes = chunk.terms.text.len() + size_of_val(&*chunk.terms.ends) + size_of_val(&*chunk.triples);
+        let mut room = budget.room();
+        room.grow_to((3 * bytes).min(room.ample_bytes()), "a chunk")?;
+        room.detach();
+        Ok(Self { content: Content::Parsed(chunk), room })
+    }
+
     /// The room that was set aside for parsing the piece and encoding its chunk. Otherwise parsing gives it back.
     pub fn take_room(&mut self) -> Room {
         let empty = self.room.another();

@@ -90,15 +90,16 @@ fn close(problem: &Problem, workers: usize, memory_bytes: Option<u64>) -> anyhow
     };
 
     let (started, mut report, mut work) = (Instant::now(), Run::default(), vec![0; workers]);
-    let mut by_rule = BTreeMap::<String, u64>::new();
+    let mut by_rule = BTreeMap::<String, (u64, u64)>::new();
     let outcome = Closure::empty(partitions).extend(&rules, workers, tuning, input, |round, by_worker, _| {
         let mut figures = Figures::default();
         for (worker, work) in by_worker.iter().zip(&mut work) {
             figures.add(worker);
             *work += worker.work;
         }
-        for (rule, derived) in figures.by_rule(rules.rules.iter().map(|rule| &rule.name)) {
-            *by_rule.entry(rule).or_default() += derived;
+        for (rule, derived, new) in figures.by_rule(rules.rules.iter().map(|rule| &rule.name)) {
+            let sums = by_rule.entry(rule).or_default();
+            *sums = (sums.0 + derived, sums.1 + new);
         }
         let Figures { derived, new, seconds, .. } = figures;
         progress.line(format!(

@@ -52,8 +52,11 @@ pub fn show(client: &Client, report: &Run, json: bool) -> anyhow::Result<()> {
     }
     let triples = count(client.version(Some(*version))?.triples);
     print(format!("published version {version} in {seconds:.2} s: {triples} triples in canonical form"))?;
-    let rules = report.derived_by_rule.iter().map(|rule| vec![rule.rule.clone(), count(rule.derived)]);
-    section(&["rule", "derived, duplicates included"], rules)?;
+    let rules = report
+        .derived_by_rule
+        .iter()
+        .map(|rule| vec![rule.rule.clone(), count(rule.new), count(rule.derived)]);
+    section(&["rule", "added, estimated", "derived, duplicates included"], rules)?;
     match &report.changes {
         Some(changes) => show_changes(changes),
         None => print(format!("\nWhat it changed has not been worked out; try `tessera report {run}`.")),

@@ -83,7 +83,7 @@ fn other_rules_take_effect_with_the_next_version_which_records_them() {
     let (report, changes) = site.run_for_changes();
     assert_eq!((site.holds(by_mine), site.holds(by_equality)), (true, false));
     assert!(changes.predicates.iter().any(|it| it.predicate == "<urn:mayTreat>" && it.added == 1));
-    assert!(matches!(&report.derived_by_rule[..], [only] if only.rule.contains("mine") && only.derived >= 1));
+    assert!(matches!(&report.derived_by_rule[..], [only] if only.rule.contains("mine") && only.new == 1));
 
     let [before, after] = [1, 2].map(|version| site.record(version)["rules"].to_string());
     assert!(before.contains("owl-horst") && !before.contains("mine.n3"), "{before}");

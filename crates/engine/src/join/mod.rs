@@ -57,12 +57,13 @@ impl Worker<'_> {
         self.pace.credit = output.leap_credit;
 
         self.figures.derived_by_rule = vec![0; self.job.rules.rules.len()];
-        for (rule, derived) in rules.into_iter().zip(&output.derived_by_plan) {
+        for (&rule, derived) in rules.iter().zip(&output.derived_by_plan) {
             self.figures.derived_by_rule[rule] += derived;
             self.figures.derived += derived;
         }
         self.figures.work += sites.iter().map(|site| site.work.get()).sum::<u64>();
         self.figures.shipped += output.shipped;
+        self.credit(&rules, &mut inbox);
         inbox
     }
 }

@@ -6,6 +6,7 @@ use tessera_store::{Entry, Id, Layout};
 use crate::{
     Job,
     candidates::{Candidates, RecordOutbox},
+    credit::Notes,
     mesh::{Address, Body, Channel, Inbox, Mesh, Votes},
 };
 
@@ -61,6 +62,7 @@ pub(super) struct Output<'a, 'm> {
     unfiltered: Vec<Entry>,
     candidates: Candidates,
     records: RecordOutbox,
+    notes: Notes<'a>,
     set_members_min: usize,
     /// By stage and partition, where `None` is all of them.
     rows: HashMap<(u64, Option<usize>), Vec<u8>>,
@@ -76,7 +78,7 @@ pub(super) struct Output<'a, 'm> {
 impl<'a, 'm> Output<'a, 'm> {
     pub fn new(
         job: &Job,
-        layout: &Layout,
+        layout: &'a Layout,
         mesh: &'a mut Mesh<'m>,
         sent: &'a mut SentFilter,
         plans: usize,
@@ -89,6 +91,7 @@ impl<'a, 'm> Output<'a, 'm> {
             unfiltered: Vec::with_capacity(UNFILTERED_MAX),
             candidates,
             records,
+            notes: Notes::new(job, layout),
             set_members_min: job.tuning.set_members_min,
             rows,
             row_bytes: 0,
@@ -103,6 +106,7 @@ impl<'a, 'm> Output<'a, 'm> {
     #[inline]
     pub fn derive(&mut self, plan: usize, candidate: Entry) {
         self.derived_by_plan[plan] += 1;
+        self.notes.offer(plan, candidate.predicate(), &[candidate.key()], &[candidate.value()]);
         self.unfiltered.push(candidate);
         if self.unfiltered.len() == UNFILTERED_MAX {
             self.filter();
@@ -114,6 +118,7 @@ impl<'a, 'm> Output<'a, 'm> {
     pub fn derive_all(&mut self, plan: usize, like: Entry, subjects: &[Id], objects: &[Id]) {
         if objects.len() >= self.set_members_min && !self.candidates.may_flood(subjects, objects) {
             self.derived_by_plan[plan] += (subjects.len() * objects.len()) as u64;
+            self.notes.offer(plan, like.predicate(), subjects, objects);
             return self.records.push(self.mesh, like, subjects, objects);
         }
         for &subject in subjects {
@@ -156,6 +161,7 @@ impl<'a, 'm> Output<'a, 'm> {
         self.flush_rows();
         self.candidates.flush(self.mesh);
         self.records.flush(self.mesh);
+        self.notes.flush(self.mesh);
         self.shipped += std::mem::take(&mut self.records.shipped);
         let deferred = std::mem::take(&mut self.rows_deferred);
         let (arrived, votes) = self.mesh.meet(Votes { deferred, ..Votes::default() });

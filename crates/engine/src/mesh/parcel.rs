@@ -51,6 +51,8 @@ pub(crate) enum Channel {
     Retired,
     /// The same with the new object.
     Moved,
+    /// Which plans derived a sample of the candidates; to everyone, how sparse that sample is.
+    Notes,
 }
 
 /// Whom a parcel is for.

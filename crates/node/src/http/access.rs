@@ -53,11 +53,12 @@ impl Gate {
         Arc::new(Self(secret.map(|secret| DecodingKey::from_secret(&secret.derive_key(KEY_PURPOSE)))))
     }
 
-    fn role_of(&self, request: &Request) -> Result<Role, Problem> {
+    /// The request's role, and the token that gave it.
+    fn role_of<'a>(&self, request: &'a Request) -> Result<(Role, Option<&'a str>), Problem> {
         let Some(key) = &self.0 else {
             // A web page must not be able to change a local cluster through its visitor's browser.
             let foreign = request.headers().get("sec-fetch-site").is_some_and(|site| site == "cross-site");
-            return Ok(if foreign { Role::Read } else { Role::Admin });
+            return Ok((if foreign { Role::Read } else { Role::Admin }, None));
         };
         let refuse = |why: String| Problem::new(StatusCode::UNAUTHORIZED, why);
         let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
@@ -68,7 +69,8 @@ impl Gate {
         let mut validation = Validation::default();
         validation.leeway = 0;
         let decoded = jsonwebtoken::decode::<Claims>(token.trim(), key, &validation);
-        Ok(decoded.map_err(|error| refuse(format!("the token is not valid: {error}")))?.claims.role)
+        let claims = decoded.map_err(|error| refuse(format!("the token is not valid: {error}")))?.claims;
+        Ok((claims.role, Some(token.trim())))
     }
 }
 
@@ -90,11 +92,12 @@ pub(super) async fn guard(
     next: Next,
 ) -> Result<Response, Problem> {
     if let Some(needed) = role_needed(request.method(), request.uri().path()) {
-        if gate.role_of(&request)? < needed {
+        let (role, token) = gate.role_of(&request)?;
+        if role < needed {
             let detail = format!("this needs the role {needed:?}").to_lowercase();
             return Err(Problem::new(StatusCode::FORBIDDEN, detail));
         }
-        visit.admit()?;
+        visit.admit(token)?;
     }
     Ok(next.run(request).await)
 }

@@ -25,7 +25,6 @@ const TIME_PER_BYTE: Duration = Duration::from_millis(1);
 
 /// The longest query, as a form that escapes every byte.
 const QUERY_BYTES_MAX: u64 = 3 * tessera_query::sparql::QUERY_BYTES_MAX as u64;
-const QUERIES_MEMORY_PART: u64 = 32;
 /// These never wait for room, so long ones cannot hold them up.
 const SHORT_QUERY_BYTES: u64 = 16 << 10;
 
@@ -84,8 +83,8 @@ impl Drop for Paced {
 }
 
 /// Room for the bodies of queries, in KiB. Uploads have their own, and only administrators send other bodies.
-pub(super) fn room_for_queries(memory_bytes: u64) -> Arc<Semaphore> {
-    Arc::new(Semaphore::new(((memory_bytes / QUERIES_MEMORY_PART).max(4 * QUERY_BYTES_MAX) >> 10) as usize))
+pub(super) fn room_for_queries(bytes: u64) -> Arc<Semaphore> {
+    Arc::new(Semaphore::new((bytes.max(4 * QUERY_BYTES_MAX) >> 10) as usize))
 }
 
 /// Leaves a long query unread until there is room for it.

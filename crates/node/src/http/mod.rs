@@ -49,7 +49,7 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
 pub(crate) fn guarded(routes: Router<Arc<Node>>, node: &Arc<Node>, secret: Option<&Secret>) -> Router {
     routes
         .layer(middleware::from_fn_with_state(
-            body::room_for_queries(node.config.memory_bytes),
+            body::room_for_queries(node.config.memory().query_bodies()),
             body::make_room,
         ))
         .layer(middleware::from_fn_with_state(access::Gate::new(secret), access::guard))

@@ -14,7 +14,6 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tessera_peer::Lobby;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
@@ -22,7 +21,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::body::Paced;
-use super::visit::Visit;
+use super::visit::{Seats, Visit};
 use crate::TlsFiles;
 
 /// Of clients that have shown a token. Strangers are counted apart.
@@ -51,7 +50,7 @@ pub(crate) async fn serve(
     stop: CancellationToken,
 ) {
     let (connections, lobby) = (TaskTracker::new(), Lobby::default());
-    let seats = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+    let seats = Seats::new(CONNECTIONS_MAX);
     while let Some(accepted) = stop.run_until_cancelled(listener.accept()).await {
         match accepted {
             Ok((socket, from)) => {

@@ -14,7 +14,7 @@ use axum::{Extension, Json, Router};
 use bytes::Bytes;
 use tessera_api as api;
 use tessera_catalog::{Batch, Command, History, Refusal, Rules, Version};
-use tessera_rdf::{Chunk, Piece};
+use tessera_rdf::{Budget, Chunk, Piece};
 use tessera_rules::RuleFile;
 
 use super::Intake;
@@ -97,12 +97,12 @@ async fn restore_batch(
     if !catalog.awaits(&id) && !catalog.batches.contains_key(&id) {
         return Err(Problem::not_found(format!("no restore awaits the batch {id}")));
     }
-    let mut body = BufReader::new(intake.reader(body));
-    let pieces = std::iter::from_fn(move || read_chunk(&mut body).transpose());
+    let (mut body, memory) = (BufReader::new(intake.reader(body)), intake.memory.clone());
+    let pieces = std::iter::from_fn(move || read_chunk(&mut body, &memory).transpose());
     Ok(Json(intake.upload(id, pieces).await?.1))
 }
 
-fn read_chunk(body: &mut impl BufRead) -> Result<Option<Piece>, Problem> {
+fn read_chunk(body: &mut impl BufRead, memory: &Budget) -> Result<Option<Piece>, Problem> {
     let broken = |error: io::Error| Problem::retry(format!("the upload broke off: {error}"));
     if body.fill_buf().map_err(broken)?.is_empty() {
         return Ok(None);
@@ -112,7 +112,7 @@ fn read_chunk(body: &mut impl BufRead) -> Result<Option<Piece>, Problem> {
     body.take(u32::from_be_bytes(length).min(CHUNK_BYTES_MAX).into())
         .read_to_end(&mut bytes)
         .map_err(broken)?;
-    Ok(Some(Chunk::decode(&bytes).map_err(Problem::bad_request)?.into()))
+    Ok(Some(Piece::of_chunk(Chunk::decode(&bytes).map_err(Problem::bad_request)?, memory)?))
 }
 
 fn rule_sets(rules: &Rules) -> Vec<api::RuleSet> {

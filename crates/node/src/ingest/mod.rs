@@ -34,8 +34,7 @@ use crate::http::Problem;
 const ID_BYTES_MAX: usize = 255;
 const LISTED_MAX: usize = 200;
 
-/// Uploads may take this part of the node's memory, or the least in which they can work.
-const MEMORY_PART: usize = 4;
+/// The least in which uploads can work, whatever their share.
 const MEMORY_BYTES_MIN: usize = 32 << 20;
 /// One upload at a time for each such part of the node's memory, within these bounds. Further ones wait.
 const MEMORY_PER_UPLOAD_BYTES: usize = 32 << 20;
@@ -58,7 +57,7 @@ pub(crate) fn routes(node: &Arc<Node>) -> Router<Arc<Node>> {
     let memory_bytes = node.config.memory_bytes as usize;
     let intake = Arc::new(Intake {
         node: node.clone(),
-        memory: Budget::new(MEMORY_BYTES_MIN.max(memory_bytes / MEMORY_PART)),
+        memory: Budget::new(MEMORY_BYTES_MIN.max(node.config.memory().uploads as usize)),
         uploads: Semaphore::new((memory_bytes / MEMORY_PER_UPLOAD_BYTES).clamp(UPLOADS_MIN, UPLOADS_MAX)),
         pieces: Arc::new(Semaphore::new(2 * node.config.workers + 16)),
         cores: Arc::new(Semaphore::new(node.config.workers)),

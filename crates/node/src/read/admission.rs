@@ -50,7 +50,7 @@ pub(super) struct Admission {
     /// For answering as an owner: one for each [`Weight`].
     turns: [Arc<Semaphore>; 4],
     pub export_pace: Mutex<Pace>,
-    /// Together, the heavy queries get a quarter of the node's memory.
+    /// Together, the heavy queries get their share of the node's memory.
     pub query_memory_bytes: usize,
 }
 
@@ -66,7 +66,7 @@ impl Admission {
             audits: places(AUDITS_MAX),
             turns: [light, light, config.workers.div_ceil(2), config.workers].map(places),
             export_pace: Mutex::default(),
-            query_memory_bytes: (config.memory_bytes as usize / 4 / heavy).max(QUERY_MEMORY_BYTES_MIN),
+            query_memory_bytes: (config.memory().queries as usize / heavy).max(QUERY_MEMORY_BYTES_MIN),
         }
     }
 

@@ -136,7 +136,7 @@ fn describe(run: u64, report: &Report, mut details: api::Run) -> api::Run {
             .map_or(round, |it| it.round.into()),
         rounds: rounds.collect(),
         attempts: attempts.collect(),
-        derived_by_rule: api::Derivations::ranked(&report.derived_by_rule),
+        derived_by_rule: api::Derivations::ranked(&report.by_rule),
         changes: report.changes.as_ref().and_then(|json| serde_json::from_str(json).ok()),
         ..details
     }

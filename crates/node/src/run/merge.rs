@@ -19,6 +19,7 @@ use super::{file_error, stage};
 use crate::Node;
 use crate::files::{FileError, FileStore};
 use crate::http::Problem;
+use crate::memory::Shares;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(5);
@@ -34,9 +35,6 @@ const TAIL_PART: u64 = 64;
 /// Merging waits for a run to end, unless runs follow so closely that a stack has grown to this.
 const URGENT_SEGMENTS: usize = 32;
 
-/// A merged segment is built in memory, and may take this part of the node's budget.
-const MEMORY_PART: u64 = 4;
-
 /// Some consecutive segments of a partition.
 struct Merge {
     replaced: Vec<FileId>,
@@ -46,7 +44,7 @@ struct Merge {
 pub async fn keep_merging(node: Arc<Node>) {
     loop {
         let me = node.consensus.ready().await.node;
-        match next_merge(&node.consensus.local(), me, node.config.memory_bytes / MEMORY_PART) {
+        match next_merge(&node.consensus.local(), me, node.config.memory()) {
             None => sleep(LOOK_EVERY).await,
             Some(merge) => {
                 if let Err(problem) = carry_out(&node, me, merge).await {
@@ -60,7 +58,8 @@ pub async fn keep_merging(node: Arc<Node>) {
 }
 
 /// The merge that shortens one of this node's stacks the most.
-fn next_merge(catalog: &Catalog, me: NodeId, bytes_max: u64) -> Option<Merge> {
+fn next_merge(catalog: &Catalog, me: NodeId, memory: Shares) -> Option<Merge> {
+    let bytes_max = memory.merge(catalog.run.is_some());
     let closure = catalog.closures.values().next_back()?;
     let partitions = closure.partitions.iter().zip(&catalog.layouts[&closure.layout].homes);
     let merges = partitions.filter(|(_, homes)| homes[0] == me).filter_map(|(segments, homes)| {

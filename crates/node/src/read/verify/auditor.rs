@@ -22,8 +22,6 @@ use crate::{Node, http::Problem, priority::in_background};
 
 pub(super) const SERVICE: &str = "read.audit";
 const CONSULT_TIME_MAX: Duration = Duration::from_secs(120);
-/// The tables of one audit may take the node's memory divided by this.
-const MEMORY_SHARE: u64 = 6;
 
 /// The first message. Each later one is a list of [`Check`]s, and each of those is answered with its findings.
 #[derive(Serialize, Deserialize)]
@@ -116,11 +114,7 @@ impl Auditor {
         reading.replicas.weigh(Weight::Audit);
         let rules = RuleSet::parse(&node.consensus.local().versions[&brief.version].rules)
             .map_err(Problem::internal)?;
-        let tables = Tables::new(
-            brief.owners.len(),
-            node.config.memory_bytes / MEMORY_SHARE,
-            node.config.data.clone(),
-        );
+        let tables = Tables::new(brief.owners.len(), node.config.memory().audit(), node.config.data.clone());
         let auditor = Arc::new(Self {
             node: node.clone(),
             brief,

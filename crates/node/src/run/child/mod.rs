@@ -24,9 +24,6 @@ use super::file_error;
 use super::pipe::{Event, Plan};
 use crate::files::FileStore;
 
-/// The share of `--memory` that reasoning may use. The rest is for copying, uploads and queries.
-const MEMORY_PERCENT: u64 = 75;
-
 /// The whole life of `tessera attempt`, which a node starts and talks to over stdin and stdout.
 pub fn reason_for_parent() -> io::Result<()> {
     system::tie_to_parent()?;
@@ -65,7 +62,7 @@ fn reason(plan: &Plan, parent: &Parent) -> Result<(), Fault> {
         workers: plan.workers,
         owners: plan.owners.clone(),
         tuning: Tuning {
-            memory_bytes: Some(config.memory_bytes / 100 * MEMORY_PERCENT),
+            memory_bytes: Some(config.memory().reasoning),
             scratch: config.data.clone(),
             ..Tuning::default()
         },

@@ -67,7 +67,7 @@ impl Ledger {
         let Figures { derived, shipped, new, bytes_shipped: shipped_bytes, seconds, .. } = figures;
         let micros = (seconds * 1e6) as u64;
         checkpoint.rounds = vec![Round { round, derived, shipped, new, shipped_bytes, micros }];
-        checkpoint.derived_by_rule = figures.by_rule(self.rules.iter());
+        checkpoint.by_rule = figures.by_rule(self.rules.iter());
         (self.last, self.straggler) = (Some((round, figures)), self.find_straggler());
     }
 
