@@ -57,3 +57,12 @@ comparing sums of hashes with the batches, which needs no table but fails on a t
 Every `explain` had all chunks read. Now a summary of 40-bit hashes, made in idle time, rules chunks out. Only reasoned about: storing it
 with the chunk, which ingestion would pay for three times; and a Bloom filter, whose one error in a thousand is 15 chunks for each leaf.
 At 20 million triples, a short proof cost 1.2 CPU seconds before the summaries were there and 0.1 to 0.2 after.
+
+## At full size
+On 50 machines with 3 billion triples, `explain` took 3.1 to 3.7 s before there were summaries. With them, 24 proofs of 1 to 10 lines took 0.08 to 0.8 s
+(d4163ff and d0ac721). Deep facts and giant cliques were not tried there.
+
+The fingerprint took 53 s and all of `verify` about 8 minutes. Scattered over 800 partitions, each term was a search of its own in a packed run: over a third of
+the CPU time in a profile. And most machines were 40 to 50% idle, waiting for the few whose CPU other tenants took. d0ac721 keeps the terms' hashes in an
+array, and has reads go to the copy that owes the fewest replies. The fingerprint then took 31 s and `verify` 264 s, one run each; the two changes were not
+timed apart. Only reasoned about: letting idle machines take partitions from the slow ones.

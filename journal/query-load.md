@@ -40,8 +40,8 @@ One export through one node gave about a million lines a second.
 
 On 50 machines with 3 billion triples, a first run had a p50 of 13 ms but a p99 of 300 to 400 ms, nearly all from its first
 two seconds; afterwards p99 was about 50 ms. Connections were being made and segments opened. So nodes now open a version's
-segments when it is published, and the load connects before its clock starts. The effect has not been measured
-there. Later local figures are in [BENCHMARKS.md](../BENCHMARKS.md).
+segments when it is published, and the load connects before its clock starts. Later figures at that size are
+at the end.
 
 ## Reading the code with 50 machines in mind
 These were found by reading and counting, not by measuring at that size.
@@ -64,3 +64,37 @@ export. Runs of 4 s in turn, load average 26 to 32, with no error or wrong answe
 
 With a node killed, the worst second had a p99 of 25 ms. The price is the export, which went at about 55 MiB/s where it had gone at 200. With a load
 average over 100 from other work, the new build had a p99 from 70 ms to several seconds; the old one was not measured in turn with it there.
+
+## At full size
+3 billion triples on 50 machines of 4 cores, with round trips of 2 to 5 ms; some machines lost a tenth or more of their CPU to other tenants.
+At about 5b90d40, p99 was 45 ms alone and 60 ms beside the heavy clients. During a night it was 261 ms, because of two seconds at the
+publication that had 690 and 480 ms. Reading the code gave five causes. d4163ff removed all at once, so we do not know the share of each.
+- All 800 partitions were merged at once: 1,600 changes to the catalog, each pushed to 50 nodes. Merges are now held to about 100 a second.
+- Each of those changes made every node look through all of the version's files for its own.
+- Every query waited until its node had all of those changes. It now waits only if its node lacks the latest version.
+- Each of 50 nodes asked each partition about the aliases of thousands of hubs, and each time they were counted anew.
+- Apart from publication: a join with a new key spent a round trip on an estimate. A key is now taken to be typical if its predicate has few matches for each.
+
+Every run of small queries that we made follows. Each had new keys, and a build that also logged a line for each query. All but the first were beside
+three heavy clients and an export of 55 to 60 MiB/s. None had a wrong answer or an unanswered small query.
+
+| | commit | seconds | p50 ms | p99 ms | p99.9 ms |
+|---|---|---|---|---|---|
+| alone | d4163ff | 10 | 13.6 | 41.5 | 73 |
+| at rest | d4163ff | 12 | 15.8 | 46.6 | 70 |
+| at rest, the hedge at 7 and 20 ms in turn | d4163ff | 48 | 13.8 | 43.6 | 77 |
+| at rest, from 20 s after all nodes were restarted (first second: 174 ms) | d0ac721 | 30 | 14.3 | 49.6 | 152 |
+| at rest, from 10 s after a night | d0ac721 | 20 | 15.4 | **52.7** | 83 |
+| at rest | d0ac721 | 30 | 14.6 | 45.2 | 71 |
+| two nights, of which about 20 s fell within the load | d4163ff | 40 | 17.4 | 73.8 | 113 |
+| a night, its publication and most of the next (worst second: 159 ms) | d0ac721 | 30 | 18.9 | 81.6 | 144 |
+
+So the target at rest is met with little to spare, and was missed once. Under this load a night took 6 to 10.5 s.
+
+At d4163ff we killed a plain node, which no second's p99 showed (46 ms at most), and 14 s later the leader. The three seconds after that had a p99
+of 1,901, 1,122 and 253 ms, and the fourth 45 ms; over those 36 s it was 1,582 ms. The export, which the leader served, broke off with an error.
+The same at d0ac721 gave no figures: the two nodes happened to hold both copies of a partition, so queries were refused and retried until we stopped the load.
+
+We expected an earlier hedge to cut the tail, and saw no difference between 7 and 20 ms. The slow queries are those whose own node is slow, in each of
+their 3.7 round trips, and no other copy helps with that. During a night, the slowest on the one plain node that we looked at were waiting for the leader,
+which was also coordinating the run and exporting. Not tried: sending a term's text along with its pattern, which would save one round trip.
