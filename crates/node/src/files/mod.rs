@@ -1,6 +1,7 @@
 //! Everything durable outside the catalog is an immutable, checksummed file: a chunk of a batch
 //! or a segment. The catalog says which nodes should hold each; this module makes it so.
 
+mod bundle;
 mod collect;
 mod repair;
 mod scrub;
@@ -91,5 +92,6 @@ impl Files {
 pub(crate) fn start(node: &Arc<Node>) {
     node.spawn("repair", repair::keep_repairing(node.clone()));
     node.spawn("collection", collect::keep_collecting(node.clone()));
+    node.spawn("settling", bundle::keep_settling(node.clone()));
     node.spawn("scrub", scrub::keep_scrubbing(node.clone()));
 }

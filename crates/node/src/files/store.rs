@@ -2,6 +2,7 @@
 //!
 //! A file is written elsewhere, synced, renamed into `files/`, and that folder is synced. So a
 //! name in `files/` stands for a whole file, and a finished write survives a power loss.
+//! Small files that come together share their sync: see [`bundle`](super::bundle).
 //! The directory is the only state: any number of processes may open it at once.
 
 use std::collections::HashSet;
@@ -16,9 +17,11 @@ use tessera_catalog::FileId;
 use tessera_store::Segment;
 
 use super::FileError;
+use super::bundle::BUNDLED_BYTES_MAX;
 use super::stored::{Label, PART_BYTES_MAX, Part};
 
-const FILES: &str = "files";
+pub(super) const FILES: &str = "files";
+pub(super) const BUNDLES: &str = "bundles";
 /// Transfers under way.
 const INCOMING: &str = "incoming";
 /// What jobs on this node have written, but not handed over yet.
@@ -42,7 +45,7 @@ pub struct FileStore {
 impl FileStore {
     /// Opens the files under `root`. Writes will leave `reserve_bytes` of the disk free.
     pub fn open(root: &Path, reserve_bytes: Option<u64>) -> io::Result<Self> {
-        for folder in [FILES, INCOMING, STAGING, DAMAGED] {
+        for folder in [FILES, BUNDLES, INCOMING, STAGING, DAMAGED] {
             fs::create_dir_all(root.join(folder))?;
         }
         File::open(root)?.sync_all()?;
@@ -58,12 +61,25 @@ impl FileStore {
     /// Makes staged files durable. Several at once cost little more waiting than one.
     pub fn adopt(&self, ids: &[FileId]) -> Result<(), FileError> {
         self.check_room(0)?;
-        side_by_side(ids, |id| {
-            let path = self.staging_path(*id);
-            let file = File::options().read(true).write(true).open(&path)?;
-            self.install(&path, &file, Label::of_file(*id, &file, file.metadata()?.len())?)
-        })?;
-        Ok(self.sync_names()?)
+        let (mut small, mut large) = (Vec::new(), Vec::new());
+        for &id in ids {
+            let path = self.staging_path(id);
+            match fs::metadata(&path)?.len() {
+                ..=BUNDLED_BYTES_MAX if ids.len() > 1 => small.push(Part::whole(id, fs::read(path)?.into())),
+                bytes => large.push((id, bytes)),
+            }
+        }
+        let open = |id| File::options().read(true).write(true).open(self.staging_path(id));
+        let install = |file: &File, label: Label, sync: Syncing| {
+            self.install(&self.staging_path(label.id), file, label, sync)
+        };
+        self.install_all(
+            (&small, |part| install(&open(part.label.id)?, part.label, leave_unsynced)),
+            (&large, |&(id, bytes)| {
+                let file = open(id)?;
+                install(&file, Label::of_file(id, &file, bytes)?, File::sync_data)
+            }),
+        )
     }
 
     /// Opens a segment, which checks each block as it is read.
@@ -134,14 +150,20 @@ impl FileStore {
 
     /// Removes the transfers that have not moved for `age`.
     pub(crate) fn clear_incoming(&self, age: Duration) -> io::Result<()> {
-        for entry in fs::read_dir(self.root.join(INCOMING))? {
+        self.older_than(INCOMING, age)?.iter().try_for_each(|path| remove_if_present(path))
+    }
+
+    /// What has lain unchanged in `folder` for `age`.
+    pub(super) fn older_than(&self, folder: &str, age: Duration) -> io::Result<Vec<PathBuf>> {
+        let mut paths = Vec::new();
+        for entry in fs::read_dir(self.folder(folder))? {
             let entry = entry?;
             let modified = entry.metadata().and_then(|metadata| metadata.modified());
             if modified.is_ok_and(|time| time.elapsed().unwrap_or_default() >= age) {
-                remove_if_present(&entry.path())?;
+                paths.push(entry.path());
             }
         }
-        Ok(())
+        Ok(paths)
     }
 
     /// The part of a file that starts at `offset`, unchecked.
@@ -155,14 +177,35 @@ impl FileStore {
     /// Writes parts of different files. Each whose last part is among them is then checked and durable.
     pub(super) fn write(&self, parts: &[Part]) -> Result<(), FileError> {
         let rest_bytes = parts.iter().map(|part| part.label.bytes.saturating_sub(part.offset)).sum();
-        let written =
-            self.check_room(rest_bytes).and_then(|()| side_by_side(parts, |part| self.write_part(part)));
+        let is_small =
+            |part: &Part| parts.len() > 1 && part.offset == 0 && part.label.bytes <= BUNDLED_BYTES_MAX;
+        let (small, large): (Vec<_>, Vec<_>) = parts.iter().cloned().partition(is_small);
+        let written = self.check_room(rest_bytes).and_then(|()| {
+            self.install_all(
+                (&small, |part| self.write_part(part, leave_unsynced)),
+                (&large, |part| self.write_part(part, File::sync_data)),
+            )
+        });
         if written.is_err() {
             parts.iter().try_for_each(|part| remove_if_present(&self.incoming_path(part)))?;
-        } else if parts.iter().any(Part::is_last) {
-            self.sync_names()?;
         }
         written
+    }
+
+    /// Makes the small files durable as a bundle, and the large ones side by side.
+    fn install_all<T: Sync>(
+        &self,
+        (small, install_small): (&[Part], impl Fn(&Part) -> Result<(), FileError>),
+        (large, install_large): (&[T], impl Fn(&T) -> Result<(), FileError> + Sync),
+    ) -> Result<(), FileError> {
+        if !small.is_empty() {
+            self.bundle(small, install_small)?;
+        }
+        if !large.is_empty() {
+            side_by_side(large, install_large)?;
+            self.sync_names()?;
+        }
+        Ok(())
     }
 
     /// Makes durable every name that is in `files/` now, even if its writer has not got that far.
@@ -170,7 +213,7 @@ impl FileStore {
         File::open(self.root.join(FILES))?.sync_all()
     }
 
-    fn write_part(&self, part: &Part) -> Result<(), FileError> {
+    pub(super) fn write_part(&self, part: &Part, sync: Syncing) -> Result<(), FileError> {
         let (path, label) = (self.incoming_path(part), part.label);
         let file = File::options().read(true).write(true).create(part.offset == 0).open(&path)?;
         file.write_all_at(&part.bytes, part.offset)?;
@@ -180,13 +223,13 @@ impl FileStore {
         if Label::of_file(label.id, &file, label.bytes)? != label {
             return Err(FileError::Corrupt(label.id));
         }
-        self.install(&path, &file, label)
+        self.install(&path, &file, label, sync)
     }
 
-    fn install(&self, path: &Path, file: &File, label: Label) -> Result<(), FileError> {
+    fn install(&self, path: &Path, file: &File, label: Label, sync: Syncing) -> Result<(), FileError> {
         label.write(file)?;
         tessera_faults::failpoint("file-before-sync");
-        file.sync_data()?;
+        sync(file)?;
         Ok(fs::rename(path, self.path(FILES, label.id))?)
     }
 
@@ -222,7 +265,11 @@ impl FileStore {
         Ok(ids)
     }
 
-    fn path(&self, folder: &str, id: FileId) -> PathBuf {
+    pub(super) fn folder(&self, name: &str) -> PathBuf {
+        self.root.join(name)
+    }
+
+    pub(super) fn path(&self, folder: &str, id: FileId) -> PathBuf {
         self.root.join(format!("{folder}/{id}"))
     }
 
@@ -231,12 +278,19 @@ impl FileStore {
     }
 }
 
+type Syncing = fn(&File) -> io::Result<()>;
+
+/// For a file that is in a bundle.
+fn leave_unsynced(_: &File) -> io::Result<()> {
+    Ok(())
+}
+
 fn remove_if_present(path: &Path) -> io::Result<()> {
     fs::remove_file(path)
         .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 
-fn side_by_side<T: Sync>(
+pub(super) fn side_by_side<T: Sync>(
     items: &[T],
     work: impl Fn(&T) -> Result<(), FileError> + Sync,
 ) -> Result<(), FileError> {

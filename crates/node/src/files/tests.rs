@@ -1,6 +1,7 @@
 //! Stores and transfers, between two directories over real sockets.
 
 use std::fs;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tempfile::TempDir;
@@ -71,6 +72,31 @@ async fn a_damaged_file_is_never_passed_on_and_is_set_aside() {
             assert!(!a.store.has(id) && !b.store.has(id), "{way}");
         }
     }
+}
+
+#[tokio::test]
+async fn small_files_that_were_not_synced_yet_are_written_again_after_a_power_loss() {
+    let ((a, at_a), (b, at_b)) = (node(0).await, node(0).await);
+    let files = [10, 2000, 30_000].map(file);
+    let ids = files.each_ref().map(|(id, _)| *id);
+    files.iter().for_each(|(id, content)| fs::write(a.store.staging_path(*id), content).unwrap());
+    a.store.adopt(&ids).unwrap();
+    a.copy(&b.address, ids.to_vec()).await.unwrap();
+    for (node, directory) in [(&a, &at_a), (&b, &at_b)] {
+        fs::remove_file(directory.path().join(format!("files/{}", ids[0]))).unwrap();
+        fs::write(directory.path().join(format!("files/{}", ids[1])), "torn").unwrap();
+        fs::write(directory.path().join("bundles/cut-short"), [200; 3]).unwrap();
+        node.store.restore_from_bundles().unwrap();
+        assert!(files.iter().all(|(id, content)| node.store.read(*id).unwrap() == content));
+        assert_eq!(fs::read_dir(directory.path().join("bundles")).unwrap().count(), 0);
+    }
+
+    // A bundle whose writer may not have finished is left alone.
+    a.copy(&b.address, ids.to_vec()).await.unwrap();
+    fs::write(at_b.path().join("bundles/being-written"), []).unwrap();
+    b.store.settle_bundles(Duration::ZERO).unwrap();
+    let left = fs::read_dir(at_b.path().join("bundles")).unwrap().map(|entry| entry.unwrap().file_name());
+    assert_eq!(Vec::from_iter(left), ["being-written"]);
 }
 
 #[tokio::test]
