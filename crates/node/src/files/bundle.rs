@@ -7,12 +7,12 @@
 //! Invariant: a file in `files/` is either synced or in a synced bundle, from which a starting node writes it again.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
-use std::path::PathBuf;
+use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::store::{BUNDLES, FILES, side_by_side};
+use super::store::{BUNDLES, FILES, leave_unsynced, remove_if_present, side_by_side, sync_file};
 use super::stored::{Label, Part};
 use super::{FileError, FileStore};
 use crate::Node;
@@ -39,56 +39,78 @@ impl FileStore {
         files: &[Part],
         install: impl Fn(&Part) -> Result<(), FileError>,
     ) -> Result<(), FileError> {
+        if files.is_empty() {
+            return Ok(());
+        }
         if let Some(bad) = files.iter().find(|it| !it.is_intact()) {
             return Err(FileError::Corrupt(bad.label.id));
         }
-        let folder = self.folder(BUNDLES);
-        let path = folder.join(format!("{:x}", fastrand::u64(..)));
-        let mut bundle = File::create_new(&path)?;
-        let mut write = || {
-            bundle.write_all(&postcard::to_stdvec(files).map_err(io::Error::other)?)?;
-            bundle.sync_data()?;
-            File::open(&folder)?.sync_all()?;
-            files.iter().try_for_each(&install)
-        };
-        let outcome = write();
+        let path = self.folder(BUNDLES).join(format!("{:x}", fastrand::u64(..)));
+        let content = postcard::to_stdvec(files).map_err(io::Error::other)?;
+        if let Err(error) = fs::write(&path, content).and_then(|()| self.sync_bundle(&path)) {
+            remove_if_present(&path)?;
+            return Err(error.into());
+        }
+        let installed = files.iter().try_for_each(install);
         fs::rename(&path, path.with_extension(UNPACKED))?;
-        outcome
+        installed
     }
 
     /// Syncs the files of the bundles that have reached `age`, and removes those bundles.
     pub(super) fn settle_bundles(&self, age: Duration) -> Result<(), FileError> {
         let mut bundles = self.older_than(BUNDLES, age)?;
-        bundles.retain(|bundle| bundle.extension().is_some_and(|it| it == UNPACKED));
-        self.dissolve(&bundles, |part| match File::open(self.path(FILES, part.label.id)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            file => Ok(file?.sync_data()?),
-        })
-    }
-
-    /// Writes again whatever a power loss may have taken. Only for a node that is starting.
-    pub(crate) fn restore_from_bundles(&self) -> Result<(), FileError> {
-        self.dissolve(&self.older_than(BUNDLES, Duration::ZERO)?, |part| {
-            self.write_part(part, File::sync_data)
-        })
-    }
-
-    fn dissolve(
-        &self,
-        bundles: &[PathBuf],
-        make_durable: impl Fn(&Part) -> Result<(), FileError> + Sync,
-    ) -> Result<(), FileError> {
-        for bundle in bundles {
-            // One that is unreadable was cut short before anyone relied on it, or is damaged like any other copy.
-            let mut files: Vec<Part> = postcard::from_bytes(&fs::read(bundle)?).unwrap_or_default();
-            files.retain(Part::is_intact);
-            side_by_side(&files, &make_durable)?;
+        bundles.retain(|bundle| is_unpacked(bundle));
+        for bundle in &bundles {
+            side_by_side(&files_in(bundle)?, |part| match File::open(self.path(FILES, part.label.id)) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+                file => Ok(sync_file(&file?)?),
+            })?;
         }
         if !bundles.is_empty() {
             self.sync_names()?;
         }
         Ok(bundles.iter().try_for_each(fs::remove_file)?)
     }
+
+    /// Writes again whatever a power loss may have taken. Only for a node that is starting.
+    /// It leaves syncing those files for later, since a slow disk must not keep the node from starting.
+    pub(crate) fn restore_from_bundles(&self) -> Result<(), FileError> {
+        for bundle in self.older_than(BUNDLES, Duration::ZERO)? {
+            if !is_unpacked(&bundle) {
+                // Its writer may have died before the sync.
+                File::open(&bundle)?.sync_data()?;
+                File::open(self.folder(BUNDLES))?.sync_all()?;
+            }
+            for part in files_in(&bundle)?.iter().filter(|part| !self.holds_as_sent(part)) {
+                self.write_part(part, leave_unsynced)?;
+            }
+            fs::rename(&bundle, bundle.with_extension(UNPACKED))?;
+        }
+        Ok(())
+    }
+
+    fn holds_as_sent(&self, part: &Part) -> bool {
+        File::open(self.path(FILES, part.label.id)).is_ok_and(|file| {
+            let Label { id, bytes, .. } = part.label;
+            Label::read(id, &file).is_ok_and(|label| label == Some(part.label))
+                && Label::of_file(id, &file, bytes).is_ok_and(|label| label == part.label)
+        })
+    }
+
+    fn sync_bundle(&self, path: &Path) -> io::Result<()> {
+        sync_file(&File::open(path)?)?;
+        File::open(self.folder(BUNDLES))?.sync_all()
+    }
+}
+
+fn is_unpacked(bundle: &Path) -> bool {
+    bundle.extension().is_some_and(|extension| extension == UNPACKED)
+}
+
+/// What is unreadable was cut short before anyone relied on it, or is damaged like any other copy.
+fn files_in(bundle: &Path) -> io::Result<Vec<Part>> {
+    let files: Vec<Part> = postcard::from_bytes(&fs::read(bundle)?).unwrap_or_default();
+    Ok(files.into_iter().filter(Part::is_intact).collect())
 }
 
 impl Part {

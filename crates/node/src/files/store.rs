@@ -73,13 +73,15 @@ impl FileStore {
         let install = |file: &File, label: Label, sync: Syncing| {
             self.install(&self.staging_path(label.id), file, label, sync)
         };
-        self.install_all(
-            (&small, |part| install(&open(part.label.id)?, part.label, leave_unsynced)),
-            (&large, |&(id, bytes)| {
-                let file = open(id)?;
-                install(&file, Label::of_file(id, &file, bytes)?, File::sync_data)
-            }),
-        )
+        self.bundle(&small, |part| install(&open(part.label.id)?, part.label, leave_unsynced))?;
+        side_by_side(&large, |&(id, bytes)| {
+            let file = open(id)?;
+            install(&file, Label::of_file(id, &file, bytes)?, sync_file)
+        })?;
+        if !large.is_empty() {
+            self.sync_names()?;
+        }
+        Ok(())
     }
 
     /// Opens a segment, which checks each block as it is read.
@@ -181,31 +183,15 @@ impl FileStore {
             |part: &Part| parts.len() > 1 && part.offset == 0 && part.label.bytes <= BUNDLED_BYTES_MAX;
         let (small, large): (Vec<_>, Vec<_>) = parts.iter().cloned().partition(is_small);
         let written = self.check_room(rest_bytes).and_then(|()| {
-            self.install_all(
-                (&small, |part| self.write_part(part, leave_unsynced)),
-                (&large, |part| self.write_part(part, File::sync_data)),
-            )
+            self.bundle(&small, |part| self.write_part(part, leave_unsynced))?;
+            side_by_side(&large, |part| self.write_part(part, sync_file))
         });
         if written.is_err() {
             parts.iter().try_for_each(|part| remove_if_present(&self.incoming_path(part)))?;
-        }
-        written
-    }
-
-    /// Makes the small files durable as a bundle, and the large ones side by side.
-    fn install_all<T: Sync>(
-        &self,
-        (small, install_small): (&[Part], impl Fn(&Part) -> Result<(), FileError>),
-        (large, install_large): (&[T], impl Fn(&T) -> Result<(), FileError> + Sync),
-    ) -> Result<(), FileError> {
-        if !small.is_empty() {
-            self.bundle(small, install_small)?;
-        }
-        if !large.is_empty() {
-            side_by_side(large, install_large)?;
+        } else if large.iter().any(Part::is_last) {
             self.sync_names()?;
         }
-        Ok(())
+        written
     }
 
     /// Makes durable every name that is in `files/` now, even if its writer has not got that far.
@@ -228,7 +214,6 @@ impl FileStore {
 
     fn install(&self, path: &Path, file: &File, label: Label, sync: Syncing) -> Result<(), FileError> {
         label.write(file)?;
-        tessera_faults::failpoint("file-before-sync");
         sync(file)?;
         Ok(fs::rename(path, self.path(FILES, label.id))?)
     }
@@ -280,12 +265,17 @@ impl FileStore {
 
 type Syncing = fn(&File) -> io::Result<()>;
 
+pub(super) fn sync_file(file: &File) -> io::Result<()> {
+    tessera_faults::failpoint("file-before-sync");
+    file.sync_data()
+}
+
 /// For a file that is in a bundle.
-fn leave_unsynced(_: &File) -> io::Result<()> {
+pub(super) fn leave_unsynced(_: &File) -> io::Result<()> {
     Ok(())
 }
 
-fn remove_if_present(path: &Path) -> io::Result<()> {
+pub(super) fn remove_if_present(path: &Path) -> io::Result<()> {
     fs::remove_file(path)
         .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }

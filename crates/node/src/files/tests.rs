@@ -88,6 +88,7 @@ async fn small_files_that_were_not_synced_yet_are_written_again_after_a_power_lo
         fs::write(directory.path().join("bundles/cut-short"), [200; 3]).unwrap();
         node.store.restore_from_bundles().unwrap();
         assert!(files.iter().all(|(id, content)| node.store.read(*id).unwrap() == content));
+        node.store.settle_bundles(Duration::ZERO).unwrap();
         assert_eq!(fs::read_dir(directory.path().join("bundles")).unwrap().count(), 0);
     }
 
