@@ -18,8 +18,9 @@ would be cheaper for sets, but a hub subject would count a thousandfold or not a
 schema triple sets off millions, so each worker thins its sample as it goes. Notes are looked up before absorbing, not in it, as absorbing
 may pass a candidate on to another partition.
 
-On 9 million generated triples, the estimates added up to 11,590,282 where 11,484,587 were new (+0.9%). One pair of runs, side by side
-on a busy 32-core machine, took 15.4 s of CPU without the notes and 15.1 s with them, so the cost is within the noise.
+On 9 million generated triples, the estimates added up to 11,590,282 where 11,484,587 were new (+0.9%). On 3 million and one worker, the
+notes cost 2.3% more instructions (cachegrind: 32.81 to 33.56 billion). In time it could not be told: eight pairs of runs on a busy
+32-core machine differed by up to 15% either way, and by under 1% in all.
 
 On three nodes with a closure of 49 million triples, in a debug build on a busy 32-core machine, the changes appeared 0.4 to 0.5 s
 after publication and took 6 KB. Two ordinary nights named no clique as grown, and the night that joins two giants named that
