@@ -125,8 +125,10 @@ impl<'a> Forward<'a> {
                 index.entry(pattern).or_default().push((record, triple));
             }
         }
-        for rule in &self.rules.list {
-            let constants = rule.values.map(|constant| self.leader(constant));
+        // In the leaders of the index. A predicate that joins `owl:sameAs` in this round must not match it before
+        // its triples have become links, or a link could come to rest on itself.
+        let constants = |rule: &'a Rule| (rule, rule.values.map(|constant| self.leader(constant)));
+        for (rule, constants) in Vec::from_iter(self.rules.list.iter().map(constants)) {
             // Most rules need some kind of schema that is not among these few triples.
             if rule.body.iter().all(|&atom| index.contains_key(&constants.pattern(atom))) {
                 let mut premises = vec![None; rule.body.len()];

@@ -14,7 +14,17 @@ const TYPE: &str = "<http://www.w3.org/1999/02/22-rdf-syntax-ns#type>";
 
 #[test]
 fn every_fact_of_a_random_closure_has_a_proof() {
-    check_random_cases(0..500, |case| {
+    check_proofs(0..500);
+}
+
+/// In this case a predicate becomes the same as `owl:sameAs` while rules about that are being applied.
+#[test]
+fn no_link_rests_on_itself() {
+    check_proofs(800_227..800_228);
+}
+
+fn check_proofs(seeds: std::ops::Range<u64>) {
+    check_random_cases(seeds, |case| {
         // Where nearly every triple follows from every other, a search takes seconds.
         if case.closure().count(tessera_reference::Form::Canonical) > 500 {
             return Ok(());
