@@ -11,4 +11,4 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 | **what it is held against** | [the reference reasoner](reference.md) · [the generator](generator.md) · [proofs](proofs.md) |
 | **the cluster** | [the catalog](catalog.md) · [rejoining](rejoining.md) · [taking batches in](ingestion.md) · [copies and collection](copies-and-collection.md) · [attempts](attempts.md) · [sealing](sealing.md) · [merging](merging.md) · [backup](backup.md) · [memory](memory.md) · [slow links](slow-links.md) · [how many nodes](many-nodes.md) |
 | **reading** | [evaluating SPARQL](sparql-evaluation.md) · [queries under load](query-load.md) · [what a run changed](what-changed.md) |
-| **trying to break it** | [faults](fault-testing.md) · [a review of the cluster](cluster-review.md) · [hostile rules and queries](hostile-input.md) · [fuzzing](fuzzing.md) |
+| **trying to break it** | [faults](fault-testing.md) · [a review of the cluster](cluster-review.md) · [and of the engine](engine-review.md) · [hostile rules and queries](hostile-input.md) · [fuzzing](fuzzing.md) |
