@@ -21,7 +21,7 @@ on its own disk after 20 s, if the others can do without it.
 
 Two more were found by reading, and have only unit tests. While any one node was stalling or suspected, no partition was moved at all,
 which held up drains and repair; now only that node is passed over. And a merge could be as large as its partition; now it is at most a
-quarter of `--memory`.
+quarter of `--memory` (later, [a share](memory.md) of it).
 
 An upload of 16 million triples took a node with 2 workers and `--memory 256MiB` to 1,075 MB, as up to 20 pieces of text waited for a core.
 With the core taken before the next piece is read, it was 597 MB: bounded, but still not by `--memory`. That came

@@ -4,7 +4,7 @@ Hub subjects, records, leaps, the courier and the header's patch were written si
 Someone who wrote none of them read them at 59c503a and tried to break them.
 
 ## Found
-- **A wrong closure** (fixed in 6aa05ce). When a worker's allowance runs out it withdraws a look-up, and the mirror stops following
+- **A wrong closure** (fixed in 6aa05ce). When a worker's allowance runs out it gives up a look-up, and the mirror stops following
   that hub, but keeps what it has. If equality then replaced the hub, the retirements never arrived. Once the other end of such a
   triple became a hub in the same job, the mirror answered with it: 852 lines where 702 are right. It was found by reading; the
   random suites had passed with it. Now a merge drops the replaced hubs' triples from every mirror.

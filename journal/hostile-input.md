@@ -47,7 +47,7 @@ second, with a spread of 2.5 to 4.3.
   overdraw after each piece, while keeping what its parser held; the test then stalled until uploads timed out. Now it keeps the right until
   the streams together are back within their share.
 - **The allocator was most of the excess.** With uploads held to 64 MiB the node still reached 312 MiB. It was 229 without huge pages, and 100 once
-  freed memory was also returned after 10 ms rather than a second. Nodes of under 2 GiB now start with those settings.
+  freed memory was also returned after 10 ms rather than a second. Nodes of under 2 GiB now start with those settings ([later](memory.md), of under 4).
 - **Unlabelled blank nodes are counted, not forgotten.** The parser gives them random labels, which cannot be told from written ones of the same
   form, and those may recur at any distance.
 - **Strangers are evicted, not queued.** A limit for each address would hurt clients behind one proxy, and a queue can be filled.
