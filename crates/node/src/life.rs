@@ -58,10 +58,7 @@ pub async fn run_until(config: Config, stop: impl Future<Output = ()>) -> anyhow
 async fn assemble(config: Config, network: Network) -> anyhow::Result<Arc<Node>> {
     let store = FileStore::open(&config.data, config.disk_reserve_bytes)?;
     store.clear_incoming(Duration::ZERO)?;
-    if let Err(error) = store.restore_from_bundles() {
-        // What is torn fails its checksum, and is then repaired like any damaged copy.
-        tracing::warn!(%error, "cannot write small files again");
-    }
+    store.restore_from_bundles()?;
     let files = Files::new(store.clone(), network.clone(), config.advertise.clone());
     let membership = tessera_consensus::Config {
         dir: config.data.join("catalog"),

@@ -225,6 +225,7 @@ fn corrupt_files_that_a_run_comes_upon_are_replaced() {
     let mut site = Site::before_a_night(3);
     // Without a scrub, it is the run that finds them.
     site.restart(|_| vec![("TESSERA_SCRUB_EVERY", "1h")]);
+    site.remove_bundles();
     for path in site.files(0) {
         let Ok(mut stored) = fs::read(&path) else { continue };
         let blocks = stored.len() / 2;
@@ -243,9 +244,35 @@ fn a_closure_whose_segments_are_all_destroyed_is_recomputed_unasked() {
     site.run(false);
     let before = site.export(2);
     (0..3).for_each(|node| site.kill(node));
+    site.remove_bundles();
     (0..3).flat_map(|node| site.segments(node)).for_each(|path| fs::remove_file(path).unwrap());
     site.start_all();
     wait_until("there is a new version", || site.ask("GET", "/versions/latest", &[])["version"] == 3);
     assert!(site.report(3).rebuild);
     assert!(site.assert_exact(3, 2) == before);
+}
+
+#[test]
+fn a_power_loss_that_tears_the_unsynced_segments_costs_no_checkpoint() {
+    let mut site = Site::before_a_night(1);
+    site.restart(|_| vec![(FAILPOINTS, "checkpoint-after-commit=crash@31")]);
+    let run = site.start_run(false);
+    await_failpoint(&site);
+    site.wait_for_exit(0);
+    let bundles = Vec::from_iter(site.bundles(0).into_iter().map(|path| fs::read(path).unwrap()));
+    let mut torn = 0;
+    for path in site.files(0) {
+        let stored = fs::read(&path).unwrap();
+        // The end of the content, before the file's own trailer, has the segment's checksum.
+        let end = &stored[stored.len() - 40..stored.len() - 16];
+        if bundles.iter().any(|bundle| bundle.windows(end.len()).any(|bytes| bytes == end)) {
+            fs::write(path, &stored[..stored.len() / 2]).unwrap();
+            torn += 1;
+        }
+    }
+    assert!(torn > 0, "the last checkpoint's segments are small");
+    site.start_all();
+    let report = site.await_publication(run);
+    assert!(!report.rebuild && report.attempts.last().unwrap().from_round >= 28, "{:?}", report.attempts);
+    site.assert_exact(2, 2);
 }

@@ -59,34 +59,42 @@ impl FileStore {
     /// Syncs the files of the bundles that have reached `age`, and removes those bundles.
     pub(super) fn settle_bundles(&self, age: Duration) -> Result<(), FileError> {
         let mut bundles = self.older_than(BUNDLES, age)?;
-        bundles.retain(|bundle| is_unpacked(bundle));
-        for bundle in &bundles {
-            side_by_side(&files_in(bundle)?, |part| match File::open(self.path(FILES, part.label.id)) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-                file => Ok(sync_file(&file?)?),
-            })?;
-        }
+        bundles.retain(|bundle| is_unpacked(bundle) && succeeds(bundle, self.settle(bundle)));
         if !bundles.is_empty() {
             self.sync_names()?;
         }
         Ok(bundles.iter().try_for_each(fs::remove_file)?)
     }
 
+    fn settle(&self, bundle: &Path) -> Result<(), FileError> {
+        side_by_side(&files_in(bundle)?, |part| match File::open(self.path(FILES, part.label.id)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            // A sync that has failed once may pass the next time without writing anything.
+            Ok(file) if self.holds_as_sent(part) && sync_file(&file).is_ok() => Ok(()),
+            _ => self.write_part(part, sync_file),
+        })
+    }
+
     /// Writes again whatever a power loss may have taken. Only for a node that is starting.
     /// It leaves syncing those files for later, since a slow disk must not keep the node from starting.
-    pub(crate) fn restore_from_bundles(&self) -> Result<(), FileError> {
+    pub(crate) fn restore_from_bundles(&self) -> io::Result<()> {
         for bundle in self.older_than(BUNDLES, Duration::ZERO)? {
-            if !is_unpacked(&bundle) {
-                // Its writer may have died before the sync.
-                File::open(&bundle)?.sync_data()?;
-                File::open(self.folder(BUNDLES))?.sync_all()?;
-            }
-            for part in files_in(&bundle)?.iter().filter(|part| !self.holds_as_sent(part)) {
-                self.write_part(part, leave_unsynced)?;
-            }
-            fs::rename(&bundle, bundle.with_extension(UNPACKED))?;
+            // If this fails, settling mends a torn file, and repair fetches a missing one.
+            succeeds(&bundle, self.restore(&bundle));
         }
         Ok(())
+    }
+
+    fn restore(&self, bundle: &Path) -> Result<(), FileError> {
+        let unpacked = bundle.with_extension(UNPACKED);
+        if !is_unpacked(bundle) {
+            // Its writer may have died before the sync.
+            File::open(bundle)?.sync_data()?;
+            File::open(self.folder(BUNDLES))?.sync_all()?;
+            fs::rename(bundle, &unpacked)?;
+        }
+        let mut torn = files_in(&unpacked)?.into_iter().filter(|part| !self.holds_as_sent(part));
+        torn.try_for_each(|part| self.write_part(&part, leave_unsynced))
     }
 
     fn holds_as_sent(&self, part: &Part) -> bool {
@@ -101,6 +109,13 @@ impl FileStore {
         sync_file(&File::open(path)?)?;
         File::open(self.folder(BUNDLES))?.sync_all()
     }
+}
+
+/// One bad bundle must not hold up the others.
+fn succeeds(bundle: &Path, outcome: Result<(), FileError>) -> bool {
+    outcome
+        .inspect_err(|error| tracing::warn!(%error, bundle = %bundle.display(), "cannot use a bundle"))
+        .is_ok()
 }
 
 fn is_unpacked(bundle: &Path) -> bool {

@@ -155,13 +155,13 @@ impl FileStore {
         self.older_than(INCOMING, age)?.iter().try_for_each(|path| remove_if_present(path))
     }
 
-    /// What has lain unchanged in `folder` for `age`.
+    /// What has lain unchanged in `folder` for `age`, or was written before the clock was set back by that much.
     pub(super) fn older_than(&self, folder: &str, age: Duration) -> io::Result<Vec<PathBuf>> {
         let mut paths = Vec::new();
         for entry in fs::read_dir(self.folder(folder))? {
             let entry = entry?;
             let modified = entry.metadata().and_then(|metadata| metadata.modified());
-            if modified.is_ok_and(|time| time.elapsed().unwrap_or_default() >= age) {
+            if modified.is_ok_and(|time| time.elapsed().unwrap_or_else(|ahead| ahead.duration()) >= age) {
                 paths.push(entry.path());
             }
         }

@@ -95,7 +95,12 @@ async fn small_files_that_were_not_synced_yet_are_written_again_after_a_power_lo
     // A bundle whose writer may not have finished is left alone.
     a.copy(&b.address, ids.to_vec()).await.unwrap();
     fs::write(at_b.path().join("bundles/being-written"), []).unwrap();
+    // So is one that cannot be read, and a file that is still torn is mended before its bundle goes.
+    fs::create_dir(at_b.path().join("bundles/unreadable.unpacked")).unwrap();
+    fs::write(at_b.path().join(format!("files/{}", ids[1])), "torn").unwrap();
     b.store.settle_bundles(Duration::ZERO).unwrap();
+    assert!(b.store.read(ids[1]).unwrap() == files[1].1);
+    fs::remove_dir(at_b.path().join("bundles/unreadable.unpacked")).unwrap();
     let left = fs::read_dir(at_b.path().join("bundles")).unwrap().map(|entry| entry.unwrap().file_name());
     assert_eq!(Vec::from_iter(left), ["being-written"]);
 }
