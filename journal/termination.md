@@ -12,7 +12,7 @@ derives billions of triples can fill a receiver's memory.
 
 We built the second. A timestamp is an exchange and a wave within it. A worker that has sent 16 MB starts a new wave, and waits if it
 is three ahead of the frontier; one that has finished moves to the next exchange and so holds nobody back. What arrives beyond a
-budget waits in a file.
+budget waits in a file. (Since then the window has grown, and envelopes travel differently: see [exchange.md](exchange.md).)
 
 The second check rides on the last message from each worker to each other, together with its votes. It costs no exchange, and all
 workers see the same sums, so nobody has to announce a decision.

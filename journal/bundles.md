@@ -1,0 +1,35 @@
+# Syncing small segments together
+
+## The problem
+With six nodes on one disk, half of a night was spent waiting for checkpoints: 0.6 s of 1.2, against 0.05 with the data in memory.
+A round leaves a segment in each of 96 partitions, each has two copies, and each copy had a sync of its own. Most are a few kilobytes, and
+are merged away within six rounds. On separate machines the wait hardly shows, so we had taken checkpoints to be free.
+
+## Options
+Only the last was built.
+- *Do not sync before publication.* Two copies in two page caches survive one crash. But a power loss of the whole cluster would then
+  redo more than three rounds.
+- *Checkpoint every other round.* The delta must stay a segment of its own, so there would be as many files.
+- *Fewer partitions.* A lost machine's partitions would then spread less evenly.
+- *One file for all of a node's segments of a round.* The catalog would have to count references into files, and repair parts of them.
+- *One log that all writes append to.* The fewest syncs, but it needs group commit, or a disk with slow syncs would be slower than before.
+- **A bundle for each call** (ba4ee93). The small files of one call are synced as one file, and then written under their own names without
+  a sync. Two seconds later those that still exist are synced. Nothing outside the file store knows.
+
+One quiet machine of 32 cores, 50 million triples, seed 59, three runs in turn against the commit before, four nights in each. Seconds:
+
+| | full closure | nights |
+|---|---|---|
+| 6 nodes, before | 7.09, 6.56, 6.91 | 1.01 to 1.22 |
+| 6 nodes, bundles | 6.14, 5.95, 6.13 | 0.69 to 0.84 |
+| 3 nodes, before | 7.20, 6.76, 7.18 | 1.18 to 1.75 |
+| 3 nodes, bundles | 5.96, 6.03, 6.01 | 0.70 to 0.82 |
+
+Small segments are written twice, and there is one more thing to get right after a power loss. A batch's chunks never go this way.
+
+## What went wrong
+- The first version synced the restored files before a node would start. The fault test with a slow disk failed, and restoring now leaves
+  the syncs for later (441d094).
+- A review found that a file which could not be restored lost its bundle all the same, and that one unreadable bundle held up all the
+  others (3726ec4).
+- Bundles undo the damage that five tests do to segments on purpose. Those tests now remove the bundles first.
