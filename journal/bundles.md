@@ -32,4 +32,9 @@ Small segments are written twice, and there is one more thing to get right after
   the syncs for later (441d094).
 - A review found that a file which could not be restored lost its bundle all the same, and that one unreadable bundle held up all the
   others (3726ec4).
-- Bundles undo the damage that five tests do to segments on purpose. Those tests now remove the bundles first.
+- Bundles undo the damage that six tests and three kinds of fault do to segments on purpose, and one of those tests failed for it at
+  e320a31. They now remove the bundles first, as someone who had written neither proposed and checked.
+
+## Left open
+Two faults together can still lose one copy of a segment, which repair then fetches: a power loss and a restore that fails for lack of
+room, or a damaged bundle and a power loss just after it was settled.
