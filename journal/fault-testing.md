@@ -50,7 +50,7 @@ published, a median of 3.4 s apart and at most 35 s. 10,828 answers, covering ev
 all ten nodes served, and a rebuild from the batches was exact. The load was light: the closure grew to 183,457 triples. Progress
 was demanded only at the end, and the times above were not measured there.
 
-## Again, on the final code
+## Again, at 4c3a091
 A second tester, who had not read `crates/` either, listed the promises afresh and added six scenarios in ed81c59: roles and proofs
 under faults, expiry of tokens, backup with a restore into a smaller and a larger cluster, a run that fails, and a lost chunk.
 All runs below are of 4c3a091, with new seeds, on one busy machine of 32 cores.
@@ -68,8 +68,66 @@ In the first two runs a failure was noticed in a median of 3.1 s and at most 7.4
 copies and voters were back within 10.7 s (of 3). The longest wait for a job was 71 s, under loss. With seed 39173 one node ended by
 itself after logging "stopping", and was started again. Its scenario passed, so its logs were not kept, and the cause is not known.
 
-**The run on separate machines was not repeated**, as no machines could be had in two tries. So loss of unsynced writes was last tested
-at dd871fd, and the later fixes have never met a real power loss.
+The run on separate machines was not repeated then, as no machines could be had in two tries.
+
+## The last check, at 3726ec4
+A third tester, who had not read `crates/` either, listed the promises afresh. b4c3ac9 adds what was missing: withdrawals held back
+while nodes fail, `/withdrawal`, the `ETag`, the three kept versions, the reference's fingerprint, `--run-every`, a node with another
+secret, a damaged backup, and a slow coordinator's handing over. The same tester read the implementers' changes to `faults/` (0886706
+and ad33f98), and found nothing loosened. One new demand could have been met by an empty report, and no longer can.
+
+### On 10 virtual machines
+Each had 4 cores, and an eleventh ran the clients, with a secret and tokens: seed 80211, for 16 minutes. It began at e320a31, and was
+upgraded to 3726ec4 by a rolling restart in the third and fourth minutes. **179 of the 218 faults came after that.** Two seeded schedules ran at
+once, so faults often overlapped. Disks were destroyed or spoiled only when the status showed full copies. For a power loss of all, all
+were frozen within a second, and then lost their unsynced writes one by one.
+
+| faults | |
+|---|---|
+| power loss: of one machine 46, of all 4, of all with one staying away 1 | 51 |
+| kill: of the coordinator 13, of another 4, of a reasoning process 5; crash at a failpoint 21; restart by SIGTERM 14 | 57 |
+| pause 10 (6 of the coordinator), very slow machine 6, very slow disk 6, jump of the clock 9 | 31 |
+| partition: in two sides 10, one-way 6, two workers 10; loss 8; delay 5; a link of 2 Mbit/s 3 | 42 |
+| disk: empty 5, old 4, two empty at once 5, full 5, flipped bits 4, truncated files 4 | 27 |
+| a machine gone for good (stopped, its disk wiped) 2, drain 5, drain and remove 1, join 2 | 10 |
+| **in all** | **218** |
+
+The load was a generated graph of 999,000 triples with its nights, subjects that grew into hubs and were merged, and the suite's own
+batches: 687 batches, of which 56 were withdrawn. The closure grew to 4.1 million triples, or 6.5 million expanded.
+
+**No promise was broken** in 37,467 operations, of which 810 got 503 and 2,383 no answer. 5,153 answers, covering 115 of the 116 versions,
+equalled the reference's. 105 of them were whole exports, of 66 versions and 424 million lines together. 1,198 proofs and 5,412 requests
+with other tokens were checked too. At the end the nine remaining nodes served, a rebuild was exact, `verify` found nothing, and
+the fingerprint was the reference's. No file was found corrupt but on a disk that had just been spoiled.
+
+30 backups were made amid the faults. The last was restored into 7 machines, which all lost power half-way. The first new version was
+exact, and with all uploads and withdrawals repeated the fingerprint was the old one.
+
+To keep up, a throw-away script compared exports by a count and a 64-bit sum of hashes of their lines. It also ran the reference on the large
+batches and the small ones apart, since they share only the vocabulary. On 8 versions that was held against the reference on all at once.
+
+| seconds to | notice | start the next attempt | have full copies and voters, with `--gone-after 8s` |
+|---|---|---|---|
+| a node is killed in a run | 0.3 | 0.2 | 10.0 |
+| the coordinator is | 2.1 | 2.0 | 10.8 |
+| a node freezes | 3.4 | 3.5 | 11.9 |
+| the coordinator does | 3.1 | 3.1 | 12.9 |
+| a machine is gone, with its disk | 0.3 | | 10.7 |
+
+Each row is one event. A node held about 30 MB, so the last column says little about copying. After a power loss of all, the status was
+answered about a second after the nodes had been started. Versions went on appearing every 4 to 6 s beside a link of 2 Mbit/s, after
+a first wait of 10 s.
+
+**Versions came a median of 5 s apart, but once 104 s.** That run needed over 30 attempts, and went back to round 0 three times: once
+when two disks were lost, and twice when a withdrawal came while the coordinator was being replaced. The guard is lifted between attempts,
+as documented, so failures and withdrawals together can still hold a run up. In all, 169 attempts redid at most three rounds. The other
+17 went back to round 0 after a withdrawal (15) or the loss of two disks (2).
+
+### On one machine
+The suite at 3726ec4, seed 82519: 36 of 36 scenarios, 283 faults, 33,937 operations, 5,247 answers compared. A failure was noticed in
+a median of 3.0 s and at most 6.6 s (of 15), which is over the aim of 5. A run resumed within 2.1 s (of 4).
+Then, with seed 83007 and the tests of ad33f98, the three heavy scenarios and three that spoil files: 6 of 6, 84 faults, 24,809 operations.
+The planted bugs were not tried in this check.
 
 ## Planted bugs
 `python3 -m faults planted` at 1f61ef4 caught all six.
