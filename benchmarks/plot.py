@@ -16,7 +16,7 @@ for axes, (job, runs) in zip((closure, night), recorded["rounds"].items()):
 
 for name, work in recorded["work"].items():
     balance.plot([share * len(work) / sum(work) for share in work], label=name)
-balance.set(title="Balance: 30M on 128 workers", xlabel="workers, busiest first", ylabel="work over the mean", ylim=(0, 3))
+balance.set(title="Balance: 3 billion triples on 200 workers", xlabel="workers, busiest first", ylabel="work over the mean", ylim=(0, 1.5))
 
 for job, seconds in recorded["seconds to publish"].items():
     scaling.plot([int(machines) for machines in seconds], list(seconds.values()), marker="o", label=job)

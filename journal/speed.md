@@ -38,17 +38,32 @@ counted. They now are: 2.8 GiB.
 
 **Fewer progress reports** (c3a0efd). At 50 machines each sent about 2,500 packets an exchange, where 49 would do. We blamed timely's
 reports of consumption, and now report an exchange's last envelopes together. With 12 nodes on one busy machine the packets fell only
-from 184,000 to 179,000. Its effect on a real network is **not known**: no large cluster could be had again. It has passed the fault
-tests. Time it against `baseline` at 50 machines, and take it out if it does not pay.
+from 184,000 to 179,000. It was never timed on a network, and [there are no such reports any more](exchange.md).
 
 **Pacing the links** by 2 ms, so that messages share packets, is in c0f9407. It could not be timed on a network, and was removed.
 
 **A radix sort** lost: see [segments.md](segments.md).
 
-All in all, the nightly job on six local nodes is as fast as the baseline and no faster: see [BENCHMARKS.md](../BENCHMARKS.md).
+All in all, at 4c3a091 the nightly job on six local nodes was as fast as the baseline and no faster.
+
+## What then paid
+With machines to measure on, a rebuild of 3 billion triples became about 1.6 times as fast as the baseline's, and a night nearly twice.
+[BENCHMARKS.md](../BENCHMARKS.md) has the runs, and the graphs that became slower.
+
+| | where it shows |
+|---|---|
+| [a courier, and one trip for an exchange](exchange.md) | nights on many machines |
+| [sets of objects as one record](duplicates.md) | a rebuild's late rounds, and 30% fewer bytes in all |
+| [leaps along transitive chains](transitivity.md) | long paths and deep hierarchies |
+| [more hubs, and hub subjects](skew.md) | balance, and memory under skew |
+| [bundles](bundles.md) | nights on slow or shared disks |
+| unpacking a block that is searched often, and packing whole slices | 9% of the engine's processor time: 28.3, 27.4 and 26.7 s against 31.4, 31.0 and 29.1, side by side on a busy machine |
+
+Three small things did not, each run side by side with its parent on 20 million triples, and none was committed. Squeezing a
+predicate's entries into `u64` before sorting them: 29.7, 27.5 and 27.1 s against 28.3, 27.4 and 26.7. Compiling for x86-64-v3, or as one
+unit: within 4%. The profile is flat, with sorting first at 16%.
 
 ## What to try next
-1. One exchange a round instead of two, by letting by-object entries travel with the next round's candidates. At 50 machines that is
-   up to 1.8 s of a night.
-2. One envelope between two processes instead of sixteen.
-3. Splitting hub subjects. Since done: see [skew.md](skew.md).
+1. Sets that stay known from round to round, so that a night's duplicates also travel as records.
+2. Giving a slow machine fewer partitions. In a profile of the baseline, two machines were idle for 27 and 43% of the time.
+3. Fewer exchanges to merge cliques, and no courier when there is one process.
