@@ -98,3 +98,9 @@ The same at d0ac721 gave no figures: the two nodes happened to hold both copies 
 We expected an earlier hedge to cut the tail, and saw no difference between 7 and 20 ms. The slow queries are those whose own node is slow, in each of
 their 3.7 round trips, and no other copy helps with that. During a night, the slowest on the one plain node that we looked at were waiting for the leader,
 which was also coordinating the run and exporting. Not tried: sending a term's text along with its pattern, which would save one round trip.
+
+## During a full rebuild: missed
+At 3726ec4, with 3 billion triples on 50 machines and the load beginning with the rebuild, 140,000 small queries in 70 s had a p50 of 21 ms and a p99 of
+589. None failed or was wrong. 46 of the seconds had a p99 of at most 100 ms. The bursts came in seconds 7 to 12 (up to 982 ms), 23 to 25 and 33 to 36, and
+shorter ones later. The cause has not been looked for. The first burst falls within the loading of terms, so we suspect that the dataflow fills the links, on
+which queries have no priority. Copying large checkpoints and the merges left from the run before are the other suspects.
