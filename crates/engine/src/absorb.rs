@@ -29,6 +29,7 @@ struct Consequences {
     hub_objects: Outbox,
     hub_subjects: Outbox,
     mirrored: Outbox,
+    sets: Outbox,
     links: Vec<Link>,
     votes: Votes,
 }
@@ -37,7 +38,6 @@ impl Worker<'_> {
     /// Returns the new links that this worker found, and the votes of all.
     pub fn absorb(&mut self, mut inbox: Inbox) -> (Vec<Link>, Votes) {
         let mut waiting: Vec<Vec<Delivery>> = self.partitions.iter().map(|_| Vec::new()).collect();
-        let popular_sets = Records::new(&mut inbox);
         // What was withheld is released in the second pass, when the first has declared its hub subjects.
         let (mut withheld, mut released) = (inbox.take(Channel::Withheld, Address::Everyone), Vec::new());
         let (mut links, mut total) = (Vec::new(), Votes::default());
@@ -49,7 +49,7 @@ impl Worker<'_> {
             for (partition, parcels) in waiting.iter_mut().enumerate() {
                 let index = self.partitions[partition].stored.index;
                 parcels.extend(inbox.take(Channel::Candidates, Address::Partition(index)));
-                let candidates = self.sort_some(parcels, popular_sets.clone());
+                let candidates = self.sort_some(parcels, index, &mut out.sets);
                 by_subject.push(self.decide(candidates, partition, &mut out));
             }
             out.votes.deferred += waiting.iter().chain([&released]).map(Vec::len).sum::<usize>() as u64;
@@ -75,20 +75,28 @@ impl Worker<'_> {
             hub_objects: outbox(Channel::HubObjects),
             hub_subjects: outbox(Channel::HubSubjects),
             mirrored: outbox(Channel::Mirror),
+            sets: outbox(Channel::Sets),
             links: Vec::new(),
             votes: Votes::default(),
         }
     }
 
     fn end_pass(&mut self, out: Consequences) -> (Inbox, Votes) {
-        for mut outbox in
-            [out.objects, out.subjects, out.candidates, out.hub_objects, out.hub_subjects, out.mirrored]
-        {
+        for mut outbox in [
+            out.objects,
+            out.subjects,
+            out.candidates,
+            out.hub_objects,
+            out.hub_subjects,
+            out.mirrored,
+            out.sets,
+        ] {
             outbox.flush(&mut self.mesh);
         }
         let (mut inbox, votes) = self.mesh.meet(out.votes);
         self.learn_hubs(&mut inbox);
         self.update_mirror(&mut inbox);
+        self.common_sets.learn(&mut inbox);
         (inbox, votes)
     }
 
@@ -106,7 +114,8 @@ impl Worker<'_> {
     }
 
     /// Opens as many of `parcels` as the budget allows. Returns one entry for each triple, in order.
-    fn sort_some(&mut self, parcels: &mut Vec<Delivery>, mut records: Records) -> Vec<Entry> {
+    fn sort_some(&mut self, parcels: &mut Vec<Delivery>, index: usize, sets: &mut Outbox) -> Vec<Entry> {
+        let mut records = Records::new(self.mesh.index(), &self.common_sets);
         let room = self.job.budget().sorted_entries;
         let (mut entries, mut folded) = (Vec::new(), 0);
         while folded <= room / 2
@@ -119,6 +128,10 @@ impl Worker<'_> {
             }
         }
         records.fold_into(&mut entries);
+        for member in records.announcements(index) {
+            sets.push_to_everyone(&mut self.mesh, member);
+            self.figures.shipped += self.job.owning_workers() as u64;
+        }
         self.figures.work += entries.len() as u64;
         entries
     }

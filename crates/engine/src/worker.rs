@@ -12,6 +12,7 @@ use tessera_store::{Id, Partition};
 
 use crate::{
     Error, Figures, Header, Host, Job, Phases, RoundEnd,
+    candidates::CommonSets,
     join::SentFilter,
     mesh::{Inbox, Mesh},
     mirror::Mirror,
@@ -47,6 +48,7 @@ pub(crate) struct Worker<'a> {
     pub program: Program<'a>,
     pub pace: Pace,
     pub sent: SentFilter,
+    pub common_sets: CommonSets,
     pub figures: Figures,
     /// How much more of its segments this worker may hold in memory.
     pub room_bytes: u64,
@@ -70,6 +72,7 @@ impl<'a> Worker<'a> {
             program: Program::new(&job.rules),
             pace: Pace::default(),
             sent: SentFilter::default(),
+            common_sets: CommonSets::new(job),
             figures: Figures::default(),
             room_bytes: job.budget().segment_bytes,
         };

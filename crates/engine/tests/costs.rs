@@ -238,20 +238,24 @@ fn leaps_that_are_mostly_duplicates_cost_little_more_than_steps() {
 
 #[test]
 fn values_that_travel_along_the_same_edges_are_shipped_as_one_record() {
-    const WIDTH: u64 = 600;
-    let markers = (0..16).map(|marker| {
-        let start: String = (0..WIDTH).map(|step| format!(":s0_{step} a :M{marker} .\n")).collect();
-        let restrictions = format!("owl:allValuesFrom :M{marker} ; owl:someValuesFrom :M{marker}");
-        format!(":M{marker} owl:onProperty :to ; {restrictions} .\n{start}")
-    });
-    let edges = |n| {
-        let (layer, step, next) = (n / WIDTH, n % WIDTH, n / WIDTH + 1);
-        format!(":s{layer}_{step} :to :s{next}_{step}, :s{next}_{} .\n", (step + 1) % WIDTH)
-    };
-    let chunk = turtle(markers.chain((0..3 * WIDTH).map(edges)));
-    let (closure, rounds) = extend(Closure::empty(16), &chunk, Tuning::default());
-    assert_exact(&closure, &[chunk], "layers");
-    let [derived, shipped] =
-        [sum(&rounds[1..], |round| round.derived), sum(&rounds[1..], |round| round.shipped)];
-    assert!(derived >= 6 * 16 * 2 * WIDTH && shipped < derived / 10, "{shipped} for {derived}");
+    // In the thin layers a worker has less than one record for each partition, as in a night on many machines.
+    for (case, width, layers, partitions, counted_from) in
+        [("wide", 600, 3, 16, 1), ("thin", 100, 20, 64, 10)]
+    {
+        let markers = (0..16).map(|marker| {
+            let start: String = (0..width).map(|step| format!(":s0_{step} a :M{marker} .\n")).collect();
+            let restrictions = format!("owl:allValuesFrom :M{marker} ; owl:someValuesFrom :M{marker}");
+            format!(":M{marker} owl:onProperty :to ; {restrictions} .\n{start}")
+        });
+        let edges = |n| {
+            let (layer, step, next) = (n / width, n % width, n / width + 1);
+            format!(":s{layer}_{step} :to :s{next}_{step}, :s{next}_{} .\n", (step + 1) % width)
+        };
+        let chunk = turtle(markers.chain((0..layers * width).map(edges)));
+        let (closure, rounds) = extend(Closure::empty(partitions), &chunk, Tuning::default());
+        assert_exact(&closure, &[chunk], case);
+        let rounds = &rounds[counted_from..];
+        let [derived, shipped] = [sum(rounds, |round| round.derived), sum(rounds, |round| round.shipped)];
+        assert!(derived >= 6 * 16 * 2 * width && shipped < derived / 10, "{case}: {shipped} for {derived}");
+    }
 }

@@ -5,6 +5,7 @@
 //! the others, and *withholds* the rest until `absorb` has made one pass. By then the subject's owner has seen
 //! enough to declare it. None of this bears on exactness: an owner passes on whatever it should not have got.
 
+mod common;
 mod records;
 mod sets;
 
@@ -12,7 +13,10 @@ use std::mem;
 
 use tessera_store::{Entry, Id, Layout};
 
-pub(crate) use self::records::{RecordOutbox, Records};
+pub(crate) use self::{
+    common::CommonSets,
+    records::{RecordOutbox, Records},
+};
 use crate::{
     Job,
     mesh::{Address, Body, Channel, Mesh, Outbox, Parcel},

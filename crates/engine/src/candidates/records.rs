@@ -4,56 +4,59 @@
 //! edge hands on. One *record* then stands for all of a subject's triples. It is shipped, sorted and folded with
 //! its duplicates as one entry, and only its owner expands it.
 //!
-//! A parcel of records brings the *definitions* of its sets along, except for the popular ones, which go to every
-//! worker once. So an owner never holds more in definitions than it gets in triples, and nothing outlives the round.
+//! A parcel of records brings the *definitions* of its sets along, except for the [common](super::common) ones.
+//! So an owner never holds more in definitions than it gets in triples.
 
 use std::mem;
 
 use hashbrown::HashMap;
 use tessera_store::{Entry, Id};
 
-use super::sets::Sets;
+use super::{
+    CommonSets,
+    sets::{MEMBER, Sets, definition},
+};
 use crate::{
     Job,
-    mesh::{Address, Body, Channel, Delivery, Inbox, Mesh},
+    mesh::{Address, Body, Channel, Delivery, Mesh},
     sort::consolidate,
 };
 
-/// A set's name is its sender's number, followed by this many bits that count the sender's sets in the round.
+/// A common set's name is its number. Any other's is its sender, counted from 1, followed by this many bits that
+/// count the sender's sets in the round.
 const COUNT_BITS: u32 = 28;
 /// The tag of a parcel of candidates that holds records.
 const RECORDS: u64 = 1;
-/// The predicate of `name MEMBER object`, which defines a set. No rule derives it.
-const MEMBER: Id = Id::ALIAS_OF;
 
 /// Records on their way out. It must be flushed before the workers meet.
-pub(crate) struct RecordOutbox {
+pub(crate) struct RecordOutbox<'a> {
+    common: &'a Sets,
     sets: Sets,
-    /// How many records each set has.
-    uses: Vec<usize>,
-    /// The name of the first of `sets`.
+    /// For each of `sets`.
+    names: Vec<Id>,
+    /// The name of the first of `sets`, unless it is common.
     first_name: u64,
     /// The records, and how many triples they stand for.
     by_partition: Vec<(Vec<Entry>, usize)>,
     held: usize,
     /// The limit on what is held here, and on what one parcel expands to.
     entries_max: usize,
-    workers: usize,
     /// Records sent, and the members of each copy of a definition.
     pub shipped: u64,
 }
 
-impl RecordOutbox {
-    pub fn new(job: &Job, mesh: &Mesh) -> Self {
-        assert!(mesh.index() < 1 << (Id::BITS - COUNT_BITS), "too many workers");
+impl<'a> RecordOutbox<'a> {
+    pub fn new(job: &Job, mesh: &Mesh, common: &'a CommonSets) -> Self {
+        let sender = mesh.index() as u64 + 1;
+        assert!(sender < 1 << (Id::BITS - COUNT_BITS), "too many workers");
         Self {
+            common: &common.sets,
             sets: Sets::default(),
-            uses: Vec::new(),
-            first_name: (mesh.index() as u64) << COUNT_BITS,
+            names: Vec::new(),
+            first_name: sender << COUNT_BITS,
             by_partition: vec![Default::default(); job.owners.len()],
             held: 0,
             entries_max: job.budget().wave_bytes / size_of::<Entry>(),
-            workers: job.owning_workers(),
             shipped: 0,
         }
     }
@@ -62,13 +65,15 @@ impl RecordOutbox {
     pub fn push(&mut self, mesh: &mut Mesh, like: Entry, mut subjects: &[Id], objects: &[Id]) {
         while !subjects.is_empty() {
             let number = self.sets.number(objects);
-            self.uses.resize(self.sets.count(), 0);
-            let name = Id::from_bits(self.first_name + number as u64);
+            if number == self.names.len() {
+                let common = self.common.find(objects).map(|number| number as u64);
+                self.names.push(Id::from_bits(common.unwrap_or(self.first_name + number as u64)));
+            }
+            let name = self.names[number];
             while let Some(&subject) = subjects.split_off_first() {
                 let (records, triples) = &mut self.by_partition[subject.partition()];
                 records.push(Entry::new(like.predicate(), subject, name).with(like.flags()));
                 *triples += objects.len();
-                self.uses[number] += 1;
                 self.held += 1;
                 if (*triples).max(self.held + self.sets.member_count()) >= self.entries_max {
                     self.flush(mesh);
@@ -80,29 +85,19 @@ impl RecordOutbox {
 
     #[cold]
     pub fn flush(&mut self, mesh: &mut Mesh) {
-        let (sets, uses, first_name) =
-            (mem::take(&mut self.sets), mem::take(&mut self.uses), self.first_name);
-        self.first_name += uses.len() as u64;
-        assert_eq!(self.first_name >> COUNT_BITS, mesh.index() as u64, "too many sets in one round");
+        let (sets, first_name) = (mem::take(&mut self.sets), self.first_name);
+        self.first_name += sets.count() as u64;
+        assert_eq!(self.first_name >> COUNT_BITS, first_name >> COUNT_BITS, "too many sets in one round");
+        self.names.clear();
         self.held = 0;
 
-        let define = |number: usize| {
-            let name = Id::from_bits(first_name + number as u64);
-            sets.get(number).iter().map(move |&object| Entry::new(MEMBER, name, object))
-        };
-        let partitions = self.by_partition.len();
-        let is_popular = |number: &usize| uses[*number] >= partitions;
-        let popular: Vec<Entry> = (0..uses.len()).filter(is_popular).flat_map(define).collect();
-        if !popular.is_empty() {
-            self.shipped += (self.workers * popular.len()) as u64;
-            mesh.send(Channel::Sets, Address::Everyone, 0, Body::Entries(popular));
-        }
+        let define = |name: Id| definition(name, sets.get((name.bits() - first_name) as usize));
         for (partition, (mut entries, _)) in self.by_partition.iter_mut().map(mem::take).enumerate() {
-            let numbers = entries.iter().map(|record| (record.value().bits() - first_name) as usize);
-            let mut numbers: Vec<usize> = numbers.filter(|number| !is_popular(number)).collect();
-            numbers.sort_unstable();
-            numbers.dedup();
-            entries.extend(numbers.into_iter().flat_map(define));
+            let names = entries.iter().map(|record| record.value());
+            let mut names: Vec<Id> = names.filter(|&name| !is_common(name)).collect();
+            names.sort_unstable();
+            names.dedup();
+            entries.extend(names.into_iter().flat_map(define));
             if !entries.is_empty() {
                 self.shipped += entries.len() as u64;
                 mesh.send(
@@ -116,10 +111,19 @@ impl RecordOutbox {
     }
 }
 
-/// Records that have arrived. Equal sets get the same number here, whoever named them.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Records {
+fn is_common(name: Id) -> bool {
+    name.bits() >> COUNT_BITS == 0
+}
+
+/// Records that have arrived at a partition. Equal sets get the same number here, whoever named them.
+#[derive(Debug)]
+pub(crate) struct Records<'a> {
+    worker: usize,
+    common: &'a CommonSets,
+    /// The other sets. Their numbers follow those of the common ones.
     sets: Sets,
+    /// How often other workers have defined each of `sets`.
+    definitions: Vec<usize>,
     /// By name.
     numbers: HashMap<Id, usize>,
     /// With their set's number as the value.
@@ -128,12 +132,10 @@ pub(crate) struct Records {
     pub triples: usize,
 }
 
-impl Records {
-    /// None so far, but with the definitions that every worker was sent.
-    pub fn new(inbox: &mut Inbox) -> Self {
-        let mut records = Self::default();
-        records.define(&inbox.take_entries(Channel::Sets, Address::Everyone));
-        records
+impl<'a> Records<'a> {
+    pub fn new(worker: usize, common: &'a CommonSets) -> Self {
+        let (sets, definitions, numbers, records) = Default::default();
+        Self { worker, common, sets, definitions, numbers, records, triples: 0 }
     }
 
     /// Opens a parcel of candidates. Keeps it if it holds records, and otherwise appends it to `triples`.
@@ -144,27 +146,35 @@ impl Records {
             parcel.open().append_entries_to(triples);
             return triples.len() - before;
         }
-        let mut entries = Vec::new();
+        let (mut entries, is_foreign) = (Vec::new(), parcel.from != self.worker);
         parcel.open().append_entries_to(&mut entries);
         let (records, definitions) =
             entries.split_at(entries.partition_point(|entry| entry.predicate() != MEMBER));
-        self.define(definitions);
+        self.sets.define(definitions, |name, number| {
+            self.numbers.insert(name, self.common.sets.count() + number);
+            self.definitions.resize(self.definitions.len().max(number + 1), 0);
+            self.definitions[number] += usize::from(is_foreign);
+        });
         for record in records {
-            let number = self.numbers[&record.value()];
-            self.triples += self.sets.get(number).len();
+            let name = record.value();
+            let number = if is_common(name) { name.bits() as usize } else { self.numbers[&name] };
+            self.triples += self.set(number).len();
             let number = Id::from_bits(number as u64);
             self.records.push(Entry::new(record.predicate(), record.key(), number).with(record.flags()));
         }
         entries.len()
     }
 
-    fn define(&mut self, definitions: &[Entry]) {
-        let mut members = Vec::new();
-        for definition in definitions.chunk_by(|a, b| a.key() == b.key()) {
-            members.clear();
-            members.extend(definition.iter().map(|entry| entry.value()));
-            self.numbers.insert(definition[0].key(), self.sets.number(&members));
-        }
+    fn set(&self, number: usize) -> &[Id] {
+        let common = &self.common.sets;
+        number.checked_sub(common.count()).map_or_else(|| common.get(number), |own| self.sets.get(own))
+    }
+
+    /// The definitions that this partition should send to everyone.
+    pub fn announcements(&self, partition: usize) -> Vec<Entry> {
+        let defined =
+            self.definitions.iter().enumerate().map(|(number, &times)| (self.sets.get(number), times));
+        self.common.announcements(partition, defined)
     }
 
     /// Expands the records into `triples`, and leaves those sorted, one entry for each.
@@ -179,7 +189,7 @@ impl Records {
             for record in records {
                 let triple =
                     |&object| Entry::new(record.predicate(), record.key(), object).with(record.flags());
-                union.extend(self.sets.get(record.value().bits() as usize).iter().map(triple));
+                union.extend(self.set(record.value().bits() as usize).iter().map(triple));
             }
             if records.len() > 1 {
                 consolidate(&mut union);

@@ -30,6 +30,7 @@ const ROW_CELLS_MAX: usize = 1 << 21;
 impl Worker<'_> {
     /// Returns the candidates for this worker's partitions.
     pub fn join(&mut self) -> Inbox {
+        self.common_sets.make_room();
         let (rules, plans): (Vec<usize>, Vec<&Plan>) = self.program.plans().unzip();
         let site = |owned| Site {
             owned,
@@ -40,8 +41,14 @@ impl Worker<'_> {
             work: Cell::new(0),
         };
         let sites: Vec<Site> = self.partitions.iter().map(site).collect();
-        let mut output =
-            Output::new(self.job, &self.header.layout, &mut self.mesh, &mut self.sent, plans.len());
+        let mut output = Output::new(
+            self.job,
+            &self.header.layout,
+            &mut self.mesh,
+            &mut self.sent,
+            &self.common_sets,
+            plans.len(),
+        );
         output.leap_credit = self.pace.credit;
 
         let triggers = Triggers::new(&plans);

@@ -5,7 +5,7 @@ use tessera_store::{Entry, Id, Layout};
 
 use crate::{
     Job,
-    candidates::{Candidates, RecordOutbox},
+    candidates::{Candidates, CommonSets, RecordOutbox},
     credit::Notes,
     mesh::{Address, Body, Channel, Inbox, Mesh, Votes},
 };
@@ -61,7 +61,7 @@ pub(super) struct Output<'a, 'm> {
     sent: &'a mut SentFilter,
     unfiltered: Vec<Entry>,
     candidates: Candidates,
-    records: RecordOutbox,
+    records: RecordOutbox<'a>,
     notes: Notes<'a>,
     set_members_min: usize,
     /// By stage and partition, where `None` is all of them.
@@ -81,9 +81,11 @@ impl<'a, 'm> Output<'a, 'm> {
         layout: &'a Layout,
         mesh: &'a mut Mesh<'m>,
         sent: &'a mut SentFilter,
+        common_sets: &'a CommonSets,
         plans: usize,
     ) -> Self {
-        let (candidates, records) = (Candidates::new(job, layout, mesh), RecordOutbox::new(job, mesh));
+        let (candidates, records) =
+            (Candidates::new(job, layout, mesh), RecordOutbox::new(job, mesh, common_sets));
         let (rows, derived_by_plan) = (HashMap::new(), vec![0; plans]);
         Self {
             mesh,

@@ -31,7 +31,7 @@ pub(crate) enum Channel {
     Withheld,
     /// Amendments to the by-subject order, from a hub subject's objects.
     Subjects,
-    /// Sets of objects that candidates refer to.
+    /// Sets of objects that every worker is to know.
     Sets,
     /// New entries for the by-object order.
     Objects,
