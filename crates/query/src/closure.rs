@@ -11,16 +11,21 @@ use tessera_rdf::Terms;
 use tessera_store::{Entry, Id, Layout, Order, Partition, Span};
 
 use crate::{
-    LocalShards, Reply, Request, Shards, error::Result, names::CliqueCache, shards::expect_reply,
+    LocalShards, Reply, Request, Shards,
+    error::Result,
+    names::CliqueCache,
+    recent::{Glances, Recent, TERM_BYTES_MAX},
+    shards::expect_reply,
     statistics::Estimate,
 };
 
 const TERMS_CACHED: usize = 1 << 15;
-const CACHED_TERM_BYTES_MAX: usize = 256;
+/// A query with more constants than this is not a small one.
+const GLANCES_MAX: usize = 32;
 
 /// A graph that can be read out of the stored triples. In each, a term has a *key*: the id under which its
 /// triples are found.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum View {
     /// The closure itself. All members of a clique have its representative as their key.
     #[default]
@@ -33,6 +38,14 @@ pub enum View {
     /// What the engine sees: live triples between representatives, blank predicates included.
     /// A term's key is its representative, and a key is named by its own text.
     Stored,
+}
+
+impl View {
+    /// The key of the term with this id and representative, unless it is a member of a clique in
+    /// [`View::Canonical`].
+    pub(crate) fn likely_key(self, (id, representative): (Id, Id)) -> Id {
+        if self == Self::Asserted { id } else { representative }
+    }
 }
 
 /// A reader of one version. Clones share what they have learnt, which stays true because versions never change.
@@ -52,6 +65,7 @@ pub(crate) struct Memory {
     /// The sizes of hubs' cliques, which only all partitions together know.
     pub hub_sizes: OnceLock<BTreeMap<Id, u64>>,
     pub estimates: Cache<[Option<Id>; 3], Estimate>,
+    pub recent: Recent,
 }
 
 impl Closure {
@@ -63,6 +77,7 @@ impl Closure {
             cliques: CliqueCache::default(),
             hub_sizes: OnceLock::new(),
             estimates: Cache::new(TERMS_CACHED),
+            recent: Recent::new(),
         };
         Self { shards, memory: Arc::new(memory), clique_bytes_max: usize::MAX }
     }
@@ -91,10 +106,22 @@ impl Closure {
 
     /// The key in `view` of each of `terms`, if the closure knows the term.
     pub fn keys(&self, view: View, terms: &[&[u8]]) -> Result<Vec<Option<Id>>> {
-        let found = self.ids_and_representatives(terms)?.into_iter();
+        self.keys_for(view, terms, &[])
+    }
+
+    /// [`Closure::keys`] of terms that are about to be used in `patterns`, in which each is given by its position.
+    /// The owners of new terms send their [first matches](crate::recent) as well.
+    pub(crate) fn keys_for(
+        &self,
+        view: View,
+        terms: &[&[u8]],
+        patterns: &[[Option<usize>; 3]],
+    ) -> Result<Vec<Option<Id>>> {
+        let found = self.ids_and_representatives(view, terms, patterns)?.into_iter();
         Ok(match view {
-            View::Asserted => found.map(|found| Some(found?.0)).collect(),
-            View::Expanded | View::Stored => found.map(|found| Some(found?.1)).collect(),
+            View::Asserted | View::Expanded | View::Stored => {
+                found.map(|found| Some(view.likely_key(found?))).collect()
+            }
             View::Canonical => {
                 let representatives = found.clone().filter_map(|found| Some(found?.1));
                 let cliques = self.cliques(representatives.filter(|id| id.is_resource()).collect())?;
@@ -105,7 +132,12 @@ impl Closure {
         })
     }
 
-    fn ids_and_representatives(&self, terms: &[&[u8]]) -> Result<Vec<Option<(Id, Id)>>> {
+    fn ids_and_representatives(
+        &self,
+        view: View,
+        terms: &[&[u8]],
+        patterns: &[[Option<usize>; 3]],
+    ) -> Result<Vec<Option<(Id, Id)>>> {
         // So many would only push out those that queries use.
         let (mut found, caches) = (vec![None; terms.len()], terms.len() < TERMS_CACHED / 8);
         let mut wanted = BTreeMap::<usize, (Terms, Vec<usize>)>::new();
@@ -118,16 +150,30 @@ impl Closure {
                 positions.push(position);
             }
         }
-        let (requests, positions): (Vec<_>, Vec<_>) = wanted
-            .into_iter()
-            .map(|(owner, (terms, positions))| ((owner, Request::Ids(terms)), positions))
-            .unzip();
-        let replies = self.ask(requests)?.into_iter();
-        let ids = replies.flat_map(|reply| expect_reply!(reply, Reply::Ids(ids) => ids));
-        for (position, ids) in positions.into_iter().flatten().zip(ids) {
-            found[position] = ids;
-            if caches && terms[position].len() <= CACHED_TERM_BYTES_MAX {
-                self.memory.ids.insert(terms[position].to_vec(), ids);
+        let aliases_as = if patterns.is_empty() { None } else { self.aliases_as(view)? };
+        let glance = |&[subject, predicate, object]: &[Option<usize>; 3], positions: &[usize]| {
+            let (term, order) = subject.zip(Some(Order::BySubject)).or(object.zip(Some(Order::ByObject)))?;
+            // A predicate that is new to this reader is too late for this query.
+            let predicate = match predicate {
+                Some(position) => Some(view.likely_key(found[position]?)),
+                None => None,
+            };
+            Some((positions.binary_search(&term).ok()?, order, predicate))
+        };
+        let request = |(owner, (terms, positions)): (usize, (Terms, Vec<usize>))| {
+            let patterns =
+                patterns.iter().take(GLANCES_MAX).filter_map(|it| glance(it, &positions)).collect();
+            ((owner, Request::Ids(terms, Glances { view, aliases_as, patterns })), positions)
+        };
+        let (requests, positions): (Vec<_>, Vec<_>) = wanted.into_iter().map(request).unzip();
+        for (positions, reply) in positions.into_iter().zip(self.ask(requests)?) {
+            let (ids, glimpses) = expect_reply!(reply, Reply::Ids(ids, glimpses) => (ids, glimpses));
+            glimpses.into_iter().for_each(|glimpse| self.memory.recent.note_matches(view, glimpse));
+            for (position, ids) in positions.into_iter().zip(ids) {
+                found[position] = ids;
+                if caches && terms[position].len() <= TERM_BYTES_MAX {
+                    self.memory.ids.insert(terms[position].to_vec(), ids);
+                }
             }
         }
         Ok(found)

@@ -11,6 +11,7 @@ mod error;
 mod export;
 mod names;
 mod owner;
+mod recent;
 mod search;
 mod shards;
 pub mod sparql;

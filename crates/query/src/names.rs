@@ -11,6 +11,7 @@ use crate::{
     Closure, Error, Reply, Request, View,
     closure::sort_by_owner,
     error::Result,
+    recent::FEW_TERMS_MAX,
     search::{Slot, WAVE_ROWS},
     shards::expect_reply,
     sparql::Sieve,
@@ -19,12 +20,15 @@ use crate::{
 pub(crate) const SAME_AS: &[u8] = b"<http://www.w3.org/2002/07/owl#sameAs>";
 
 const CLIQUE_CACHE_BYTES: u64 = 128 << 20;
-/// Smaller cliques are too many to be worth remembering, and cheap to fetch.
+/// Smaller cliques are remembered only if few were asked for: an export would meet too many.
 const CACHED_MEMBERS_MIN: usize = 16;
 /// What a member costs beside its text while its clique is fetched.
 const MEMBER_BYTES: usize = 64;
 /// An owner of few terms may happen to have the long ones.
 const SLACK_BYTES_PER_OWNER: usize = 1 << 15;
+
+/// Some texts, each with its id, and with its representative if the view may name it by a clique.
+pub(crate) type Texts = (Terms, Vec<(Id, Option<Id>)>);
 
 /// Terms that are all the same thing; perhaps only one.
 #[derive(Debug)]
@@ -153,19 +157,32 @@ impl Closure {
             let share = bytes_per_key.saturating_mul(ids.len()).saturating_add(SLACK_BYTES_PER_OWNER);
             Request::Texts(view, ids, share)
         };
-        let (asked, replies) = self.ask_owners(keys, request)?;
-        let mut names = Names { lists: Vec::new(), places: HashMap::with_capacity(asked.len()) };
+        let (wanted, mut known) = (keys.len(), Texts::default());
+        if wanted <= FEW_TERMS_MAX {
+            keys.retain(|&key| {
+                let Some(text) = self.memory.recent.text(view, key) else { return true };
+                known.0.push(&text);
+                known.1.push((key, None));
+                false
+            });
+        }
+        let (_, replies) = self.ask_owners(keys, request)?;
+        let fetched = replies.map(|reply| expect_reply!(reply, Reply::Texts(texts) => texts));
+        let fetched = fetched.inspect(|texts| {
+            if wanted <= FEW_TERMS_MAX {
+                self.note_texts(view, texts);
+            }
+        });
+        let mut names = Names { lists: Vec::new(), places: HashMap::with_capacity(wanted) };
         let mut shared = Vec::new();
-        for (list, reply) in (0..).zip(replies) {
-            let (texts, terms) = expect_reply!(reply, Reply::Texts(texts, terms) => (texts, terms));
+        for (list, (texts, terms)) in (0..).zip(fetched.chain([known])) {
             for (position, (id, clique)) in (0..).zip(terms) {
                 names.places.insert(id, (list, position, position + 1));
-                let clique = clique.filter(|&head| self.hub_size(head) != Some(1));
-                shared.extend(clique.map(|representative| (id, representative)));
+                shared.extend(self.unless_alone(clique).map(|representative| (id, representative)));
             }
             names.lists.push(List::Fetched(texts));
         }
-        if names.places.len() < asked.len() {
+        if names.places.len() < wanted {
             return Ok(None);
         }
         let cliques = self.cliques(shared.iter().map(|&(_, representative)| representative).collect())?;
@@ -178,6 +195,19 @@ impl Closure {
             }
         }
         Ok(Some(names))
+    }
+
+    pub(crate) fn note_texts(&self, view: View, (texts, terms): &Texts) {
+        for (text, &(key, clique)) in texts.iter().zip(terms) {
+            if self.unless_alone(clique).is_none() {
+                self.memory.recent.note_text(view, key, text);
+            }
+        }
+    }
+
+    /// An owner cannot tell whether a hub has aliases, but the reader may know that it has none.
+    fn unless_alone(&self, representative: Option<Id>) -> Option<Id> {
+        representative.filter(|&id| self.hub_size(id) != Some(1))
     }
 
     /// Whether the term of each of `keys` passes `sieve`. Keys that may stand for a clique are left out.
@@ -218,9 +248,10 @@ impl Closure {
         let members = self.members(&representatives)?;
         let names = self.names_within(View::Stored, members.concat(), self.clique_bytes_max)?;
         let names = names.ok_or_else(clique_too_large)?;
+        let few = representatives.len() <= FEW_TERMS_MAX;
         for (representative, ids) in representatives.into_iter().zip(members) {
             let clique = Arc::new(Clique::new(ids, &names));
-            if clique.ids.len() >= CACHED_MEMBERS_MIN || self.layout().is_hub(representative) {
+            if few || clique.ids.len() >= CACHED_MEMBERS_MIN || self.layout().is_hub(representative) {
                 cache.insert(representative, clique.clone());
             }
             cliques.insert(representative, clique);
@@ -233,7 +264,11 @@ impl Closure {
         if view != View::Expanded {
             return Ok(Sizes(HashMap::new()));
         }
-        let (hubs, others) = keys.filter(|key| key.is_resource()).partition(|&key| self.layout().is_hub(key));
+        let (hubs, mut others): (_, Vec<_>) =
+            keys.filter(|key| key.is_resource()).partition(|&key| self.layout().is_hub(key));
+        if others.len() <= FEW_TERMS_MAX {
+            others.retain(|&key| self.memory.recent.text(view, key).is_none());
+        }
         let (asked, replies) = self.ask_owners(others, Request::Sizes)?;
         let sizes = replies.flat_map(|reply| expect_reply!(reply, Reply::Sizes(sizes) => sizes));
         let hubs = self.hub_sizes(hubs)?;

@@ -12,7 +12,13 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tessera_store::{Entry, Id, Layout, Order};
 
-use crate::{Closure, Reply, Request, View, error::Result, shards::expect_reply};
+use crate::{
+    Closure, Reply, Request, View,
+    error::Result,
+    names::{SAME_AS, Texts},
+    recent::UNASKED_MAX,
+    shards::expect_reply,
+};
 
 /// The first wave of a reader that wants every answer: enough to ask every partition at once.
 pub(crate) const WAVE_ROWS: usize = 1 << 14;
@@ -43,6 +49,8 @@ pub(crate) struct Search {
     pub counted: bool,
     /// How many matches of the last pattern are enough for one binding, in each partition.
     pub matches_max: Option<usize>,
+    /// Variables whose terms the reader will ask about, which their owners may [spare it](crate::recent).
+    pub named: Vec<usize>,
 }
 
 impl Search {
@@ -66,6 +74,14 @@ impl Binding {
             Slot::Variable(variable) => self.ids[variable],
         })
     }
+
+    /// Gives the variables of `pattern` their values in `triple`, unless one would get two.
+    pub fn bind(&mut self, pattern: [Slot; 3], triple: [Id; 3]) -> bool {
+        pattern.into_iter().zip(triple).all(|(slot, id)| match slot {
+            Slot::Constant(_) => true,
+            Slot::Variable(variable) => *self.ids[variable].get_or_insert(id) == id,
+        })
+    }
 }
 
 /// A binding that has passed the first `stage` patterns, in `count` ways.
@@ -85,6 +101,7 @@ pub struct PageRequest {
     /// Where the first binding's look-up resumes.
     pub(crate) from: Entry,
     pub(crate) found_max: usize,
+    pub(crate) texts_max: usize,
 }
 
 /// What one partition found, and how far it got.
@@ -97,6 +114,8 @@ pub struct Page {
     pub(crate) from: Entry,
     /// How many entries were read and look-ups made.
     pub(crate) work: usize,
+    /// Of the named variables' values that the partition owns.
+    pub(crate) texts: Texts,
 }
 
 /// The one partition that holds all matches of `pattern`, if there is one, and the order to read.
@@ -113,11 +132,13 @@ pub(crate) fn route(layout: &Layout, pattern: [Option<Id>; 3]) -> (Option<usize>
 impl Closure {
     /// A search for `patterns` that folds nothing and finds everything.
     pub(crate) fn search_for(&self, view: View, patterns: Vec<[Slot; 3]>) -> Result<Search> {
-        let aliases_as = match view {
-            View::Canonical => self.keys(view, &[crate::names::SAME_AS])?[0],
-            _ => None,
-        };
-        Ok(Search { view, aliases_as, patterns, folded: Vec::new(), counted: true, matches_max: None })
+        let (aliases_as, folded, named) = (self.aliases_as(view)?, Vec::new(), Vec::new());
+        Ok(Search { view, aliases_as, patterns, folded, counted: true, matches_max: None, named })
+    }
+
+    /// The predicate under which the records of cliques show in `view`, if they do.
+    pub(crate) fn aliases_as(&self, view: View) -> Result<Option<Id>> {
+        Ok(if view == View::Canonical { self.keys(view, &[SAME_AS])?[0] } else { None })
     }
 
     /// Hands `take` every extension of `seeds` that matches. The first wave is of about `wave_rows`.
@@ -143,39 +164,79 @@ impl Closure {
         let Some(width) = bindings.first().map(|binding| binding.ids.len()) else { return Ok(()) };
         // Every stage may hold a wave at once.
         let wave_rows_max = (WAVE_IDS_MAX / (width + 1) / search.patterns.len()).max(PAGE_ROWS_MIN);
-        let mut waiting = self.distribute(search.patterns[stage], bindings);
+        let pattern = search.patterns[stage];
+        let constants = pattern.map(|slot| if let Slot::Constant(id) = slot { Some(id) } else { None });
+        if let Some(triples) = self.memory.recent.matches(search.view, constants) {
+            let mut found = bindings
+                .iter()
+                .flat_map(|binding| {
+                    triples.iter().filter_map(move |&triple| {
+                        let mut binding = binding.clone();
+                        binding.bind(pattern, triple).then_some(Found { stage: stage + 1, binding, count: 1 })
+                    })
+                })
+                .peekable();
+            while found.peek().is_some() {
+                wave_rows = wave_rows.clamp(PAGE_ROWS_MIN, wave_rows_max);
+                self.follow(search, found.by_ref().take(wave_rows).collect(), wave_rows, take)?;
+                wave_rows *= 4;
+            }
+            return Ok(());
+        }
+
+        let mut waiting = self.distribute(pattern, bindings);
         while !waiting.is_empty() {
             wave_rows = wave_rows.clamp(PAGE_ROWS_MIN, wave_rows_max);
             let wave: Vec<_> = waiting.drain(..waiting.len().min(wave_rows / PAGE_ROWS_MIN)).collect();
-            let found_max = wave_rows / wave.len();
+            let (found_max, texts_max) = (wave_rows / wave.len(), UNASKED_MAX / wave.len());
             let request = |(partition, bindings, from): &Waiting| {
                 let (search, bindings) = (search.clone(), bindings.clone());
-                (*partition, Request::Search(PageRequest { search, stage, bindings, from: *from, found_max }))
+                (
+                    *partition,
+                    Request::Search(PageRequest {
+                        search,
+                        stage,
+                        bindings,
+                        from: *from,
+                        found_max,
+                        texts_max,
+                    }),
+                )
             };
             let replies = self.shards.ask(wave.iter().map(request).collect())?;
 
-            let (mut whole, mut partial) = (Vec::new(), BTreeMap::<usize, Vec<Binding>>::new());
+            let mut found = Vec::new();
             for ((partition, bindings, _), reply) in wave.into_iter().zip(replies) {
                 let page = expect_reply!(reply, Reply::Search(page) => page);
                 if page.done < bindings.len() {
                     waiting.push_back((partition, bindings[page.done..].into(), page.from));
                 }
-                for found in page.found {
-                    if found.stage == search.patterns.len() {
-                        whole.push(found);
-                    } else {
-                        partial.entry(found.stage).or_default().push(found.binding);
-                    }
-                }
+                self.note_texts(search.view, &page.texts);
+                found.extend(page.found);
             }
-            // Even if there is nothing: it is the taker's chance to stop the search.
-            take(whole)?;
-            for (stage, bindings) in partial {
-                self.extend(search, stage, bindings, wave_rows, take)?;
-            }
+            self.follow(search, found, wave_rows, take)?;
             wave_rows *= 4;
         }
         Ok(())
+    }
+
+    /// Takes what one wave has found to the last pattern.
+    fn follow(
+        &self,
+        search: &Arc<Search>,
+        mut found: Vec<Found>,
+        wave_rows: usize,
+        take: &mut dyn FnMut(Vec<Found>) -> Result<()>,
+    ) -> Result<()> {
+        let mut partial = BTreeMap::<usize, Vec<Binding>>::new();
+        for found in found.extract_if(.., |found| found.stage < search.patterns.len()) {
+            partial.entry(found.stage).or_default().push(found.binding);
+        }
+        // Even if there is nothing: it is the taker's chance to stop the search.
+        take(found)?;
+        partial
+            .into_iter()
+            .try_for_each(|(stage, bindings)| self.extend(search, stage, bindings, wave_rows, take))
     }
 
     /// Sorts `bindings` by the partitions that must see them.

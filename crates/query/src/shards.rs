@@ -7,6 +7,8 @@ use tessera_store::{Entry, Id, Layout, Order, Partition, Span};
 use crate::{
     Error, View, answer,
     changes::Survey,
+    names::Texts,
+    recent::{Glances, Glimpse},
     search::{Page, PageRequest},
     sparql::Sieve,
     statistics::Estimate,
@@ -21,8 +23,8 @@ pub trait Shards: Send + Sync {
 /// A bounded piece of work for one partition.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// The ids of some terms.
-    Ids(Terms),
+    /// The ids of some terms, and the matches of some patterns with them, if they are few and here.
+    Ids(Terms, Glances),
     /// The representatives of some terms.
     Representatives(Vec<Id>),
     /// For some representatives, one more than their aliases here, which is all of them unless it is a hub.
@@ -55,15 +57,15 @@ pub enum Request {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
     /// For each term that the closure has, its id and its representative.
-    Ids(Vec<Option<(Id, Id)>>),
+    Ids(Vec<Option<(Id, Id)>>, Vec<Glimpse>),
     /// One for each term.
     Representatives(Vec<Id>),
     /// One for each representative.
     Sizes(Vec<u64>),
     /// For the hubs that have any.
     HubAliases(Vec<(Id, u64)>),
-    /// The texts, each with its term, and with the representative if the term is in a clique.
-    Texts(Terms, Vec<(Id, Option<Id>)>),
+    /// Those that fit.
+    Texts(Texts),
     /// The verdict on the terms that are alone in their cliques, and not too long together.
     Sift(Vec<(Id, bool)>),
     /// The entries, live or not, and what is left of the span.
@@ -93,11 +95,13 @@ impl Reply {
     /// About how many entries and terms the owner had to look at.
     pub fn work(&self) -> usize {
         match self {
-            Self::Ids(items) => items.len(),
+            Self::Ids(items, glimpses) => {
+                items.len() + glimpses.iter().map(|it| it.triples.len()).sum::<usize>()
+            }
             Self::Representatives(items) => items.len(),
             Self::Sizes(items) => items.len(),
             Self::HubAliases(items) => items.len(),
-            Self::Texts(_, items) => items.len(),
+            Self::Texts((_, items)) => items.len(),
             Self::Sift(items) => items.len(),
             Self::Scan(items, _) | Self::Lacking(items) => items.len(),
             Self::Values(counts, values) => counts.len() + values.len(),

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tessera_store::{Entry, Id, Order, Partition, Span};
 
-use crate::{Closure, Reply, Request, error::Result, search::route, shards::expect_reply};
+use crate::{Closure, Reply, Request, View, error::Result, search::route, shards::expect_reply};
 
 /// Subjects are spread by hash, so a few partitions speak for all.
 const PARTITIONS_SAMPLED: usize = 4;
@@ -39,6 +39,10 @@ impl Estimate {
                 return Self { triples: count(Order::BySubject, span), per_subject, per_object };
             }
         };
+        Self::of_key(triples)
+    }
+
+    fn of_key(triples: f64) -> Self {
         Self { triples, per_subject: 1.0, per_object: 1.0 }
     }
 }
@@ -46,17 +50,23 @@ impl Estimate {
 impl Closure {
     /// An estimate for each of `patterns`, in one round trip at most. That also learns about their predicates, so
     /// that the same query with other keys usually needs none.
-    pub(crate) fn estimates(&self, patterns: &[[Option<Id>; 3]]) -> Result<Vec<Estimate>> {
-        let unknown = patterns.iter().filter(|&&pattern| self.known(pattern).is_none());
+    pub(crate) fn estimates(&self, view: View, patterns: &[[Option<Id>; 3]]) -> Result<Vec<Estimate>> {
+        let unknown = patterns.iter().filter(|&&pattern| self.known(view, pattern).is_none());
         let predicates =
             unknown.map(|&[_, predicate, _]| [None, predicate, None]).filter(|it| !patterns.contains(it));
-        let mut estimates = self.measure(&Vec::from_iter(patterns.iter().copied().chain(predicates)))?;
+        let mut estimates =
+            self.measure(view, &Vec::from_iter(patterns.iter().copied().chain(predicates)))?;
         estimates.truncate(patterns.len());
         Ok(estimates)
     }
 
-    fn known(&self, pattern: [Option<Id>; 3]) -> Option<Estimate> {
-        self.guess(pattern).or_else(|| self.memory.estimates.get(&pattern)).or_else(|| self.typical(pattern))
+    fn known(&self, view: View, pattern: [Option<Id>; 3]) -> Option<Estimate> {
+        let exact =
+            self.memory.recent.matches(view, pattern).map(|triples| Estimate::of_key(triples.len() as f64));
+        exact
+            .or_else(|| self.guess(pattern))
+            .or_else(|| self.memory.estimates.get(&pattern))
+            .or_else(|| self.typical(pattern))
     }
 
     /// A key that is no hub is taken to be like the others of its predicate, if those have few matches.
@@ -64,11 +74,11 @@ impl Closure {
         route(self.layout(), pattern).0?;
         let general = self.memory.estimates.get(&[None, predicate, None])?;
         let triples = if subject.is_some() { general.per_subject } else { general.per_object };
-        (triples <= TYPICAL_MATCHES_MAX).then_some(Estimate { triples, per_subject: 1.0, per_object: 1.0 })
+        (triples <= TYPICAL_MATCHES_MAX).then_some(Estimate::of_key(triples))
     }
 
-    fn measure(&self, patterns: &[[Option<Id>; 3]]) -> Result<Vec<Estimate>> {
-        let mut estimates: Vec<_> = patterns.iter().map(|&pattern| self.known(pattern)).collect();
+    fn measure(&self, view: View, patterns: &[[Option<Id>; 3]]) -> Result<Vec<Estimate>> {
+        let mut estimates: Vec<_> = patterns.iter().map(|&pattern| self.known(view, pattern)).collect();
         let partitions = self.layout().partitions;
         let (mut requests, mut askers) = (Vec::new(), Vec::new());
         for (position, &pattern) in patterns.iter().enumerate().filter(|&(at, _)| estimates[at].is_none()) {

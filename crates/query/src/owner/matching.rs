@@ -9,10 +9,12 @@ use std::ops::ControlFlow;
 use hashbrown::HashMap;
 use tessera_store::{Entry, Id, Layout, Order, Partition};
 
-use super::{CliqueSizes, scanner::Scanner};
+use super::{CliqueSizes, scanner::Scanner, texts};
 use crate::{
     View,
-    search::{Binding, Found, Page, PageRequest, Search, Slot, route},
+    names::Texts,
+    recent::{Glances, Glimpse, TERM_BYTES_MAX, UNASKED_MAX},
+    search::{Binding, Found, Page, PageRequest, Search, route},
 };
 
 /// Entries read and look-ups made for one page: in step with its size, and some milliseconds at most.
@@ -20,6 +22,23 @@ const WORK_PER_ROW: usize = 64;
 const WORK_RANGE: (usize, usize) = (1 << 10, 1 << 16);
 /// A later pattern with more matches than this for one binding gets pages of its own.
 const FAN_OUT_MAX: usize = 256;
+
+/// The matches of those `glances` that have few, all of them here. `ids` are those of the request's terms.
+pub(super) fn glimpses(
+    layout: &Layout,
+    partition: &Partition,
+    glances: &Glances,
+    ids: &[Option<(Id, Id)>],
+) -> Vec<Glimpse> {
+    let mut scanner = Scanner::new(partition, glances.view, glances.aliases_as);
+    let glimpse = |&(term, order, predicate): &(usize, Order, Option<Id>)| {
+        let key = Some(glances.view.likely_key(ids[term]?));
+        let pattern = if order == Order::BySubject { [key, predicate, None] } else { [None, predicate, key] };
+        route(layout, pattern).0.filter(|&owner| owner == partition.index)?;
+        Some(Glimpse { pattern, triples: scanner.gather(order, pattern, UNASKED_MAX, &mut 0)? })
+    };
+    glances.patterns.iter().filter_map(glimpse).collect()
+}
 
 pub(super) fn page(layout: &Layout, partition: &Partition, request: &PageRequest) -> Page {
     let search = &*request.search;
@@ -47,7 +66,7 @@ pub(super) fn page(layout: &Layout, partition: &Partition, request: &PageRequest
             }
             taken += 1;
             extended.ids.copy_from_slice(&binding.ids);
-            if bind(&mut extended, patterns[0], triple) {
+            if extended.bind(patterns[0], triple) {
                 matcher.advance(request.stage + 1, &mut extended, later, work);
                 matches += 1;
             }
@@ -83,37 +102,20 @@ impl Matcher<'_> {
         let Some((scanner, later)) = scanners.split_first_mut() else { return self.finish(binding) };
         let pattern = binding.apply(search.patterns[stage]);
         let (owner, order) = route(self.layout, pattern);
-        let mut triples = Vec::new();
-        let whole = owner == Some(self.partition.index)
-            && !self.is_full(*work, 4)
-            && Self::gather(scanner, order, pattern, &mut triples, work);
-        if !whole {
+        let goes_on = owner == Some(self.partition.index) && !self.is_full(*work, 4);
+        let Some(triples) = goes_on.then(|| scanner.gather(order, pattern, FAN_OUT_MAX, work)).flatten()
+        else {
             return self.found.push(Found { stage, binding: binding.clone(), count: 1 });
-        }
+        };
         let mut extended = binding.clone();
         let mut room = search.matches_max_at(stage).unwrap_or(usize::MAX);
         for triple in triples {
             extended.ids.copy_from_slice(&binding.ids);
-            if room > 0 && bind(&mut extended, search.patterns[stage], triple) {
+            if room > 0 && extended.bind(search.patterns[stage], triple) {
                 self.advance(stage + 1, &mut extended, later, work);
                 room -= 1;
             }
         }
-    }
-
-    /// Collects the matches of `pattern`, and says whether they were few enough.
-    fn gather(
-        scanner: &mut Scanner,
-        order: Order,
-        pattern: [Option<Id>; 3],
-        triples: &mut Vec<[Id; 3]>,
-        work: &mut usize,
-    ) -> bool {
-        let collect = |triple, _: &mut usize| {
-            triples.push(triple);
-            if triples.len() > FAN_OUT_MAX { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-        };
-        scanner.scan(order, pattern, Entry::default(), work, collect).is_continue()
     }
 
     fn finish(&mut self, binding: &mut Binding) {
@@ -145,15 +147,22 @@ impl Matcher<'_> {
 
     fn into_page(mut self, done: usize, from: Entry, work: usize) -> Page {
         let stage = self.request.search.patterns.len();
-        self.found.extend(self.folded.into_iter().map(|(binding, count)| Found { stage, binding, count }));
-        Page { found: self.found, done, from, work }
+        self.found.extend(self.folded.drain().map(|(binding, count)| Found { stage, binding, count }));
+        let texts = self.own_texts();
+        Page { found: self.found, done, from, work: work + texts.1.len(), texts }
     }
-}
 
-/// Gives the variables of `pattern` their values in `triple`, unless a repeated one would get two.
-fn bind(binding: &mut Binding, pattern: [Slot; 3], triple: [Id; 3]) -> bool {
-    pattern.into_iter().zip(triple).all(|(slot, id)| match slot {
-        Slot::Constant(_) => true,
-        Slot::Variable(variable) => *binding.ids[variable].get_or_insert(id) == id,
-    })
+    /// The texts that the reader will want of this partition, if they are few.
+    fn own_texts(&self) -> Texts {
+        let (search, texts_max) = (&self.request.search, self.request.texts_max);
+        let named =
+            self.found.iter().flat_map(|found| search.named.iter().filter_map(|&at| found.binding.ids[at]));
+        let mut own = Vec::from_iter(named.filter(|id| id.partition() == self.partition.index));
+        own.sort_unstable();
+        own.dedup();
+        if own.is_empty() || own.len() > texts_max {
+            return Texts::default();
+        }
+        texts(self.layout, self.partition, search.view, &own, own.len() * TERM_BYTES_MAX)
+    }
 }

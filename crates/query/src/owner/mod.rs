@@ -6,7 +6,9 @@ mod scanner;
 use tessera_rdf::{Kind, Terms};
 use tessera_store::{Entry, Id, Layout, Order, Partition, Reader, Run, Span, guarded};
 
-use crate::{Reply, Request, View, bulk::span, changes::Survey, search::route, statistics::Estimate};
+use crate::{
+    Reply, Request, View, bulk::span, changes::Survey, names::Texts, search::route, statistics::Estimate,
+};
 
 /// Large, so that an export unpacks each block of text for many terms at once.
 const SCAN_ENTRIES_MAX: usize = 1 << 17;
@@ -25,11 +27,13 @@ pub fn answer(
     request: &Request,
 ) -> Result<Reply, tessera_store::Error> {
     guarded(|| match request {
-        Request::Ids(terms) => {
+        Request::Ids(terms, glances) => {
             let ids = partition.ids(terms);
             let known: Vec<Id> = ids.iter().flatten().copied().collect();
             let mut representatives = partition.representatives(&known).into_iter();
-            Reply::Ids(ids.into_iter().map(|id| Some((id?, representatives.next()?))).collect())
+            let ids = Vec::from_iter(ids.into_iter().map(|id| Some((id?, representatives.next()?))));
+            let glimpses = matching::glimpses(layout, partition, glances, &ids);
+            Reply::Ids(ids, glimpses)
         }
         Request::Representatives(ids) => Reply::Representatives(partition.representatives(ids)),
         Request::Sizes(ids) => {
@@ -42,8 +46,7 @@ pub fn answer(
             Reply::HubAliases(counts.filter(|&(_, aliases)| aliases > 0).collect())
         }
         Request::Texts(view, ids, bytes_max) => {
-            let (texts, terms) = texts(layout, partition, *view, ids, *bytes_max);
-            Reply::Texts(texts, terms)
+            Reply::Texts(texts(layout, partition, *view, ids, *bytes_max))
         }
         Request::Sift(view, sieve, ids) => {
             let (texts, terms) = texts(layout, partition, *view, ids, sieve.bytes_max);
@@ -111,15 +114,8 @@ fn values(layout: &Layout, partition: &Partition, patterns: &[[Option<Id>; 3]], 
     Reply::Values(counts.collect(), values)
 }
 
-/// The texts of `ids` that fit `bytes_max`, each with its id, and with its representative if `view` may name
-/// it by a clique.
-fn texts(
-    layout: &Layout,
-    partition: &Partition,
-    view: View,
-    ids: &[Id],
-    bytes_max: usize,
-) -> (Terms, Vec<(Id, Option<Id>)>) {
+/// The texts of `ids` that fit `bytes_max`.
+fn texts(layout: &Layout, partition: &Partition, view: View, ids: &[Id], bytes_max: usize) -> Texts {
     let representatives = if view == View::Canonical { partition.representatives(ids) } else { ids.to_vec() };
     let mut sizes = matches!(view, View::Expanded | View::Canonical).then(|| CliqueSizes::new(partition));
     let clique = |(&id, representative): (&Id, Id)| {

@@ -24,6 +24,22 @@ impl<'a> Scanner<'a> {
         Self { partition, view, aliases_as, readers, predicates, entries: Vec::new() }
     }
 
+    /// The matches of `pattern`, unless there are more than `matches_max`.
+    pub fn gather(
+        &mut self,
+        order: Order,
+        pattern: [Option<Id>; 3],
+        matches_max: usize,
+        work: &mut usize,
+    ) -> Option<Vec<[Id; 3]>> {
+        let mut triples = Vec::new();
+        let collect = |triple, _: &mut usize| {
+            triples.push(triple);
+            if triples.len() > matches_max { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        };
+        self.scan(order, pattern, Entry::default(), work, collect).is_continue().then_some(triples)
+    }
+
     /// Hands `take` each match from the entry `from` on, and adds the effort to `work`.
     /// If `take` breaks, it has declined that match, and scanning from the returned entry offers it again.
     pub fn scan(

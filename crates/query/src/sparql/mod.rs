@@ -62,7 +62,7 @@ impl Query<'_> {
                 columns
                     .sort_by_cached_key(|(column, _)| names.iter().position(|&name| name == column.as_str()));
             }
-            let evaluator = evaluate::Evaluator::new(closure, self.view, &budget, program.names.len());
+            let evaluator = evaluate::Evaluator::new(closure, self.view, &budget, &program);
             Ok(output::write(&evaluator, &program, format, out)?)
         })
     }

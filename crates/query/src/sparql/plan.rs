@@ -34,6 +34,19 @@ pub(super) enum Output {
     },
 }
 
+impl Output {
+    /// The variables whose terms are written.
+    pub fn variables(&self) -> Vec<Var> {
+        match self {
+            Self::Select(columns) => columns.iter().map(|&(_, variable)| variable).collect(),
+            Self::Ask => Vec::new(),
+            Self::Construct { template, .. } => {
+                template.iter().flatten().filter_map(Place::variable).collect()
+            }
+        }
+    }
+}
+
 /// One position of a pattern.
 #[derive(Clone, Debug)]
 pub(super) enum Place {

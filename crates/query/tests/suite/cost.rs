@@ -130,5 +130,45 @@ fn a_new_key_of_known_predicates_needs_no_estimate() {
         assert_eq!(ask(&reader, View::Expanded, LIMITS, &query).unwrap(), [n.to_string()]);
         shards.round_trips.load(Relaxed) - before
     };
-    assert_eq!(round_trips(1), round_trips(2) + 1);
+    assert_eq!(round_trips(1), 4);
+    // As for an alias, the id has come without the matches.
+    reader.keys(View::Expanded, &[b"<http://e/n2>"]).unwrap();
+    assert_eq!(round_trips(2), 2);
+}
+
+/// Each is asked three times, with keys that the reader has not met. The third time counts.
+#[test]
+fn a_small_query_visits_each_partition_on_its_way_once() {
+    let mut text = String::new();
+    for n in 0..3000 {
+        write!(
+            text,
+            ":n{n} :name 'node {n}' ; :in :g{n} ; :size {n} . :g{n} a :Group ; :name 'group {n}' . "
+        )
+        .unwrap();
+    }
+    let shards = Metered::build(&[chunk(&text)], 200, 256);
+    // (query, lines of the answer, round trips, partitions asked)
+    let cases = [
+        ("SELECT ?name { :n# :name ?name }", 1, 2, 2),
+        ("SELECT ?name ?g { :n# :name ?name ; :in ?g }", 1, 2, 3),
+        ("SELECT ?g { ?g a :Group . :n# :in ?g }", 1, 2, 2),
+        ("SELECT DISTINCT ?name { ?g :name ?name . ?n :in ?g ; :size # }", 1, 4, 4),
+        ("SELECT ?name { ?g :name ?name . ?n :in ?g ; :size # }", 1, 4, 4),
+        ("SELECT ?p ?o { :n# ?p ?o }", 3, 2, 4),
+        ("SELECT ?name ?k { :n# :name ?name OPTIONAL { :n# :size ?k } }", 1, 2, 3),
+        ("ASK { :n# :in :g# }", 1, 1, 2),
+    ];
+    let cost = |query: &str, lines| {
+        let (reader, mut cost) = (shards.reader(), [0; 2]);
+        for key in ["11", "12", "13"] {
+            assert_eq!(ask(&reader, View::Expanded, LIMITS, &query.replace('#', key)).unwrap().len(), lines);
+            cost = [&shards.round_trips, &shards.requests].map(|count| count.swap(0, Relaxed));
+        }
+        cost
+    };
+    assert_eq!(
+        cases.map(|(query, lines, ..)| (query, cost(query, lines))),
+        cases.map(|(query, _, round_trips, requests)| (query, [round_trips, requests]))
+    );
 }

@@ -28,11 +28,13 @@ pub fn chunk(turtle: &str) -> Chunk {
 pub struct Metered {
     local: LocalShards,
     pub round_trips: AtomicUsize,
+    pub requests: AtomicUsize,
     pub reply_bytes: AtomicUsize,
 }
 
 impl Shards for Metered {
     fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error> {
+        self.requests.fetch_add(requests.len(), Relaxed);
         let requests = postcard::from_bytes(&postcard::to_stdvec(&requests).unwrap()).unwrap();
         let replies = postcard::to_stdvec(&self.local.ask(requests)?).unwrap();
         self.round_trips.fetch_add(1, Relaxed);
@@ -55,7 +57,7 @@ impl Metered {
                 .unwrap();
         }
         let local = LocalShards { layout: closure.header.layout, partitions: closure.partitions };
-        Arc::new(Self { local, round_trips: 0.into(), reply_bytes: 0.into() })
+        Arc::new(Self { local, round_trips: 0.into(), requests: 0.into(), reply_bytes: 0.into() })
     }
 
     /// A reader that has nothing cached.

@@ -28,7 +28,8 @@ fn check(seed: u64) {
     let mut draw = Draw(fastrand::Rng::with_seed(seed));
     let texts = [draw.triples() + ANCHORS, draw.triples(), draw.triples()];
     let nights = texts.each_ref().map(|text| chunk(text));
-    let closure = Metered::build(&nights, draw.0.usize(1..6), if draw.0.bool() { 2 } else { 1000 }).reader();
+    let shards = Metered::build(&nights, draw.0.usize(1..6), if draw.0.bool() { 2 } else { 1000 });
+    let closure = shards.reader();
     let graphs = check_exports(&closure, &nights, &format!("seed {seed}: {texts:?}"));
     for (view, queries, lines) in graphs {
         let quads = oxttl::NTriplesParser::new()
@@ -37,11 +38,16 @@ fn check(seed: u64) {
         let dataset: Dataset = quads.collect();
         for query in (0..queries).map(|_| draw.query()) {
             let Some(mut expected) = plainly(&dataset, &query) else { continue };
-            let mut found =
-                ask(&closure, view, LIMITS, &query).unwrap_or_else(|error| panic!("{query}: {error}"));
             expected.sort();
-            found.sort();
-            assert_eq!(found, expected, "seed {seed}, {view:?}: {query}\nover {texts:?}");
+            // Owners send matches unasked only to a reader that knows the predicate but not yet the key.
+            let newcomer = shards.reader();
+            ask(&newcomer, view, LIMITS, "ASK { ?x :p|:q|:r|owl:sameAs :nothing }").unwrap();
+            for reader in [&newcomer, &closure] {
+                let mut found =
+                    ask(reader, view, LIMITS, &query).unwrap_or_else(|error| panic!("{query}: {error}"));
+                found.sort();
+                assert_eq!(found, expected, "seed {seed}, {view:?}: {query}\nover {texts:?}");
+            }
         }
     }
 }

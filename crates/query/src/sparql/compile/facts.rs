@@ -1,4 +1,4 @@
-//! What the compiler needs from the closure, fetched in two round trips before it starts.
+//! What the compiler needs from the closure, fetched in two round trips at most before it starts.
 
 use std::{collections::HashMap, rc::Rc};
 
@@ -68,16 +68,18 @@ impl<'a> Facts<'a> {
             TermPattern::Literal(literal) => Some(Term::new(literal).text),
             TermPattern::BlankNode(_) | TermPattern::Variable(_) => None,
         };
-        let texts: Vec<Rc<[u8]>> = triples.iter().flatten().chain(&others).filter_map(text).collect();
-        let keys = closure.keys(view, &texts.iter().map(|text| &**text).collect::<Vec<_>>())?;
-        let keys: HashMap<_, _> = texts.into_iter().zip(keys).collect();
+        let mut texts: Vec<Rc<[u8]>> = triples.iter().flatten().chain(&others).filter_map(text).collect();
+        texts.sort_unstable();
+        texts.dedup();
+        let position = |term: TermPattern| texts.binary_search(&text(&term)?).ok();
+        let triples = Vec::from_iter(triples.into_iter().map(|triple| triple.map(position)));
+        let keys = closure.keys_for(view, &Vec::from_iter(texts.iter().map(|text| &**text)), &triples)?;
 
         // One pattern alone leaves no order to choose.
         let wanted = if triples.len() + choices > 1 { &triples[..] } else { &[] };
-        let constants = |triple: &[TermPattern; 3]| triple.each_ref().map(|term| keys[&text(term)?]);
-        let wanted: Vec<_> = wanted.iter().map(constants).collect();
-        let estimates = wanted.iter().copied().zip(closure.estimates(&wanted)?).collect();
-        Ok(Self { closure, view, keys, estimates })
+        let wanted = Vec::from_iter(wanted.iter().map(|triple| triple.map(|position| keys[position?])));
+        let estimates = wanted.iter().copied().zip(closure.estimates(view, &wanted)?).collect();
+        Ok(Self { closure, view, keys: texts.into_iter().zip(keys).collect(), estimates })
     }
 
     /// `term`, with its key if it occurs in a pattern.

@@ -5,6 +5,7 @@ use tessera_store::Id;
 
 use super::{Evaluator, Sink};
 use crate::{
+    View,
     error::Result,
     search::{Search, Slot},
     sparql::{
@@ -42,8 +43,17 @@ impl Evaluator<'_> {
         // What a row has bound already is the row's to count.
         let is_new = |variable: &&Var| rows.iter().all(|row| !row.values[**variable].is_bound());
         let folded = step.folded.iter().filter(is_new).map(position).collect();
+        // With a text comes word that its term is in no clique, which is all that counting it takes.
+        let is_counted =
+            |variable| step.counted && self.view == View::Expanded && step.folded.contains(variable);
+        let named = variables
+            .iter()
+            .filter(|&it| self.written.contains(it) || is_counted(it))
+            .map(position)
+            .collect();
         let search = Search {
             folded,
+            named,
             counted: step.counted,
             matches_max,
             ..self.closure.search_for(self.view, patterns)?
@@ -55,6 +65,7 @@ impl Evaluator<'_> {
         }
         let (seeds, askers): (Vec<_>, Vec<_>) = askers.into_iter().unzip();
         self.closure.search(search, seeds, self.wanted_rows.get(), &mut |found| {
+            self.budget.proceed()?;
             self.batched(sink, |out| {
                 for found in found {
                     for asker in &askers[found.binding.seed] {

@@ -18,8 +18,8 @@ use tessera_rdf::Kind;
 
 use super::{
     budget::Budget,
-    plan::{Plan, Step},
-    row::Row,
+    plan::{Plan, Program, Step},
+    row::{Row, Var},
 };
 use crate::{Closure, Error, View, error::Result, search::WAVE_ROWS};
 
@@ -33,6 +33,7 @@ pub(super) struct Evaluator<'a> {
     view: View,
     pub budget: &'a Budget<'a>,
     width: usize,
+    written: Vec<Var>,
     /// How many rows the innermost LIMIT or EXISTS hopes to get by with.
     wanted_rows: Cell<usize>,
     /// The other sides of the hash joins that have been reached.
@@ -42,9 +43,10 @@ pub(super) struct Evaluator<'a> {
 }
 
 impl<'a> Evaluator<'a> {
-    pub fn new(closure: &'a Closure, view: View, budget: &'a Budget<'a>, width: usize) -> Self {
+    pub fn new(closure: &'a Closure, view: View, budget: &'a Budget<'a>, program: &Program) -> Self {
         let (tables, seeds) = Default::default();
-        Self { closure, view, budget, width, wanted_rows: Cell::new(WAVE_ROWS), tables, seeds }
+        let (width, written) = (program.names.len(), program.output.variables());
+        Self { closure, view, budget, width, written, wanted_rows: Cell::new(WAVE_ROWS), tables, seeds }
     }
 
     /// The row that binds nothing.
