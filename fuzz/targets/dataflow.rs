@@ -3,7 +3,7 @@
 
 use std::panic;
 
-use tessera_engine::Bundles;
+use tessera_engine::Envelopes;
 
 /// Nothing can be done with a damaged parcel but to stop. Any other panic, an abort or a hang is a find.
 fn allow_refusals() {
@@ -17,8 +17,8 @@ fn allow_refusals() {
 
 libfuzzer_sys::fuzz_target!(init: allow_refusals(), |bytes: &[u8]| {
     // The first is timely's encoding. In the second, which is denser, a fuzzer gets to the parcels sooner.
-    for bundles in [bincode::deserialize::<Bundles>(bytes).ok(), postcard::from_bytes(bytes).ok()].into_iter().flatten() {
-        let _ = panic::catch_unwind(|| bundles.open());
+    for envelopes in [bincode::deserialize::<Envelopes>(bytes).ok(), postcard::from_bytes(bytes).ok()].into_iter().flatten() {
+        let _ = panic::catch_unwind(|| envelopes.open());
     }
     let _ = postcard::from_bytes::<tessera_engine::Header>(bytes);
 });

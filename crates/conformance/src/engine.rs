@@ -74,7 +74,7 @@ impl Setting {
             compress_terms: rng.bool(),
             wave_bytes: [1, 64, 1024, usual.wave_bytes][rng.usize(..4)],
             hub_entries_min: [1, 2, 4, usual.hub_entries_min][rng.usize(..4)],
-            gathered_links_max: [0, 1, 4, usual.gathered_links_max][rng.usize(..4)],
+            shared_links_max: [0, 1, 4, usual.shared_links_max][rng.usize(..4)],
             merge_fan_in: [2, 3, usual.merge_fan_in][rng.usize(..3)],
             set_members_min: [1, 2, usual.set_members_min][rng.usize(..3)],
             steps_before_leaping: rng.u64(..4),

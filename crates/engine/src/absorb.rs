@@ -13,13 +13,11 @@ use tessera_store::{Entry, Flags, Id, Partition, Run, Segment};
 
 use crate::{
     candidates::Records,
+    equality::{Link, Links},
     mesh::{Address, Channel, Delivery, Inbox, Outbox, Votes},
     sort::UNFOLDED_ENTRIES_MAX,
     worker::Worker,
 };
-
-/// Two terms that are equal.
-pub(crate) type Link = (Id, Id);
 
 /// What leaves a partition in a pass.
 struct Consequences {
@@ -35,12 +33,12 @@ struct Consequences {
 }
 
 impl Worker<'_> {
-    /// Returns the new links that this worker found, and the votes of all.
-    pub fn absorb(&mut self, mut inbox: Inbox) -> (Vec<Link>, Votes) {
+    /// Returns the new links, and whether any worker changed anything.
+    pub fn absorb(&mut self, mut inbox: Inbox) -> (Links, bool) {
         let mut waiting: Vec<Vec<Delivery>> = self.partitions.iter().map(|_| Vec::new()).collect();
         // What was withheld is released in the second pass, when the first has declared its hub subjects.
         let (mut withheld, mut released) = (inbox.take(Channel::Withheld, Address::Everyone), Vec::new());
-        let (mut links, mut total) = (Vec::new(), Votes::default());
+        let (mut links, mut changed) = (Links::default(), false);
         loop {
             let mut out = self.consequences();
             self.release(released, &mut out);
@@ -53,15 +51,15 @@ impl Worker<'_> {
                 by_subject.push(self.decide(candidates, partition, &mut out));
             }
             out.votes.deferred += waiting.iter().chain([&released]).map(Vec::len).sum::<usize>() as u64;
-            links.append(&mut out.links);
+            links.send(&out.links, self.job, &mut self.mesh);
 
             let votes;
             (inbox, votes) = self.end_pass(out);
             self.file(by_subject, &mut inbox);
-            total.changed += votes.changed;
-            total.links += votes.links;
+            changed |= votes.changed > 0;
+            links.learn(&mut inbox, votes);
             if votes.deferred == 0 {
-                return (links, total);
+                return (links, changed);
             }
         }
     }
@@ -93,7 +91,9 @@ impl Worker<'_> {
         ] {
             outbox.flush(&mut self.mesh);
         }
+        self.predicates.announce(&mut self.mesh);
         let (mut inbox, votes) = self.mesh.meet(out.votes);
+        self.predicates.learn(&mut inbox);
         self.learn_hubs(&mut inbox);
         self.update_mirror(&mut inbox);
         self.common_sets.learn(&mut inbox);
@@ -151,6 +151,7 @@ impl Worker<'_> {
         out.votes.changed += entries.len() as u64;
         self.find_hub_objects(&entries, &mut out.hub_objects);
         for entries in entries.chunk_by(|a, b| a.predicate() == b.predicate()) {
+            self.predicates.note_use(entries[0].predicate());
             self.mirror.send_changes(entries, &mut out.mirrored, &mut self.mesh);
         }
         self.pass_on(&mut entries, index, out);

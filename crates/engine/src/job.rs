@@ -101,8 +101,8 @@ pub struct Tuning {
     pub hub_entries_min: usize,
     /// The same for a subject.
     pub hub_subject_entries_min: usize,
-    /// Up to this many links between terms are resolved by one worker alone.
-    pub gathered_links_max: u64,
+    /// Up to this many links between terms go to all workers, who each resolve them.
+    pub shared_links_max: usize,
     /// How many segments of like size are merged.
     pub merge_fan_in: usize,
     /// How many objects a subject must get at once, at the least, for them to travel as a set.
@@ -124,7 +124,7 @@ impl Default for Tuning {
             wave_bytes: 16 << 20,
             hub_entries_min: 4096,
             hub_subject_entries_min: 32_768,
-            gathered_links_max: 500_000,
+            shared_links_max: 30_000,
             merge_fan_in: 6,
             steps_before_leaping: 4,
             round_cost_triples: 32_000,

@@ -50,19 +50,22 @@ pub fn run<S: Stream + 'static>(job: &Job, host: &dyn Host, peers: Peers<S>) -> 
     let allocators = |threads| ProcessBuilder::new_typed_vector(threads, hooks.refill.clone(), None);
     let (process, processes) = (peers.process, peers.sockets.len());
     // The workers and the courier share one timely computation, and the couriers of all processes another.
-    let mut local = allocators(job.workers + 1);
-    let (mut global, connections) =
+    // A process that is alone needs no courier.
+    let mut local = allocators(job.workers + usize::from(processes > 1));
+    let couriers = local.split_off(job.workers);
+    let (global, connections) =
         initialize_networking_from_sockets(allocators(1), peers.sockets, process, 1, hooks)
             .map_err(|error| Error::Stopped(error.to_string()))?;
 
     let (abandoned, feeds) = (&AtomicBool::new(false), &Feeds::default());
     let failure = thread::scope(|scope| {
-        let (courier, global) = (local.remove(job.workers), global.remove(0));
-        let mut threads = vec![spawn(scope, "courier", abandoned, || {
-            let [local, global] = [Allocator::Process(courier.build()), Allocator::Tcp(global.build())];
-            carry(timely_worker(local), timely_worker(global), job, abandoned);
-            Ok(())
-        })];
+        let mut threads = Vec::from_iter(couriers.into_iter().zip(global).map(|(courier, global)| {
+            spawn(scope, "courier", abandoned, || {
+                let [local, global] = [Allocator::Process(courier.build()), Allocator::Tcp(global.build())];
+                carry(timely_worker(local), timely_worker(global), job, abandoned);
+                Ok(())
+            })
+        }));
         threads.extend(local.into_iter().map(|builder| {
             spawn(scope, "worker", abandoned, move || {
                 let timely = timely_worker(Allocator::Process(builder.build()));

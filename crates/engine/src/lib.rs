@@ -29,6 +29,6 @@ pub use figures::{Figures, Phases};
 pub use job::{Error, Header, Host, HostError, Job, RoundEnd, Tuning};
 pub use launch::{Peers, run, run_alone};
 #[cfg(feature = "fuzzing")]
-pub use mesh::fuzzing::Bundles;
+pub use mesh::fuzzing::Envelopes;
 pub use solo::Closure;
 pub use timely::communication::allocator::zero_copy::stream::Stream;

@@ -8,11 +8,12 @@
 use std::{mem, sync::Mutex, time::Instant};
 
 use hashbrown::HashSet;
-use tessera_store::{Id, Partition};
+use tessera_store::{Id, Order, Partition, Span};
 
 use crate::{
     Error, Figures, Header, Host, Job, Phases, RoundEnd,
     candidates::CommonSets,
+    equality::Predicates,
     join::SentFilter,
     mesh::{Inbox, Mesh},
     mirror::Mirror,
@@ -44,6 +45,7 @@ pub(crate) struct Worker<'a> {
     /// The layout's hub objects, for asking quickly, and those that this worker has just declared.
     pub hub_objects: HashSet<Id>,
     pub partitions: Vec<Owned>,
+    pub predicates: Predicates,
     pub mirror: Mirror,
     pub program: Program<'a>,
     pub pace: Pace,
@@ -56,10 +58,13 @@ pub(crate) struct Worker<'a> {
 
 impl<'a> Worker<'a> {
     pub fn start(mesh: Mesh<'a>, job: &'a Job, host: &'a dyn Host) -> Result<Self, Error> {
-        let mut partitions = Vec::new();
+        let (mut partitions, mut predicates) = (Vec::new(), Predicates::default());
         for index in (0..job.owners.len()).filter(|&index| job.owners[index] == mesh.index()) {
             let segments = host.segments(index).map_err(Error::Host)?;
-            partitions.push(Owned::new(Partition { index, segments }));
+            let stored = Partition { index, segments };
+            let used = stored.reader(Order::BySubject).predicates(Span::FACTS);
+            used.into_iter().for_each(|predicate| predicates.note_use(predicate));
+            partitions.push(Owned::new(stored));
         }
         let mut worker = Self {
             job,
@@ -68,6 +73,7 @@ impl<'a> Worker<'a> {
             header: job.start.clone(),
             hub_objects: job.start.layout.hubs.keys().copied().collect(),
             partitions,
+            predicates,
             mirror: Mirror::default(),
             program: Program::new(&job.rules),
             pace: Pace::default(),
@@ -118,14 +124,14 @@ impl<'a> Worker<'a> {
     /// Makes the next delta of the candidates that are new. Returns whether any worker changed anything.
     fn store(&mut self, candidates: Inbox) -> bool {
         self.header.generation += 1;
-        let (mut links, mut votes) =
+        let (mut links, changed) =
             self.timed(|phases| &mut phases.absorb, |worker| worker.absorb(candidates));
-        let (changed, new_before_merges) = (votes.changed > 0, self.figures.new);
-        while votes.links > 0 {
-            (links, votes) = self.timed(
+        let new_before_merges = self.figures.new;
+        while !links.is_empty() {
+            (links, _) = self.timed(
                 |phases| &mut phases.equality,
                 |worker| {
-                    let rewritten = worker.merge_cliques(links, votes.links);
+                    let rewritten = worker.merge_cliques(links);
                     worker.absorb(rewritten)
                 },
             );

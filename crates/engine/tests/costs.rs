@@ -51,9 +51,9 @@ fn a_giant_clique_takes_linear_space_and_few_rounds() {
     let shared_key = turtle((0..MEMBERS).map(|member| format!(":m{member} :key 'k' .\n")).chain([schema]));
 
     for (case, chunk) in [("chain", chain), ("star", star), ("shared key", shared_key)] {
-        for gathered_links_max in [0, u64::MAX] {
-            let (closure, rounds) =
-                extend(Closure::empty(16), &chunk, Tuning { gathered_links_max, ..Tuning::default() });
+        for shared_links_max in [0, usize::MAX] {
+            let tuning = Tuning { shared_links_max, ..Tuning::default() };
+            let (closure, rounds) = extend(Closure::empty(16), &chunk, tuning);
             assert_exact(&closure, std::slice::from_ref(&chunk), case);
             assert_eq!(sum(&rounds, |round| round.merged), MEMBERS - 1, "{case}");
             assert!(rounds.len() <= 4, "{case}: {} rounds", rounds.len());
@@ -62,6 +62,30 @@ fn a_giant_clique_takes_linear_space_and_few_rounds() {
             assert!(entries_by_partition(&closure).iter().sum::<u64>() < 12 * MEMBERS, "{case}");
         }
     }
+}
+
+#[test]
+fn a_small_merge_adds_three_exchanges_to_a_round() {
+    let step = |n| format!(":a{n} :next :a{0} . :b{n} :next :b{0} .\n", n + 1);
+    let start = ":next a owl:FunctionalProperty . :a0 owl:sameAs :b0 .".to_owned();
+    let chunk = turtle((0..20).map(step).chain([start]));
+    let (closure, rounds) = extend(Closure::empty(16), &chunk, Tuning::default());
+    assert_exact(&closure, &[chunk], "equalities that depend on each other");
+    assert!(rounds[2..=20].iter().all(|round| (round.merged, round.exchanges) == (1, 5)), "{rounds:?}");
+}
+
+#[test]
+fn many_small_cliques_are_merged_without_a_search() {
+    let pair_and_star = |n| format!(":p{n} owl:sameAs :q{n} . :s{n} owl:sameAs :t{n}, :u{n} .\n");
+    let chain = ":w owl:sameAs :x . :x owl:sameAs :y . :y owl:sameAs :z .".to_owned();
+    let chunk = turtle((0..1000).map(pair_and_star).chain([chain]));
+    let [few, many] = [usize::MAX, 100].map(|shared_links_max| {
+        let (closure, rounds) =
+            extend(Closure::empty(16), &chunk, Tuning { shared_links_max, ..Tuning::default() });
+        assert_exact(&closure, std::slice::from_ref(&chunk), "pairs, stars and a chain");
+        sum(&rounds, |round| round.exchanges)
+    });
+    assert_eq!(many, few + 3);
 }
 
 #[test]

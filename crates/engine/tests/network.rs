@@ -86,7 +86,7 @@ fn close(chunks: &[Chunk; PROCESSES], delay: Duration) -> Closure {
         first_round: 0,
         workers: WORKERS,
         owners: (0..PARTITIONS).collect(),
-        tuning: Tuning { wave_bytes: 64 << 10, gathered_links_max: 100, ..Tuning::default() },
+        tuning: Tuning { wave_bytes: 64 << 10, shared_links_max: 100, ..Tuning::default() },
     };
     let closure = Mutex::new(Closure::empty(PARTITIONS));
     thread::scope(|scope| {

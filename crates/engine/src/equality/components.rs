@@ -1,15 +1,15 @@
 //! Connected components of links that are spread over all workers, in a logarithmic number of exchanges.
 //!
 //! Each term hooks onto its least neighbour, pointer jumping flattens the trees that result, and the links
-//! between different trees are the next, smaller problem. Once that is small, one worker finishes it.
+//! between different trees are the next, smaller problem. Once that is small, each worker finishes it.
 
 use hashbrown::HashMap;
 use tessera_store::{Entry, Id};
 
+use super::links::{Known, Link, Links};
 use crate::{
     Job,
-    absorb::Link,
-    mesh::{Channel, Inbox, Mesh, Outbox, Votes},
+    mesh::{Channel, Mesh, Outbox, Votes},
 };
 
 type Parents = HashMap<Id, Id>;
@@ -23,30 +23,18 @@ fn scrambled(id: Id) -> u64 {
 pub(super) struct Search<'a, 'm> {
     mesh: &'a mut Mesh<'m>,
     job: &'a Job,
-    /// What arrived on other channels meanwhile.
-    inbox: Inbox,
     pub pairs_received: u64,
 }
 
 impl<'a, 'm> Search<'a, 'm> {
     pub fn new(mesh: &'a mut Mesh<'m>, job: &'a Job) -> Self {
-        Self { mesh, job, inbox: Inbox::default(), pairs_received: 0 }
+        Self { mesh, job, pairs_received: 0 }
     }
 
-    pub fn into_inbox(self) -> Inbox {
-        self.inbox
-    }
-
-    /// Pairs each linked term that this worker owns with the one term that stands for its component.
-    pub fn roots(&mut self, links: Vec<Link>, total: u64) -> Vec<(Id, Id)> {
-        if total <= self.job.tuning.gathered_links_max {
-            let gathered = self.exchange(links.into_iter().map(|(a, b)| (0, a, b)), 0).0;
-            let roots = union_find(&gathered).into_iter().map(|(term, root)| (term.partition(), term, root));
-            return self.exchange(roots, 0).0;
-        }
-
-        let both_ways = links.into_iter().flat_map(|(a, b)| [(a.partition(), a, b), (b.partition(), b, a)]);
-        let links = self.exchange(both_ways, 0).0;
+    /// Given the `links` [around](Known::Around) this worker's terms, pairs each of those terms with the one that
+    /// stands for its component.
+    pub fn roots(&mut self, links: &[Link]) -> Vec<(Id, Id)> {
+        self.pairs_received += links.len() as u64;
         let least =
             |around: &[Link]| around.iter().flat_map(|&(a, b)| [a, b]).min_by_key(|&id| scrambled(id));
         let mut parents: Parents = links
@@ -61,12 +49,17 @@ impl<'a, 'm> Search<'a, 'm> {
             halfway.into_iter().map(|(b, a)| (a, parents[&b])).filter(|(a, b)| a != b).collect();
         between.sort_unstable();
         between.dedup();
-        let remaining = self.exchange([], between.len() as u64).1;
-        if remaining > 0 {
-            let above: Parents = self.roots(between, remaining).into_iter().collect();
-            let (answers, _) = self.ask(parents.values().copied(), &above, 0);
-            parents.values_mut().for_each(|parent| *parent = answers.get(parent).copied().unwrap_or(*parent));
-        }
+        let above = match Links::exchange(&between, self.job, self.mesh).0.sort_out(self.job, self.mesh) {
+            Known::All(links) => {
+                self.pairs_received += links.len() as u64;
+                union_find(&links).into_iter().collect()
+            }
+            Known::Around(links) => {
+                let own = self.roots(&links).into_iter().collect();
+                self.ask(parents.values().copied(), &own, 0).0
+            }
+        };
+        parents.values_mut().for_each(|parent| *parent = above.get(parent).copied().unwrap_or(*parent));
         parents.into_iter().collect()
     }
 
@@ -107,16 +100,15 @@ impl<'a, 'm> Search<'a, 'm> {
             .into_iter()
             .for_each(|(partition, a, b)| outbox.push_to(self.mesh, partition, Entry::new(Id::MIN, a, b)));
         outbox.flush(self.mesh);
-        let (arrived, votes) = self.mesh.meet(Votes { links: vote, ..Votes::default() });
-        self.inbox.append(arrived);
-        let pairs = self.inbox.take_all_entries(Channel::Links);
+        let (mut inbox, votes) = self.mesh.meet(Votes { links: vote, ..Votes::default() });
+        let pairs = inbox.take_all_entries(Channel::Links);
         self.pairs_received += pairs.len() as u64;
         (pairs.iter().map(|pair| (pair.key(), pair.value())).collect(), votes.links)
     }
 }
 
 /// Each term of `links` with its component's root.
-fn union_find(links: &[Link]) -> Vec<(Id, Id)> {
+pub(super) fn union_find(links: &[Link]) -> Vec<(Id, Id)> {
     fn root(parents: &mut [usize], mut term: usize) -> usize {
         while parents[term] != term {
             parents[term] = parents[parents[term]];

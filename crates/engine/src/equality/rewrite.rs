@@ -1,7 +1,7 @@
 //! Retires each triple that mentions a replaced term, and proposes it again in the new terms.
 //!
-//! No worker knows all the replacements. So first the holders of by-object entries replace the objects and
-//! tell the holders of the by-subject entries, who then replace subjects and predicates.
+//! The holders of by-object entries replace the objects. Unless they know all the replacements, they tell the
+//! holders of the by-subject entries, who then replace subjects and predicates.
 
 use std::collections::BTreeMap;
 
@@ -16,8 +16,8 @@ use crate::{
 };
 
 impl Worker<'_> {
-    /// Returns the candidates that do so.
-    pub(super) fn rewrite(&mut self, replacements: &Replacements) -> Inbox {
+    /// Returns the candidates that do so. If `replacements` are all there are, they are so on every worker.
+    pub(super) fn rewrite(&mut self, replacements: &Replacements, are_all: bool) -> Inbox {
         let mut replaced = vec![Vec::new(); self.job.owners.len()];
         replacements.keys().for_each(|term| replaced[term.partition()].push(*term));
         let layout = &self.header.layout;
@@ -32,22 +32,6 @@ impl Worker<'_> {
 
         let [mut retired, mut moved] =
             [Channel::Retired, Channel::Moved].map(|channel| Outbox::new(channel, &self.mesh));
-        for stored in self.partitions.iter().map(|owned| &owned.stored) {
-            for_each_live(stored, Order::ByObject, &keys(stored.index, &layout.hubs), |entry| {
-                let (predicate, subject, object) = (entry.predicate(), entry.value(), entry.key());
-                let holder = if entry.flags().has(Flags::KEPT) { stored.index } else { subject.partition() };
-                retired.push_to(&mut self.mesh, holder, Entry::new(predicate, subject, object));
-                moved.push_to(
-                    &mut self.mesh,
-                    holder,
-                    Entry::new(predicate, subject, replacements[&object]).with(directness(entry)),
-                );
-            });
-        }
-        retired.flush(&mut self.mesh);
-        moved.flush(&mut self.mesh);
-        let (mut inbox, _) = self.mesh.meet(Votes::default());
-
         let mut rewriter = Rewriter {
             replacements,
             work: 0,
@@ -55,6 +39,24 @@ impl Worker<'_> {
             mesh: &mut self.mesh,
             rewritten: &mut self.figures.rewritten,
         };
+        for stored in self.partitions.iter().map(|owned| &owned.stored) {
+            for_each_live(stored, Order::ByObject, &keys(stored.index, &layout.hubs), |entry| {
+                let (predicate, subject, object) = (entry.predicate(), entry.value(), entry.key());
+                let old = Entry::new(predicate, subject, object);
+                let new = Entry::new(predicate, subject, replacements[&object]).with(directness(entry));
+                if are_all {
+                    rewriter.retire(old);
+                    return rewriter.propose(new);
+                }
+                let holder = if entry.flags().has(Flags::KEPT) { stored.index } else { subject.partition() };
+                retired.push_to(rewriter.mesh, holder, old);
+                moved.push_to(rewriter.mesh, holder, new);
+            });
+        }
+        retired.flush(rewriter.mesh);
+        moved.flush(rewriter.mesh);
+        let mut inbox = if are_all { Inbox::default() } else { rewriter.mesh.meet(Votes::default()).0 };
+
         for stored in self.partitions.iter().map(|owned| &owned.stored) {
             rewriter.rewrite_partition(stored, &keys(stored.index, &layout.hub_subjects), &mut inbox);
         }
@@ -81,7 +83,7 @@ impl Rewriter<'_, '_> {
 
         let replacements = self.replacements;
         let mut replace = |entry: Entry| {
-            if by_object.binary_search(&entry.bare()).is_err() {
+            if !replacements.contains_key(&entry.value()) && by_object.binary_search(&entry.bare()).is_err() {
                 self.retire(entry);
                 self.propose(entry);
             }

@@ -4,9 +4,9 @@ use super::{Body, lane::Envelope, parcel::Packing};
 
 /// The part of a message that is ours; timely puts a header before it.
 #[derive(serde::Deserialize)]
-pub struct Bundles(Vec<Envelope>);
+pub struct Envelopes(Vec<Envelope>);
 
-impl Bundles {
+impl Envelopes {
     /// Opens every parcel as its receiver would.
     pub fn open(self) {
         let envelopes = self.0.into_iter();

@@ -35,12 +35,12 @@ pub(super) struct Envelope {
 }
 
 /// The envelopes that go the same way at the same time.
-type Bundle = Bincode<Vec<Envelope>>;
+type Sack = Bincode<Vec<Envelope>>;
 
 /// One timely worker's end of a lane. All the workers of an allocator must make their lanes in the same order.
 pub(super) struct Lane {
-    receivers: Vec<Box<dyn Push<Bundle>>>,
-    arrivals: Box<dyn Pull<Bundle>>,
+    receivers: Vec<Box<dyn Push<Sack>>>,
+    arrivals: Box<dyn Pull<Sack>>,
     /// Held by each sender until the [`END`].
     clock: Option<InputHandleVec<u64, ()>>,
     probe: ProbeHandle<u64>,
@@ -80,6 +80,6 @@ impl Lane {
     /// What has arrived, and the time before which nothing more can.
     pub fn receive(&mut self) -> (Vec<Envelope>, u64) {
         let frontier = self.probe.with_frontier(|frontier| frontier.first().copied().unwrap_or(END));
-        (std::iter::from_fn(|| self.arrivals.recv()).flat_map(|bundle| bundle.payload).collect(), frontier)
+        (std::iter::from_fn(|| self.arrivals.recv()).flat_map(|sack| sack.payload).collect(), frontier)
     }
 }

@@ -70,7 +70,8 @@ pub(crate) struct Mesh<'a> {
     index: usize,
     timely: timely::worker::Worker,
     outward: Lane,
-    inward: Lane,
+    /// From the courier. A process that is alone has none, and its workers send straight to each other.
+    inward: Option<Lane>,
     exchange: u64,
     /// The next wave, by recipient.
     wave: Vec<Vec<Parcel>>,
@@ -82,7 +83,7 @@ pub(crate) struct Mesh<'a> {
 }
 
 impl<'a> Mesh<'a> {
-    /// For a worker of `process`, one of `processes`, whose `timely` joins it to the others there and their courier.
+    /// For a worker of `process`, one of `processes`, whose `timely` joins it to the others there and any courier.
     pub fn new(
         mut timely: timely::worker::Worker,
         process: usize,
@@ -90,7 +91,13 @@ impl<'a> Mesh<'a> {
         job: &'a Job,
         abandoned: &'a AtomicBool,
     ) -> Self {
-        let (workers, (outward, inward)) = (processes * job.workers, courier::local_lanes(&mut timely));
+        let workers = processes * job.workers;
+        let (outward, inward) = if processes == 1 {
+            (Lane::new(&mut timely, 0..workers, 0..workers), None)
+        } else {
+            let (outward, inward) = courier::local_lanes(&mut timely);
+            (outward, Some(inward))
+        };
         Self {
             job,
             abandoned,
@@ -171,7 +178,7 @@ impl<'a> Mesh<'a> {
                 envelopes.push(Envelope { from: self.index, to, exchange: self.exchange, parcels, closing });
             }
         }
-        self.outward.send(envelopes, |_| 0, next);
+        self.outward.send(envelopes, |envelope| if self.inward.is_some() { 0 } else { envelope.to }, next);
         self.wave_bytes = 0;
     }
 
@@ -182,7 +189,7 @@ impl<'a> Mesh<'a> {
             let started = Instant::now();
             self.timely.step_or_park(Some(patience));
             self.traffic.waited += started.elapsed();
-            let (arrived, frontier) = self.inward.receive();
+            let (arrived, frontier) = self.inward.as_mut().unwrap_or(&mut self.outward).receive();
             arrived.into_iter().for_each(|envelope| self.receive(envelope));
             unwind_if(self.abandoned);
             if frontier >= time {

@@ -45,6 +45,8 @@ pub(crate) enum Channel {
     Rows,
     /// Pairs of terms, while cliques are worked out.
     Links,
+    /// The ranks of their members, and who replaces whom.
+    Ballots,
     /// Terms that are used as predicates.
     Predicates,
     /// Stored triples whose object has lost its place as representative.
