@@ -13,7 +13,7 @@ use tessera_store::{Entry, Flags, Id, Partition, Run, Segment};
 
 use crate::{
     candidates::Records,
-    equality::{Link, Links},
+    equality::{self, Link, Links},
     mesh::{Address, Channel, Delivery, Inbox, Outbox, Votes},
     sort::UNFOLDED_ENTRIES_MAX,
     worker::Worker,
@@ -29,6 +29,7 @@ struct Consequences {
     mirrored: Outbox,
     sets: Outbox,
     links: Vec<Link>,
+    links_room: usize,
     votes: Votes,
 }
 
@@ -40,7 +41,7 @@ impl Worker<'_> {
         let (mut withheld, mut released) = (inbox.take(Channel::Withheld, Address::Everyone), Vec::new());
         let (mut links, mut changed) = (Links::default(), false);
         loop {
-            let mut out = self.consequences();
+            let mut out = self.consequences(links.room(self.job));
             self.release(released, &mut out);
             released = mem::take(&mut withheld);
             let mut by_subject = Vec::new();
@@ -64,7 +65,7 @@ impl Worker<'_> {
         }
     }
 
-    fn consequences(&self) -> Consequences {
+    fn consequences(&self, links_room: usize) -> Consequences {
         let outbox = |channel| Outbox::new(channel, &self.mesh);
         Consequences {
             objects: outbox(Channel::Objects),
@@ -75,6 +76,7 @@ impl Worker<'_> {
             mirrored: outbox(Channel::Mirror),
             sets: outbox(Channel::Sets),
             links: Vec::new(),
+            links_room,
             votes: Votes::default(),
         }
     }
@@ -170,12 +172,9 @@ impl Worker<'_> {
                 *entry = entry.with(Flags::KEPT);
             }
             if Some(entry.predicate()) == same_as
-                && entry.is_live()
-                && object.is_resource()
-                && subject != object
+                && let Some(link) = equality::link(*entry)
             {
-                out.links.push((subject, object));
-                out.votes.links += 1;
+                equality::keep(link, &mut out.links, out.links_room, &mut out.votes);
             }
             let place = |term: Id| if entry.flags().has(Flags::KEPT) { here } else { term.partition() };
             out.objects.push_to(&mut self.mesh, place(object), entry.flipped());

@@ -4,10 +4,10 @@
 //! by a hub ask all partitions, so it is enough that everyone knows before the next join. A wrong guess either way
 //! costs only time.
 
-use tessera_store::{Entry, Id};
+use tessera_store::{Entry, Id, Order, Span};
 
 use crate::{
-    mesh::{Address, Channel, Inbox, Outbox},
+    mesh::{Address, Channel, Inbox, Outbox, Votes},
     worker::Worker,
 };
 
@@ -57,6 +57,25 @@ impl Worker<'_> {
                 announcements.push_to_everyone(&mut self.mesh, Entry::new(Id::MIN, same[0], Id::MIN));
             }
         }
+    }
+
+    /// Declares the frequent predicates, in an exchange of its own. A rule whose schema is not mirrored looks each
+    /// triple's predicate up, and would otherwise send all of a predicate's triples to one worker.
+    pub fn find_hub_predicates(&mut self) {
+        let mut announcements = Outbox::new(Channel::HubObjects, &self.mesh);
+        for owned in &self.partitions {
+            let mut reader = owned.stored.reader(Order::BySubject);
+            for predicate in reader.predicates(Span::FACTS) {
+                if reader.count(Span::predicate(predicate)) >= self.job.tuning.hub_entries_min as u64
+                    && self.hub_objects.insert(predicate)
+                {
+                    announcements.push_to_everyone(&mut self.mesh, Entry::new(Id::MIN, predicate, Id::MIN));
+                }
+            }
+        }
+        announcements.flush(&mut self.mesh);
+        let (mut inbox, _) = self.mesh.meet(Votes::default());
+        self.learn_hubs(&mut inbox);
     }
 
     /// Enters the hubs of one pass in the layout. They all get the same date (see

@@ -38,6 +38,12 @@ pub(crate) struct Budget {
     pub sorted_entries: usize,
     /// How many of the hubs' triples all workers together may have mirrored.
     pub mirrored_entries: usize,
+    /// The same for the schema.
+    pub schema_entries: usize,
+    /// How many links are merged at a time.
+    pub links: usize,
+    /// For the terms that are numbered at a time, and for a segment while it is merged.
+    pub portion_bytes: usize,
 }
 
 /// What a worker needs whatever the data: for a chunk being parsed, for waves in flight, and for its caches.
@@ -46,6 +52,10 @@ const WORKING_BYTES: u64 = 192 << 20;
 const MIRRORED_ENTRY_BYTES: u64 = 64;
 /// Every worker packs its mirror anew when it changes, so memory is not the only limit.
 const MIRRORED_ENTRIES_MAX: u64 = 2 << 20;
+/// In the mirror, and in the tables and indexes that are made of it.
+const SCHEMA_ENTRY_BYTES: u64 = 256;
+/// With its two terms, in the search for cliques and in the election.
+const LINK_BYTES: u64 = 256;
 
 impl Job {
     /// The number of workers in all processes, leaving out the last ones if they own nothing.
@@ -62,7 +72,17 @@ impl Job {
         // The last third is for them, and a vector that grows may take twice its length.
         let sorted_entries = (inbox_bytes / 2).max(wave_bytes) / size_of::<Entry>();
         let mirrored_entries = (share / 16 / MIRRORED_ENTRY_BYTES).min(MIRRORED_ENTRIES_MAX) as usize;
-        Budget { wave_bytes, waves_ahead, inbox_bytes, segment_bytes, sorted_entries, mirrored_entries }
+        Budget {
+            wave_bytes,
+            waves_ahead,
+            inbox_bytes,
+            segment_bytes,
+            sorted_entries,
+            mirrored_entries,
+            schema_entries: (share / 4 / SCHEMA_ENTRY_BYTES) as usize,
+            links: (share / 4 / LINK_BYTES).max(4) as usize,
+            portion_bytes: (inbox_bytes / 2).max(wave_bytes),
+        }
     }
 }
 

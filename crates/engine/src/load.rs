@@ -4,20 +4,23 @@
 //! remember to which partition each term went. The owner also knows the term's representative, which is why
 //! input, like everything derived, reaches the store in canonical terms.
 
-use std::{mem, vec};
+use std::{mem, sync::Arc, vec};
 
 use tessera_rdf::{Chunk, Interner, Kind, Terms};
-use tessera_store::{Dictionary, Entry, Flags, Id};
+use tessera_store::{Dictionary, Entry, Flags, Id, Segment};
 
 use crate::{
     Error,
     candidates::Candidates,
     mesh::{Address, Body, Channel, Delivery, Inbox, Parcel, Votes},
+    stack::Owned,
     worker::Worker,
 };
 
 /// Marks an id that is followed by that of its representative.
 const ALIASED: u64 = 1 << 63;
+/// What numbering a term takes beside its text.
+const TERM_BYTES: usize = 64;
 
 /// A term's own id, and its representative's.
 type Numbered = (Id, Id);
@@ -88,14 +91,28 @@ impl Worker<'_> {
         requests.bytes = 0;
     }
 
+    /// Answers in portions, since one partition's terms may be more than fit.
     fn answer_requests(&mut self, partition: usize, inbox: &mut Inbox) {
         let address = Address::Partition(self.partitions[partition].stored.index);
-        let (mut distinct, mut requests) = (Interner::default(), Vec::new());
-        for request in inbox.take(Channel::Terms, address) {
+        let mut waiting = inbox.take(Channel::Terms, address).into_iter();
+        while waiting.len() > 0 {
+            self.answer_some(partition, address, &mut waiting);
+        }
+    }
+
+    fn answer_some(&mut self, partition: usize, address: Address, waiting: &mut vec::IntoIter<Delivery>) {
+        let (mut distinct, mut requests, mut asked) = (Interner::default(), Vec::new(), 0);
+        let held_bytes =
+            |terms: &Terms, asked| terms.text_bytes() + terms.len() * TERM_BYTES + asked * size_of::<u32>();
+        while held_bytes(distinct.terms(), asked) < self.job.budget().portion_bytes
+            && let Some(request) = waiting.next()
+        {
             let (from, lines, mut start) = (request.from, request.open().into_bytes(), 0);
             let positions = memchr::memchr_iter(b'\n', &lines)
                 .map(|end| distinct.intern(&lines[mem::replace(&mut start, end + 1)..end]));
-            requests.push((from, positions.collect::<Vec<u32>>()));
+            let positions: Vec<u32> = positions.collect();
+            asked += positions.len();
+            requests.push((from, positions));
         }
         let numbered = self.number_terms(partition, distinct.terms());
         for (from, positions) in requests {
@@ -114,7 +131,11 @@ impl Worker<'_> {
 
     /// Looks up distinct terms, and gives those that are new the next sequence numbers.
     fn number_terms(&mut self, partition: usize, terms: &Terms) -> Vec<Numbered> {
-        let stored = &self.partitions[partition].stored;
+        let Owned { stored, new_terms: earlier_portion, .. } = &mut self.partitions[partition];
+        if !earlier_portion.sequences().is_empty() {
+            let (dictionary, generation) = (mem::take(earlier_portion), self.header.generation + 1);
+            stored.segments.push(Arc::new(Segment { dictionary, generation, ..Segment::default() }));
+        }
         let known = stored.ids(terms);
         let mut representatives =
             stored.representatives(&known.iter().flatten().copied().collect::<Vec<_>>()).into_iter();

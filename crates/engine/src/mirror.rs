@@ -4,13 +4,13 @@
 //! superclasses of a giant class, or what a giant subject is part of. Changes within the scope arrive with each
 //! round, and a new hub's triples are fetched before the next join. When the scope itself changes, everything is.
 //!
-//! The schema has to be here, but the hubs' triples only save messages. So each worker has an allowance for those
-//! that it sends. Where that does not suffice it *gives up* the look-up, and rows go to the triples instead.
+//! All of it only saves messages. So each worker has an allowance for the hubs' triples that it sends, and one for the
+//! schema. Where that does not suffice it *gives up* the look-up or the topic, and rows go to the triples instead.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use hashbrown::HashSet;
-use tessera_store::{Entry, Id, Order, Reader, Run, Span};
+use tessera_store::{Entry, Id, Layout, Order, Reader, Run, Span};
 
 use crate::{
     mesh::{Address, Channel, Inbox, Mesh, Outbox, Votes},
@@ -26,11 +26,19 @@ fn by_subject(order: Order, entry: Entry) -> Entry {
     if order == Order::BySubject { entry } else { entry.flipped() }
 }
 
+/// A part of the schema: a predicate and the object that matters, where `None` stands for any.
+pub(crate) type Topic = (Id, Option<Id>);
+
+/// A topic, as a triple whose subject is no term. Sent as a change, it says that the topic is given up. If its
+/// object is a hub, that is also a look-up: then neither is given up without the other, which costs only time.
+fn whole((predicate, object): Topic) -> Entry {
+    Entry::new(predicate, Id::MAX, object.unwrap_or(Id::MAX))
+}
+
 /// Which triples are mirrored.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Scope {
-    /// Predicates, each with the objects that matter, where `None` stands for any.
-    pub schema: BTreeMap<Id, BTreeSet<Option<Id>>>,
+    pub schema: BTreeSet<Topic>,
     /// Predicates that matter when the key is a hub, each with the order that has that key.
     pub of_hubs: HashSet<(Order, Id)>,
 }
@@ -38,12 +46,15 @@ pub(crate) struct Scope {
 #[derive(Debug, Default)]
 pub(crate) struct Mirror {
     scope: Scope,
-    /// The keys in each order: all hubs by subject, and hub subjects by object too.
+    /// The keys in each order: all hubs by subject, and some by object too.
     hubs: [HashSet<Id>; 2],
-    /// Look-ups whose triples are not all here, nor up to date.
+    /// Look-ups and topics whose triples are not all here, nor up to date.
     given_up: HashSet<Entry>,
     /// How many more of the hubs' triples this worker may send.
     allowance: usize,
+    /// How many triples it has sent of each topic that it has not given up, and how many it may in all.
+    schema_sent: BTreeMap<Topic, usize>,
+    schema_allowance: usize,
     /// Live triples by subject, without flags.
     triples: BTreeSet<Entry>,
     /// The same in each order, to be read like a partition. `None` while it is out of date.
@@ -61,12 +72,24 @@ impl Mirror {
             && !self.given_up.contains(&look_up(order, predicate, key))
     }
 
+    /// Whether some triples of a topic in the scope may be missing.
+    pub fn lacks(&self, topic: Topic) -> bool {
+        self.given_up.contains(&whole(topic))
+    }
+
+    pub fn len(&self) -> usize {
+        self.triples.len()
+    }
+
     /// Sends those of one predicate's sorted `changes` that are in scope.
     pub fn send_changes(&mut self, changes: &[Entry], outbox: &mut Outbox, mesh: &mut Mesh) {
         let predicate = changes[0].predicate();
-        if let Some(objects) = self.scope.schema.get(&predicate) {
-            let wanted = |entry: &&Entry| objects.contains(&None) || objects.contains(&Some(entry.value()));
-            changes.iter().filter(wanted).for_each(|&entry| outbox.push_to_everyone(mesh, entry));
+        let topics = self.scope.schema.range((predicate, None)..=(predicate, Some(Id::MAX)));
+        for topic @ (_, object) in Vec::from_iter(topics.copied()) {
+            let wanted = changes.iter().filter(|entry| object.is_none_or(|object| object == entry.value()));
+            if self.afford_topic(topic, wanted.clone().count(), outbox, mesh) {
+                wanted.for_each(|&entry| outbox.push_to_everyone(mesh, entry));
+            }
         }
         for order in [Order::BySubject, Order::ByObject] {
             if !self.scope.of_hubs.contains(&(order, predicate)) {
@@ -94,6 +117,18 @@ impl Mirror {
             outbox.push_to_everyone(mesh, look_up);
         }
         affordable
+    }
+
+    /// Whether `count` more triples of a topic are to be sent. If that is too many, the largest topic is given up.
+    fn afford_topic(&mut self, topic: Topic, count: usize, outbox: &mut Outbox, mesh: &mut Mesh) -> bool {
+        self.schema_sent.entry(topic).and_modify(|sent| *sent += count);
+        if self.schema_sent.values().sum::<usize>() > self.schema_allowance {
+            let (&largest, _) =
+                self.schema_sent.iter().max_by_key(|(_, sent)| **sent).expect("some were sent");
+            self.schema_sent.remove(&largest);
+            outbox.push_to_everyone(mesh, whole(largest));
+        }
+        self.schema_sent.contains_key(&topic)
     }
 
     fn apply(&mut self, change: Entry) {
@@ -154,21 +189,27 @@ impl Worker<'_> {
     /// Makes the mirror hold what the program needs. All workers come to the same view of that.
     pub fn refresh_mirror(&mut self) {
         let (mut scope, mut outbox) = (self.program.mirror_scope(), Outbox::new(Channel::Mirror, &self.mesh));
-        scope
-            .of_hubs
-            .retain(|&(order, _)| order == Order::BySubject || !self.header.layout.hub_subjects.is_empty());
+        // Few triples point at a hub object only under a predicate of the schema.
+        let asks_schema = self.program.unmirrored().next().is_some();
+        let by_object = asks_schema || !self.header.layout.hub_subjects.is_empty();
+        scope.of_hubs.retain(|&(order, _)| order == Order::BySubject || by_object);
         let other_scope = scope != self.mirror.scope;
         if other_scope {
-            let senders = self.job.owning_workers();
-            let (allowance, revision) =
-                (self.job.budget().mirrored_entries / senders, self.mirror.revision + 1);
-            self.mirror = Mirror { scope, allowance, revision, ..Mirror::default() };
+            let (senders, budget) = (self.job.owning_workers(), self.job.budget());
+            self.mirror = Mirror {
+                allowance: budget.mirrored_entries / senders,
+                schema_sent: scope.schema.iter().map(|&topic| (topic, 0)).collect(),
+                schema_allowance: budget.schema_entries / senders,
+                revision: self.mirror.revision + 1,
+                scope,
+                ..Mirror::default()
+            };
             self.send_schema(&mut outbox);
         }
-        let layout = &self.header.layout;
-        let hubs = (layout.hubs.keys().map(|&hub| (Order::BySubject, hub))).chain(
-            layout.hub_subjects.keys().flat_map(|&hub| [(Order::BySubject, hub), (Order::ByObject, hub)]),
-        );
+        let Layout { hubs, hub_subjects, .. } = &self.header.layout;
+        let by_object = hubs.keys().filter(|_| asks_schema).chain(hub_subjects.keys());
+        let hubs = (hubs.keys().chain(hub_subjects.keys()).map(|&hub| (Order::BySubject, hub)))
+            .chain(by_object.map(|&hub| (Order::ByObject, hub)));
         let new_hubs: Vec<_> =
             hubs.filter(|&(order, hub)| self.mirror.hubs[order as usize].insert(hub)).collect();
         if other_scope || !new_hubs.is_empty() {
@@ -182,15 +223,15 @@ impl Worker<'_> {
     }
 
     fn send_schema(&mut self, outbox: &mut Outbox) {
-        for owned in &self.partitions {
-            for (&predicate, objects) in &self.mirror.scope.schema {
-                for object in objects {
-                    let (order, span) = match *object {
-                        Some(object) => (Order::ByObject, Span::key(predicate, object)),
-                        None => (Order::BySubject, Span::predicate(predicate)),
-                    };
-                    send_live(owned.stored.reader(order), order, span, outbox, &mut self.mesh);
-                }
+        for topic @ (predicate, object) in self.mirror.scope.schema.clone() {
+            let (order, span) = match object {
+                Some(object) => (Order::ByObject, Span::key(predicate, object)),
+                None => (Order::BySubject, Span::predicate(predicate)),
+            };
+            let readers = self.partitions.iter().map(|owned| owned.stored.reader(order));
+            let count: u64 = readers.clone().map(|mut reader| reader.count(span)).sum();
+            if self.mirror.afford_topic(topic, count as usize, outbox, &mut self.mesh) {
+                readers.for_each(|reader| send_live(reader, order, span, outbox, &mut self.mesh));
             }
         }
     }

@@ -48,7 +48,8 @@ impl Worker<'_> {
 
         let range = owned.inherited + spared + range.start..older.len();
         self.room_bytes += older[range.clone()].iter().map(|segment| segment.memory_bytes()).sum::<u64>();
-        let mut merged = Segment::merge(&older[range.clone()]);
+        let memory_bytes = SPILLED_BYTES_MIN.max(self.job.budget().portion_bytes as u64);
+        let mut merged = Segment::merge(&older[range.clone()], memory_bytes, &self.job.tuning.scratch);
         self.fit(merged.by_subject.memory_bytes(), |scratch| merged.by_subject.spill(scratch));
         self.fit(merged.by_object.memory_bytes(), |scratch| merged.by_object.spill(scratch));
         self.fit(merged.dictionary.memory_bytes(), |scratch| merged.dictionary.spill(scratch));

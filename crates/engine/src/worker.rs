@@ -115,6 +115,8 @@ impl<'a> Worker<'a> {
             let changed = self.store(candidates);
             self.timed(|phases| &mut phases.upkeep, Self::prepare_next_round);
             self.header.fixpoint = !changed && self.header.unsettled.is_empty();
+            // A job with more memory would take the schema triples in this delta for rows that are settled.
+            self.header.unsettled.extend(self.program.unmirrored().filter(|_| changed));
             self.report(round, started)?;
         }
         self.mesh.finish();
@@ -128,11 +130,14 @@ impl<'a> Worker<'a> {
             self.timed(|phases| &mut phases.absorb, |worker| worker.absorb(candidates));
         let new_before_merges = self.figures.new;
         while !links.is_empty() {
-            (links, _) = self.timed(
+            links = self.timed(
                 |phases| &mut phases.equality,
                 |worker| {
+                    let some_were_left = links.some_were_left;
                     let rewritten = worker.merge_cliques(links);
-                    worker.absorb(rewritten)
+                    let (links, _) = worker.absorb(rewritten);
+                    // Those that have just been found are in the delta too.
+                    if some_were_left { worker.links_in_delta() } else { links }
                 },
             );
         }
@@ -145,6 +150,9 @@ impl<'a> Worker<'a> {
         self.refresh_mirror();
         let leaps = self.pace.advance(self.figures.new, &self.job.tuning);
         self.header.unsettled = self.program.replan(&self.mirror, leaps);
+        if self.program.unmirrored().next().is_some() {
+            self.find_hub_predicates();
+        }
         self.refresh_mirror();
         (0..self.partitions.len()).for_each(|partition| self.merge_segments(partition));
     }

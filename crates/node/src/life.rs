@@ -59,7 +59,8 @@ async fn assemble(config: Config, network: Network) -> anyhow::Result<Arc<Node>>
     let store = FileStore::open(&config.data, config.disk_reserve_bytes)?;
     store.clear_incoming(Duration::ZERO)?;
     store.restore_from_bundles()?;
-    let files = Files::new(store.clone(), network.clone(), config.advertise.clone());
+    let files =
+        Files::new(store.clone(), network.clone(), config.advertise.clone(), config.memory().copies());
     let membership = tessera_consensus::Config {
         dir: config.data.join("catalog"),
         address: config.advertise.clone(),

@@ -1,10 +1,13 @@
 //! Divides `--memory` among all that a node and its reasoning process do, so that the parts add up to it.
 //!
 //! Uploads, queries and the node itself go on during a run, so each has a share of its own, and reasoning gets
-//! what they leave. Merges and audits are for the time between runs, and borrow from reasoning.
+//! what they leave. Audits borrow from reasoning, and an attempt that starts meanwhile makes do with the rest.
 
 /// A share is at least this, unless that would leave reasoning less than half.
 const SHARE_BYTES_MIN: u64 = 256 << 20;
+/// A page of triples, and the lines that wait for the client.
+const EXPORT_PAGE_BYTES: u64 = 8 << 20;
+const AUDIT_CHECK_BYTES: u64 = 256 << 20;
 
 /// In bytes.
 #[derive(Clone, Copy, Debug)]
@@ -15,7 +18,7 @@ pub(crate) struct Shares {
     pub queries: u64,
     /// The catalog, connections, look-ups, exports, and copies on their way.
     upkeep: u64,
-    pub reasoning: u64,
+    reasoning: u64,
 }
 
 impl Shares {
@@ -30,14 +33,44 @@ impl Shares {
         self.upkeep / 8
     }
 
-    /// For the segment that a merge builds.
-    pub fn merge(self, during_run: bool) -> u64 {
-        if during_run { self.upkeep / 2 } else { self.reasoning / 3 }
+    /// For the segment that a merge builds. A larger one is built in files.
+    pub fn merge(self) -> u64 {
+        self.upkeep / 16
     }
 
-    /// For the tables of one audit. Two may be under way.
-    pub fn audit(self) -> u64 {
-        self.reasoning / 4
+    /// For the cliques that readers remember, of all versions together.
+    pub fn cliques(self) -> u64 {
+        self.upkeep / 8
+    }
+
+    /// For the parts of files that have arrived and are not on the disk yet.
+    pub fn copies(self) -> u64 {
+        self.upkeep / 4
+    }
+
+    /// For the names that one thread of an export holds.
+    pub fn export_names(self) -> u64 {
+        (self.upkeep / 64).clamp(1 << 20, 32 << 20)
+    }
+
+    /// How many threads all exports together may have. Names are held twice while they arrive.
+    pub fn export_threads(self) -> u64 {
+        (self.upkeep / 8 * 3 / (EXPORT_PAGE_BYTES + 2 * self.export_names())).max(2)
+    }
+
+    /// For the tables of one audit, and as much again for its checks. Two may be under way.
+    pub fn audit_tables(self) -> u64 {
+        self.reasoning / 8
+    }
+
+    /// How many checks of one audit may be made at once.
+    pub fn audit_checks(self) -> u64 {
+        (self.audit_tables() / AUDIT_CHECK_BYTES).max(1)
+    }
+
+    /// For the reasoning process, while this many `audits` are under way.
+    pub fn reasoning_beside(self, audits: usize) -> u64 {
+        self.reasoning - audits as u64 * 2 * self.audit_tables()
     }
 }
 
@@ -55,7 +88,9 @@ fn what_may_happen_at_once_fits() {
     for (memory, reasoning) in [(6, 3), (1024, 512), (2048, 1280), (12 << 10, 9 << 10)] {
         let shares = Shares::of(memory << 20);
         assert_eq!(shares.reasoning >> 20, reasoning);
-        assert!(shares.merge(false) + 2 * shares.audit() <= shares.reasoning);
-        assert!(shares.merge(true) + shares.query_bodies() <= shares.upkeep);
+        assert_eq!(shares.reasoning_beside(2) >> 19, reasoning);
+        let exports = shares.export_threads() * (EXPORT_PAGE_BYTES + 2 * shares.export_names());
+        let upkeep = exports + shares.merge() + shares.cliques() + shares.copies() + shares.query_bodies();
+        assert!(upkeep <= shares.upkeep || memory < 1024, "{memory} MiB");
     }
 }

@@ -14,6 +14,7 @@ pub mod fuzzing;
 mod lobby;
 mod network;
 mod pool;
+mod ration;
 mod secret;
 mod wire;
 

@@ -20,6 +20,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use crate::pool::Pool;
+use crate::ration::{FREE_BYTES, Ration};
 use crate::secret::Tls;
 use crate::wire::{self, Connection, Side};
 use crate::{Channel, Lobby, PeerError, Secret, Stranger};
@@ -54,13 +55,14 @@ pub struct Network {
     pub(crate) tls: Option<Arc<Tls>>,
     pool: Arc<Pool>,
     handlers: Arc<RwLock<HashMap<&'static str, Handler>>>,
+    rations: Arc<RwLock<HashMap<&'static str, Arc<Ration>>>>,
 }
 
 impl Network {
     /// Without a secret, connections are neither authenticated nor encrypted.
     pub fn new(secret: Option<&Secret>) -> Self {
         let tls = secret.map(|secret| Arc::new(Tls::new(secret)));
-        Self { tls, pool: Arc::default(), handlers: Arc::default() }
+        Self { tls, pool: Arc::default(), handlers: Arc::default(), rations: Arc::default() }
     }
 
     /// Calls the node that advertises `address` (`HOST:PORT`); it listens for peers on PORT + 1.
@@ -90,6 +92,12 @@ impl Network {
             async { wire::encode_frame(&Some(reply.map_err(io::Error::other)?.await)) }.boxed()
         }));
         self.handlers.write().insert(C::NAME, erased);
+    }
+
+    /// Makes large calls of type `C` wait while `bytes` of them are being answered. Their handler must not wait for
+    /// other such calls.
+    pub fn ration<C: Call>(&self, bytes: u64) {
+        self.rations.write().insert(C::NAME, Arc::new(Ration::new(bytes)));
     }
 
     /// Opens a channel to the service `name` of the node that advertises `address`.
@@ -172,10 +180,16 @@ impl Network {
         };
         drop(stranger);
         loop {
-            let message = wire::read_frame(&mut connection).await?;
+            let (mut message, bytes) = wire::read_start(&mut connection, FREE_BYTES).await?;
             let (name, request) = postcard::take_from_bytes::<&str>(&message).map_err(io::Error::other)?;
             let start = message.len() - request.len();
             let handler = self.handlers.read().get(name).cloned();
+            let ration = (bytes > FREE_BYTES).then(|| self.rations.read().get(name).cloned()).flatten();
+            let arrival = wire::read_rest(&mut connection, &mut message, bytes);
+            let room = match &ration {
+                Some(ration) => Some(ration.admit(bytes, arrival).await?),
+                None => arrival.await.map(|()| None)?,
+            };
             let reply = match handler {
                 Some(Handler::Call(handler)) => handler(message, start).await?,
                 Some(Handler::Channel(handler)) => {
@@ -186,6 +200,7 @@ impl Network {
                 }
                 None => wire::encode_frame(&None::<()>)?,
             };
+            drop(room);
             wire::write_frame(&mut connection, &reply).await?;
         }
     }

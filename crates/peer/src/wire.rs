@@ -104,9 +104,29 @@ pub(crate) async fn write_frame(connection: &mut (impl AsyncWrite + Unpin), fram
 
 /// Reads one frame and returns its encoded message.
 pub(crate) async fn read_frame(connection: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>> {
-    let mut message = vec![0; bounded(connection.read_u32().await? as usize)?];
+    Ok(read_start(connection, FRAME_BYTES_MAX).await?.0)
+}
+
+/// Reads at most `bytes_max` of a frame's message. Returns those, and its whole length.
+pub(crate) async fn read_start(
+    connection: &mut (impl AsyncRead + Unpin),
+    bytes_max: usize,
+) -> io::Result<(Vec<u8>, usize)> {
+    let bytes = bounded(connection.read_u32().await? as usize)?;
+    let mut message = vec![0; bytes.min(bytes_max)];
     connection.read_exact(&mut message).await?;
-    Ok(message)
+    Ok((message, bytes))
+}
+
+/// Reads on until `message` has all its `bytes`.
+pub(crate) async fn read_rest(
+    connection: &mut (impl AsyncRead + Unpin),
+    message: &mut Vec<u8>,
+    bytes: usize,
+) -> io::Result<()> {
+    let start = message.len();
+    message.resize(bytes, 0);
+    connection.read_exact(&mut message[start..]).await.map(drop)
 }
 
 fn bounded(length: usize) -> io::Result<usize> {

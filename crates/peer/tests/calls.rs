@@ -128,3 +128,29 @@ async fn a_channel_ends_with_its_handler() {
     assert_eq!(channel.receiver.receive::<u32>().await.unwrap(), 42);
     assert!(channel.receiver.receive::<u32>().await.is_err());
 }
+
+#[tokio::test]
+async fn large_calls_keep_to_their_ration_and_a_stalled_one_keeps_nobody_out() {
+    let (server, client) = (network(None), network(None));
+    let address = echoing(&server).await;
+    let alone = std::sync::Arc::new(tokio::sync::Mutex::new(()));
+    server.handle(move |Echo(bytes)| {
+        let turn = alone.clone().try_lock_owned();
+        async move {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            turn.map(|_| bytes).unwrap_or_default()
+        }
+    });
+    server.ration::<Echo>(1 << 20);
+
+    let mut stalled =
+        tokio::net::TcpStream::connect(tessera_peer::offset_port(&address, 1).unwrap()).await.unwrap();
+    let mut greeting = [0; 9];
+    tokio::io::AsyncReadExt::read_exact(&mut stalled, &mut greeting).await.unwrap();
+    let half_a_call = [&greeting[..], &(1u32 << 20).to_be_bytes(), b"\x04echo", &[0; 1 << 19]].concat();
+    stalled.write_all(&half_a_call).await.unwrap();
+
+    let request = Echo(vec![7; 1 << 20].into());
+    let replies = futures::future::join_all((0..8).map(|_| client.call(&address, &request, PATIENCE))).await;
+    assert!(replies.into_iter().all(|reply| reply.unwrap() == request.0), "two were answered at once");
+}

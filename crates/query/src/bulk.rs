@@ -83,21 +83,24 @@ impl Closure {
         }
     }
 
-    /// Hands `take` each clique whose representative belongs to `partition`: that representative, the names of
-    /// the members, and which of them is the canonical one.
-    pub fn for_each_clique(&self, partition: usize, mut take: impl FnMut(Id, &Terms, usize)) -> Result<()> {
+    /// Hands `take` each member of each clique whose representative belongs to `partition`: that representative, the
+    /// name of the member, and that of the canonical member.
+    pub fn for_each_member_in(&self, partition: usize, mut take: impl FnMut(Id, &[u8], &[u8])) -> Result<()> {
         let mut heads = Vec::from_iter(self.layout().hubs.keys().copied());
         self.scan(partition, Order::ByObject, Span::predicate(Id::ALIAS_OF), |entries| {
             heads.extend(entries.iter().filter(|entry| entry.is_live()).map(|entry| entry.key()));
+            heads.dedup();
             Ok(())
         })?;
         heads.retain(|head| head.partition() == partition && head.is_resource());
         heads.sort_unstable();
         heads.dedup();
         for heads in heads.chunks(CLIQUES_AT_ONCE) {
-            for (head, clique) in self.cliques(heads.to_vec())? {
-                take(head, &clique.texts, clique.canonical);
-            }
+            let cliques = self.cliques(View::Canonical, heads.to_vec(), usize::MAX)?;
+            self.for_each_member(heads, |position, _, name| {
+                let clique = &cliques[&heads[position]];
+                take(heads[position], name, clique.texts.get(clique.canonical));
+            })?;
         }
         Ok(())
     }

@@ -11,14 +11,15 @@ use tessera_rdf::Terms;
 use tessera_store::{Entry, Id, Layout, Order, Partition, Span};
 
 use crate::{
-    LocalShards, Reply, Request, Shards,
+    CliqueCache, LocalShards, Reply, Request, Shards,
     error::Result,
-    names::CliqueCache,
     recent::{Glances, Recent, TERM_BYTES_MAX},
     shards::expect_reply,
     statistics::Estimate,
 };
 
+const CLIQUE_CACHE_BYTES: u64 = 64 << 20;
+const NAMES_BYTES_MAX: usize = 32 << 20;
 const TERMS_CACHED: usize = 1 << 15;
 /// A query with more constants than this is not a small one.
 const GLANCES_MAX: usize = 32;
@@ -55,6 +56,8 @@ pub struct Closure {
     pub(crate) memory: Arc<Memory>,
     /// How much of cliques it may fetch at once.
     pub(crate) clique_bytes_max: usize,
+    /// How much of names a thread of an export may.
+    pub(crate) names_bytes_max: usize,
 }
 
 pub(crate) struct Memory {
@@ -71,15 +74,25 @@ pub(crate) struct Memory {
 impl Closure {
     /// Reads the partitions behind `shards`.
     pub fn new(layout: Layout, shards: Arc<dyn Shards>) -> Self {
+        Self::sharing(layout, shards, &CliqueCache::new(CLIQUE_CACHE_BYTES))
+    }
+
+    /// The same, remembering cliques in a cache that other versions use too.
+    pub fn sharing(layout: Layout, shards: Arc<dyn Shards>, cliques: &CliqueCache) -> Self {
         let memory = Memory {
             layout,
             ids: Cache::new(TERMS_CACHED),
-            cliques: CliqueCache::default(),
+            cliques: cliques.share(),
             hub_sizes: OnceLock::new(),
             estimates: Cache::new(TERMS_CACHED),
             recent: Recent::new(),
         };
-        Self { shards, memory: Arc::new(memory), clique_bytes_max: usize::MAX }
+        Self {
+            shards,
+            memory: Arc::new(memory),
+            clique_bytes_max: usize::MAX,
+            names_bytes_max: NAMES_BYTES_MAX,
+        }
     }
 
     /// Reads `partitions`, which are all there are, in order.
@@ -124,7 +137,8 @@ impl Closure {
             }
             View::Canonical => {
                 let representatives = found.clone().filter_map(|found| Some(found?.1));
-                let cliques = self.cliques(representatives.filter(|id| id.is_resource()).collect())?;
+                let cliques =
+                    self.cliques(view, representatives.filter(|id| id.is_resource()).collect(), usize::MAX)?;
                 let key =
                     |(id, representative)| cliques.get(&representative).map_or(id, |clique| clique.swap(id));
                 found.map(|found| found.map(key)).collect()

@@ -21,7 +21,6 @@ use crate::{
 };
 
 const WRITE_BYTES: usize = 1 << 18;
-const NAMES_BYTES_MAX: usize = 64 << 20;
 
 /// How cliques are written out.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Deserialize)]
@@ -35,6 +34,12 @@ pub enum Form {
 }
 
 impl Closure {
+    /// The same reader, whose exports hold at most `bytes` of names in each thread, or else those of one triple.
+    #[must_use]
+    pub fn naming_within(&self, bytes: usize) -> Self {
+        Self { names_bytes_max: bytes, ..self.clone() }
+    }
+
     /// Writes the closure as N-Triples, reading `threads` partitions at once. Returns the number of lines.
     pub fn export(&self, form: Form, threads: usize, out: &mut (impl Write + Send)) -> Result<u64> {
         let out = Mutex::new(out);
@@ -155,7 +160,7 @@ impl Closure {
     ) -> Result<()> {
         self.for_each_page(partition, span, |triples| {
             let keys = |stretch| terms_of(&triples[stretch], positions);
-            self.name_in_stretches(view, triples.len(), NAMES_BYTES_MAX, keys, |stretch, names| {
+            self.name_in_stretches(view, triples.len(), self.names_bytes_max, keys, |stretch, names| {
                 take(&triples[stretch], &names)
             })
         })

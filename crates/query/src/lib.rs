@@ -6,6 +6,7 @@
 
 mod bulk;
 mod changes;
+mod cliques;
 mod closure;
 mod error;
 mod export;
@@ -17,6 +18,7 @@ mod shards;
 pub mod sparql;
 mod statistics;
 
+pub use cliques::CliqueCache;
 pub use closure::{Closure, View};
 pub use error::Error;
 pub use export::Form;

@@ -3,81 +3,21 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use hashbrown::HashMap;
-use quick_cache::{Weighter, sync::Cache};
-use tessera_rdf::{Kind, Terms};
+use tessera_rdf::Terms;
 use tessera_store::Id;
 
 use crate::{
-    Closure, Error, Reply, Request, View,
-    closure::sort_by_owner,
-    error::Result,
-    recent::FEW_TERMS_MAX,
-    search::{Slot, WAVE_ROWS},
-    shards::expect_reply,
-    sparql::Sieve,
+    Closure, Error, Reply, Request, View, cliques::Clique, closure::sort_by_owner, error::Result,
+    recent::FEW_TERMS_MAX, shards::expect_reply, sparql::Sieve,
 };
 
 pub(crate) const SAME_AS: &[u8] = b"<http://www.w3.org/2002/07/owl#sameAs>";
 
-const CLIQUE_CACHE_BYTES: u64 = 128 << 20;
-/// Smaller cliques are remembered only if few were asked for: an export would meet too many.
-const CACHED_MEMBERS_MIN: usize = 16;
-/// What a member costs beside its text while its clique is fetched.
-const MEMBER_BYTES: usize = 64;
 /// An owner of few terms may happen to have the long ones.
 const SLACK_BYTES_PER_OWNER: usize = 1 << 15;
 
 /// Some texts, each with its id, and with its representative if the view may name it by a clique.
 pub(crate) type Texts = (Terms, Vec<(Id, Option<Id>)>);
-
-/// Terms that are all the same thing; perhaps only one.
-#[derive(Debug)]
-pub(crate) struct Clique {
-    /// The representative first.
-    ids: Vec<Id>,
-    pub texts: Terms,
-    /// The position of the least IRI, or else of the representative.
-    pub canonical: usize,
-}
-
-impl Clique {
-    fn new(ids: Vec<Id>, names: &Names) -> Self {
-        let mut texts = Terms::default();
-        ids.iter().for_each(|&id| texts.push(names.one(id)));
-        let iris = texts.iter().enumerate().filter(|(_, text)| Kind::of(text) == Kind::Iri);
-        // Without the closing bracket, which would sort `<a>` after `<a1>`.
-        let canonical = iris.min_by_key(|(_, text)| &text[..text.len() - 1]).map_or(0, |(at, _)| at);
-        Self { ids, texts, canonical }
-    }
-
-    /// The key of the member `id` in [`View::Canonical`].
-    pub fn swap(&self, id: Id) -> Id {
-        self.swapped_position(id).map_or(id, |position| self.ids[position])
-    }
-
-    fn swapped_position(&self, id: Id) -> Option<usize> {
-        if id == self.ids[0] { Some(self.canonical) } else { (id == self.ids[self.canonical]).then_some(0) }
-    }
-}
-
-/// Large cliques, and those of hubs, whose members only all partitions together know.
-pub(crate) struct CliqueCache(Cache<Id, Arc<Clique>, ByBytes>);
-
-impl Default for CliqueCache {
-    fn default() -> Self {
-        // Few expected items mean few shards, each of which must fit a giant clique.
-        Self(Cache::with_weighter(256, CLIQUE_CACHE_BYTES, ByBytes))
-    }
-}
-
-#[derive(Clone)]
-struct ByBytes;
-
-impl Weighter<Id, Arc<Clique>> for ByBytes {
-    fn weight(&self, _: &Id, clique: &Arc<Clique>) -> u64 {
-        (clique.texts.text_bytes() + clique.ids.len() * 16 + 128) as u64
-    }
-}
 
 /// The terms that some keys stand for.
 #[derive(Debug, Default)]
@@ -150,7 +90,12 @@ impl Closure {
         Ok(())
     }
 
-    fn names_within(&self, view: View, mut keys: Vec<Id>, bytes_max: usize) -> Result<Option<Names>> {
+    pub(crate) fn names_within(
+        &self,
+        view: View,
+        mut keys: Vec<Id>,
+        bytes_max: usize,
+    ) -> Result<Option<Names>> {
         sort_by_owner(&mut keys);
         let bytes_per_key = bytes_max / keys.len().max(1);
         let request = |ids: Vec<Id>| {
@@ -185,11 +130,11 @@ impl Closure {
         if names.places.len() < wanted {
             return Ok(None);
         }
-        let cliques = self.cliques(shared.iter().map(|&(_, representative)| representative).collect())?;
+        let cliques = self.cliques(view, shared.iter().map(|&(_, head)| head).collect(), bytes_max)?;
         for (key, representative) in shared {
             let clique = &cliques[&representative];
             if view == View::Expanded {
-                names.rename(key, clique, 0, clique.ids.len());
+                names.rename(key, clique, 0, clique.texts.len());
             } else if let Some(position) = clique.swapped_position(key) {
                 names.rename(key, clique, position, position + 1);
             }
@@ -216,49 +161,6 @@ impl Closure {
         Ok(replies.flat_map(|reply| expect_reply!(reply, Reply::Sift(verdicts) => verdicts)).collect())
     }
 
-    /// The members of the clique of each of `representatives`, that one first.
-    pub fn members(&self, representatives: &[Id]) -> Result<Vec<Vec<Id>>> {
-        let aliases = [Slot::Variable(0), Slot::Constant(Id::ALIAS_OF), Slot::Variable(1)];
-        let asked = Vec::from_iter(
-            (0..representatives.len()).filter(|&at| self.hub_size(representatives[at]) != Some(1)),
-        );
-        let seeds = asked.iter().map(|&at| vec![None, Some(representatives[at])]).collect();
-        let mut members: Vec<_> = representatives.iter().map(|&id| vec![id]).collect();
-        let mut room = self.clique_bytes_max / MEMBER_BYTES;
-        self.search(self.search_for(View::Stored, vec![aliases])?, seeds, WAVE_ROWS, &mut |found| {
-            room = room.checked_sub(found.len()).ok_or_else(clique_too_large)?;
-            found
-                .into_iter()
-                .for_each(|found| members[asked[found.binding.seed]].extend(found.binding.ids[0]));
-            Ok(())
-        })?;
-        Ok(members)
-    }
-
-    /// Fails if those that are not cached are too large together.
-    pub(crate) fn cliques(&self, mut representatives: Vec<Id>) -> Result<HashMap<Id, Arc<Clique>>> {
-        let CliqueCache(cache) = &self.memory.cliques;
-        let mut cliques = HashMap::new();
-        representatives.sort_unstable();
-        representatives.dedup();
-        representatives.retain(|id| cache.get(id).map(|clique| cliques.insert(*id, clique)).is_none());
-        if representatives.is_empty() {
-            return Ok(cliques);
-        }
-        let members = self.members(&representatives)?;
-        let names = self.names_within(View::Stored, members.concat(), self.clique_bytes_max)?;
-        let names = names.ok_or_else(clique_too_large)?;
-        let few = representatives.len() <= FEW_TERMS_MAX;
-        for (representative, ids) in representatives.into_iter().zip(members) {
-            let clique = Arc::new(Clique::new(ids, &names));
-            if few || clique.ids.len() >= CACHED_MEMBERS_MIN || self.layout().is_hub(representative) {
-                cache.insert(representative, clique.clone());
-            }
-            cliques.insert(representative, clique);
-        }
-        Ok(cliques)
-    }
-
     /// How many terms each of `keys` stands for in `view`, without listing them.
     pub(crate) fn sizes(&self, view: View, keys: impl Iterator<Item = Id>) -> Result<Sizes> {
         if view != View::Expanded {
@@ -283,7 +185,7 @@ impl Closure {
     }
 
     /// The size of the clique of `id`, if that is a hub and the sizes have been learnt.
-    fn hub_size(&self, id: Id) -> Option<u64> {
+    pub(crate) fn hub_size(&self, id: Id) -> Option<u64> {
         self.memory.hub_sizes.get()?.get(&id).copied()
     }
 
@@ -300,12 +202,6 @@ impl Closure {
         self.memory.hub_sizes.get_or_init(|| sizes);
         Ok(())
     }
-}
-
-fn clique_too_large() -> Error {
-    Error::OverLimit(
-        "a clique has more members than fit the query's memory: count them, or work on an export".to_owned(),
-    )
 }
 
 /// The keys that stand for more than one term.

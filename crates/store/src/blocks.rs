@@ -25,6 +25,14 @@ pub(crate) struct Source {
 }
 
 impl Source {
+    fn nameless(directory: &Path) -> Result<Arc<Self>, Error> {
+        let path = directory.to_owned();
+        match tempfile::tempfile_in(directory) {
+            Ok(file) => Ok(Arc::new(Self { file, path })),
+            Err(source) => Err(Error::Io { path, source }),
+        }
+    }
+
     pub fn read(&self, offset: u64, bytes: usize) -> Result<Vec<u8>, Error> {
         let mut buffer = vec![0; bytes];
         match self.file.read_exact_at(&mut buffer, offset) {
@@ -32,8 +40,12 @@ impl Source {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
                 Err(self.corrupt("it is cut short"))
             }
-            Err(source) => Err(Error::Io { path: self.path.clone(), source }),
+            Err(error) => Err(self.failed(error)),
         }
+    }
+
+    fn failed(&self, source: io::Error) -> Error {
+        Error::Io { path: self.path.clone(), source }
     }
 
     pub fn corrupt(&self, problem: &'static str) -> Error {
@@ -63,11 +75,23 @@ pub struct Blocks {
 }
 
 impl Blocks {
-    /// Adds a block. They must still be in memory.
+    /// No blocks yet. With a `scratch` directory, they will go straight to a nameless file there.
+    pub(crate) fn new(scratch: Option<&Path>) -> Self {
+        let in_file = |directory| Source::nameless(directory).unwrap_or_else(|error| error.raise());
+        let place = scratch.map(in_file).map(|source| Place::File { source, offset: 0 });
+        Self { ends: Vec::new(), place: place.unwrap_or_default() }
+    }
+
+    /// Adds a block. A failed write unwinds to [`guarded`](crate::guarded).
     pub fn push(&mut self, block: &[u8]) {
-        let Place::Memory(bytes) = &mut self.place else { unreachable!("blocks in a file are immutable") };
-        bytes.extend_from_slice(block);
-        self.ends.push((bytes.len() as u64, xxh3_64(block) as u32));
+        let start = self.bytes();
+        match &mut self.place {
+            Place::Memory(bytes) => bytes.extend_from_slice(block),
+            Place::File { source, offset } => {
+                source.file.write_all_at(block, *offset + start).unwrap_or_else(|e| source.failed(e).raise())
+            }
+        }
+        self.ends.push((start + block.len() as u64, xxh3_64(block) as u32));
     }
 
     /// Gives back the room that was kept for more.
@@ -146,10 +170,9 @@ impl Blocks {
     /// Moves the blocks to a nameless file in `directory`.
     pub fn spill(&mut self, directory: &Path) -> Result<(), Error> {
         if self.memory_bytes() > 0 {
-            let failed = |source| Error::Io { path: directory.to_owned(), source };
-            let mut file = tempfile::tempfile_in(directory).map_err(failed)?;
-            self.write_to(&mut file).map_err(failed)?;
-            self.attach(Arc::new(Source { file, path: directory.to_owned() }), 0);
+            let source = Source::nameless(directory)?;
+            self.write_to(&mut &source.file).map_err(|error| source.failed(error))?;
+            self.attach(source, 0);
         }
         Ok(())
     }

@@ -72,15 +72,15 @@ impl Dictionary {
     }
 
     /// Joins dictionaries that follow one another. Their text is copied as it is.
-    pub(crate) fn concatenate(parts: &[&Self]) -> Self {
-        let mut whole = Self::default();
+    pub(crate) fn concatenate(parts: &[&Self], scratch: Option<&Path>) -> Self {
+        let mut whole = Self { text: Blocks::new(scratch), ..Self::default() };
         for part in parts.iter().filter(|part| !part.sequences.is_empty()) {
             let start = if whole.sequences.is_empty() { part.sequences.start } else { whole.sequences.start };
             whole.sequences = start..part.sequences.end;
             whole.headers.extend(&part.headers);
             (0..part.text.len()).for_each(|block| whole.text.push(&part.text.get(block)));
         }
-        let mut index = RunWriter::default();
+        let mut index = RunWriter::new(scratch);
         Reader::new(parts.iter().map(|part| &part.index)).for_each(Span::ALL, |entry| index.push(entry));
         whole.index = index.finish();
         whole

@@ -45,10 +45,13 @@ impl Segment {
         }
     }
 
-    /// One segment that can stand in for `segments`, which follow one another in a partition.
-    pub fn merge(segments: &[Arc<Self>]) -> Self {
+    /// One segment that can stand in for `segments`, which follow one another in a partition. If they
+    /// are more than `memory_bytes` together, it is built in nameless files in `scratch`.
+    pub fn merge(segments: &[Arc<Self>], memory_bytes: u64, scratch: &Path) -> Self {
+        let bytes: u64 = segments.iter().map(|segment| segment.bytes()).sum();
+        let scratch = (bytes > memory_bytes).then_some(scratch);
         let merged = |order| {
-            let mut writer = RunWriter::default();
+            let mut writer = RunWriter::new(scratch);
             Reader::new(segments.iter().map(|segment| segment.run(order))).for_each(Span::ALL, |entry| {
                 // A retired triple is worth keeping only as input, or to override an older entry.
                 if entry.is_live() || entry.flags().has(Flags::ASSERTED) || entry.flags().has(Flags::AMENDS) {
@@ -61,7 +64,7 @@ impl Segment {
         Self {
             by_subject: merged(Order::BySubject),
             by_object: merged(Order::ByObject),
-            dictionary: Dictionary::concatenate(&dictionaries),
+            dictionary: Dictionary::concatenate(&dictionaries, scratch),
             generation: segments.last().map_or(0, |newest| newest.generation),
         }
     }

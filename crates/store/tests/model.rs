@@ -63,7 +63,7 @@ proptest! {
         segments[0] = Arc::new(through_file(&segments[0], &directory.path().join("segment")));
         let end = merged.1.min(segments.len());
         let range = merged.0.min(end)..end;
-        let merged = Arc::new(Segment::merge(&segments[range.clone()]));
+        let merged = Arc::new(Segment::merge(&segments[range.clone()], u64::MAX, &std::env::temp_dir()));
         segments.splice(range, [merged]);
 
         let partition = Partition { index: 0, segments };
@@ -106,7 +106,7 @@ fn terms_are_told_apart_by_their_text() {
     // With this many, some of the unknown terms share their 32 bits of hash with a known one.
     let parts = [with_terms(0, 100_000, true), Segment::default(), with_terms(100_000, 100_000, false)];
     let segments = parts.map(Arc::new).to_vec();
-    for segments in [vec![Arc::new(Segment::merge(&segments))], segments] {
+    for segments in [vec![Arc::new(Segment::merge(&segments, 0, &std::env::temp_dir()))], segments] {
         let partition = Partition { index: 5, segments };
         let expected: Vec<_> =
             (0..400_000).map(|n| (n < 200_000).then(|| Id::new(Kind::Iri, 5, n))).collect();

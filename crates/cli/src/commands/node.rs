@@ -16,6 +16,9 @@ use crate::exit::bad_input;
 use crate::host;
 use crate::units::parse_size;
 
+/// What a worker needs, and as much for the rest of the node.
+const WORKER_BYTES_MIN: u64 = 512 << 20;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// A TOML file with any of these options, such as `data = "/var/lib/tessera"`
@@ -36,7 +39,7 @@ pub struct Args {
     /// Copies of the same data go to different machines [default: the host name]
     #[arg(long, env = "TESSERA_MACHINE", value_name = "NAME")]
     machine: Option<String>,
-    /// Reasoning threads [default: one for each core]
+    /// Reasoning threads [default: one for each core, as far as the memory goes]
     #[arg(long, env = "TESSERA_WORKERS", value_name = "N")]
     workers: Option<NonZero<usize>>,
     /// The memory budget [default: three quarters of the machine's]
@@ -149,14 +152,16 @@ impl Args {
         if self.secret_file.is_none() && !self.insecure && !is_loopback(&self.listen) {
             return Err(bad_input("a node that listens beyond loopback needs --secret-file, or --insecure"));
         }
+        let memory_bytes = self.memory.unwrap_or_else(host::memory_budget_bytes);
+        let affordable = (memory_bytes / WORKER_BYTES_MIN).max(1) as usize;
         Ok(Config {
             data: self.data.ok_or_else(|| bad_input("--data is required"))?,
             listen: self.listen,
             seeds: if self.seeds.is_empty() { vec![advertise.clone()] } else { self.seeds },
             advertise,
             machine: self.machine.unwrap_or_else(host::name),
-            workers: host::workers(self.workers, host::cores()),
-            memory_bytes: self.memory.unwrap_or_else(host::memory_budget_bytes),
+            workers: host::workers(self.workers, host::cores().min(affordable)),
+            memory_bytes,
             secret_file: self.secret_file,
             tls,
             disk_reserve_bytes: self.disk_reserve,

@@ -1,11 +1,15 @@
 //! What a merge must know of all workers. It travels with the passes of `absorb`, and so costs no exchange.
+//!
+//! A worker sends no more links at a time than its memory allows, and simply drops the others. Merging retires a
+//! link or restates it in the new terms, so those that remain can always be read from the delta.
 
 use hashbrown::HashSet;
-use tessera_store::{Entry, Id};
+use tessera_store::{Entry, Id, Reader, Span};
 
 use crate::{
     Job,
     mesh::{Address, Channel, Inbox, Mesh, Outbox, Votes},
+    worker::Worker,
 };
 
 /// Two terms that are equal.
@@ -20,9 +24,32 @@ pub(crate) struct Links {
     /// The same on every worker, as is `total`.
     shared: Vec<Link>,
     total: u64,
+    /// Whether any worker had more.
+    pub some_were_left: bool,
+}
+
+/// The link that a `sameAs` triple is, if it is one.
+pub(crate) fn link(entry: Entry) -> Option<Link> {
+    let (subject, object) = (entry.key(), entry.value());
+    (entry.is_live() && object.is_resource() && subject != object).then_some((subject, object))
+}
+
+/// Adds `link` to those `found` if there is `room` for so many, and votes either way.
+pub(crate) fn keep(link: Link, found: &mut Vec<Link>, room: usize, votes: &mut Votes) {
+    if found.len() < room {
+        found.push(link);
+        votes.links += 1;
+    } else {
+        votes.links_left += 1;
+    }
 }
 
 impl Links {
+    /// How many more this worker may send.
+    pub fn room(&self, job: &Job) -> usize {
+        job.budget().links - self.found_here
+    }
+
     /// Sends what this worker `found`, whose number must be its vote in this exchange.
     pub fn send(&mut self, found: &[Link], job: &Job, mesh: &mut Mesh) {
         self.found_here += found.len();
@@ -43,6 +70,7 @@ impl Links {
         self.shared.extend(pairs(inbox.take_entries(Channel::Links, Address::Everyone)));
         self.around.extend(pairs(inbox.take_all_entries(Channel::Links)));
         self.total += votes.links;
+        self.some_were_left |= votes.links_left > 0;
     }
 
     /// Ends an exchange with the links that this worker `found`. Also returns whatever else it brought.
@@ -75,6 +103,30 @@ impl Links {
         }
         outbox.flush(mesh);
         Known::All(pairs(mesh.meet(Votes::default()).0.take_all_entries(Channel::Links)).collect())
+    }
+}
+
+impl Worker<'_> {
+    /// The links that are yet to be merged, or some of them. Takes an exchange.
+    pub fn links_in_delta(&mut self) -> Links {
+        let (mut links, mut found, mut votes) = (Links::default(), Vec::new(), Votes::default());
+        let (same_as, room) =
+            (self.program.same_as().expect("only equality has links"), links.room(self.job));
+        for owned in &self.partitions {
+            let delta = owned.split_at(self.header.generation).1.iter().map(|segment| &segment.by_subject);
+            let (mut reader, mut span, mut entries) =
+                (Reader::new(delta), Span::predicate(same_as), Vec::new());
+            while votes.links_left == 0 && reader.read(&mut span, &mut entries) {
+                entries
+                    .iter()
+                    .filter_map(|&entry| link(entry))
+                    .for_each(|link| keep(link, &mut found, room, &mut votes));
+            }
+        }
+        links.send(&found, self.job, &mut self.mesh);
+        let (mut inbox, votes) = self.mesh.meet(votes);
+        links.learn(&mut inbox, votes);
+        links
     }
 }
 

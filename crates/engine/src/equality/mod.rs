@@ -14,7 +14,7 @@ use hashbrown::HashMap;
 use tessera_store::Id;
 
 use self::links::Known;
-pub(crate) use self::links::{Link, Links, Predicates};
+pub(crate) use self::links::{Link, Links, Predicates, keep, link};
 use crate::{mesh::Inbox, worker::Worker};
 
 /// Each term that stops being a representative, and the one that replaces it.

@@ -15,6 +15,8 @@ pub(crate) struct Votes {
     pub changed: u64,
     /// Links between terms that are yet to be merged.
     pub links: u64,
+    /// Further ones, for which there was no room.
+    pub links_left: u64,
     /// Work that was handed on or put off, and needs a further exchange.
     pub deferred: u64,
 }
@@ -78,6 +80,7 @@ impl Tally {
             }
             sum.changed += votes.changed;
             sum.links += votes.links;
+            sum.links_left += votes.links_left;
             sum.deferred += votes.deferred;
         }
         Ok(sum)

@@ -226,12 +226,14 @@ impl<'a> Instance<'a> {
     }
 
     /// How good an atom is to join next: better a check than a look-up, better here than elsewhere, and
-    /// better by a variable than by a constant, which all rows would share.
-    fn promise(&self, [subject, _, object]: Atom, bound: &BTreeSet<Register>, here: Register) -> [bool; 5] {
+    /// better by a variable than by a constant, which all rows would share, or by a predicate, which many would.
+    fn promise(&self, [subject, _, object]: Atom, bound: &BTreeSet<Register>, here: Register) -> [bool; 6] {
         let joined = |register| bound.contains(&register) && !self.fixed.contains(&register);
         let local = [subject, object].contains(&here) && joined(here);
         let known = [subject, object].map(|register| bound.contains(&register));
-        [joined(subject) || joined(object), local, known == [true; 2], known[0], known[1]]
+        let narrow = |register| joined(register) && self.form.data.iter().all(|atom| atom[1] != register);
+        let narrow = narrow(subject) || narrow(object);
+        [joined(subject) || joined(object), local, known == [true; 2], narrow, known[0], known[1]]
     }
 
     fn probe_order(&self, [subject, _, object]: Atom, bound: &BTreeSet<Register>, here: Register) -> Order {

@@ -3,7 +3,8 @@
 //! A rule's body splits into *schema atoms*, whose matches every worker works out from its mirror as a
 //! [`Table`], and *data atoms*, which are joined where they lie. A row of the table is *settled* once it has
 //! met all triples: from then on it only needs to meet each delta. A fresh row, or any row of a rule whose
-//! constant was renamed, gets a plan over everything.
+//! constant was renamed, gets a plan over everything. So does a rule whose schema outgrows the memory, and which is
+//! *unmirrored* for the rest of the job: all its atoms are then data atoms.
 //!
 //! Built-in rules get no special treatment. Every worker has the same mirror, and so makes the same plans.
 
@@ -105,14 +106,15 @@ impl<'a> Program<'a> {
             .flat_map(|(rule, planned)| planned.plans.iter().map(move |plan| (rule, plan)))
     }
 
+    /// The rules whose schema is not mirrored.
+    pub fn unmirrored(&self) -> impl Iterator<Item = usize> {
+        (0..self.rules.len()).filter(|&rule| self.rules[rule].form.unmirrored.is_some())
+    }
+
     pub fn mirror_scope(&self) -> Scope {
         let mut scope = Scope::default();
         for Planned { form, .. } in &self.rules {
-            let registers = form.registers(&self.constants.ids);
-            for &[_, predicate, object] in &form.schema {
-                let object = form.is_constant(object).then(|| registers[object]);
-                scope.schema.entry(registers[predicate]).or_default().insert(object);
-            }
+            scope.schema.extend(form.topics(&form.registers(&self.constants.ids)));
         }
         scope.of_hubs = self.plans().flat_map(|(_, plan)| plan.asked_of_hubs()).collect();
         scope
@@ -139,7 +141,11 @@ impl<'a> Program<'a> {
             let renamed = registers != rule.registers;
             let mut changed = renamed;
             if renamed || schema_changed {
-                let table = table::evaluate(&rule.form, &registers, mirror);
+                let table = table::evaluate(&rule.form, &registers, mirror).unwrap_or_else(|| {
+                    rule.form.unmirror();
+                    rule.table.clear();
+                    Table::from([registers.as_slice().into()])
+                });
                 rule.fresh = if renamed { table.clone() } else { &table - &rule.table };
                 changed |= table != rule.table;
                 (rule.table, rule.registers) = (table, registers);
@@ -187,6 +193,10 @@ struct Chains(BTreeMap<Id, BTreeSet<Id>>);
 impl Chains {
     fn of(rules: &[Planned]) -> Self {
         let mut chains = BTreeMap::<Id, BTreeSet<Id>>::new();
+        // Nobody knows what an unmirrored chain carries, so then none counts as linear.
+        if rules.iter().any(|rule| matches!(rule.form.unmirrored, Some(Shape::Chain { .. }))) {
+            return Self(chains);
+        }
         for rule in rules {
             if let Shape::Chain { carried, along } = rule.form.shape {
                 rule.table
@@ -203,6 +213,7 @@ impl Chains {
     /// triple at `y` reaches too. One flag tells such triples apart, so there must be no second chain that
     /// could be meant. Chains are only ever added or renamed, so a flag never changes its meaning.
     fn is_linear(&self, carried: Id, along: Id) -> bool {
-        self.0[&carried].len() == 1 && self.0.get(&along).is_some_and(|others| others.contains(&along))
+        self.0.get(&carried).is_some_and(|others| others.len() == 1)
+            && self.0.get(&along).is_some_and(|others| others.contains(&along))
     }
 }

@@ -6,6 +6,7 @@ use tessera_rules::{Rule, SAME_AS, Slot, Test};
 use tessera_store::Id;
 
 use super::Constants;
+use crate::mirror::Topic;
 
 /// Where a variable's or a constant's value is kept. A rule's variables come first.
 pub(crate) type Register = usize;
@@ -39,6 +40,8 @@ pub(super) struct Form {
     pub tests: Vec<Test>,
     pub head: Vec<Atom>,
     pub shape: Shape,
+    /// The shape that it had, if its schema has become too large to mirror.
+    pub unmirrored: Option<Shape>,
 }
 
 impl Form {
@@ -57,7 +60,7 @@ impl Form {
         let [data, head] = [&rule.body, &rule.head]
             .map(|atoms| atoms.iter().map(|atom| atom.each_ref().map(&mut register)).collect::<Vec<Atom>>());
         let (schema, tests, shape) = (Vec::new(), rule.tests.clone(), Shape::Plain);
-        let mut form = Self { variables, constants, schema, data, tests, head, shape };
+        let mut form = Self { variables, constants, schema, data, tests, head, shape, unmirrored: None };
         form.separate_schema();
 
         // An atom that leads into another comes first. Then it is the one whose old triples are probed, by
@@ -91,8 +94,22 @@ impl Form {
         self.schema.iter().flatten().copied().filter(|&register| !self.is_constant(register)).collect()
     }
 
+    /// What the schema atoms need to have mirrored.
+    pub fn topics(&self, registers: &[Id]) -> impl Iterator<Item = Topic> {
+        let topic = |&[_, predicate, object]: &Atom| {
+            (registers[predicate], self.is_constant(object).then(|| registers[object]))
+        };
+        self.schema.iter().map(topic)
+    }
+
+    /// From now on the schema atoms are joined where they lie, like any others.
+    pub fn unmirror(&mut self) {
+        self.data.append(&mut self.schema);
+        self.unmirrored = Some(std::mem::replace(&mut self.shape, Shape::Plain));
+    }
+
     /// Schema atoms have a fixed predicate, and either bind a variable that the body uses as a predicate or
-    /// describe the same subject as one that does. There are few predicates, so they have few matches.
+    /// describe the same subject as one that does. There are few predicates, so they seldom have many matches.
     /// Only those that can be reached from one subject are taken: unrelated ones would multiply.
     fn separate_schema(&mut self) {
         let variables = self.variables;

@@ -1,45 +1,53 @@
 //! The matches of a rule's schema atoms, and indexes on them.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{collections::BTreeSet, ops::Range, rc::Rc};
 
-use hashbrown::{HashMap, HashTable};
-use tessera_store::Id;
+use hashbrown::HashTable;
+use tessera_store::{Entry, Id};
 
-use super::shape::{Form, Register};
+use super::shape::{Form, Register, Shape};
 use crate::mirror::Mirror;
 
 /// Each row is a rule's registers with its constants and schema variables filled in.
 /// A rule without schema atoms has one row.
-pub(super) type Table = BTreeSet<Vec<Id>>;
+pub(super) type Table = BTreeSet<Rc<[Id]>>;
 
-/// Joins a rule's schema atoms, one after the other.
-pub(super) fn evaluate(form: &Form, registers: &[Id], mirror: &Mirror) -> Table {
-    let mut rows = vec![registers.to_vec()];
+/// How many more rows than the mirror has triples a table may have. A chain gets plans for each row, so it has only these.
+const SPARE_ROWS: usize = 1 << 14;
+
+/// Joins a rule's schema atoms, one after the other. `None` if the mirror lacks some of their triples, or if they
+/// multiply to too many rows.
+pub(super) fn evaluate(form: &Form, registers: &[Id], mirror: &Mirror) -> Option<Table> {
+    if form.topics(registers).any(|topic| mirror.lacks(topic)) {
+        return None;
+    }
+    let rows_max = SPARE_ROWS + if matches!(form.shape, Shape::Chain { .. }) { 0 } else { mirror.len() };
+    let mut rows = vec![Rc::<[Id]>::from(registers)];
     let mut bound: BTreeSet<Register> =
         (0..registers.len()).filter(|&register| form.is_constant(register)).collect();
     for &[subject, predicate, object] in &form.schema {
         let known = |register, id| bound.contains(&register).then_some(id);
-        let mut matches = HashMap::<_, Vec<_>>::new();
-        for entry in mirror.with_predicate(registers[predicate]) {
-            if subject != object || entry.key() == entry.value() {
-                matches
-                    .entry((known(subject, entry.key()), known(object, entry.value())))
-                    .or_default()
-                    .push(entry);
-            }
-        }
+        let ends = |entry: &Entry| (known(subject, entry.key()), known(object, entry.value()));
+        let mut triples: Vec<Entry> = mirror.with_predicate(registers[predicate]).collect();
+        triples.retain(|entry| subject != object || entry.key() == entry.value());
+        triples.sort_unstable_by_key(ends);
         let mut extended = Vec::new();
-        for mut row in rows {
-            let wanted = (known(subject, row[subject]), known(object, row[object]));
-            for entry in matches.get(&wanted).into_iter().flatten() {
+        for row in rows {
+            let (wanted, mut row) =
+                ((known(subject, row[subject]), known(object, row[object])), row.to_vec());
+            let first = triples.partition_point(|entry| ends(entry) < wanted);
+            for entry in triples[first..].iter().take_while(|entry| ends(entry) == wanted) {
                 (row[subject], row[object]) = (entry.key(), entry.value());
-                extended.push(row.clone());
+                extended.push(Rc::from(row.as_slice()));
+            }
+            if extended.len() > rows_max {
+                return None;
             }
         }
         rows = extended;
         bound.extend([subject, object]);
     }
-    rows.into_iter().collect()
+    Some(rows.into_iter().collect())
 }
 
 /// Given some of a table's variables, finds the distinct values of some others.
@@ -63,12 +71,15 @@ fn hash(ids: impl Iterator<Item = Id>) -> u64 {
 
 impl Index {
     pub(super) fn new(table: &Table, inputs: Vec<Register>, outputs: Vec<Register>) -> Self {
-        let project = |row: &Vec<Id>| inputs.iter().chain(&outputs).map(|&register| row[register]).collect();
-        let rows = Vec::from_iter(table.iter().map(project).collect::<Table>());
+        let columns = || inputs.iter().chain(&outputs);
+        let all: Vec<Id> = table.iter().flat_map(|row| columns().map(|&register| row[register])).collect();
+        let mut rows: Vec<&[Id]> = all.chunks_exact(columns().count()).collect();
+        rows.sort_unstable();
+        rows.dedup();
         let (mut cells, mut groups, key) = (Vec::new(), HashTable::new(), inputs.len());
         for group in rows.chunk_by(|a, b| a[..key] == b[..key]) {
             let start = cells.len();
-            cells.extend(group.iter().flatten());
+            cells.extend(group.iter().copied().flatten());
             let hash_of = |group: &Range<usize>| hash(cells[group.start..][..key].iter().copied());
             groups.insert_unique(hash_of(&(start..cells.len())), start..cells.len(), hash_of);
         }

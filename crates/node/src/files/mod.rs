@@ -70,9 +70,10 @@ pub struct Files {
 
 impl Files {
     /// The files of the node that advertises `address`, served to its peers from now on.
-    pub(crate) fn new(store: FileStore, network: Network, address: String) -> Self {
+    /// Parts that arrive wait while `copies_bytes` of them are not on the disk.
+    pub(crate) fn new(store: FileStore, network: Network, address: String, copies_bytes: u64) -> Self {
         let files = Self { store, network, address, collecting: Arc::default() };
-        files.serve();
+        files.serve(copies_bytes);
         files
     }
 

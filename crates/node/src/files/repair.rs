@@ -12,8 +12,9 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use tessera_catalog::{Catalog, Command, FileId, Holder, Purpose, plan};
 use tessera_consensus::Error;
+use tokio::sync::Semaphore;
 
-use super::FileError;
+use super::{FileError, stored::PART_BYTES_MAX};
 use crate::Node;
 use crate::http::Problem;
 
@@ -106,7 +107,13 @@ impl Node {
         let job = self.consensus.open(Purpose::Fetch(ids.clone())).await?;
         // Waits out a collection that began before the job was open. Later ones spare its files.
         drop(self.files.collecting.lock().await);
-        let fetches = futures::stream::iter(ids).map(|id| async move { (id, self.fetch_copy(id).await) });
+        let bytes_max = self.config.memory().copies().clamp(PART_BYTES_MAX, u32::MAX.into());
+        let (room, catalog) = (&Semaphore::new(bytes_max as usize), &catalog);
+        let fetches = futures::stream::iter(ids).map(|id| async move {
+            let part_bytes = catalog.files.get(&id).map_or(0, |file| file.bytes.min(PART_BYTES_MAX));
+            let _room = room.acquire_many(part_bytes as u32).await;
+            (id, self.fetch_copy(id).await)
+        });
         let (mut files, mut outcome) = (Vec::new(), Ok(()));
         for (id, fetched) in fetches.buffer_unordered(FETCHES_AT_ONCE).collect::<Vec<_>>().await {
             match fetched {

@@ -17,7 +17,7 @@ async fn node(reserve_bytes: u64) -> (Files, TempDir) {
     let address = format!("127.0.0.1:{}", listener.local_addr().unwrap().port() - 1);
     tokio::spawn(network.clone().serve(listener));
     let store = FileStore::open(directory.path(), Some(reserve_bytes)).unwrap();
-    (Files::new(store, network, address), directory)
+    (Files::new(store, network, address, 1 << 20), directory)
 }
 
 fn file(bytes: u64) -> (FileId, Bytes) {

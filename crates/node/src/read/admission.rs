@@ -46,6 +46,7 @@ pub(super) struct Admission {
     heavy_queries: Arc<Semaphore>,
     heavy_queue: Arc<Semaphore>,
     exports: Arc<Semaphore>,
+    export_threads: Arc<Semaphore>,
     audits: Arc<Semaphore>,
     /// For answering as an owner: one for each [`Weight`].
     turns: [Arc<Semaphore>; 4],
@@ -63,6 +64,7 @@ impl Admission {
             heavy_queries: places(heavy),
             heavy_queue: places(HEAVY_QUERIES_WAITING_MAX),
             exports: places(EXPORTS_MAX),
+            export_threads: places(config.memory().export_threads() as usize),
             audits: places(AUDITS_MAX),
             turns: [light, light, config.workers.div_ceil(2), config.workers].map(places),
             export_pace: Mutex::default(),
@@ -85,6 +87,17 @@ impl Admission {
         timeout(QUEUE_TIME_MAX, acquire(&self.exports))
             .await
             .map_err(|_| Problem::retry("too many exports at once"))
+    }
+
+    /// One permit for each thread that an export may have: at most `wanted`, and half of those that are free.
+    pub async fn export_threads(&self, wanted: usize) -> Result<Permit, Problem> {
+        let threads = (self.export_threads.available_permits() / 2).clamp(1, wanted);
+        let permits = timeout(QUEUE_TIME_MAX, self.export_threads.clone().acquire_many_owned(threads as u32));
+        Ok(permits.await.map_err(|_| Problem::retry("too many exports at once"))?.expect("nobody closes it"))
+    }
+
+    pub fn audits_under_way(&self) -> usize {
+        AUDITS_MAX - self.audits.available_permits()
     }
 
     pub async fn audit(&self) -> Result<Permit, Problem> {

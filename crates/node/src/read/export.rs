@@ -18,7 +18,7 @@ use tessera_query::Form;
 use super::{admission::Admission, open, sparql::version_headers};
 use crate::{Node, http::Problem, priority::in_background};
 
-/// Each mostly waits for the owners. Together they hold a few hundred MiB at most.
+/// Each mostly waits for the owners.
 const EXPORT_THREADS: usize = 4;
 
 /// Half of a gigabit link. Exports that filled the link would put every small answer behind a queue of packets.
@@ -44,13 +44,15 @@ pub(super) async fn triples(
     let reading =
         open(&node, (version != "latest").then(|| version.parse()).transpose().map_err(unknown)?).await?;
     let permit = node.reads.admission.export().await?;
+    let threads = node.reads.admission.export_threads(EXPORT_THREADS).await?;
     let keeps_version = node.consensus.open(Purpose::Read(reading.version)).await?;
     let headers = version_headers(reading.version);
     reading.mark_heavy();
     let body = super::stream::body(http, reading.replicas.cancelled.clone(), move |out| {
         let _until_done = (permit, keeps_version);
+        let closure = reading.closure.naming_within(node.config.memory().export_names() as usize);
         in_background(|| {
-            reading.closure.export(form, EXPORT_THREADS, &mut Paced(&node.reads.admission, out))
+            closure.export(form, threads.num_permits(), &mut Paced(&node.reads.admission, out))
         })?;
         Ok(())
     });

@@ -25,7 +25,7 @@ use axum::{
 };
 use parking_lot::Mutex;
 use tessera_catalog::{Catalog, Refusal};
-use tessera_query::{Closure, Error, Reply};
+use tessera_query::{CliqueCache, Closure, Error, LocalShards, Reply};
 use tessera_store::{Layout, Partition};
 
 use self::shards::{Replicas, Routes};
@@ -40,6 +40,7 @@ const WARM_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// What the reads on one node share.
 pub(crate) struct Reads {
     versions: Mutex<BTreeMap<u64, Arc<Version>>>,
+    cliques: CliqueCache,
     segments: owner::Segments,
     suspects: shards::Suspects,
     owed: shards::Owed,
@@ -53,6 +54,7 @@ impl Reads {
         let (versions, segments, suspects, owed, summaries, audits) = Default::default();
         Self {
             versions,
+            cliques: CliqueCache::new(config.memory().cliques()),
             segments,
             suspects,
             owed,
@@ -62,11 +64,19 @@ impl Reads {
         }
     }
 
+    pub fn audits_under_way(&self) -> usize {
+        self.admission.audits_under_way()
+    }
+
     /// What this node has learnt of `number`, which `catalog` must still keep.
     fn version(&self, catalog: &Catalog, number: u64) -> Option<Arc<Version>> {
         let files = catalog.closure(number)?;
-        let version =
-            self.versions.lock().entry(number).or_insert_with(|| Version::new(number, &files)).clone();
+        let version = self
+            .versions
+            .lock()
+            .entry(number)
+            .or_insert_with(|| Version::new(number, &files, &self.cliques))
+            .clone();
         Some(version)
     }
 }
@@ -81,7 +91,7 @@ struct Version {
 }
 
 impl Version {
-    fn new(number: u64, files: &tessera_catalog::Closure) -> Arc<Self> {
+    fn new(number: u64, files: &tessera_catalog::Closure, cliques: &CliqueCache) -> Arc<Self> {
         let layout = match number {
             0 => Layout::new(1),
             _ => {
@@ -92,7 +102,11 @@ impl Version {
         let hub_aliases = (0..layout.partitions).map(|_| Mutex::default()).collect();
         Arc::new(Self {
             number,
-            closure: Closure::local(layout, empty),
+            closure: Closure::sharing(
+                layout.clone(),
+                Arc::new(LocalShards { layout, partitions: empty }),
+                cliques,
+            ),
             routes: Mutex::default(),
             hub_aliases,
         })

@@ -16,10 +16,9 @@ use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use super::{file_error, stage};
-use crate::Node;
 use crate::files::{FileError, FileStore};
 use crate::http::Problem;
-use crate::memory::Shares;
+use crate::{Config, Node};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(5);
@@ -35,6 +34,10 @@ const TAIL_PART: u64 = 64;
 /// Merging waits for a run to end, unless runs follow so closely that a stack has grown to this.
 const URGENT_SEGMENTS: usize = 32;
 
+/// A merge takes twice its size on the disk, and keeps the others waiting.
+const MERGE_BYTES_MAX: u64 = 3 << 30;
+const URGENT_BYTES_MAX: u64 = 256 << 20;
+
 /// Some consecutive segments of a partition.
 struct Merge {
     replaced: Vec<FileId>,
@@ -44,7 +47,7 @@ struct Merge {
 pub async fn keep_merging(node: Arc<Node>) {
     loop {
         let me = node.consensus.ready().await.node;
-        match next_merge(&node.consensus.local(), me, node.config.memory()) {
+        match next_merge(&node.consensus.local(), me) {
             None => sleep(LOOK_EVERY).await,
             Some(merge) => {
                 if let Err(problem) = carry_out(&node, me, merge).await {
@@ -58,8 +61,8 @@ pub async fn keep_merging(node: Arc<Node>) {
 }
 
 /// The merge that shortens one of this node's stacks the most.
-fn next_merge(catalog: &Catalog, me: NodeId, memory: Shares) -> Option<Merge> {
-    let bytes_max = memory.merge(catalog.run.is_some());
+fn next_merge(catalog: &Catalog, me: NodeId) -> Option<Merge> {
+    let bytes_max = if catalog.run.is_some() { URGENT_BYTES_MAX } else { MERGE_BYTES_MAX };
     let closure = catalog.closures.values().next_back()?;
     let partitions = closure.partitions.iter().zip(&catalog.layouts[&closure.layout].homes);
     let merges = partitions.filter(|(_, homes)| homes[0] == me).filter_map(|(segments, homes)| {
@@ -88,9 +91,10 @@ async fn carry_out(node: &Node, me: NodeId, Merge { replaced, backups }: Merge) 
     let holders = backups.iter().chain([&me]).filter_map(|home| catalog.holder(*home)).collect();
 
     let (store, parts, (done, written)) = (node.files.store.clone(), replaced.clone(), oneshot::channel());
+    let config = node.config.clone();
     thread::spawn(move || {
         crate::priority::lower();
-        done.send(write_merged(&store, &parts, id))
+        done.send(write_merged(&config, &store, &parts, id))
     });
     let bytes = written.await.map_err(Problem::internal)??;
     failpoint("merge-before-copies");
@@ -108,10 +112,11 @@ async fn carry_out(node: &Node, me: NodeId, Merge { replaced, backups }: Merge) 
     Ok(())
 }
 
-fn write_merged(store: &FileStore, parts: &[FileId], id: FileId) -> Result<u64, FileError> {
+fn write_merged(config: &Config, store: &FileStore, parts: &[FileId], id: FileId) -> Result<u64, FileError> {
     let parts =
         parts.iter().map(|part| store.open_segment(*part).map(Arc::new)).collect::<Result<Vec<_>, _>>()?;
-    let merged = guarded(|| Segment::merge(&parts)).map_err(|error| file_error(store, &error))?;
+    let merged = guarded(|| Segment::merge(&parts, config.memory().merge(), &config.data))
+        .map_err(|error| file_error(store, &error))?;
     let bytes = stage(store, id, &merged)?;
     store.adopt(&[id])?;
     Ok(bytes)
@@ -135,7 +140,7 @@ fn a_thousand_nights_keep_the_stack_short_and_rewrite_little() {
 }
 
 #[test]
-fn no_merge_outgrows_its_memory_and_the_stack_stays_near_what_that_allows() {
+fn no_merge_outgrows_its_limit_and_the_stack_stays_near_what_that_allows() {
     const BYTES_MAX: u64 = 1_000_000;
     let mut stack = Vec::new();
     for _ in 0..1_000 {

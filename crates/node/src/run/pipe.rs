@@ -18,6 +18,8 @@ use crate::Config;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Plan {
     pub config: Config,
+    /// What the node can spare for it.
+    pub memory_bytes: u64,
     pub attempt: JobId,
     /// Each member and its advertised address, in the order of their processes.
     pub members: Vec<(NodeId, String)>,

@@ -89,10 +89,11 @@ impl Audit<'_> {
     /// Hashes the terms of a partition, and checks that each can be looked up. Fingerprints the lines of its cliques.
     pub fn hash_terms(&self, partition: usize) -> Result<Findings, Error> {
         let (mut findings, mut canonical_names) = (Findings::default(), HashMap::new());
-        self.closure.for_each_clique(partition, |representative, names, canonical| {
-            canonical_names.insert(representative.sequence(), TermDigest::of(names.get(canonical)));
-            for member in (0..names.len()).filter(|&member| member != canonical) {
-                findings.fingerprint.add([names.get(member), SAME_AS.as_bytes(), names.get(canonical)]);
+        self.closure.for_each_member_in(partition, |representative, member, canonical| {
+            if member == canonical {
+                canonical_names.insert(representative.sequence(), TermDigest::of(canonical));
+            } else {
+                findings.fingerprint.add([member, SAME_AS.as_bytes(), canonical]);
             }
         })?;
         let mut table = self.tables.write_terms(partition);

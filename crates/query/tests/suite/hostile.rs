@@ -175,10 +175,10 @@ fn cliques_count_against_the_memory() {
     let shards = Metered::build(&[chunk(&text)], 2, 256);
     let limits = Limits { memory_bytes: 4 << 20, ..LIMITS };
     let outcome = |view, query| ask(&shards.reader(), view, limits, query).map(|lines| lines.len());
-    for view in [View::Expanded, View::Canonical] {
-        assert!(matches!(outcome(view, "SELECT ?m { :c99 owl:sameAs ?m }"), Err(Error::OverLimit(_))));
-        assert!(shards.reply_bytes.load(Relaxed) < limits.memory_bytes);
-    }
+    let members = "SELECT ?m { :c99 owl:sameAs ?m }";
+    assert!(matches!(outcome(View::Expanded, members), Err(Error::OverLimit(_))));
+    assert!(shards.reply_bytes.load(Relaxed) < limits.memory_bytes);
+    assert_eq!(outcome(View::Canonical, members).unwrap(), 1, "this form holds no clique whole");
     assert_eq!(outcome(View::Canonical, "SELECT ?c { ?c :size :small }").unwrap(), 40);
     assert_eq!(outcome(View::Expanded, "SELECT (COUNT(*) AS ?n) { :c99 owl:sameAs ?m }").unwrap(), 1);
 }

@@ -1,10 +1,12 @@
 //! Packs sorted entries into [blocks](super::block).
 
+use std::path::Path;
+
 use super::{
     Run,
     block::{BLOCK_ENTRIES, Header, PADDING_BYTES},
 };
-use crate::{Entry, Flags};
+use crate::{Entry, Flags, blocks::Blocks};
 
 /// How many bits fit in eight bytes, wherever in the first of them they start.
 const WORD_BITS_MAX: usize = 56;
@@ -20,6 +22,11 @@ pub struct RunWriter {
 }
 
 impl RunWriter {
+    /// With a `scratch` directory, the run is written to a file there instead of to memory.
+    pub(crate) fn new(scratch: Option<&Path>) -> Self {
+        Self { run: Run { blocks: Blocks::new(scratch), ..Run::default() }, ..Self::default() }
+    }
+
     /// Appends an entry, whose triple must come after all so far.
     #[inline]
     pub fn push(&mut self, entry: Entry) {

@@ -84,7 +84,10 @@ async fn serve(node: Arc<Node>, Channel { mut sender, mut receiver }: Channel) -
                 let auditor = auditor.clone();
                 async move { auditor?.check(check).await.map_err(|problem| problem.to_string()) }
             };
-            let mut outcomes = stream::iter(checks).map(check).buffer_unordered(node.config.workers);
+            let affordable =
+                if is_reasoning(&node) { 1 } else { node.config.memory().audit_checks() as usize };
+            let mut outcomes =
+                stream::iter(checks).map(check).buffer_unordered(affordable.min(node.config.workers));
             while let Some(outcome) = outcomes.next().await {
                 sender.send(&outcome).await?;
             }
@@ -96,6 +99,11 @@ async fn serve(node: Arc<Node>, Channel { mut sender, mut receiver }: Channel) -
             next = receiver.receive() => next?,
         };
     }
+}
+
+/// An attempt that is under way has lent nothing to an audit that begins now.
+fn is_reasoning(node: &Node) -> bool {
+    node.consensus.local().attempt().is_some()
 }
 
 async fn consult(node: Arc<Node>, Consult { audit, questions }: Consult) -> <Consult as Call>::Reply {
@@ -114,7 +122,8 @@ impl Auditor {
         reading.replicas.weigh(Weight::Audit);
         let rules = RuleSet::parse(&node.consensus.local().versions[&brief.version].rules)
             .map_err(Problem::internal)?;
-        let tables = Tables::new(brief.owners.len(), node.config.memory().audit(), node.config.data.clone());
+        let table_bytes = if is_reasoning(node) { 0 } else { node.config.memory().audit_tables() };
+        let tables = Tables::new(brief.owners.len(), table_bytes, node.config.data.clone());
         let auditor = Arc::new(Self {
             node: node.clone(),
             brief,

@@ -62,7 +62,7 @@ fn reason(plan: &Plan, parent: &Parent) -> Result<(), Fault> {
         workers: plan.workers,
         owners: plan.owners.clone(),
         tuning: Tuning {
-            memory_bytes: Some(config.memory().reasoning),
+            memory_bytes: Some(plan.memory_bytes),
             scratch: config.data.clone(),
             ..Tuning::default()
         },

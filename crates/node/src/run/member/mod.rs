@@ -95,7 +95,7 @@ impl Member {
         process: &mut Option<Process>,
         orders: mpsc::UnboundedReceiver<Order>,
     ) -> Result<Infallible, Fault> {
-        let plan = plan::plan(&self.node.config, &self.catalog, self.id)?;
+        let plan = plan::plan(&self.node, &self.catalog, self.id)?;
         if plan.first_round > 0 {
             failpoint("attempt-resuming");
         }

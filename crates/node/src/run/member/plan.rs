@@ -9,7 +9,7 @@ use tessera_catalog::{Catalog, Closure, NodeId};
 use tessera_engine::Header;
 use tessera_faults::planted;
 
-use crate::Config;
+use crate::Node;
 use crate::run::calls::Fault;
 use crate::run::pipe::Plan;
 
@@ -18,7 +18,7 @@ pub fn start(catalog: &Catalog) -> &Closure {
     catalog.run.as_ref().and_then(|run| run.closure.as_deref()).expect("an attempt has a closure")
 }
 
-pub fn plan(config: &Config, catalog: &Catalog, member: NodeId) -> Result<Plan, Fault> {
+pub fn plan(node: &Node, catalog: &Catalog, member: NodeId) -> Result<Plan, Fault> {
     let (attempt, closure) = (catalog.attempt().expect("an attempt is open"), start(catalog));
     let homes = &catalog.layouts[&closure.layout].homes;
     let process_of = |node| attempt.participants.binary_search(&node).expect("every home takes part");
@@ -39,7 +39,8 @@ pub fn plan(config: &Config, catalog: &Catalog, member: NodeId) -> Result<Plan, 
     };
     start.fixpoint |= planted("resume-without-delta");
     Ok(Plan {
-        config: config.clone(),
+        config: node.config.clone(),
+        memory_bytes: node.config.memory().reasoning_beside(node.reads.audits_under_way()),
         attempt: attempt.id,
         members: attempt
             .participants
