@@ -35,6 +35,13 @@ Small segments are written twice, and there is one more thing to get right after
 - Bundles undo the damage that six tests and three kinds of fault do to segments on purpose, and one of those tests failed for it at
   e320a31. They now remove the bundles first, as someone who had written neither proposed and checked.
 
-## Left open
-Two faults together can still lose one copy of a segment, which repair then fetches: a power loss and a restore that fails for lack of
-room, or a damaged bundle and a power loss just after it was settled.
+## Two faults together
+Two pairs of faults could still lose one copy of a segment. Both were found by reading, and each now has a test that failed before.
+- *A power loss, and a restore that fails for lack of room.* Settling took the missing file for one that had been merged away, and
+  removed the bundle. The node now remembers which bundles it could not restore, tries again every two seconds, and settles none of them
+  until then. Marking them by name was only considered: a full disk may refuse the rename too.
+- *A damaged bundle, and a power loss just after it was settled.* The files that it no longer named were never synced. Now every file of
+  the node is synced before such a bundle goes.
+
+A bundle that is damaged *and* a power loss before it is settled is simply a damaged copy: for those two to four seconds the bundle is
+this node's durable copy, and repair fetches another.

@@ -5,14 +5,15 @@
 //! later are synced then, and the bundle goes.
 //!
 //! Invariant: a file in `files/` is either synced or in a synced bundle, from which a starting node writes it again.
+//! So a bundle stays until all its files have been restored and synced, even if it no longer says which they are.
 
 use std::fs::{self, File};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::store::{BUNDLES, FILES, leave_unsynced, remove_if_present, side_by_side, sync_file};
+use super::store::{BUNDLES, EIO, FILES, leave_unsynced, remove_if_present, side_by_side, sync_file};
 use super::stored::{Label, Part};
 use super::{FileError, FileStore};
 use crate::Node;
@@ -58,8 +59,10 @@ impl FileStore {
 
     /// Syncs the files of the bundles that have reached `age`, and removes those bundles.
     pub(super) fn settle_bundles(&self, age: Duration) -> Result<(), FileError> {
+        // Settling would take a file that has yet to be restored for one that was merged away.
+        let unrestored = self.restore_the_rest();
         let mut bundles = self.older_than(BUNDLES, age)?;
-        bundles.retain(|bundle| is_unpacked(bundle) && succeeds(bundle, self.settle(bundle)));
+        bundles.retain(|it| is_unpacked(it) && !unrestored.contains(it) && succeeds(it, self.settle(it)));
         if !bundles.is_empty() {
             self.sync_names()?;
         }
@@ -67,34 +70,45 @@ impl FileStore {
     }
 
     fn settle(&self, bundle: &Path) -> Result<(), FileError> {
-        side_by_side(&files_in(bundle)?, |part| match File::open(self.path(FILES, part.label.id)) {
+        let Contents { files, is_whole } = Contents::of(bundle)?;
+        side_by_side(&files, |part| match File::open(self.path(FILES, part.label.id)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             // A sync that has failed once may pass the next time without writing anything.
             Ok(file) if self.holds_as_sent(part) && sync_file(&file).is_ok() => Ok(()),
             _ => self.write_part(part, sync_file),
-        })
+        })?;
+        if is_whole { Ok(()) } else { self.sync_every_file() }
     }
 
     /// Writes again whatever a power loss may have taken. Only for a node that is starting.
     /// It leaves syncing those files for later, since a slow disk must not keep the node from starting.
     pub(crate) fn restore_from_bundles(&self) -> io::Result<()> {
-        for bundle in self.older_than(BUNDLES, Duration::ZERO)? {
-            // If this fails, settling mends a torn file, and repair fetches a missing one.
-            succeeds(&bundle, self.restore(&bundle));
-        }
+        *self.unrestored.lock() = self.older_than(BUNDLES, Duration::ZERO)?;
+        self.restore_the_rest();
         Ok(())
     }
 
+    /// Returns the bundles that still could not be restored, as for lack of room.
+    fn restore_the_rest(&self) -> Vec<PathBuf> {
+        let mut bundles = self.unrestored.lock();
+        bundles.retain(|bundle| bundle.exists() && !succeeds(bundle, self.restore(bundle)));
+        bundles.clone()
+    }
+
     fn restore(&self, bundle: &Path) -> Result<(), FileError> {
-        let unpacked = bundle.with_extension(UNPACKED);
+        let files = Contents::of(bundle)?.files;
         if !is_unpacked(bundle) {
+            if files.is_empty() {
+                // It was cut short before anyone relied on it.
+                return Ok(fs::remove_file(bundle)?);
+            }
             // Its writer may have died before the sync.
             File::open(bundle)?.sync_data()?;
             File::open(self.folder(BUNDLES))?.sync_all()?;
-            fs::rename(bundle, &unpacked)?;
         }
-        let mut torn = files_in(&unpacked)?.into_iter().filter(|part| !self.holds_as_sent(part));
-        torn.try_for_each(|part| self.write_part(&part, leave_unsynced))
+        let mut torn = files.iter().filter(|part| !self.holds_as_sent(part));
+        torn.try_for_each(|part| self.write_part(part, leave_unsynced))?;
+        Ok(fs::rename(bundle, bundle.with_extension(UNPACKED))?)
     }
 
     fn holds_as_sent(&self, part: &Part) -> bool {
@@ -122,10 +136,26 @@ fn is_unpacked(bundle: &Path) -> bool {
     bundle.extension().is_some_and(|extension| extension == UNPACKED)
 }
 
-/// What is unreadable was cut short before anyone relied on it, or is damaged like any other copy.
-fn files_in(bundle: &Path) -> io::Result<Vec<Part>> {
-    let files: Vec<Part> = postcard::from_bytes(&fs::read(bundle)?).unwrap_or_default();
-    Ok(files.into_iter().filter(Part::is_intact).collect())
+/// What can be read of a bundle.
+#[derive(Default)]
+struct Contents {
+    files: Vec<Part>,
+    /// If not, it may have held any other file too.
+    is_whole: bool,
+}
+
+impl Contents {
+    fn of(bundle: &Path) -> io::Result<Self> {
+        let bytes = match fs::read(bundle) {
+            Err(error) if error.raw_os_error() == Some(EIO) => Vec::new(),
+            read => read?,
+        };
+        let Ok((parts, rest)) = postcard::take_from_bytes::<Vec<Part>>(&bytes) else {
+            return Ok(Self::default());
+        };
+        let (files, damaged): (Vec<_>, Vec<_>) = parts.into_iter().partition(Part::is_intact);
+        Ok(Self { files, is_whole: damaged.is_empty() && rest.is_empty() })
+    }
 }
 
 impl Part {

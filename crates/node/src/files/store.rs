@@ -3,16 +3,18 @@
 //! A file is written elsewhere, synced, renamed into `files/`, and that folder is synced. So a
 //! name in `files/` stands for a whole file, and a finished write survives a power loss.
 //! Small files that come together share their sync: see [`bundle`](super::bundle).
-//! The directory is the only state: any number of processes may open it at once.
+//! Any number of processes may open the directory at once.
 
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tessera_catalog::FileId;
 use tessera_store::Segment;
 
@@ -40,6 +42,8 @@ pub(crate) const EIO: i32 = 5;
 pub struct FileStore {
     root: PathBuf,
     reserve_bytes: u64,
+    /// The bundles from before this node started whose files have yet to be written again.
+    pub(super) unrestored: Arc<Mutex<Vec<PathBuf>>>,
 }
 
 impl FileStore {
@@ -50,7 +54,7 @@ impl FileStore {
         }
         File::open(root)?.sync_all()?;
         let reserve_bytes = reserve_bytes.unwrap_or((fs4::total_space(root)? / 20).min(1 << 30));
-        Ok(Self { root: root.to_owned(), reserve_bytes })
+        Ok(Self { root: root.to_owned(), reserve_bytes, unrestored: Arc::default() })
     }
 
     /// Where a job may write a file's content, for [`FileStore::adopt`].
@@ -197,6 +201,17 @@ impl FileStore {
     /// Makes durable every name that is in `files/` now, even if its writer has not got that far.
     pub(super) fn sync_names(&self) -> io::Result<()> {
         File::open(self.root.join(FILES))?.sync_all()
+    }
+
+    /// Syncs whatever is in `files/`. A file that the disk cannot write is discarded.
+    pub(super) fn sync_every_file(&self) -> Result<(), FileError> {
+        side_by_side(&Vec::from_iter(self.list()?), |&id| {
+            let synced = File::open(self.path(FILES, id)).and_then(|file| sync_file(&file));
+            match synced.map_err(|error| self.unreadable(id, error)) {
+                Err(FileError::Missing(_) | FileError::Corrupt(_)) => Ok(()),
+                outcome => outcome,
+            }
+        })
     }
 
     pub(super) fn write_part(&self, part: &Part, sync: Syncing) -> Result<(), FileError> {

@@ -1,6 +1,7 @@
 //! Stores and transfers, between two directories over real sockets.
 
 use std::fs;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -103,6 +104,53 @@ async fn small_files_that_were_not_synced_yet_are_written_again_after_a_power_lo
     fs::remove_dir(at_b.path().join("bundles/unreadable.unpacked")).unwrap();
     let left = fs::read_dir(at_b.path().join("bundles")).unwrap().map(|entry| entry.unwrap().file_name());
     assert_eq!(Vec::from_iter(left), ["being-written"]);
+}
+
+/// A store with two files in one bundle, and the path of that bundle.
+fn bundled(directory: &Path) -> (FileStore, [(FileId, Bytes); 2], PathBuf) {
+    let (store, files) = (FileStore::open(directory, Some(0)).unwrap(), [10, 2000].map(file));
+    files.iter().for_each(|(id, content)| fs::write(store.staging_path(*id), content).unwrap());
+    store.adopt(&files.each_ref().map(|(id, _)| *id)).unwrap();
+    (store, files, fs::read_dir(directory.join("bundles")).unwrap().next().unwrap().unwrap().path())
+}
+
+#[test]
+fn a_bundle_is_kept_until_its_files_could_be_restored() {
+    let directory = TempDir::new().unwrap();
+    let (store, [(id, content), _], bundle) = bundled(directory.path());
+    store.remove(id).unwrap();
+    // Nothing can be written without this folder.
+    fs::remove_dir(store.folder("incoming")).unwrap();
+    store.restore_from_bundles().unwrap();
+    store.settle_bundles(Duration::ZERO).unwrap();
+    assert!(bundle.exists());
+
+    fs::create_dir(store.folder("incoming")).unwrap();
+    store.settle_bundles(Duration::ZERO).unwrap();
+    assert!(store.read(id).unwrap() == content && !bundle.exists());
+}
+
+#[test]
+fn a_damaged_bundle_is_kept_until_every_file_that_it_may_have_held_is_synced() {
+    let damages: [fn(&mut Vec<u8>); 3] =
+        [|bundle| bundle.truncate(500), |bundle| bundle[0] = 1, |bundle| bundle[500] ^= 1];
+    for damage in damages {
+        let directory = TempDir::new().unwrap();
+        let (store, [_, (id, _)], bundle) = bundled(directory.path());
+        let mut bytes = fs::read(&bundle).unwrap();
+        damage(&mut bytes);
+        fs::write(&bundle, bytes).unwrap();
+        // A sync shows only by failing, as that of a device does.
+        let (path, aside) = (store.path("files", id), directory.path().join("aside"));
+        fs::rename(&path, &aside).unwrap();
+        std::os::unix::fs::symlink("/dev/null", &path).unwrap();
+        store.settle_bundles(Duration::ZERO).unwrap();
+        assert!(bundle.exists());
+
+        fs::rename(&aside, &path).unwrap();
+        store.settle_bundles(Duration::ZERO).unwrap();
+        assert!(!bundle.exists());
+    }
 }
 
 #[tokio::test]
