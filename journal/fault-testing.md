@@ -119,8 +119,8 @@ answered about a second after the nodes had been started. Versions went on appea
 a first wait of 10 s.
 
 **Versions came a median of 5 s apart, but once 104 s.** That run needed over 30 attempts, and went back to round 0 three times: once
-when two disks were lost, and twice when a withdrawal came while the coordinator was being replaced. The guard is lifted between attempts,
-as documented, so failures and withdrawals together can still hold a run up. In all, 169 attempts redid at most three rounds. The other
+when two disks were lost, and twice when a withdrawal came while the coordinator was being replaced. The guard was lifted between attempts,
+as documented, so failures and withdrawals together could hold a run up ([since changed](slow-links.md#withdrawals)). In all, 169 attempts redid at most three rounds. The other
 17 went back to round 0 after a withdrawal (15) or the loss of two disks (2).
 
 ### On one machine

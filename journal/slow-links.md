@@ -37,6 +37,12 @@ that the curator already knows to be wrong. So the first undoes the run, and lat
 only means of stopping a run that a bad batch has blown up, hence the guard's ten minutes, which double. In `withdrawals`, 200 of them
 50 ms apart kept the version back until the last; now it is published by the fifth.
 
+**The guard first belonged to the attempt**, and a run under faults once took 104 s. We guessed that the guard was lost with the
+coordinator's memory, but it was in the catalog: it ended with each attempt, and that released the waiting withdrawals straight into the
+gap before the next. So every failure, of any member, could cost the whole run. It now belongs to the run, and so do its ten minutes, or a
+run whose attempts keep failing could never be stopped. Between attempts it yields if there is no checkpoint, or none within reach.
+This changes what an old log would replay to, hence data format 7.
+
 ## A cut of the dataflow's port
 It took 42 s (`dataflow-cut`): 30 for TCP to give up, without naming anyone, and 10 for the next attempt to fail to connect. A shorter
 `TCP_USER_TIMEOUT` was not tried, as it also fires when a busy peer merely does not read. A member whose round has lasted a second now

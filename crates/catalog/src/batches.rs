@@ -1,8 +1,8 @@
 //! What the next version is to be the closure of: the saved batches, less the withdrawn, under the rules.
 //!
 //! Invariant: every change here takes effect in the very next version. While an attempt holds the seal
-//! it can take in nothing more, so changes are refused until it has published or ended. Its guard does the
-//! same to those changes that would undo its work.
+//! it can take in nothing more, so changes are refused until it has published or ended. A run's guard does
+//! the same to those changes that would undo its work, and outlasts the attempt.
 
 use std::sync::Arc;
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Checkpoint, Copies, FileId, Health, History, Holder, JobId, LayoutId, NewChunk, NewFile, NodeId,
+    Checkpoint, Copies, FileId, Guard, Health, History, Holder, JobId, LayoutId, NewChunk, NewFile, NodeId,
     Placement, Profile, Purpose, Rules,
 };
 
@@ -66,9 +66,9 @@ pub enum Command {
     NextFeed { attempt: JobId, feed: u32 },
     /// Records the state after a round.
     Checkpoint { attempt: JobId, checkpoint: Checkpoint },
-    /// Lets withdrawals and changes of rules set the run back again.
-    LiftGuard { attempt: JobId },
-    /// Ends an attempt, lifting its seal and guard. If it has ended already, only adds to its report.
+    /// Lets withdrawals and changes of rules set the run back again, if this guard is still on it.
+    LiftGuard { guard: Guard },
+    /// Ends an attempt, lifting its seal. If it has ended already, only adds to its report.
     EndAttempt { attempt: JobId, last_round: u32, reason: String },
     /// Makes the last checkpoint the next [`Outcome::Version`]. `triples` counts the canonical form;
     /// `details` is JSON for the run's report.

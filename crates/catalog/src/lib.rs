@@ -36,6 +36,6 @@ pub use nodes::{Copies, Health, Node, Profile};
 pub use refusal::Refusal;
 pub use report::{AttemptReport, Report, Round, RunState};
 pub use restore::{History, Restore};
-pub use runs::{Attempt, Change, Checkpoint, Patch, Run};
+pub use runs::{Attempt, Change, Checkpoint, Guard, Patch, Run};
 pub use state::{Catalog, read_map};
 pub use versions::{Closure, Placement, Rules, Version};

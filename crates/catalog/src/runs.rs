@@ -29,8 +29,19 @@ pub struct Run {
     pub round: Option<u32>,
     /// How often a withdrawal or a change of rules has made it throw work away.
     pub setbacks: u32,
+    /// Whether changes that would undo its work have to wait, because one has set it back already.
+    pub guarded: bool,
     /// The open attempt.
     pub attempt: Option<Arc<Attempt>>,
+}
+
+/// Names the guard that one setback has put on a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Guard {
+    /// The run.
+    pub run: u64,
+    /// Which of its setbacks, from 1.
+    pub setback: u32,
 }
 
 /// One try at finishing a run, on a fixed set of nodes.
@@ -44,8 +55,6 @@ pub struct Attempt {
     pub feeds: Vec<Vec<String>>,
     /// Whether it has been given its last feed.
     pub sealed: bool,
-    /// Whether changes that would set the run back have to wait, because one has done so already.
-    pub guarded: bool,
     /// How many checkpoints it has recorded.
     pub checkpoints: u32,
     /// How many feeds the last of them includes.
@@ -114,6 +123,11 @@ impl Catalog {
         self.run.as_ref()?.attempt.as_deref()
     }
 
+    /// The guard on the run in progress.
+    pub fn guard(&self) -> Option<Guard> {
+        self.run.as_ref().filter(|run| run.guarded).map(|run| Guard { run: run.id, setback: run.setbacks })
+    }
+
     /// The first round of the run in progress that has no checkpoint.
     pub fn next_round(&self) -> u32 {
         self.run.as_ref().and_then(|run| run.round).map_or(0, |round| round + 1)
@@ -141,7 +155,7 @@ impl Catalog {
             started_ms: at_ms,
             ..Report::default()
         });
-        self.run = Some(Run { id, closure, round: None, setbacks: 0, attempt: None });
+        self.run = Some(Run { id, closure, round: None, setbacks: 0, guarded: false, attempt: None });
         id
     }
 
@@ -177,9 +191,7 @@ impl Catalog {
             AttemptReport { id, started_ms: at_ms, from_round, last_round: from_round, ended_by: None };
         self.report_mut().add_attempt(report);
         let feeds = vec![self.unfed_batches()];
-        let guarded = self.run_mut().setbacks > 0;
-        let attempt =
-            Attempt { id, participants, feeds, sealed: false, guarded, checkpoints: 0, feeds_taken: 0 };
+        let attempt = Attempt { id, participants, feeds, sealed: false, checkpoints: 0, feeds_taken: 0 };
         self.run_mut().attempt = Some(Arc::new(attempt));
         Ok(id)
     }
@@ -290,10 +302,12 @@ impl Catalog {
         if !is_outdated && fed.all(|id| self.batches[id].withdrawn.is_none()) {
             return Ok(());
         }
-        if self.attempt().is_some_and(|attempt| attempt.guarded) {
+        let can_resume = || run.round.is_some() && !self.is_unreachable(self.checkpointed());
+        if run.guarded && (run.attempt.is_some() || can_resume()) {
             return Err(Refusal::Guarded);
         }
         self.run_mut().setbacks += 1;
+        self.run_mut().guarded = true;
         self.end_attempt(reason);
         if is_outdated {
             self.discard_checkpoint();
@@ -301,10 +315,10 @@ impl Catalog {
         Ok(())
     }
 
-    pub(crate) fn lift_guard(&mut self, id: JobId) -> Result<(), Refusal> {
-        self.open_attempt(id)?;
-        self.attempt_mut().guarded = false;
-        Ok(())
+    pub(crate) fn lift_guard(&mut self, guard: Guard) {
+        if self.guard() == Some(guard) {
+            self.run_mut().guarded = false;
+        }
     }
 
     fn discard_checkpoint(&mut self) {

@@ -103,7 +103,7 @@ impl Catalog {
             }
             C::NextFeed { attempt, feed } => return self.next_feed(*attempt, *feed).map(Outcome::Feed),
             C::Checkpoint { attempt, checkpoint } => self.checkpoint(*attempt, checkpoint)?,
-            C::LiftGuard { attempt } => self.lift_guard(*attempt)?,
+            C::LiftGuard { guard } => self.lift_guard(*guard),
             C::EndAttempt { attempt, last_round, reason } => self.give_up(*attempt, *last_round, reason),
             C::Publish { attempt, triples, details, at_ms } => {
                 return self.publish(*attempt, *triples, details, *at_ms).map(Outcome::Version);

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use tessera_catalog::Command::{self, *};
 use tessera_catalog::coordinator::{Coordinator, Sight, Step};
 use tessera_catalog::{
-    Batch, Catalog, Change, FileId, Health, History, Holder, JobId, NewChunk, NewFile, NodeId, Outcome,
-    Placement, Profile, Purpose, Refusal, Rules, Version,
+    Batch, Catalog, Change, FileId, Guard, Health, History, Holder, JobId, NewChunk, NewFile, NodeId,
+    Outcome, Placement, Profile, Purpose, Refusal, Rules, Version,
 };
 use tessera_rules::RuleFile;
 
@@ -39,10 +39,14 @@ fn start_attempt(term: u64) -> Command {
 }
 
 fn checkpoint(fixpoint: bool, holders: &[u32]) -> Command {
+    checkpoint_of(ATTEMPT, fixpoint, holders)
+}
+
+fn checkpoint_of(attempt: JobId, fixpoint: bool, holders: &[u32]) -> Command {
     let holders = holders.iter().copied().map(NodeId).collect();
-    let changes = vec![Change { partition: 0, keep: 0, segments: vec![(file(ATTEMPT.0), 1)], holders }];
+    let changes = vec![Change { partition: 0, keep: 0, segments: vec![(file(attempt.0), 1)], holders }];
     let checkpoint = tessera_catalog::Checkpoint { feeds_taken: 1, fixpoint, changes, ..Default::default() };
-    Checkpoint { attempt: ATTEMPT, checkpoint }
+    Checkpoint { attempt, checkpoint }
 }
 
 /// Batch `a` is saved, jobs 1 and 2 are open, and an attempt has just started.
@@ -140,11 +144,30 @@ fn after_one_setback_only_changes_that_undo_no_work_pass_the_guard() {
         (withdraw("a"), Ok(Outcome::Version(1))),
         (save(2, "c", &[0, 1, 2]), saved),
         (withdraw("c"), Ok(Outcome::Version(1))),
-        (LiftGuard { attempt: JobId(4) }, Ok(Outcome::Done)),
+        (LiftGuard { guard: Guard { run: 1, setback: 2 } }, Ok(Outcome::Done)),
+        (withdraw("b"), Err(Refusal::Guarded)),
+        (LiftGuard { guard: Guard { run: 1, setback: 1 } }, Ok(Outcome::Done)),
         (withdraw("b"), Ok(Outcome::Version(1))),
-        (LiftGuard { attempt: JobId(4) }, Err(Refusal::Superseded)),
     ] {
         assert_eq!(catalog.apply(&command), outcome, "{command:?}");
+    }
+}
+
+#[test]
+fn between_attempts_the_guard_holds_if_there_is_a_checkpoint_to_go_on_from() {
+    let saved = |commands: &[Command]| [&[checkpoint_of(JobId(4), false, &[0, 1])], commands].concat();
+    let silence = |node| Silent { holder: holder(node), health: Health::Down };
+    let (held, passed) = (Err(Refusal::Guarded), Ok(Outcome::Version(1)));
+    for (case, commands, outcome) in [
+        ("the coordinator is replaced", saved(&[Elected { term: 1 }]), &held),
+        ("a member is lost", saved(&[silence(1)]), &held),
+        ("all holders are lost", saved(&[silence(0), silence(1)]), &passed),
+        ("no round was saved", vec![Elected { term: 1 }], &passed),
+    ] {
+        let mut catalog = running();
+        let set_back = [save(1, "b", &[0, 1, 2]), Withdraw { batch: "a".into() }, start_attempt(0)];
+        set_back.iter().chain(&commands).for_each(|it| assert!(catalog.apply(it).is_ok(), "{case}"));
+        assert_eq!(&catalog.apply(&Withdraw { batch: "b".into() }), outcome, "{case}");
     }
 }
 
@@ -189,8 +212,9 @@ fn the_coordinator_lifts_a_guard_later_after_each_setback() {
     for (setback, minutes) in [(1, 10), (2, 20), (3, 40)] {
         let rules = vec![RuleFile { name: setback.to_string(), text: String::new() }];
         catalog.apply(&SetRules { rules: Arc::new(rules) }).unwrap();
-        catalog.apply(&start_attempt(0)).unwrap();
+        // Each look is at a new attempt, as in a run that keeps running out of memory.
         let mut step_after = |minutes| {
+            catalog.apply(&start_attempt(0)).unwrap();
             let now = now + Duration::from_mins(minutes);
             coordinator.next(&catalog, &Sight { now, at_ms: 0, slow: [].into(), straggler: None })
         };

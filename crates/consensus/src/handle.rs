@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tessera_catalog::{Attempt, Catalog, Command, Holder, JobId, NodeId, Outcome, Profile, Refusal};
+use tessera_catalog::{Catalog, Command, Holder, JobId, NodeId, Outcome, Profile, Refusal, Run};
 use tessera_faults::planted;
 use tessera_peer::Network;
 use tokio::sync::watch;
@@ -160,17 +160,15 @@ impl Consensus {
     }
 
     /// Has a command applied, at most once, and returns when this node's copy shows it. A command that
-    /// an attempt's seal or guard holds back waits until that is lifted.
+    /// a seal or guard holds back waits until that is lifted.
     pub async fn propose(&self, command: Command) -> Result<Outcome, Error> {
         loop {
             self.check_in_touch()?;
             match self.propose_after(self.position(), command.clone()).await {
                 Err(Error::Refused(it @ Refusal::Sealed)) => {
-                    self.outwait(it, |attempt| attempt.sealed).await?
+                    self.outwait(it, |run| run.attempt.as_ref().is_some_and(|attempt| attempt.sealed)).await?
                 }
-                Err(Error::Refused(it @ Refusal::Guarded)) => {
-                    self.outwait(it, |attempt| attempt.guarded).await?
-                }
+                Err(Error::Refused(it @ Refusal::Guarded)) => self.outwait(it, |run| run.guarded).await?,
                 result => return result,
             }
         }
@@ -350,10 +348,9 @@ impl Consensus {
         reply.map_err(|_| failure.unwrap_or_else(|| self.waiting()))
     }
 
-    async fn outwait(&self, refusal: Refusal, holds_back: fn(&Attempt) -> bool) -> Result<(), Error> {
-        let progress = |catalog: &Catalog| {
-            catalog.attempt().filter(|it| holds_back(it)).map(|it| (it.id, it.checkpoints))
-        };
+    async fn outwait(&self, refusal: Refusal, holds_back: fn(&Run) -> bool) -> Result<(), Error> {
+        let progress =
+            |catalog: &Catalog| catalog.run.as_ref().filter(|it| holds_back(it)).map(|it| (it.id, it.round));
         let mut catalog = self.watch();
         while let Some(before) = progress(&self.local()) {
             let moved = timeout(SEAL_PATIENCE, catalog.wait_for(|now| progress(now) != Some(before)));

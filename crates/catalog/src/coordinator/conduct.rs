@@ -20,15 +20,10 @@ const CAUSE_TIME_MAX: Duration = Duration::from_millis(100);
 /// If a finished closure still lacks copies after this long, a new attempt finds out whose fault it is.
 const COPIES_TIME_MAX: Duration = Duration::from_secs(60);
 
-/// A withdrawal may be the only way to end a run that has got out of hand, so a guard lasts only this long.
-/// The time doubles with each further setback, so any run that can end is given long enough at last.
-const GUARD_TIME: Duration = Duration::from_secs(600);
-
 /// The coordinator's side of one attempt.
 pub struct Conduct {
     attempt: JobId,
     members: Vec<NodeId>,
-    guarded_until: Instant,
     /// The reports on the rounds that the catalog has not been seen to record.
     waiting: BTreeMap<u32, BTreeMap<NodeId, Saved>>,
     /// The lines of the canonical form, if the last checkpoint is a fixpoint.
@@ -48,13 +43,11 @@ struct Ending {
 }
 
 impl Conduct {
-    pub(super) fn new(catalog: &Catalog, now: Instant) -> Self {
+    pub(super) fn new(catalog: &Catalog) -> Self {
         let attempt = catalog.attempt().expect("an attempt is open");
-        let setbacks = catalog.run.as_ref().map_or(0, |run| run.setbacks);
         Self {
             attempt: attempt.id,
             members: attempt.participants.clone(),
-            guarded_until: now + GUARD_TIME * (1 << setbacks.saturating_sub(1).min(16)),
             waiting: BTreeMap::new(),
             lines: 0,
             feeds: BTreeMap::new(),
@@ -149,9 +142,6 @@ impl Conduct {
         }
         if !is_finished && let Some(slow) = self.slow_member(catalog, sight, suspects) {
             return Err(Ending { reason: format!("node {slow} is too slow"), is_explained: true });
-        }
-        if open.guarded && sight.now >= self.guarded_until {
-            return Ok(Step::Propose(Command::LiftGuard { attempt }));
         }
         Ok(Step::Wait(sight.now + LOOK_EVERY))
     }

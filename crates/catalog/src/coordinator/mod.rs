@@ -3,7 +3,7 @@
 //!
 //! Each [`Step`] follows from the catalog as it is, so a proposal whose outcome is unknown needs no care: it is
 //! simply made again if it is still due. A new leader starts with no memory, and loses only what the last one had
-//! learnt about troubled nodes.
+//! learnt about troubled nodes, and how long a run has been guarded.
 
 mod conduct;
 mod reports;
@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 pub use self::conduct::Conduct;
 pub use self::reports::{Fault, Saved, Share};
 use self::suspects::Suspects;
-use crate::{Catalog, Command, Health, JobId, NodeId, Run, RunState, plan};
+use crate::{Catalog, Command, Guard, Health, JobId, NodeId, Run, RunState, plan};
 
 /// How often to look again at what nothing announces: whether a run is due, partitions should move, or a node is slow.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -35,6 +35,10 @@ const UNEXPLAINED_TIME_MAX: Duration = Duration::from_secs(60);
 
 /// A run that has failed is started again unasked, after a pause that doubles up to the second of these.
 const RETRY_PAUSES: (Duration, Duration) = (Duration::from_secs(15), Duration::from_secs(3_600));
+
+/// A withdrawal may be the only way to end a run that has got out of hand, so a guard lasts only this long.
+/// The time doubles with each further setback, so any run that can end is given long enough at last.
+const GUARD_TIME: Duration = Duration::from_secs(600);
 
 /// What the driver knows beside the catalog.
 pub struct Sight {
@@ -72,6 +76,8 @@ pub struct Coordinator {
     /// No run or attempt is started, and no partition moved, before this.
     not_before: Instant,
     tries: Tries,
+    /// The run's guard, and since when this coordinator has seen it.
+    guard: Option<(Guard, Instant)>,
     conduct: Option<Conduct>,
 }
 
@@ -100,6 +106,7 @@ impl Coordinator {
             idle_since: now,
             not_before: now,
             tries: Tries::default(),
+            guard: None,
             conduct: None,
         }
     }
@@ -117,6 +124,9 @@ impl Coordinator {
     /// What to do now. `catalog` may lag, but must never be older than the one before.
     pub fn next(&mut self, catalog: &Catalog, sight: &Sight) -> Step {
         self.follow(catalog, sight.now);
+        if let Some(guard) = self.expired_guard(catalog, sight.now) {
+            return Step::Propose(Command::LiftGuard { guard });
+        }
         let answering = self.answering.take();
         if let Some(conduct) = &mut self.conduct {
             return conduct.next(catalog, sight, answering, &mut self.suspects);
@@ -149,8 +159,15 @@ impl Coordinator {
             self.not_before = now + self.tries.add_fruitless(ended.unexplained(), now);
         }
         if catalog.term == self.term && catalog.attempt().is_some_and(|it| Some(it.id) != self.inherited) {
-            self.conduct = Some(Conduct::new(catalog, now));
+            self.conduct = Some(Conduct::new(catalog));
         }
+    }
+
+    fn expired_guard(&mut self, catalog: &Catalog, now: Instant) -> Option<Guard> {
+        let guard = catalog.guard()?;
+        self.guard.take_if(|(seen, _)| *seen != guard);
+        let (_, since) = *self.guard.get_or_insert((guard, now));
+        (now - since >= GUARD_TIME * (1 << (guard.setback - 1).min(16))).then_some(guard)
     }
 
     /// What to do when no run is in progress.
