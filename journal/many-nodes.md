@@ -11,10 +11,34 @@ Found by reading, and changed in 0886706. The savings were not measured one by o
 | Every node searched all nodes for itself, ten times a second and for each read. | only until it is ready |
 | Every node searched an attempt's members for each holder in a checkpoint. | a binary search |
 
-**Not changed:** every node has the whole catalog, and the leader sends each command to each node. So anything that all nodes propose
-one after another costs the square, as the draining below shows. A checkpoint names every partition that changed, and partitions grow with
-the workers until there are 4,096. By estimate that is 70 KB a round for each node at most: 14 MB from the leader at 200 nodes. Relaying
-through other nodes would spread that; it was not built. The dataflow has a socket between each two members by design.
+**Not changed:** every node has the whole catalog and applies every command, so each node's share of a night grows with the nodes. When
+all nodes start at once, the leader sends the whole catalog to each. The dataflow has a socket between each two members by design.
+
+## Relays
+At first the leader also sent each command to each node, as in the measurements further down. A night has commands in proportion to its
+partitions, so that was the square. A throw-away counter in `peer` showed what the leader pushed from the start of a night until 10 s after
+it, which takes in the merges. Two workers and 20,000 triples a node, seed 7, 44 rounds, two nights, on one busy machine:
+
+| nodes | before: messages | kB | with relays: messages | kB | the busiest relay's calls and answers | kB |
+|---|---|---|---|---|---|---|
+| 12 | 2,759, 2,578 | 486, 479 | 2,357, 2,108 | 375, 363 | 778, 692 | 93, 93 |
+| 25 | 10,091, 9,844 | 1,760, 1,676 | 4,377, 3,879 | 644, 591 | 3,481, 2,937 | 403, 377 |
+| 50 | 39,463, 35,279 | 6,327, 5,650 | 10,002, 8,770 | 1,262, 1,119 | 6,743, 5,492 | 692, 614 |
+
+Twice the nodes cost 3.6 times the bytes before, and at most twice now. The fingerprints were the same. Raft's own traffic to the four other
+voters was linear all along: 230, 390 and about 700 kB.
+
+**We had blamed the checkpoints, and most of the messages were not theirs:** 44 checkpoints to 49 nodes are 2,156 of the 39,463. The rest
+were heartbeats and small commands, mainly two for each merge. That ruled out two options, which were only reasoned about:
+- *Checkpoints that name a manifest.* It does nothing for the merges, and repair and collection would have to read manifests to know the files.
+- *The leader's push says where to fetch a large entry.* It saves bytes, and no messages.
+
+So the leader pushes commands to eight nodes, and each other node waits at a node before it for whatever comes next (`consensus/relay`).
+Having relays push would have needed the leader's bookkeeping for followers in every node. Heartbeats still go straight to all, and tell the
+leader where each node is. It pushes to a node that says its relay has failed, or that lacks what was committed a heartbeat ago. So a bad relay
+delays a command by about half a second. Up to nine nodes, nothing has changed.
+
+Reads still ask the leader. That is linear: a node has one such call under way at a time, and the leader one round with the voters.
 
 ## Measured
 One machine of 32 cores and 125 GiB that others were using, at about 0886706, once each. Each node had one worker and two runtime threads,

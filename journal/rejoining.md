@@ -27,7 +27,7 @@ It rests on **at most one stale disk** among the voters. An empty or unreadable 
 counted. Two disks rolled back unnoticed, and then a loss of quorum, can lose a commit; the model shows that too. A cluster of one
 cannot notice a rollback at all.
 
-Nodes without a seat are not Raft learners. The leader pushes committed entries to every node's memory, so a join or restart of one
+Nodes without a seat are not Raft learners. Committed entries go to every node's memory, from the leader or [a relay](many-nodes.md#relays), so a join or restart of one
 of 200 changes no membership and costs no fsync, and the pushes double as heartbeats: four a second for each node, and two back.
 
 ## What the checks found

@@ -18,7 +18,8 @@ use crate::leader::{self, Propose, ReadIndex};
 use crate::member::{Leader, Ping, Pulse, Push};
 use crate::read::{Committed, SharedRead, readable_version};
 use crate::recovery::Probe;
-use crate::replica::{Position, Proposal, Replica};
+use crate::relay::Relay;
+use crate::replica::{Applied, Position, Proposal, Replica};
 use crate::seat::{self, Fence, Found, Keeper, Seat, TakeSeat, Vacate};
 use crate::slow::{Echo, Fitness};
 use crate::{Config, Error, blocking, random};
@@ -58,8 +59,9 @@ pub(crate) struct Shared {
     pub unreachable_leader: Mutex<Option<Leader>>,
     pub fitness: Mutex<Fitness>,
     pub slow: Mutex<BTreeSet<NodeId>>,
-    pub replica: watch::Sender<Replica>,
-    /// The catalog of `replica`, and never older than it.
+    pub working_relay: Mutex<Option<String>>,
+    pub copy: watch::Sender<Applied>,
+    /// The catalog of `copy`, and never older than it.
     pub catalog: watch::Sender<Arc<Catalog>>,
     pub ready: watch::Sender<Option<Holder>>,
     pub waiting_for: Mutex<String>,
@@ -113,7 +115,8 @@ impl Consensus {
             fitness: Default::default(),
             slow: Default::default(),
             pulses: Default::default(),
-            replica: Default::default(),
+            working_relay: Default::default(),
+            copy: Default::default(),
             catalog: Default::default(),
             ready: Default::default(),
             waiting_for: Mutex::new("the leader".into()),
@@ -126,6 +129,7 @@ impl Consensus {
         let mut tasks = JoinSet::new();
         tasks.spawn(node.clone().seek_leader());
         tasks.spawn(node.clone().ping_leader());
+        tasks.spawn(node.clone().follow_relay());
         tasks.spawn(node.clone().watch_for_stalls());
         tasks.spawn(node.clone().measure_link());
         tasks.spawn(node.clone().take_part());
@@ -141,6 +145,7 @@ impl Consensus {
         self.serve::<Ping>();
         self.serve::<Echo>();
         self.serve::<Push>();
+        self.serve::<Relay>();
         self.serve::<Propose>();
         self.serve::<ReadIndex>();
         self.serve::<TakeSeat>();
@@ -259,7 +264,7 @@ impl Consensus {
 
     /// How things look from here.
     pub fn status(&self) -> Status {
-        let replica = self.0.replica.borrow().clone();
+        let replica = self.0.copy.borrow().replica.clone();
         let at = |leader: Leader| {
             replica.catalog.nodes.iter().find(|(_, it)| it.profile.address == leader.address)
         };
@@ -316,9 +321,9 @@ impl Consensus {
         self.wait_for_copy(|replica| replica.position() >= position).await
     }
 
-    async fn wait_for_copy(&self, will_do: impl FnMut(&Replica) -> bool) -> Result<(), Error> {
-        let mut replica = self.0.replica.subscribe();
-        let reached = timeout(PATIENCE, replica.wait_for(will_do)).await;
+    async fn wait_for_copy(&self, will_do: impl Fn(&Replica) -> bool) -> Result<(), Error> {
+        let mut copy = self.0.copy.subscribe();
+        let reached = timeout(PATIENCE, copy.wait_for(|copy| will_do(&copy.replica))).await;
         reached.map(drop).map_err(|_| Error::unavailable("this node's copy is behind"))
     }
 

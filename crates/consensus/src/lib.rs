@@ -1,8 +1,8 @@
 //! The catalog, replicated. Every node holds a [`Consensus`], through which it proposes commands and reads.
 //!
-//! Up to five nodes have a *seat*: a voter of one openraft group. Its leader pushes what has been committed
-//! to every node, voter or not, and these pushes are the cluster's heartbeats. A node's own copy of the
-//! catalog lives in memory only, so after a restart it knows nothing until the leader has told it.
+//! Up to five nodes have a *seat*: a voter of one openraft group. Its leader pushes a heartbeat to every
+//! node, voter or not. What has been committed goes with it to a few, and reaches the rest through `relay`. A node's
+//! own copy of the catalog lives in memory only, so after a restart it knows nothing until the leader has told it.
 //!
 //! Raft is safe only if a voter never forgets, and any restart may be a rollback of the disk. So **a seat
 //! lasts no longer than its process**. A node that restarts is given a new seat, as a learner under a new
@@ -17,6 +17,7 @@ mod leader;
 mod member;
 mod read;
 pub mod recovery;
+mod relay;
 mod replica;
 mod seat;
 mod slow;

@@ -10,8 +10,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::calls::Request;
 use crate::identity::Identity;
 use crate::recovery::{Epoch, SeatId};
-use crate::replica::{Position, Replica};
-use crate::seat::Entry;
+use crate::replica::{Applied, News, Position};
 use crate::slow::Fitness;
 use crate::{Consensus, Error, blocking, leader};
 
@@ -31,7 +30,7 @@ pub struct Leader {
     pub address: String,
 }
 
-/// The leader's heartbeat, with whatever it has committed that the node lacks.
+/// The leader's heartbeat, with whatever it has committed that the node lacks and no relay will bring.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Push {
     pub leader: Leader,
@@ -39,12 +38,6 @@ pub struct Push {
     /// How long ago a quorum last answered the leader.
     pub quorum_silence: Duration,
     pub slow: BTreeSet<NodeId>,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub enum News {
-    Entries(Vec<Entry>),
-    Replica(Replica),
 }
 
 /// A node's answer to a push.
@@ -56,6 +49,8 @@ pub struct Pulse {
     pub seat: Option<SeatId>,
     /// It can be called by the leader, but cannot call it.
     pub is_mute: bool,
+    /// It gets the log from another node.
+    pub is_relayed: bool,
     pub fitness: Fitness,
 }
 
@@ -70,31 +65,14 @@ impl Request for Push {
         *node.0.pushed_at.lock() = Some(Instant::now());
         *node.0.lost_at.lock() = Instant::now() + LEADER_LOST.saturating_sub(self.quorum_silence);
         *node.0.slow.lock() = self.slow;
-        node.0.replica.send_if_modified(|replica| {
-            let before = replica.position();
-            match self.news {
-                News::Replica(whole) if whole.position() > before => *replica = whole,
-                News::Entries(entries) if epoch == before.epoch => {
-                    for entry in &entries {
-                        if entry.log_id.index == replica.position().index + 1 {
-                            replica.apply(entry);
-                        }
-                    }
-                }
-                _ => {}
-            }
-            let changed = replica.position() != before;
-            if changed {
-                node.0.catalog.send_replace(replica.catalog.clone());
-            }
-            changed
-        });
+        node.take_in(epoch, self.news);
         let seat = node.seat().filter(|seat| seat.epoch == epoch).map(|seat| seat.id);
         Ok(Pulse {
             incarnation: node.0.profile.incarnation,
             position: node.position(),
             seat,
             is_mute,
+            is_relayed: node.is_relayed(),
             fitness: *node.0.fitness.lock(),
         })
     }
@@ -123,8 +101,31 @@ impl Consensus {
         }
     }
 
+    /// Brings this node's copy forward, by as much of the news from `epoch` as follows on from it.
+    pub(crate) fn take_in(&self, epoch: Epoch, news: News) {
+        self.0.copy.send_if_modified(|copy| {
+            let before = copy.replica.position();
+            match news {
+                News::Replica(whole) if whole.position() > before => *copy = Applied::new(whole),
+                News::Entries(entries) if epoch == before.epoch => {
+                    for entry in entries {
+                        if entry.log_id.index == copy.replica.position().index + 1 {
+                            copy.apply(entry);
+                        }
+                    }
+                }
+                _ => {}
+            }
+            let changed = copy.replica.position() != before;
+            if changed {
+                self.0.catalog.send_replace(copy.replica.catalog.clone());
+            }
+            changed
+        });
+    }
+
     pub(crate) fn position(&self) -> Position {
-        self.0.replica.borrow().position()
+        self.0.copy.borrow().replica.position()
     }
 
     /// The leader, if it has just been heard from.
@@ -195,9 +196,9 @@ impl Consensus {
 
     /// Keeps the catalog's record of this node true, and `ready` up to date.
     pub(crate) async fn take_part(self) {
-        let (mut replica, mut was_ready) = (self.0.replica.subscribe(), false);
+        let (mut copy, mut was_ready) = (self.0.copy.subscribe(), false);
         loop {
-            replica.mark_unchanged();
+            copy.mark_unchanged();
             let ready = self.holder().filter(|holder| {
                 self.local().is_up(holder.node)
                     && self.was_pushed_within(LEADER_LOST)
@@ -209,13 +210,13 @@ impl Consensus {
                 self.wait_for(format!("the catalog to accept this node: {error}"));
                 sleep(5 * PAUSE).await;
             }
-            timeout(PAUSE, replica.changed()).await.ok();
+            timeout(PAUSE, copy.changed()).await.ok();
         }
     }
 
     /// A restarted voter is not ready before it votes again, so that nodes can be restarted in turn.
     fn has_due_seat(&self, node: NodeId) -> bool {
-        let replica = self.0.replica.borrow().clone();
+        let replica = self.0.copy.borrow().replica.clone();
         let voters = replica.seating.membership().get_joint_config();
         let votes = self.seat().is_some_and(|seat| matches!(&voters[..], [only] if only.contains(&seat.id)));
         votes
@@ -252,7 +253,7 @@ impl Consensus {
     pub(crate) async fn keep_house(self) {
         loop {
             sleep(2 * PAUSE).await;
-            let seating = self.0.replica.borrow().seating.clone();
+            let seating = self.0.copy.borrow().replica.seating.clone();
             let voters: Vec<_> = seating.membership().nodes().map(|(_, it)| it.address.clone()).collect();
             if !voters.is_empty() {
                 // Only a hint for the next start, so a full disk may go without.

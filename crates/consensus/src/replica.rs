@@ -14,6 +14,9 @@ use crate::seat::{Entry, LogId, Seating};
 /// For how many entries of the log a proposal is remembered, and may be repeated.
 const WINDOW: u64 = 4096;
 
+/// A follower that is further behind than this is sent the whole replica.
+const RECENT_MAX: usize = 256;
+
 /// How far a replica has come. Later is greater, across groups too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position {
@@ -98,6 +101,42 @@ impl Replica {
             self.verdicts.remove(&oldest);
         }
         verdict
+    }
+}
+
+/// A replica with its latest entries, for those who follow it. Cheap to clone.
+#[derive(Clone, Default)]
+pub struct Applied {
+    pub replica: Replica,
+    recent: Vector<Entry>,
+}
+
+/// What a follower is sent. All of it is committed.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum News {
+    Entries(Vec<Entry>),
+    Replica(Replica),
+}
+
+impl Applied {
+    pub fn new(replica: Replica) -> Self {
+        Self { replica, recent: Vector::new() }
+    }
+
+    pub fn apply(&mut self, entry: Entry) -> Verdict {
+        let verdict = self.replica.apply(&entry);
+        self.recent.push_back(entry);
+        if self.recent.len() > RECENT_MAX {
+            self.recent.pop_front();
+        }
+        verdict
+    }
+
+    /// The entries that a follower lacks, if they are all at hand.
+    pub fn since(&self, follower: Position) -> Option<Vec<Entry>> {
+        let here = self.replica.position();
+        let had = self.recent.len().checked_sub(here.index.saturating_sub(follower.index) as usize)?;
+        (follower.epoch == here.epoch).then(|| self.recent.skip(had).into_iter().collect())
     }
 }
 

@@ -1,4 +1,4 @@
-//! The leader's dealings with one node: pushing the log to it, and noticing when it stops answering.
+//! The leader's dealings with one node: pushing the log to it unless a relay does, and noticing when it stops answering.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -11,8 +11,8 @@ use tessera_peer::PeerError;
 use tokio::time::{sleep, timeout};
 
 use super::{Reign, quorum_silence};
-use crate::member::{News, Pulse, Push};
-use crate::replica::Proposal;
+use crate::member::{Pulse, Push};
+use crate::replica::{News, Position, Proposal};
 use crate::slow;
 
 const HEARTBEAT: Duration = Duration::from_millis(250);
@@ -43,7 +43,8 @@ impl Reign {
         if self.predecessor.as_ref() == Some(&member.profile.address) {
             silence.store(TICKS_OF_ELECTION, Relaxed);
         }
-        let mut position = None;
+        // Where the node is, if it is to be sent entries; and where the leader was when it last pushed.
+        let (mut position, mut due) = (None, Position::default());
         loop {
             let state = applied.borrow_and_update().clone();
             let current = state.replica.catalog.nodes.get(&node);
@@ -72,7 +73,13 @@ impl Reign {
                 // A closed port or another process is no sign of mere slowness, so there is no need to wait.
                 silence.fetch_max(TICKS_UNTIL_DOWN, Relaxed);
             }
+            let keeps_up = pulse.is_some_and(|pulse| pulse.is_relayed && pulse.position >= due);
+            due = state.replica.position();
             match position {
+                _ if keeps_up && current.is_some() => {
+                    position = None;
+                    sleep(HEARTBEAT).await;
+                }
                 Some(position) if position < state.replica.position() => {}
                 // A removed node has now been told, if it can be.
                 _ if current.is_none() => return,

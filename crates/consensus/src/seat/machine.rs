@@ -3,31 +3,12 @@
 use std::io;
 
 use futures::{Stream, TryStreamExt};
-use imbl::Vector;
 use openraft::alias::{SnapshotMetaOf, SnapshotOf};
 use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
 use tokio::sync::watch;
 
-use super::{Entry, Log, LogId, Seating, Types};
-use crate::replica::{Position, Replica};
-
-/// A follower that is further behind than this is sent the whole replica.
-const RECENT_MAX: usize = 256;
-
-#[derive(Clone, Default)]
-pub struct Applied {
-    pub replica: Replica,
-    recent: Vector<Entry>,
-}
-
-impl Applied {
-    /// The entries that a follower lacks, if they are all at hand.
-    pub fn since(&self, follower: Position) -> Option<Vec<Entry>> {
-        let here = self.replica.position();
-        let had = self.recent.len().checked_sub(here.index.saturating_sub(follower.index) as usize)?;
-        (follower.epoch == here.epoch).then(|| self.recent.skip(had).into_iter().collect())
-    }
-}
+use super::{Log, LogId, Seating, Types};
+use crate::replica::{Applied, Replica};
 
 #[derive(Clone)]
 pub struct Machine {
@@ -37,7 +18,7 @@ pub struct Machine {
 
 impl Machine {
     pub fn new(log: Log) -> Self {
-        let applied = Applied { replica: log.snapshot().unwrap_or_default(), recent: Vector::new() };
+        let applied = Applied::new(log.snapshot().unwrap_or_default());
         Self { applied: watch::Sender::new(applied), log }
     }
 
@@ -77,11 +58,7 @@ impl RaftStateMachine<Types> for Machine {
     {
         while let Some((entry, responder)) = entries.try_next().await? {
             let mut applied = self.applied.borrow().clone();
-            let verdict = applied.replica.apply(&entry);
-            applied.recent.push_back(entry);
-            if applied.recent.len() > RECENT_MAX {
-                applied.recent.pop_front();
-            }
+            let verdict = applied.apply(entry);
             self.applied.send_replace(applied);
             if let Some(responder) = responder {
                 responder.send(verdict);
@@ -96,7 +73,7 @@ impl RaftStateMachine<Types> for Machine {
 
     async fn install_snapshot(&mut self, _: &SnapshotMetaOf<Types>, replica: Replica) -> io::Result<()> {
         self.log.save_snapshot(replica.clone()).await?;
-        self.applied.send_replace(Applied { replica, recent: Vector::new() });
+        self.applied.send_replace(Applied::new(replica));
         Ok(())
     }
 

@@ -17,13 +17,12 @@ use tokio::sync::watch;
 
 pub use keeper::{Fence, Found, Keeper, TakeSeat, Vacate};
 use log::Log;
-pub use machine::Applied;
 use machine::Machine;
 pub use transport::serve;
 
 use crate::Error;
 use crate::recovery::{Epoch, SeatId, Sitter};
-use crate::replica::{Proposal, Replica, Verdict};
+use crate::replica::{Applied, Proposal, Replica, Verdict};
 
 openraft::declare_raft_types!(
     pub Types:

@@ -3,12 +3,14 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use tempfile::TempDir;
 use tessera_catalog::{Checkpoint, Command, Outcome, Placement, Purpose, Rules};
 use tessera_consensus::{Config, Consensus, Error};
-use tessera_peer::Network;
+use tessera_peer::{Call, Network};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -17,7 +19,7 @@ pub struct Cluster {
     dir: TempDir,
     /// Bound and never listened on, so that nobody else gets a node's port while it is down.
     ports: Vec<TcpSocket>,
-    running: Vec<Option<(Consensus, JoinHandle<()>)>>,
+    running: Vec<Option<(Consensus, JoinHandle<()>, Network)>>,
     saved: Vec<String>,
 }
 
@@ -74,7 +76,7 @@ impl Cluster {
     }
 
     fn nodes(&self) -> impl Iterator<Item = &Consensus> {
-        self.running.iter().flatten().map(|(node, _)| node)
+        self.running.iter().flatten().map(|(node, ..)| node)
     }
 
     /// The running nodes that vote, as the first running node sees it.
@@ -112,14 +114,14 @@ impl Cluster {
             let network = Network::new(None);
             let listener: TcpListener = bind(self.peer_port(index)).listen(1024).unwrap();
             let node = Consensus::start(config, network.clone()).await.unwrap();
-            self.running[index] = Some((node, tokio::spawn(network.serve(listener))));
+            self.running[index] = Some((node, tokio::spawn(network.clone().serve(listener)), network));
         }
     }
 
     pub async fn kill(&mut self, nodes: impl IntoIterator<Item = usize>) {
         let killed: Vec<_> = nodes.into_iter().map(|index| self.running[index].take().unwrap()).collect();
-        killed.iter().for_each(|(_, server)| server.abort());
-        for (node, server) in killed {
+        killed.iter().for_each(|(_, server, _)| server.abort());
+        for (node, server, _) in killed {
             server.await.ok();
             node.shutdown().await;
         }
@@ -128,6 +130,25 @@ impl Cluster {
     /// The node can still call the others, but they cannot call it.
     pub fn close_port(&self, index: usize) {
         self.running[index].as_ref().unwrap().1.abort();
+    }
+
+    /// Has every running node answer calls of this type with `reply`, and waits until there have been so many `calls`.
+    pub async fn replace_handler<C: Call>(&self, reply: fn() -> BoxFuture<'static, C::Reply>, calls: u32) {
+        let called = Arc::new(AtomicU32::new(0));
+        for (.., network) in self.running.iter().flatten() {
+            let called = called.clone();
+            network.handle(move |_: C| {
+                called.fetch_add(1, Relaxed);
+                reply()
+            });
+        }
+        eventually("the calls", || called.load(Relaxed) >= calls).await;
+    }
+
+    /// The follower with the highest number, which has a relay if any has.
+    pub fn last_in_the_tree(&self) -> usize {
+        let followers = (0..self.running.len()).filter(|it| self.node(*it).leadership().borrow().is_none());
+        followers.max_by_key(|index| self.node(*index).holder().map(|holder| holder.node)).unwrap()
     }
 
     pub fn back_up(&self, index: usize) {

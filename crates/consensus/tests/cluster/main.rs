@@ -2,9 +2,15 @@
 
 mod harness;
 
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{pending, ready};
 use harness::{Cluster, eventually};
 use tessera_catalog::{Command, Health, Purpose, Refusal, Rules};
 use tessera_consensus::Error;
+use tessera_peer::Call;
+use tokio::time::sleep;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_whole_cluster_comes_back_from_its_disks() {
@@ -141,6 +147,39 @@ async fn a_copy_that_lags_serves_the_latest_version_until_there_is_a_later_one()
 
     cluster.publish(voters[0]).await;
     assert!(matches!(cluster.node(lagging).read_latest_version().await, Err(Error::Unavailable(_))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_brings_the_log_but_does_not_stand_in_for_the_leader() {
+    let cluster = Cluster::created(10).await;
+    let last = cluster.last_in_the_tree();
+    let (node, id) = (cluster.node(last), cluster.node(last).holder().unwrap().node);
+    cluster.close_port(last);
+    eventually("the node told that it is down", || !node.local().is_up(id)).await;
+    eventually("the node without a leader", || node.status().leader.is_none() && !node.is_ready()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn relays_that_hang_fail_or_stay_behind_cost_only_time() {
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct Relay;
+    impl Call for Relay {
+        const NAME: &'static str = "catalog.relay";
+        /// Zero and zero is how an empty list of entries travels.
+        type Reply = Result<(u8, u8), Error>;
+    }
+    let mut cluster = Cluster::created(10).await;
+    // A second call shows that the first was answered.
+    let faults: [(fn() -> _, _); 3] = [
+        (|| sleep(Duration::from_millis(20)).map(|()| Ok((0, 0))).boxed(), 2),
+        (|| pending().boxed(), 1),
+        (|| ready(Err(Error::Unavailable("on purpose".into()))).boxed(), 1),
+    ];
+    for (reply, calls) in faults {
+        cluster.replace_handler::<Relay>(reply, calls).await;
+        cluster.save(cluster.last_in_the_tree()).await;
+        cluster.check_nothing_lost().await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
