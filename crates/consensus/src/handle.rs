@@ -26,6 +26,8 @@ use crate::{Config, Error, blocking, random};
 
 /// Long enough to outlast an election.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// A read takes as long as a small query, which would take twice that if it had to wait for another's read first.
+const READS_IN_FLIGHT_MAX: usize = 3;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// Whoever has waited this long for a seal or guard, without a checkpoint, gives up. To end the attempt instead would
 /// let a stream of batches keep a run with long rounds from ever ending.
@@ -106,7 +108,7 @@ impl Consensus {
             keeper: keeper.into(),
             seat: Default::default(),
             leadership: Default::default(),
-            reads_as_leader: Default::default(),
+            reads_as_leader: SharedRead::new(1),
             leader: Default::default(),
             started_at: Instant::now(),
             pushed_at: Default::default(),
@@ -120,7 +122,7 @@ impl Consensus {
             catalog: Default::default(),
             ready: Default::default(),
             waiting_for: Mutex::new("the leader".into()),
-            reads: Default::default(),
+            reads: SharedRead::new(READS_IN_FLIGHT_MAX),
             held_jobs: Default::default(),
             opening_jobs: Default::default(),
             tasks: Default::default(),

@@ -1,7 +1,7 @@
 //! Lets many callers share one linearizable read.
 //!
-//! A read is good for a caller only if it began after the caller arrived. So those who arrive while one is
-//! under way all wait for the next, and however many they are, one read at a time is in flight.
+//! A read is good for a caller only if it began after the caller arrived. So those who find every lane
+//! busy all wait for the next read in one of them, and however many they are, one read for each lane is in flight.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -25,18 +25,31 @@ pub fn readable_version(catalog: &Catalog) -> Option<u64> {
     (catalog.is_created() && !catalog.is_restoring()).then(|| catalog.latest().version)
 }
 
+pub struct SharedRead(Vec<Lane>);
+
+impl SharedRead {
+    pub fn new(lanes: usize) -> Self {
+        Self((0..lanes).map(|_| Lane::default()).collect())
+    }
+
+    pub async fn join(
+        &self,
+        read: impl Future<Output = Result<Committed, Error>>,
+    ) -> Result<Committed, Error> {
+        let free = self.0.iter().find(|lane| lane.finished.try_lock().is_ok());
+        free.unwrap_or(&self.0[0]).join(read).await
+    }
+}
+
 #[derive(Default)]
-pub struct SharedRead {
+struct Lane {
     begun: AtomicU64,
     /// The number and result of the last read that was finished.
     finished: Mutex<Option<(u64, Result<Committed, Error>)>>,
 }
 
-impl SharedRead {
-    pub async fn join(
-        &self,
-        read: impl Future<Output = Result<Committed, Error>>,
-    ) -> Result<Committed, Error> {
+impl Lane {
+    async fn join(&self, read: impl Future<Output = Result<Committed, Error>>) -> Result<Committed, Error> {
         let begun_before = self.begun.load(Ordering::SeqCst);
         let mut finished = self.finished.lock().await;
         if let Some((_, result)) = finished.as_ref().filter(|(number, _)| *number > begun_before) {
@@ -56,18 +69,20 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn those_who_arrive_during_a_read_share_the_next() {
-        let (shared, reads) = (SharedRead::default(), Cell::new(0));
-        let read = || async {
-            reads.set(reads.get() + 1);
-            let index = reads.get();
-            tokio::task::yield_now().await;
-            Ok(Committed { position: Position { index, ..Position::default() }, version: None })
-        };
-        let results = futures::future::join_all((0..4).map(|_| shared.join(read()))).await;
-        assert_eq!(
-            Vec::from_iter(results.into_iter().map(|result| result.unwrap().position.index)),
-            [1, 2, 2, 2]
-        );
+    async fn those_who_find_every_lane_busy_share_the_next_read() {
+        for (lanes, expected) in [(1, [1, 2, 2, 2]), (2, [1, 2, 3, 3])] {
+            let (shared, reads) = (SharedRead::new(lanes), Cell::new(0));
+            let read = || async {
+                reads.set(reads.get() + 1);
+                let index = reads.get();
+                tokio::task::yield_now().await;
+                Ok(Committed { position: Position { index, ..Position::default() }, version: None })
+            };
+            let results = futures::future::join_all((0..4).map(|_| shared.join(read()))).await;
+            assert_eq!(
+                Vec::from_iter(results.into_iter().map(|result| result.unwrap().position.index)),
+                expected
+            );
+        }
     }
 }

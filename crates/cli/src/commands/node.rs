@@ -9,6 +9,7 @@ use anyhow::Context;
 use clap::{CommandFactory, FromArgMatches};
 use humantime::parse_duration;
 use tessera_node::{Config, TlsFiles};
+use tessera_query::sparql::THREAD_STACK_BYTES;
 use tracing_subscriber::EnvFilter;
 
 use super::Command;
@@ -108,7 +109,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // Every open segment and every call under way takes a descriptor.
     rlimit::increase_nofile_limit(u64::MAX)?;
 
-    let runtime = tokio::runtime::Runtime::new()?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .thread_stack_size(THREAD_STACK_BYTES)
+        .enable_all()
+        .build()?;
     let outcome = runtime.block_on(async {
         let (signalled, stop_with_stdin) = (host::stop_signal()?, args.stop_with_stdin);
         let stop = async {

@@ -30,6 +30,12 @@ use crate::{Closure, Error, View, error::Result};
 
 /// Room for the deepest recursion that [`screen`] lets through. Only the pages that are touched cost memory.
 const STACK_BYTES: usize = 256 << 20;
+/// Each level of recursion takes some of the text, so a short query needs less.
+const STACK_BYTES_MIN: usize = 16 << 20;
+const STACK_BYTES_PER_BYTE: usize = 32 << 10;
+/// A thread with so much runs a query of a kilobyte on its own stack. Making another, and above all unmapping it,
+/// interrupts every core that the process is using.
+pub const THREAD_STACK_BYTES: usize = 64 << 20;
 
 /// A query, and what it is to be asked of.
 #[derive(Clone, Copy, Debug)]
@@ -52,7 +58,7 @@ impl Query<'_> {
         choose: impl FnOnce(Shape) -> std::result::Result<Format, E>,
         out: &mut dyn Write,
     ) -> std::result::Result<(), E> {
-        stacker::grow(STACK_BYTES, || {
+        self.on_enough_stack(|| {
             let (screened, budget) = (screen::screen(self.text)?, budget::Budget::new(limits));
             let (query, closure) = (self.parse(&screened)?, &closure.within(limits.memory_bytes));
             let format = choose(Shape::of(&query))?;
@@ -69,12 +75,17 @@ impl Query<'_> {
 
     /// How the query would be evaluated, for a person to read.
     pub fn plan(self, closure: &Closure, limits: Limits) -> Result<String> {
-        stacker::grow(STACK_BYTES, || {
+        self.on_enough_stack(|| {
             let budget = budget::Budget::new(limits);
             let query = self.parse(&screen::screen(self.text)?)?;
             Ok(compile::compile(&query, &closure.within(limits.memory_bytes), self.view, &budget)?
                 .to_string())
         })
+    }
+
+    fn on_enough_stack<T>(self, work: impl FnOnce() -> T) -> T {
+        let needed = self.text.len().saturating_mul(STACK_BYTES_PER_BYTE).saturating_add(STACK_BYTES_MIN);
+        stacker::maybe_grow(needed, STACK_BYTES, work)
     }
 
     fn parse(self, screen::Screened { text, .. }: &screen::Screened) -> Result<spargebra::Query> {

@@ -2,7 +2,10 @@
 
 use std::{cell::Cell, sync::atomic::Ordering::Relaxed};
 
-use tessera_query::{Error, View, sparql::Limits};
+use tessera_query::{
+    Error, View,
+    sparql::{Limits, THREAD_STACK_BYTES},
+};
 
 use crate::fixture::{LIMITS, Metered, ask, chunk};
 
@@ -85,6 +88,36 @@ fn every_query_ends_in_an_answer_or_a_reason() {
             .map_or_else(|error| error.to_string(), |lines| lines.concat());
         assert!(outcome.contains(expected), "{query:.80}: {outcome:.200}");
     }
+}
+
+#[test]
+fn the_deepest_of_short_queries_fit_the_stack_of_a_nodes_thread() {
+    let closure = Metered::build(&[chunk(": : : .")], 2, 256).reader();
+    let queries = [
+        format!("ASK{{: {}:?o}}", ":/".repeat(450)),
+        format!("ASK{{:(:{})*?o}}", "/:".repeat(400)),
+        format!("ASK{{?s?p?o{}}}", ",:".repeat(300)),
+        format!("ASK{{FILTER(1{})}}", "+1".repeat(650)),
+        format!("ASK{{{}}}", nested("{SELECT*{", "?s?p?o", "}}", 30)),
+        format!("ASK{{{}}}", nested("FILTER EXISTS{", "?s?p?o", "}", 60)),
+    ];
+    let ask_all = move || {
+        for query in queries {
+            assert_eq!(ask(&closure, View::Expanded, LIMITS, &query).unwrap(), ["true"], "{query:.40}");
+        }
+    };
+    std::thread::Builder::new().stack_size(THREAD_STACK_BYTES).spawn(ask_all).unwrap().join().unwrap();
+}
+
+#[test]
+fn a_long_search_that_finds_nothing_can_be_stopped() {
+    let text: String = (0..100).map(|n| format!(":s{n} :p {n} . ")).collect();
+    let closure = Metered::build(&[chunk(&text)], 2, 256).reader();
+    let chances = Cell::new(0);
+    let proceed = || if chances.replace(chances.get() + 1) < 30 { Ok(()) } else { Err(Error::Cancelled) };
+    let query = "ASK { ?a :p ?b . ?c :p ?d . ?e :p ?e }";
+    let outcome = ask(&closure, View::Expanded, Limits { proceed: &proceed, ..LIMITS }, query);
+    assert!(matches!(outcome, Err(Error::Cancelled)), "{outcome:?}");
 }
 
 #[test]
