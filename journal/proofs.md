@@ -30,6 +30,11 @@ the source. On 40 layers of 200, each step with 20 edges from the layer before:
 The last row is a random walk, and stays slow. So do closures in which nearly every triple follows from every other: the worst of some 300 random
 ones took 19 s for a fact among 19,000. A hint of each triple's round would cure both.
 
+Four of 2,400 random cases later took over 90 s, and we blamed the join that goes forward, which had no limit. It now drops a match whose head is of no
+use, ends at the goal, and gives up after 100 million tries. That cured a rule with a product in its body, and hardly changed the random cases. The profile
+of a slow one (seed 463) had 58% in the heap of `hopes`, where every way of a node queued. Now only one that beats the others does. On a very busy machine
+that proof went from 93 s to 13, and two others from 52 to 5 and from 40 to 7.
+
 ## Applying the rules once more
 The engine can do this, but only as an attempt, and a cluster has one attempt at a time. `verify` does it by look-ups instead (94fcaef), which
 also catches a rule that the planner always gets wrong. The price is time: at 20 million triples on three nodes of four workers, all of

@@ -38,19 +38,35 @@ pub(crate) struct Forward<'a> {
     known: HashMap<Triple, usize>,
     representatives: HashMap<Id, Id>,
     relevant: HashSet<Triple>,
+    goal: Triple,
+    /// How many more records may be tried against an atom. None once the goal has been derived.
+    pub tries_left: u64,
 }
 
 impl<'a> Forward<'a> {
-    /// Reasons until `goal` holds, or nothing is new that is `relevant` when spelled in `representatives`.
+    /// Reasons until `goal` holds, or nothing is new that is `relevant` when spelled in `representatives`,
+    /// or there are no tries left.
     pub fn run(
         rules: &'a Rules,
         representatives: HashMap<Id, Id>,
         relevant: HashSet<Triple>,
         asserted: impl Iterator<Item = Triple>,
         goal: Triple,
+        tries_left: u64,
     ) -> Self {
         let (records, links, parents, sizes, known) = Default::default();
-        let mut forward = Self { rules, records, links, parents, sizes, known, representatives, relevant };
+        let mut forward = Self {
+            rules,
+            records,
+            links,
+            parents,
+            sizes,
+            known,
+            representatives,
+            relevant,
+            goal,
+            tries_left,
+        };
         forward.records.extend(asserted.map(|triple| Record { triple, derivation: None }));
         for rule in rules.list.iter().filter(|rule| rule.body.is_empty()) {
             forward.conclude(rule, &[]);
@@ -62,7 +78,7 @@ impl<'a> Forward<'a> {
             (0..forward.records.len()).for_each(|record| forward.learn(record));
             let (mut index, mut delta) = (Index::new(), 0..forward.records.len());
             while forward.links.len() == links {
-                if delta.is_empty() || forward.holds(goal) {
+                if delta.is_empty() || forward.tries_left == 0 || forward.holds(goal) {
                     return forward;
                 }
                 forward.round(delta.clone(), &mut index);
@@ -87,6 +103,21 @@ impl<'a> Forward<'a> {
             *leaders.entry(clique).or_insert(self.leader(term)) != self.leader(term)
         };
         self.representatives.iter().filter(differs).map(|(_, &clique)| clique).collect()
+    }
+
+    fn is_wanted(&self, triple: Triple) -> bool {
+        triple[0].is_resource()
+            && triple[1].is_resource()
+            && !self.holds(triple)
+            && self.relevant.contains(&triple.map(|term| self.representatives[&term]))
+    }
+
+    /// Whether a match that begins with `values` could still give something. Most of a large join cannot.
+    fn may_conclude(&self, rule: &Rule, values: &Values) -> bool {
+        rule.head.iter().any(|&atom| match values.pattern(atom) {
+            [Some(subject), Some(predicate), Some(object)] => self.is_wanted([subject, predicate, object]),
+            _ => true,
+        })
     }
 
     fn leader(&self, mut term: Id) -> Id {
@@ -149,9 +180,11 @@ impl<'a> Forward<'a> {
         index: &Index,
     ) {
         for &(record, triple) in candidates {
+            let Some(tries_left) = self.tries_left.checked_sub(1) else { return };
+            self.tries_left = tries_left;
             let Some(values) = values.matching(rule.body[atom], triple) else { continue };
-            // It has its turn in the next pass. This keeps terms that share a key from being taken in pairs.
-            if self.in_leaders(triple) != triple {
+            // One with a new leader has its turn in the next pass, so terms that share a key are not taken in pairs.
+            if self.in_leaders(triple) != triple || !self.may_conclude(rule, &values) {
                 continue;
             }
             premises[atom] = Some(record);
@@ -176,14 +209,13 @@ impl<'a> Forward<'a> {
             return;
         }
         for triple in rule.head.iter().map(|&atom| values.triple(atom)) {
-            let is_fact = triple[0].is_resource() && triple[1].is_resource();
-            if is_fact
-                && !self.holds(triple)
-                && self.relevant.contains(&triple.map(|term| self.representatives[&term]))
-            {
+            if self.is_wanted(triple) {
                 let derivation = Derivation { rule, values: values.clone(), premises: premises.to_vec() };
                 self.records.push(Record { triple, derivation: Some(derivation) });
                 self.learn(self.records.len() - 1);
+                if self.holds(self.goal) {
+                    self.tries_left = 0;
+                }
             }
         }
     }

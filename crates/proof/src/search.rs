@@ -26,6 +26,8 @@ const FIRST_LIMIT: usize = 64;
 /// These bound the memory and the time of one search.
 const WAYS_MAX: usize = 2_000_000;
 const WAVES_MAX: usize = 2_000;
+/// For going forward, which makes no look-up and so would not notice that its client has left.
+const TRIES_MAX: u64 = 100_000_000;
 
 struct Node {
     triple: Triple,
@@ -75,7 +77,7 @@ impl<'a> Search<'a> {
     /// The steps of a proof, or `None` if there is none.
     pub fn run(mut self) -> Result<Option<Steps<'a>>, Error> {
         self.nodes[0].spellings = self.backward.asserted(&[self.goal])?.remove(0);
-        let mut failures = 0;
+        let (mut failures, mut tries_left) = (0, TRIES_MAX);
         for wave in 0..WAVES_MAX {
             let hopes = self.hopes();
             if hopes[0].is_none() {
@@ -87,9 +89,13 @@ impl<'a> Search<'a> {
             let is_complete = wanted.is_empty();
             // A root that is hard to prove may turn out not to be needed, so do not always wait for all.
             if is_complete || self.roots.len() > 1 && wave.is_power_of_two() {
-                let forward = self.go_forward();
+                let forward = self.go_forward(tries_left);
                 if forward.holds(self.goal) {
                     return Ok(Some(Steps::of(forward, self.goal)));
+                }
+                tries_left = forward.tries_left;
+                if tries_left == 0 {
+                    break;
                 }
                 wanted.extend(self.want_links(&hopeful, &forward.unproved_cliques()));
             }
@@ -132,7 +138,7 @@ impl<'a> Search<'a> {
         let unconditional = self.ways.iter().enumerate().filter(|(_, way)| way.premises.is_empty());
         queue.extend(unconditional.map(|(number, way)| (Reverse(0), 0, way.conclusion, Hope::Way(number))));
 
-        let mut hopes = vec![None; self.nodes.len()];
+        let (mut hopes, mut best_offers) = (vec![None; self.nodes.len()], vec![None; self.nodes.len()]);
         let mut sums: Vec<(usize, u64)> = self.ways.iter().map(|way| (way.premises.len(), 0)).collect();
         while let Some((Reverse(leaves), newest, node, hope)) = queue.pop() {
             if hopes[node].is_some() {
@@ -142,8 +148,15 @@ impl<'a> Search<'a> {
             for &way in &self.nodes[node].premise_of {
                 let (waiting, sum) = &mut sums[way];
                 (*waiting, *sum) = (*waiting - 1, sum.saturating_add(leaves));
-                if *waiting == 0 {
-                    queue.push((Reverse(*sum), newest, self.ways[way].conclusion, Hope::Way(way)));
+                if *waiting > 0 {
+                    continue;
+                }
+                // A node may have thousands of ways, and only one that beats the others needs to queue.
+                let conclusion = self.ways[way].conclusion;
+                let offer = (Reverse(*sum), newest, conclusion, Hope::Way(way));
+                if hopes[conclusion].is_none() && best_offers[conclusion] < Some(offer) {
+                    best_offers[conclusion] = Some(offer);
+                    queue.push(offer);
                 }
             }
         }
@@ -161,7 +174,7 @@ impl<'a> Search<'a> {
         nodes
     }
 
-    fn go_forward(&self) -> Forward<'a> {
+    fn go_forward(&self, tries_left: u64) -> Forward<'a> {
         let mut representatives = self.rules.representatives.clone();
         representatives.extend(self.goal.into_iter().zip(self.nodes[0].triple));
         for node in &self.nodes {
@@ -170,7 +183,7 @@ impl<'a> Search<'a> {
         }
         let asserted = self.nodes.iter().flat_map(|node| &node.spellings).copied();
         let relevant = self.numbers.keys().copied().collect();
-        Forward::run(self.rules, representatives, relevant, asserted, self.goal)
+        Forward::run(self.rules, representatives, relevant, asserted, self.goal, tries_left)
     }
 
     /// Goes one level further in search of what links the members of the `unproved` cliques that the `hopeful`

@@ -87,6 +87,19 @@ fn equality_is_shown_by_just_the_links_between_two_terms() {
     }
 }
 
+/// Taken in full, this join has a million million matches.
+#[test]
+fn a_product_in_a_rule_does_not_keep_a_proof_waiting() {
+    let body = String::from_iter((0..8).map(|n| format!("?s{n} <x:p> <x:o> . ")));
+    let triples = Vec::from_iter((0..32).map(|n| [format!("<x:{n}>"), "<x:p>".into(), "<x:o>".into()]));
+    let text = format!("{{ {body} }} => {{ ?s0 <x:q> <x:o> }} .");
+    let rules = RuleSet::parse(&[RuleFile { name: "product".into(), text }]).unwrap();
+    let closure = Setting::usual(1).finish(&rules, &Checkpoint::empty(1), &[vec![chunk(&triples)]]).unwrap();
+    for subject in ["<x:0>", "<x:31>"] {
+        Judge::new(&closure, &rules, &triples).prove(&[subject, "<x:q>", "<x:o>"].map(String::from)).unwrap();
+    }
+}
+
 #[test]
 fn cycles_and_a_wide_fan_in_do_not_hide_a_deep_proof() {
     let (layers, width, mut rng) = (40, 200, fastrand::Rng::with_seed(1));
