@@ -36,17 +36,20 @@ pub fn memory_budget_bytes() -> u64 {
     system.total_memory().min(limit) / 4 * 3
 }
 
-/// If `budget_bytes` is small, starts this process anew with an allocator that keeps little to itself.
+/// Starts this process anew with an allocator that keeps little to itself if the budget is small, or much if there is none.
 ///
 /// By default it keeps what was freed for a second, and takes huge pages for each thread. That is faster,
-/// and costs several hundred megabytes. It reads its settings before `main`.
-pub fn fit_allocator(budget_bytes: u64) -> io::Result<()> {
+/// and costs several hundred megabytes. Keeping it for longer is faster still. It reads its settings before `main`.
+pub fn fit_allocator(budget_bytes: Option<u64>) -> io::Result<()> {
     const SMALL_BYTES: u64 = 4 << 30;
     const FRUGAL: [(&str, &str); 2] = [("MIMALLOC_PURGE_DELAY", "10"), ("MIMALLOC_ALLOW_THP", "0")];
-    if budget_bytes >= SMALL_BYTES || FRUGAL.iter().any(|(name, _)| std::env::var_os(name).is_some()) {
-        return Ok(());
-    }
-    Err(Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).envs(FRUGAL).exec())
+    let settings = match budget_bytes {
+        _ if FRUGAL.iter().any(|(name, _)| std::env::var_os(name).is_some()) => return Ok(()),
+        Some(SMALL_BYTES..) => return Ok(()),
+        Some(_) => FRUGAL.to_vec(),
+        None => vec![("MIMALLOC_PURGE_DELAY", "10000")],
+    };
+    Err(Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).envs(settings).exec())
 }
 
 /// Catches SIGINT and SIGTERM from now on, and completes at the first.

@@ -119,7 +119,8 @@ impl Worker<'_> {
     fn sort_some(&mut self, parcels: &mut Vec<Delivery>, index: usize, sets: &mut Outbox) -> Vec<Entry> {
         let mut records = Records::new(self.mesh.index(), &self.common_sets);
         let room = self.job.budget().sorted_entries;
-        let (mut entries, mut folded) = (Vec::new(), 0);
+        let expected = Delivery::entries(parcels).min(UNFOLDED_ENTRIES_MAX).min(room);
+        let (mut entries, mut folded) = (Vec::with_capacity(expected), 0);
         while folded <= room / 2
             && let Some(parcel) = parcels.pop()
         {

@@ -2,17 +2,18 @@
 
 use tessera_store::{Id, Reader, Span};
 
-/// Visits each predicate's span for each of the sorted `keys` that it has. The two leap over each other,
-/// so a predicate costs no more than the shorter of them.
+/// Visits the span of each of the sorted `keys` under each of the `predicates` that has it. The two leap over each
+/// other, so a predicate costs no more than the shorter of them.
 pub(crate) fn for_each_key<'a>(
     reader: &mut Reader<'a>,
+    predicates: Span,
     keys: &[Id],
     mut visit: impl FnMut(&mut Reader<'a>, usize, Span),
 ) {
     if keys.is_empty() {
         return;
     }
-    for predicate in reader.predicates(Span::ALL) {
+    for predicate in reader.predicates(predicates) {
         let mut position = 0;
         while let Some(&key) = keys.get(position) {
             let span = Span::key(predicate, key);

@@ -12,7 +12,7 @@ use tessera_store::{Dictionary, Entry, Flags, Id, Segment};
 use crate::{
     Error,
     candidates::Candidates,
-    mesh::{Address, Body, Channel, Delivery, Inbox, Parcel, Votes},
+    mesh::{Address, Body, Channel, Delivery, Inbox, Parcel, Votes, hand_over},
     stack::Owned,
     worker::Worker,
 };
@@ -35,9 +35,10 @@ impl Worker<'_> {
             self.request_ids(&chunk, &mut requests);
         }
         self.flush_requests(&mut requests);
+        drop(requests);
         let (mut inbox, _) = self.mesh.meet(Votes::default());
 
-        (0..self.partitions.len()).for_each(|partition| self.answer_requests(partition, &mut inbox));
+        self.answer_requests(&mut inbox);
         inbox.append(self.mesh.meet(Votes::default()).0);
 
         let answers = |partition| Answers::new(inbox.take(Channel::Ids, Address::Partition(partition)));
@@ -60,14 +61,20 @@ impl Worker<'_> {
 
     /// Sends the terms to their owners, and the triples to this worker itself, to wait within its budget.
     fn request_ids(&mut self, chunk: &Chunk, requests: &mut Requests) {
-        let mut waiting = Vec::with_capacity(size_of_val(chunk.triples.as_slice()) + 2 * chunk.terms.len());
+        let (positions, width) = (chunk.triples.as_flattened(), position_bytes(chunk.terms.len()));
+        let mut waiting = Vec::with_capacity(2 * chunk.terms.len() + width * positions.len() + 4);
         for term in chunk.terms.iter() {
             let partition = self.header.layout.partition_of(term);
             requests.by_partition[partition].extend_from_slice(term);
             requests.by_partition[partition].push(b'\n');
             waiting.extend((partition as u16).to_le_bytes());
         }
-        waiting.extend(chunk.triples.as_flattened().iter().flat_map(|position| position.to_le_bytes()));
+        // Each position is written and read as four bytes, of which the next overlaps those that are not needed.
+        let start = waiting.len();
+        waiting.resize(start + width * positions.len() + 4, 0);
+        for (index, position) in positions.iter().enumerate() {
+            waiting[start + width * index..][..4].copy_from_slice(&position.to_le_bytes());
+        }
         let (tag, body) = (chunk.terms.len() as u64, Body::Bytes(waiting));
         self.mesh.post(
             self.mesh.index(),
@@ -84,24 +91,33 @@ impl Worker<'_> {
         for (partition, lines) in
             requests.by_partition.iter_mut().enumerate().filter(|(_, lines)| !lines.is_empty())
         {
-            let mut lines = mem::replace(lines, Vec::with_capacity(lines.len() * 9 / 8));
-            lines.shrink_to_fit();
+            let lines = hand_over(lines, self.job.budget().wave_bytes / self.job.owners.len());
             self.mesh.send(Channel::Terms, Address::Partition(partition), 0, Body::Bytes(lines));
         }
         requests.bytes = 0;
     }
 
     /// Answers in portions, since one partition's terms may be more than fit.
-    fn answer_requests(&mut self, partition: usize, inbox: &mut Inbox) {
-        let address = Address::Partition(self.partitions[partition].stored.index);
-        let mut waiting = inbox.take(Channel::Terms, address).into_iter();
-        while waiting.len() > 0 {
-            self.answer_some(partition, address, &mut waiting);
+    fn answer_requests(&mut self, inbox: &mut Inbox) {
+        let mut distinct = Interner::default();
+        for partition in 0..self.partitions.len() {
+            let address = Address::Partition(self.partitions[partition].stored.index);
+            let mut waiting = inbox.take(Channel::Terms, address).into_iter();
+            while waiting.len() > 0 {
+                self.answer_some(partition, &mut waiting, &mut distinct);
+                distinct.clear();
+            }
         }
     }
 
-    fn answer_some(&mut self, partition: usize, address: Address, waiting: &mut vec::IntoIter<Delivery>) {
-        let (mut distinct, mut requests, mut asked) = (Interner::default(), Vec::new(), 0);
+    fn answer_some(
+        &mut self,
+        partition: usize,
+        waiting: &mut vec::IntoIter<Delivery>,
+        distinct: &mut Interner,
+    ) {
+        let address = Address::Partition(self.partitions[partition].stored.index);
+        let (mut requests, mut asked) = (Vec::new(), 0);
         let held_bytes =
             |terms: &Terms, asked| terms.text_bytes() + terms.len() * TERM_BYTES + asked * size_of::<u32>();
         while held_bytes(distinct.terms(), asked) < self.job.budget().portion_bytes
@@ -209,7 +225,17 @@ fn number(chunk: Delivery, answers: &mut [Answers]) -> (Vec<Numbered>, Vec<[u32;
     let (owners, triples) = bytes.split_at(2 * term_count);
     let terms =
         owners.as_chunks().0.iter().map(|&owner| answers[usize::from(u16::from_le_bytes(owner))].next());
-    let triples =
-        triples.as_chunks::<4>().0.as_chunks::<3>().0.iter().map(|triple| triple.map(u32::from_le_bytes));
+    let width = position_bytes(term_count);
+    let position = |index: usize| {
+        let word = u32::from_le_bytes(*triples[width * index..].first_chunk().expect("four bytes"));
+        word & u32::MAX >> (32 - 8 * width)
+    };
+    let triples = (0..(triples.len() - 4) / width / 3)
+        .map(|n| [position(3 * n), position(3 * n + 1), position(3 * n + 2)]);
     (terms.collect(), triples.collect())
+}
+
+/// How wide a position among so many terms is while it waits. Fresh memory is among the dearest parts of loading.
+fn position_bytes(term_count: usize) -> usize {
+    (term_count | 1).ilog2() as usize / 8 + 1
 }

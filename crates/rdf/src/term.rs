@@ -109,6 +109,13 @@ impl Interner {
         }
     }
 
+    /// Forgets all terms, but keeps the memory.
+    pub fn clear(&mut self) {
+        self.terms.text.clear();
+        self.terms.ends.clear();
+        self.table.clear();
+    }
+
     /// The terms so far.
     pub fn terms(&self) -> &Terms {
         &self.terms

@@ -75,6 +75,11 @@ pub struct Blocks {
 }
 
 impl Blocks {
+    /// None yet, with room for `bytes`.
+    pub(crate) fn with_capacity(bytes: usize) -> Self {
+        Self { ends: Vec::new(), place: Place::Memory(Vec::with_capacity(bytes)) }
+    }
+
     /// No blocks yet. With a `scratch` directory, they will go straight to a nameless file there.
     pub(crate) fn new(scratch: Option<&Path>) -> Self {
         let in_file = |directory| Source::nameless(directory).unwrap_or_else(|error| error.raise());

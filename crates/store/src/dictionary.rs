@@ -44,7 +44,9 @@ impl Dictionary {
     /// Numbers `terms` from `first_sequence`. Compressing pays only if the text is to leave memory.
     pub fn new(first_sequence: u32, terms: &[&[u8]], compress: bool) -> Self {
         let sequences = first_sequence..first_sequence + terms.len() as u32;
-        let mut dictionary = Self { sequences: sequences.clone(), ..Self::default() };
+        let text =
+            Blocks::with_capacity(if compress { 0 } else { terms.iter().map(|term| term.len() + 1).sum() });
+        let mut dictionary = Self { sequences: sequences.clone(), text, ..Self::default() };
         let mut compressor =
             compress.then(|| zstd::bulk::Compressor::new(COMPRESSION_LEVEL).expect("a level"));
         let (mut block, mut first_sequence) = (Vec::new(), first_sequence);

@@ -42,7 +42,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    args.memory.map(host::fit_allocator).transpose()?;
+    host::fit_allocator(args.memory)?;
     // Each part of a segment that does not fit the memory is an open file.
     rlimit::increase_nofile_limit(u64::MAX)?;
     let problem = &args.problem;

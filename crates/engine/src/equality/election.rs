@@ -10,6 +10,7 @@ use super::{
     Replacements,
     components::{Search, union_find},
     links::{Known, Link, Links, pairs},
+    mentioning,
 };
 use crate::{
     leapfrog::for_each_key,
@@ -172,10 +173,15 @@ impl Worker<'_> {
         let (mut mentions, mut entries) = (vec![0; terms.len()], Vec::new());
         for order in [Order::BySubject, Order::ByObject] {
             // One read is enough to tell a large side from a small one.
-            for_each_key(&mut stored.reader(order), terms, |reader, position, mut span| {
-                reader.read(&mut span, &mut entries);
-                mentions[position] += entries.iter().filter(|entry| entry.is_live()).count() as u64;
-            });
+            for_each_key(
+                &mut stored.reader(order),
+                mentioning(order),
+                terms,
+                |reader, position, mut span| {
+                    reader.read(&mut span, &mut entries);
+                    mentions[position] += entries.iter().filter(|entry| entry.is_live()).count() as u64;
+                },
+            );
         }
         let rank = |(term, mentions): (&Id, u64)| {
             let traits = [

@@ -11,7 +11,7 @@ mod links;
 mod rewrite;
 
 use hashbrown::HashMap;
-use tessera_store::Id;
+use tessera_store::{Id, Order, Span};
 
 use self::links::Known;
 pub(crate) use self::links::{Link, Links, Predicates, keep, link};
@@ -19,6 +19,11 @@ use crate::{mesh::Inbox, worker::Worker};
 
 /// Each term that stops being a representative, and the one that replaces it.
 type Replacements = HashMap<Id, Id>;
+
+/// The entries whose key may be a representative, which is no one's alias.
+fn mentioning(order: Order) -> Span {
+    if order == Order::BySubject { Span::FACTS } else { Span::ALL }
+}
 
 impl Worker<'_> {
     /// Returns the candidates that retire and replace the triples concerned.

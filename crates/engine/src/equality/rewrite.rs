@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use tessera_store::{Entry, Flags, Id, Order, Partition, Span};
 
-use super::Replacements;
+use super::{Replacements, mentioning};
 use crate::{
     candidates::Candidates,
     leapfrog::for_each_key,
@@ -131,7 +131,7 @@ fn directness(entry: Entry) -> Flags {
 
 fn for_each_live(stored: &Partition, order: Order, keys: &[Id], mut take: impl FnMut(Entry)) {
     let mut entries = Vec::new();
-    for_each_key(&mut stored.reader(order), keys, |reader, _, mut span| {
+    for_each_key(&mut stored.reader(order), mentioning(order), keys, |reader, _, mut span| {
         while reader.read(&mut span, &mut entries) {
             entries.iter().copied().filter(|entry| entry.is_live()).for_each(&mut take);
         }

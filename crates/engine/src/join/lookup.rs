@@ -1,6 +1,6 @@
 //! Finds the entries that match one atom, or says which partitions have them.
 
-use std::cell::Cell;
+use std::{cell::Cell, ops::Range};
 
 use hashbrown::HashSet;
 use tessera_store::{Entry, Flags, Id, Layout, Order, Reader, Span};
@@ -67,8 +67,10 @@ impl<'a> Site<'a> {
 /// Predicate, key and value, as far as they are known.
 pub(super) type Wanted = [Option<Id>; 3];
 
+#[inline]
 pub(super) fn wanted(probe: &Probe, registers: &[Id]) -> Wanted {
-    [0, 1, 2].map(|column| probe.given[column].then(|| registers[probe.registers[column]]))
+    let column = |column: usize| probe.given[column].then(|| registers[probe.registers[column]]);
+    [column(0), column(1), column(2)]
 }
 
 /// Where the entries for a look-up lie.
@@ -89,6 +91,8 @@ pub(super) struct Lookup<'a> {
     pub wanted: Option<Wanted>,
     pub route: Route,
     pub matches: Vec<Entry>,
+    /// In place of `matches`, if the step consults a table.
+    pub rows: Range<usize>,
     stored: Option<Reader<'a>>,
     mirrored: Option<Reader<'a>>,
     /// If the atom has a key but no predicate: the entries for all shipped rows, by key and value.
@@ -133,8 +137,8 @@ impl<'a> Lookup<'a> {
     pub fn prefetch(&mut self, site: &Site, probe: &Probe, mut keys: Vec<Id>) {
         keys.dedup();
         self.prefetched.clear();
-        for_each_key(&mut site.reader(probe.order, probe.age), &keys, |reader, _, mut span| {
-            while span.start < Span::FACTS.end && reader.read(&mut span, &mut self.buffer) {
+        for_each_key(&mut site.reader(probe.order, probe.age), Span::FACTS, &keys, |reader, _, mut span| {
+            while reader.read(&mut span, &mut self.buffer) {
                 self.prefetched.extend(self.buffer.iter().filter(|entry| entry.is_live()));
             }
         });

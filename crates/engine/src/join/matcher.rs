@@ -141,10 +141,10 @@ impl<'a> Search<'a> {
         let nothing = if *keyed { Key::Exhausted } else { Key::Open };
         match step {
             Step::Schema(index) => {
-                let rows = index.find(&self.registers);
-                let mut key = if rows.len() == 0 { nothing } else { Key::Open };
-                for row in rows {
-                    index.outputs.iter().zip(row).for_each(|(&register, &id)| self.registers[register] = id);
+                lookup.rows = index.find(&self.registers, lookup.rows.clone());
+                let mut key = if lookup.rows.is_empty() { nothing } else { Key::Open };
+                for row in lookup.rows.clone() {
+                    index.fill(row, &mut self.registers);
                     key = self.extend(later, output);
                 }
                 key
@@ -242,7 +242,8 @@ impl<'a> Search<'a> {
         };
         if self.plan.tests.iter().all(holds) {
             for atom in &self.plan.head {
-                let [subject, predicate, object] = atom.map(|register| registers[register]);
+                let (subject, predicate, object) =
+                    (registers[atom[0]], registers[atom[1]], registers[atom[2]]);
                 if let Some(product) = &mut self.product {
                     product.add(subject, predicate, object, output);
                 } else if subject.is_resource() && predicate.is_resource() {

@@ -16,6 +16,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Address, Body, Channel, Parcel, parcel::Packing};
 use crate::sort::{UNFOLDED_ENTRIES_MAX, consolidate};
 
+const PACKED_ENTRY_BYTES: usize = 4;
+
 /// A nameless file that goes when the last parcel in it has been opened.
 #[derive(Debug)]
 struct Overflow {
@@ -89,6 +91,16 @@ pub(crate) struct Delivery {
 }
 
 impl Delivery {
+    /// How many entries `deliveries` hold, roughly, if they hold entries.
+    pub fn entries(deliveries: &[Self]) -> usize {
+        let entries = |delivery: &Self| match &delivery.place {
+            Place::Memory { body: Body::Entries(entries), .. } => entries.len(),
+            Place::Memory { body, .. } => body.bytes() / PACKED_ENTRY_BYTES,
+            Place::File { bytes, .. } => bytes / PACKED_ENTRY_BYTES,
+        };
+        deliveries.iter().map(entries).sum()
+    }
+
     pub fn open(self) -> Body {
         match self.place {
             Place::Memory { body, .. } => body,
@@ -129,8 +141,10 @@ impl Inbox {
 
     /// Takes out entries: sorted, and one for each triple, with the flags of all its copies.
     pub fn take_entries(&mut self, channel: Channel, address: Address) -> Vec<Entry> {
-        let (mut entries, mut folded) = (Vec::new(), 0);
-        for delivery in self.take(channel, address) {
+        let deliveries = self.take(channel, address);
+        let expected = Delivery::entries(&deliveries).min(UNFOLDED_ENTRIES_MAX);
+        let (mut entries, mut folded) = (Vec::with_capacity(expected), 0);
+        for delivery in deliveries {
             delivery.open().append_entries_to(&mut entries);
             if entries.len() > UNFOLDED_ENTRIES_MAX.max(2 * folded) {
                 consolidate(&mut entries);

@@ -30,7 +30,7 @@ use tessera_faults::planted;
 pub(crate) use self::{
     courier::carry,
     inbox::{Delivery, Inbox},
-    outbox::Outbox,
+    outbox::{Outbox, hand_over},
     parcel::{Address, Body, Channel, Parcel},
     tally::Votes,
 };

@@ -54,16 +54,32 @@ impl Outbox {
 
     #[cold]
     pub fn flush(&mut self, mesh: &mut Mesh) {
+        let partitions = self.by_partition.len();
         let addressed = (0..).map(Address::Partition).zip(&mut self.by_partition);
         for (address, entries) in addressed.chain([(Address::Everyone, &mut self.for_everyone)]) {
             if !entries.is_empty() {
-                let mut entries = mem::take(entries);
-                entries.shrink_to_fit();
-                mesh.send(self.channel, address, 0, Body::Entries(entries));
+                mesh.send(
+                    self.channel,
+                    address,
+                    0,
+                    Body::Entries(hand_over(entries, self.held_max / partitions)),
+                );
             }
         }
         self.held = 0;
     }
+}
+
+/// Empties a buffer that is usually filled to `share`. A copy takes no more memory than it needs, and the buffer
+/// need not grow again. But one that has grown far beyond its share must not be kept.
+pub(crate) fn hand_over<T: Copy>(buffer: &mut Vec<T>, share: usize) -> Vec<T> {
+    if buffer.capacity() > 4 * share {
+        buffer.shrink_to_fit();
+        return mem::take(buffer);
+    }
+    let contents = buffer.clone();
+    buffer.clear();
+    contents
 }
 
 impl Drop for Outbox {

@@ -123,7 +123,7 @@ impl Body {
 
     pub fn append_entries_to(self, all: &mut Vec<Entry>) {
         match self {
-            Self::Entries(entries) if all.is_empty() => *all = entries,
+            Self::Entries(entries) if all.capacity() == 0 => *all = entries,
             Self::Entries(entries) => all.extend(entries),
             Self::Packed(Packing::Run, bytes) => {
                 Run::from_bytes(&bytes).expect("a run as it was packed").unpack_into(all);

@@ -57,7 +57,7 @@ pub(crate) struct Index {
     pub outputs: Vec<Register>,
     /// Sorted rows of the inputs followed by the outputs, end to end.
     cells: Vec<Id>,
-    /// The cells of the rows that have the same inputs.
+    /// The rows that have the same inputs.
     groups: HashTable<Range<usize>>,
 }
 
@@ -76,24 +76,37 @@ impl Index {
         let mut rows: Vec<&[Id]> = all.chunks_exact(columns().count()).collect();
         rows.sort_unstable();
         rows.dedup();
-        let (mut cells, mut groups, key) = (Vec::new(), HashTable::new(), inputs.len());
+        let (mut start, mut groups, key) = (0, HashTable::new(), inputs.len());
         for group in rows.chunk_by(|a, b| a[..key] == b[..key]) {
-            let start = cells.len();
-            cells.extend(group.iter().copied().flatten());
-            let hash_of = |group: &Range<usize>| hash(cells[group.start..][..key].iter().copied());
-            groups.insert_unique(hash_of(&(start..cells.len())), start..cells.len(), hash_of);
+            let group = start..start + group.len();
+            start = group.end;
+            let hash_of = |group: &Range<usize>| hash(rows[group.start][..key].iter().copied());
+            groups.insert_unique(hash_of(&group), group, hash_of);
         }
-        Self { inputs, outputs, cells, groups }
+        Self { inputs, outputs, cells: rows.concat(), groups }
     }
 
-    /// The outputs of each row that agrees with `registers` on the inputs.
+    /// The rows that agree with `registers` on the inputs. They are usually the `last` that were found.
     #[inline]
-    pub fn find(&self, registers: &[Id]) -> impl ExactSizeIterator<Item = &[Id]> + use<'_> {
+    pub fn find(&self, registers: &[Id], last: Range<usize>) -> Range<usize> {
         let key = || self.inputs.iter().map(|&register| registers[register]);
-        let same = |group: &Range<usize>| key().zip(&self.cells[group.start..]).all(|(id, &cell)| id == cell);
-        let group = self.groups.find(hash(key()), same).cloned().unwrap_or_default();
-        self.cells[group]
-            .chunks_exact(self.inputs.len() + self.outputs.len())
-            .map(|row| &row[self.inputs.len()..])
+        let same =
+            |group: &Range<usize>| key().zip(self.cells_from(group.start)).all(|(id, &cell)| id == cell);
+        if !last.is_empty() && same(&last) {
+            return last;
+        }
+        self.groups.find(hash(key()), same).cloned().unwrap_or_default()
+    }
+
+    /// Puts the outputs of `row` in their registers.
+    #[inline]
+    pub fn fill(&self, row: usize, registers: &mut [Id]) {
+        let outputs = &self.cells_from(row)[self.inputs.len()..];
+        self.outputs.iter().zip(outputs).for_each(|(&register, &id)| registers[register] = id);
+    }
+
+    #[inline]
+    fn cells_from(&self, row: usize) -> &[Id] {
+        &self.cells[row * (self.inputs.len() + self.outputs.len())..]
     }
 }

@@ -13,6 +13,8 @@ use crate::{Entry, Flags, Id};
 pub(super) const BLOCK_ENTRIES: usize = 256;
 /// A field is read as eight bytes, so the last one needs some after it.
 pub(super) const PADDING_BYTES: usize = 8;
+/// How many bits fit in eight bytes, wherever in the first of them they start.
+pub(super) const WORD_BITS_MAX: usize = 56;
 
 /// How to unpack one block.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -49,6 +51,13 @@ impl Header {
 #[derive(Debug, Default)]
 pub(super) struct Block<'a> {
     bytes: Cow<'a, [u8]>,
+    layout: Record,
+    pub entries: usize,
+}
+
+/// How a block's records are laid out.
+#[derive(Clone, Copy, Debug, Default)]
+struct Record {
     predicate: Id,
     bases: [u64; 3],
     masks: [u64; 3],
@@ -56,57 +65,100 @@ pub(super) struct Block<'a> {
     /// Where each field starts within a record.
     offsets: [usize; 3],
     record_bits: usize,
-    pub entries: usize,
+}
+
+impl Record {
+    /// The field that `bits` start with.
+    #[inline(always)]
+    fn field(&self, bits: u64, column: usize) -> u64 {
+        self.bases[column] + ((bits & self.masks[column]) << self.shifts[column])
+    }
+}
+
+/// At least [`WORD_BITS_MAX`] of them.
+#[inline(always)]
+fn bits_from(bytes: &[u8], bit: usize) -> u64 {
+    u64::from_le_bytes(bytes[bit / 8..bit / 8 + 8].try_into().expect("eight bytes")) >> (bit % 8)
 }
 
 impl<'a> Block<'a> {
     pub fn open(run: &'a Run, index: usize) -> Self {
         let (header, first) = (&run.headers[index], run.firsts[index]);
         let [key_bits, value_bits, flags_bits] = header.widths.map(usize::from);
-        Self {
-            bytes: run.blocks.get(index),
+        let layout = Record {
             predicate: first.predicate(),
             bases: [first.key().bits(), header.value_base, u64::from(header.flags_base)],
             masks: header.widths.map(|width| (1 << width) - 1),
             shifts: header.shifts,
             offsets: [0, key_bits, key_bits + value_bits],
             record_bits: key_bits + value_bits + flags_bits,
-            entries: usize::from(header.entries),
-        }
+        };
+        Self { bytes: run.blocks.get(index), layout, entries: usize::from(header.entries) }
     }
 
     #[inline(always)]
     fn field(&self, index: usize, column: usize) -> u64 {
-        let bit = index * self.record_bits + self.offsets[column];
-        let word = u64::from_le_bytes(self.bytes[bit / 8..bit / 8 + 8].try_into().expect("eight bytes"));
-        self.bases[column] + ((word >> (bit % 8) & self.masks[column]) << self.shifts[column])
+        let bit = index * self.layout.record_bits + self.layout.offsets[column];
+        self.layout.field(bits_from(&self.bytes, bit), column)
     }
 
     #[inline(always)]
     pub fn entry(&self, index: usize) -> Entry {
         Entry::from_columns(
-            self.predicate,
+            self.layout.predicate,
             [self.field(index, 0), self.field(index, 1), self.field(index, 2)],
         )
     }
 
     pub fn unpack_into(&self, from: usize, all: &mut Vec<Entry>) {
-        all.extend((from..self.entries).map(|index| self.entry(index)));
+        // As copies they stay in registers.
+        let (bytes, layout) = (&self.bytes[..], self.layout);
+        if layout.record_bits > WORD_BITS_MAX {
+            return all.extend((from..self.entries).map(|index| self.entry(index)));
+        }
+        all.extend((from..self.entries).map(move |index| {
+            let record = bits_from(bytes, index * layout.record_bits);
+            let field = |column: usize| layout.field(record >> layout.offsets[column], column);
+            Entry::from_columns(layout.predicate, [layout.field(record, 0), field(1), field(2)])
+        }));
     }
 
     /// The first entry from `from` on that is at or after the bare `target`, which is not before the block.
     #[inline]
     pub fn find(&self, from: usize, target: Entry) -> usize {
-        if target.predicate() != self.predicate {
+        if target.predicate() != self.layout.predicate {
             return self.entries;
         }
         let [key, value, _] = target.columns();
-        let first = gallop(from, self.entries, |index| self.field(index, 0) < key);
+        let Record { bases, masks, shifts, record_bits, .. } = self.layout;
+        let (bytes, packed_key) = (&self.bytes[..], (key - bases[0] + (1 << shifts[0]) - 1) >> shifts[0]);
+        let first =
+            stride(from, self.entries, |index| bits_from(bytes, index * record_bits) & masks[0] < packed_key);
+        if value <= bases[1] {
+            return first;
+        }
         gallop(first, self.entries, |index| self.field(index, 0) == key && self.field(index, 1) < value)
     }
 }
 
-/// The first index in `from..to` that is not `below`, in time logarithmic in its distance from `from`.
+/// The first index in `from..to` that is not `below`. Within a block this is faster than halving, where each step
+/// has to wait for the last.
+#[inline(always)]
+fn stride(mut from: usize, to: usize, below: impl Fn(usize) -> bool) -> usize {
+    while from + 16 <= to && below(from + 15) {
+        from += 16;
+    }
+    if from < to {
+        for step in [4, 1] {
+            from += (1..4)
+                .map(|steps| step * usize::from(below((from + steps * step).min(to) - 1)))
+                .sum::<usize>();
+        }
+    }
+    from.min(to)
+}
+
+/// The same, in time logarithmic in its distance from `from`.
 #[inline(always)]
 pub(super) fn gallop(mut from: usize, to: usize, below: impl Fn(usize) -> bool) -> usize {
     let mut step = 1;

@@ -4,12 +4,9 @@ use std::path::Path;
 
 use super::{
     Run,
-    block::{BLOCK_ENTRIES, Header, PADDING_BYTES},
+    block::{BLOCK_ENTRIES, Header, PADDING_BYTES, WORD_BITS_MAX},
 };
 use crate::{Entry, Flags, blocks::Blocks};
-
-/// How many bits fit in eight bytes, wherever in the first of them they start.
-const WORD_BITS_MAX: usize = 56;
 
 /// Packs a [`Run`].
 #[derive(Debug, Default)]
