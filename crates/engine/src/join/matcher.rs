@@ -264,13 +264,15 @@ impl<'a> Search<'a> {
 pub(super) fn in_probe_order<'c>(plan: &Plan, step: usize, cells: &'c [Id]) -> Vec<&'c [Id]> {
     let Step::Data(probe) = &plan.steps[step].0 else { unreachable!("only probes defer") };
     let keyed = |row: &'c [Id]| {
-        let [predicate, key, value] = wanted(probe, row).map(Option::unwrap_or_default);
-        (Entry::new(predicate, key, value), row)
+        let [predicate, key, value] = wanted(probe, row);
+        (Entry::new(predicate.unwrap_or_default(), key.unwrap_or_default(), value.unwrap_or_default()), row)
     };
     let mut rows: Vec<_> = cells.chunks_exact(plan.registers.len()).map(keyed).collect();
-    rows.sort_unstable();
     if plan.shared_key {
+        rows.sort_unstable();
         rows.dedup_by_key(|(key, _)| *key);
+    } else {
+        rows.sort_unstable_by_key(|(key, _)| *key);
     }
     rows.into_iter().map(|(_, row)| row).collect()
 }

@@ -8,8 +8,9 @@ mod matcher;
 mod output;
 mod product;
 
-use std::{cell::Cell, collections::BTreeMap};
+use std::cell::Cell;
 
+use hashbrown::HashMap;
 use tessera_store::{Id, Order, Span};
 
 pub(crate) use self::output::SentFilter;
@@ -79,20 +80,20 @@ impl Worker<'_> {
 struct Triggers<'a> {
     plans: &'a [&'a Plan],
     /// By whether they read all triples or only the delta, by order, and by predicate if they name it.
-    index: BTreeMap<(bool, bool, Option<Id>), Vec<usize>>,
+    index: HashMap<(bool, Order), HashMap<Option<Id>, Vec<usize>>>,
 }
 
 impl<'a> Triggers<'a> {
     fn new(plans: &'a [&'a Plan]) -> Self {
-        let mut index = BTreeMap::<_, Vec<usize>>::new();
+        let mut index = HashMap::<_, HashMap<_, Vec<usize>>>::new();
         for (number, plan) in plans.iter().enumerate() {
             let Some(trigger) = &plan.trigger else { continue };
-            let key = |predicate| (trigger.age == Age::All, trigger.order == Order::ByObject, predicate);
+            let index = index.entry((trigger.age == Age::All, trigger.order)).or_default();
             match &plan.predicates {
-                Some(named) => named
-                    .iter()
-                    .for_each(|&predicate| index.entry(key(Some(predicate))).or_default().push(number)),
-                None => index.entry(key(None)).or_default().push(number),
+                Some(named) => {
+                    named.iter().for_each(|&predicate| index.entry(Some(predicate)).or_default().push(number))
+                }
+                None => index.entry(None).or_default().push(number),
             }
         }
         Self { plans, index }
@@ -109,16 +110,10 @@ impl<'a> Triggers<'a> {
             .into_iter()
             .flat_map(|age| [(age, Order::BySubject), (age, Order::ByObject)])
         {
-            let key = |predicate| (age == Age::All, order == Order::ByObject, predicate);
-            if self.index.range(key(None)..=key(Some(Id::MAX))).next().is_none() {
-                continue;
-            }
+            let Some(index) = self.index.get(&(age == Age::All, order)) else { continue };
             let mut reader = site.reader(order, age);
             for predicate in site.reader(order, age).predicates(Span::FACTS) {
-                let numbers = [key(Some(predicate)), key(None)]
-                    .into_iter()
-                    .filter_map(|key| self.index.get(&key))
-                    .flatten();
+                let numbers = [Some(predicate), None].into_iter().filter_map(|key| index.get(&key)).flatten();
                 let mut matchers: Vec<_> =
                     numbers.map(|&number| Matcher::new(number, self.plans[number], site)).collect();
                 let mut span = Span::predicate(predicate);
