@@ -137,6 +137,8 @@ impl Draw {
             "!BOUND(#)",
             "isIRI(#)",
             "# IN (:a, :c)",
+            "# = 'x' || :b = # || # = @",
+            "# IN ('x', :none, 1.0)",
             "# > 1",
             "true",
             "isIRI(#) && STRENDS(STR(#), \"a\")",

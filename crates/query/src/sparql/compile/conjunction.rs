@@ -1,5 +1,11 @@
 //! Orders the parts of a join: always next the one that is expected to give the fewest rows.
 
+use std::collections::HashSet;
+
+use oxrdf::{
+    Variable,
+    vocab::{rdf, xsd},
+};
 use spargebra::{
     algebra::{Expression, GraphPattern, PropertyPathExpression as Path},
     term::GroundTerm,
@@ -10,7 +16,7 @@ use crate::{
     View,
     error::Result,
     sparql::{
-        algebra::{in_scope, positions},
+        algebra::{certain, in_scope, positions},
         plan::{Match, Place, Step},
     },
 };
@@ -18,6 +24,8 @@ use crate::{
 /// The rows expected of a subquery, and of a path from one term.
 const SUBQUERY_ROWS: f64 = 1000.0;
 const PATH_ROWS: f64 = 20.0;
+/// Where other rows drive a pattern, each is repeated for each term that a filter allows.
+const MULTIPLIED_TERMS_MAX: usize = 8;
 
 pub(super) enum Atom<'q> {
     Triple([Place; 3]),
@@ -29,7 +37,6 @@ impl Compiler<'_> {
     pub(super) fn conjunction<'q>(&mut self, line: &mut Line<'q>, pattern: &'q GraphPattern) -> Result<()> {
         let mut atoms = Vec::new();
         self.flatten(pattern, &mut atoms);
-        self.bind_required_iris(line, &atoms);
         self.append_atoms(line, atoms)
     }
 
@@ -87,14 +94,25 @@ impl Compiler<'_> {
         }
     }
 
-    /// Starts from the IRIs that a filter such as `?x = <a>` allows, instead of from everything.
-    fn bind_required_iris(&mut self, line: &mut Line, atoms: &[Atom]) {
-        let required: Vec<_> = line.pending.iter().filter_map(|(test, _)| allowed_iris(test)).collect();
-        for (variable, iris) in required {
+    /// Starts `pattern` from the terms that tests such as `?x = <a>` allow, instead of from everything.
+    pub(super) fn bind_allowed_terms(
+        &mut self,
+        line: &mut Line,
+        pattern: &GraphPattern,
+        tests: &[&Expression],
+    ) {
+        let mut allowed = Vec::from_iter(tests.iter().filter_map(|test| allowed_terms(test)));
+        if allowed.is_empty() {
+            return;
+        }
+        allowed.sort_by_key(|(_, terms)| terms.len());
+        let always_bound = self.variables(certain(pattern));
+        for (variable, terms) in allowed {
             let number = self.variable(variable);
-            let uses = |atom: &Atom| matches!(atom, Atom::Triple(places) if places.iter().any(|place| place.variable() == Some(number)));
-            if !line.maybe.contains(&number) && atoms.iter().any(uses) {
-                let values = self.values(std::slice::from_ref(variable), &iris);
+            let is_worth_it = terms.len() <= MULTIPLIED_TERMS_MAX || always_bound.is_disjoint(&line.certain);
+            if is_worth_it && always_bound.contains(&number) && !line.maybe.contains(&number) {
+                let rows = Vec::from_iter(terms.into_iter().map(|term| vec![Some(term)]));
+                let values = self.values(std::slice::from_ref(variable), &rows);
                 self.join(line, values, None);
             }
         }
@@ -134,20 +152,29 @@ impl Compiler<'_> {
     }
 }
 
-/// The variable and the distinct IRIs of `?x = <a>` or `?x IN (<a>, <b>)`, as rows.
-fn allowed_iris(test: &Expression) -> Option<(&oxrdf::Variable, Vec<Vec<Option<GroundTerm>>>)> {
+/// The variable of a test such as `?x = <a> || ?x IN (<b>, "c")`, and the only terms with which it can pass.
+fn allowed_terms(test: &Expression) -> Option<(&Variable, HashSet<GroundTerm>)> {
     let (variable, allowed) = match test {
         Expression::Equal(one, other) | Expression::SameTerm(one, other) => match &**one {
             Expression::Variable(_) => (one, std::slice::from_ref(&**other)),
             _ => (other, std::slice::from_ref(&**one)),
         },
         Expression::In(variable, allowed) => (variable, &allowed[..]),
+        Expression::Or(one, other) => {
+            let ((variable, mut terms), (same, more)) = (allowed_terms(one)?, allowed_terms(other)?);
+            terms.extend(more);
+            return (variable == same).then_some((variable, terms));
+        }
         _ => return None,
     };
     let Expression::Variable(variable) = &**variable else { return None };
-    let iri = |allowed: &Expression| {
-        if let Expression::NamedNode(iri) = allowed { Some(iri.clone()) } else { None }
+    // Other literals are equal to some that are written differently, as 1 is to 1.0.
+    let term = |allowed: &Expression| match allowed {
+        Expression::NamedNode(iri) => Some(iri.clone().into()),
+        Expression::Literal(text) if [xsd::STRING, rdf::LANG_STRING].contains(&text.datatype()) => {
+            Some(text.clone().into())
+        }
+        _ => None,
     };
-    let iris: std::collections::BTreeSet<_> = allowed.iter().map(iri).collect::<Option<_>>()?;
-    Some((variable, iris.into_iter().map(|iri| vec![Some(iri.into())]).collect()))
+    Some((variable, allowed.iter().map(term).collect::<Option<_>>()?))
 }

@@ -272,6 +272,7 @@ impl<'a> Compiler<'a> {
         for &test in &movable {
             line.pending.push((test, self.variables(Part::Expression(test).mentioned())));
         }
+        self.bind_allowed_terms(line, pattern, &movable);
         self.append(line, pattern)?;
         let left_over =
             line.pending.extract_if(.., |(test, _)| movable.iter().any(|own| std::ptr::eq(*own, *test)));
