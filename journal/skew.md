@@ -52,7 +52,7 @@ object. The first flood of records goes through the owner. Checking a batch asks
 
 ## The budget
 Candidates beyond the budget are absorbed in further passes. Each worker has an allowance for the hubs' triples in the mirror, and
-gives up what does not fit. The schema's part of the mirror is still unbounded.
+gives up what does not fit. The schema's part was [bounded later](memory.md).
 
 d4144e1 against 5b90d40, in turn on a quiet machine of 32 cores:
 
