@@ -33,12 +33,18 @@ were heartbeats and small commands, mainly two for each merge. That ruled out tw
 - *Checkpoints that name a manifest.* It does nothing for the merges, and repair and collection would have to read manifests to know the files.
 - *The leader's push says where to fetch a large entry.* It saves bytes, and no messages.
 
-So the leader pushes commands to eight nodes, and each other node waits at a node before it for whatever comes next (`consensus/relay`).
+So the leader pushes commands to eight nodes, and each other node waits at a node before it for whatever comes next (`consensus/relay`, ab0e22f).
 Having relays push would have needed the leader's bookkeeping for followers in every node. Heartbeats still go straight to all, and tell the
 leader where each node is. It pushes to a node that says its relay has failed, or that lacks what was committed a heartbeat ago. So a bad relay
 delays a command by about half a second. Up to nine nodes, nothing has changed.
 
-Reads still ask the leader. That is linear: a node has one such call under way at a time, and the leader one round with the voters.
+**It did not make a night on 50 nodes quicker here.** Three runs in turn, on 12 cores of a busy machine, gave nights of 5.5 to 7.1 s before
+and 5.6 to 7.7 s after; the runs of the table took 8.0 and 7.1 s before, and 9.4 and 9.1 after. All nodes shared those cores, so work that
+the leader hands on is not saved. It was not timed on separate machines. Reads still ask the leader, which is linear: each node has only a
+few such calls under way.
+
+Most fault scenarios have too few nodes for a relay. So the suite was also run on a throw-away build with a fan-out of one, where the nodes
+form a chain: 36 of 36 with seed 90533. The real build passed 36 of 36 and the three heavy scenarios, of ten nodes, with seed 90417.
 
 ## Measured
 One machine of 32 cores and 125 GiB that others were using, at about 0886706, once each. Each node had one worker and two runtime threads,
