@@ -22,6 +22,7 @@ static CALLS: LazyLock<Vec<Decoder>> = LazyLock::new(|| {
         machine: String::new(),
         workers: 1,
         memory_bytes: 1 << 30,
+        link_bytes_per_second: None,
         secret_file: None,
         tls: None,
         disk_reserve_bytes: None,

@@ -26,6 +26,8 @@ pub struct Config {
     pub workers: usize,
     /// The memory budget.
     pub memory_bytes: u64,
+    /// How fast it can send to the other nodes, unless there is no link to fill.
+    pub link_bytes_per_second: Option<u64>,
     /// Holds the cluster's secret.
     pub secret_file: Option<PathBuf>,
     /// With it, clients must use HTTPS.

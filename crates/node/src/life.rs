@@ -56,6 +56,7 @@ pub async fn run_until(config: Config, stop: impl Future<Output = ()>) -> anyhow
 }
 
 async fn assemble(config: Config, network: Network) -> anyhow::Result<Arc<Node>> {
+    config.link_bytes_per_second.inspect(|&speed| network.throttle.set_link(speed));
     let store = FileStore::open(&config.data, config.disk_reserve_bytes)?;
     store.clear_incoming(Duration::ZERO)?;
     store.restore_from_bundles()?;

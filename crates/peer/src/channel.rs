@@ -34,7 +34,7 @@ impl Channel {
 impl Sender {
     /// Sends one message.
     pub async fn send(&mut self, message: &impl Serialize) -> Result<(), PeerError> {
-        Ok(wire::write_frame(&mut self.0, &wire::encode_frame(message)?).await?)
+        Ok(wire::write(&mut self.0, &wire::encode_frame(message)?).await?)
     }
 }
 

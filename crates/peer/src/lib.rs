@@ -16,6 +16,7 @@ mod network;
 mod pool;
 mod ration;
 mod secret;
+mod throttle;
 mod wire;
 
 pub use blocking::BlockingStream;
@@ -24,4 +25,5 @@ pub use error::PeerError;
 pub use lobby::{Lobby, STRANGERS_MAX, Stranger};
 pub use network::{Call, Network, offset_port};
 pub use secret::{Secret, crypto_provider};
+pub use throttle::Throttle;
 pub use wire::FRAME_BYTES_MAX;

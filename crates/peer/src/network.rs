@@ -23,8 +23,10 @@ use crate::pool::Pool;
 use crate::ration::{FREE_BYTES, Ration};
 use crate::secret::Tls;
 use crate::wire::{self, Connection, Side};
-use crate::{Channel, Lobby, PeerError, Secret, Stranger};
+use crate::{Channel, Lobby, PeerError, Secret, Stranger, Throttle};
 
+/// So much of any frame is sent without waiting for a turn, which is all of most.
+const UNTHROTTLED_BYTES: usize = 64 << 10;
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
 /// Anybody can be refused, which must not fill the log.
 const WARNING_GAP_MIN: Duration = Duration::from_secs(1);
@@ -53,6 +55,8 @@ type ReplyFrame = BoxFuture<'static, io::Result<Vec<u8>>>;
 #[derive(Clone)]
 pub struct Network {
     pub(crate) tls: Option<Arc<Tls>>,
+    /// Large requests and replies wait for it. So should whatever else the node sends in bulk.
+    pub throttle: Arc<Throttle>,
     pool: Arc<Pool>,
     handlers: Arc<RwLock<HashMap<&'static str, Handler>>>,
     rations: Arc<RwLock<HashMap<&'static str, Arc<Ration>>>>,
@@ -62,7 +66,8 @@ impl Network {
     /// Without a secret, connections are neither authenticated nor encrypted.
     pub fn new(secret: Option<&Secret>) -> Self {
         let tls = secret.map(|secret| Arc::new(Tls::new(secret)));
-        Self { tls, pool: Arc::default(), handlers: Arc::default(), rations: Arc::default() }
+        let (throttle, pool, handlers, rations) = Default::default();
+        Self { tls, throttle, pool, handlers, rations }
     }
 
     /// Calls the node that advertises `address` (`HOST:PORT`); it listens for peers on PORT + 1.
@@ -155,11 +160,23 @@ impl Network {
             Some(connection) => connection,
             None => self.dial(address).await?,
         };
-        wire::write_frame(&mut connection, &frame).await?;
+        self.write_frame(&mut connection, &frame).await?;
         drop(frame);
         let reply = wire::read_frame(&mut connection).await?;
         self.pool.give_back(address, connection);
         Ok(reply)
+    }
+
+    async fn write_frame(&self, connection: &mut Connection, mut frame: &[u8]) -> io::Result<()> {
+        let mut bytes = frame.len().min(UNTHROTTLED_BYTES);
+        loop {
+            wire::write(connection, &frame[..bytes]).await?;
+            frame = &frame[bytes..];
+            if frame.is_empty() {
+                return Ok(());
+            }
+            bytes = self.throttle.turn(frame.len()).await;
+        }
     }
 
     async fn dial(&self, address: &str) -> Result<Connection, PeerError> {
@@ -201,7 +218,7 @@ impl Network {
                 None => wire::encode_frame(&None::<()>)?,
             };
             drop(room);
-            wire::write_frame(&mut connection, &reply).await?;
+            self.write_frame(&mut connection, &reply).await?;
         }
     }
 }

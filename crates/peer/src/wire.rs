@@ -97,8 +97,8 @@ pub(crate) fn encode_frame(message: &impl Serialize) -> io::Result<Vec<u8>> {
     Ok(frame)
 }
 
-pub(crate) async fn write_frame(connection: &mut (impl AsyncWrite + Unpin), frame: &[u8]) -> io::Result<()> {
-    connection.write_all(frame).await?;
+pub(crate) async fn write(connection: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
+    connection.write_all(bytes).await?;
     connection.flush().await
 }
 

@@ -46,6 +46,10 @@ pub struct Args {
     /// The memory budget [default: three quarters of the machine's]
     #[arg(long, env = "TESSERA_MEMORY", value_name = "SIZE", value_parser = parse_size)]
     memory: Option<u64>,
+    /// The speed of the node's link, of which runs, copies and exports leave some to queries [default: 1000, and
+    /// unlimited on loopback]
+    #[arg(long, env = "TESSERA_LINK_MBIT", value_name = "MBIT/S")]
+    link_mbit: Option<NonZero<u32>>,
     /// The cluster's secret: nodes prove it to each other, and clients need tokens
     #[arg(long, env = "TESSERA_SECRET_FILE", value_name = "FILE")]
     secret_file: Option<PathBuf>,
@@ -158,6 +162,8 @@ impl Args {
         }
         let memory_bytes = self.memory.unwrap_or_else(host::memory_budget_bytes);
         let affordable = (memory_bytes / WORKER_BYTES_MIN).max(1) as usize;
+        let usual_mbit = (!is_loopback(&self.listen)).then_some(1000);
+        let link_mbit = self.link_mbit.map(NonZero::get).or(usual_mbit);
         Ok(Config {
             data: self.data.ok_or_else(|| bad_input("--data is required"))?,
             listen: self.listen,
@@ -166,6 +172,7 @@ impl Args {
             machine: self.machine.unwrap_or_else(host::name),
             workers: host::workers(self.workers, host::cores().min(affordable)),
             memory_bytes,
+            link_bytes_per_second: link_mbit.map(|mbit| u64::from(mbit) * 1_000_000 / 8),
             secret_file: self.secret_file,
             tls,
             disk_reserve_bytes: self.disk_reserve,

@@ -11,7 +11,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tessera_catalog::Purpose;
 use tessera_consensus::OpenJob;
@@ -22,7 +21,7 @@ use tokio::{
     time::{timeout, timeout_at},
 };
 
-use super::{Reading, export::Pace, owner::Weight, stream::QUEUED_BYTES_MAX};
+use super::{Reading, owner::Weight, stream::QUEUED_BYTES_MAX};
 use crate::{Config, Node, http::Problem};
 
 /// Each has a thread, which mostly waits for the network.
@@ -50,7 +49,6 @@ pub(super) struct Admission {
     audits: Arc<Semaphore>,
     /// For answering as an owner: one for each [`Weight`].
     turns: [Arc<Semaphore>; 4],
-    pub export_pace: Mutex<Pace>,
     /// Together, the heavy queries get their share of the node's memory.
     pub query_memory_bytes: usize,
 }
@@ -67,7 +65,6 @@ impl Admission {
             export_threads: places(config.memory().export_threads() as usize),
             audits: places(AUDITS_MAX),
             turns: [light, light, config.workers.div_ceil(2), config.workers].map(places),
-            export_pace: Mutex::default(),
             query_memory_bytes: (config.memory().queries as usize / heavy).max(QUERY_MEMORY_BYTES_MIN),
         }
     }
@@ -77,7 +74,6 @@ impl Admission {
     }
 
     pub async fn look_up(&self) -> Result<Permit, Problem> {
-        self.export_pace.lock().note_query(Instant::now());
         timeout(QUEUE_TIME_MAX, acquire(&self.look_ups))
             .await
             .map_err(|_| Problem::retry("too many queries at once"))

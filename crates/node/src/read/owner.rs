@@ -71,6 +71,9 @@ pub(super) async fn answer<T: Send + 'static>(
     let known = changes.wait_for(|catalog| catalog.version(ask.version).is_some());
     drop(tokio::time::timeout(CATCH_UP_TIME_MAX, known).await);
     let weight = ask.weight;
+    if weight == Weight::Light {
+        node.network.throttle.note_query();
+    }
     let turn = node.reads.admission.owner_turn(weight).await;
     let work = move || {
         let (catalog, _turn) = (node.consensus.local(), turn);

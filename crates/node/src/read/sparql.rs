@@ -90,6 +90,7 @@ async fn answer(
         return Ok((StatusCode::NOT_MODIFIED, headers).into_response());
     }
 
+    node.network.throttle.note_query();
     let permit = node.reads.admission.look_up().await?;
     let (accept, media_type) = (header(head, ACCEPT).to_owned(), Arc::new(OnceLock::new()));
     let chosen = media_type.clone();

@@ -52,6 +52,8 @@ pub enum Order {
     Feed(Option<usize>),
     /// Answers [`Event::ChunkWanted`].
     Chunk(Bytes),
+    /// Answers [`Event::TurnWanted`]: the dataflow may send this many more bytes.
+    Turn(usize),
     /// The catalog has recorded this round.
     Checkpointed(u32),
 }
@@ -63,6 +65,7 @@ pub enum Event {
     Alive,
     FeedWanted(u32),
     ChunkWanted,
+    TurnWanted,
     /// A worker is in this round.
     Reached(u32),
     Written(Box<Written>),

@@ -67,7 +67,7 @@ fn reason(plan: &Plan, parent: &Parent) -> Result<(), Fault> {
             ..Tuning::default()
         },
     };
-    let sockets = sockets::connect(plan, &network)?;
+    let sockets = sockets::connect(plan, &network, parent)?;
     parent.wait_to_begin();
     let host = ClusterHost::new(plan, parent, &store)?;
 

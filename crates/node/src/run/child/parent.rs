@@ -23,6 +23,8 @@ struct Shared {
     events: Mutex<File>,
     heard: Mutex<Heard>,
     news: Condvar,
+    /// What is left of the dataflow's turn to send.
+    turn_bytes: Mutex<usize>,
 }
 
 /// What the node has said so far.
@@ -31,6 +33,7 @@ struct Heard {
     begin: bool,
     feeds: VecDeque<Option<usize>>,
     chunks: VecDeque<Bytes>,
+    next_turn: Option<usize>,
     first_unsaved_round: u32,
 }
 
@@ -43,6 +46,7 @@ impl Parent {
             events: Mutex::new(io::stdout().as_fd().try_clone_to_owned()?.into()),
             heard: Mutex::new(Heard { first_unsaved_round: plan.first_round, ..Heard::default() }),
             news: Condvar::new(),
+            turn_bytes: Mutex::new(0),
         }));
         let (listener, beater) = (parent.clone(), parent.clone());
         thread::spawn(move || listener.listen());
@@ -52,6 +56,7 @@ impl Parent {
                 thread::sleep(ALIVE_EVERY);
             }
         });
+        parent.tell(&Event::TurnWanted);
         Ok((plan, parent))
     }
 
@@ -78,6 +83,19 @@ impl Parent {
         self.wait(|heard| heard.chunks.pop_front())
     }
 
+    /// Waits until the node's throttle lets the dataflow send some of `bytes`, and returns how many.
+    pub fn leave_to_send(&self, bytes: usize) -> usize {
+        let mut left = self.0.turn_bytes.lock();
+        if *left == 0 {
+            *left = self.wait(|heard| heard.next_turn.take());
+            // Asking ahead hides the way there and back.
+            self.tell(&Event::TurnWanted);
+        }
+        let taken = bytes.min(*left);
+        *left -= taken;
+        taken
+    }
+
     /// Waits until every round before `round` is checkpointed.
     pub fn wait_for_checkpoints_before(&self, round: u32) {
         self.wait(|heard| (heard.first_unsaved_round >= round).then_some(()));
@@ -100,6 +118,7 @@ impl Parent {
                 Order::Begin => heard.begin = true,
                 Order::Feed(chunks) => heard.feeds.push_back(chunks),
                 Order::Chunk(bytes) => heard.chunks.push_back(bytes),
+                Order::Turn(bytes) => heard.next_turn = Some(bytes),
                 Order::Checkpointed(round) => heard.first_unsaved_round = round + 1,
             }
             self.0.news.notify_all();

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use socket2::{SockRef, TcpKeepalive};
 use tessera_peer::{BlockingStream, Lobby, Network, offset_port};
 
+use super::parent::Parent;
 use crate::run::calls::Fault;
 use crate::run::pipe::Plan;
 
@@ -23,13 +24,13 @@ const REDIAL_AFTER: Duration = Duration::from_millis(3);
 const SILENCE_MAX: Duration = Duration::from_secs(30);
 
 /// A socket to another process of the attempt.
-pub struct Link(BlockingStream);
+pub struct Link(BlockingStream, Parent);
 
 /// The attempt and the process at one end of a link.
 type Name = (u64, usize);
 
 /// A link to every other process, by its number. Each dials those before it.
-pub fn connect(plan: &Plan, network: &Network) -> Result<Vec<Option<Link>>, Fault> {
+pub fn connect(plan: &Plan, network: &Network, parent: &Parent) -> Result<Vec<Option<Link>>, Fault> {
     let (me, deadline) = ((plan.attempt.0, plan.process), Instant::now() + CONNECT_TIME_MAX);
     let (found, arrivals) = mpsc::channel();
     if plan.process + 1 < plan.members.len() {
@@ -50,7 +51,7 @@ pub fn connect(plan: &Plan, network: &Network) -> Result<Vec<Option<Link>>, Faul
     while let Some(missing) = (0..links.len()).find(|&it| it != plan.process && links[it].is_none()) {
         let arrival = arrivals.recv_timeout(deadline.saturating_duration_since(Instant::now()));
         let (process, link) = arrival.map_err(|_| Fault::Unreachable(plan.members[missing].0))?;
-        links[process] = Some(link);
+        links[process] = Some(Link(link, parent.clone()));
     }
     Ok(links)
 }
@@ -62,7 +63,7 @@ fn listen(address: &str) -> io::Result<TcpListener> {
     Ok(listener)
 }
 
-fn accept(listener: &TcpListener, network: &Network, me: Name, found: &Sender<(usize, Link)>) {
+fn accept(listener: &TcpListener, network: &Network, me: Name, found: &Sender<(usize, BlockingStream)>) {
     let lobby = Lobby::default();
     for socket in listener.incoming().flatten() {
         let (Ok(from), Ok(handle)) = (socket.peer_addr(), socket.try_clone()) else { continue };
@@ -76,7 +77,7 @@ fn accept(listener: &TcpListener, network: &Network, me: Name, found: &Sender<(u
     }
 }
 
-fn dial(address: &str, network: &Network, me: Name, process: usize) -> io::Result<Link> {
+fn dial(address: &str, network: &Network, me: Name, process: usize) -> io::Result<BlockingStream> {
     let mut addresses = offset_port(address, PORT_OFFSET)?.to_socket_addrs()?;
     let socket = addresses.find_map(|it| TcpStream::connect_timeout(&it, CONNECT_TIME_MAX).ok());
     let stream = network.dialled_stream(socket.ok_or(io::ErrorKind::ConnectionRefused)?);
@@ -85,7 +86,7 @@ fn dial(address: &str, network: &Network, me: Name, process: usize) -> io::Resul
 }
 
 /// Exchanges names, and returns the other end's process if it belongs to this attempt.
-fn greet(mut stream: BlockingStream, (attempt, process): Name) -> io::Result<(usize, Link)> {
+fn greet(mut stream: BlockingStream, (attempt, process): Name) -> io::Result<(usize, BlockingStream)> {
     stream.write_all([attempt.to_be_bytes(), (process as u64).to_be_bytes()].as_flattened())?;
     let mut theirs = [[0; 8]; 2];
     stream.socket().set_read_timeout(Some(CONNECT_TIME_MAX))?;
@@ -100,7 +101,7 @@ fn greet(mut stream: BlockingStream, (attempt, process): Name) -> io::Result<(us
         .set_tcp_keepalive(&TcpKeepalive::new().with_time(SILENCE_MAX / 3).with_interval(SILENCE_MAX / 6))?;
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(SILENCE_MAX))?;
-    Ok((their_process as usize, Link(stream)))
+    Ok((their_process as usize, stream))
 }
 
 /// The pause grows with the time waited, so a process that starts a moment late costs only that moment.
@@ -122,7 +123,8 @@ impl Read for Link {
 
 impl Write for Link {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.write(bytes)
+        let allowed = self.1.leave_to_send(bytes.len());
+        self.0.write_all(&bytes[..allowed]).map(|()| allowed)
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -132,7 +134,7 @@ impl Write for Link {
 
 impl tessera_engine::Stream for Link {
     fn try_clone(&self) -> io::Result<Self> {
-        Ok(Self(self.0.clone()))
+        Ok(Self(self.0.clone(), self.1.clone()))
     }
 
     fn set_nonblocking(&self, nonblocking: bool) -> io::Result<()> {

@@ -101,6 +101,7 @@ impl Member {
         }
         let (feeds, feeds_wanted) = mpsc::unbounded_channel();
         let (chunks, chunks_wanted) = mpsc::unbounded_channel();
+        let (turns, turns_wanted) = mpsc::unbounded_channel();
         let (written, unsaved) = mpsc::unbounded_channel();
         let on_event = |event| {
             // A receiver is dropped only together with this closure.
@@ -108,6 +109,7 @@ impl Member {
                 Event::Alive => {}
                 Event::FeedWanted(feed) => _ = feeds.send(feed),
                 Event::ChunkWanted => _ = chunks.send(()),
+                Event::TurnWanted => _ = turns.send(()),
                 Event::Reached(round) => self.reach(round),
                 Event::Written(round) => _ = written.send(*round),
                 Event::Failed(fault) => return Err(fault),
@@ -119,6 +121,7 @@ impl Member {
             process.converse(&plan, orders, on_event),
             self.fetch_segments(),
             self.supply_chunks(feeds_wanted, chunks_wanted),
+            self.supply_turns(turns_wanted),
             self.save_rounds(plan.workers, unsaved),
             self.follow_checkpoints(),
             self.watch_links(),

@@ -1,4 +1,4 @@
-//! Brings a member's process its input: the segments to start from, and the chunks of each feed.
+//! Brings a member's process what it needs: the segments to start from, the chunks of each feed, and turns to send.
 
 use std::sync::Arc;
 
@@ -16,6 +16,8 @@ use crate::run::pipe::Order;
 
 /// How many chunks are read or fetched before a worker asks for them.
 const CHUNKS_AHEAD: usize = 4;
+/// The throttle may come on while the dataflow still has leave to send twice this.
+const TURN_BYTES_MAX: usize = 4 << 20;
 
 impl Member {
     /// Fetches what this node lacks of the partitions that it works on, lets the workers begin, and then
@@ -76,6 +78,14 @@ impl Member {
                 chunks_wanted.recv().await;
                 self.order(Order::Chunk(chunk));
             }
+        }
+        Ok(())
+    }
+
+    /// The dataflow shares the link with all else that this node sends.
+    pub(super) async fn supply_turns(&self, mut wanted: UnboundedReceiver<()>) -> Result<(), Fault> {
+        while wanted.recv().await.is_some() {
+            self.order(Order::Turn(self.node.network.throttle.turn(TURN_BYTES_MAX).await));
         }
         Ok(())
     }
