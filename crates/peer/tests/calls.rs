@@ -154,3 +154,23 @@ async fn large_calls_keep_to_their_ration_and_a_stalled_one_keeps_nobody_out() {
     let replies = futures::future::join_all((0..8).map(|_| client.call(&address, &request, PATIENCE))).await;
     assert!(replies.into_iter().all(|reply| reply.unwrap() == request.0), "two were answered at once");
 }
+
+#[tokio::test]
+async fn a_large_call_takes_turns_and_a_small_one_passes_it() {
+    let (server, client) = (network(None), network(None));
+    let address = echoing(&server).await;
+    let (large, small) =
+        (Echo((0..1 << 20).map(|n: u32| (n % 251) as u8).collect()), Echo(vec![7; 100].into()));
+    let call_beside_queries = |request| {
+        (0..10).for_each(|_| client.throttle.note_query());
+        client.call(&address, request, PATIENCE)
+    };
+    client.throttle.set_link(100_000_000);
+    assert_eq!(call_beside_queries(&large).await.unwrap(), large.0);
+
+    // Now a turn takes hours.
+    client.throttle.set_link(1);
+    let mut held = Box::pin(call_beside_queries(&large));
+    assert!(tokio::time::timeout(Duration::from_millis(200), &mut held).await.is_err());
+    assert_eq!(call_beside_queries(&small).await.unwrap(), small.0);
+}
