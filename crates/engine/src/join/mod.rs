@@ -76,26 +76,28 @@ impl Worker<'_> {
     }
 }
 
+type Triggered = (Option<Id>, usize);
+
 /// The plans by what sets them off, so that each stretch of entries is unpacked once for all of them.
 struct Triggers<'a> {
     plans: &'a [&'a Plan],
-    /// By whether they read all triples or only the delta, by order, and by predicate if they name it.
-    index: HashMap<(bool, Order), HashMap<Option<Id>, Vec<usize>>>,
+    /// By whether they read all triples or only the delta, and by order: each plan's number after each predicate
+    /// that it names, or after `None` if any will do. Sorted, so that it is read once beside a partition.
+    index: HashMap<(bool, Order), Vec<Triggered>>,
 }
 
 impl<'a> Triggers<'a> {
     fn new(plans: &'a [&'a Plan]) -> Self {
-        let mut index = HashMap::<_, HashMap<_, Vec<usize>>>::new();
+        let mut index = HashMap::<_, Vec<_>>::new();
         for (number, plan) in plans.iter().enumerate() {
             let Some(trigger) = &plan.trigger else { continue };
             let index = index.entry((trigger.age == Age::All, trigger.order)).or_default();
             match &plan.predicates {
-                Some(named) => {
-                    named.iter().for_each(|&predicate| index.entry(Some(predicate)).or_default().push(number))
-                }
-                None => index.entry(None).or_default().push(number),
+                Some(named) => index.extend(named.iter().map(|&predicate| (Some(predicate), number))),
+                None => index.push((None, number)),
             }
         }
+        index.values_mut().for_each(|index| index.sort());
         Self { plans, index }
     }
 
@@ -111,11 +113,15 @@ impl<'a> Triggers<'a> {
             .flat_map(|age| [(age, Order::BySubject), (age, Order::ByObject)])
         {
             let Some(index) = self.index.get(&(age == Age::All, order)) else { continue };
-            let mut reader = site.reader(order, age);
+            let (for_any, named) =
+                index.split_at(index.partition_point(|(predicate, _)| predicate.is_none()));
+            let (mut reader, mut named) = (site.reader(order, age), named.iter().peekable());
             for predicate in site.reader(order, age).predicates(Span::FACTS) {
-                let numbers = [Some(predicate), None].into_iter().filter_map(|key| index.get(&key)).flatten();
+                while named.next_if(|(other, _)| *other < Some(predicate)).is_some() {}
+                let triggered =
+                    named.clone().take_while(|(other, _)| *other == Some(predicate)).chain(for_any);
                 let mut matchers: Vec<_> =
-                    numbers.map(|&number| Matcher::new(number, self.plans[number], site)).collect();
+                    triggered.map(|&(_, number)| Matcher::new(number, self.plans[number], site)).collect();
                 let mut span = Span::predicate(predicate);
                 while !matchers.is_empty() && reader.read(&mut span, &mut entries) {
                     site.count(entries.len());
