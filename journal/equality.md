@@ -11,19 +11,41 @@ Asking would add two exchanges to every round.
 - *Merge only while nothing is in flight.* Then all stored triples and all constants are canonical when a join starts, so whatever it
   derives is too, and input is made canonical by the dictionary, which has the same owner as the map.
 
-We built only the last. A round without new links pays nothing; one with links pays at least seven more exchanges. At 3 billion
+We built only the last. A round without new links pays nothing; one with links paid at least seven more exchanges, [at first](#fewer-exchanges). At 3 billion
 triples that is 2.3 s of an 8.5 s night and 9.6 s of an 82 s rebuild (d40335b).
 
 ## Details that mattered
 - **The map is triples**, `member ALIAS_OF representative`. It needs no storage, checkpointing or copying of its own. When a
   representative loses its place, rewriting the object position moves its members for free.
-- **Components** are found by hooking and pointer jumping, and finished by one worker once fewer than 500,000 links remain (100,000 at first). Coin-flip
+- **Components** are found by hooking and pointer jumping, until few links remain. Coin-flip
   contraction needs no jumping, but the last of a million pairs takes twenty flips to merge. A shuffled chain of 50,000 closes within
-  four rounds and 150 exchanges even with the one-worker finish turned off (`engine/tests/costs.rs`).
+  four rounds and 150 exchanges even with that short cut turned off (`engine/tests/costs.rs`).
 - **The member with most triples stays**, after `sameAs` itself, IRIs over blank nodes, rule constants, predicates and hubs. The
   canonical member that users see is worked out when reading, so a new least IRI moves nothing.
 - **Retiring is a flag on a newer entry**, which also lets an asserted triple stay readable in its original terms.
 
+## Fewer exchanges
+An exchange costs 25 to 45 ms on 50 machines, and every night has merges. Up to 500,000 links used to be gathered at worker 0, which
+made it the busiest, and then came roots, ballots, replacements, two steps of rewriting and a pass to absorb that.
+
+We first only sent a few links to everyone. But counting showed that a night does not have few: 10 million triples of one, with the
+ontology alone before them, gave 98,524 links and then 30,837. Only 623 and 2 of those joined two terms that both had another link. So
+nearly every clique is a pair or a star, and its centre can tell that by itself. Since ae6f4fe:
+
+| links | how | exchanges added to a round |
+|---|---|---|
+| up to 30,000 | They go to all workers with the pass that finds them. The owners tell everyone the ranks, and all elect alike. | 3, or 4 if one worker found more than its share |
+| more, in pairs and stars | Each leaf votes at its neighbour. | 5 |
+| and up to 30,000 others | Those go to all workers, as above. | 6 or 7 |
+| and more others | Hooking, on those alone. | as before, or more if they were under 500,000 |
+
+No worker gathers anything, and predicates are announced to their owners once, not for each merge. The 30,000 is reasoned from the bytes
+that a machine would receive, and not measured. A step of `dependent-equalities` takes five exchanges instead of nine.
+
+With 200 workers in one process, a night of 37.5 million on the ontology alone had its busiest worker at 1.09, 1.13 and 1.18 of the mean,
+against 1.16, 1.20 and 1.22 with gathering. For 10 million nothing showed: 1.18 to 1.24 against 1.14 to 1.26. Who gets which piece of the
+input varies between such runs. **None of this has been timed on separate machines.**
+
 ## The cost that remains
 Equalities that depend on one another take a round each. 200 of them in a row (`shapes.py dependent-equalities`) took 17 s of CPU for
-a million merges. On 50 machines each such round would take about half a second.
+a million merges. On 50 machines each such round would take about a fifth of a second.

@@ -21,8 +21,8 @@ They must be different, or a chain of superproperties would make a hub of every 
 each distinct candidate once more. The threshold alone took 40 million to 1.26 and 1.48. The small nights are flattered: 13% of their
 work is every worker fetching the mirror. The price is 1,500 hubs instead of 73, and 16 more exchanges in a full closure, 3 in a night.
 
-**What is left** is mostly the gathering of links at worker 0: 0.17 of the mean in a night, 1.37 with 1,000 workers. It stays, since
-the distributed search takes many exchanges. Taking turns would improve the total and save no time, so it was not done. A small
+**What was left** was mostly the gathering of links at worker 0: 0.17 of the mean in a night, 1.37 with 1,000 workers. Taking turns
+would have improved the total and saved no time. It [has since gone](equality.md#fewer-exchanges). A small
 night's sum also holds chance, since a late round has few subjects for each worker.
 
 ## Hub subjects

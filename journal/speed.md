@@ -63,7 +63,32 @@ Three small things did not, each run side by side with its parent on 20 million 
 predicate's entries into `u64` before sorting them: 29.7, 27.5 and 27.1 s against 28.3, 27.4 and 26.7. Compiling for x86-64-v3, or as one
 unit: within 4%. The profile is flat, with sorting first at 16%.
 
+## Fresh memory
+On LUBM(100), a fifth of one core's time was the kernel clearing pages: about 2 ms for each MiB that a virtual machine has not touched
+lately. The peak was 800 MiB where only 480 were allocated. The machine was busy and has no cycle counters, so variants were run at
+once *on the same core*, where they share its noise, and their processor times compared. One run each.
+
+| on LUBM(100), one core | time | peak |
+|---|---|---|
+| searching blocks in strides, unpacking a record from one word, parcels of the exact size | −2% | 840 to 737 MiB |
+| narrower waiting chunks, reserving before sorting, remembering a table's last rows | −1% | *up*, to 790 |
+| the allocator without its large pages (`.cargo/config.toml`) | −6% | 803 to 635; on 16 workers 1,430 to 1,010 |
+| freed memory kept for 10 s, only in `reason` without a budget | −7% | 634 to 653 |
+| all of these (388f4f1) | −13%; generated data −10%, dependent equalities −22% | 862 to 666 |
+
+What lost, of which only the last was committed:
+- *Three more sorts*, on entries saved from real runs: radix on a prefix with an index, squeezing into `u64`, and both. They took 29 to 33 ns
+  an entry on LUBM, against 28 to 32 for the standard sort.
+- *Waves of 4 or 1 MiB* and *256 partitions*: 1 to 2% slower, and the partitions 7% on generated data.
+- *The allocator's version 2*, 17% slower. *The system's allocator* was 5% faster than the untuned one, and no faster than the tuned on 16 workers.
+- *x86-64-v3* and *one unit with full link-time optimisation* gained under 2% each.
+- *A hash table* from predicates to plans (4dca8b3) missed the cache as often as the tree before it. A sorted list (e431eae) gained 3%.
+
+The gain depends on the machine. On the quiet one of [BENCHMARKS.md](../BENCHMARKS.md)'s other graphs, a copy of LUBM(1) 133 times over took
+5.58, 5.61 and 6.56 s against the baseline's 6.09, 6.53 and 6.08, and the same as it on 16 cores. On the first machine, 16 cores took 0.97,
+0.83 and 0.94 s in turn with 1.24, 1.19 and 1.33 before these changes; but in turn with Soufflé they took 1.2 s, which is no gain.
+
 ## What to try next
 1. Sets that stay known from round to round, so that a night's duplicates also travel as records.
 2. Giving a slow machine fewer partitions. In a profile of the baseline, two machines were idle for 27 and 43% of the time.
-3. Fewer exchanges to merge cliques, and no courier when there is one process.
+3. Finding why 5,000 predicates still take about a tenth longer than in the baseline on a quiet machine.
