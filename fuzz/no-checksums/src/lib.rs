@@ -14,9 +14,16 @@ pub mod xxh3 {
         0
     }
 
+    #[derive(Default)]
     pub struct Xxh3;
 
+    pub type Xxh3Default = Xxh3;
+
     impl Xxh3 {
+        pub fn new() -> Self {
+            Self
+        }
+
         pub fn with_seed(_: u64) -> Self {
             Self
         }
