@@ -2,7 +2,7 @@
 //! promise. It does no I/O and reads no clock; times in commands are only copied into reports.
 //!
 //! [`Catalog::apply`] is the only way to change it, [`Command`] lists all that can happen,
-//! [`plan`] holds the decisions that are functions of the state alone, and [`coordinator`] those about runs.
+//! [`policy`] holds the decisions that are functions of the state alone, and [`coordinator`] those about runs.
 //! A clone shares its structure with the original, so every reader can have a snapshot of its own.
 
 mod batches;
@@ -12,7 +12,7 @@ mod files;
 mod ids;
 mod jobs;
 mod nodes;
-pub mod plan;
+pub mod policy;
 mod refusal;
 mod report;
 mod restore;

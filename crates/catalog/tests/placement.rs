@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tessera_catalog::{Catalog, Command, NodeId, Placement, Profile, Rules, plan};
+use tessera_catalog::{Catalog, Command, NodeId, Placement, Profile, Rules, policy};
 
 fn profile(node: usize, machine: usize, workers: u32) -> Profile {
     let (address, machine) = (format!("node-{node}"), format!("machine-{machine}"));
@@ -24,7 +24,7 @@ fn cluster(machines: usize, nodes_each: usize, workers: &[u32]) -> Catalog {
 
 /// Starts an attempt on the balanced placement, and checks that it is.
 fn attempt(catalog: &mut Catalog, nodes: &BTreeSet<NodeId>) -> Placement {
-    let placement = plan::place(catalog, catalog.run.as_ref().unwrap().closure.as_deref(), nodes).unwrap();
+    let placement = policy::place(catalog, catalog.run.as_ref().unwrap().closure.as_deref(), nodes).unwrap();
     catalog.apply(&Command::StartAttempt { term: 0, run: 1, placement, afresh: false, at_ms: 0 }).unwrap();
     assert_balanced(catalog, nodes);
     current(catalog)
@@ -41,7 +41,7 @@ fn assert_balanced(catalog: &Catalog, nodes: &BTreeSet<NodeId>) {
     }
     assert!(placement.homes.iter().all(|homes| catalog.machines(homes.iter().copied()) == 2));
     let closure = catalog.run.as_ref().unwrap().closure.as_deref();
-    assert_eq!(plan::place(catalog, closure, nodes).unwrap(), placement, "a placement must come to rest");
+    assert_eq!(policy::place(catalog, closure, nodes).unwrap(), placement, "a placement must come to rest");
 }
 
 fn current(catalog: &Catalog) -> Placement {
@@ -102,7 +102,7 @@ fn an_attempt_waits_for_no_partition_to_move() {
         let mut catalog = cluster(machines, nodes_each, workers);
         let (before, mut nodes) = (current(&catalog), catalog.usable_nodes());
         let lost = lose_one.then(|| nodes.pop_first().unwrap());
-        catalog.apply(&plan::next_attempt(&catalog, &nodes, 0).unwrap()).unwrap();
+        catalog.apply(&policy::next_attempt(&catalog, &nodes, 0).unwrap()).unwrap();
         let after = current(&catalog);
         let held = before.homes.iter().filter(|homes| lost.is_some_and(|it| homes.contains(&it))).count();
         assert_eq!(movement(&before, &after), (held, 0), "{machines} x {nodes_each}");
@@ -126,7 +126,7 @@ fn between_attempts_a_troubled_node_gets_nothing_and_holds_up_nobody() {
         catalog.apply(&Command::Drain { node: NodeId(0), draining: true }).unwrap();
         let usable = catalog.usable_nodes();
         for troubled in [BTreeSet::from([*usable.last().unwrap()]), BTreeSet::new()] {
-            catalog.apply(&plan::rebalance(&catalog, &troubled).unwrap()).unwrap();
+            catalog.apply(&policy::rebalance(&catalog, &troubled).unwrap()).unwrap();
             assert_eq!(current(&catalog).nodes(), &usable - &troubled);
             assert_balanced(&catalog, &(&usable - &troubled));
         }
@@ -147,10 +147,10 @@ fn voters_are_on_different_machines_and_keep_their_seats() {
     let mut catalog = cluster(7, 2, &[1]);
     let none = BTreeSet::new();
     let ids = |ids: [u32; 5]| BTreeSet::from(ids.map(NodeId));
-    assert_eq!(plan::voters(&catalog, &none, &none), ids([0, 2, 4, 6, 8]));
-    assert_eq!(plan::voters(&catalog, &ids([1, 5, 9, 11, 13]), &none), ids([1, 5, 9, 11, 13]));
+    assert_eq!(policy::voters(&catalog, &none, &none), ids([0, 2, 4, 6, 8]));
+    assert_eq!(policy::voters(&catalog, &ids([1, 5, 9, 11, 13]), &none), ids([1, 5, 9, 11, 13]));
     let unfit = BTreeSet::from([NodeId(0), NodeId(9)]);
-    assert_eq!(plan::voters(&catalog, &ids([1, 5, 9, 11, 13]), &unfit), ids([1, 2, 5, 11, 13]));
+    assert_eq!(policy::voters(&catalog, &ids([1, 5, 9, 11, 13]), &unfit), ids([1, 2, 5, 11, 13]));
     catalog.apply(&Command::Drain { node: NodeId(5), draining: true }).unwrap();
-    assert_eq!(plan::voters(&catalog, &ids([1, 5, 9, 11, 13]), &none), ids([1, 2, 9, 11, 13]));
+    assert_eq!(policy::voters(&catalog, &ids([1, 5, 9, 11, 13]), &none), ids([1, 2, 9, 11, 13]));
 }

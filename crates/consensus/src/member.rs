@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Command, Holder, NodeId, plan};
+use tessera_catalog::{Command, Holder, NodeId, policy};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::calls::Request;
@@ -220,7 +220,7 @@ impl Consensus {
         let voters = replica.seating.membership().get_joint_config();
         let votes = self.seat().is_some_and(|seat| matches!(&voters[..], [only] if only.contains(&seat.id)));
         votes
-            || !plan::voters(&replica.catalog, &leader::voters(&replica).into_keys().collect(), &[].into())
+            || !policy::voters(&replica.catalog, &leader::voters(&replica).into_keys().collect(), &[].into())
                 .contains(&node)
     }
 

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 pub use self::conduct::Conduct;
 pub use self::reports::{Fault, Saved, Share};
 use self::suspects::Suspects;
-use crate::{Catalog, Command, Guard, Health, JobId, NodeId, Run, RunState, plan};
+use crate::{Catalog, Command, Guard, Health, JobId, NodeId, Run, RunState, policy};
 
 /// How often to look again at what nothing announces: whether a run is due, partitions should move, or a node is slow.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -177,7 +177,7 @@ impl Coordinator {
             return None;
         }
         let is_scheduled = self.run_every.is_some_and(|every| idle >= every) && catalog.has_news();
-        if is_scheduled || plan::needs_recomputing(catalog) {
+        if is_scheduled || policy::needs_recomputing(catalog) {
             return Some(Command::StartRun { rebuild: false, at_ms });
         }
         let failed = catalog.reports.values().rev().take_while(|it| matches!(it.state, RunState::Failed(_)));
@@ -186,7 +186,7 @@ impl Coordinator {
         {
             return Some(Command::StartRun { rebuild: last.rebuild, at_ms });
         }
-        plan::rebalance(catalog, &(&self.suspects.all(sight.now) | &sight.slow))
+        policy::rebalance(catalog, &(&self.suspects.all(sight.now) | &sight.slow))
     }
 
     /// The command that starts an attempt, or `None` if the run has to wait for nodes.
@@ -210,7 +210,7 @@ impl Coordinator {
         } else if sight.now - *self.tries.unreachable_since.get_or_insert(sight.now) < PATIENCE {
             return None;
         }
-        plan::next_attempt(catalog, &nodes, sight.at_ms)
+        policy::next_attempt(catalog, &nodes, sight.at_ms)
             .filter(|_| catalog.term == self.term && has_its_input(catalog, run))
     }
 }

@@ -5,20 +5,20 @@ use std::rc::Rc;
 
 use super::world::{World, give_way};
 use super::{planted, promises};
-use crate::{Command, FileId, Holder, JobId, NewChunk, NewFile, NodeId, Outcome, Purpose, plan};
+use crate::{Command, FileId, Holder, JobId, NewChunk, NewFile, NodeId, Outcome, Purpose, policy};
 
 #[derive(Clone)]
 struct Process {
     world: World,
     me: Holder,
-    watch: Rc<RefCell<plan::Watch>>,
+    watch: Rc<RefCell<policy::Watch>>,
 }
 
 pub fn start(world: &World, node: NodeId) {
     world.computer(node).is_running = true;
     world.catch_up(node);
     let me = Holder { node, incarnation: world.computer(node).profile.incarnation };
-    let process = Process { world: world.clone(), me, watch: Rc::new(plan::Watch::new(node).into()) };
+    let process = Process { world: world.clone(), me, watch: Rc::new(policy::Watch::new(node).into()) };
     process.repeat(4, Process::report_in);
     process.repeat(6, Process::collect);
     process.repeat(2, Process::repair);
@@ -84,10 +84,14 @@ impl Process {
 
     async fn repair(self) {
         let (Self { world, me, .. }, view) = (&self, self.world.view(self.me.node));
-        let plan = self.watch.borrow_mut().look(&view);
-        assert_eq!(plan, plan::Watch::new(me.node).look(&view), "a look at what has changed misses nothing");
+        let repair = self.watch.borrow_mut().look(&view);
+        assert_eq!(
+            repair,
+            policy::Watch::new(me.node).look(&view),
+            "a look at what has changed misses nothing"
+        );
         assert!(view.files_on(me.node).map(|(id, _)| id).eq(self.watch.borrow().held().iter().copied()));
-        let plan::Repair { mut fetch, release, stand_in } = plan;
+        let policy::Repair { mut fetch, release, stand_in } = repair;
         // As if the first in line were always late.
         fetch.extend(stand_in.iter().filter(|(_, place)| *place == 1).map(|(id, _)| *id));
         if !release.is_empty() {
@@ -124,7 +128,7 @@ impl Process {
     async fn upload(self) {
         let work = async |job: JobId| {
             let (view, id) = (self.world.view(self.me.node), FileId { job, number: 0 });
-            let mut nodes = plan::chunk_holders(&view, id, &view.usable_nodes());
+            let mut nodes = policy::chunk_holders(&view, id, &view.usable_nodes());
             nodes.truncate(view.copies.batch);
             let chunks = vec![NewChunk { file: self.spread(id, &nodes).await, triples: 1 }];
             // Now and then a client repeats an id, with the same content or not.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::attempt::{DEPTH, touches};
 use super::world::{Broken, Fact, State, World};
-use crate::{Catalog, Command, FileId, NodeId, Outcome, Refusal, plan};
+use crate::{Catalog, Command, FileId, NodeId, Outcome, Refusal, policy};
 
 fn ensure(holds: bool, promise: &'static str, detail: impl FnOnce() -> String) -> Result<(), Broken> {
     if holds { Ok(()) } else { Err(Broken { promise, detail: detail() }) }
@@ -112,12 +112,12 @@ pub fn is_settled(world: &World) -> bool {
     let catalog = world.catalog();
     let is_tidy = |node: &NodeId| {
         let recorded = catalog.files_on(*node).map(|(id, _)| id);
-        plan::Watch::new(*node).look(&catalog) == plan::Repair::default()
+        policy::Watch::new(*node).look(&catalog) == policy::Repair::default()
             && recorded.eq(world.computer(*node).files.clone())
     };
     let is_drained =
         |node: &NodeId| !catalog.nodes[node].draining || catalog.files_on(*node).next().is_none();
     (catalog.run.is_none() && catalog.jobs.is_empty() && !catalog.has_news())
-        && (catalog.under_replicated() == 0 && plan::rebalance(&catalog, &[].into()).is_none())
+        && (catalog.under_replicated() == 0 && policy::rebalance(&catalog, &[].into()).is_none())
         && catalog.nodes.keys().all(|node| is_tidy(node) && is_drained(node))
 }

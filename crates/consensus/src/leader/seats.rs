@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
-use tessera_catalog::{NodeId, Profile, plan};
+use tessera_catalog::{NodeId, Profile, policy};
 use tokio::time::{sleep, timeout};
 
 use super::Reign;
@@ -55,7 +55,7 @@ impl Reign {
         let profile = |node: &NodeId| &replica.catalog.nodes[node].profile;
         unfit.retain(|_, since| since.elapsed() < UNFIT_FOR);
         let (seated, passed_over) = (current.keys().copied().collect(), unfit.keys().copied().collect());
-        let wanted = plan::voters(&replica.catalog, &seated, &passed_over);
+        let wanted = policy::voters(&replica.catalog, &seated, &passed_over);
 
         if let Some(heir) = self.heir(&current, &pulses) {
             self.seat.raft.trigger().transfer_leader(heir).await.map_err(Error::unavailable)?;

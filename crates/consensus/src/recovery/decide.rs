@@ -65,7 +65,7 @@ pub struct Witness {
 
 /// How a new group would be founded, given what some processes say.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Plan {
+pub struct Charter {
     /// The best log that any of them has.
     pub best: Standing,
     /// Those of them that stand for a voter of that log, in a fixed order.
@@ -88,7 +88,7 @@ fn majority(voters: usize) -> usize {
     voters / 2 + 1
 }
 
-impl Plan {
+impl Charter {
     /// `None` if no witness has a log. `needed` is [`witnesses_needed`], except to show that less fails.
     pub fn new(witnesses: &[Witness], needed: fn(usize) -> usize) -> Option<Self> {
         let best = witnesses.iter().filter_map(|it| it.standing.as_ref()).max_by_key(|it| it.rank())?.clone();

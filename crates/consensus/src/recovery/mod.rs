@@ -24,10 +24,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use openraft::Membership;
-use tessera_catalog::{Command, Refusal, Rules, plan};
+use tessera_catalog::{Command, Refusal, Rules, policy};
 use tokio::time::{Instant, sleep};
 
-pub use decide::{Epoch, Plan, SeatId, Sitter, Standing, Voters, Witness, witnesses_needed};
+pub use decide::{Charter, Epoch, SeatId, Sitter, Standing, Voters, Witness, witnesses_needed};
 pub(crate) use survey::Probe;
 use survey::Sighting;
 
@@ -98,7 +98,7 @@ impl Consensus {
         if self.fence(&everyone, epoch).await.0.len() < everyone.len() {
             return Err(Error::unavailable("a node failed, or another `init` is under way"));
         }
-        let voters = plan::voters(&replica.catalog, &[].into(), &[].into());
+        let voters = policy::voters(&replica.catalog, &[].into(), &[].into());
         let founders: Vec<_> = voters.iter().map(|node| everyone[node.0 as usize].clone()).collect();
         self.found(replica, epoch, &vec![seats_of(&founders)], &founders).await?;
         self.synchronise().await
@@ -113,13 +113,13 @@ impl Consensus {
         }
         let witnesses = witnesses(sightings);
         let no_log = || Error::unavailable("no node that answers has a log of the catalog");
-        let mut plan = Plan::new(&witnesses, witnesses_needed).ok_or_else(no_log)?;
+        let mut charter = Charter::new(&witnesses, witnesses_needed).ok_or_else(no_log)?;
         // The best log may be that of a node that no longer votes.
-        let has_best = witnesses.into_iter().find(|witness| witness.standing.as_ref() == Some(&plan.best));
-        plan.founders.extend(has_best.filter(|witness| !plan.founders.contains(witness)));
-        let mut epoch = plan.epoch(random());
+        let has_best = witnesses.into_iter().find(|witness| witness.standing.as_ref() == Some(&charter.best));
+        charter.founders.extend(has_best.filter(|witness| !charter.founders.contains(witness)));
+        let mut epoch = charter.epoch(random());
         epoch.count += FORCED_EPOCHS;
-        let (founders, best) = self.fence(&plan.founders, epoch).await;
+        let (founders, best) = self.fence(&charter.founders, epoch).await;
         let mut replica = best.ok_or_else(no_log)?;
         replica.command(&Command::Overridden)?;
         tracing::warn!(voters = founders.len(), "recovering by force");
@@ -133,12 +133,13 @@ impl Consensus {
         for turn in 0.. {
             if self.recent_leader().is_some() {
                 (lost_at, possible_since) = (Instant::now(), None);
-            } else if let Some(plan) = self.look_around(turn).await
-                && (!plan.has_live_quorum || lost_at.elapsed() > ELECTION_PATIENCE)
-                && let Some(place) = plan.founders.iter().position(|it| it.sitter.disk == self.0.profile.disk)
+            } else if let Some(charter) = self.look_around(turn).await
+                && (!charter.has_live_quorum || lost_at.elapsed() > ELECTION_PATIENCE)
+                && let Some(place) =
+                    charter.founders.iter().position(|it| it.sitter.disk == self.0.profile.disk)
             {
                 if possible_since.get_or_insert_with(Instant::now).elapsed() >= TURN * place as u32 {
-                    if let Err(error) = self.recover(&plan).await {
+                    if let Err(error) = self.recover(&charter).await {
                         tracing::warn!(%error, "could not found a new group of voters");
                     }
                     (lost_at, possible_since) = (Instant::now(), None);
@@ -150,8 +151,8 @@ impl Consensus {
         }
     }
 
-    /// Follows any leader that the others know of. Failing that, returns a plan if it is safe.
-    async fn look_around(&self, turn: usize) -> Option<Plan> {
+    /// Follows any leader that the others know of. Failing that, returns a charter if it is safe.
+    async fn look_around(&self, turn: usize) -> Option<Charter> {
         let seeds = &self.0.config.seeds;
         let asked = seeds.iter().take(SEEDS_ASKED).chain(seeds.get(turn % seeds.len().max(1)));
         let sightings = self.survey(asked.cloned().collect(), false).await;
@@ -161,26 +162,31 @@ impl Consensus {
             self.follow(leader).await.ok();
             return None;
         }
-        let plan = Plan::new(&witnesses(sightings), witnesses_needed);
-        self.wait_for(match &plan {
+        let charter = Charter::new(&witnesses(sightings), witnesses_needed);
+        self.wait_for(match &charter {
             None if !is_created => "`tessera init`, or a seed that is part of a cluster".into(),
             None => "a voter".into(),
-            Some(plan) if plan.missing > 0 && !plan.has_live_quorum => {
-                format!("{} more of the voters with their disks, or an operator's override", plan.missing)
+            Some(charter) if charter.missing > 0 && !charter.has_live_quorum => {
+                format!("{} more of the voters with their disks, or an operator's override", charter.missing)
             }
             Some(_) => "an election".into(),
         });
-        plan.filter(|plan| plan.missing == 0)
+        charter.filter(|charter| charter.missing == 0)
     }
 
-    async fn recover(&self, plan: &Plan) -> Result<(), Error> {
-        let epoch = plan.epoch(random());
-        tracing::info!(epoch = epoch.count, founders = plan.founders.len(), "founding a new group of voters");
-        let (fenced, best) = self.fence(&plan.founders, epoch).await;
-        let confirmed = Plan::new(&fenced, witnesses_needed).filter(|fenced| plan.is_confirmed_by(fenced));
-        let (plan, replica) =
+    async fn recover(&self, charter: &Charter) -> Result<(), Error> {
+        let epoch = charter.epoch(random());
+        tracing::info!(
+            epoch = epoch.count,
+            founders = charter.founders.len(),
+            "founding a new group of voters"
+        );
+        let (fenced, best) = self.fence(&charter.founders, epoch).await;
+        let confirmed =
+            Charter::new(&fenced, witnesses_needed).filter(|fenced| charter.is_confirmed_by(fenced));
+        let (charter, replica) =
             confirmed.zip(best).ok_or(Error::unavailable("the voters changed meanwhile"))?;
-        self.found(replica, epoch, &plan.voters, &plan.founders).await
+        self.found(replica, epoch, &charter.voters, &charter.founders).await
     }
 
     /// Returns the witnesses that let themselves be fenced, as they stand now, and the best of their logs.

@@ -9,7 +9,7 @@ use std::rc::Rc;
 
 use fastrand::Rng;
 use raft::{Log, Seat};
-use tessera_consensus::recovery::{Epoch, Plan, Sitter, Witness, witnesses_needed};
+use tessera_consensus::recovery::{Charter, Epoch, Sitter, Witness, witnesses_needed};
 
 const STEPS: usize = 3000;
 
@@ -64,8 +64,8 @@ impl Node {
 /// One founder's progress. It deals with one node at a time, and anything may happen in between.
 enum Founder {
     Surveying { seen: Vec<Witness>, logs: Vec<Log> },
-    Fencing { plan: Plan, epoch: Epoch, fenced: Vec<Witness>, logs: Vec<Log> },
-    Founding { plan: Plan, log: Log },
+    Fencing { charter: Charter, epoch: Epoch, fenced: Vec<Witness>, logs: Vec<Log> },
+    Founding { charter: Charter, log: Log },
 }
 
 struct Model {
@@ -211,15 +211,16 @@ impl Model {
 
     fn visit(&mut self, founder: &mut Founder, index: usize) {
         let (witness, node) = (self.witness(index), &mut self.nodes[index]);
-        let is_in =
-            |plan: &Plan| plan.founders.iter().any(|founder| founder.incarnation == witness.incarnation);
+        let is_in = |charter: &Charter| {
+            charter.founders.iter().any(|founder| founder.incarnation == witness.incarnation)
+        };
         match founder {
             Founder::Surveying { seen, logs } => {
                 logs.extend(node.best_log());
                 seen.push(witness);
             }
-            Founder::Fencing { plan, epoch, fenced, logs }
-                if is_in(plan) && node.latest_epoch().max(Some(node.disk.promised)) < Some(*epoch) =>
+            Founder::Fencing { charter, epoch, fenced, logs }
+                if is_in(charter) && node.latest_epoch().max(Some(node.disk.promised)) < Some(*epoch) =>
             {
                 (node.disk.promised, node.fenced_for) = (*epoch, Some(*epoch));
                 if self.bug != Some(Bug::SeatOutlivesFence) {
@@ -228,7 +229,7 @@ impl Model {
                 logs.extend(node.best_log().filter(|_| self.bug != Some(Bug::SurveyedLogIsUsed)));
                 fenced.push(Witness { seat: None, ..witness });
             }
-            Founder::Founding { plan, log } if is_in(plan) && node.fenced_for == Some(log.epoch) => {
+            Founder::Founding { charter, log } if is_in(charter) && node.fenced_for == Some(log.epoch) => {
                 node.sit(Seat::new(log.epoch, node.incarnation, Some(log.clone())));
             }
             _ => {}
@@ -240,24 +241,25 @@ impl Model {
         let needed = if is_careless { |voters| voters / 2 + 1 } else { witnesses_needed };
         match founder {
             Founder::Surveying { seen, mut logs } => {
-                let plan = Plan::new(&seen, needed).filter(|plan| plan.missing == 0)?;
+                let charter = Charter::new(&seen, needed).filter(|charter| charter.missing == 0)?;
                 // A real founder goes ahead despite a live quorum only when it has lost patience.
-                (!plan.has_live_quorum || self.random.usize(..4) == 0).then_some(())?;
+                (!charter.has_live_quorum || self.random.usize(..4) == 0).then_some(())?;
                 logs.retain(|_| self.bug == Some(Bug::SurveyedLogIsUsed));
                 Some(Founder::Fencing {
-                    epoch: plan.epoch(self.random.u64(..)),
-                    plan,
+                    epoch: charter.epoch(self.random.u64(..)),
+                    charter,
                     fenced: Vec::new(),
                     logs,
                 })
             }
-            Founder::Fencing { plan, epoch, fenced, logs } => {
-                let plan = Plan::new(&fenced, needed).filter(|fenced| plan.is_confirmed_by(fenced))?;
+            Founder::Fencing { charter, epoch, fenced, logs } => {
+                let charter =
+                    Charter::new(&fenced, needed).filter(|fenced| charter.is_confirmed_by(fenced))?;
                 let best = logs.into_iter().max_by_key(Log::rank)?;
                 self.groups += 1;
                 Some(Founder::Founding {
-                    log: Log { epoch, voters: Rc::new(plan.voters.clone()), ..best },
-                    plan,
+                    log: Log { epoch, voters: Rc::new(charter.voters.clone()), ..best },
+                    charter,
                 })
             }
             Founder::Founding { .. } => None,

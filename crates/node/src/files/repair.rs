@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use parking_lot::Mutex;
-use tessera_catalog::{Catalog, Command, FileId, Holder, Purpose, plan};
+use tessera_catalog::{Catalog, Command, FileId, Holder, Purpose, policy};
 use tessera_consensus::Error;
 use tokio::sync::Semaphore;
 
@@ -32,7 +32,7 @@ type InLine = HashMap<FileId, Instant>;
 
 pub(super) async fn keep_repairing(node: Arc<Node>) {
     let mut in_line = InLine::new();
-    let watch = Arc::new(Mutex::new(plan::Watch::new(node.consensus.ready().await.node)));
+    let watch = Arc::new(Mutex::new(policy::Watch::new(node.consensus.ready().await.node)));
     loop {
         let me = node.consensus.ready().await;
         if let Err(problem) = repair(&node, me, watch.clone(), &mut in_line).await {
@@ -46,7 +46,7 @@ pub(super) async fn keep_repairing(node: Arc<Node>) {
 async fn repair(
     node: &Node,
     me: Holder,
-    watch: Arc<Mutex<plan::Watch>>,
+    watch: Arc<Mutex<policy::Watch>>,
     in_line: &mut InLine,
 ) -> Result<(), Problem> {
     // The catalog is read before the disk, so whatever it says is here had arrived by then.
@@ -54,30 +54,31 @@ async fn repair(
     let look = node.files.on_disk(move |store| {
         let present = store.list()?;
         let mut watch = watch.lock();
-        let mut plan = watch.look(&catalog);
+        let mut repair = watch.look(&catalog);
         let lost: Vec<_> = watch.held().iter().copied().filter(|id| !present.contains(id)).collect();
-        plan.fetch.extend(rediscovered(&catalog, me, &present));
-        Ok((lost, plan, store.room_bytes()?))
+        repair.fetch.extend(rediscovered(&catalog, me, &present));
+        Ok((lost, repair, store.room_bytes()?))
     });
-    let (lost, mut plan, room_bytes) = look.await?;
+    let (lost, mut repair, room_bytes) = look.await?;
     let since = |id| in_line.get(id).copied().unwrap_or_else(Instant::now);
-    *in_line = plan.stand_in.iter().map(|(id, _)| (*id, since(id))).collect();
-    let overdue = plan.stand_in.iter().filter(|(id, place)| in_line[id].elapsed() > *place * STAND_IN_AFTER);
-    plan.fetch.extend(overdue.map(|(id, _)| *id));
+    *in_line = repair.stand_in.iter().map(|(id, _)| (*id, since(id))).collect();
+    let overdue =
+        repair.stand_in.iter().filter(|(id, place)| in_line[id].elapsed() > *place * STAND_IN_AFTER);
+    repair.fetch.extend(overdue.map(|(id, _)| *id));
     // Or a full node would download the same files for ever.
     let catalog = node.consensus.local();
     let fits = |id: &FileId| catalog.files.get(id).is_some_and(|file| file.bytes < room_bytes);
-    plan.fetch.retain(|id| fits(id) || node.files.store.has(*id));
+    repair.fetch.retain(|id| fits(id) || node.files.store.has(*id));
     if !lost.is_empty() {
         tracing::warn!(files = lost.len(), "copies are missing from this disk");
         node.counters.copies_lost.add(lost.len() as u64);
         node.propose(Command::Lost { holder: me, files: lost }).await?;
     }
-    if !plan.release.is_empty() {
-        node.propose(Command::Release { node: me.node, files: plan.release }).await?;
+    if !repair.release.is_empty() {
+        node.propose(Command::Release { node: me.node, files: repair.release }).await?;
     }
     let mut outcome = Ok(());
-    for ids in plan.fetch.chunks(FILES_PER_JOB_MAX) {
+    for ids in repair.fetch.chunks(FILES_PER_JOB_MAX) {
         outcome = outcome.and(node.fetch_copies(ids.to_vec()).await);
     }
     outcome

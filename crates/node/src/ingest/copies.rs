@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tessera_catalog::{Catalog, Holder, NewFile, NodeId, plan};
+use tessera_catalog::{Catalog, Holder, NewFile, NodeId, policy};
 use tokio::time::timeout;
 
 use super::Intake;
@@ -46,7 +46,7 @@ impl Intake {
         file.holders = counted(catalog, file);
         let mut nodes = catalog.usable_nodes();
         nodes.retain(|node| file.holders.iter().all(|it| catalog.machine(it.node) != catalog.machine(*node)));
-        let mut candidates = plan::chunk_holders(catalog, file.id, &nodes);
+        let mut candidates = policy::chunk_holders(catalog, file.id, &nodes);
         let slow = self.node.consensus.slow_nodes();
         candidates.sort_by_cached_key(|node| (slow.contains(node), self.laggards.contains(*node)));
 

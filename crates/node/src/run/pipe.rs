@@ -16,7 +16,7 @@ use crate::Config;
 
 /// The first message to the process: all that it knows of the attempt.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Plan {
+pub struct Briefing {
     pub config: Config,
     /// What the node can spare for it.
     pub memory_bytes: u64,
@@ -36,7 +36,7 @@ pub struct Plan {
     pub segments: Vec<Vec<FileId>>,
 }
 
-impl Plan {
+impl Briefing {
     /// The member that the process belongs to.
     pub fn member(&self) -> NodeId {
         self.members[self.process].0

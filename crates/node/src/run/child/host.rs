@@ -19,7 +19,7 @@ use super::parent::Parent;
 use super::writer::{Unwritten, Writer};
 use crate::files::{FileError, FileStore};
 use crate::run::calls::{Fault, fault_of_files};
-use crate::run::pipe::{Event, Plan};
+use crate::run::pipe::{Briefing, Event};
 
 const UNSAVED_ROUNDS_MAX: u32 = 3;
 
@@ -46,13 +46,14 @@ struct Worker {
 
 impl ClusterHost {
     /// Opens the segments to start with, and starts a writer for each worker.
-    pub fn new(plan: &Plan, parent: &Parent, store: &FileStore) -> Result<Self, Fault> {
-        let start = open_segments(plan, store).map_err(|error| fault_of_files(plan.member(), &error))?;
+    pub fn new(briefing: &Briefing, parent: &Parent, store: &FileStore) -> Result<Self, Fault> {
+        let start =
+            open_segments(briefing, store).map_err(|error| fault_of_files(briefing.member(), &error))?;
         let worker = |worker| {
-            let writer = Writer::new(plan, worker, &start, store.clone()).spawn(parent.clone());
+            let writer = Writer::new(briefing, worker, &start, store.clone()).spawn(parent.clone());
             Mutex::new(Worker { writer, held_seconds: 0.0 })
         };
-        let workers = (0..plan.workers).map(worker).collect();
+        let workers = (0..briefing.workers).map(worker).collect();
         Ok(Self { parent: parent.clone(), start, input: Mutex::default(), workers })
     }
 
@@ -72,10 +73,11 @@ impl ClusterHost {
 }
 
 /// Each partition's segments. Their tables of contents take long enough to read that all cores should.
-fn open_segments(plan: &Plan, store: &FileStore) -> Result<Vec<Vec<Arc<Segment>>>, FileError> {
+fn open_segments(briefing: &Briefing, store: &FileStore) -> Result<Vec<Vec<Arc<Segment>>>, FileError> {
     let open = |ids: &[FileId]| ids.iter().map(|id| store.open_segment(*id).map(Arc::new)).collect();
     std::thread::scope(|scope| {
-        let threads = plan.segments.iter().map(|ids| (!ids.is_empty()).then(|| scope.spawn(|| open(ids))));
+        let threads =
+            briefing.segments.iter().map(|ids| (!ids.is_empty()).then(|| scope.spawn(|| open(ids))));
         let threads: Vec<_> = threads.collect();
         let join = |thread: ScopedJoinHandle<_>| thread.join().expect("opening does not panic");
         threads.into_iter().map(|thread| thread.map_or(Ok(Vec::new()), join)).collect()

@@ -21,15 +21,15 @@ use self::parent::Parent;
 pub(super) use self::sockets::PORT_OFFSET;
 use super::calls::{Fault, fault_of_files};
 use super::file_error;
-use super::pipe::{Event, Plan};
+use super::pipe::{Briefing, Event};
 use crate::files::FileStore;
 
 /// The whole life of `tessera attempt`, which a node starts and talks to over stdin and stdout.
 pub fn reason_for_parent() -> io::Result<()> {
     system::tie_to_parent()?;
-    let (plan, parent) = Parent::connect()?;
+    let (briefing, parent) = Parent::connect()?;
     report_panics(parent.clone());
-    if let Err(fault) = reason(&plan, &parent) {
+    if let Err(fault) = reason(&briefing, &parent) {
         parent.tell(&Event::Failed(fault));
     }
     // Segments may still be on their way to the disk. The node knows when the attempt is over.
@@ -50,32 +50,36 @@ fn report_panics(parent: Parent) {
     }));
 }
 
-fn reason(plan: &Plan, parent: &Parent) -> Result<(), Fault> {
-    let config = &plan.config;
-    let local = |error: io::Error| Fault::Disk(plan.member(), error.to_string());
+fn reason(briefing: &Briefing, parent: &Parent) -> Result<(), Fault> {
+    let config = &briefing.config;
+    let local = |error: io::Error| Fault::Disk(briefing.member(), error.to_string());
     let store = FileStore::open(&config.data, config.disk_reserve_bytes).map_err(local)?;
     let network = Network::new(config.secret().map_err(local)?.as_ref());
     let job = Job {
-        rules: RuleSet::parse(&plan.rules).map_err(|error| Fault::Stopped(error.to_string()))?,
-        start: plan.start.clone(),
-        first_round: plan.first_round,
-        workers: plan.workers,
-        owners: plan.owners.clone(),
+        rules: RuleSet::parse(&briefing.rules).map_err(|error| Fault::Stopped(error.to_string()))?,
+        start: briefing.start.clone(),
+        first_round: briefing.first_round,
+        workers: briefing.workers,
+        owners: briefing.owners.clone(),
         tuning: Tuning {
-            memory_bytes: Some(plan.memory_bytes),
+            memory_bytes: Some(briefing.memory_bytes),
             scratch: config.data.clone(),
             ..Tuning::default()
         },
     };
-    let sockets = sockets::connect(plan, &network, parent)?;
+    let sockets = sockets::connect(briefing, &network, parent)?;
     parent.wait_to_begin();
-    let host = ClusterHost::new(plan, parent, &store)?;
+    let host = ClusterHost::new(briefing, parent, &store)?;
 
     // Threads inherit this. Those that talk to the node and write segments have been started already.
     crate::priority::lower();
-    parent.tell(&Event::Reached(plan.first_round));
-    tessera_engine::run(&job, &host, Peers { process: plan.process, sockets }).map_err(|error| match error {
-        tessera_engine::Error::Store(error) => fault_of_files(plan.member(), &file_error(&store, &error)),
-        other => Fault::Stopped(other.to_string()),
-    })
+    parent.tell(&Event::Reached(briefing.first_round));
+    tessera_engine::run(&job, &host, Peers { process: briefing.process, sockets }).map_err(
+        |error| match error {
+            tessera_engine::Error::Store(error) => {
+                fault_of_files(briefing.member(), &file_error(&store, &error))
+            }
+            other => Fault::Stopped(other.to_string()),
+        },
+    )
 }

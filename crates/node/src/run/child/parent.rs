@@ -11,7 +11,7 @@ use std::{process, thread};
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 
-use crate::run::pipe::{self, Event, Order, Plan};
+use crate::run::pipe::{self, Briefing, Event, Order};
 
 const ALIVE_EVERY: Duration = Duration::from_millis(500);
 
@@ -38,13 +38,13 @@ struct Heard {
 }
 
 impl Parent {
-    /// Reads the plan, and starts listening and showing signs of life.
-    pub fn connect() -> io::Result<(Plan, Self)> {
-        let plan: Plan = pipe::read(&mut io::stdin())?;
+    /// Reads the briefing, and starts listening and showing signs of life.
+    pub fn connect() -> io::Result<(Briefing, Self)> {
+        let briefing: Briefing = pipe::read(&mut io::stdin())?;
         let parent = Self(Arc::new(Shared {
             // The standard library's stdout would cut messages at every newline byte.
             events: Mutex::new(io::stdout().as_fd().try_clone_to_owned()?.into()),
-            heard: Mutex::new(Heard { first_unsaved_round: plan.first_round, ..Heard::default() }),
+            heard: Mutex::new(Heard { first_unsaved_round: briefing.first_round, ..Heard::default() }),
             news: Condvar::new(),
             turn_bytes: Mutex::new(0),
         }));
@@ -57,7 +57,7 @@ impl Parent {
             }
         });
         parent.tell(&Event::TurnWanted);
-        Ok((plan, parent))
+        Ok((briefing, parent))
     }
 
     pub fn tell(&self, event: &Event) {

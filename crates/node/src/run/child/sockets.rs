@@ -14,7 +14,7 @@ use tessera_peer::{BlockingStream, Lobby, Network, offset_port};
 
 use super::parent::Parent;
 use crate::run::calls::Fault;
-use crate::run::pipe::Plan;
+use crate::run::pipe::Briefing;
 
 pub const PORT_OFFSET: u16 = 2;
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(10);
@@ -30,16 +30,16 @@ pub struct Link(BlockingStream, Parent);
 type Name = (u64, usize);
 
 /// A link to every other process, by its number. Each dials those before it.
-pub fn connect(plan: &Plan, network: &Network, parent: &Parent) -> Result<Vec<Option<Link>>, Fault> {
-    let (me, deadline) = ((plan.attempt.0, plan.process), Instant::now() + CONNECT_TIME_MAX);
+pub fn connect(briefing: &Briefing, network: &Network, parent: &Parent) -> Result<Vec<Option<Link>>, Fault> {
+    let (me, deadline) = ((briefing.attempt.0, briefing.process), Instant::now() + CONNECT_TIME_MAX);
     let (found, arrivals) = mpsc::channel();
-    if plan.process + 1 < plan.members.len() {
-        let listener = retry(deadline, || listen(&plan.config.listen))
+    if briefing.process + 1 < briefing.members.len() {
+        let listener = retry(deadline, || listen(&briefing.config.listen))
             .map_err(|error| Fault::Crashed(format!("cannot listen for the dataflow: {error}")))?;
         let (network, found) = (network.clone(), found.clone());
         thread::spawn(move || accept(&listener, &network, me, &found));
     }
-    for (process, (_, address)) in plan.members[..plan.process].iter().enumerate() {
+    for (process, (_, address)) in briefing.members[..briefing.process].iter().enumerate() {
         let (network, found, address) = (network.clone(), found.clone(), address.clone());
         thread::spawn(move || {
             let link = retry(deadline, || dial(&address, &network, me, process));
@@ -47,10 +47,10 @@ pub fn connect(plan: &Plan, network: &Network, parent: &Parent) -> Result<Vec<Op
         });
     }
 
-    let mut links: Vec<_> = plan.members.iter().map(|_| None).collect();
-    while let Some(missing) = (0..links.len()).find(|&it| it != plan.process && links[it].is_none()) {
+    let mut links: Vec<_> = briefing.members.iter().map(|_| None).collect();
+    while let Some(missing) = (0..links.len()).find(|&it| it != briefing.process && links[it].is_none()) {
         let arrival = arrivals.recv_timeout(deadline.saturating_duration_since(Instant::now()));
-        let (process, link) = arrival.map_err(|_| Fault::Unreachable(plan.members[missing].0))?;
+        let (process, link) = arrival.map_err(|_| Fault::Unreachable(briefing.members[missing].0))?;
         links[process] = Some(Link(link, parent.clone()));
     }
     Ok(links)

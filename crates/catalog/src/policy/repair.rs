@@ -70,7 +70,7 @@ fn repair<'a>(
     restless: &mut BTreeSet<FileId>,
 ) -> Repair {
     let usable = catalog.usable_nodes();
-    let mut plan = Repair::default();
+    let mut repair = Repair::default();
     // A partition is served only by nodes that hold all of it, so it is given up only as a whole.
     let mut unsettled = BTreeSet::new();
     for (id, file) in files {
@@ -85,11 +85,11 @@ fn repair<'a>(
             }
         };
         let place = (1..).zip(line).find(|(_, it)| *it == node && !file.holders.contains(it));
-        plan.stand_in.extend(place.filter(|_| reachable).map(|(place, _)| (*id, place)));
+        repair.stand_in.extend(place.filter(|_| reachable).map(|(place, _)| (*id, place)));
         let settled = wanted.iter().all(|home| catalog.is_up(*home) && file.holders.contains(home));
         match (wanted.contains(&node), file.holders.contains(&node)) {
-            (true, false) if reachable => plan.fetch.push(*id),
-            (false, true) if settled && catalog.can_spare(file, node) => plan.release.push(*id),
+            (true, false) if reachable => repair.fetch.push(*id),
+            (false, true) if settled && catalog.can_spare(file, node) => repair.release.push(*id),
             _ => {}
         }
         if !settled && file.content != Content::Chunk {
@@ -97,13 +97,14 @@ fn repair<'a>(
             restless.insert(*id);
         }
     }
-    restless.extend(plan.fetch.iter().chain(&plan.release).chain(plan.stand_in.iter().map(|(id, _)| id)));
-    plan.release.retain(|id| !unsettled.contains(&catalog.files[id].content));
-    plan.fetch.sort_by_cached_key(|id| {
+    restless
+        .extend(repair.fetch.iter().chain(&repair.release).chain(repair.stand_in.iter().map(|(id, _)| id)));
+    repair.release.retain(|id| !unsettled.contains(&catalog.files[id].content));
+    repair.fetch.sort_by_cached_key(|id| {
         let file = &catalog.files[id];
         (catalog.machines_up(file.holders.iter().copied()), file.content)
     });
-    plan
+    repair
 }
 
 /// Whether the latest version has lost a segment for good, so that only a run can bring answers back.
