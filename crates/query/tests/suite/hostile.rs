@@ -21,6 +21,7 @@ fn every_query_ends_in_an_answer_or_a_reason() {
     let filter = |test: String| format!("ASK {{ FILTER({test}) }}");
     let doubling: String = (0..40).map(|n| format!("BIND(CONCAT(?v{n}, ?v{n}) AS ?v{})", n + 1)).collect();
     let product = "{ ?a :p ?b . ?c :p ?d . ?e :p ?f . ?g :p ?h }";
+    let facet = |n| format!("?s :p ?v{n} FILTER(?v{n} IN ('a', 'b', 'c', 'd', 'e', 'f', 'g', 'h')) ");
     let cases = [
         (filter(nested("(", "1", ")", 50)), "true"),
         (filter(nested("(", "1", ")", 100_000)), "nests too deeply"),
@@ -41,6 +42,7 @@ fn every_query_ends_in_an_answer_or_a_reason() {
             "MiB of memory",
         ),
         (format!("ASK {{ BIND('a' AS ?v0) {doubling} }}"), "MiB of memory"),
+        (format!("ASK {{ {} }}", String::from_iter((0..10).map(facet))), "false"),
         (format!("ASK {{ {} }}", "OPTIONAL { :s1 :p ?o } ".repeat(900)), "true"),
         (format!("ASK {{ {} }}", "{}UNION".repeat(49_000) + "{}"), "too many parts"),
         (format!("ASK {{ ?s :p ({}) }}", "1 ".repeat(100_000)), "too many parts"),

@@ -24,8 +24,8 @@ use crate::{
 /// The rows expected of a subquery, and of a path from one term.
 const SUBQUERY_ROWS: f64 = 1000.0;
 const PATH_ROWS: f64 = 20.0;
-/// Where other rows drive a pattern, each is repeated for each term that a filter allows.
-const MULTIPLIED_TERMS_MAX: usize = 8;
+/// The rows that drive a pattern are repeated for each combination of the terms that its filters allow.
+const COMBINATIONS_MAX: usize = 8;
 
 pub(super) enum Atom<'q> {
     Triple([Place; 3]),
@@ -107,14 +107,21 @@ impl Compiler<'_> {
         }
         allowed.sort_by_key(|(_, terms)| terms.len());
         let always_bound = self.variables(certain(pattern));
+        // If nothing else drives the pattern, one test may, however many terms it allows.
+        let (mut combinations, mut is_driven) = (1, !always_bound.is_disjoint(&line.certain));
         for (variable, terms) in allowed {
             let number = self.variable(variable);
-            let is_worth_it = terms.len() <= MULTIPLIED_TERMS_MAX || always_bound.is_disjoint(&line.certain);
-            if is_worth_it && always_bound.contains(&number) && !line.maybe.contains(&number) {
-                let rows = Vec::from_iter(terms.into_iter().map(|term| vec![Some(term)]));
-                let values = self.values(std::slice::from_ref(variable), &rows);
-                self.join(line, values, None);
+            if !always_bound.contains(&number) || line.maybe.contains(&number) {
+                continue;
             }
+            if combinations * terms.len() <= COMBINATIONS_MAX {
+                combinations *= terms.len();
+            } else if std::mem::replace(&mut is_driven, true) {
+                break;
+            }
+            let rows = Vec::from_iter(terms.into_iter().map(|term| vec![Some(term)]));
+            let values = self.values(std::slice::from_ref(variable), &rows);
+            self.join(line, values, None);
         }
     }
 
