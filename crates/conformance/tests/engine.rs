@@ -47,6 +47,24 @@ fn a_replaced_hub_does_not_come_back_from_the_mirror() {
     check(&case, &setting, &closure).unwrap();
 }
 
+/// The schema is derived while it is not mirrored. The job that takes over mirrors it, and must not think it settled.
+#[test]
+fn a_job_with_more_memory_applies_the_schema_in_the_delta() {
+    let rules = [
+        "{ ?x <c:soon> ?y } => { ?x <c:implies> ?y } .",
+        "{ ?p <c:implies> ?q . ?x ?p ?y } => { ?x ?q ?y } .",
+    ];
+    let triples =
+        [["<c:p>", "<c:soon>", "<c:q>"], ["<c:r>", "<c:implies>", "<c:s>"], ["<c:a>", "<c:p>", "<c:b>"]];
+    let increments = vec![triples.map(|triple| triple.map(String::from)).into()];
+    let case = Case { seed: 0, rules: rules.map(String::from).into(), increments };
+    let (mut small, large) = (Setting::usual(1), Setting::usual(1));
+    small.tuning.memory_bytes = Some(1);
+    for checkpoint in &small.run(&case.rule_set(), &Checkpoint::empty(1), &feeds(&case)).unwrap()[1..] {
+        check(&case, &large, &large.finish(&case.rule_set(), checkpoint, &[]).unwrap()).unwrap();
+    }
+}
+
 #[test]
 #[ignore = "takes minutes"]
 fn thousands_more() {

@@ -57,13 +57,14 @@ proptest! {
         steps in proptest::collection::vec(changes(), 1..5),
         probes in proptest::collection::vec(triple(), 200),
         merged in (0..5_usize, 0..5_usize),
+        memory_bytes in prop_oneof![Just(0), Just(u64::MAX)],
     ) {
         let (mut model, directory) = (Model::new(), tempfile::tempdir().unwrap());
         let mut segments: Vec<_> = steps.into_iter().map(|step| Arc::new(segment(&mut model, step))).collect();
         segments[0] = Arc::new(through_file(&segments[0], &directory.path().join("segment")));
         let end = merged.1.min(segments.len());
         let range = merged.0.min(end)..end;
-        let merged = Arc::new(Segment::merge(&segments[range.clone()], u64::MAX, &std::env::temp_dir()));
+        let merged = Arc::new(Segment::merge(&segments[range.clone()], memory_bytes, directory.path()));
         segments.splice(range, [merged]);
 
         let partition = Partition { index: 0, segments };
