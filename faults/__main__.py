@@ -62,6 +62,7 @@ def load(options):
     with suppress(Unmet):
         progress.save(options.nodes, "schema", data.SCHEMA)
         workload.start()
+        workload.pester()
         if options.secret_file:
             workload.inquire(options.secret_file)
         signal.sigwait(endings)

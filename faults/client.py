@@ -8,6 +8,7 @@ import json
 import socket
 from urllib.parse import urlencode
 
+from . import look_ups
 from .queries import QUERIES, from_results
 
 
@@ -74,7 +75,8 @@ class Client:
         )
 
     def query(self, node, name, pinned=None):
-        parameters = QUERIES[name].parameters() | ({} if pinned is None else {"version": pinned})
+        parameters = QUERIES[name].parameters() if name in QUERIES else look_ups.parameters(name)
+        parameters |= {} if pinned is None else {"version": pinned}
         return self._request(
             "query",
             node,

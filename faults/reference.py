@@ -4,12 +4,13 @@ import subprocess
 from functools import cache
 from pathlib import Path
 
+from . import look_ups
 from .history import BLANK, digest
 from .queries import QUERIES
 
 
 def expected(binary, folder, contents, rules, questions):
-    """Maps each question (a form of export, or a query's name) to the digest of its answer.
+    """Maps each question (a form of export, a query's name or a look-up) to the digest of its answer.
 
     A question may also be a pair, of a graph and a line: whether that is in it.
     """
@@ -32,10 +33,16 @@ def expected(binary, folder, contents, rules, questions):
     def lines(graph):
         return set(BLANK.sub(b"_:b", text(graph)).splitlines())
 
+    @cache
+    def indexed(graph):
+        return look_ups.index(triples(graph))
+
     def answer(question):
         if isinstance(question, tuple):
             graph, line = question
             return BLANK.sub(b"_:b", line.encode()) in lines(graph)
+        if graph := look_ups.graph_of(question):
+            return digest(look_ups.answer(question, indexed(graph)))
         query = QUERIES.get(question)
         return digest(query.answer(triples(query.graph)) if query else text(question))
 

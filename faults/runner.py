@@ -43,6 +43,8 @@ def play(binary, folder, name, seed):
             trial.workload.start()
         if scenario.inquiries:
             trial.workload.inquire(trial.cluster.secret)
+        if scenario.look_ups:
+            trial.workload.pester()
         for fault in trial.rng.sample(scenario.faults, len(scenario.faults)):
             fault(trial)
         scenario.ending(trial)

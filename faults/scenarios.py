@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from .kinds import backups, clauses, disks, failpoints, hindrances, moments, operations, partitions, processes
+from .kinds import backups, clauses, disks, failpoints, hindrances, moments, operations, partitions, processes, shares
 from .trial import Trial
 
 
@@ -12,6 +12,7 @@ class Scenario:
     faults: list
     load: bool = True
     inquiries: bool = False
+    look_ups: bool = False
     ending: object = Trial.conclude
     triples: int = 4000
 
@@ -106,6 +107,9 @@ SUITE = {
         ],
         inquiries=True,
     ),
+    "look-ups": Scenario(5, [processes.pause, partitions.flapping, disks.old_disk], look_ups=True),
+    "shares": Scenario(5, [shares.paced_links, shares.crowd_of_exports], load=False),
+    "guard": Scenario(5, [shares.guard_between_attempts], load=False),
     "restore-smaller": Scenario(5, [processes.storm], ending=backups.back_up_and_restore(3)),
     "restore-larger": Scenario(4, [processes.storm], ending=backups.back_up_and_restore(6)),
     "failed-run": Scenario(3, [failpoints.until_the_run_fails], load=False),
@@ -144,6 +148,8 @@ SCENARIOS |= {
     f"heavy-{part}": Scenario(10, SCENARIOS["everything"].faults[part::3], inquiries=True, triples=80_000)
     for part in range(3)
 }
+# Beyond nine nodes, some hear of the catalog only through others.
+SCENARIOS["relays"] = Scenario(13, PROCESSES + PARTITIONS + [partitions.flapping] * 3, look_ups=True)
 
 # Each planted bug, the scenario that should expose it, and the promises of which one must then be found broken.
 PLANTED = {

@@ -5,7 +5,7 @@ import random
 import tempfile
 import threading
 
-from . import data
+from . import data, look_ups
 from .client import Client
 from .cluster import make_token
 from .queries import QUERIES
@@ -41,7 +41,7 @@ class Workload:
         self.client = Client(history, token, timeout=5)
         self.saved = []
         self.latest = 0
-        self._numbers = itertools.count()
+        self._numbers, self._newest = itertools.count(), 0
         self._stopping = threading.Event()
         self._threads = []
 
@@ -61,6 +61,11 @@ class Workload:
             tokens |= {"foreign": make_token(self.binary, other.name), "none": None}
         self._repeat(lambda rng: self.trespass(rng, tokens), 0.1)
         self._repeat(self.explain, 0.3)
+
+    def pester(self):
+        """Adds look-ups: about twelve a second on each node, so that it paces its bulk traffic, and often several at once."""
+        for node in self.nodes * 4:
+            self._repeat(lambda rng, node=node: self.look_up(rng, node), 0.3)
 
     def watch(self, node):
         """Each node has a reader of its own, so that a request is waiting whenever a paused node wakes."""
@@ -91,7 +96,7 @@ class Workload:
         return False
 
     def upload(self, rng):
-        number = next(self._numbers)
+        number = self._newest = next(self._numbers)
         batch = f"batch-{number}"
         text, other = data.linked(self.seed, number), data.linked(self.seed, number, "x")
         repeat = 2000 if rng.random() < 0.05 else 1
@@ -148,6 +153,10 @@ class Workload:
 
     def explain(self, rng):
         self.client.explain(rng.choice(self.nodes), data.perhaps_derived(rng, len(self.saved)))
+
+    def look_up(self, rng, node):
+        pinned = max(0, self.latest - rng.randrange(3)) if rng.random() < 0.15 else None
+        self.client.query(node, look_ups.draw(rng, self._newest), pinned)
 
     def read(self, rng, node):
         recent = max(0, self.latest + rng.choice([-4, -2, -1, 0, 0, 1]))
