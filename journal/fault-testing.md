@@ -70,7 +70,7 @@ itself after logging "stopping", and was started again. Its scenario passed, so 
 
 The run on separate machines was not repeated then, as no machines could be had in two tries.
 
-## The last check, at 3726ec4
+## A third time, at 3726ec4
 A third tester, who had not read `crates/` either, listed the promises afresh. b4c3ac9 adds what was missing: withdrawals held back
 while nodes fail, `/withdrawal`, the `ETag`, the three kept versions, the reference's fingerprint, `--run-every`, a node with another
 secret, a damaged backup, and a slow coordinator's handing over. The same tester read the implementers' changes to `faults/` (0886706
@@ -127,6 +127,60 @@ as documented, so failures and withdrawals together could hold a run up ([since 
 The suite at 3726ec4, seed 82519: 36 of 36 scenarios, 283 faults, 33,937 operations, 5,247 answers compared. A failure was noticed in
 a median of 3.0 s and at most 6.6 s (of 15), which is over the aim of 5. A run resumed within 2.1 s (of 4).
 Then, with seed 83007 and the tests of ad33f98, the three heavy scenarios and three that spoil files: 6 of 6, 84 faults, 24,809 operations.
+The planted bugs were not tried in this check.
+
+## The last check, at e698d91
+A fourth tester, who had not read `crates/` either, listed the promises afresh. e04637c adds what was missing: look-ups and filters under
+faults, `--link-mbit`, a crowd of exports, the guard between attempts, and `relays`, of 13 nodes. The tests of pacing and of the guard fail
+at 3726ec4, as they should. The crowd of exports passes there too. No test was loosened, and none was rerun on this build.
+
+### On 14 virtual machines
+Each had 4 cores, and a fifteenth ran the clients: seed 104903, with faults for 20 minutes, all on that one build. So some nodes had the catalog
+only through relays. Each node was sent over nine queries a second, by five clients at once, which keeps its bulk traffic paced. Five were told
+`--link-mbit 200`, so that the pace would matter, and three had `--memory 2GiB`. The method was that of the check before, with the same shortcuts
+for large closures, which agreed with the whole reference on all 12 versions tried.
+
+| faults | |
+|---|---|
+| power loss: of one machine 45, of all 2, of all with the coordinator staying away 1 | 48 |
+| kill: of the coordinator 12, of another 12, of a reasoning process 2; restart with a failpoint armed 15 (12 struck); by SIGTERM 20 | 61 |
+| pause 23 (12 of the coordinator), very slow machine 4, very slow disk 6, jump of the clock 12 | 45 |
+| partition: of a minority 9, in halves 6, in thirds 3, one-way 9, of a few pairs 9; loss 6; delay 6; reordering 3; a link of 2 Mbit/s 3 | 54 |
+| disk: empty 11, old 9, two empty at once 5, full 5, flipped bits 3, truncated files 3 | 36 |
+| a machine gone for good (stopped, its disk wiped) 1, drain 6, drain and remove 1, join 2 | 10 |
+| **in all** | **254** |
+
+**No promise was broken** in 236,325 operations, of which 2,517 got 503 and 7,215 no answer. 1,060 batches were saved and 83 withdrawn, and the
+closure grew to 5.0 million triples, or 7.9 million expanded. 174,865 answers, covering 288 of the 289 versions, equalled the reference's. 127 of them
+were whole exports, of 100 versions and 603 million lines together. 2,262 proofs and 7,547 requests with other tokens were checked too. At the end all
+nodes served, a rebuild was exact, `verify` found nothing, and the fingerprint was the reference's. Only disks that had been spoiled reported corrupt files.
+
+55 backups were made, most amid the faults. The last was restored into 10 machines, which all lost power half-way. The first new version was exact, and with
+all uploads and withdrawals repeated the fingerprint was the old one.
+
+| seconds to | notice | start the next attempt | have full copies and voters, with `--gone-after 8s` |
+|---|---|---|---|
+| a node is killed in a run | 0.6 | 0.6 | 9.3 |
+| the coordinator is | 2.1 | 2.0 | 12.7 |
+| a node freezes | 3.1 | 3.1 | 12.3 |
+| the coordinator does | 3.1 | 3.2 | 12.4 |
+| a machine is gone, with its disk | 0.3 | 0.2 | 9.8 |
+
+Each row is one event, and a node held about 25 MB. No node took over 600 MiB, which at this size says little about `--memory`.
+
+**Under load, versions came a median of 3.4 s apart, and at most 23 s,** where it had been 104. No run had more than nine attempts, or two that a
+withdrawal ended. 169 attempts redid at most three rounds. The other 19 went back to round 0: after a withdrawal (17), the loss of two disks (1),
+or a withdrawal during a partition into halves (1).
+
+Exports fared worse than queries. They took up to 79 s, and amid the faults 15 were broken off, and 48 were given up by the client after 5 s of silence.
+Once the faults had stopped, six heavy queries got 503 because their version was dropped while they read it: versions then came about a second apart.
+
+### On one machine
+| run | seed | scenarios passed | faults | operations | answers compared | to notice a failure: median, most |
+|---|---|---|---|---|---|---|
+| the suite | 104911 | 39 of 39 | 298 | 39,143 | 8,729 | 3.1 s, 4.1 s |
+| `relays` and the three heavy ones | 104917 | 4 of 4 | 97 | 39,147 | 17,130 | 3.0 s, 3.2 s |
+
 The planted bugs were not tried in this check.
 
 ## Planted bugs
