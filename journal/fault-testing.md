@@ -173,7 +173,7 @@ withdrawal ended. 169 attempts redid at most three rounds. The other 19 went bac
 or a withdrawal during a partition into halves (1).
 
 Exports fared worse than queries. They took up to 79 s, and amid the faults 15 were broken off, and 48 were given up by the client after 5 s of silence.
-Once the faults had stopped, six heavy queries got 503 because their version was dropped while they read it: versions then came about a second apart.
+Once the faults had stopped, six heavy queries got 503 because their version was dropped while they read it, within about 3 s.
 
 ### On one machine
 | run | seed | scenarios passed | faults | operations | answers compared | to notice a failure: median, most |
