@@ -39,7 +39,7 @@ The whole job for the rebuild's round took 43 s of processor time instead of 131
 for each step, and 21 of them are duplicates. The gain is the 16 classes that share each edge. With one class on each edge 20
 duplicates cross as before, and only a placement by community would help. **In a night the target is missed**: a worker has fewer than
 two records for each partition, so each brings its set along, and the bytes are a third more (0.4 MB a machine in a round). Sets that
-stayed known from round to round would cure that; it was not built.
+stay known from round to round cured that later: see [below](#sets-that-every-worker-knows-d39a134).
 
 ## What it costs elsewhere
 Products and [leaps](transitivity.md) together, dc8a45c against f45ed40, in turn on a quiet machine of 32 cores. Medians of three, in
@@ -74,3 +74,24 @@ Outside the late rounds, 10 million triples derive 22 million for 12 million new
 we think, where a subject has several direct classes with ancestors in common. That is a property of the data and not of the rules, so
 the planner cannot see it. For giant classes they never leave their partition. The two rules for inverses derive 1.5 million, about half,
 it seems, by undoing each other. Stopping that needs a flag on the triple, and an entry has no bit left. Nothing was changed for either.
+
+## Sets that every worker knows (d39a134)
+In a night's late round on 50 machines, a worker has about 2,400 records for 800 partitions, and they name 16 sets of 16 classes. Each
+parcel defined its sets anew. Only the last of these ways out was built; the others were counted.
+
+| | entries for each new fact |
+|---|---|
+| each worker tells all others its sets in every round, as was done for the popular ones | 31 |
+| each process tells all processes | 3.2 |
+| each link remembers what was defined on it | 1.4 in the end, but 31 to get there, and a table for each peer |
+| a set is named by a hash of its members | 1.4, but exactness would rest on the hash, and an owner must still learn the members |
+| **one table that all workers share** | 1.4, and 200 copies of each set once in a job |
+
+The difficulty is to agree on the table without an exchange of its own. But records are spread by subject, so any one partition sees a fair
+sample of the definitions. The one that a set hashes to announces it once it has been told twice, along with the pass that ends the round in
+any case. By then about twice as many definitions have been sent as there are partitions, so announcing never costs more than half of what
+it might have saved. This replaced the popular sets, and lives only as long as the job (`engine/src/candidates/common.rs`).
+
+@DUPS@
+
+The caveat above stands: 21 of a step's 22 records are still duplicates, and the gain is the 16 classes that share each of them.

@@ -32,3 +32,18 @@ It has to be told the link's speed. Finding that out from the delay, as LEDBAT d
 round begins with a burst, and a p99 leaves less than a second of a rebuild for that. On shared machines it would also take stolen processor time for a queue.
 
 What is left are queues of up to 1.4 MB in front of a receiver, since senders know nothing of each other. A gigabit link clears that in 11 ms.
+
+## On separate machines
+Virtual machines of 4 cores with 60 million triples each, beside three heavy clients and an export, with the default of 1000 Mbit/s. No node that we watched sent
+more than 98 MB in a second, against 160 without the throttle. One run each, at 73d92dd with the other order of sending.
+
+| | small queries a second | p99 ms | rebuild, s |
+|---|---|---|---|
+| 4 machines, throttle off | 300 | 131 | 63.7 |
+| 4 machines | 300 | 71 | 67.4 |
+| 12 machines | 480 | 68 | 80.7 |
+
+Without any queries those rebuilds took 45.5 and about 54 s. So on four machines the queries themselves cost more than the throttle.
+
+A large push of the catalog waits for its turns like a copy does. On a slow link with dozens of senders that could take long enough for a node
+to be taken for down. It would cost only time, and was not seen, even with `--link-mbit 40` in four of the fault scenarios.
