@@ -120,6 +120,9 @@ SUITE = {
         [moments.crash_in_round_30(rebuild, returns) for rebuild in (False, True) for returns in (False, True)],
         load=False,
     ),
+    "coordinator-in-round-30": Scenario(
+        5, [moments.crash_in_round_30(rebuild=False, returns=False, coordinator=True)], load=False
+    ),
     "durable": Scenario(
         5, [moments.lose_disk_after_publication, moments.lose_disks_after_acknowledgement] * 2, load=False
     ),
@@ -155,7 +158,7 @@ SCENARIOS["relays"] = Scenario(13, PROCESSES + PARTITIONS + [partitions.flapping
 PLANTED = {
     "message-in-flight": ("calm", {"exact"}),
     "stale-read": ("partitions", {"rising"}),
-    "superseded-publication": ("processes", {"exact"}),
+    "superseded-publication": ("coordinator-in-round-30", {"exact"}),
     "early-acknowledgement": ("durable", {"saved"}),
     "resume-without-delta": ("round-30", {"exact"}),
     "omitted-batch": ("calm", {"exact", "saved"}),

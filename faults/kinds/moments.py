@@ -6,9 +6,9 @@ from .. import data
 from .disks import expect_refusal
 
 
-def crash_in_round_30(rebuild, returns):
+def crash_in_round_30(rebuild, returns, coordinator=False):
     def fault(t):
-        victim = t.victim()
+        victim = t.ranked()[0] if coordinator else t.victim()
         others = t.others(victim)
         name = f"deep-{len(t.history.events)}"
         t.progress.status("the earlier run ends", others, lambda status: status["run"] is None)
