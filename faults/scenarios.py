@@ -51,6 +51,7 @@ CONFUSION = [disks.forgetful_voter, partitions.flapping]
 SUITE = {
     "calm": Scenario(4, [operations.change_rules, processes.clock_jump, processes.clock_jump] * 2),
     "processes": Scenario(5, PROCESSES * 2),
+    "deposed": Scenario(5, [processes.depose(pause) for pause in (False, True)] * 2),
     "outages": Scenario(5, OUTAGES * 2),
     "partitions": Scenario(5, PARTITIONS * 2),
     "confusion": Scenario(5, CONFUSION * 2),
@@ -158,7 +159,7 @@ SCENARIOS["relays"] = Scenario(13, PROCESSES + PARTITIONS + [partitions.flapping
 PLANTED = {
     "message-in-flight": ("calm", {"exact"}),
     "stale-read": ("partitions", {"rising"}),
-    "superseded-publication": ("coordinator-in-round-30", {"exact"}),
+    "superseded-publication": ("deposed", {"exact"}),
     "early-acknowledgement": ("durable", {"saved"}),
     "resume-without-delta": ("round-30", {"exact"}),
     "omitted-batch": ("calm", {"exact", "saved"}),

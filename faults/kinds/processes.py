@@ -8,6 +8,12 @@ from contextlib import suppress
 STUTTER = 0.5
 
 
+def send(pids, number):
+    for pid in pids:
+        with suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
 def kill(t):
     victim = t.victim()
     t.strike("kill", victim)
@@ -44,10 +50,40 @@ def kill_part(t):
     victim = t.victim()
     t.progress.demand("the node is in a run", [victim], lambda node: node.children(), pause=0.005)
     t.strike("kill of one process", victim)
-    for pid in t.rng.choice([victim.children(), [victim.process.pid]]):
-        with suppress(ProcessLookupError):
-            os.kill(pid, signal.SIGKILL)
+    send(t.rng.choice([victim.children(), [victim.process.pid]]), signal.SIGKILL)
     t.carry_on()
+
+
+def depose(pause):
+    """The coordinator goes while an attempt is open, which chance seldom arranges. If paused, it wakes superseded."""
+
+    def fault(t):
+        victim = t.ranked()[0]
+        others = t.others(victim)
+
+        def holds_an_attempt_open(node):
+            # No attempt gets to its end while one of its reasoning processes is stopped.
+            if not (reasoners := victim.children()):
+                return False
+            send(reasoners, signal.SIGSTOP)
+            started = t.client.start_run(node)
+            told = started["status"] == 202 and t.client.run(node, started["body"]["run"])
+            attempts = told["body"]["attempts"] if told and told["status"] == 200 else []
+            if attempts and not attempts[-1].get("ended_by") and victim.children() == reasoners:
+                return True
+            send(reasoners, signal.SIGCONT)
+
+        t.progress.demand("an attempt is held open", others, holds_an_attempt_open, pause=0.005)
+        t.strike(("pause" if pause else "kill") + " of the coordinator in an attempt", victim)
+        if pause:
+            with t.paused(victim):
+                t.carry_on(victim)
+        else:
+            victim.kill()
+            t.carry_on(victim)
+            victim.start()
+
+    return fault
 
 
 def storm(t):
