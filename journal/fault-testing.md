@@ -237,3 +237,13 @@ The first two changes were checked by a reviewer who had not written them.
   restarted node crash in round 10 as well. That adds a fault and keeps the demand, so it is as strict.
 - `early-acknowledgement` first showed only as a stuck run. A look at the disks now names the promise.
 - A query and a form of export were both called "canonical", so the first comparisons were made against the wrong thing, and failed.
+
+## A planted bug that was missed
+At e04637c the whole suite passed, but `planted` missed `superseded-publication`. That bug acts only if the coordinator changes while an attempt is open,
+and the scenario `processes` left that to chance. In six further runs, made to find the cause, it acted six times, and the checker flagged each; in three of
+the runs it never acted. The history of the miss itself was not kept. So the test was wrong, and it was replaced instead of run again.
+
+The first replacement, `coordinator-in-round-30`, was judged weaker by a reviewer: it has no load and no pause. The reviewer wrote `deposed`, which holds an
+attempt open and then kills or pauses the coordinator, under load. It caught the bug with 8 of 8 seeds and passed with 8 of 8 without it, and a third person
+checked it. All three scenarios are in the suite, which then passed, 41 of 41. That third reader noted that `deposed` does not assert why its attempt ended;
+if it ever struck beside the mark, the planted bug would be missed again and say so.

@@ -99,8 +99,30 @@ We expected an earlier hedge to cut the tail, and saw no difference between 7 an
 their 3.7 round trips, and no other copy helps with that. During a night, the slowest on the one plain node that we looked at were waiting for the leader,
 which was also coordinating the run and exporting. Not tried: sending a term's text along with its pattern, which would save one round trip.
 
-## During a full rebuild: missed
+## During a full rebuild: missed at first
 At 3726ec4, with 3 billion triples on 50 machines and the load beginning with the rebuild, 140,000 small queries in 70 s had a p50 of 21 ms and a p99 of
 589. None failed or was wrong. 46 of the seconds had a p99 of at most 100 ms. The bursts came in seconds 7 to 12 (up to 982 ms), 23 to 25 and 33 to 36, and
 shorter ones later. The cause has not been looked for. The first burst falls within the loading of terms, so we suspect that the dataflow fills the links, on
 which queries have no priority. Copying large checkpoints and the merges left from the run before are the other suspects.
+
+## At e698d91
+The cause was the links: see [throttle.md](throttle.md). With the throttle and [fewer round trips](small-queries.md), on 50 machines and 3.1 to 3.5 billion
+triples, beside three heavy clients and an export. Every run that we made follows. No answer was wrong, and no small query failed.
+
+| | seconds | p50 ms | p99 ms | p99.9 ms |
+|---|---|---|---|---|
+| at rest | 20 | 15.6 | 44.1 | 66 |
+| at rest | 20 | 14.7 | 42.3 | 80 |
+| at rest, from about 10 s after the leader was killed | 30 | 12.4 | 34.7 | 48 |
+| two nights, with their uploads (worst second: 168 ms) | 36 | 13.7 | 82.2 | 172 |
+| a rebuild of 98 s from about its 14th second, and 18 s of rest (389 ms) | 105 | 15.5 | 78.0 | 180 |
+| the same, with a node killed in round 30, and 105 s long (395 ms) | 110 | 14.4 | 81.0 | 193 |
+| 13 s of rest, and all but the last 5 s of a rebuild of 103 s (222 ms) | 110 | 12.1 | 67.1 | 160 |
+| the leader killed; the slowest query took 2.05 s | 25 | 10.1 | 1,814 | 2,012 |
+
+One more run gave no figures. Our script killed the leader and then its successor too, and we stopped the load when it had not ended. Probably those two held both
+copies of a partition, as happened once before. With two copies and 50 machines that is so for about half of all pairs.
+
+**A mistake in measuring:** at this size `query-load` prepares for 17 s before it sends its first query. We noticed only when a killed leader left no
+trace, in the third row. So two of the rebuilds had begun without the load, and we made the third to cover the loading of terms: its p99 was at most 58 ms
+in any of the first 20 seconds. The run at 3726ec4 above was started in the same way, so its first burst probably came after the terms were loaded.

@@ -89,6 +89,6 @@ The gain depends on the machine. On the quiet one of [BENCHMARKS.md](../BENCHMAR
 0.83 and 0.94 s in turn with 1.24, 1.19 and 1.33 before these changes; but in turn with Soufflé they took 1.2 s, which is no gain.
 
 ## What to try next
-1. Sets that stay known from round to round, so that a night's duplicates also travel as records.
+1. Fewer exchanges in a night: its 44 rounds take 23 to 33 ms each on 12 machines, but 51 to 87 on 50.
 2. Giving a slow machine fewer partitions. In a profile of the baseline, two machines were idle for 27 and 43% of the time.
 3. Finding why 5,000 predicates still take about a tenth longer than in the baseline on a quiet machine.

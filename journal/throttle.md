@@ -45,5 +45,8 @@ more than 98 MB in a second, against 160 without the throttle. One run each, at 
 
 Without any queries those rebuilds took 45.5 and about 54 s. So on four machines the queries themselves cost more than the throttle.
 
+At full size, with e698d91, p99 was 67, 78 and 81 ms where it had been 589, and the rebuilds took about 100 s instead of about 70 without queries.
+That build also needs [fewer round trips](small-queries.md). The details are in [query-load.md](query-load.md#at-e698d91).
+
 A large push of the catalog waits for its turns like a copy does. On a slow link with dozens of senders that could take long enough for a node
 to be taken for down. It would cost only time, and was not seen, even with `--link-mbit 40` in four of the fault scenarios.
