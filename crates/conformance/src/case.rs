@@ -45,6 +45,25 @@ impl Case {
         Closure::of(&self.rule_set(), [&chunk(&self.triples())])
     }
 
+    /// The same case with some more rules, which have helper relations of both kinds.
+    pub fn with_helpers(&self) -> Self {
+        let (mut case, mut rng) = (self.clone(), fastrand::Rng::with_seed(self.seed));
+        let rules = [
+            "{ ?x ?p ?y . ?y ?q ?z } => { ?x (helper:a ?y) ?z }",
+            "{ ?x ?p ?y } => { ?y (helper:b ?p) ?x . ?x helper:c ?y }",
+            "{ ?x ?p ?y . ?x (helper:b ?p) ?z } => { ?y (helper:a ?x) ?z . ?z helper:d ?y }",
+            "{ ?x (helper:a ?y) ?z . ?y a ?c } => { ?x <h:one> ?z . ?z (helper:b ?c) ?y }",
+            "{ ?x (helper:a ?y) ?z . ?x (helper:b ?p) ?u . ?y ?p ?v } => { ?z <h:two> ?v }",
+            "{ ?x helper:c ?y . ?y helper:c ?z } => { ?x helper:c ?z }",
+            "{ ?x helper:c ?y . ?y helper:d ?x } => { ?x <h:three> ?y }",
+            "{ ?p helper:d ?q . ?x ?p ?y } => { ?x <h:four> ?q }",
+            "{ ?x helper:d ?y . ?y helper:c ?y } => { ?x = ?y }",
+        ];
+        let chosen = rules.into_iter().filter(|_| rng.u8(..4) > 0);
+        case.rules.extend(chosen.map(|rule| format!("@prefix helper: <urn:tessera:helper:> . {rule} .")));
+        case
+    }
+
     /// Each case that has one rule, triple or boundary between increments fewer.
     fn smaller(&self) -> Vec<Self> {
         let mut cases = Vec::new();

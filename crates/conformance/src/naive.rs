@@ -7,11 +7,13 @@ use tessera_rules::{Rule, SAME_AS, Slot, Test};
 
 use crate::Triple;
 
-type Facts<'a> = BTreeSet<[&'a str; 3]>;
+/// Each with its helper relation and whether that is ternary, if it is of one. Its predicate is then the argument.
+type Facts<'a> = BTreeSet<(Option<(u32, bool)>, [&'a str; 3])>;
 
 /// The lines of the expanded closure in order, or `None` once it has more than `facts_max` facts.
 pub fn closure(rules: &[Rule], triples: &[Triple], facts_max: usize) -> Option<Vec<String>> {
-    let mut facts: Facts = triples.iter().map(|triple| triple.each_ref().map(String::as_str)).collect();
+    let mut facts: Facts =
+        triples.iter().map(|triple| (None, triple.each_ref().map(String::as_str))).collect();
     loop {
         let before = facts.clone();
         for rule in rules {
@@ -20,7 +22,9 @@ pub fn closure(rules: &[Rule], triples: &[Triple], facts_max: usize) -> Option<V
         if facts.len() > facts_max {
             return None;
         } else if facts == before {
-            return Some(lines(facts.into_iter().filter(|[_, predicate, _]| predicate.starts_with('<'))));
+            let visible =
+                facts.into_iter().filter(|(helper, fact)| helper.is_none() && fact[1].starts_with('<'));
+            return Some(lines(visible.map(|(_, fact)| fact)));
         }
     }
 }
@@ -35,7 +39,7 @@ pub fn canonical(expanded: &[String]) -> Vec<String> {
     }
     let members = least.iter().filter(|(x, y)| x != y).map(|(&x, &y)| [x, SAME_AS, y]);
     let renamed = facts().map(|fact| fact.map(|term| *least.get(term).unwrap_or(&term)));
-    lines(renamed.chain(members).collect::<Facts>())
+    lines(renamed.chain(members).collect::<BTreeSet<_>>())
 }
 
 /// The terms of a line of canonical N-Triples.
@@ -60,26 +64,35 @@ fn apply<'a>(
     into: &mut Facts<'a>,
 ) {
     let value = |slot: &'a Slot| match slot {
-        Slot::Variable(variable) => values[*variable],
+        Slot::Variable(variable) | Slot::Helper { argument: Some(variable), .. } => values[*variable],
         Slot::Constant(text) => Some(text.as_str()),
+        Slot::Helper { argument: None, .. } => Some(""),
+    };
+    let helper = |atom: &[Slot; 3]| match atom[1] {
+        Slot::Helper { relation, argument } => Some((relation, argument.is_some())),
+        _ => None,
     };
     let Some(atom) = rule.body.get(next) else {
         let holds = |test: &Test| match *test {
             Test::Resource(x) => !values[x].is_some_and(is_literal),
             Test::Different(x, y) => values[x] != values[y],
         };
-        let heads =
-            rule.head.iter().map(|atom| atom.each_ref().map(|slot| value(slot).expect("a safe rule")));
+        let heads = rule
+            .head
+            .iter()
+            .map(|atom| (helper(atom), atom.each_ref().map(|slot| value(slot).expect("a safe rule"))));
         return into.extend(
-            heads.filter(|[s, p, _]| rule.tests.iter().all(holds) && !is_literal(s) && !is_literal(p)),
+            heads.filter(|(_, [s, p, _])| rule.tests.iter().all(holds) && !is_literal(s) && !is_literal(p)),
         );
     };
-    for fact in facts {
+    for (_, fact) in facts.iter().filter(|(relation, _)| *relation == helper(atom)) {
         if atom.iter().zip(fact).all(|(slot, &term)| value(slot).is_none_or(|value| value == term)) {
             let mut values = values.to_vec();
             let binds = |(slot, &term): (&Slot, &&'a str)| match slot {
-                Slot::Variable(variable) => *values[*variable].get_or_insert(term) == term,
-                Slot::Constant(_) => true,
+                Slot::Variable(variable) | Slot::Helper { argument: Some(variable), .. } => {
+                    *values[*variable].get_or_insert(term) == term
+                }
+                _ => true,
             };
             if atom.iter().zip(fact).all(binds) {
                 apply(rule, next + 1, &values, facts, into);

@@ -250,6 +250,10 @@ fn instantiate(atom: &Atom, value: impl Fn(usize) -> String) -> Triple {
     atom.each_ref().map(|slot| match slot {
         Slot::Variable(variable) => value(*variable),
         Slot::Constant(text) => text.clone(),
+        Slot::Helper { relation, argument: None } => format!("<urn:tessera:helper:{relation}>"),
+        Slot::Helper { relation, argument: Some(argument) } => {
+            format!("(<urn:tessera:helper:{relation}> {})", value(*argument))
+        }
     })
 }
 
@@ -259,6 +263,7 @@ fn unify(rule: &Rule, head: &Atom, triple: &Triple) -> Option<Vec<Option<String>
     let fits = head.iter().zip(triple).all(|(slot, term)| match slot {
         Slot::Variable(variable) => values[*variable].get_or_insert_with(|| term.clone()) == term,
         Slot::Constant(text) => text == term,
+        Slot::Helper { .. } => false,
     });
     fits.then_some(values)
 }

@@ -31,6 +31,17 @@ fn with_a_long_transitive_chain() {
     check_random_cases(3000..3030, check_with_a_chain);
 }
 
+#[test]
+fn with_helper_relations() {
+    check_random_cases(4000..4100, |case| {
+        let case = case.with_helpers();
+        if case.triples().len() > 25 {
+            return Ok(());
+        }
+        if case.seed % 2 == 0 { check_in_increments(&case) } else { check_resumed(&case) }
+    });
+}
+
 /// The mirror has room for the hub's triples but not for their retirement. Then one of their objects becomes a hub.
 #[test]
 fn a_replaced_hub_does_not_come_back_from_the_mirror() {

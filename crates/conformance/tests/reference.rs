@@ -18,6 +18,7 @@ fn the_reference_equals_naive_evaluation() {
     let (tried, compared) = (AtomicUsize::new(0), AtomicUsize::new(0));
     check_random_cases(0..2000, |case| {
         tried.fetch_add(1, Relaxed);
+        let case = &if case.seed % 8 == 0 { case.with_helpers() } else { case.clone() };
         let rules = case.rule_file().rules().unwrap();
         let Some(expanded) = naive::closure(&rules, &case.triples(), 200) else { return Ok(()) };
         compared.fetch_add(1, Relaxed);

@@ -223,7 +223,7 @@ fn keep_changes(candidates: &mut Vec<Entry>, stored: &Partition) -> u64 {
         let flags = candidate.flags().without(Flags::AMENDS);
         let Some(known) = find(*candidate) else {
             *candidate = candidate.bare().with(flags);
-            new += u64::from(candidate.is_live() && candidate.predicate() != Id::ALIAS_OF);
+            new += u64::from(candidate.is_live() && candidate.predicate().is_resource());
             return true;
         };
         let insists = candidate.flags().without(Flags::DIRECT) != Flags::NONE;

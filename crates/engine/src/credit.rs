@@ -61,7 +61,7 @@ impl<'a> Notes<'a> {
 
     #[cold]
     fn note(&mut self, plan: usize, triple: Entry) {
-        if is_sampled(triple, self.level) {
+        if is_sampled(triple, self.level) && triple.predicate().is_resource() {
             self.plans.entry(triple).and_modify(|first| *first = plan.min(*first)).or_insert(plan);
         }
         if self.plans.len() > self.notes_max << (self.level / 2) {

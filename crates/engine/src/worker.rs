@@ -62,7 +62,7 @@ impl<'a> Worker<'a> {
         for index in (0..job.owners.len()).filter(|&index| job.owners[index] == mesh.index()) {
             let segments = host.segments(index).map_err(Error::Host)?;
             let stored = Partition { index, segments };
-            let used = stored.reader(Order::BySubject).predicates(Span::FACTS);
+            let used = stored.reader(Order::BySubject).predicates(Span::FACTS_AND_HELPERS);
             used.into_iter().for_each(|predicate| predicates.note_use(predicate));
             partitions.push(Owned::new(stored));
         }

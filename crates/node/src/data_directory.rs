@@ -13,7 +13,7 @@ use crate::files::EIO;
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 /// Raised whenever anything under the data directory changes its encoding.
-const FORMAT: &str = "tessera data format 7";
+const FORMAT: &str = "tessera data format 8";
 
 /// Creates the directory if need be, and locks it for as long as the returned file is open.
 pub(crate) fn claim(directory: &Path) -> anyhow::Result<File> {

@@ -136,6 +136,7 @@ fn number(rule: &tessera_rules::Rule, ids: &HashMap<&[u8], Id>) -> Option<Rule> 
     let mut values = vec![None; rule.variables.len()];
     let mut position = |slot: &Slot| match slot {
         Slot::Variable(variable) => Some(*variable),
+        Slot::Helper { .. } => None,
         Slot::Constant(text) => {
             values.push(Some(*ids.get(text.as_bytes())?));
             Some(values.len() - 1)

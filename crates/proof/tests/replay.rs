@@ -179,6 +179,7 @@ fn concludes(rule: &Rule, premises: &[&Fact], conclusion: &Fact) -> bool {
         atom.each_ref().map(|slot| match slot {
             Slot::Variable(variable) => values[*variable].to_owned(),
             Slot::Constant(text) => text.clone(),
+            Slot::Helper { .. } => panic!("a proof shows a helper fact"),
         })
     };
     let holds = |test: &Test| match *test {

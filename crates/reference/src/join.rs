@@ -4,7 +4,7 @@ use tessera_rules::Test;
 
 use crate::facts::{Facts, Pattern};
 use crate::reasoner::Known;
-use crate::{Fact, Term};
+use crate::{Fact, Relation, Term};
 
 /// Three positions in a rule's [`NumberedRule::values`].
 pub(crate) type Atom = [usize; 3];
@@ -13,21 +13,22 @@ pub(crate) type Atom = [usize; 3];
 pub(crate) struct NumberedRule {
     /// `None` for each variable, followed by the constants.
     pub values: Vec<Option<Term>>,
-    pub body: Vec<Atom>,
+    pub body: Vec<(Relation, Atom)>,
     pub tests: Vec<Test>,
-    pub head: Vec<Atom>,
+    pub head: Vec<(Relation, Atom)>,
 }
 
 impl NumberedRule {
     /// Adds to `known` what follows from premises in `all`, at least one of which is in `delta` too.
-    pub fn apply(&self, delta: &Facts, all: &Facts, known: &mut Known) {
+    pub fn apply(&self, delta: &[Facts], all: &[Facts], known: &mut Known) {
         let mut values = self.values.clone();
         if self.body.is_empty() {
             self.conclude(&values, known);
         }
         for recent in 0..self.body.len() {
-            let mut goals: Vec<_> = self.body.iter().map(|&atom| (atom, all)).collect();
-            goals[recent].1 = delta;
+            let mut goals: Vec<_> =
+                self.body.iter().map(|&(relation, atom)| (atom, &all[relation])).collect();
+            goals[recent].1 = &delta[self.body[recent].0];
             self.solve(&mut goals, &mut values, known);
         }
     }
@@ -66,9 +67,9 @@ impl NumberedRule {
             Test::Different(a, b) => value(a) != value(b),
         };
         if self.tests.iter().all(holds) {
-            for atom in &self.head {
+            for (relation, atom) in &self.head {
                 let fact: Fact = atom.map(value);
-                known.add(fact);
+                known.add(*relation, fact);
             }
         }
     }

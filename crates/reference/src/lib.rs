@@ -18,5 +18,11 @@ type Term = u32;
 /// Subject, predicate and object.
 type Fact = [Term; 3];
 
+/// Which facts an atom ranges over: [`CLOSURE`], or those of a helper relation. These have its argument in place of a
+/// predicate, or [`SAME_AS`] if it has none.
+type Relation = usize;
+
+const CLOSURE: Relation = 0;
+
 /// `owl:sameAs` is numbered first, so it represents any clique that it joins.
 const SAME_AS: Term = 0;

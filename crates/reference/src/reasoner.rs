@@ -10,12 +10,12 @@ use std::mem::take;
 
 use hashbrown::HashSet;
 use tessera_rdf::{Chunk, Interner, Kind};
-use tessera_rules::{Rule, RuleSet, Slot};
+use tessera_rules::{Rule, RuleSet, Slot, TERNARY_HELPERS_MAX};
 
 use crate::cliques::Cliques;
 use crate::facts::Facts;
 use crate::join::NumberedRule;
-use crate::{Closure, Fact, SAME_AS, Term};
+use crate::{CLOSURE, Closure, Fact, Relation, SAME_AS, Term};
 
 /// Takes triples, then computes their closure.
 pub struct Reasoner {
@@ -27,7 +27,9 @@ pub struct Reasoner {
 impl Reasoner {
     /// A reasoner for `rules`, with no triples yet.
     pub fn new(rules: &RuleSet) -> Self {
-        let known = Known { equality: rules.equality, ..Known::default() };
+        let atoms = rules.rules.iter().flat_map(|rule| rule.body.iter().chain(&rule.head));
+        let new = vec![Vec::new(); atoms.map(relation).max().unwrap_or(CLOSURE) + 1];
+        let known = Known { equality: rules.equality, new, ..Known::default() };
         let mut reasoner = Self { terms: Interner::default(), rules: Vec::new(), known };
         assert_eq!(reasoner.number(tessera_rules::SAME_AS.as_bytes()), SAME_AS);
         reasoner.rules = rules.rules.iter().map(|rule| reasoner.number_rule(rule)).collect();
@@ -38,39 +40,46 @@ impl Reasoner {
     pub fn load(&mut self, chunk: &Chunk) {
         let numbers: Vec<Term> = chunk.terms.iter().map(|term| self.number(term)).collect();
         for triple in &chunk.triples {
-            self.known.add(triple.map(|position| numbers[position as usize]));
+            self.known.add(CLOSURE, triple.map(|position| numbers[position as usize]));
         }
     }
 
     /// Applies the rules until nothing is new. Tells `on_round` how many new facts each round starts from.
     pub fn close(self, mut on_round: impl FnMut(usize)) -> Closure {
         let Self { terms, mut rules, mut known } = self;
-        let mut all = Facts::default();
+        let mut all: Vec<Facts> = known.new.iter().map(|_| Facts::default()).collect();
         loop {
-            on_round(known.new.len());
-            let delta = Facts::new(&take(&mut known.new));
-            all.extend(&delta);
+            on_round(known.new[CLOSURE].len());
+            let delta: Vec<Facts> = known.new.iter_mut().map(|new| Facts::new(&take(new))).collect();
+            all.iter_mut().zip(&delta).for_each(|(all, delta)| all.extend(delta));
             for rule in &rules {
                 rule.apply(&delta, &all, &mut known);
             }
 
             // Rewriting can merge again, by turning a predicate into owl:sameAs.
             while take(&mut known.merged) {
-                let mut outdated = all.extract(|fact| known.cliques.is_outdated(fact));
-                outdated.extend(known.new.extract_if(.., |fact| known.cliques.is_outdated(*fact)));
-                outdated.into_iter().for_each(|fact| known.add(fact));
+                for (relation, all) in all.iter_mut().enumerate() {
+                    let mut outdated = all.extract(|fact| known.cliques.is_outdated(fact));
+                    outdated
+                        .extend(known.new[relation].extract_if(.., |fact| known.cliques.is_outdated(*fact)));
+                    outdated.into_iter().for_each(|fact| known.add(relation, fact));
+                }
             }
             for constant in rules.iter_mut().flat_map(|rule| &mut rule.values).flatten() {
                 let representative = known.cliques.representative(*constant);
                 if representative != *constant {
                     // To the changed rule, every fact is new.
                     *constant = representative;
-                    known.new.extend(take(&mut all).into_vec());
+                    known
+                        .new
+                        .iter_mut()
+                        .zip(&mut all)
+                        .for_each(|(new, all)| new.extend(take(all).into_vec()));
                 }
             }
 
-            if known.new.is_empty() {
-                return Closure::new(terms.into_terms(), all.into_vec(), known.cliques);
+            if known.new.iter().all(Vec::is_empty) {
+                return Closure::new(terms.into_terms(), take(&mut all[CLOSURE]).into_vec(), known.cliques);
             }
         }
     }
@@ -87,15 +96,29 @@ impl Reasoner {
     fn number_rule(&mut self, rule: &Rule) -> NumberedRule {
         let mut values = vec![None; rule.variables.len()];
         let mut position = |slot: &Slot| match slot {
-            Slot::Variable(variable) => *variable,
+            Slot::Variable(variable) | Slot::Helper { argument: Some(variable), .. } => *variable,
+            Slot::Helper { argument: None, .. } => {
+                values.push(Some(SAME_AS));
+                values.len() - 1
+            }
             Slot::Constant(text) => {
                 values.push(Some(self.number(text.as_bytes())));
                 values.len() - 1
             }
         };
-        let body = rule.body.iter().map(|atom| atom.each_ref().map(&mut position)).collect();
-        let head = rule.head.iter().map(|atom| atom.each_ref().map(&mut position)).collect();
+        let body =
+            rule.body.iter().map(|atom| (relation(atom), atom.each_ref().map(&mut position))).collect();
+        let head =
+            rule.head.iter().map(|atom| (relation(atom), atom.each_ref().map(&mut position))).collect();
         NumberedRule { values, body, tests: rule.tests.clone(), head }
+    }
+}
+
+fn relation(atom: &[Slot; 3]) -> Relation {
+    match atom[1] {
+        Slot::Helper { relation, argument: Some(_) } => CLOSURE + 1 + relation as usize,
+        Slot::Helper { relation, argument: None } => CLOSURE + 1 + TERNARY_HELPERS_MAX + relation as usize,
+        _ => CLOSURE,
     }
 }
 
@@ -105,9 +128,9 @@ pub(crate) struct Known {
     pub cliques: Cliques,
     equality: bool,
     kinds: Vec<Kind>,
-    seen: HashSet<Fact>,
-    /// The next delta.
-    new: Vec<Fact>,
+    seen: HashSet<(u32, Fact)>,
+    /// The next delta of each relation.
+    new: Vec<Vec<Fact>>,
     /// Whether cliques have merged since outdated facts were last rewritten.
     merged: bool,
 }
@@ -117,17 +140,21 @@ impl Known {
         self.kinds[term as usize] != Kind::Literal
     }
 
-    pub fn add(&mut self, fact: Fact) {
+    pub fn add(&mut self, relation: Relation, fact: Fact) {
         let [subject, predicate, object] = fact;
         if !self.is_resource(subject) || !self.is_resource(predicate) {
             return;
         }
-        if self.equality && self.cliques.representative(predicate) == SAME_AS && self.is_resource(object) {
+        if self.equality
+            && relation == CLOSURE
+            && self.cliques.representative(predicate) == SAME_AS
+            && self.is_resource(object)
+        {
             self.merged |= self.cliques.merge(subject, object);
         }
         let fact = fact.map(|term| self.cliques.representative(term));
-        if self.seen.insert(fact) {
-            self.new.push(fact);
+        if self.seen.insert((relation as u32, fact)) {
+            self.new[relation].push(fact);
         }
     }
 }

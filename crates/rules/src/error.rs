@@ -44,6 +44,10 @@ pub enum Refusal {
     MisplacedDifferent,
     #[error("`a tessera:Resource` is a test; put it in the body, after a variable")]
     MisplacedResource,
+    #[error("a helper relation is a predicate: write `?u helper:name ?v` or `?u (helper:name ?argument) ?v`")]
+    MisplacedHelper,
+    #[error("the rule files together may have {0} helper relations with an argument; do with fewer")]
+    TooManyHelpers(usize),
     #[error("backward rules are not supported; write `{{ body }} => {{ head }}`")]
     Backward,
     #[error("a formula in braces may only stand on either side of a top-level `=>`; remove or unnest it")]

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::helpers::Helpers;
 use crate::{Rule, RuleError, n3};
 
 const RDFS: (&str, &str) = ("rdfs", include_str!("../sets/rdfs.n3"));
@@ -57,7 +58,13 @@ impl RuleFile {
 
     /// The rules just as they are written, those of equality included.
     pub fn rules(&self) -> Result<Vec<Rule>, RuleError> {
-        n3::rules(&self.name, &self.text).map_err(|(line, refusal)| RuleError::Refused {
+        self.rules_after(&mut Helpers::default())
+    }
+
+    /// The same, numbering its helper relations after those of earlier files.
+    pub(crate) fn rules_after(&self, helpers: &mut Helpers) -> Result<Vec<Rule>, RuleError> {
+        helpers.begin_file();
+        n3::rules(&self.name, &self.text, helpers).map_err(|(line, refusal)| RuleError::Refused {
             file: self.name.clone(),
             line,
             refusal,

@@ -11,6 +11,7 @@
 mod cost;
 mod error;
 mod file;
+mod helpers;
 mod model;
 mod n3;
 mod shape;
@@ -19,6 +20,7 @@ use std::collections::HashMap;
 
 pub use error::{Refusal, RuleError};
 pub use file::RuleFile;
+pub use helpers::TERNARY_HELPERS_MAX;
 pub use model::{Atom, Rule, RuleSet, SAME_AS, Slot, Test};
 
 /// How many renamings are tried in all. Then rules are no longer compared: a repeated one only costs time.
@@ -30,8 +32,9 @@ impl RuleSet {
         let mut rules: Vec<Rule> = Vec::new();
         let mut by_constants = HashMap::<_, Vec<usize>>::new();
         let mut renamings = 0;
+        let mut helpers = helpers::Helpers::default();
         for file in files {
-            for rule in file.rules()? {
+            for rule in file.rules_after(&mut helpers)? {
                 let alike = by_constants.entry(rule.constants()).or_default();
                 renamings += alike.len() * rule.renamings();
                 if renamings > RENAMINGS_MAX || !alike.iter().any(|&known| rules[known].same_shape(&rule)) {

@@ -10,6 +10,15 @@ pub enum Slot {
     Variable(usize),
     /// An IRI or a literal, in canonical N-Triples text.
     Constant(String),
+    /// In place of a predicate, a relation that only the atoms that name it can see. Its facts are no part of the
+    /// closure. Like any others they have no literal as subject, and equal terms replace each other in them.
+    Helper {
+        /// Counted from 0 across the rule set: the binary relations apart from the ternary ones.
+        relation: u32,
+        /// For a ternary relation, the variable in its third place. That holds only resources, and the variable is
+        /// also in an ordinary atom of the body.
+        argument: Option<usize>,
+    },
 }
 
 /// A pattern for subject, predicate and object.

@@ -11,6 +11,7 @@ use oxrdf::vocab::{rdf, rdfs};
 use oxttl::n3::{N3Parser, N3Term};
 
 use crate::cost::Allowance;
+use crate::helpers::{self, Helpers};
 use crate::{Atom, Refusal, Rule, SAME_AS, Slot, Test};
 
 const IMPLIES: &str = "http://www.w3.org/2000/10/swap/log#implies";
@@ -58,10 +59,12 @@ impl Statement {
 struct Document {
     top_level: Vec<Statement>,
     formulas: HashMap<N3Term, Vec<Statement>>,
+    /// The name and the argument in each predicate `(helper:name ?argument)`, by the list's first cell.
+    ternary: HashMap<N3Term, [N3Term; 2]>,
 }
 
 /// The rules of a file. A plain fact is a rule with an empty body.
-pub(crate) fn rules(file: &str, text: &str) -> Located<Vec<Rule>> {
+pub(crate) fn rules(file: &str, text: &str, helpers: &mut Helpers) -> Located<Vec<Rule>> {
     let mut allowance = Allowance::for_text(text);
     let document = Document::read(text, &mut allowance)?;
     let implications = || document.top_level.iter().filter(|statement| is(&statement.terms[1], IMPLIES));
@@ -84,7 +87,7 @@ pub(crate) fn rules(file: &str, text: &str) -> Located<Vec<Rule>> {
         let name = label.map_or_else(|| format!("{file}:{line}"), |&label| label.to_owned());
         let bytes = name.len() + body.iter().chain(head).map(Statement::bytes).sum::<usize>();
         allowance.spend(bytes).map_err(|refusal| (line, refusal))?;
-        rules.push(document.rule(name, body, head)?);
+        rules.push(document.rule(name, body, head, helpers)?);
     }
 
     let sides: HashSet<&N3Term> = implications().map(|statement| &statement.terms[2]).chain(bodies).collect();
@@ -125,6 +128,9 @@ impl Document {
             allowance.after(piece, position > first, &parser).map_err(here)?;
             line += u64::from(piece.ends_with('\n'));
         }
+        for statements in document.formulas.values_mut() {
+            document.ternary.extend(take_ternary_helpers(statements));
+        }
         Ok(document)
     }
 
@@ -149,7 +155,13 @@ impl Document {
         Ok((body, head))
     }
 
-    fn rule(&self, name: String, body: &[Statement], head: &[Statement]) -> Located<Rule> {
+    fn rule(
+        &self,
+        name: String,
+        body: &[Statement],
+        head: &[Statement],
+        helpers: &mut Helpers,
+    ) -> Located<Rule> {
         for (side, statements, most) in [("body", body, BODY_ATOMS_MAX), ("head", head, HEAD_ATOMS_MAX)] {
             if let Some(beyond) = statements.get(most) {
                 return Err((beyond.line, Refusal::TooLong(side, most)));
@@ -163,15 +175,21 @@ impl Document {
             body.iter().partition(|statement| is_test(&statement.terms));
         let mut variables: Vec<&N3Term> = Vec::new();
         for term in patterns.iter().flat_map(|statement| &statement.terms) {
-            if matches!(term, N3Term::Variable(_) | N3Term::BlankNode(_)) && !variables.contains(&term) {
+            let is_variable = matches!(term, N3Term::Variable(_) | N3Term::BlankNode(_));
+            if is_variable && !self.ternary.contains_key(term) && !variables.contains(&term) {
                 variables.push(term);
             }
         }
         for statement in patterns {
-            push_new(&mut rule.body, atom(&variables, &statement.terms), statement.line)?;
+            push_new(&mut rule.body, self.pattern(&variables, &statement.terms, helpers), statement.line)?;
         }
         for statement in head {
-            push_new(&mut rule.head, conclusion(&variables, &statement.terms), statement.line)?;
+            let atom = self.check_conclusion(&statement.terms);
+            let atom = atom.and_then(|()| self.pattern(&variables, &statement.terms, helpers));
+            push_new(&mut rule.head, atom, statement.line)?;
+        }
+        if let Some(argument) = rule.unbound_argument() {
+            return Err((body[0].line, Refusal::Unsafe(variables[argument].to_string())));
         }
         for statement in tests {
             push_new(&mut rule.tests, test(&variables, &statement.terms, &rule.head), statement.line)?;
@@ -185,7 +203,42 @@ impl Document {
         Ok(rule)
     }
 
+    /// An atom, which may be of a helper relation.
+    fn pattern(
+        &self,
+        variables: &[&N3Term],
+        terms: &[N3Term; 3],
+        helpers: &mut Helpers,
+    ) -> Result<Atom, Refusal> {
+        let [subject, predicate, object] = terms;
+        let (name, argument) = match self.ternary.get(predicate) {
+            Some([name, argument]) => match slot(variables, argument)? {
+                Slot::Variable(argument) => (name, Some(argument)),
+                _ => return Err(Refusal::MisplacedHelper),
+            },
+            None => (predicate, None),
+        };
+        let Some(name) = helper_name(name) else { return atom(variables, terms) };
+        Ok([slot(variables, subject)?, helpers.slot(name, argument)?, slot(variables, object)?])
+    }
+
+    fn check_conclusion(&self, terms: &[N3Term; 3]) -> Result<(), Refusal> {
+        // A label's scope is its formula, so one that the body uses too still asks for a new node.
+        if terms.iter().any(|term| matches!(term, N3Term::BlankNode(_)) && !self.ternary.contains_key(term)) {
+            Err(Refusal::InventsTerm)
+        } else if is(&terms[1], NOT_EQUAL_TO) {
+            Err(Refusal::MisplacedDifferent)
+        } else if is_test(terms) {
+            Err(Refusal::MisplacedResource)
+        } else {
+            Ok(())
+        }
+    }
+
     fn check_supported(&self, terms: &[N3Term; 3]) -> Result<(), Refusal> {
+        if helper_name(&terms[0]).or(helper_name(&terms[2])).is_some() {
+            return Err(Refusal::MisplacedHelper);
+        }
         if let N3Term::NamedNode(predicate) = &terms[1] {
             let iri = predicate.as_str();
             let is_built_in = BUILT_IN_NAMESPACES.iter().any(|namespace| iri.starts_with(namespace));
@@ -207,6 +260,41 @@ fn is(term: &N3Term, iri: &str) -> bool {
     matches!(term, N3Term::NamedNode(node) if node.as_str() == iri)
 }
 
+fn helper_name(term: &N3Term) -> Option<&str> {
+    if let N3Term::NamedNode(node) = term { node.as_str().strip_prefix(helpers::NAMESPACE) } else { None }
+}
+
+/// Removes the cells of each list `(helper:name ?argument)`. Returns its two members, by its first cell.
+fn take_ternary_helpers(statements: &mut Vec<Statement>) -> Vec<(N3Term, [N3Term; 2])> {
+    let links = |link: &str| -> HashMap<&N3Term, &N3Term> {
+        let terms = statements.iter().map(|statement| &statement.terms);
+        let links = terms.filter(|terms| matches!(terms[0], N3Term::BlankNode(_)) && is(&terms[1], link));
+        links.map(|[cell, _, target]| (cell, target)).collect()
+    };
+    let (first, rest) = (links(rdf::FIRST.as_str()), links(rdf::REST.as_str()));
+    let (mut found, mut cells) = (Vec::new(), HashSet::new());
+    for (&cell, &name) in first.iter().filter(|(_, name)| helper_name(name).is_some()) {
+        if let Some(&second) = rest.get(cell)
+            && let Some(&argument) = first.get(second)
+            && rest.get(second).is_some_and(|end| is(end, rdf::NIL.as_str()))
+        {
+            found.push((cell.clone(), [name.clone(), argument.clone()]));
+            cells.extend([cell.clone(), second.clone()]);
+        }
+    }
+    let is_link = |term| is(term, rdf::FIRST.as_str()) || is(term, rdf::REST.as_str());
+    let kept: Vec<bool> = statements
+        .iter()
+        .map(|Statement { terms, .. }| !cells.contains(&terms[0]) || !is_link(&terms[1]))
+        .collect();
+    // A formula with nothing else in it keeps them, and is refused for it.
+    if kept.contains(&true) {
+        let mut kept = kept.into_iter();
+        statements.retain(|_| kept.next() == Some(true));
+    }
+    found
+}
+
 fn is_test([_, predicate, object]: &[N3Term; 3]) -> bool {
     is(predicate, NOT_EQUAL_TO) || is(predicate, rdf::TYPE.as_str()) && is(object, RESOURCE)
 }
@@ -219,26 +307,16 @@ fn push_new<T: PartialEq>(list: &mut Vec<T>, item: Result<T, Refusal>, line: u64
     Ok(())
 }
 
-fn atom(variables: &[&N3Term], [subject, predicate, object]: &[N3Term; 3]) -> Result<Atom, Refusal> {
-    let slot = |term: &N3Term| match (term, variables.iter().position(|&variable| variable == term)) {
+fn slot(variables: &[&N3Term], term: &N3Term) -> Result<Slot, Refusal> {
+    match (term, variables.iter().position(|&variable| variable == term)) {
         (_, Some(position)) => Ok(Slot::Variable(position)),
         (N3Term::NamedNode(_) | N3Term::Literal(_), None) => Ok(Slot::Constant(term.to_string())),
         (_, None) => Err(Refusal::Unsafe(term.to_string())),
-    };
-    Ok([slot(subject)?, slot(predicate)?, slot(object)?])
+    }
 }
 
-fn conclusion(variables: &[&N3Term], terms: &[N3Term; 3]) -> Result<Atom, Refusal> {
-    // A label's scope is its formula, so one that the body uses too still asks for a new node.
-    if terms.iter().any(|term| matches!(term, N3Term::BlankNode(_))) {
-        Err(Refusal::InventsTerm)
-    } else if is(&terms[1], NOT_EQUAL_TO) {
-        Err(Refusal::MisplacedDifferent)
-    } else if is_test(terms) {
-        Err(Refusal::MisplacedResource)
-    } else {
-        atom(variables, terms)
-    }
+fn atom(variables: &[&N3Term], [subject, predicate, object]: &[N3Term; 3]) -> Result<Atom, Refusal> {
+    Ok([slot(variables, subject)?, slot(variables, predicate)?, slot(variables, object)?])
 }
 
 fn test(variables: &[&N3Term], terms: &[N3Term; 3], head: &[Atom]) -> Result<Test, Refusal> {

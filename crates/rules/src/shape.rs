@@ -74,16 +74,19 @@ impl Rule {
 fn extend(renaming: &Renaming, atom: &Atom, target: &Atom) -> Option<Renaming> {
     let mut renaming = renaming.clone();
     for pair in atom.iter().zip(target) {
-        match pair {
-            (Slot::Constant(a), Slot::Constant(b)) if a == b => {}
-            (&Slot::Variable(a), &Slot::Variable(b)) if renaming[a] == Some(b) => {}
-            (&Slot::Variable(a), &Slot::Variable(b))
-                if renaming[a].is_none() && !renaming.contains(&Some(b)) =>
-            {
-                renaming[a] = Some(b);
-            }
+        let (a, b) = match pair {
+            (&Slot::Variable(a), &Slot::Variable(b)) => (a, b),
+            (
+                &Slot::Helper { relation, argument: Some(a) },
+                &Slot::Helper { relation: other, argument: Some(b) },
+            ) if relation == other => (a, b),
+            (a, b) if a == b => continue,
             _ => return None,
+        };
+        if renaming[a] != Some(b) && (renaming[a].is_some() || renaming.contains(&Some(b))) {
+            return None;
         }
+        renaming[a] = Some(b);
     }
     Some(renaming)
 }

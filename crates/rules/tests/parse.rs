@@ -4,7 +4,7 @@ use tessera_rules::{RuleError, RuleFile, RuleSet, Slot};
 
 const PREFIXES: &str = "@prefix : <x:> . @prefix log: <http://www.w3.org/2000/10/swap/log#> . \
     @prefix math: <http://www.w3.org/2000/10/swap/math#> . @prefix t: <urn:tessera:> . \
-    @prefix xsd: <http://www.w3.org/2001/XMLSchema#> .\n";
+    @prefix helper: <urn:tessera:helper:> . @prefix xsd: <http://www.w3.org/2001/XMLSchema#> .\n";
 
 /// Parses `text`, which starts on line 2.
 fn parse(text: &str) -> Result<RuleSet, RuleError> {
@@ -67,6 +67,19 @@ fn blank_nodes_are_variables_and_constants_are_canonical() {
 }
 
 #[test]
+fn helper_relations_are_numbered_by_kind_and_belong_to_their_file() {
+    let text = format!("{PREFIXES}{{ ?a :p ?b . ?a helper:h ?b }} => {{ ?a (helper:h ?b) ?a }} .");
+    let set = RuleSet::parse(&["one", "two"].map(|name| RuleFile { name: name.into(), text: text.clone() }));
+    let rules = set.unwrap().rules;
+    assert_eq!(rules.len(), 2);
+    for (relation, rule) in (0..).zip(rules) {
+        assert_eq!(rule.body[1][1], Slot::Helper { relation, argument: None });
+        let ternary = Slot::Helper { relation, argument: Some(1) };
+        assert_eq!(rule.head, [[Slot::Variable(0), ternary, Slot::Variable(0)]]);
+    }
+}
+
+#[test]
 fn refusals_give_file_line_and_reason() {
     let cases = [
         ("{ ?a :p ?b }\n=> { ?a :q ?c } .", 3, "unsafe: nothing gives ?c"),
@@ -80,6 +93,16 @@ fn refusals_give_file_line_and_reason() {
         ("{ ?a :p ?b . ?a log:notEqualTo ?b } => { ?a = ?b . ?a :r ?b } .", 2, "tell equal terms apart"),
         ("{ ?a :p ?b, ?c . ?a log:notEqualTo ?c } => { ?a = ?b } .", 2, "tell equal terms apart"),
         ("{ ?a :p ?b } => { ?b a t:Resource } .", 2, "is a test"),
+        ("{ ?a :p helper:h } => { ?a :q ?a } .", 2, "is a predicate"),
+        ("{ ?a :p ?b } => { ?a (helper:h :c) ?b } .", 2, "is a predicate"),
+        ("{ ?a :p ?b } => { ?a (helper:h ?a ?b) ?b } .", 2, "is a predicate"),
+        ("{ ?a (helper:h ?c) ?b } => { ?a :q ?b } .", 2, "nothing gives ?c"),
+        ("{ ?a helper:g ?b } => { ?a (helper:h ?b) ?b } .", 2, "nothing gives ?b"),
+        (
+            "{ ?a :p ?b } => { ?a (helper:h ?a) 1; (helper:i ?a) 1; (helper:j ?a) 1; (helper:k ?a) 1 } .",
+            2,
+            "3 helper",
+        ),
         ("{ ?a :q ?b } <= { ?a :p ?b } .", 2, "backward"),
         ("{ ?a :p ?b } => false .", 2, "`false`"),
         ("{ ?a :p ?b } => { { ?a :q ?c } => { ?a :r ?c } } .", 2, "formula"),

@@ -197,10 +197,22 @@ pub struct Span {
 }
 
 impl Span {
-    /// Every triple of the closure, without the [`Id::ALIAS_OF`] records.
-    pub const FACTS: Self = Self { start: Entry(0), end: Entry::new(Id::ALIAS_OF, Id::MIN, Id::MIN) };
+    /// Every triple of the closure, without helper facts and the [`Id::ALIAS_OF`] records.
+    pub const FACTS: Self = Self::predicates(Id::MIN, Id::first_of_relation(0));
+    /// All that rules read and derive: everything but the [`Id::ALIAS_OF`] records.
+    pub const FACTS_AND_HELPERS: Self = Self::predicates(Id::MIN, Id::ALIAS_OF);
     /// Every entry.
     pub const ALL: Self = Self { start: Entry(0), end: Entry::new(Id::MAX, Id::MIN, Id::MIN) };
+
+    /// The facts of one ternary helper relation, whatever their argument.
+    #[inline]
+    pub const fn helper(relation: u32) -> Self {
+        Self::predicates(Id::first_of_relation(relation), Id::first_of_relation(relation + 1))
+    }
+
+    const fn predicates(start: Id, end: Id) -> Self {
+        Self { start: Entry::new(start, Id::MIN, Id::MIN), end: Entry::new(end, Id::MIN, Id::MIN) }
+    }
 
     /// The entries with this predicate.
     #[inline]

@@ -6,6 +6,11 @@ use tessera_rdf::Kind;
 const PARTITION_BITS: u32 = 12;
 const SEQUENCE_BITS: u32 = 27;
 const KIND_SHIFT: u32 = PARTITION_BITS + SEQUENCE_BITS;
+/// A predicate that is no term has its top bit set, then two bits for a relation, then one for its argument's kind.
+const RELATION_SHIFT: u32 = KIND_SHIFT - 1;
+const ARGUMENT_KIND_SHIFT: u32 = RELATION_SHIFT - 1;
+/// The relation that stands for all the binary helper relations and for [`Id::ALIAS_OF`].
+const BINARY: u32 = 3;
 
 /// The most partitions that a closure can have.
 pub const PARTITIONS_MAX: usize = 1 << PARTITION_BITS;
@@ -14,6 +19,9 @@ pub const PARTITIONS_MAX: usize = 1 << PARTITION_BITS;
 ///
 /// It has 41 bits so that three ids and some flags fit one `u128`. IRIs sort before blank nodes, and
 /// those before literals.
+///
+/// No literal is a predicate, so as predicates the upper ids are free for what is no term: the helper relations of
+/// rules, and [`Id::ALIAS_OF`], which comes last.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Id(u64);
 
@@ -26,7 +34,44 @@ impl Id {
     pub const MAX: Self = Self((1 << Self::BITS) - 1);
     /// The predicate of `member ALIAS_OF representative`, which records a clique. It is no term, so it has
     /// no text and no kind. Each member but the representative has exactly one such live triple.
-    pub const ALIAS_OF: Self = Self(3 << KIND_SHIFT);
+    pub const ALIAS_OF: Self = Self(Self::first_of_relation(BINARY).0 | 1 << ARGUMENT_KIND_SHIFT);
+
+    /// The predicate under which the facts of a binary helper relation are stored.
+    #[inline]
+    pub const fn helper(relation: u32) -> Self {
+        Self(Self::first_of_relation(BINARY).0 | relation as u64)
+    }
+
+    /// The predicate under which a ternary helper relation stores the facts whose argument is the resource `term`.
+    #[inline]
+    pub fn helper_of(relation: u32, term: Self) -> Self {
+        debug_assert!(relation < BINARY && term.is_resource());
+        let place = term.0 % (1 << KIND_SHIFT);
+        assert!(
+            place < 1 << ARGUMENT_KIND_SHIFT,
+            "a partition has too many terms for rules with a ternary helper relation: rebuild with more partitions"
+        );
+        Self(Self::first_of_relation(relation).0 | term.0 >> KIND_SHIFT << ARGUMENT_KIND_SHIFT | place)
+    }
+
+    /// The relation and the term that [`Id::helper_of`] made this predicate of, if it did.
+    #[inline]
+    pub fn helper_argument(self) -> Option<(u32, Self)> {
+        let relation = (self.0 >> RELATION_SHIFT) as u32 % 4;
+        let term =
+            ((self.0 >> ARGUMENT_KIND_SHIFT) % 2) << KIND_SHIFT | (self.0 % (1 << ARGUMENT_KIND_SHIFT));
+        (!self.is_resource() && relation != BINARY).then_some((relation, Self(term)))
+    }
+
+    /// Whether this predicate is that of a helper relation, of either kind.
+    #[inline]
+    pub fn is_helper(self) -> bool {
+        !self.is_resource() && self < Self::ALIAS_OF
+    }
+
+    pub(crate) const fn first_of_relation(relation: u32) -> Self {
+        Self((4 | relation as u64) << RELATION_SHIFT)
+    }
 
     /// The id of the term at `sequence` in the dictionary of `partition`.
     #[inline]
@@ -74,5 +119,24 @@ impl Id {
     #[inline]
     pub fn is_resource(self) -> bool {
         self.0 >> KIND_SHIFT < 2
+    }
+}
+
+#[test]
+fn helper_predicates_keep_their_argument_and_stay_out_of_the_facts() {
+    use crate::{Entry, Span};
+    let holds =
+        |span: Span, predicate| (span.start..span.end).contains(&Entry::new(predicate, Id::MIN, Id::MIN));
+    for relation in 0..BINARY {
+        for term in [Id::new(Kind::Iri, 0, 0), Id::new(Kind::Blank, PARTITIONS_MAX - 1, (1 << 25) - 1)] {
+            let predicate = Id::helper_of(relation, term);
+            assert_eq!(predicate.helper_argument(), Some((relation, term)));
+            assert!(predicate.is_helper() && !holds(Span::FACTS, predicate) && holds(Span::FACTS, term));
+            assert!((0..BINARY).all(|other| holds(Span::helper(other), predicate) == (other == relation)));
+        }
+    }
+    for predicate in [Id::helper(0), Id::helper(u32::MAX), Id::ALIAS_OF] {
+        assert!(predicate.helper_argument().is_none() && !holds(Span::FACTS, predicate));
+        assert_eq!(holds(Span::FACTS_AND_HELPERS, predicate), predicate.is_helper());
     }
 }

@@ -152,8 +152,10 @@ pub(crate) struct Predicates {
 
 impl Predicates {
     pub fn note_use(&mut self, predicate: Id) {
-        if self.used.insert(predicate) {
-            self.unannounced.push(predicate);
+        // The argument of a helper relation is part of a predicate.
+        let term = predicate.helper_argument().map_or(predicate, |(_, argument)| argument);
+        if term.is_resource() && self.used.insert(term) {
+            self.unannounced.push(term);
         }
     }
 

@@ -22,7 +22,7 @@ type Replacements = HashMap<Id, Id>;
 
 /// The entries whose key may be a representative, which is no one's alias.
 fn mentioning(order: Order) -> Span {
-    if order == Order::BySubject { Span::FACTS } else { Span::ALL }
+    if order == Order::BySubject { Span::FACTS_AND_HELPERS } else { Span::ALL }
 }
 
 impl Worker<'_> {

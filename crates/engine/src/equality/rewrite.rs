@@ -91,9 +91,9 @@ impl Rewriter<'_, '_> {
         for_each_live(stored, Order::BySubject, subjects, &mut replace);
         let mut reader = stored.reader(Order::BySubject);
         for predicate in reader
-            .predicates(Span::FACTS)
+            .predicates(Span::FACTS_AND_HELPERS)
             .into_iter()
-            .filter(|predicate| replacements.contains_key(predicate))
+            .filter(|&predicate| replace_predicate(predicate, replacements) != predicate)
         {
             reader.for_each(Span::predicate(predicate), |entry| {
                 if entry.is_live() {
@@ -107,7 +107,7 @@ impl Rewriter<'_, '_> {
     }
 
     fn retire(&mut self, entry: Entry) {
-        *self.rewritten += u64::from(entry.predicate() != Id::ALIAS_OF);
+        *self.rewritten += u64::from(entry.predicate().is_resource());
         self.work += 1;
         self.candidates.push(self.mesh, entry.bare().with(Flags::RETIRED));
     }
@@ -115,13 +115,22 @@ impl Rewriter<'_, '_> {
     /// Proposes a triple whose object is a representative, with its subject and predicate replaced.
     fn propose(&mut self, entry: Entry) {
         self.work += 1;
-        let [predicate, subject] = [entry.predicate(), entry.key()]
-            .map(|term| self.replacements.get(&term).copied().unwrap_or(term));
+        let predicate = replace_predicate(entry.predicate(), self.replacements);
+        let subject = self.replacements.get(&entry.key()).copied().unwrap_or(entry.key());
         // Under another predicate, the chain that the triple came from may not apply.
         let flags = if predicate == entry.predicate() { directness(entry) } else { Flags::DIRECT };
         // It insists, since it may meet a triple that was carried along a chain from this very one.
         self.candidates
             .push(self.mesh, Entry::new(predicate, subject, entry.value()).with(flags | Flags::AMENDS));
+    }
+}
+
+/// Of a ternary helper relation, it is the argument that is replaced.
+fn replace_predicate(predicate: Id, replacements: &Replacements) -> Id {
+    let replace = |term| replacements.get(&term).copied().unwrap_or(term);
+    match predicate.helper_argument() {
+        Some((relation, argument)) => Id::helper_of(relation, replace(argument)),
+        None => replace(predicate),
     }
 }
 

@@ -70,7 +70,9 @@ pub(super) type Wanted = [Option<Id>; 3];
 #[inline]
 pub(super) fn wanted(probe: &Probe, registers: &[Id]) -> Wanted {
     let column = |column: usize| probe.given[column].then(|| registers[probe.registers[column]]);
-    [column(0), column(1), column(2)]
+    // No entry has this predicate.
+    let predicate = column(0).map(|first| probe.predicate.stored(first).unwrap_or(Id::MAX));
+    [predicate, column(1), column(2)]
 }
 
 /// Where the entries for a look-up lie.
@@ -115,7 +117,7 @@ impl<'a> Lookup<'a> {
             [Some(predicate), Some(key), Some(value)] => Span::triple(Entry::new(predicate, key, value)),
             [Some(predicate), Some(key), None] => Span::key(predicate, key),
             [Some(predicate), None, _] => Span::predicate(predicate),
-            [None, None, _] => Span::FACTS,
+            [None, None, _] => probe.predicate.span(),
             [None, Some(key), value] => {
                 let [start, end] = [(key, value.unwrap_or(Id::MIN)), (key, value.unwrap_or(Id::MAX))];
                 let from = &self.prefetched[self.prefetched.partition_point(|entry| ends(entry) < start)..];
@@ -137,11 +139,16 @@ impl<'a> Lookup<'a> {
     pub fn prefetch(&mut self, site: &Site, probe: &Probe, mut keys: Vec<Id>) {
         keys.dedup();
         self.prefetched.clear();
-        for_each_key(&mut site.reader(probe.order, probe.age), Span::FACTS, &keys, |reader, _, mut span| {
-            while reader.read(&mut span, &mut self.buffer) {
-                self.prefetched.extend(self.buffer.iter().filter(|entry| entry.is_live()));
-            }
-        });
+        for_each_key(
+            &mut site.reader(probe.order, probe.age),
+            probe.predicate.span(),
+            &keys,
+            |reader, _, mut span| {
+                while reader.read(&mut span, &mut self.buffer) {
+                    self.prefetched.extend(self.buffer.iter().filter(|entry| entry.is_live()));
+                }
+            },
+        );
         site.count(self.prefetched.len());
         self.prefetched.sort_unstable_by_key(ends);
     }

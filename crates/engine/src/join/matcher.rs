@@ -16,7 +16,8 @@ use crate::plan::{Plan, Probe, Step};
 /// Fills in the atom's variables from `entry`, if it agrees with those that are set.
 #[inline(always)]
 fn bind(probe: &Probe, entry: Entry, registers: &mut [Id]) -> bool {
-    for (column, id) in [entry.predicate(), entry.key(), entry.value()].into_iter().enumerate() {
+    let predicate = entry.predicate().helper_argument().map_or(entry.predicate(), |(_, argument)| argument);
+    for (column, id) in [predicate, entry.key(), entry.value()].into_iter().enumerate() {
         let register = &mut registers[probe.registers[column]];
         if probe.checked[column] && *register != id {
             return false;
@@ -241,12 +242,12 @@ impl<'a> Search<'a> {
             Test::Different(left, right) => registers[left] != registers[right],
         };
         if self.plan.tests.iter().all(holds) {
-            for atom in &self.plan.head {
-                let (subject, predicate, object) =
-                    (registers[atom[0]], registers[atom[1]], registers[atom[2]]);
+            for (atom, predicate) in self.plan.head.iter().zip(&self.plan.head_predicates) {
+                let Some(predicate) = predicate.stored(registers[atom[1]]) else { continue };
+                let (subject, object) = (registers[atom[0]], registers[atom[2]]);
                 if let Some(product) = &mut self.product {
                     product.add(subject, predicate, object, output);
-                } else if subject.is_resource() && predicate.is_resource() {
+                } else if subject.is_resource() {
                     output.derive(
                         self.number,
                         Entry::new(predicate, subject, object).with(self.plan.head_flags),

@@ -116,8 +116,15 @@ impl<'a> Triggers<'a> {
             let (for_any, named) =
                 index.split_at(index.partition_point(|(predicate, _)| predicate.is_none()));
             let (mut reader, mut named) = (site.reader(order, age), named.iter().peekable());
-            for predicate in site.reader(order, age).predicates(Span::FACTS) {
+            for predicate in site.reader(order, age).predicates(Span::FACTS_AND_HELPERS) {
                 while named.next_if(|(other, _)| *other < Some(predicate)).is_some() {}
+                let fits = |&&(_, number): &&Triggered| {
+                    let span = self.plans[number].trigger.as_ref().map(|trigger| trigger.predicate.span());
+                    span.is_some_and(|span| {
+                        (span.start..span.end).contains(&Span::predicate(predicate).start)
+                    })
+                };
+                let for_any = for_any.iter().filter(fits);
                 let triggered =
                     named.clone().take_while(|(other, _)| *other == Some(predicate)).chain(for_any);
                 let mut matchers: Vec<_> =

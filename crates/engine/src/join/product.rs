@@ -77,7 +77,7 @@ impl Product {
         };
         // Literals sort last.
         let subjects = &subjects[..subjects.partition_point(|subject| subject.is_resource())];
-        if self.predicate.is_resource() && !subjects.is_empty() {
+        if !subjects.is_empty() {
             let like = Entry::new(self.predicate, Id::MIN, Id::MIN).with(self.flags);
             if self.leaps {
                 output.leap_credit -= (subjects.len() * objects.len()) as i64;

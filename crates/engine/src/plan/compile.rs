@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use tessera_rules::Test;
-use tessera_store::{Flags, Id, Order};
+use tessera_store::{Flags, Id, Order, Span};
 
 use super::{
     shape::{Atom, Form, Register, Shape},
@@ -37,6 +37,7 @@ pub(crate) struct Probe {
     pub age: Age,
     /// Predicate, key and value.
     pub registers: [Register; 3],
+    pub predicate: Predicate,
     /// Which of them are known beforehand.
     pub given: [bool; 3],
     /// Which of them an entry must agree with: those given, and the repeats of a variable.
@@ -48,6 +49,33 @@ pub(crate) struct Probe {
     /// Where its value goes in the head, if the conclusions are a product: each of its entries for one key, with
     /// each outcome of the rest of the plan. A plan has one at most: the last look-up, or else the trigger.
     pub factor: Option<Side>,
+}
+
+/// What the register in an atom's predicate holds.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Predicate {
+    Term,
+    BinaryHelper,
+    /// The argument of this ternary helper relation.
+    Argument(u32),
+}
+
+impl Predicate {
+    /// The predicate of the entries, unless the register holds a literal.
+    #[inline]
+    pub fn stored(self, register: Id) -> Option<Id> {
+        match self {
+            Self::BinaryHelper => Some(register),
+            _ if !register.is_resource() => None,
+            Self::Term => Some(register),
+            Self::Argument(relation) => Some(Id::helper_of(relation, register)),
+        }
+    }
+
+    /// The entries that may match while the register is not known.
+    pub fn span(self) -> Span {
+        if let Self::Argument(relation) = self { Span::helper(relation) } else { Span::FACTS }
+    }
 }
 
 #[derive(Debug)]
@@ -72,6 +100,8 @@ pub(crate) struct Plan {
     pub steps: Vec<(Step, bool)>,
     pub tests: Vec<Test>,
     pub head: Vec<Atom>,
+    /// For each head atom, what its predicate's register stands for.
+    pub head_predicates: Vec<Predicate>,
     pub head_flags: Flags,
     /// Whether shipped rows that probe for the same thing are interchangeable.
     pub shared_key: bool,
@@ -185,10 +215,13 @@ impl<'a> Instance<'a> {
         }
 
         let shared_key = self.form.shape == Shape::SharedKey;
+        let stored = |first| trigger.as_ref().and_then(|trigger| trigger.predicate.stored(first));
         let predicates = match self.table {
-            _ if self.fixed.contains(&predicate) => Some(BTreeSet::from([self.registers[predicate]])),
+            _ if self.fixed.contains(&predicate) => {
+                Some(BTreeSet::from_iter(stored(self.registers[predicate])))
+            }
             Some(table) if self.columns.contains(&predicate) => {
-                Some(table.iter().map(|row| row[predicate]).collect())
+                Some(table.iter().filter_map(|row| stored(row[predicate])).collect())
             }
             _ => None,
         };
@@ -200,6 +233,9 @@ impl<'a> Instance<'a> {
             steps,
             tests: self.form.tests.clone(),
             head: self.form.head.clone(),
+            head_predicates: (self.form.head.iter().zip(&self.form.head_relations))
+                .map(|(atom, &relation)| self.predicate(atom[1], relation))
+                .collect(),
             head_flags: if self.gait == Gait::Plain { Flags::DIRECT } else { Flags::NONE },
             shared_key,
             leaps,
@@ -252,7 +288,14 @@ impl<'a> Instance<'a> {
         let checked = registers.map(|register| !bound.insert(register));
         let flags = if self.gait != Gait::Plain && atom == 0 { Flags::DIRECT } else { Flags::NONE };
         let once = registers.iter().zip(given).all(|(&register, given)| given || !self.matters(register));
-        Probe { order, age, registers, given, checked, flags, once, factor: None }
+        let predicate = self.predicate(predicate, self.form.data_relations.get(&atom).copied());
+        Probe { order, age, registers, predicate, given, checked, flags, once, factor: None }
+    }
+
+    fn predicate(&self, register: Register, relation: Option<u32>) -> Predicate {
+        let plain =
+            if self.form.is_binary_helper(register) { Predicate::BinaryHelper } else { Predicate::Term };
+        relation.map_or(plain, Predicate::Argument)
     }
 
     fn factor(&self, probe: &Probe) -> Option<Side> {

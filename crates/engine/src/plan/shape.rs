@@ -1,6 +1,6 @@
 //! What can be told about a rule before any data is seen: which atoms are schema, and what shape it has.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tessera_rules::{Rule, SAME_AS, Slot, Test};
 use tessera_store::Id;
@@ -29,16 +29,26 @@ pub(super) enum Shape {
     SharedKey,
 }
 
-/// A rule over registers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Constant {
+    /// A position among the program's constants.
+    Term(usize),
+    Helper(u32),
+}
+
+/// A rule over registers. An atom of a ternary helper relation has its argument in place of the predicate.
 #[derive(Debug)]
 pub(super) struct Form {
     variables: usize,
-    /// For each register after the variables, its position among the program's constants.
-    constants: Vec<usize>,
+    /// The registers after the variables.
+    constants: Vec<Constant>,
     pub schema: Vec<Atom>,
     pub data: Vec<Atom>,
     pub tests: Vec<Test>,
     pub head: Vec<Atom>,
+    /// The ternary helper relations of data atoms and of head atoms, by position.
+    pub data_relations: BTreeMap<usize, u32>,
+    pub head_relations: Vec<Option<u32>>,
     pub shape: Shape,
     /// The shape that it had, if its schema has become too large to mirror.
     pub unmirrored: Option<Shape>,
@@ -47,21 +57,50 @@ pub(super) struct Form {
 impl Form {
     pub fn new<'a>(rule: &'a Rule, equality: bool, all_constants: &mut Constants<'a>) -> Self {
         let (variables, mut constants) = (rule.variables.len(), Vec::new());
-        let mut register = |slot: &'a Slot| match slot {
-            Slot::Variable(variable) => *variable,
-            Slot::Constant(text) => {
-                let position = all_constants.position(text);
-                if !constants.contains(&position) {
-                    constants.push(position);
-                }
-                variables + constants.iter().position(|&known| known == position).expect("just added")
+        let mut register = |slot: &'a Slot| {
+            let constant = match slot {
+                Slot::Variable(variable) | Slot::Helper { argument: Some(variable), .. } => return *variable,
+                Slot::Constant(text) => Constant::Term(all_constants.position(text)),
+                Slot::Helper { relation, argument: None } => Constant::Helper(*relation),
+            };
+            if !constants.contains(&constant) {
+                constants.push(constant);
             }
+            variables + constants.iter().position(|&known| known == constant).expect("just added")
         };
-        let [data, head] = [&rule.body, &rule.head]
+        let [body, head] = [&rule.body, &rule.head]
             .map(|atoms| atoms.iter().map(|atom| atom.each_ref().map(&mut register)).collect::<Vec<Atom>>());
-        let (schema, tests, shape) = (Vec::new(), rule.tests.clone(), Shape::Plain);
-        let mut form = Self { variables, constants, schema, data, tests, head, shape, unmirrored: None };
+        let relation = |atom: &[Slot; 3]| match atom[1] {
+            Slot::Helper { relation, argument: Some(_) } => Some(relation),
+            _ => None,
+        };
+        let (mut data, mut ternary) = (Vec::new(), Vec::new());
+        for (atom, slots) in body.into_iter().zip(&rule.body) {
+            match relation(slots) {
+                Some(relation) => ternary.push((atom, relation)),
+                None => data.push(atom),
+            }
+        }
+        let mut form = Self {
+            variables,
+            constants,
+            schema: Vec::new(),
+            data,
+            tests: rule.tests.clone(),
+            head,
+            data_relations: BTreeMap::new(),
+            head_relations: rule.head.iter().map(relation).collect(),
+            shape: Shape::Plain,
+            unmirrored: None,
+        };
         form.separate_schema();
+        for (atom, relation) in ternary {
+            form.data_relations.insert(form.data.len(), relation);
+            form.data.push(atom);
+        }
+        if !form.data_relations.is_empty() || form.head_relations.iter().any(Option::is_some) {
+            return form;
+        }
 
         // An atom that leads into another comes first. Then it is the one whose old triples are probed, by
         // object, and while all triples are new that costs nothing.
@@ -84,9 +123,16 @@ impl Form {
         register >= self.variables
     }
 
+    pub fn is_binary_helper(&self, register: Register) -> bool {
+        self.is_constant(register) && matches!(self.constants[register - self.variables], Constant::Helper(_))
+    }
+
     /// The registers with the constants filled in.
     pub fn registers(&self, constant_ids: &[Id]) -> Vec<Id> {
-        let constants = self.constants.iter().map(|&position| constant_ids[position]);
+        let constants = self.constants.iter().map(|&constant| match constant {
+            Constant::Term(position) => constant_ids[position],
+            Constant::Helper(relation) => Id::helper(relation),
+        });
         std::iter::repeat_n(Id::MIN, self.variables).chain(constants).collect()
     }
 

@@ -58,7 +58,11 @@ impl<'a> Scanner<'a> {
                 &named[..1 + usize::from(Some(predicate) == self.aliases_as)]
             }
             None => self.predicates[order as usize].get_or_insert_with(|| {
-                reader.predicates(if self.aliases_as.is_some() { Span::ALL } else { Span::FACTS })
+                reader
+                    .predicates(Span::FACTS)
+                    .into_iter()
+                    .chain(self.aliases_as.map(|_| Id::ALIAS_OF))
+                    .collect()
             }),
         };
         let (key, value) = if order == Order::BySubject { (subject, object) } else { (object, subject) };
