@@ -5,6 +5,7 @@ mod case;
 pub mod engine;
 pub mod naive;
 mod random;
+mod values;
 
 use tessera_rdf::Chunk;
 use tessera_reference::{Closure, Form};
@@ -12,6 +13,7 @@ use tessera_rules::RuleSet;
 
 pub use case::{Case, Triple, check_random_cases, chunk, compare};
 use engine::{Checkpoint, Setting};
+pub use values::ENGINE_TESTS_VALUES;
 
 /// The expanded closure of `chunk`, as sorted lines.
 ///

@@ -76,6 +76,7 @@ fn apply<'a>(
         let holds = |test: &Test| match *test {
             Test::Resource(x) => !values[x].is_some_and(is_literal),
             Test::Different(x, y) => values[x] != values[y],
+            Test::Values(ref test) => test.holds_for(|x| values[x].expect("a safe rule").as_bytes()),
         };
         let heads = rule
             .head

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use fastrand::Rng;
 use tessera_conformance::engine::{Checkpoint, Setting, with_least_labels};
-use tessera_conformance::{Case, check_random_cases, chunk, compare, naive};
+use tessera_conformance::{Case, ENGINE_TESTS_VALUES, check_random_cases, chunk, compare, naive};
 use tessera_query::{Form, View};
 use tessera_rdf::Chunk;
 use tessera_rules::{RuleFile, SAME_AS};
@@ -40,6 +40,16 @@ fn with_helper_relations() {
         }
         if case.seed % 2 == 0 { check_in_increments(&case) } else { check_resumed(&case) }
     });
+}
+
+#[test]
+fn with_tests_on_values() {
+    if !ENGINE_TESTS_VALUES {
+        let refusal = check_in_increments(&Case::random(0).with_value_tests()).unwrap_err();
+        return assert!(refusal.contains("cannot test values"), "{refusal}");
+    }
+    check_random_cases(5000..5100, |case| check_in_increments(&case.with_value_tests()));
+    check_random_cases(5100..5150, |case| check_resumed(&case.with_value_tests()));
 }
 
 /// The mirror has room for the hub's triples but not for their retirement. Then one of their objects becomes a hub.

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use tessera_conformance::{Case, check_random_cases, chunk, compare, naive};
 use tessera_reference::{Closure, Form, Reasoner};
-use tessera_rules::{RuleSet, SAME_AS};
+use tessera_rules::{Rule, RuleSet, SAME_AS};
 
 fn check_both_forms(case: &Case, expanded: &[String]) -> Result<(), String> {
     let closure = case.closure();
@@ -25,6 +25,25 @@ fn the_reference_equals_naive_evaluation() {
         check_both_forms(case, &expanded)
     });
     assert!(compared.load(Relaxed) * 2 >= tried.load(Relaxed), "only {compared:?} cases were small enough");
+}
+
+#[test]
+fn the_reference_equals_naive_evaluation_with_tests_on_values() {
+    let (passing, failing) = (AtomicUsize::new(0), AtomicUsize::new(0));
+    check_random_cases(0..500, |plain| {
+        let case = plain.with_value_tests();
+        let mut rules = case.rule_file().rules().unwrap();
+        let Some(expanded) = naive::closure(&rules, &case.triples(), 200) else { return Ok(()) };
+        let differs_with = |rules: &[Rule]| {
+            usize::from(naive::closure(rules, &case.triples(), 200).as_ref() != Some(&expanded))
+        };
+        passing.fetch_add(differs_with(&rules[..plain.rules.len()]), Relaxed);
+        rules[plain.rules.len()..].iter_mut().for_each(|rule| rule.tests.clear());
+        failing.fetch_add(differs_with(&rules), Relaxed);
+        check_both_forms(&case, &expanded)
+    });
+    let counts = format!("a test that passes matters in {passing:?} cases, one that fails in {failing:?}");
+    assert!(passing.into_inner() > 100 && failing.into_inner() > 100, "{counts}");
 }
 
 /// This reaches the cases whose cliques are too big for naive evaluation.

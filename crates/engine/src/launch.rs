@@ -45,6 +45,11 @@ pub fn run<S: Stream + 'static>(job: &Job, host: &dyn Host, peers: Peers<S>) -> 
         "each owner is a worker"
     );
 
+    let tests_values = |test: &tessera_rules::Test| matches!(test, tessera_rules::Test::Values(_));
+    if let Some(rule) = job.rules.rules.iter().find(|rule| rule.tests.iter().any(tests_values)) {
+        return Err(Error::Stopped(format!("{}: the engine cannot test values yet", rule.name)));
+    }
+
     let mut hooks = Hooks::default();
     hooks.refill.limit = Some(1);
     let allocators = |threads| ProcessBuilder::new_typed_vector(threads, hooks.refill.clone(), None);

@@ -2,12 +2,12 @@
 //! premises from which some rule gives it. Round trips grow with the length of a rule, not with the triples.
 
 use hashbrown::HashMap;
-use tessera_query::{Closure, Error, View};
+use tessera_query::{Closure, Error, Names, View};
 use tessera_rules::Test;
 use tessera_store::Id;
 
 use crate::matches::{Found, Matches};
-use crate::rules::{Atom, Rule, Rules, Values};
+use crate::rules::{Atom, Rule, Rules, Values, texts};
 use crate::{Pattern, Triple};
 
 /// Beyond this many spellings of a triple, it is cheaper to read all that its subjects say.
@@ -40,6 +40,10 @@ pub(crate) struct Backward {
 impl Backward {
     pub fn new(closure: Closure) -> Self {
         Self { matches: Matches::new(closure.clone()), closure, members: HashMap::new() }
+    }
+
+    pub fn texts(&self, literals: impl Iterator<Item = Id>) -> Result<Names, Error> {
+        texts(&self.closure, literals)
     }
 
     /// For each of `triples`, itself if it is asserted in these very terms.
@@ -97,12 +101,14 @@ impl Backward {
         }
         let mut ways = vec![Ways::default(); goals.len()];
         while !partials.is_empty() {
-            for Partial { goal, rule, values, .. } in
-                partials.extract_if(.., |rule| rule.unmatched.is_empty())
-            {
+            let whole = Vec::from_iter(partials.extract_if(.., |rule| rule.unmatched.is_empty()));
+            let literals =
+                self.texts(whole.iter().flat_map(|whole| whole.values.tested_literals(whole.rule)))?;
+            for Partial { goal, rule, values, .. } in whole {
                 // One representative may stand for two different terms.
-                let may_hold = |&test: &Test| {
-                    values.passes(test) || matches!(test, Test::Different(..)) && rules.same_as.is_some()
+                let may_hold = |test: &Test| {
+                    values.passes(test, &literals)
+                        || matches!(test, Test::Different(..)) && rules.same_as.is_some()
                 };
                 if rule.tests.iter().all(may_hold) {
                     ways[goal].premises.push(rule.body.iter().map(|&atom| values.triple(atom)).collect());

@@ -5,6 +5,7 @@
 //! The closure's representatives serve only to ignore conclusions that the search has not asked about.
 
 use hashbrown::{HashMap, HashSet};
+use tessera_query::Names;
 use tessera_store::Id;
 
 use crate::rules::{Rule, Rules, Values};
@@ -38,6 +39,8 @@ pub(crate) struct Forward<'a> {
     known: HashMap<Triple, usize>,
     representatives: HashMap<Id, Id>,
     relevant: HashSet<Triple>,
+    /// The texts of the literals in the relevant triples, if any rule tests values.
+    literals: Names,
     goal: Triple,
     /// How many more records may be tried against an atom. None once the goal has been derived.
     pub tries_left: u64,
@@ -50,6 +53,7 @@ impl<'a> Forward<'a> {
         rules: &'a Rules,
         representatives: HashMap<Id, Id>,
         relevant: HashSet<Triple>,
+        literals: Names,
         asserted: impl Iterator<Item = Triple>,
         goal: Triple,
         tries_left: u64,
@@ -64,6 +68,7 @@ impl<'a> Forward<'a> {
             known,
             representatives,
             relevant,
+            literals,
             goal,
             tries_left,
         };
@@ -205,7 +210,7 @@ impl<'a> Forward<'a> {
             .iter()
             .zip(premises)
             .for_each(|(&atom, &premise)| values.fill(atom, self.records[premise].triple));
-        if !rule.tests.iter().all(|&test| values.passes(test)) {
+        if !rule.tests.iter().all(|test| values.passes(test, &self.literals)) {
             return;
         }
         for triple in rule.head.iter().map(|&atom| values.triple(atom)) {

@@ -5,13 +5,13 @@
 
 use std::mem::take;
 
-use tessera_query::{Closure, Error};
+use tessera_query::{Closure, Error, Names};
 use tessera_store::{Entry, Id, Order};
 
 use crate::Triple;
 use crate::context::Context;
 use crate::matches::{Found, Matches};
-use crate::rules::{Atom, Rule, Rules, Values};
+use crate::rules::{Atom, Rule, Rules, Values, texts};
 
 /// How many matches of a pattern are read at first. Where that is not enough, 64 times as many are.
 const FIRST_LIMIT: usize = 64;
@@ -19,6 +19,7 @@ const FIRST_LIMIT: usize = 64;
 const ROWS_MAX: usize = 1 << 17;
 const MATCHES_MAX: usize = ROWS_MAX * FIRST_LIMIT;
 const UNCHECKED_MAX: usize = 1 << 20;
+const UNTESTED_MAX: usize = 1 << 14;
 /// So many rows choose the next atom for all that come with them.
 const VOTERS: usize = 8;
 const MISSING_MAX: usize = 20;
@@ -32,6 +33,8 @@ pub(crate) struct Reapplication<'a> {
     matches: Matches,
     /// Of the current rule, with room for joining a row with it.
     context: (Context, Values),
+    /// Matches of the current rule that wait for the texts of the literals that it tests.
+    untested: Vec<Values>,
     /// Conclusions of the current rule that have yet to be looked up.
     unchecked: Vec<Entry>,
     /// The first few conclusions that the closure lacks, with their rules.
@@ -45,6 +48,7 @@ impl<'a> Reapplication<'a> {
             rules,
             matches: Matches::new(closure.clone()),
             context: Default::default(),
+            untested: Vec::new(),
             unchecked: Vec::new(),
             missing: Vec::new(),
         }
@@ -172,25 +176,41 @@ impl<'a> Reapplication<'a> {
 
     fn conclude(&mut self, rule: &'a Rule, values: &Values) -> Result<(), Error> {
         let (context, whole) = &mut self.context;
+        let no_literals = Names::default();
         for solution in context.candidates(values) {
-            if !whole.unite(values, solution) || !rule.tests.iter().all(|&test| whole.passes(test)) {
+            if !whole.unite(values, solution) {
                 continue;
             }
-            for [subject, predicate, object] in rule.head.iter().map(|&atom| whole.triple(atom)) {
-                if subject.is_resource() && predicate.is_resource() {
-                    self.unchecked.push(Entry::new(predicate, subject, object));
-                }
+            if whole.tested_literals(rule).next().is_some() {
+                self.untested.push(whole.clone());
+            } else {
+                self.unchecked.extend(conclusions(rule, whole, &no_literals));
             }
         }
-        if self.unchecked.len() >= UNCHECKED_MAX { self.check(rule) } else { Ok(()) }
+        let is_full = self.unchecked.len() >= UNCHECKED_MAX || self.untested.len() >= UNTESTED_MAX;
+        if is_full { self.check(rule) } else { Ok(()) }
     }
 
     fn check(&mut self, rule: &'a Rule) -> Result<(), Error> {
+        let literals =
+            texts(self.closure, self.untested.iter().flat_map(|values| values.tested_literals(rule)))?;
+        for values in self.untested.drain(..) {
+            self.unchecked.extend(conclusions(rule, &values, &literals));
+        }
         let lacking = self.closure.lacking(self.unchecked.drain(..))?.into_iter();
         let missing = lacking.map(|entry| (rule.name.as_str(), entry.triple(Order::BySubject)));
         self.missing.extend(missing.take(MISSING_MAX - self.missing.len()));
         Ok(())
     }
+}
+
+/// What follows from a match of the whole body: nothing unless it passes the tests.
+fn conclusions(rule: &Rule, values: &Values, literals: &Names) -> impl Iterator<Item = Entry> {
+    let passes = rule.tests.iter().all(|test| values.passes(test, literals));
+    let triples = rule.head.iter().filter(move |_| passes).map(|&atom| values.triple(atom));
+    triples
+        .filter(|[subject, predicate, _]| subject.is_resource() && predicate.is_resource())
+        .map(|[subject, predicate, object]| Entry::new(predicate, subject, object))
 }
 
 /// The atom that is likely to be the data: one that fits any predicate, or else the one from which most others

@@ -1,8 +1,8 @@
 //! Rules in the ids of one closure.
 
 use hashbrown::HashMap;
-use tessera_query::{Closure, Error, View};
-use tessera_rules::{RuleSet, SAME_AS, Slot, Test};
+use tessera_query::{Closure, Error, Names, View};
+use tessera_rules::{RuleSet, SAME_AS, Slot, Test, ValueTest};
 use tessera_store::Id;
 
 use crate::{Pattern, Triple};
@@ -55,11 +55,24 @@ impl Values {
         self.0[slot].expect("the body binds every variable")
     }
 
-    pub fn passes(&self, test: Test) -> bool {
-        match test {
+    /// `literals` must have the texts of [`Values::tested_literals`].
+    pub fn passes(&self, test: &Test, literals: &Names) -> bool {
+        match *test {
             Test::Resource(x) => self.get(x).is_resource(),
             Test::Different(x, y) => self.get(x) != self.get(y),
+            Test::Values(ref test) => {
+                test.variables().all(|x| !self.get(x).is_resource())
+                    && test.holds_for(|x| literals.one(self.get(x)))
+            }
         }
+    }
+
+    /// The literals whose values `rule` tests.
+    pub fn tested_literals(&self, rule: &Rule) -> impl Iterator<Item = Id> {
+        rule.value_tests()
+            .flat_map(ValueTest::variables)
+            .map(|x| self.get(x))
+            .filter(|term| !term.is_resource())
     }
 
     /// Gives `slot` the value `term` unless it has one, and says whether that is its value now.
@@ -93,6 +106,18 @@ pub(crate) struct Rule {
     pub body: Vec<Atom>,
     pub tests: Vec<Test>,
     pub head: Vec<Atom>,
+}
+
+impl Rule {
+    pub fn value_tests(&self) -> impl Iterator<Item = &ValueTest> {
+        self.tests.iter().filter_map(|test| if let Test::Values(test) = test { Some(test) } else { None })
+    }
+}
+
+/// The texts of `literals`, in one round trip, or in none if there are none.
+pub(crate) fn texts(closure: &Closure, literals: impl Iterator<Item = Id>) -> Result<Names, Error> {
+    let literals = Vec::from_iter(literals);
+    if literals.is_empty() { Ok(Names::default()) } else { closure.names(View::Stored, literals) }
 }
 
 pub(crate) struct Rules {

@@ -89,7 +89,7 @@ impl<'a> Search<'a> {
             let is_complete = wanted.is_empty();
             // A root that is hard to prove may turn out not to be needed, so do not always wait for all.
             if is_complete || self.roots.len() > 1 && wave.is_power_of_two() {
-                let forward = self.go_forward(tries_left);
+                let forward = self.go_forward(tries_left)?;
                 if forward.holds(self.goal) {
                     return Ok(Some(Steps::of(forward, self.goal)));
                 }
@@ -174,7 +174,7 @@ impl<'a> Search<'a> {
         nodes
     }
 
-    fn go_forward(&self, tries_left: u64) -> Forward<'a> {
+    fn go_forward(&self, tries_left: u64) -> Result<Forward<'a>, Error> {
         let mut representatives = self.rules.representatives.clone();
         representatives.extend(self.goal.into_iter().zip(self.nodes[0].triple));
         for node in &self.nodes {
@@ -183,7 +183,10 @@ impl<'a> Search<'a> {
         }
         let asserted = self.nodes.iter().flat_map(|node| &node.spellings).copied();
         let relevant = self.numbers.keys().copied().collect();
-        Forward::run(self.rules, representatives, relevant, asserted, self.goal, tries_left)
+        let tests_values = self.rules.list.iter().any(|rule| rule.value_tests().next().is_some());
+        let objects = self.nodes.iter().map(|node| node.triple[2]);
+        let literals = self.backward.texts(objects.filter(|object| tests_values && !object.is_resource()))?;
+        Ok(Forward::run(self.rules, representatives, relevant, literals, asserted, self.goal, tries_left))
     }
 
     /// Goes one level further in search of what links the members of the `unproved` cliques that the `hopeful`

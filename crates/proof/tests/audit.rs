@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use tessera_conformance::engine::{Checkpoint, Setting};
-use tessera_conformance::{Case, check_random_cases, chunk};
+use tessera_conformance::{Case, ENGINE_TESTS_VALUES, check_random_cases, chunk};
 use tessera_proof::audit::{Audit, Findings, Tables};
 use tessera_proof::sources::{Summary, Wanted};
 use tessera_query::{Closure, Error, LocalShards, Reply, Request, Shards, View};
 use tessera_reference::Form;
-use tessera_rules::RuleSet;
+use tessera_rules::{Rule, RuleSet};
 use tessera_store::Order;
 
 /// Where nearly every triple follows from every other, proving all of them takes minutes.
@@ -47,33 +47,47 @@ fn a_right_closure_passes() {
     });
 }
 
-/// The engine is given one rule more or fewer than the audit is.
 #[test]
 fn a_closure_fails_exactly_if_a_fact_is_missing_or_extra() {
     check_random_cases(300..900, |case| {
-        let (full, mut less) = (case.rule_set(), case.rule_set());
-        let Some(rule) = fastrand::Rng::with_seed(!case.seed).choice(&mut less.rules) else { return Ok(()) };
-        // Now it derives nothing, but still puts its terms into the closure's dictionary.
-        rule.body.extend(rule.head.clone());
-        if is_large(case, &less) || is_large(case, &full) {
-            return Ok(());
-        }
-        let closures = [&less, &full].map(|rules| close(case, rules).closure());
-        let contents = |closure: &Closure| {
-            let with_blank_predicates = closure.triples(View::Stored, &[[None; 3]], None).unwrap()[0].len();
-            (closure.fingerprint(&closure.all_partitions(), 1).unwrap(), with_blank_predicates)
-        };
-        let differ = contents(&closures[0]) != contents(&closures[1]);
-        for (closure, rules, complaint) in
-            [(&closures[0], &full, "is missing"), (&closures[1], &less, "no proof")]
-        {
-            let problems = audit(case, rules, closure).problems;
-            if differ == problems.is_empty() || !problems.iter().all(|problem| problem.contains(complaint)) {
-                return Err(format!("the closures differ: {differ}; the audit says {problems:?}"));
-            }
-        }
-        Ok(())
+        check_without_one_rule(case, |rules| fastrand::Rng::with_seed(!case.seed).choice(rules))
     });
+}
+
+#[test]
+fn a_closure_fails_exactly_if_a_rule_that_tests_values_is_missing_or_extra() {
+    if ENGINE_TESTS_VALUES {
+        check_random_cases(0..150, |case| check_without_one_rule(&case.with_value_tests(), <[_]>::last_mut));
+    }
+}
+
+/// The engine is given one rule more or fewer than the audit is.
+fn check_without_one_rule(
+    case: &Case,
+    choose: impl Fn(&mut [Rule]) -> Option<&mut Rule>,
+) -> Result<(), String> {
+    let (full, mut less) = (case.rule_set(), case.rule_set());
+    let Some(rule) = choose(&mut less.rules) else { return Ok(()) };
+    // Now it derives nothing, but still puts its terms into the closure's dictionary.
+    rule.body.extend(rule.head.clone());
+    if is_large(case, &less) || is_large(case, &full) {
+        return Ok(());
+    }
+    let closures = [&less, &full].map(|rules| close(case, rules).closure());
+    let contents = |closure: &Closure| {
+        let with_blank_predicates = closure.triples(View::Stored, &[[None; 3]], None).unwrap()[0].len();
+        (closure.fingerprint(&closure.all_partitions(), 1).unwrap(), with_blank_predicates)
+    };
+    let differ = contents(&closures[0]) != contents(&closures[1]);
+    for (closure, rules, complaint) in
+        [(&closures[0], &full, "is missing"), (&closures[1], &less, "no proof")]
+    {
+        let problems = audit(case, rules, closure).problems;
+        if differ == problems.is_empty() || !problems.iter().all(|problem| problem.contains(complaint)) {
+            return Err(format!("the closures differ: {differ}; the audit says {problems:?}"));
+        }
+    }
+    Ok(())
 }
 
 #[test]

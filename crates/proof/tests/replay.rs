@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use tessera_conformance::engine::{Checkpoint, Setting};
-use tessera_conformance::{check_random_cases, chunk, naive};
+use tessera_conformance::{Case, ENGINE_TESTS_VALUES, check_random_cases, chunk, naive};
 use tessera_generate::{Graph, Part};
 use tessera_proof::{Fact, Proof, Prover, Reason, Verdict};
 use tessera_query::Form;
@@ -14,17 +14,25 @@ const TYPE: &str = "<http://www.w3.org/1999/02/22-rdf-syntax-ns#type>";
 
 #[test]
 fn every_fact_of_a_random_closure_has_a_proof() {
-    check_proofs(0..500);
+    check_proofs(0..500, Case::clone);
 }
 
 /// In this case a predicate becomes the same as `owl:sameAs` while rules about that are being applied.
 #[test]
 fn no_link_rests_on_itself() {
-    check_proofs(800_227..800_228);
+    check_proofs(800_227..800_228, Case::clone);
 }
 
-fn check_proofs(seeds: std::ops::Range<u64>) {
+#[test]
+fn facts_from_tests_on_values_have_proofs() {
+    if ENGINE_TESTS_VALUES {
+        check_proofs(0..150, Case::with_value_tests);
+    }
+}
+
+fn check_proofs(seeds: std::ops::Range<u64>, vary: fn(&Case) -> Case) {
     check_random_cases(seeds, |case| {
+        let case = &vary(case);
         // Where nearly every triple follows from every other, a search takes seconds.
         if case.closure().count(tessera_reference::Form::Canonical) > 500 {
             return Ok(());
@@ -185,6 +193,7 @@ fn concludes(rule: &Rule, premises: &[&Fact], conclusion: &Fact) -> bool {
     let holds = |test: &Test| match *test {
         Test::Resource(x) => !values[x].starts_with('"'),
         Test::Different(x, y) => values[x] != values[y],
+        Test::Values(ref test) => test.holds_for(|x| values[x].as_bytes()),
     };
     rule.body.iter().map(fact).eq(premises.iter().copied().cloned())
         && rule.tests.iter().all(holds)

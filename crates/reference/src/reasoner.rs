@@ -19,7 +19,6 @@ use crate::{CLOSURE, Closure, Fact, Relation, SAME_AS, Term};
 
 /// Takes triples, then computes their closure.
 pub struct Reasoner {
-    terms: Interner,
     rules: Vec<NumberedRule>,
     known: Known,
 }
@@ -30,7 +29,7 @@ impl Reasoner {
         let atoms = rules.rules.iter().flat_map(|rule| rule.body.iter().chain(&rule.head));
         let new = vec![Vec::new(); atoms.map(relation).max().unwrap_or(CLOSURE) + 1];
         let known = Known { equality: rules.equality, new, ..Known::default() };
-        let mut reasoner = Self { terms: Interner::default(), rules: Vec::new(), known };
+        let mut reasoner = Self { rules: Vec::new(), known };
         assert_eq!(reasoner.number(tessera_rules::SAME_AS.as_bytes()), SAME_AS);
         reasoner.rules = rules.rules.iter().map(|rule| reasoner.number_rule(rule)).collect();
         reasoner
@@ -46,7 +45,7 @@ impl Reasoner {
 
     /// Applies the rules until nothing is new. Tells `on_round` how many new facts each round starts from.
     pub fn close(self, mut on_round: impl FnMut(usize)) -> Closure {
-        let Self { terms, mut rules, mut known } = self;
+        let Self { mut rules, mut known } = self;
         let mut all: Vec<Facts> = known.new.iter().map(|_| Facts::default()).collect();
         loop {
             on_round(known.new[CLOSURE].len());
@@ -79,13 +78,17 @@ impl Reasoner {
             }
 
             if known.new.iter().all(Vec::is_empty) {
-                return Closure::new(terms.into_terms(), take(&mut all[CLOSURE]).into_vec(), known.cliques);
+                return Closure::new(
+                    known.terms.into_terms(),
+                    take(&mut all[CLOSURE]).into_vec(),
+                    known.cliques,
+                );
             }
         }
     }
 
     fn number(&mut self, term: &[u8]) -> Term {
-        let number = self.terms.intern(term);
+        let number = self.known.terms.intern(term);
         if number as usize == self.known.kinds.len() {
             self.known.kinds.push(Kind::of(term));
             self.known.cliques.grow(self.known.kinds.len());
@@ -127,6 +130,7 @@ fn relation(atom: &[Slot; 3]) -> Relation {
 pub(crate) struct Known {
     pub cliques: Cliques,
     equality: bool,
+    terms: Interner,
     kinds: Vec<Kind>,
     seen: HashSet<(u32, Fact)>,
     /// The next delta of each relation.
@@ -138,6 +142,10 @@ pub(crate) struct Known {
 impl Known {
     pub fn is_resource(&self, term: Term) -> bool {
         self.kinds[term as usize] != Kind::Literal
+    }
+
+    pub fn text(&self, term: Term) -> &[u8] {
+        self.terms.terms().get(term as usize)
     }
 
     pub fn add(&mut self, relation: Relation, fact: Fact) {

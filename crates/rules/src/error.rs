@@ -35,11 +35,19 @@ pub enum Refusal {
     InventsTerm,
     #[error("{0} negates, and rules can only add facts; derive the positive case instead")]
     Negation(String),
-    #[error("the built-in {0} is not supported; only log:notEqualTo and `?x a tessera:Resource` are")]
+    #[error(
+        "the built-in {0} is not supported; a body may use math:greaterThan, lessThan, notGreaterThan, \
+         notLessThan, equalTo and notEqualTo, string:contains, startsWith, endsWith and matches, \
+         log:notEqualTo and `?x a tessera:Resource`"
+    )]
     BuiltIn(String),
+    #[error("{0} is a test, which nothing can conclude; put it in the body")]
+    MisplacedValueTest(String),
+    #[error("the regular expression of string:matches cannot be used: {0}")]
+    BadPattern(String),
     #[error(
         "log:notEqualTo would tell equal terms apart here; use it only between two variables of a rule \
-         whose whole head is owl:sameAs between those two"
+         whose whole head is owl:sameAs between those two; math:notEqualTo compares literals"
     )]
     MisplacedDifferent,
     #[error("`a tessera:Resource` is a test; put it in the body, after a variable")]

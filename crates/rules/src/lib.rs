@@ -12,9 +12,11 @@ mod cost;
 mod error;
 mod file;
 mod helpers;
+mod literal;
 mod model;
 mod n3;
 mod shape;
+mod value_test;
 
 use std::collections::HashMap;
 
@@ -22,6 +24,7 @@ pub use error::{Refusal, RuleError};
 pub use file::RuleFile;
 pub use helpers::TERNARY_HELPERS_MAX;
 pub use model::{Atom, Rule, RuleSet, SAME_AS, Slot, Test};
+pub use value_test::{Operator, ValueTest};
 
 /// How many renamings are tried in all. Then rules are no longer compared: a repeated one only costs time.
 const RENAMINGS_MAX: usize = 2_000_000;

@@ -1,5 +1,7 @@
 //! Safe positive Datalog over triples.
 
+use crate::ValueTest;
+
 /// The predicate that equates terms.
 pub const SAME_AS: &str = "<http://www.w3.org/2002/07/owl#sameAs>";
 
@@ -25,12 +27,14 @@ pub enum Slot {
 pub type Atom = [Slot; 3];
 
 /// A condition on variables that the body's atoms bind.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Test {
     /// The variable is not a literal.
     Resource(usize),
     /// The variables are two different terms. Allowed only where the head equates just these two.
     Different(usize, usize),
+    /// Two literals have values that compare in a given way.
+    Values(ValueTest),
 }
 
 /// Whenever the body's atoms and tests hold, each head atom does.

@@ -12,7 +12,7 @@ use oxttl::n3::{N3Parser, N3Term};
 
 use crate::cost::Allowance;
 use crate::helpers::{self, Helpers};
-use crate::{Atom, Refusal, Rule, SAME_AS, Slot, Test};
+use crate::{Atom, Operator, Refusal, Rule, SAME_AS, Slot, Test, ValueTest};
 
 const IMPLIES: &str = "http://www.w3.org/2000/10/swap/log#implies";
 const IMPLIED_BY: &str = "http://www.w3.org/2000/10/swap/log#isImpliedBy";
@@ -228,6 +228,8 @@ impl Document {
             Err(Refusal::InventsTerm)
         } else if is(&terms[1], NOT_EQUAL_TO) {
             Err(Refusal::MisplacedDifferent)
+        } else if operator(&terms[1]).is_some() {
+            Err(Refusal::MisplacedValueTest(terms[1].to_string()))
         } else if is_test(terms) {
             Err(Refusal::MisplacedResource)
         } else {
@@ -245,7 +247,7 @@ impl Document {
             if is_built_in && NEGATIONS.iter().any(|negation| iri.ends_with(negation)) {
                 return Err(Refusal::Negation(predicate.to_string()));
             }
-            if is_built_in && iri != NOT_EQUAL_TO && iri != IMPLIES {
+            if is_built_in && !is_test(terms) && iri != IMPLIES {
                 return Err(Refusal::BuiltIn(predicate.to_string()));
             }
         }
@@ -296,7 +298,13 @@ fn take_ternary_helpers(statements: &mut Vec<Statement>) -> Vec<(N3Term, [N3Term
 }
 
 fn is_test([_, predicate, object]: &[N3Term; 3]) -> bool {
-    is(predicate, NOT_EQUAL_TO) || is(predicate, rdf::TYPE.as_str()) && is(object, RESOURCE)
+    is(predicate, NOT_EQUAL_TO)
+        || is(predicate, rdf::TYPE.as_str()) && is(object, RESOURCE)
+        || operator(predicate).is_some()
+}
+
+fn operator(predicate: &N3Term) -> Option<Operator> {
+    Operator::ALL.into_iter().find(|operator| is(predicate, operator.iri()))
 }
 
 fn push_new<T: PartialEq>(list: &mut Vec<T>, item: Result<T, Refusal>, line: u64) -> Located<()> {
@@ -320,6 +328,10 @@ fn atom(variables: &[&N3Term], [subject, predicate, object]: &[N3Term; 3]) -> Re
 }
 
 fn test(variables: &[&N3Term], terms: &[N3Term; 3], head: &[Atom]) -> Result<Test, Refusal> {
+    if let Some(operator) = operator(&terms[1]) {
+        let [left, _, right] = atom(variables, terms)?;
+        return ValueTest::new(left, operator, right).map(Test::Values);
+    }
     let equates = |a, b| head == [[Slot::Variable(a), Slot::Constant(SAME_AS.to_owned()), Slot::Variable(b)]];
     match (is(&terms[1], NOT_EQUAL_TO), atom(variables, terms)?) {
         (true, [Slot::Variable(a), _, Slot::Variable(b)]) if equates(a, b) || equates(b, a) => {

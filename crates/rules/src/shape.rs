@@ -1,5 +1,7 @@
 //! Recognises one rule in two spellings. It never says "same" of rules that derive different facts.
 
+use std::collections::HashSet;
+
 use crate::{Atom, Rule, Slot, Test};
 
 /// For each variable of one rule, the variable of the other that it stands for, once known.
@@ -50,23 +52,28 @@ impl Rule {
         extended.any(|renaming| self.matches_from(next + 1, &renaming, other))
     }
 
-    /// The tests that can keep a fact from being derived, each as the variables it names, in order.
-    fn effective_tests(&self, rename: impl Fn(usize) -> usize) -> Vec<Vec<usize>> {
-        let mut tests = Vec::new();
-        for &test in &self.tests {
-            match test {
-                Test::Resource(variable) => {
-                    let rules_out_literal = |atom: &Atom| atom[..2].contains(&Slot::Variable(variable));
-                    if !self.body.iter().any(rules_out_literal) && !self.head.iter().all(rules_out_literal) {
-                        tests.push(vec![rename(variable)]);
+    /// The tests that can keep a fact from being derived, with their variables renamed.
+    fn effective_tests(&self, rename: impl Fn(usize) -> usize) -> HashSet<Test> {
+        let effective = |test: &Test| match *test {
+            Test::Resource(variable) => {
+                let rules_out_literal = |atom: &Atom| atom[..2].contains(&Slot::Variable(variable));
+                (!self.body.iter().any(rules_out_literal) && !self.head.iter().all(rules_out_literal))
+                    .then(|| Test::Resource(rename(variable)))
+            }
+            Test::Different(a, b) => {
+                Some(Test::Different(rename(a).min(rename(b)), rename(a).max(rename(b))))
+            }
+            Test::Values(ref test) => {
+                let mut test = test.clone();
+                for side in [&mut test.left, &mut test.right] {
+                    if let Slot::Variable(variable) = side {
+                        *variable = rename(*variable);
                     }
                 }
-                Test::Different(a, b) => tests.push(vec![rename(a).min(rename(b)), rename(a).max(rename(b))]),
+                Some(Test::Values(test))
             }
-        }
-        tests.sort();
-        tests.dedup();
-        tests
+        };
+        self.tests.iter().filter_map(effective).collect()
     }
 }
 

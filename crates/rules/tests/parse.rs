@@ -4,6 +4,7 @@ use tessera_rules::{RuleError, RuleFile, RuleSet, Slot};
 
 const PREFIXES: &str = "@prefix : <x:> . @prefix log: <http://www.w3.org/2000/10/swap/log#> . \
     @prefix math: <http://www.w3.org/2000/10/swap/math#> . @prefix t: <urn:tessera:> . \
+    @prefix string: <http://www.w3.org/2000/10/swap/string#> . \
     @prefix helper: <urn:tessera:helper:> . @prefix xsd: <http://www.w3.org/2001/XMLSchema#> .\n";
 
 /// Parses `text`, which starts on line 2.
@@ -43,6 +44,14 @@ fn rules_are_told_apart_by_shape() {
             "repeated variable",
             "{?a :p ?b. ?b :p ?a} => {?a :q ?b}. {?a :p ?b. ?b :p ?b} => {?a :q ?b}.",
             2,
+            false,
+        ),
+        (
+            "tests on values",
+            "{?a :p ?b, ?c. ?b math:lessThan 1} => {?a :q ?b}. {?x :p ?z, ?y. ?y math:lessThan 1} => {?x :q ?y}.
+             {?a :p ?b, ?c. ?c math:lessThan 1} => {?a :q ?b}. {?a :p ?b, ?c. ?b math:lessThan 2} => {?a :q ?b}.
+             {?a :p ?b, ?c. ?b math:equalTo 1} => {?a :q ?b}. {?a :p ?b, ?c} => {?a :q ?b}.",
+            5,
             false,
         ),
         ("facts", ":a :p :b, :c. {} => {:a :p :b}. true => {:a :p :d}.", 3, false),
@@ -88,7 +97,11 @@ fn refusals_give_file_line_and_reason() {
         ("{ ?a :p ?b } => { ?a :q [] } .", 2, "invent"),
         ("{ ?a :p _:b } => { ?a :q _:b } .", 2, "invent"),
         ("{ ?a :p ?b .\n ?a log:notIncludes { ?a :q ?b } } => { ?a :r ?b } .", 3, "negates"),
-        ("{ ?a :p ?b . ?b math:greaterThan 3 } => { ?a :r ?b } .", 2, "built-in"),
+        ("{ ?a :p ?b . (?b 1) math:sum ?c } => { ?a :r ?c } .", 2, "math#sum> is not supported"),
+        ("{ ?a :p ?b .\n ?c math:equalTo ?b } => { ?a :r ?b } .", 3, "unsafe: nothing gives ?c"),
+        ("{ ?a :p ?b } => { ?b math:lessThan 3 } .", 2, "lessThan> is a test"),
+        ("{ ?a :p ?b .\n ?b string:matches '(a' } => { ?a :r ?b } .", 3, "cannot be used: unclosed group"),
+        ("{ ?a :p ?b . ?b string:matches '(a{999}){999}' } => { ?a :r ?b } .", 2, "size limit"),
         ("{ ?a :p ?b . ?a log:notEqualTo ?b } => { ?a :r ?b } .", 2, "tell equal terms apart"),
         ("{ ?a :p ?b . ?a log:notEqualTo ?b } => { ?a = ?b . ?a :r ?b } .", 2, "tell equal terms apart"),
         ("{ ?a :p ?b, ?c . ?a log:notEqualTo ?c } => { ?a = ?b } .", 2, "tell equal terms apart"),

@@ -240,6 +240,7 @@ impl<'a> Search<'a> {
         let holds = |test: &Test| match *test {
             Test::Resource(variable) => registers[variable].is_resource(),
             Test::Different(left, right) => registers[left] != registers[right],
+            Test::Values(_) => unreachable!("refused by `run`"),
         };
         if self.plan.tests.iter().all(holds) {
             for (atom, predicate) in self.plan.head.iter().zip(&self.plan.head_predicates) {

@@ -352,6 +352,7 @@ impl<'a> Instance<'a> {
         let tested = |test: &Test| match *test {
             Test::Resource(variable) => variable == register,
             Test::Different(left, right) => left == register || right == register,
+            Test::Values(_) => unreachable!("refused by `run`"),
         };
         self.form.tests.iter().any(tested)
     }

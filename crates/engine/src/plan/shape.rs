@@ -210,6 +210,7 @@ impl Form {
         let plain_test = |test: &Test| match *test {
             Test::Resource(variable) => variable == v || variable == w,
             Test::Different(..) => true,
+            Test::Values(_) => false,
         };
         (fits
             && merges

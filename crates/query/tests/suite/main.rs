@@ -6,3 +6,4 @@ mod fixture;
 mod hostile;
 mod random;
 mod random_query;
+mod value_tests;

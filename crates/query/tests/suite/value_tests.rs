@@ -1,0 +1,80 @@
+//! A test on values in a rule holds of the same literals as the SPARQL filter that it stands for.
+
+use std::collections::BTreeSet;
+
+use tessera_query::View;
+use tessera_rules::{Operator, Slot, ValueTest};
+
+use crate::fixture::{LIMITS, Metered, ask, chunk};
+
+const TERMS: &str = r#":iri, [], "", "a", "ab", "b", "a\"\\", "a\n", "a#", "é", "^a.$", "(", "1", "a"@en, "b"@en, "a"@de,
+    0, 1, 01, -1, 10, "1"^^xsd:byte, 16777217, 9007199254740993, 1.0, 0.1, 1e0, 0.1e0, -0e0, 9007199254740992e0,
+    "0.1"^^xsd:float, "16777216"^^xsd:float, "INF"^^xsd:float, "NaN"^^xsd:double, true, false, "1"^^xsd:boolean,
+    "one"^^xsd:integer, "a"^^:unknown, "b"^^:unknown, "2020"^^xsd:gYear,
+    "2020-01-01"^^xsd:date, "2020-01-01Z"^^xsd:date, "2020-01-01+00:00"^^xsd:date, "2021-01-01"^^xsd:date,
+    "2020-01-01T00:00:00"^^xsd:dateTime, "2020-01-01T00:00:00Z"^^xsd:dateTime,
+    "2020-01-01T01:00:00+01:00"^^xsd:dateTimeStamp, "2019-01-01T00:00:00Z"^^xsd:dateTime,
+    "10:00:00"^^xsd:time, "11:00:00"^^xsd:time, "11:00:00Z"^^xsd:time, "P1M"^^xsd:duration, "P30D"^^xsd:duration,
+    "P1Y"^^xsd:yearMonthDuration, "P12M"^^xsd:duration, "PT720H"^^xsd:dayTimeDuration"#;
+
+fn filter(operator: Operator) -> &'static str {
+    match operator {
+        Operator::GreaterThan => "?a > ?b",
+        Operator::LessThan => "?a < ?b",
+        Operator::NotGreaterThan => "?a <= ?b",
+        Operator::NotLessThan => "?a >= ?b",
+        Operator::EqualTo => "?a = ?b",
+        Operator::NotEqualTo => "?a != ?b",
+        Operator::Contains => "CONTAINS(STR(?a), STR(?b))",
+        Operator::StartsWith => "STRSTARTS(STR(?a), STR(?b))",
+        Operator::EndsWith => "STRENDS(STR(?a), STR(?b))",
+        Operator::Matches => "REGEX(STR(?a), STR(?b))",
+    }
+}
+
+/// SPARQL orders booleans, and `NaN` is not at least itself. `spareval` has neither, and rules follow SPARQL.
+fn spareval_departs([left, right]: [&str; 2], operator: Operator) -> bool {
+    let both = |part: &str| left.contains(part) && right.contains(part);
+    (both("#boolean") || both("NaN")) && filter(operator).contains(['<', '>'])
+}
+
+#[test]
+fn each_operator_agrees_with_its_filter() {
+    let graph = chunk(&format!(":s :p {TERMS} ."));
+    let terms = Vec::from_iter(graph.iter().map(|triple| str::from_utf8(triple[2]).unwrap()));
+    let numbered = terms.iter().enumerate().map(|(number, term)| format!(":t{number} :is {term} .\n"));
+    let closure = Metered::build(&[chunk(&String::from_iter(numbered))], 1, usize::MAX).reader();
+    for operator in Operator::ALL {
+        let condition = filter(operator);
+        let query = format!(
+            "SELECT ?x ?y {{ ?x :is ?a . ?y :is ?b FILTER(isLiteral(?a) && isLiteral(?b) && {condition}) }}"
+        );
+        let rows = BTreeSet::from_iter(ask(&closure, View::Expanded, LIMITS, &query).unwrap());
+        assert!(!rows.is_empty());
+        for (x, y) in (0..terms.len()).flat_map(|x| (0..terms.len()).map(move |y| (x, y))) {
+            let (left, right) = (terms[x], terms[y]);
+            if spareval_departs([left, right], operator) {
+                continue;
+            }
+            let expected = rows.contains(&format!("<http://e/t{x}>\t<http://e/t{y}>"));
+            for slot in [Slot::Variable(1), Slot::Constant(right.to_owned())] {
+                let test = ValueTest::new(Slot::Variable(0), operator, slot);
+                let holds = test.is_ok_and(|test| test.holds(left.as_bytes(), right.as_bytes()));
+                assert_eq!(holds, expected, "{left} {operator:?} {right}");
+            }
+        }
+    }
+}
+
+#[test]
+fn booleans_are_ordered_and_nan_is_not() {
+    let holds = |left: &str, operator, right: &str, datatype: &str| {
+        let [left, right] =
+            [left, right].map(|text| format!("\"{text}\"^^<http://www.w3.org/2001/XMLSchema#{datatype}>"));
+        let test = ValueTest::new(Slot::Variable(0), operator, Slot::Variable(1)).unwrap();
+        test.holds(left.as_bytes(), right.as_bytes())
+    };
+    assert!(holds("false", Operator::LessThan, "1", "boolean"));
+    assert!(!holds("false", Operator::NotLessThan, "true", "boolean"));
+    assert!(!holds("NaN", Operator::NotLessThan, "NaN", "double"));
+}

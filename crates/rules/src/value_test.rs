@@ -1,0 +1,172 @@
+//! Tests on the values of literals, such as `?age math:greaterThan 17`.
+//!
+//! They hold only between literals, and `owl:sameAs` never equates a literal, so equality cannot change the outcome.
+
+use std::cell::RefCell;
+use std::cmp::Ordering;
+use std::collections::HashMap;
+use std::hash::{Hash, Hasher};
+
+use regex::{Regex, RegexBuilder};
+
+use crate::literal::Literal;
+use crate::{Refusal, Slot};
+
+/// The limit that SPARQL's `REGEX` has here.
+const COMPILED_BYTES_MAX: usize = 1_000_000;
+/// How many patterns from the data a thread keeps compiled.
+const CACHED_PATTERNS_MAX: usize = 64;
+
+/// A Notation3 built-in that tests two literals.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[allow(missing_docs, reason = "each is named after its built-in")]
+pub enum Operator {
+    GreaterThan,
+    LessThan,
+    NotGreaterThan,
+    NotLessThan,
+    EqualTo,
+    NotEqualTo,
+    Contains,
+    StartsWith,
+    EndsWith,
+    Matches,
+}
+
+impl Operator {
+    /// Every operator.
+    pub const ALL: [Self; 10] = [
+        Self::GreaterThan,
+        Self::LessThan,
+        Self::NotGreaterThan,
+        Self::NotLessThan,
+        Self::EqualTo,
+        Self::NotEqualTo,
+        Self::Contains,
+        Self::StartsWith,
+        Self::EndsWith,
+        Self::Matches,
+    ];
+
+    /// The predicate that rules write for it, without angle brackets.
+    pub fn iri(self) -> &'static str {
+        match self {
+            Self::GreaterThan => "http://www.w3.org/2000/10/swap/math#greaterThan",
+            Self::LessThan => "http://www.w3.org/2000/10/swap/math#lessThan",
+            Self::NotGreaterThan => "http://www.w3.org/2000/10/swap/math#notGreaterThan",
+            Self::NotLessThan => "http://www.w3.org/2000/10/swap/math#notLessThan",
+            Self::EqualTo => "http://www.w3.org/2000/10/swap/math#equalTo",
+            Self::NotEqualTo => "http://www.w3.org/2000/10/swap/math#notEqualTo",
+            Self::Contains => "http://www.w3.org/2000/10/swap/string#contains",
+            Self::StartsWith => "http://www.w3.org/2000/10/swap/string#startsWith",
+            Self::EndsWith => "http://www.w3.org/2000/10/swap/string#endsWith",
+            Self::Matches => "http://www.w3.org/2000/10/swap/string#matches",
+        }
+    }
+}
+
+/// `left operator right`, in the body of a rule. A constant here need not be a term of the closure.
+#[derive(Clone, Debug)]
+pub struct ValueTest {
+    /// The subject of the built-in.
+    pub left: Slot,
+    /// Its predicate.
+    pub operator: Operator,
+    /// Its object.
+    pub right: Slot,
+    /// `right` compiled, if it is a constant regular expression.
+    pattern: Option<Regex>,
+}
+
+impl ValueTest {
+    /// Fails on a constant regular expression that is invalid or too large.
+    pub fn new(left: Slot, operator: Operator, right: Slot) -> Result<Self, Refusal> {
+        let pattern = match (operator, &right) {
+            (Operator::Matches, Slot::Constant(text)) => Literal::parse(text.as_bytes()),
+            _ => None,
+        };
+        let pattern = pattern.map(|pattern| compile(&pattern.lexical_form)).transpose()?;
+        Ok(Self { left, operator, right, pattern })
+    }
+
+    /// Whether the test holds when its two sides are these terms, in canonical N-Triples text. For a side that is a
+    /// constant, pass that constant.
+    pub fn holds(&self, left: &[u8], right: &[u8]) -> bool {
+        let (Some(left), Some(right)) = (Literal::parse(left), Literal::parse(right)) else { return false };
+        let (text, part) = (&*left.lexical_form, &*right.lexical_form);
+        match self.operator {
+            Operator::GreaterThan => left.compare(&right).is_some_and(Ordering::is_gt),
+            Operator::LessThan => left.compare(&right).is_some_and(Ordering::is_lt),
+            Operator::NotGreaterThan => left.compare(&right).is_some_and(Ordering::is_le),
+            Operator::NotLessThan => left.compare(&right).is_some_and(Ordering::is_ge),
+            Operator::EqualTo => left.equals(&right) == Some(true),
+            Operator::NotEqualTo => left.equals(&right) == Some(false),
+            Operator::Contains => text.contains(part),
+            Operator::StartsWith => text.starts_with(part),
+            Operator::EndsWith => text.ends_with(part),
+            Operator::Matches => match &self.pattern {
+                Some(pattern) => pattern.is_match(text),
+                None => matches_pattern_from_data(text, part),
+            },
+        }
+    }
+
+    /// [`ValueTest::holds`], given the text of each variable's term.
+    pub fn holds_for<'a>(&'a self, text_of: impl Fn(usize) -> &'a [u8]) -> bool {
+        let [left, right] = [&self.left, &self.right].map(|side| match side {
+            Slot::Variable(variable) => text_of(*variable),
+            Slot::Constant(text) => text.as_bytes(),
+            Slot::Helper { .. } => unreachable!("a helper relation is only ever a predicate"),
+        });
+        self.holds(left, right)
+    }
+
+    /// The variables that it tests: none, one or two.
+    pub fn variables(&self) -> impl Iterator<Item = usize> {
+        [&self.left, &self.right].into_iter().filter_map(|side| match side {
+            Slot::Variable(variable) => Some(*variable),
+            _ => None,
+        })
+    }
+
+    fn key(&self) -> (&Slot, Operator, &Slot) {
+        (&self.left, self.operator, &self.right)
+    }
+}
+
+impl PartialEq for ValueTest {
+    fn eq(&self, other: &Self) -> bool {
+        self.key() == other.key()
+    }
+}
+
+impl Eq for ValueTest {}
+
+impl Hash for ValueTest {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.key().hash(state);
+    }
+}
+
+fn compile(pattern: &str) -> Result<Regex, Refusal> {
+    RegexBuilder::new(pattern).size_limit(COMPILED_BYTES_MAX).build().map_err(|error| {
+        // The lines before the last only point into the pattern.
+        let message = error.to_string();
+        let reason = message.lines().last().unwrap_or_default().trim_start_matches("error: ");
+        Refusal::BadPattern(reason.trim_end_matches('.').to_owned())
+    })
+}
+
+/// An invalid pattern matches nothing, as in a SPARQL filter.
+fn matches_pattern_from_data(text: &str, pattern: &str) -> bool {
+    thread_local!(static COMPILED: RefCell<HashMap<String, Option<Regex>>> = RefCell::default());
+    COMPILED.with_borrow_mut(|compiled| {
+        if !compiled.contains_key(pattern) {
+            if compiled.len() == CACHED_PATTERNS_MAX {
+                compiled.clear();
+            }
+            compiled.insert(pattern.to_owned(), compile(pattern).ok());
+        }
+        compiled[pattern].as_ref().is_some_and(|pattern| pattern.is_match(text))
+    })
+}
