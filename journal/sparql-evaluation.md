@@ -39,7 +39,7 @@ back, and the check of that round trip quietly fell back. Equal byte counts gave
   both, and `STRDT`, ourselves.
 - We expected the parser only to overflow its stack. It is also exponential: `!(`, `REGEX(`, `SUBSTR(`, `REPLACE(` and
   `GROUP_CONCAT(` are read twice, so nested `REGEX` took 0.05, 0.7 and 11 ms at depths 4, 8 and 12. Parsing cannot be
-  interrupted, so a cap on depth alone was not enough, and `screen.rs` counts the readings.
+  interrupted, so a cap on depth alone was not enough, and `validate.rs` counts the readings.
 - 5,000 random graphs with up to 46 queries each agreed with `spareval` over the reference's closure (971eabb), once two
   cases were kept out in which `spareval` departs from SPARQL: the empty path from a constant that is not in the
   graph, and `COUNT(DISTINCT *)` over a sequence path.

@@ -46,13 +46,35 @@ fn a_proof_goes_down_to_the_batches_of_its_version() {
     publish(&cluster, &[]);
     assert_eq!(explain(&cluster, "<x:p53>", "&version=2").json(), proof);
     cluster.kill(2);
-    let text = cluster.tessera(&["explain", "x:tp53", TYPE, "x:Locus"]);
+    let text = cluster.tessera(&["explain", "<x:tp53>", TYPE, "<x:Locus>"]);
     let lines = [
         format!("<x:tp53> {TYPE} <x:Locus> .  # by rdfs9"),
         format!("  {SCHEMA}  # in batch schema"),
         format!("  {INSTANCE}  # in batch again"),
     ];
     assert_eq!(text.lines().collect::<Vec<_>>(), lines);
+}
+
+#[test]
+fn explain_understands_a_name_or_says_that_it_does_not() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let obo = "http://purl.obolibrary.org/obo/";
+    let fact = SCHEMA.replace("x:Gene", &format!("{obo}OBI_0000655")).replace("x:Locus", "http://e/Material");
+    publish(&cluster, &[("obi", &fact)]);
+    // (the object and any options, the exit status, what is said)
+    let cases = [
+        ("http://e/Material", 0, "in batch obi"),
+        ("e:Material --prefix e=http://e/", 0, "in batch obi"),
+        ("e:Material", 2, "--prefix e=IRI"),
+        ("Material", 2, "is not a term"),
+        ("<e:Material>", 2, "does not hold"),
+    ];
+    for (object, status, said) in cases {
+        let arguments = format!("explain obo:OBI_0000655 rdfs:subClassOf {object}");
+        let output = cluster.command(&Vec::from_iter(arguments.split(' '))).output().unwrap();
+        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(output.status.code() == Some(status) && text.contains(said), "{object}: {text}");
+    }
 }
 
 #[test]

@@ -11,6 +11,9 @@ pub enum Error {
     /// The query needs more time or memory than it may have. A retry will not help.
     #[error("{0}")]
     OverLimit(String),
+    /// The format that was asked for cannot hold the answer. Another can.
+    #[error("{0}")]
+    Unwritable(String),
     /// No copy of some partition answered, or there was no room for the query. A retry may help.
     #[error("{0}")]
     Unavailable(String),

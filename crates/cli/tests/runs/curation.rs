@@ -49,7 +49,7 @@ fn a_wrong_link_is_noticed_and_withdrawing_its_batch_parts_the_clique_again() {
         summary.split("grew suddenly").nth(1).is_some_and(|rest| rest.contains(&grown.member)),
         "{summary}"
     );
-    assert!(site.tessera(&["explain", "urn:human3", "urn:has", "urn:tail"]).contains("in batch wrong"));
+    assert!(site.tessera(&["explain", "<urn:human3>", "<urn:has>", "<urn:tail>"]).contains("in batch wrong"));
 
     site.tessera(&["withdraw", "wrong"]);
     assert!(site.holds("<urn:human3> <urn:has> <urn:tail>"), "a published version never changes");

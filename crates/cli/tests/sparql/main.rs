@@ -6,6 +6,7 @@ mod manifest;
 mod protocol;
 mod replicas;
 mod results;
+mod spelling;
 mod w3c;
 
 use tessera_testkit::cluster::{Answer, Cluster, request, retried};

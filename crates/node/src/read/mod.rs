@@ -199,6 +199,7 @@ impl From<Error> for Problem {
         match error {
             Error::BadQuery(_) => Self::bad_request(error),
             Error::OverLimit(_) => Self::new(StatusCode::UNPROCESSABLE_ENTITY, error),
+            Error::Unwritable(_) => Self::new(StatusCode::NOT_ACCEPTABLE, error),
             Error::Unavailable(_) | Error::Cancelled | Error::Store(_) | Error::Output(_) => {
                 Self::retry(error)
             }

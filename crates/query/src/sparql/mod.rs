@@ -1,6 +1,6 @@
 //! SPARQL 1.1 Query over one version.
 //!
-//! Text is [`screen`]ed, parsed by `spargebra`, [`compile`]d into a [`plan`] and [`evaluate`]d on batches of
+//! Text is [`validate`]d, [`parse`]d by `spargebra`, [`compile`]d into a [`plan`] and [`evaluate`]d on batches of
 //! [`row`]s, in which a clique stays one value until something needs to tell its members apart.
 //! `spareval` evaluates expressions and `sparesults` writes results.
 
@@ -10,25 +10,27 @@ mod compile;
 mod evaluate;
 mod function;
 mod output;
+mod parse;
 mod plan;
 mod regular;
 mod row;
-mod screen;
 mod sieve;
+mod tokens;
+mod validate;
 mod value_order;
+mod xml;
 
 use std::io::Write;
 
 pub use budget::Limits;
 pub use compile::NAMED_GRAPHS_REFUSAL;
 pub use output::{Format, Shape};
-pub use screen::QUERY_BYTES_MAX;
 pub(crate) use sieve::Sieve;
-use spargebra::SparqlParser;
+pub use validate::QUERY_BYTES_MAX;
 
 use crate::{Closure, Error, View, error::Result};
 
-/// Room for the deepest recursion that [`screen`] lets through. Only the pages that are touched cost memory.
+/// Room for the deepest recursion that [`validate`] lets through. Only the pages that are touched cost memory.
 const STACK_BYTES: usize = 256 << 20;
 /// Each level of recursion takes some of the text, so a short query needs less.
 const STACK_BYTES_MIN: usize = 16 << 20;
@@ -59,12 +61,11 @@ impl Query<'_> {
         out: &mut dyn Write,
     ) -> std::result::Result<(), E> {
         self.on_enough_stack(|| {
-            let (screened, budget) = (screen::screen(self.text)?, budget::Budget::new(limits));
-            let (query, closure) = (self.parse(&screened)?, &closure.within(limits.memory_bytes));
+            let parse::Parsed { query, appearances } = parse::parse(self.text, self.base_iri)?;
+            let (budget, closure) = (budget::Budget::new(limits), &closure.within(limits.memory_bytes));
             let format = choose(Shape::of(&query))?;
             let mut program = compile::compile(&query, closure, self.view, &budget)?;
-            if let (plan::Output::Select(columns), Some(names)) = (&mut program.output, screened.appearances)
-            {
+            if let (plan::Output::Select(columns), Some(names)) = (&mut program.output, appearances) {
                 columns
                     .sort_by_cached_key(|(column, _)| names.iter().position(|&name| name == column.as_str()));
             }
@@ -77,7 +78,7 @@ impl Query<'_> {
     pub fn plan(self, closure: &Closure, limits: Limits) -> Result<String> {
         self.on_enough_stack(|| {
             let budget = budget::Budget::new(limits);
-            let query = self.parse(&screen::screen(self.text)?)?;
+            let query = parse::parse(self.text, self.base_iri)?.query;
             Ok(compile::compile(&query, &closure.within(limits.memory_bytes), self.view, &budget)?
                 .to_string())
         })
@@ -86,17 +87,6 @@ impl Query<'_> {
     fn on_enough_stack<T>(self, work: impl FnOnce() -> T) -> T {
         let needed = self.text.len().saturating_mul(STACK_BYTES_PER_BYTE).saturating_add(STACK_BYTES_MIN);
         stacker::maybe_grow(needed, STACK_BYTES, work)
-    }
-
-    fn parse(self, screen::Screened { text, .. }: &screen::Screened) -> Result<spargebra::Query> {
-        let mut parser = SparqlParser::new();
-        if let Some(base_iri) = self.base_iri {
-            parser = parser.with_base_iri(base_iri).map_err(|error| Error::BadQuery(error.to_string()))?;
-        }
-        parser.clone().parse_query(text).map_err(|error| match parser.parse_update(text) {
-            Ok(update) if !update.operations.is_empty() => Error::BadQuery(UPDATE_REFUSAL.to_owned()),
-            _ => Error::BadQuery(error.to_string()),
-        })
     }
 }
 

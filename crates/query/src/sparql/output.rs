@@ -13,6 +13,7 @@ use super::{
     evaluate::Evaluator,
     plan::{Output, Place, Plan, Program, Source, Step},
     row::{Term, Value, Var},
+    xml::{EscapeReturns, RdfXmlWriter, check_characters},
 };
 use crate::error::Result;
 
@@ -78,8 +79,16 @@ pub(super) fn write(
             QueryResultsSerializer::from_format(format).serialize_boolean_to_writer(out, found)?;
             Ok(())
         }
+        (Output::Select(columns), Format::Solutions(format @ QueryResultsFormat::Xml)) => {
+            select(evaluator, &program.plan, columns, format, &mut EscapeReturns(out))
+        }
         (Output::Select(columns), Format::Solutions(format)) => {
-            select(evaluator, &program.plan, columns, QueryResultsSerializer::from_format(format), out)
+            select(evaluator, &program.plan, columns, format, out)
+        }
+        (Output::Construct { template, fresh }, Format::Graph(RdfFormat::RdfXml)) => {
+            let mut writer = RdfXmlWriter::start(EscapeReturns(out))?;
+            construct(evaluator, &program.plan, template, fresh, |triple| writer.triple(&triple))?;
+            writer.finish()
         }
         (Output::Construct { template, fresh }, Format::Graph(format)) => {
             let mut writer = RdfSerializer::from_format(format).for_writer(out);
@@ -97,16 +106,19 @@ fn select(
     evaluator: &Evaluator,
     plan: &Plan,
     columns: &[(Variable, Var)],
-    serializer: QueryResultsSerializer,
+    format: QueryResultsFormat,
     out: &mut dyn Write,
 ) -> Result<()> {
     let names = columns.iter().map(|(name, _)| name.clone()).collect();
-    let mut writer = serializer.serialize_solutions_to_writer(out, names)?;
+    let mut writer = QueryResultsSerializer::from_format(format).serialize_solutions_to_writer(out, names)?;
     evaluator.for_each(plan, |row| {
         let cell = |&(ref name, variable): &(Variable, Var)| {
             Some((name.clone(), row.values[variable].term()?.parsed()))
         };
         let cells: Vec<_> = columns.iter().filter_map(cell).collect();
+        if format == QueryResultsFormat::Xml {
+            cells.iter().try_for_each(|(_, term)| check_characters(term))?;
+        }
         (0..row.count).try_for_each(|_| {
             writer.serialize(cells.iter().map(|(name, term)| (name, term)))?;
             evaluator.budget.tick()

@@ -34,7 +34,12 @@ fn every_query_ends_in_an_answer_or_a_reason() {
         (filter(format!("{}1", "!".repeat(49_000))), "error at"),
         (filter(format!("1{}", "+1".repeat(49_000))), "too many parts"),
         (filter(format!("1<1{}&&2>1", "+1".repeat(400_000))), "put a space"),
-        (filter(format!("IF(1<1{},2>1,true)", "+1".repeat(400_000))), "too many parts"),
+        (filter(format!("IF(1<1{},2>1,true)", "+1".repeat(400_000))), "put a space"),
+        (filter(format!("true{}", "-true".repeat(100_000))), "too many parts"),
+        (filter(nested("true-REGEX(", "1", ", 1)", 40)), "nests too deeply"),
+        (format!("ASK {{ {} }}", "<".repeat(40_000)), "error at"),
+        (format!("ASK {{ {} }}", "a.".repeat(400_000)), "error at"),
+        (format!("ASK {{ {} }}", r"'\".repeat(400_000)), "does not end"),
         (filter(format!("1{} = 901", "+1".repeat(900))), "true"),
         (filter(format!("7 IN (0{})", ", 7".repeat(50_000))), "true"),
         (
