@@ -114,6 +114,22 @@ paths:
         "404": { $ref: "#/components/responses/Unpublished" }
         "410": { $ref: "#/components/responses/Dropped" }
         default: { $ref: "#/components/responses/Problem" }
+  /versions/{version}/changes:
+    get:
+      summary: The patch that turns the export of another version into that of this one
+      description: A stream that cannot be completed is broken off, never ended cleanly.
+      parameters:
+        - { name: version, in: path, required: true, schema: { oneOf: [type: integer, const: latest] } }
+        - { name: since, in: query, schema: { type: integer }, description: By default the version before. }
+        - { name: form, in: query, schema: { enum: [expanded, canonical], default: expanded } }
+      responses:
+        "200":
+          description: The `D` rows and then the `A` rows of an RDF Patch. Each changes something.
+          headers: { Tessera-Version: { $ref: "#/components/headers/Version" } }
+          content: { application/rdf-patch: {} }
+        "404": { $ref: "#/components/responses/Unpublished" }
+        "410": { $ref: "#/components/responses/Dropped" }
+        default: { $ref: "#/components/responses/Problem" }
   /versions/{version}/verify:
     parameters: [$ref: "#/components/parameters/Version"]
     post:
@@ -285,6 +301,16 @@ paths:
               properties:
                 batch: { $ref: "#/components/schemas/Copies" }
                 segment: { $ref: "#/components/schemas/Copies" }
+      responses:
+        "200": { $ref: "#/components/responses/Status" }
+        default: { $ref: "#/components/responses/Problem" }
+  /admin/versions-kept:
+    put:
+      summary: Change how many of the latest versions keep their files
+      security: [token: [admin]]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: integer, minimum: 2 } } }
       responses:
         "200": { $ref: "#/components/responses/Status" }
         default: { $ref: "#/components/responses/Problem" }
@@ -570,9 +596,11 @@ components:
     Changes:
       type: object
       description: Appears a moment after publication. Triples are counted in the canonical form.
-      required: [since, predicates_changed, predicates, largest_cliques, grown_cliques]
+      required: [since, removed, removed_is_estimate, predicates_changed, predicates, largest_cliques, grown_cliques, split_cliques]
       properties:
         since: { type: integer, description: The version that it is compared with. }
+        removed: { type: integer, description: The triples of that version that are gone. }
+        removed_is_estimate: { type: boolean, description: Whether they were counted in a sample. }
         predicates_changed: { type: integer }
         predicates:
           type: array
@@ -583,6 +611,7 @@ components:
             properties: { predicate: { $ref: "#/components/schemas/Term" }, triples: { type: integer }, added: { type: integer } }
         largest_cliques: { type: array, items: { $ref: "#/components/schemas/Clique" } }
         grown_cliques: { type: array, items: { $ref: "#/components/schemas/Clique" }, description: Those that grew suddenly. }
+        split_cliques: { type: array, items: { $ref: "#/components/schemas/Clique" }, description: "Those that split, each with the members of its largest part." }
     Clique:
       type: object
       required: [member, members, members_before]
@@ -604,6 +633,7 @@ components:
         under_replicated: { type: integer, description: The files that are short of copies. }
         batch_copies: { type: integer }
         segment_copies: { type: integer }
+        versions_kept: { type: integer, description: How many of the latest versions can be read. }
         nodes: { type: array, items: { $ref: "#/components/schemas/Node" } }
     Node:
       type: object

@@ -8,6 +8,10 @@ use serde::{Deserialize, Serialize};
 pub struct Changes {
     /// The earlier version: the one before, unless its files were lost.
     pub since: u64,
+    /// How many of its triples are gone. Merging cliques removes some too, by changing their canonical member.
+    pub removed: u64,
+    /// Whether that was worked out from a sample, because there was much to compare.
+    pub removed_is_estimate: bool,
     /// How many predicates have another number of triples than before.
     pub predicates_changed: u64,
     /// Those that changed most, in that order.
@@ -16,6 +20,8 @@ pub struct Changes {
     pub largest_cliques: Vec<Clique>,
     /// The cliques that grew suddenly, those that gained most first. None are named against an empty version.
     pub grown_cliques: Vec<Clique>,
+    /// The earlier cliques that split, those that lost most first. The `members` of each are its largest part's.
+    pub split_cliques: Vec<Clique>,
 }
 
 /// The triples of one predicate.

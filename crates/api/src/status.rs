@@ -26,6 +26,8 @@ pub struct Status {
     pub batch_copies: usize,
     /// The copies that a segment should have.
     pub segment_copies: usize,
+    /// How many of the latest versions can be read.
+    pub versions_kept: u64,
     /// The nodes.
     pub nodes: Vec<NodeStatus>,
 }

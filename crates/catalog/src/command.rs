@@ -30,6 +30,8 @@ pub enum Command {
     Remove { node: NodeId },
     /// An operator changes the numbers of copies.
     SetCopies { copies: Copies },
+    /// An operator changes how many of the latest versions keep their files.
+    KeepVersions { count: u64 },
     /// Changes the rules from the next version on, which is the [`Outcome::Version`]. Waits for a seal or guard.
     SetRules { rules: Rules },
     /// Makes an empty cluster go on from a backup, above version `last_seen`. Its batches are then awaited.

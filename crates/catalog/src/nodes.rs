@@ -9,6 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::refusal::require;
+use crate::versions::VERSIONS_KEPT;
 use crate::{Catalog, Content, FileId, Holder, NodeId, Refusal, Rules, Version};
 
 /// What a process says about itself.
@@ -95,6 +96,7 @@ impl Catalog {
         }
         require(!nodes.is_empty(), "a node")?;
         self.copies_wanted = Copies { batch: 3, segment: 2 };
+        self.versions_kept = VERSIONS_KEPT;
         self.rules = rules.clone();
         self.versions.insert(0, Arc::new(Version { rules: rules.clone(), ..Version::default() }));
         for profile in nodes {

@@ -20,6 +20,8 @@ pub struct Catalog {
     pub term: u64,
     /// How many copies on different machines a file needs.
     pub copies: Copies,
+    /// How many of the latest versions keep their files.
+    pub versions_kept: u64,
     /// The rules of the next version.
     pub rules: Rules,
     /// The members.
@@ -83,6 +85,7 @@ impl Catalog {
             C::Drain { node, draining } => self.drain(*node, *draining)?,
             C::Remove { node } => self.remove(*node)?,
             C::SetCopies { copies } => self.set_copies(*copies)?,
+            C::KeepVersions { count } => self.keep_versions(*count)?,
             C::SetRules { rules } => return self.set_rules(rules).map(Outcome::Version),
             C::Restore { backup, last_seen, history } => self.begin_restore(backup, *last_seen, history)?,
             C::Open { owner, purpose } => return self.open(*owner, purpose).map(Outcome::Job),

@@ -16,8 +16,8 @@ use crate::{
     planted,
 };
 
-/// How many of the latest versions keep their files.
-const VERSIONS_KEPT: u64 = 3;
+/// How many of the latest versions keep their files in a new cluster.
+pub(crate) const VERSIONS_KEPT: u64 = 3;
 
 /// Rule files that run together.
 pub type Rules = Arc<Vec<RuleFile>>;
@@ -88,6 +88,14 @@ impl Catalog {
     /// The closure of a version, if it is kept. That of version 0 has no partitions.
     pub fn closure(&self, version: u64) -> Option<Arc<Closure>> {
         if version == 0 { Some(Arc::default()) } else { self.closures.get(&version).cloned() }
+    }
+
+    /// Whether two versions are kept and no rebuild lies between them, so that they number their terms alike.
+    pub fn have_same_ids(&self, one: u64, other: u64) -> bool {
+        self.closures
+            .get(&one)
+            .zip(self.closures.get(&other))
+            .is_some_and(|(one, other)| one.layout == other.layout)
     }
 
     /// The nodes that are up and hold every segment of a partition, its homes first.
@@ -206,11 +214,18 @@ impl Catalog {
         Ok(())
     }
 
+    pub(crate) fn keep_versions(&mut self, count: u64) -> Result<(), Refusal> {
+        require(count >= 2, "at least two versions, so that the latest can be compared with the one before")?;
+        self.versions_kept = count;
+        self.drop_old_versions();
+        Ok(())
+    }
+
     /// Drops the versions that nobody is reading and that are old, or superseded and beyond repair.
     pub(crate) fn drop_old_versions(&mut self) {
         let latest = self.latest().version;
         for (version, closure) in self.closures.clone().range(..latest) {
-            if (version + VERSIONS_KEPT <= latest || self.is_lost(closure))
+            if (latest - version >= self.versions_kept || self.is_lost(closure))
                 && self.jobs.values().all(|job| job.purpose != Purpose::Read(*version))
             {
                 let closure = self.closures.remove(version);

@@ -107,6 +107,12 @@ impl Client {
         self.open(Method::GET, &path, |request| request.query(&[("form", form)]))
     }
 
+    /// The RDF Patch that turns the export of `since`, by default the version before, into that of `version`.
+    pub fn changes(&self, since: Option<u64>, version: u64, form: Form) -> Result<Stream<'_>, Error> {
+        let path = ["versions", &version.to_string(), "changes"];
+        self.open(Method::GET, &path, |request| request.query(&[("form", form)]).query(&[("since", since)]))
+    }
+
     /// The answer to `query`, in a format that `accept` allows.
     pub fn query(&self, query: &Query, accept: &str) -> Result<Stream<'_>, Error> {
         self.open(Method::POST, &["sparql"], |request| request.header(ACCEPT, accept).form(query))

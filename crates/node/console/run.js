@@ -60,16 +60,17 @@ function predicates({ changes, state }) {
   const others = changes.predicates_changed - rows.length;
   return card(`Changed since version ${changes.since}`,
     table(["predicate", "#added", "#triples"], rows, "Nothing."),
+    changes.removed > 0 && note(`${changes.removed_is_estimate ? "About " : ""}${count(changes.removed)} triples were removed.`),
     others > 0 && note(`And ${count(others)} more.`));
 }
 
 /** Those that grew suddenly first, since they are how a wrong link shows. */
 function cliques(changes) {
-  const { grown_cliques: grown = [], largest_cliques: largest = [] } = changes ?? {};
+  const { grown_cliques: grown = [], split_cliques: split = [], largest_cliques: largest = [] } = changes ?? {};
   const row = (flag) => ({ member, members, members_before }) =>
     [[term(member), " ", flag && badge(flag, "busy")], count(members_before), count(members)];
   const others = largest.filter(({ member }) => grown.every((clique) => clique.member !== member));
-  const rows = [...grown.map(row("grew suddenly")), ...others.slice(0, 5).map(row())];
+  const rows = [...grown.map(row("grew suddenly")), ...split.map(row("split")), ...others.slice(0, 5).map(row())];
   return card("Largest cliques", table(["one of the names", "#before", "#members"], rows, changes ? "None." : "Not known yet."));
 }
 

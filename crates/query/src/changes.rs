@@ -1,4 +1,4 @@
-//! Compares two versions without reading their triples.
+//! Sums up the difference between two versions for a report, without reading all their triples.
 //!
 //! Each owner counts its predicates, which takes time independent of the counts, and goes once through its
 //! aliases for its largest cliques. Versions are compared by the text of terms, since a rebuild numbers them anew.
@@ -10,16 +10,17 @@ use tessera_api::{Changes, Clique, PredicateChange};
 use tessera_store::{Id, Layout, Order, Partition, Span};
 
 use crate::{
-    Closure, Reply, Request, View, error::Result, names::SAME_AS, owner::visible, shards::expect_reply,
+    Closure, Comparison, Reply, Request, View, error::Result, names::SAME_AS, owner::visible,
+    shards::expect_reply,
 };
 
 const PREDICATES_NAMED: usize = 50;
 const CLIQUES_NAMED: usize = 10;
 /// Reports are kept in the catalog, which must stay small however long a term is.
 const NAME_BYTES_MAX: usize = 1000;
-/// Growth is looked for among about this many cliques: the largest of each partition.
+/// Growth and splits are looked for among about this many cliques: the largest of each partition.
 const CLIQUES_WATCHED: usize = 1 << 16;
-/// The past of a clique that may be named is judged by this many of its members.
+/// The size in the other version of a clique that may be named is judged by this many of its members.
 const MEMBERS_SAMPLED: usize = 256;
 
 /// Growth is sudden if it is by this many members, and by a tenth.
@@ -52,63 +53,93 @@ impl Survey {
         // Only all partitions together know the size of a hub's clique, so none may leave its part out.
         let (hubs, mut others): (Vec<_>, Vec<_>) =
             cliques.into_iter().partition(|&(id, _)| layout.is_hub(id));
-        // A clique that is too small to have grown suddenly can only be wanted as one of the largest.
         others.sort_unstable_by_key(|&(id, aliases)| (Reverse(aliases), id));
-        let large = others.partition_point(|&(_, aliases)| aliases >= SUDDEN_MEMBERS_MIN);
-        others.truncate(large.min(CLIQUES_WATCHED / layout.partitions).max(CLIQUES_NAMED));
+        others.truncate((CLIQUES_WATCHED / layout.partitions).max(CLIQUES_NAMED));
         Self { triples, aliases: hubs.into_iter().chain(others).collect() }
+    }
+
+    /// The largest first, each as if its members were alone in the other version.
+    fn cliques(&self) -> Vec<Sizes> {
+        let sizes = |(&representative, aliases): (&Id, &u64)| Sizes {
+            representative,
+            members: aliases + 1,
+            members_there: 1,
+        };
+        let mut cliques = Vec::from_iter(self.aliases.iter().map(sizes));
+        cliques.sort_by_key(|clique| Reverse(clique.members));
+        cliques
     }
 }
 
-/// A clique of the newer version.
+/// A clique of one version, with the size of the largest clique that one of its members is in in the other.
 #[derive(Clone, Copy)]
-struct Growth {
+struct Sizes {
     representative: Id,
     members: u64,
-    members_before: u64,
+    members_there: u64,
 }
 
-impl Growth {
-    fn gain(self) -> u64 {
-        self.members.saturating_sub(self.members_before)
+impl Sizes {
+    fn excess(self) -> u64 {
+        self.members.saturating_sub(self.members_there)
     }
 
     fn is_sudden(&self) -> bool {
-        self.gain() >= SUDDEN_MEMBERS_MIN.max(self.members_before / 10)
+        self.excess() >= SUDDEN_MEMBERS_MIN.max(self.members_there / 10)
+    }
+}
+
+impl Comparison<'_> {
+    /// What a run's report says of the difference.
+    pub fn changes(self) -> Result<Changes> {
+        let ((since, earlier), (_, later)) = (self.from, self.to);
+        let (now, before) = (later.survey()?, earlier.survey()?);
+        let triples_before = earlier.triples_by_predicate(&before)?;
+        let mut predicates = compare(&triples_before, &later.triples_by_predicate(&now)?);
+        let predicates_changed = predicates.len() as u64;
+        predicates.truncate(PREDICATES_NAMED);
+        let (removed, removed_is_estimate) = self.removed()?;
+
+        let mut cliques = now.cliques();
+        let largest = &cliques[..cliques.len().min(CLIQUES_NAMED)];
+        let largest = later.measure_in((earlier, &before), largest, MEMBERS_SAMPLED)?;
+        if triples_before.is_empty() {
+            cliques.clear();
+        }
+        let grown = later.most_larger_than_in((earlier, &before), cliques, Sizes::is_sudden)?;
+        let split =
+            earlier.most_larger_than_in((later, &now), before.cliques(), |sizes| sizes.excess() > 0)?;
+        let backwards = |it: Clique| Clique { members: it.members_before, members_before: it.members, ..it };
+        Ok(Changes {
+            since,
+            removed,
+            removed_is_estimate,
+            predicates_changed,
+            predicates,
+            largest_cliques: later.name_cliques(&largest)?,
+            grown_cliques: later.name_cliques(&grown)?,
+            split_cliques: earlier.name_cliques(&split)?.into_iter().map(backwards).collect(),
+        })
     }
 }
 
 impl Closure {
-    /// How this closure differs from `earlier`, which is version `since`.
-    pub fn changes(&self, since: u64, earlier: &Self) -> Result<Changes> {
-        let (now, before) = (self.survey()?, earlier.survey()?);
-        let triples_before = earlier.triples_by_predicate(&before)?;
-        let mut predicates = compare(&triples_before, &self.triples_by_predicate(&now)?);
-        let predicates_changed = predicates.len() as u64;
-        predicates.truncate(PREDICATES_NAMED);
-
-        let unknown_past =
-            |(representative, aliases)| Growth { representative, members: aliases + 1, members_before: 1 };
-        let mut cliques: Vec<_> = now.aliases.into_iter().map(unknown_past).collect();
-        cliques.sort_by_key(|clique| Reverse(clique.members));
-        let largest = self.look_back(
-            (earlier, &before),
-            &cliques[..cliques.len().min(CLIQUES_NAMED)],
-            MEMBERS_SAMPLED,
-        )?;
-
+    /// Those of `cliques` that are `notable` for being larger than in the `other` version, the most so first.
+    fn most_larger_than_in(
+        &self,
+        other: (&Self, &Survey),
+        mut cliques: Vec<Sizes>,
+        notable: fn(&Sizes) -> bool,
+    ) -> Result<Vec<Sizes>> {
+        cliques.retain(notable);
         // The representative alone clears nearly all cliques, so that few need a closer look.
-        let mut grown = if triples_before.is_empty() { Vec::new() } else { cliques };
-        for (suspects_max, sampled) in [(usize::MAX, 0), (10 * CLIQUES_NAMED, MEMBERS_SAMPLED)] {
-            grown = self.look_back((earlier, &before), &most_sudden(grown, suspects_max), sampled)?;
+        for (sampled, kept) in [(0, 10 * CLIQUES_NAMED), (MEMBERS_SAMPLED, CLIQUES_NAMED)] {
+            cliques = self.measure_in(other, &cliques, sampled)?;
+            cliques.retain(notable);
+            cliques.sort_by_key(|clique| Reverse(clique.excess()));
+            cliques.truncate(kept);
         }
-        Ok(Changes {
-            since,
-            predicates_changed,
-            predicates,
-            largest_cliques: self.name_cliques(&largest)?,
-            grown_cliques: self.name_cliques(&most_sudden(grown, CLIQUES_NAMED))?,
-        })
+        Ok(cliques)
     }
 
     fn survey(&self) -> Result<Survey> {
@@ -136,13 +167,13 @@ impl Closure {
         Ok(triples)
     }
 
-    /// `cliques`, each with the largest size that its representative or `sampled` other members had in `earlier`.
-    fn look_back(
+    /// `cliques`, each with the largest size that its representative or `sampled` other members have in `other`.
+    fn measure_in(
         &self,
-        (earlier, survey): (&Self, &Survey),
-        cliques: &[Growth],
+        (other, survey): (&Self, &Survey),
+        cliques: &[Sizes],
         sampled: usize,
-    ) -> Result<Vec<Growth>> {
+    ) -> Result<Vec<Sizes>> {
         let mut members: Vec<_> = cliques.iter().map(|clique| clique.representative).zip(0..).collect();
         if sampled > 0 {
             let patterns: Vec<_> =
@@ -155,25 +186,25 @@ impl Closure {
         }
         let names = self.names(View::Stored, members.iter().map(|&(id, _)| id).collect())?;
         let texts: Vec<_> = members.iter().map(|&(id, _)| names.one(id)).collect();
-        let keys = earlier.keys(View::Expanded, &texts)?;
+        let keys = other.keys(View::Expanded, &texts)?;
         // Asking for the size of a hub's clique would fetch all its members. The survey has every one.
-        let others = keys.iter().flatten().copied().filter(|&key| !earlier.layout().is_hub(key));
-        let sizes = earlier.sizes(View::Expanded, others)?;
+        let plain = keys.iter().flatten().copied().filter(|&key| !other.layout().is_hub(key));
+        let sizes = other.sizes(View::Expanded, plain)?;
         let size = |key| survey.aliases.get(&key).map_or(sizes.of(key), |aliases| aliases + 1);
         let mut cliques = cliques.to_vec();
         for ((_, clique), key) in members.into_iter().zip(keys) {
-            let Growth { members_before, .. } = &mut cliques[clique];
-            *members_before = key.map_or(1, size).max(*members_before);
+            let Sizes { members_there, .. } = &mut cliques[clique];
+            *members_there = key.map_or(1, size).max(*members_there);
         }
         Ok(cliques)
     }
 
-    fn name_cliques(&self, cliques: &[Growth]) -> Result<Vec<Clique>> {
+    fn name_cliques(&self, cliques: &[Sizes]) -> Result<Vec<Clique>> {
         let names = self.names(View::Stored, cliques.iter().map(|clique| clique.representative).collect())?;
-        let named = |&Growth { representative, members, members_before }| Clique {
+        let named = |&Sizes { representative, members, members_there }| Clique {
             member: abridged(&String::from_utf8_lossy(names.one(representative))),
             members,
-            members_before,
+            members_before: members_there,
         };
         Ok(cliques.iter().map(named).collect())
     }
@@ -194,11 +225,4 @@ fn compare(before: &BTreeMap<String, u64>, now: &BTreeMap<String, u64>) -> Vec<P
 fn abridged(term: &str) -> String {
     let kept = &term[..term.floor_char_boundary(NAME_BYTES_MAX)];
     if kept.len() < term.len() { format!("{kept}…>") } else { term.to_owned() }
-}
-
-fn most_sudden(mut cliques: Vec<Growth>, count_max: usize) -> Vec<Growth> {
-    cliques.retain(Growth::is_sudden);
-    cliques.sort_by_key(|clique| Reverse(clique.gain()));
-    cliques.truncate(count_max);
-    cliques
 }

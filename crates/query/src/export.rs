@@ -33,6 +33,14 @@ pub enum Form {
     Canonical,
 }
 
+impl Form {
+    pub(crate) fn view(self) -> View {
+        if self == Self::Canonical { View::Canonical } else { View::Expanded }
+    }
+}
+
+pub(crate) type TakeLine<'a> = &'a mut dyn FnMut([&[u8]; 3]) -> Result<()>;
+
 impl Closure {
     /// The same reader, whose exports hold at most `bytes` of names in each thread, or else those of one triple.
     #[must_use]
@@ -42,10 +50,22 @@ impl Closure {
 
     /// Writes the closure as N-Triples, reading `threads` partitions at once. Returns the number of lines.
     pub fn export(&self, form: Form, threads: usize, out: &mut (impl Write + Send)) -> Result<u64> {
+        self.write_lines("", threads, out, |partition, take| self.for_each_line(form, partition, take))
+    }
+
+    /// Writes the triples that `list` gives for each partition, each on a line that begins with `prefix`.
+    pub(crate) fn write_lines(
+        &self,
+        prefix: &str,
+        threads: usize,
+        out: &mut (impl Write + Send),
+        list: impl Fn(usize, TakeLine) -> Result<()> + Sync,
+    ) -> Result<u64> {
         let out = Mutex::new(out);
         let lines = in_parallel(&self.all_partitions(), threads, |partition| {
             let (mut buffer, mut lines) = (Vec::with_capacity(2 * WRITE_BYTES), 0);
-            self.for_each_line(form, partition, |triple| {
+            list(partition, &mut |triple| {
+                buffer.extend_from_slice(prefix.as_bytes());
                 for term in triple {
                     buffer.extend_from_slice(term);
                     buffer.push(b' ');
@@ -110,7 +130,7 @@ impl Closure {
         partition: usize,
         mut take: impl FnMut([&[u8]; 3]) -> Result<()>,
     ) -> Result<()> {
-        let view = if form == Form::Canonical { View::Canonical } else { View::Expanded };
+        let view = form.view();
         self.for_each_named(view, partition, visible(), &[0, 1, 2], |triples, names| {
             for alike in triples.chunk_by(|one, other| one[1] == other[1]) {
                 for predicate in iris(names, alike[0][1]) {
@@ -166,7 +186,7 @@ impl Closure {
         })
     }
 
-    fn for_each_page(
+    pub(crate) fn for_each_page(
         &self,
         partition: usize,
         span: Span,
@@ -185,7 +205,7 @@ fn iris(names: &Names, predicate: Id) -> impl Iterator<Item = &[u8]> {
 }
 
 /// The terms at `positions` of `triples`, with some of the repeats left out.
-fn terms_of(triples: &[[Id; 3]], positions: &[usize]) -> Vec<Id> {
+pub(crate) fn terms_of(triples: &[[Id; 3]], positions: &[usize]) -> Vec<Id> {
     let column = |&position: &usize| triples.iter().map(move |triple| triple[position]);
     let mut ids: Vec<Id> = positions.iter().flat_map(column).collect();
     ids.dedup();
@@ -193,7 +213,7 @@ fn terms_of(triples: &[[Id; 3]], positions: &[usize]) -> Vec<Id> {
 }
 
 /// Does `work` for each of `partitions`, and starts no more once one has failed.
-fn in_parallel<T: Send>(
+pub(crate) fn in_parallel<T: Send>(
     partitions: &[usize],
     threads: usize,
     work: impl Fn(usize) -> Result<T> + Sync,

@@ -8,6 +8,7 @@ mod bulk;
 mod changes;
 mod cliques;
 mod closure;
+mod diff;
 mod error;
 mod export;
 mod names;
@@ -20,6 +21,7 @@ mod statistics;
 
 pub use cliques::CliqueCache;
 pub use closure::{Closure, View};
+pub use diff::Comparison;
 pub use error::Error;
 pub use export::Form;
 pub use names::Names;

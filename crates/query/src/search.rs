@@ -75,6 +75,11 @@ impl Binding {
         })
     }
 
+    /// The values of a whole match of the one pattern that has the variables 0, 1 and 2.
+    pub fn triple(&self) -> [Id; 3] {
+        [0, 1, 2].map(|at| self.ids[at].expect("a match binds every variable"))
+    }
+
     /// Gives the variables of `pattern` their values in `triple`, unless one would get two.
     pub fn bind(&mut self, pattern: [Slot; 3], triple: [Id; 3]) -> bool {
         pattern.into_iter().zip(triple).all(|(slot, id)| match slot {
@@ -268,9 +273,9 @@ impl Closure {
         let search = Search { matches_max: limit, ..self.search_for(view, anything)? };
         let mut triples = vec![Vec::new(); patterns.len()];
         self.search(search, patterns.iter().map(Vec::from).collect(), WAVE_ROWS, &mut |found| {
-            for Found { binding: Binding { ids, seed }, .. } in found {
-                if limit.is_none_or(|limit| triples[seed].len() < limit) {
-                    triples[seed].push([0, 1, 2].map(|at| ids[at].expect("a match binds every variable")));
+            for Found { binding, .. } in found {
+                if limit.is_none_or(|limit| triples[binding.seed].len() < limit) {
+                    triples[binding.seed].push(binding.triple());
                 }
             }
             Ok(())

@@ -37,6 +37,11 @@ pub enum Request {
     Sift(View, Sieve, Vec<Id>),
     /// The first page of some entries.
     Scan(Order, Span),
+    /// The same by subject, but only those that are live and are not in the version of this number, which has the
+    /// same ids. A page may be empty before the span is done.
+    Compare(u64, Span),
+    /// The predicates that users see.
+    Predicates,
     /// So many live matches at most of each of some patterns, which have a predicate and a key of this partition.
     Values(Vec<[Option<Id>; 3]>, usize),
     /// Which of some by-subject entries are not live here. They come as the bytes of a run.
@@ -70,6 +75,8 @@ pub enum Reply {
     Sift(Vec<(Id, bool)>),
     /// The entries, live or not, and what is left of the span.
     Scan(Vec<Entry>, Span),
+    /// In order.
+    Predicates(Vec<Id>),
     /// How many matches each pattern has, and the values of all their entries.
     Values(Vec<usize>, Vec<Id>),
     /// The entries.
@@ -98,7 +105,7 @@ impl Reply {
             Self::Ids(items, glimpses) => {
                 items.len() + glimpses.iter().map(|it| it.triples.len()).sum::<usize>()
             }
-            Self::Representatives(items) => items.len(),
+            Self::Representatives(items) | Self::Predicates(items) => items.len(),
             Self::Sizes(items) => items.len(),
             Self::HubAliases(items) => items.len(),
             Self::Texts((_, items)) => items.len(),
@@ -135,7 +142,8 @@ pub struct LocalShards {
 
 impl Shards for LocalShards {
     fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error> {
-        let reply = |(index, request): &(usize, _)| answer(&self.layout, &self.partitions[*index], request);
+        let reply =
+            |(index, request): &(usize, _)| answer(&self.layout, &self.partitions[*index], None, request);
         Ok(requests.iter().map(reply).collect::<Result<_, _>>()?)
     }
 }

@@ -45,6 +45,13 @@ pub enum Args {
         #[command(flatten)]
         connection: Connection,
     },
+    /// Change how many of the latest versions can be queried, exported and compared
+    KeepVersions {
+        /// At least 2; a new cluster keeps 3
+        count: u64,
+        #[command(flatten)]
+        connection: Connection,
+    },
     /// Go on without voters that will never return. What only they knew is lost, even if acknowledged
     Recover {
         /// Required: the missing voters are gone for good, and the loss is accepted
@@ -72,6 +79,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Args::Copies { batch, segment, connection } => {
             let counts = CopyCounts { batch, segment };
             connection.client()?.call(Method::PUT, &["admin", "copies"], |it| it.json(&counts))?
+        }
+        Args::KeepVersions { count, connection } => {
+            connection.client()?.call(Method::PUT, &["admin", "versions-kept"], |it| it.json(&count))?
         }
         Args::Recover { connection, .. } => {
             connection.client()?.call(Method::POST, &["admin", "recover"], |it| it)?

@@ -1,9 +1,9 @@
-//! `tessera export`
+//! `tessera export` and `tessera diff`
 
 use std::io::{self, BufRead, Write};
 use std::path::{Path, PathBuf};
 
-use tessera_client::{Client, Form};
+use tessera_client::{Client, Error, Form, Stream};
 
 use crate::connection::Connection;
 use crate::output::Output;
@@ -28,32 +28,52 @@ pub struct Args {
     connection: Connection,
 }
 
+#[derive(clap::Args)]
+pub struct DiffArgs {
+    /// The version to start from [default: the one before]
+    #[arg(long, value_name = "M")]
+    since: Option<u64>,
+    #[command(flatten)]
+    args: Args,
+}
+
 pub fn run(args: Args) -> anyhow::Result<()> {
+    download(args, |client, version, form| client.export(version, form))
+}
+
+pub fn diff(DiffArgs { since, args }: DiffArgs) -> anyhow::Result<()> {
+    download(args, |client, version, form| client.changes(since, version, form))
+}
+
+fn download(
+    args: Args,
+    open: impl Fn(&Client, u64, Form) -> Result<Stream<'_>, Error>,
+) -> anyhow::Result<()> {
     let client = args.connection.client()?;
     let version = client.version(args.version)?.version;
     let form = if args.canonical { Form::Canonical } else { Form::Expanded };
+    let write = |show: &dyn Fn(u64)| copy(open(&client, version, form)?, &args.output, show);
     let is_file =
         args.output != Path::new("-") && args.output.metadata().ok().is_none_or(|found| found.is_file());
     if !is_file {
-        return export(&client, version, form, &args.output, |_| {});
+        return write(&|_| {});
     }
     let progress = Progress::start();
     let show = |bytes| progress.show(format!("version {version}: {}", size(bytes)), None);
     let broke_off = |error: &io::Error| error.kind() == io::ErrorKind::ConnectionAborted;
     for _ in 1..FILE_TRIES {
-        match export(&client, version, form, &args.output, show) {
+        match write(&show) {
             Err(error) if error.downcast_ref().is_some_and(broke_off) => {
                 progress.line(format!("starting again: {error}"));
             }
             outcome => return outcome,
         }
     }
-    export(&client, version, form, &args.output, show)
+    write(&show)
 }
 
-fn export(client: &Client, version: u64, form: Form, path: &Path, show: impl Fn(u64)) -> anyhow::Result<()> {
-    let (mut output, mut triples) = (Output::create(path)?, client.export(version, form)?);
-    let mut written = 0;
+fn copy(mut triples: Stream, path: &Path, show: &dyn Fn(u64)) -> anyhow::Result<()> {
+    let (mut output, mut written) = (Output::create(path)?, 0);
     while let text @ [_, ..] = triples.fill_buf()? {
         output.write_all(text)?;
         let bytes = text.len();

@@ -45,7 +45,7 @@ pub enum Command {
     Ingest(ingest::Args),
     /// Publish the next version, with every saved batch, and wait for it
     Run(run::Args),
-    /// Show what a run changed: by rule, by predicate, and which cliques are large or grew suddenly
+    /// Show what a run changed: by rule, by predicate, and which cliques are large, grew suddenly or split
     Report(report::Args),
     /// Show the state of a cluster
     Status(status::Args),
@@ -55,6 +55,8 @@ pub enum Command {
     QueryLoad(query_load::Args),
     /// Write the closure of a version as N-Triples
     Export(export::Args),
+    /// Write what changed between two versions, as an RDF Patch
+    Diff(export::DiffArgs),
     /// Show why a fact holds, down to asserted triples and their batches
     Explain(explain::Args),
     /// Check a version against its checksums, its batches and its rules, and print its fingerprint
@@ -67,7 +69,7 @@ pub enum Command {
     Restore(backup::restore::Args),
     /// Make a token for a cluster that has a secret
     Token(token::Args),
-    /// Drain or remove a node, or change the rules or the numbers of copies
+    /// Drain or remove a node, or change the rules, the numbers of copies or how many versions are kept
     #[command(subcommand)]
     Admin(admin::Args),
     /// Time the nightly job on a generated graph, here or on a running cluster, and check its answers
@@ -96,6 +98,7 @@ impl Command {
             Self::Query(args) => query::run(args),
             Self::QueryLoad(args) => query_load::run(args),
             Self::Export(args) => export::run(args),
+            Self::Diff(args) => export::diff(args),
             Self::Explain(args) => explain::run(args),
             Self::Verify(args) => verify::run(args),
             Self::Withdraw(args) => withdraw::run(args),

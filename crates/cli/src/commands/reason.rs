@@ -9,7 +9,7 @@ use std::time::Instant;
 use anyhow::anyhow;
 use tessera_api::{Attempt, Derivations, Load, Phase, Round, Run, RunState};
 use tessera_engine::{Closure, Error, Figures, Tuning};
-use tessera_query::Form;
+use tessera_query::{Comparison, Form};
 use tessera_rdf::Source;
 use tessera_store::{Layout, PARTITIONS_MAX, Partition};
 
@@ -68,7 +68,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if let Some(mut file) = report_file {
         let nothing =
             tessera_query::Closure::local(Layout::new(1), vec![Partition { index: 0, segments: vec![] }]);
-        report.changes = Some(closure.changes(0, &nothing)?);
+        report.changes =
+            Some(Comparison { from: (0, &nothing), to: (1, &closure), same_ids: false }.changes()?);
         writeln!(file, "{}", serde_json::to_string_pretty(&report)?)?;
         file.finish()?;
     }

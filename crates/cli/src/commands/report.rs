@@ -68,9 +68,17 @@ fn show_changes(changes: &Changes) -> anyhow::Result<()> {
     let predicates =
         changes.predicates.iter().map(|it| vec![it.predicate.clone(), signed(it.added), count(it.triples)]);
     section(&["predicate", &format!("since version {}", changes.since), "triples"], predicates)?;
+    if changes.removed > 0 {
+        let about = if changes.removed_is_estimate { "about " } else { "" };
+        print(format!(
+            "\n{about}{} triples were removed; `tessera diff --canonical` lists them",
+            count(changes.removed)
+        ))?;
+    }
     let row = |it: &Clique| vec![it.member.clone(), count(it.members), count(it.members_before)];
     section(&["largest cliques", "members", "before"], changes.largest_cliques.iter().map(row))?;
-    section(&["cliques that grew suddenly", "members", "before"], changes.grown_cliques.iter().map(row))
+    section(&["cliques that grew suddenly", "members", "before"], changes.grown_cliques.iter().map(row))?;
+    section(&["cliques that split", "largest part", "before"], changes.split_cliques.iter().map(row))
 }
 
 fn section(headings: &[&str], rows: impl ExactSizeIterator<Item = Vec<String>>) -> anyhow::Result<()> {

@@ -59,8 +59,47 @@ fn a_wrong_link_is_noticed_and_withdrawing_its_batch_parts_the_clique_again() {
     );
     assert!(!site.holds(&format!("<urn:human7> {SAME_AS} <urn:mouse7>")));
     assert_eq!(Vec::from_iter(parted.largest_cliques.iter().map(|clique| clique.members)), [20, 15]);
+    let [split] = &parted.split_cliques[..] else { panic!("{parted:?}") };
+    assert_eq!((split.members_before, split.members), (35, 20));
+    let gone = site.tessera(&["diff", "--canonical"]).lines().filter(|row| row.starts_with("D ")).count();
+    assert!(gone > 0 && parted.removed == gone as u64 && !parted.removed_is_estimate, "{parted:?}");
     assert_eq!(site.record(3)["withdrawn"], json!(["wrong"]));
     assert_eq!(site.assert_exact(3, 1), site.export(1));
+}
+
+#[test]
+fn a_patch_leads_from_the_export_of_any_kept_version_to_that_of_any_other() {
+    let site = Site::start(3);
+    site.tessera(&["admin", "keep-versions", "4"]);
+    let facts = (0..50).map(|n| format!("<urn:s{}> <urn:p{}> <urn:s{n}> .\n", n % 7, n % 3));
+    site.save("facts", facts.collect::<String>().as_bytes());
+    site.run(false);
+    for (batch, one, other) in [("things", "s3", "s1"), ("predicates", "p2", "p0")] {
+        site.save(batch, format!("<urn:{one}> {SAME_AS} <urn:{other}> .\n").as_bytes());
+        site.run(false);
+    }
+    site.tessera(&["withdraw", "things"]);
+    site.run(true);
+    for form in ["expanded", "canonical"] {
+        let lines = |path: String| {
+            let answer = super::retried(|| site.get(1, &format!("/versions/{path}form={form}")));
+            assert_eq!(answer.status, 200, "{path}: {}", answer.text);
+            let mut lines = Vec::from_iter(answer.text.lines().map(str::to_owned));
+            lines.sort();
+            lines
+        };
+        for (since, version) in [(0, 1), (1, 2), (1, 3), (3, 2), (3, 4), (4, 4)] {
+            let [before, after] = [since, version].map(|version| lines(format!("{version}/triples?")));
+            let rows = |row: &str, of: &[String], less: &[String]| {
+                Vec::from_iter(of.iter().filter(|it| !less.contains(it)).map(|line| format!("{row} {line}")))
+            };
+            let expected = [rows("A", &after, &before), rows("D", &before, &after)].concat();
+            assert_eq!(lines(format!("{version}/changes?since={since}&")), expected, "{since} to {version}");
+        }
+    }
+    site.tessera(&["admin", "keep-versions", "2"]);
+    super::wait_until("version 2 is dropped", || site.get(0, "/versions/3/changes").status == 410);
+    assert_eq!(super::retried(|| site.get(0, "/versions/latest/changes")).status, 200);
 }
 
 #[test]

@@ -48,6 +48,10 @@ pub(super) async fn set_copies(State(node): State<Arc<Node>>, Json(counts): Json
     change(&node, Command::SetCopies { copies }).await
 }
 
+pub(super) async fn keep_versions(State(node): State<Arc<Node>>, Json(count): Json<u64>) -> Answer {
+    change(&node, Command::KeepVersions { count }).await
+}
+
 pub(super) async fn drain(State(node): State<Arc<Node>>, Path(id): Path<u32>) -> Answer {
     change(&node, Command::Drain { node: NodeId(id), draining: true }).await
 }

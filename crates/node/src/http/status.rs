@@ -55,6 +55,7 @@ pub(super) fn describe(node: &Node, catalog: &Catalog) -> Status {
         under_replicated: catalog.under_replicated() as u64,
         batch_copies: catalog.copies.batch,
         segment_copies: catalog.copies.segment,
+        versions_kept: catalog.versions_kept,
         nodes: nodes.collect(),
     }
 }

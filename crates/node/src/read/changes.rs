@@ -6,11 +6,14 @@
 use std::{sync::Arc, time::Duration};
 
 use tessera_catalog::{Catalog, Command, RunState};
+use tessera_query::{Closure, Comparison};
 
 use super::open;
 use crate::{Node, http::Problem};
 
 const RETRY_AFTER: Duration = Duration::from_secs(2);
+/// Also limits how many changed cliques are followed up before what was removed is estimated instead.
+const NAMES_BYTES_MAX: u64 = 2 << 20;
 
 pub(super) async fn keep_noting(node: Arc<Node>) {
     let mut catalogs = node.consensus.watch();
@@ -39,7 +42,14 @@ async fn note(node: &Arc<Node>, catalog: &Catalog, run: u64, version: u64) -> Re
     let (earlier, later) = (open(node, Some(since)).await?, open(node, Some(version)).await?);
     earlier.mark_heavy();
     later.mark_heavy();
-    let changes = later.run(move |closure| closure.changes(since, &earlier.closure)).await?;
+    let same_ids = catalog.have_same_ids(since, version);
+    let _stop = earlier.replicas.cancelled.clone().drop_guard();
+    let names_bytes = node.config.memory().export_names().min(NAMES_BYTES_MAX) as usize;
+    let compare = move |later: &Closure| {
+        let [earlier, later] = [&earlier.closure, later].map(|closure| closure.naming_within(names_bytes));
+        Comparison { from: (since, &earlier), to: (version, &later), same_ids }.changes()
+    };
+    let changes = later.run(compare).await?;
     let changes = serde_json::to_string(&changes).expect("changes are JSON");
     node.propose(Command::NoteChanges { run, changes }).await.map(drop)
 }

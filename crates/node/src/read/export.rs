@@ -1,4 +1,4 @@
-//! A whole version as N-Triples.
+//! A whole version as N-Triples, and the difference between two as an RDF Patch.
 
 use std::{
     io::{self, Write},
@@ -14,9 +14,9 @@ use axum::{
 use serde::Deserialize;
 use tessera_catalog::Purpose;
 use tessera_peer::Throttle;
-use tessera_query::Form;
+use tessera_query::{Closure, Comparison, Error, Form};
 
-use super::{open, sparql::version_headers};
+use super::{Reading, open, sparql::version_headers};
 use crate::{Node, http::Problem, priority::in_background};
 
 /// Each mostly waits for the owners.
@@ -29,31 +29,78 @@ const TURN_BYTES_MAX: usize = 32 << 10;
 pub(super) struct Options {
     #[serde(default)]
     form: Form,
+    since: Option<u64>,
 }
 
 pub(super) async fn triples(
     State(node): State<Arc<Node>>,
     Path(version): Path<String>,
-    Query(Options { form }): Query<Options>,
+    Query(Options { form, .. }): Query<Options>,
     http: http::Version,
 ) -> Result<Response, Problem> {
+    let reading = open_named(&node, &version).await?;
+    stream(node, http, "application/n-triples", [reading], move |[closure], threads, mut out| {
+        closure.export(form, threads, &mut out)
+    })
+    .await
+}
+
+pub(super) async fn changes(
+    State(node): State<Arc<Node>>,
+    Path(version): Path<String>,
+    Query(Options { form, since }): Query<Options>,
+    http: http::Version,
+) -> Result<Response, Problem> {
+    let later = open_named(&node, &version).await?;
+    let version = later.version;
+    let before = || node.consensus.local().versions.range(..version).next_back().map_or(0, |(it, _)| *it);
+    let since = since.unwrap_or_else(before);
+    let earlier = open(&node, Some(since)).await?;
+    let same_ids = node.consensus.local().have_same_ids(since, version);
+    stream(
+        node,
+        http,
+        "application/rdf-patch",
+        [later, earlier],
+        move |[later, earlier], threads, mut out| {
+            Comparison { from: (since, &earlier), to: (version, &later), same_ids }
+                .patch(form, threads, &mut out)
+        },
+    )
+    .await
+}
+
+async fn open_named(node: &Arc<Node>, version: &str) -> Result<Reading, Problem> {
     let unknown = |_| Problem::not_found(format!("{version} is neither a version number nor `latest`"));
-    let reading =
-        open(&node, (version != "latest").then(|| version.parse()).transpose().map_err(unknown)?).await?;
+    open(node, (version != "latest").then(|| version.parse()).transpose().map_err(unknown)?).await
+}
+
+/// Answers, in the name of the first of `readings`, with what `write` makes of them on so many threads.
+async fn stream<const N: usize>(
+    node: Arc<Node>,
+    http: http::Version,
+    media_type: &'static str,
+    readings: [Reading; N],
+    write: impl FnOnce([Closure; N], usize, &mut (dyn Write + Send)) -> Result<u64, Error> + Send + 'static,
+) -> Result<Response, Problem> {
     let permit = node.reads.admission.export().await?;
     let threads = node.reads.admission.export_threads(EXPORT_THREADS).await?;
-    let keeps_version = node.consensus.open(Purpose::Read(reading.version)).await?;
-    let headers = version_headers(reading.version);
-    reading.mark_heavy();
-    let body = super::stream::body(http, reading.replicas.cancelled.clone(), move |out| {
-        let _until_done = (permit, keeps_version);
-        let closure = reading.closure.naming_within(node.config.memory().export_names() as usize);
+    let mut keep_versions = Vec::new();
+    for reading in &readings {
+        keep_versions.push(node.consensus.open(Purpose::Read(reading.version)).await?);
+        reading.mark_heavy();
+    }
+    let headers = version_headers(readings[0].version);
+    let body = super::stream::body(http, readings[0].replicas.cancelled.clone(), move |out| {
+        let _until_done = (permit, keep_versions);
+        let closures =
+            readings.map(|it| it.closure.naming_within(node.config.memory().export_names() as usize));
         in_background(|| {
-            closure.export(form, threads.num_permits(), &mut Throttled(&node.network.throttle, out))
+            write(closures, threads.num_permits(), &mut Throttled(&node.network.throttle, out))
         })?;
         Ok(())
     });
-    Ok((headers, [(CONTENT_TYPE, "application/n-triples")], body.await?).into_response())
+    Ok((headers, [(CONTENT_TYPE, media_type)], body.await?).into_response())
 }
 
 struct Throttled<'a, W>(&'a Throttle, W);

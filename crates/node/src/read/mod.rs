@@ -190,6 +190,7 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/sparql", get(sparql::endpoint).post(sparql::endpoint))
         .route("/versions/{version}/triples", get(export::triples))
+        .route("/versions/{version}/changes", get(export::changes))
         .route("/versions/{version}/verify", post(verify::endpoint))
         .route("/explain", get(explain::endpoint))
 }

@@ -107,18 +107,26 @@ fn work_out(
     version: &Version,
     (index, request): &(usize, Request),
 ) -> Result<Reply, FileError> {
-    let (files, Segments(open)) =
-        (&catalog.closures[&version.number].partitions[*index], &node.reads.segments);
-    let segment = |&id: &FileId| open_segment(node, id);
-    let partition =
-        Partition { index: *index, segments: files.iter().map(segment).collect::<Result<_, FileError>>()? };
-    tessera_query::answer(version.closure.layout(), &partition, request).map_err(|error| {
+    let files_of = |number: u64| {
+        let dropped = || FileError::Io(format!("the node does not have version {number}"));
+        catalog.closures.get(&number).map(|closure| &closure.partitions[*index]).ok_or_else(dropped)
+    };
+    let partition = |files: &Vec<FileId>| {
+        let segments = files.iter().map(|&id| open_segment(node, id)).collect::<Result<_, FileError>>()?;
+        Ok::<_, FileError>(Partition { index: *index, segments })
+    };
+    let own = files_of(version.number)?;
+    let other = if let Request::Compare(other, _) = request { Some(files_of(*other)?) } else { None };
+    let (here, there) = (partition(own)?, other.map(partition).transpose()?);
+    tessera_query::answer(version.closure.layout(), &here, there.as_ref(), request).map_err(|error| {
+        let (files, Segments(open)) =
+            (Vec::from_iter(own.iter().chain(other.into_iter().flatten())), &node.reads.segments);
         // The file under that name may be a repaired one by now, so it is checked again before it is discarded.
-        files.iter().for_each(|id| drop(open.write().remove(id)));
+        files.iter().for_each(|&id| drop(open.write().remove(id)));
         let (tessera_store::Error::Corrupt { path, .. }
         | tessera_store::Error::Io { path, .. }
         | tessera_store::Error::Format { path, .. }) = &error;
-        let failed = files.iter().find(|id| path.ends_with(id.to_string()));
+        let failed = files.into_iter().find(|id| path.ends_with(id.to_string()));
         failed.and_then(|&id| node.files.store.verify(id).err()).unwrap_or(FileError::Io(error.to_string()))
     })
 }

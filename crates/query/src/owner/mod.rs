@@ -7,11 +7,12 @@ use tessera_rdf::{Kind, Terms};
 use tessera_store::{Entry, Id, Layout, Order, Partition, Reader, Run, Span, guarded};
 
 use crate::{
-    Reply, Request, View, bulk::span, changes::Survey, names::Texts, search::route, statistics::Estimate,
+    Reply, Request, View, bulk::span, changes::Survey, diff::compare, names::Texts, search::route,
+    statistics::Estimate,
 };
 
 /// Large, so that an export unpacks each block of text for many terms at once.
-const SCAN_ENTRIES_MAX: usize = 1 << 17;
+pub(crate) const SCAN_ENTRIES_MAX: usize = 1 << 17;
 const TERMS_MAX: u32 = 1 << 17;
 const TERMS_BYTES_MAX: usize = 16 << 20;
 
@@ -21,9 +22,11 @@ pub(crate) fn visible() -> Span {
 }
 
 /// Answers `request` from `partition`. Every copy of the partition gives an equivalent reply.
+/// `other` is the same partition of the version that a [`Request::Compare`] names; `None` counts as empty.
 pub fn answer(
     layout: &Layout,
     partition: &Partition,
+    other: Option<&Partition>,
     request: &Request,
 ) -> Result<Reply, tessera_store::Error> {
     guarded(|| match request {
@@ -66,6 +69,8 @@ pub fn answer(
             }
             Reply::Scan(page, rest)
         }
+        Request::Compare(_, span) => compare(partition, other, *span),
+        Request::Predicates => Reply::Predicates(partition.reader(Order::BySubject).predicates(visible())),
         Request::Values(patterns, limit) => values(layout, partition, patterns, *limit),
         Request::Lacking(run) => {
             let (mut find, mut lacking) = (partition.finder(), Vec::new());

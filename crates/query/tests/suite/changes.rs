@@ -1,6 +1,7 @@
 //! What changed between two versions, whether the later one extends the earlier or was built anew.
 
 use tessera_api::{Changes, Clique};
+use tessera_query::Comparison;
 
 use crate::fixture::{Metered, chunk};
 
@@ -15,7 +16,8 @@ fn changes(base: &str, night: &str) -> impl Iterator<Item = Changes> {
     [usize::MAX, 2].into_iter().flat_map(move |hub_entries_min| {
         let earlier = Metered::build(std::slice::from_ref(&base), 3, hub_entries_min).reader();
         [(vec![base.clone(), night.clone()], 3), (vec![whole.clone()], 5)].map(|(nights, partitions)| {
-            Metered::build(&nights, partitions, hub_entries_min).reader().changes(1, &earlier).unwrap()
+            let later = Metered::build(&nights, partitions, hub_entries_min).reader();
+            Comparison { from: (1, &earlier), to: (2, &later), same_ids: false }.changes().unwrap()
         })
     })
 }
@@ -41,6 +43,19 @@ fn only_cliques_that_grew_suddenly_are_named_as_such() {
             assert_eq!(sizes(&found.grown_cliques), expected, "{case}");
         }
     }
+}
+
+#[test]
+fn cliques_that_split_are_named_with_their_largest_part() {
+    let parts = [clique("a", 300), clique("b", 40), clique("c", 12)].concat();
+    let links = ":a7 owl:sameAs :b7 . :x owl:sameAs :y . :c1 :p 1 .";
+    let [earlier, later] = [format!("{parts}{links}"), format!("{parts} :c1 owl:sameAs :x .")]
+        .map(|input| Metered::build(&[chunk(&input)], 3, usize::MAX).reader());
+    let found = Comparison { from: (1, &earlier), to: (2, &later), same_ids: false }.changes().unwrap();
+    assert_eq!(sizes(&found.split_cliques)[0], (340, 300));
+    assert!(found.split_cliques.iter().all(|clique| clique.members_before != 12));
+    // The 40 links to `a0`, two lines for `x` and `y`, and the fact.
+    assert_eq!((found.removed, found.removed_is_estimate), (43, false));
 }
 
 #[test]

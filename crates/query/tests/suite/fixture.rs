@@ -46,7 +46,13 @@ impl Shards for Metered {
 impl Metered {
     /// The closure of `nights` under equality, each night extending the last.
     pub fn build(nights: &[Chunk], partitions: usize, hub_entries_min: usize) -> Arc<Self> {
-        let mut closure = tessera_engine::Closure::empty(partitions);
+        let local = Self::versions(nights, partitions, hub_entries_min).pop().unwrap();
+        Arc::new(Self { local, round_trips: 0.into(), requests: 0.into(), reply_bytes: 0.into() })
+    }
+
+    /// The same after each night.
+    pub fn versions(nights: &[Chunk], partitions: usize, hub_entries_min: usize) -> Vec<LocalShards> {
+        let (mut closure, mut versions) = (tessera_engine::Closure::empty(partitions), Vec::new());
         for night in nights {
             let (input, tuning) = (
                 Mutex::new(Some(night.clone())),
@@ -55,9 +61,12 @@ impl Metered {
             closure = closure
                 .extend(&equality(), 1, tuning, || Ok(input.lock().unwrap().take()), |_, _, _| {})
                 .unwrap();
+            versions.push(LocalShards {
+                layout: closure.header.layout.clone(),
+                partitions: closure.partitions.clone(),
+            });
         }
-        let local = LocalShards { layout: closure.header.layout, partitions: closure.partitions };
-        Arc::new(Self { local, round_trips: 0.into(), requests: 0.into(), reply_bytes: 0.into() })
+        versions
     }
 
     /// A reader that has nothing cached.

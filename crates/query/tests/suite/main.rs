@@ -2,6 +2,7 @@
 
 mod changes;
 mod cost;
+mod diff;
 mod fixture;
 mod hostile;
 mod random;

@@ -1,0 +1,146 @@
+//! Patches between versions, held against the difference of their exports.
+
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use tessera_query::{Closure, Comparison, Error, Form, LocalShards, Reply, Request, Shards, answer};
+use tessera_store::Segment;
+
+use crate::fixture::{Metered, chunk};
+
+/// One of some versions that extend each other, as a node holds them.
+struct Held {
+    versions: Arc<Vec<LocalShards>>,
+    number: usize,
+    work: Arc<AtomicUsize>,
+}
+
+impl Shards for Held {
+    fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error> {
+        let partition = |version: usize, index: usize| &self.versions[version].partitions[index];
+        let reply = |(index, request): (usize, Request)| {
+            let other = if let Request::Compare(it, _) = request {
+                Some(partition(it as usize, index))
+            } else {
+                None
+            };
+            let reply =
+                answer(&self.versions[self.number].layout, partition(self.number, index), other, &request)?;
+            self.work.fetch_add(1 + reply.work(), Relaxed);
+            Ok(reply)
+        };
+        requests.into_iter().map(reply).collect()
+    }
+}
+
+/// A version for each night. With `merged`, the segments of the last are merged into one for each partition.
+fn versions(
+    nights: &[String],
+    hub_entries_min: usize,
+    merged: bool,
+    work: &Arc<AtomicUsize>,
+) -> Vec<Closure> {
+    let mut versions =
+        Metered::versions(&Vec::from_iter(nights.iter().map(|it| chunk(it))), 3, hub_entries_min);
+    for partition in versions.last_mut().unwrap().partitions.iter_mut().filter(|_| merged) {
+        partition.segments = vec![Arc::new(Segment::merge(&partition.segments, u64::MAX, "".as_ref()))];
+    }
+    let versions = Arc::new(versions);
+    let held = |number| Arc::new(Held { versions: versions.clone(), number, work: work.clone() });
+    (0..nights.len()).map(|number| Closure::new(versions[number].layout.clone(), held(number))).collect()
+}
+
+fn sorted_lines(write: impl FnOnce(&mut Vec<u8>) -> Result<u64, Error>) -> Vec<String> {
+    let mut text = Vec::new();
+    let count = write(&mut text).unwrap();
+    let mut lines = Vec::from_iter(String::from_utf8(text).unwrap().lines().map(str::to_owned));
+    assert_eq!(lines.len() as u64, count);
+    lines.sort();
+    lines
+}
+
+fn check(comparison: Comparison, case: &str) {
+    for form in [Form::Expanded, Form::Canonical] {
+        let [before, after] = [comparison.from, comparison.to]
+            .map(|(_, closure)| BTreeSet::from_iter(sorted_lines(|out| closure.export(form, 1, out))));
+        let added = after.difference(&before).map(|line| format!("A {line}"));
+        let expected = Vec::from_iter(added.chain(before.difference(&after).map(|line| format!("D {line}"))));
+        assert_eq!(sorted_lines(|out| comparison.patch(form, 2, out)), expected, "{case}, {form:?}");
+        if form == Form::Canonical {
+            let removed = before.difference(&after).count() as u64;
+            assert_eq!(comparison.changes().unwrap().removed, removed, "{case}");
+        }
+    }
+}
+
+fn random_night(random: &mut fastrand::Rng) -> String {
+    let term = |random: &mut fastrand::Rng| match random.u8(..40) {
+        0 => "owl:sameAs".to_owned(),
+        1..5 => format!("_:b{}", random.u8(..4)),
+        _ => format!(":t{}", random.u8(..24)),
+    };
+    let triple = |_| match (random.u8(..8), term(random), term(random), random.u8(..6)) {
+        (0..2, subject, object, _) => format!("{subject} owl:sameAs {object} . "),
+        (2, subject, _, number) => format!("{subject} :t{} {number} . ", random.u8(..6)),
+        (_, subject, object, predicate) => format!("{subject} :t{predicate} {object} . "),
+    };
+    (0..12).map(triple).collect()
+}
+
+#[test]
+fn a_patch_is_the_difference_of_the_exports() {
+    for seed in 0..60 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let nights = [(); 3].map(|()| random_night(&mut random));
+        let hub_entries_min = if random.bool() { 3 } else { usize::MAX };
+        // Without room for names, no clique that changed can be remembered either.
+        let names_bytes = if seed % 5 == 0 { 16 } else { 1 << 20 };
+        let versions = versions(&nights, hub_entries_min, random.bool(), &Arc::default());
+        let versions = Vec::from_iter(versions.iter().map(|closure| closure.naming_within(names_bytes)));
+        let version = |number: usize| (number as u64, &versions[number]);
+        for (from, to) in [(0, 1), (1, 2), (2, 0)] {
+            let case = format!("seed {seed}, {from} to {to}");
+            check(Comparison { from: version(from), to: version(to), same_ids: true }, &case);
+        }
+        let rebuilt = Metered::build(&[chunk(&nights[2]), chunk(&nights[0])], 2, hub_entries_min).reader();
+        check(Comparison { from: version(1), to: (9, &rebuilt), same_ids: false }, &format!("seed {seed}"));
+    }
+}
+
+#[test]
+fn the_cost_follows_the_change() {
+    let facts: String = (0..30_000).map(|n| format!(":s{n} :p :o{} . ", n % 100)).collect();
+    let clique: String = (1..500).map(|n| format!(":m0 owl:sameAs :m{n} . ")).collect();
+    // (night, rows of the expanded form, of the canonical one, and the most work for either)
+    let cases = [
+        (":s1 :q :o1 .", 1, 1, 100),
+        (":s7 owl:sameAs :a .", 5, 4, 300),
+        // The clique stands for 250,000 lines.
+        (":m3 owl:sameAs :new .", 1001, 1, 20_000),
+    ];
+    for (night, expanded, canonical, work_max) in cases {
+        let work = Arc::default();
+        let versions = versions(&[format!("{facts}{clique}"), night.to_owned()], usize::MAX, false, &work);
+        let comparison = Comparison { from: (0, &versions[0]), to: (1, &versions[1]), same_ids: true };
+        for (form, rows) in [(Form::Expanded, expanded), (Form::Canonical, canonical)] {
+            assert_eq!(comparison.patch(form, 1, &mut Vec::new()).unwrap(), rows, "{night}");
+            let work = work.swap(0, Relaxed);
+            assert!(work < work_max, "{night} {form:?}: {work}");
+        }
+    }
+}
+
+#[test]
+fn what_a_large_rebuild_removed_is_estimated() {
+    let [earlier, later] = [0..500_000, 100_000..500_000].map(|numbers| {
+        let facts: String = numbers.map(|n| format!(":s{} :p :o{} . ", n / 500, n % 500)).collect();
+        Metered::build(&[chunk(&facts)], 2, usize::MAX).reader()
+    });
+    let found = Comparison { from: (1, &earlier), to: (2, &later), same_ids: false }.changes().unwrap();
+    assert!(found.removed_is_estimate && (95_000..105_000).contains(&found.removed), "{found:?}");
+}
