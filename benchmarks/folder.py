@@ -1,0 +1,73 @@
+"""A workload on disk. README.md lists its files."""
+import json
+import random
+from collections import defaultdict
+
+from . import datalog
+from .workloads import WORKLOADS
+
+DEFAULT_SEED = 1
+PREFIXES = {
+    "": datalog.NAMESPACE,
+    "owl": "http://www.w3.org/2002/07/owl#",
+    "rdf": "http://www.w3.org/1999/02/22-rdf-syntax-ns#",
+    "rdfs": "http://www.w3.org/2000/01/rdf-schema#",
+}
+
+
+def term(name):
+    if name[0] == '"':
+        return name
+    prefix, _, local = name.rpartition(":")
+    return f"<{PREFIXES[prefix]}{local}>"
+
+
+def make(name, seed, path):
+    workload = WORKLOADS[name]
+    rules = datalog.parse(workload.rules)
+    facts = dict.fromkeys(workload.facts(random.Random(seed)))
+    mentioned, rows = datalog.arities(rules), defaultdict(list)
+    (path / "facts").mkdir(parents=True, exist_ok=True)
+    with open(path / "data.nt", "w") as data:
+        for relation, *names in facts:
+            subject, *rest = terms = [term(name) for name in names]
+            predicate, value = (term(relation), rest[0]) if rest else (term("rdf:type"), term(relation))
+            data.write(f"{subject} {predicate} {value} .\n")
+            if relation in mentioned:
+                rows[relation].append("\t".join(terms) + "\n")
+    for relation, lines in rows.items():
+        (path / "facts" / f"{relation}.tsv").write_text("".join(lines))
+    if rules:
+        (path / "rules.dl").write_text(workload.rules)
+    if not workload.builtin:
+        (path / "rules.n3").write_text(datalog.to_n3(rules, workload.reverse))
+    if seed == DEFAULT_SEED:
+        (path / "count").write_text(f"{workload.count}\n")
+    # Written last: a folder without it is made again.
+    (path / "workload.json").write_text(json.dumps({"builtin": workload.builtin.split(), "triples": len(facts)}))
+
+
+def count_lines(path):
+    with open(path, "rb") as lines:
+        return sum(1 for _ in lines)
+
+
+class Folder:
+    def __init__(self, path):
+        self.path = path = path.resolve()
+        [self.data] = path.glob("data.*")
+        about = json.loads(self.read("workload.json") or "{}")
+        n3 = [path / "rules.n3"] if (path / "rules.n3").exists() else []
+        self.rule_sets = about.get("builtin", []) + n3 or ["owl-horst"]
+        self.triples = about.get("triples")
+        self.count = int(self.read("count") or 0) or None
+        self.rules = datalog.parse(self.read("rules.dl"))
+        files = {relation: f"{relation}.tsv" for relation in datalog.arities(self.rules)}
+        self.inputs = {relation: file for relation, file in files.items() if (path / "facts" / file).exists()}
+
+    def read(self, name):
+        return (self.path / name).read_text() if (self.path / name).exists() else ""
+
+    def rows(self, relations):
+        """How many facts of these relations are given."""
+        return sum(count_lines(self.path / "facts" / self.inputs[relation]) for relation in self.inputs.keys() & relations)
