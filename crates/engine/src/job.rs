@@ -5,7 +5,7 @@ use std::{path::PathBuf, sync::Arc};
 use serde::{Deserialize, Serialize};
 use tessera_rdf::Chunk;
 use tessera_rules::RuleSet;
-use tessera_store::{Entry, Layout, Partition, Segment};
+use tessera_store::{Entry, Id, Layout, Partition, Segment};
 
 use crate::Figures;
 
@@ -168,6 +168,10 @@ pub trait Host: Sync {
 
     /// The next chunk of this process's share of the open feed. Any process may load any chunk.
     fn next_chunk(&self) -> Result<Option<Chunk>, HostError>;
+
+    /// In the middle of a round: a rule has derived about so many more triples with this predicate, duplicates
+    /// included. Only large numbers are told, so that a round that does not end can be put down to its cause.
+    fn derived(&self, _rule: usize, _predicate: Id, _triples: u64) {}
 
     /// One worker has finished a round. The same round from all workers is a checkpoint, which holds
     /// every feed opened so far.

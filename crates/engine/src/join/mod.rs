@@ -42,6 +42,8 @@ impl Worker<'_> {
             work: Cell::new(0),
         };
         let sites: Vec<Site> = self.partitions.iter().map(site).collect();
+        let tell_derived =
+            |plan: usize, predicate, triples| self.host.derived(rules[plan], predicate, triples);
         let mut output = Output::new(
             self.job,
             &self.header.layout,
@@ -49,6 +51,7 @@ impl Worker<'_> {
             &mut self.sent,
             &self.common_sets,
             plans.len(),
+            &tell_derived,
         );
         output.leap_credit = self.pace.credit;
 

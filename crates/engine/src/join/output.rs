@@ -16,6 +16,9 @@ const FILTER_BITS: u32 = 16;
 /// Candidates meet the filter this many at a time, so that its cache misses overlap.
 const UNFILTERED_MAX: usize = 512;
 
+/// [`Host::derived`](crate::Host::derived) hears of a plan's triples in multiples of this.
+const TOLD_TRIPLES: u64 = 1 << 14;
+
 /// Remembers some of the triples that this worker has sent. It forgets, but it never errs: it holds whole
 /// triples, and what was sent once in a job is known from then on.
 #[derive(Debug)]
@@ -70,6 +73,8 @@ pub(super) struct Output<'a, 'm> {
     row_bytes_max: usize,
     rows_deferred: u64,
     pub derived_by_plan: Vec<u64>,
+    /// Takes a plan, a predicate and a number of triples.
+    tell_derived: &'a dyn Fn(usize, Id, u64),
     pub shipped: u64,
     /// See [`Pace::credit`](crate::plan::Pace::credit).
     pub leap_credit: i64,
@@ -83,6 +88,7 @@ impl<'a, 'm> Output<'a, 'm> {
         sent: &'a mut SentFilter,
         common_sets: &'a CommonSets,
         plans: usize,
+        tell_derived: &'a dyn Fn(usize, Id, u64),
     ) -> Self {
         let (candidates, records) =
             (Candidates::new(job, layout, mesh), RecordOutbox::new(job, mesh, common_sets));
@@ -100,14 +106,24 @@ impl<'a, 'm> Output<'a, 'm> {
             row_bytes_max: job.budget().wave_bytes,
             rows_deferred: 0,
             derived_by_plan,
+            tell_derived,
             shipped: 0,
             leap_credit: 0,
         }
     }
 
     #[inline]
+    fn count(&mut self, plan: usize, predicate: Id, triples: u64) {
+        let untold = self.derived_by_plan[plan] % TOLD_TRIPLES + triples;
+        self.derived_by_plan[plan] += triples;
+        if untold >= TOLD_TRIPLES {
+            (self.tell_derived)(plan, predicate, untold - untold % TOLD_TRIPLES);
+        }
+    }
+
+    #[inline]
     pub fn derive(&mut self, plan: usize, candidate: Entry) {
-        self.derived_by_plan[plan] += 1;
+        self.count(plan, candidate.predicate(), 1);
         self.notes.offer(plan, candidate.predicate(), &[candidate.key()], &[candidate.value()]);
         self.unfiltered.push(candidate);
         if self.unfiltered.len() == UNFILTERED_MAX {
@@ -119,7 +135,7 @@ impl<'a, 'm> Output<'a, 'm> {
     #[inline]
     pub fn derive_all(&mut self, plan: usize, like: Entry, subjects: &[Id], objects: &[Id]) {
         if objects.len() >= self.set_members_min && !self.candidates.may_flood(subjects, objects) {
-            self.derived_by_plan[plan] += (subjects.len() * objects.len()) as u64;
+            self.count(plan, like.predicate(), (subjects.len() * objects.len()) as u64);
             self.notes.offer(plan, like.predicate(), subjects, objects);
             return self.records.push(self.mesh, like, subjects, objects);
         }
