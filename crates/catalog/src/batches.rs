@@ -104,7 +104,7 @@ impl Catalog {
             self.add_new_file(job, &chunk.file, Content::Chunk)?;
         }
         let chunks =
-            chunks.iter().map(|chunk| Chunk { file: chunk.file.id, triples: chunk.triples }).collect();
+            chunks.iter().map(|chunk| Chunk { file: chunk.file.label.id, triples: chunk.triples }).collect();
         let (version, withdrawn) =
             restored.as_ref().map_or((self.next_version(), None), |it| (it.version, it.withdrawn));
         let batch = Batch { content_hash, chunks, version, withdrawn };

@@ -15,8 +15,30 @@ pub struct File {
     pub content: Content,
     /// Its size.
     pub bytes: u64,
-    /// The members that have fsynced it, whether they are up or not.
+    /// What every copy must match.
+    pub checksums: Checksums,
+    /// The members that have checked and fsynced it, whether they are up or not.
     pub holders: Vec<NodeId>,
+}
+
+/// Says exactly which file is meant. A name alone does not: every cluster has a file `1-7`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    /// Its name.
+    pub id: FileId,
+    /// Its size.
+    pub bytes: u64,
+    /// Of its name and content.
+    pub checksums: Checksums,
+}
+
+/// Computed from the memory in which a file was made, before any disk has held it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checksums {
+    /// Of all the content.
+    pub whole: u64,
+    /// Of its last few bytes, so that a file can be recognised without reading all of it.
+    pub tail: u64,
 }
 
 /// What is in a file.
@@ -36,15 +58,25 @@ pub enum Content {
 /// A file that a job has made and had copied.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NewFile {
-    /// Its name.
-    pub id: FileId,
-    /// Its size.
-    pub bytes: u64,
+    /// Which file it is.
+    pub label: Label,
     /// Who confirmed having fsynced it, as each named itself then.
     pub holders: Vec<Holder>,
 }
 
+impl File {
+    /// Its label, given its name.
+    pub fn label(&self, id: FileId) -> Label {
+        Label { id, bytes: self.bytes, checksums: self.checksums }
+    }
+}
+
 impl Catalog {
+    /// The label of a file that is on record.
+    pub fn label(&self, id: FileId) -> Option<Label> {
+        self.files.get(&id).map(|file| file.label(id))
+    }
+
     /// Whether `node` may delete its copy of a file. An old snapshot errs on the side of keeping, with one
     /// exception: it cannot know of a later fetch. So a node must not fetch between asking and deleting.
     pub fn is_garbage(&self, id: FileId, node: NodeId) -> bool {
@@ -102,10 +134,17 @@ impl Catalog {
     ) -> Result<(), Refusal> {
         let current = new.holders.iter().filter(|holder| self.check_current(**holder).is_ok());
         let holders = current.map(|holder| holder.node).collect();
-        self.add_file(job, new.id, File { content, bytes: new.bytes, holders })
+        self.add_file(job, new.label, content, holders)
     }
 
-    pub(crate) fn add_file(&mut self, job: JobId, id: FileId, mut file: File) -> Result<(), Refusal> {
+    pub(crate) fn add_file(
+        &mut self,
+        job: JobId,
+        Label { id, bytes, checksums }: Label,
+        content: Content,
+        holders: Vec<NodeId>,
+    ) -> Result<(), Refusal> {
+        let mut file = File { content, bytes, checksums, holders };
         require(id.job == job && !self.files.contains_key(&id), "a new file of this job")?;
         file.holders.sort_unstable();
         file.holders.dedup();

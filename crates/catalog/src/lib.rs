@@ -29,7 +29,7 @@ use tessera_faults::planted;
 
 pub use batches::{Batch, Chunk, NewChunk};
 pub use command::{Command, Outcome};
-pub use files::{Content, File, NewFile};
+pub use files::{Checksums, Content, File, Label, NewFile};
 pub use ids::{FileId, Holder, JobId, LayoutId, NodeId};
 pub use jobs::{Job, Purpose};
 pub use nodes::{Copies, Health, Node, Profile};

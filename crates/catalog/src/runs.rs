@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::refusal::require;
 use crate::{
-    AttemptReport, Catalog, Closure, Content, File, FileId, JobId, LayoutId, NodeId, Placement, Refusal,
+    AttemptReport, Catalog, Closure, Content, FileId, JobId, Label, LayoutId, NodeId, Placement, Refusal,
     Report, Round, RunState, planted,
 };
 
@@ -111,8 +111,8 @@ pub struct Change {
     pub partition: u32,
     /// How many segments stay in front.
     pub keep: u32,
-    /// The rest, with their sizes in bytes. Each is new or from the old list.
-    pub segments: Vec<(FileId, u64)>,
+    /// The rest. Each is new or from the old list.
+    pub segments: Vec<Label>,
     /// The participants that have fsynced the new ones.
     pub holders: Vec<NodeId>,
 }
@@ -250,11 +250,11 @@ impl Catalog {
         require(closure.partitions.get(partition).is_some_and(|old| keep <= old.len()), "segments to keep")?;
         let content = Content::Segment { layout: closure.layout, partition: change.partition };
         let replaced = closure.partitions[partition].split_off(keep);
-        for &(id, bytes) in &change.segments {
-            if !replaced.contains(&id) {
-                self.add_file(attempt, id, File { content, bytes, holders: change.holders.clone() })?;
+        for &label in &change.segments {
+            if !replaced.contains(&label.id) {
+                self.add_file(attempt, label, content, change.holders.clone())?;
             }
-            closure.partitions[partition].push(id);
+            closure.partitions[partition].push(label.id);
         }
         Ok(replaced)
     }

@@ -207,10 +207,10 @@ impl Catalog {
             let segments = &closure.partitions[partition as usize];
             if let Some(start) = segments.windows(replaced.len()).position(|window| window == replaced) {
                 let segments = &mut Arc::make_mut(closure).partitions[partition as usize];
-                segments.splice(start..start + replaced.len(), [merged.id]);
+                segments.splice(start..start + replaced.len(), [merged.label.id]);
             }
         }
-        self.drop_unused_segments(replaced.iter().copied().chain([merged.id]));
+        self.drop_unused_segments(replaced.iter().copied().chain([merged.label.id]));
         Ok(())
     }
 

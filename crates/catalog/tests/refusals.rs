@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use tessera_catalog::Command::{self, *};
 use tessera_catalog::coordinator::{Coordinator, Sight, Step};
 use tessera_catalog::{
-    Batch, Catalog, Change, FileId, Guard, Health, History, Holder, JobId, NewChunk, NewFile, NodeId,
+    Batch, Catalog, Change, FileId, Guard, Health, History, Holder, JobId, Label, NewChunk, NewFile, NodeId,
     Outcome, Placement, Profile, Purpose, Refusal, Rules, Version,
 };
 use tessera_rules::RuleFile;
@@ -27,8 +27,12 @@ fn file(job: u64) -> FileId {
     FileId { job: JobId(job), number: 0 }
 }
 
+fn label(job: u64) -> Label {
+    Label { id: file(job), bytes: 1, checksums: Default::default() }
+}
+
 fn save(job: u64, batch: &str, holders: &[u32]) -> Command {
-    let file = NewFile { id: file(job), bytes: 1, holders: holders.iter().copied().map(holder).collect() };
+    let file = NewFile { label: label(job), holders: holders.iter().copied().map(holder).collect() };
     let chunks = vec![NewChunk { file, triples: 7 }];
     SaveBatch { job: JobId(job), batch: batch.into(), content_hash: [job as u8; 32], chunks }
 }
@@ -44,7 +48,7 @@ fn checkpoint(fixpoint: bool, holders: &[u32]) -> Command {
 
 fn checkpoint_of(attempt: JobId, fixpoint: bool, holders: &[u32]) -> Command {
     let holders = holders.iter().copied().map(NodeId).collect();
-    let changes = vec![Change { partition: 0, keep: 0, segments: vec![(file(attempt.0), 1)], holders }];
+    let changes = vec![Change { partition: 0, keep: 0, segments: vec![label(attempt.0)], holders }];
     let checkpoint = tessera_catalog::Checkpoint { feeds_taken: 1, fixpoint, changes, ..Default::default() };
     Checkpoint { attempt, checkpoint }
 }

@@ -1,9 +1,14 @@
 //! `explain` and `verify` against real nodes.
 
-use std::fs::{self, File};
+use std::fs;
+use std::sync::Arc;
+use std::time::Duration;
 
 use serde_json::json;
+use tessera_catalog::{Command, FileId, NewFile, Purpose};
+use tessera_consensus::Consensus;
 use tessera_node::files::FileStore;
+use tessera_peer::{Network, offset_port};
 use tessera_store::{Entry, Flags, Order, Reader, Segment, Span};
 use tessera_testkit::cluster::{Cluster, retried};
 
@@ -152,23 +157,42 @@ fn assert_verify_fails(cluster: &Cluster, complaint: &str) {
     );
 }
 
-/// Rewrites the stopped node's segments with good checksums, as a bug in the engine would have written them.
-fn forge_inferred_triples(cluster: &Cluster, forge: fn(Entry) -> Vec<Entry>) {
-    let store = FileStore::open(&cluster.data(0), Some(0)).unwrap();
-    for path in cluster.files(0) {
-        let id = path.file_name().unwrap().to_str().unwrap().parse().unwrap();
-        if tessera_rdf::Chunk::decode(&store.read(id).unwrap()).is_ok() {
-            continue;
-        }
-        let segment = store.open_segment(id).unwrap();
+/// Stands in for the stopped node, and merges each segment into a wrong one with good checksums, as a bug would.
+#[tokio::main]
+async fn forge_inferred_triples(cluster: &Cluster, forge: fn(Entry) -> Vec<Entry>) {
+    let (store, consensus) = (FileStore::open(&cluster.data(0), Some(0)).unwrap(), stand_in(cluster).await);
+    let (me, catalog) = (consensus.ready().await, consensus.read().await.unwrap());
+    for &id in catalog.closures[&1].partitions.iter().flatten() {
+        let segment = store.open_segment(catalog.label(id).unwrap()).unwrap();
         let mut entries = Vec::new();
         Reader::new([segment.run(Order::BySubject)]).for_each(Span::ALL, |entry| {
             entries.extend(if entry.flags().has(Flags::ASSERTED) { vec![entry] } else { forge(entry) });
         });
         entries.sort_unstable();
         let forged = Segment { by_subject: entries.into_iter().collect(), ..segment };
-        forged.write_to(&mut File::create(store.staging_path(id)).unwrap()).unwrap();
-        store.remove(id).unwrap();
-        store.adopt(&[id]).unwrap();
+        let open = consensus.open(Purpose::Write).await.unwrap();
+        let job = open.id();
+        let label = store.stage(FileId { job, number: 0 }, 0, |mut out| forged.write_to(&mut out)).unwrap();
+        store.adopt(&[label]).unwrap();
+        let merged = NewFile { label, holders: vec![me] };
+        consensus.propose(Command::Merge { job, replaced: vec![id], merged }).await.unwrap();
     }
+    consensus.shutdown().await;
+}
+
+/// The catalog of a cluster whose only node is stopped.
+async fn stand_in(cluster: &Cluster) -> Consensus {
+    let (address, network) = (cluster.address(0), Network::new(None));
+    let peers = tokio::net::TcpListener::bind(offset_port(&address, 1).unwrap()).await.unwrap();
+    tokio::spawn(network.clone().serve(peers));
+    let config = tessera_consensus::Config {
+        dir: cluster.data(0).join("catalog"),
+        seeds: vec![address.clone()],
+        address,
+        machine: "machine-0".into(),
+        workers: 2,
+        gone_after: Duration::from_secs(60),
+        holds: Arc::new(|_| true),
+    };
+    Consensus::start(config, network).await.unwrap()
 }

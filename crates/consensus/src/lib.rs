@@ -27,7 +27,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{FileId, Refusal};
+use tessera_catalog::{Label, Refusal};
 
 pub use handle::{Consensus, Status};
 pub use jobs::OpenJob;
@@ -47,8 +47,8 @@ pub struct Config {
     pub workers: u32,
     /// After how long a silence a node's copies and seat are given to others.
     pub gone_after: Duration,
-    /// Whether the node's disk has a file. May block.
-    pub holds: Arc<dyn Fn(FileId) -> bool + Send + Sync>,
+    /// Whether the node's disk has that very file. May block.
+    pub holds: Arc<dyn Fn(Label) -> bool + Send + Sync>,
 }
 
 /// Why a request failed.

@@ -243,8 +243,8 @@ impl Consensus {
     async fn check_files(&self, holder: Holder) -> Result<(), Error> {
         let (catalog, holds) = (self.local(), self.0.config.holds.clone());
         let ready = blocking(move || {
-            let missing = catalog.files_on(holder.node).map(|(id, _)| id).filter(|id| !holds(*id)).collect();
-            Command::Ready { holder, missing }
+            let missing = catalog.files_on(holder.node).filter(|(id, file)| !holds(file.label(*id)));
+            Command::Ready { holder, missing: missing.map(|(id, _)| id).collect() }
         });
         self.propose(ready.await?).await.map(drop)
     }

@@ -60,8 +60,7 @@ async fn assemble(config: Config, network: Network) -> anyhow::Result<Arc<Node>>
     let store = FileStore::open(&config.data, config.disk_reserve_bytes)?;
     store.clear_incoming(Duration::ZERO)?;
     store.restore_from_bundles()?;
-    let files =
-        Files::new(store.clone(), network.clone(), config.advertise.clone(), config.memory().copies());
+    let disk = store.clone();
     let membership = tessera_consensus::Config {
         dir: config.data.join("catalog"),
         address: config.advertise.clone(),
@@ -69,9 +68,11 @@ async fn assemble(config: Config, network: Network) -> anyhow::Result<Arc<Node>>
         machine: config.machine.clone(),
         workers: config.workers.try_into()?,
         gone_after: config.gone_after,
-        holds: Arc::new(move |id| store.has(id)),
+        holds: Arc::new(move |label| disk.holds(label)),
     };
     let consensus = Consensus::start(membership, network.clone()).await?;
+    let (address, copies_bytes) = (config.advertise.clone(), config.memory().copies());
+    let files = Files::new(store, network.clone(), consensus.watch(), address, copies_bytes);
     let (counters, stopped) = (Counters::default(), CancellationToken::new());
     let reads = read::Reads::new(&config);
     Ok(Arc::new(Node { config, reads, network, consensus, files, counters, stopped }))

@@ -155,7 +155,11 @@ impl Blocks {
 
     pub(crate) fn write_to(&self, out: &mut impl Write) -> io::Result<()> {
         match &self.place {
-            Place::Memory(bytes) => out.write_all(bytes),
+            Place::Memory(bytes) => {
+                // From here on another checksum takes over, which must not vouch for a bit that flipped in memory.
+                assert!(self.are_sound(), "a block in memory fails its checksum");
+                out.write_all(bytes)
+            }
             Place::File { .. } => (0..self.len()).try_for_each(|index| out.write_all(&self.get(index))),
         }
     }
@@ -163,8 +167,11 @@ impl Blocks {
     /// Takes `bytes` as the blocks. Returns whether they are those that the table of contents describes.
     pub(crate) fn fill(&mut self, bytes: &[u8]) -> bool {
         self.place = Place::Memory(bytes.to_vec());
-        let sound = |index| xxh3_64(&self.get(index)) as u32 == self.ends[index].1;
-        self.is_ordered() && self.bytes() == bytes.len() as u64 && (0..self.len()).all(sound)
+        self.is_ordered() && self.bytes() == bytes.len() as u64 && self.are_sound()
+    }
+
+    fn are_sound(&self) -> bool {
+        (0..self.len()).all(|index| xxh3_64(&self.get(index)) as u32 == self.ends[index].1)
     }
 
     /// Says that the blocks are in `source`, from `offset` on.

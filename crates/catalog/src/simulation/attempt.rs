@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use super::leader::{ask, share};
 use super::planted;
-use super::world::{Fact, World, give_way};
+use super::world::{Fact, World, give_way, label};
 use crate::coordinator::{Fault, Saved, Share};
 use crate::{Catalog, Change, FileId, JobId, NodeId};
 
@@ -133,14 +133,14 @@ impl Members {
         world.state().contents.insert(id, facts);
         list.push(id);
         let holders = self.start.layouts[&self.start.checkpointed().layout].homes[partition].clone();
-        Change { partition: partition as u32, keep: keep as u32, segments: vec![(id, 1)], holders }
+        Change { partition: partition as u32, keep: keep as u32, segments: vec![label(id)], holders }
     }
 }
 
 /// Copies one member's segments of a round, and reports that; perhaps more than once.
 async fn save(world: World, attempt: JobId, saved: Saved) {
     let mut copies =
-        saved.changes.iter().flat_map(|it| it.holders.iter().map(|home| (*home, it.segments[0].0)));
+        saved.changes.iter().flat_map(|it| it.holders.iter().map(|home| (*home, it.segments[0].id)));
     if let Some((home, _)) = copies.find(|(home, id)| !world.put(*home, *id)) {
         ask(&world, attempt, |conduct, _| conduct.failed(saved.member, Fault::Unreachable(home))).await;
         return;

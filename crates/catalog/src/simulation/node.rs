@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use super::world::{World, give_way};
+use super::world::{World, give_way, label};
 use super::{planted, promises};
 use crate::{Command, FileId, Holder, JobId, NewChunk, NewFile, NodeId, Outcome, Purpose, policy};
 
@@ -122,7 +122,7 @@ impl Process {
             let is_skipped = planted("early-acknowledgement") && !holders.is_empty();
             holders.extend(holder.filter(|_| is_skipped || self.world.put(*node, id)));
         }
-        NewFile { id, bytes: 1, holders }
+        NewFile { label: label(id), holders }
     }
 
     async fn upload(self) {

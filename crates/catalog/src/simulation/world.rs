@@ -289,3 +289,8 @@ impl Drop for Sim {
         let _spawned = std::mem::take(&mut self.world.state().spawned);
     }
 }
+
+/// Simulated disks neither rot nor get mixed up, so a name says it all.
+pub fn label(id: FileId) -> crate::Label {
+    crate::Label { id, bytes: 1, checksums: Default::default() }
+}

@@ -2,6 +2,7 @@
 
 mod curation;
 mod failures;
+mod integrity;
 mod memory;
 mod nights;
 mod upkeep;

@@ -13,8 +13,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use tessera_catalog::FileId;
+
 use super::store::{BUNDLES, EIO, FILES, leave_unsynced, remove_if_present, side_by_side, sync_file};
-use super::stored::{Label, Part};
+use super::stored::{Part, has_content, label_of, read_label};
 use super::{FileError, FileStore};
 use crate::Node;
 
@@ -74,7 +76,7 @@ impl FileStore {
         side_by_side(&files, |part| match File::open(self.path(FILES, part.label.id)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             // A sync that has failed once may pass the next time without writing anything.
-            Ok(file) if self.holds_as_sent(part) && sync_file(&file).is_ok() => Ok(()),
+            Ok(file) if self.is_sound(part.label.id) && sync_file(&file).is_ok() => Ok(()),
             _ => self.write_part(part, sync_file),
         })?;
         if is_whole { Ok(()) } else { self.sync_every_file() }
@@ -106,17 +108,15 @@ impl FileStore {
             File::open(bundle)?.sync_data()?;
             File::open(self.folder(BUNDLES))?.sync_all()?;
         }
-        let mut torn = files.iter().filter(|part| !self.holds_as_sent(part));
+        let mut torn = files.iter().filter(|part| !self.is_sound(part.label.id));
         torn.try_for_each(|part| self.write_part(part, leave_unsynced))?;
         Ok(fs::rename(bundle, bundle.with_extension(UNPACKED))?)
     }
 
-    fn holds_as_sent(&self, part: &Part) -> bool {
-        File::open(self.path(FILES, part.label.id)).is_ok_and(|file| {
-            let Label { id, bytes, .. } = part.label;
-            Label::read(id, &file).is_ok_and(|label| label == Some(part.label))
-                && Label::of_file(id, &file, bytes).is_ok_and(|label| label == part.label)
-        })
+    /// Whether a file matches its own trailer. If so it is never written over, as the bundle may be another cluster's.
+    fn is_sound(&self, id: FileId) -> bool {
+        let check = |file| read_label(id, &file)?.map_or(Ok(false), |label| has_content(&file, label));
+        File::open(self.path(FILES, id)).and_then(check).unwrap_or(false)
     }
 
     fn sync_bundle(&self, path: &Path) -> io::Result<()> {
@@ -161,6 +161,6 @@ impl Contents {
 impl Part {
     /// Whether this is a whole file, as its label describes it.
     fn is_intact(&self) -> bool {
-        self.offset == 0 && Label::of_content(self.label.id, &self.bytes) == self.label
+        self.offset == 0 && label_of(self.label.id, &self.bytes) == self.label
     }
 }

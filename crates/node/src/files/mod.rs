@@ -1,5 +1,8 @@
 //! Everything durable outside the catalog is an immutable, checksummed file: a chunk of a batch
 //! or a segment. The catalog says which nodes should hold each; this module makes it so.
+//!
+//! Invariant: a file's [`Label`](tessera_catalog::Label) is computed once, from the memory that made it. A copy is
+//! checked against that label before it counts, and again whenever it is opened.
 
 mod bundle;
 mod collect;
@@ -15,11 +18,13 @@ use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tessera_catalog::FileId;
+use tessera_catalog::{Catalog, FileId};
 use tessera_peer::{Network, PeerError};
+use tokio::sync::watch;
 
 pub(crate) use self::store::EIO;
 pub use self::store::FileStore;
+pub use self::stored::label_of;
 use crate::Node;
 
 /// Why a file could not be read or written. Repair or time may mend any of these.
@@ -28,7 +33,7 @@ pub enum FileError {
     /// No node that was asked has a good copy.
     #[error("file {0} is missing")]
     Missing(FileId),
-    /// The copy failed its checksum.
+    /// The copy failed its checksum, or is another file of the same name.
     #[error("file {0} is corrupt")]
     Corrupt(FileId),
     /// There is no room for it.
@@ -40,6 +45,16 @@ pub enum FileError {
     /// The other node did not answer.
     #[error("{0}")]
     Peer(String),
+}
+
+impl FileError {
+    /// For a write of bytes that are known to be good: if the copy is corrupt, its disk is at fault.
+    fn blaming_the_disk(self) -> Self {
+        match self {
+            Self::Corrupt(id) => Self::Io(format!("file {id} does not read back as it was written")),
+            other => other,
+        }
+    }
 }
 
 impl From<io::Error> for FileError {
@@ -63,6 +78,7 @@ pub struct Files {
     /// The local ones.
     pub store: FileStore,
     network: Network,
+    catalog: watch::Receiver<Arc<Catalog>>,
     address: String,
     /// Held by the collector from looking at the catalog until it has deleted what it found.
     collecting: Arc<tokio::sync::Mutex<()>>,
@@ -71,10 +87,26 @@ pub struct Files {
 impl Files {
     /// The files of the node that advertises `address`, served to its peers from now on.
     /// Parts that arrive wait while `copies_bytes` of them are not on the disk.
-    pub(crate) fn new(store: FileStore, network: Network, address: String, copies_bytes: u64) -> Self {
-        let files = Self { store, network, address, collecting: Arc::default() };
+    pub(crate) fn new(
+        store: FileStore,
+        network: Network,
+        catalog: watch::Receiver<Arc<Catalog>>,
+        address: String,
+        copies_bytes: u64,
+    ) -> Self {
+        let files = Self { store, network, catalog, address, collecting: Arc::default() };
         files.serve(copies_bytes);
         files
+    }
+
+    /// Checks a whole local file, and returns its size. A corrupt or foreign one is discarded. Only this node's own
+    /// catalog can call a file foreign; one that is not on record is held against its trailer.
+    fn verify_local(&self, id: FileId) -> impl Future<Output = Result<u64, FileError>> + use<> {
+        let on_record = self.catalog.borrow().label(id);
+        self.on_disk(move |store| {
+            let label = on_record.map_or_else(|| store.claimed_label(id), Ok)?;
+            store.verify(label).map(|()| label.bytes)
+        })
     }
 
     /// Runs blocking work on the store without holding up other tasks.

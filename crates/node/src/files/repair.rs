@@ -8,6 +8,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use tessera_catalog::{Catalog, Command, FileId, Holder, Purpose, policy};
@@ -130,23 +131,32 @@ impl Node {
     }
 
     async fn fetch_copy(&self, id: FileId) -> Result<(), FileError> {
-        let mut outcome = self.files.on_disk(move |store| store.verify(id)).await.map(drop);
         let catalog = self.consensus.local();
+        let label = catalog.label(id).ok_or(FileError::Missing(id))?;
+        let mut outcome = self.files.on_disk(move |store| store.verify(label)).await;
         for source in self.sources(&catalog, id) {
             if matches!(outcome, Ok(()) | Err(FileError::Full)) {
                 break;
             }
-            let fetch = self.files.fetch(&catalog.nodes[&source].profile.address, id);
+            let fetch = self.files.fetch(&catalog.nodes[&source].profile.address, label);
             outcome = self.while_up(source, fetch).await.and_then(|fetched| fetched);
         }
         outcome
     }
 
-    /// The addresses of the file's holders that are up, in random order.
-    pub fn addresses(&self, catalog: &Catalog, id: FileId) -> Vec<String> {
-        self.sources(catalog, id).iter().map(|node| catalog.nodes[node].profile.address.clone()).collect()
+    /// The checked content of a file that is on record, from this node's disk or else from a holder's.
+    pub async fn read_file(&self, id: FileId) -> Result<Bytes, FileError> {
+        let mut catalog = self.consensus.local();
+        if !catalog.files.contains_key(&id) {
+            // Whoever named the file may be ahead of this node.
+            catalog = self.consensus.read().await.map_err(|error| FileError::Peer(error.to_string()))?;
+        }
+        let address = |node| catalog.nodes[&node].profile.address.clone();
+        let sources = Vec::from_iter(self.sources(&catalog, id).into_iter().map(address));
+        self.files.get(catalog.label(id).ok_or(FileError::Missing(id))?, &sources).await
     }
 
+    /// The file's holders that are up, in random order.
     fn sources(&self, catalog: &Catalog, id: FileId) -> Vec<tessera_catalog::NodeId> {
         let mut holders = catalog.files.get(&id).map(|file| file.holders.clone()).unwrap_or_default();
         holders.retain(|node| catalog.is_up(*node));

@@ -20,7 +20,7 @@ pub(super) async fn keep_scrubbing(node: Arc<Node>) {
             let mut catalog = node.consensus.watch();
             let idle = async { drop(catalog.wait_for(|catalog| catalog.attempt().is_none()).await) };
             let _ = tokio::time::timeout(Duration::from_secs(1), idle).await;
-            if let Ok(bytes) = node.files.on_disk(move |store| store.verify(id)).await {
+            if let Ok(bytes) = node.files.verify_local(id).await {
                 node.counters.scrubbed_bytes.add(bytes);
                 let share = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND);
                 pass += share;

@@ -1,13 +1,13 @@
 //! One node's immutable files.
 //!
-//! A file is written elsewhere, synced, renamed into `files/`, and that folder is synced. So a
+//! A file is written elsewhere, checked against its label, synced, renamed into `files/`, and that folder is synced. So a
 //! name in `files/` stands for a whole file, and a finished write survives a power loss.
 //! Small files that come together share their sync: see [`bundle`](super::bundle).
 //! Any number of processes may open the directory at once.
 
 use std::collections::HashSet;
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -15,12 +15,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tessera_catalog::FileId;
+use tessera_catalog::{FileId, Label};
 use tessera_store::Segment;
 
 use super::FileError;
 use super::bundle::BUNDLED_BYTES_MAX;
-use super::stored::{Label, PART_BYTES_MAX, Part};
+use super::stored::{Labelling, PART_BYTES_MAX, Part, has_content, label_of, read_label, write_trailer};
 
 pub(super) const FILES: &str = "files";
 pub(super) const BUNDLES: &str = "bundles";
@@ -57,67 +57,82 @@ impl FileStore {
         Ok(Self { root: root.to_owned(), reserve_bytes, unrestored: Arc::default() })
     }
 
-    /// Where a job may write a file's content, for [`FileStore::adopt`].
-    pub fn staging_path(&self, id: FileId) -> PathBuf {
-        self.path(STAGING, id)
+    /// Has `write` make a file of about `bytes`, for [`FileStore::adopt`]. The label is of what `write` wrote, whatever
+    /// the disk makes of that.
+    pub fn stage(
+        &self,
+        id: FileId,
+        bytes: u64,
+        write: impl FnOnce(&mut dyn Write) -> io::Result<()>,
+    ) -> Result<Label, FileError> {
+        self.check_room(bytes)?;
+        let file = Labelling::new(id, File::create(self.path(STAGING, id))?);
+        let mut out = BufWriter::with_capacity(bytes.clamp(4 << 10, 1 << 20) as usize, file);
+        write(&mut out)?;
+        out.flush()?;
+        Ok(out.get_ref().label())
     }
 
-    /// Makes staged files durable. Several at once cost little more waiting than one.
-    pub fn adopt(&self, ids: &[FileId]) -> Result<(), FileError> {
+    /// Checks staged files and makes them durable. Several at once cost little more waiting than one.
+    pub fn adopt(&self, labels: &[Label]) -> Result<(), FileError> {
         self.check_room(0)?;
-        let (mut small, mut large) = (Vec::new(), Vec::new());
-        for &id in ids {
-            let path = self.staging_path(id);
-            match fs::metadata(&path)?.len() {
-                ..=BUNDLED_BYTES_MAX if ids.len() > 1 => small.push(Part::whole(id, fs::read(path)?.into())),
-                bytes => large.push((id, bytes)),
-            }
-        }
-        let open = |id| File::options().read(true).write(true).open(self.staging_path(id));
-        let install = |file: &File, label: Label, sync: Syncing| {
-            self.install(&self.staging_path(label.id), file, label, sync)
+        let is_small = |label: &&Label| labels.len() > 1 && label.bytes <= BUNDLED_BYTES_MAX;
+        let (small, large): (Vec<Label>, Vec<Label>) = labels.iter().partition(is_small);
+        let read = |label: Label| Ok(Part::whole(label, fs::read(self.path(STAGING, label.id))?.into()));
+        let small = small.into_iter().map(read).collect::<io::Result<Vec<_>>>()?;
+        let install = |label: Label, sync: Syncing| {
+            let path = self.path(STAGING, label.id);
+            self.install(&path, &File::options().read(true).write(true).open(&path)?, label, sync)
         };
-        self.bundle(&small, |part| install(&open(part.label.id)?, part.label, leave_unsynced))?;
-        side_by_side(&large, |&(id, bytes)| {
-            let file = open(id)?;
-            install(&file, Label::of_file(id, &file, bytes)?, sync_file)
-        })?;
+        self.bundle(&small, |part| install(part.label, leave_unsynced))
+            .and_then(|()| side_by_side(&large, |&label| install(label, sync_file)))
+            .map_err(FileError::blaming_the_disk)?;
         if !large.is_empty() {
             self.sync_names()?;
         }
         Ok(())
     }
 
-    /// Opens a segment, which checks each block as it is read.
-    pub fn open_segment(&self, id: FileId) -> Result<Segment, FileError> {
-        let (file, label) = self.open_file(id)?;
-        Segment::from_file(file, &self.path(FILES, id), label.bytes).map_err(|error| match error {
-            tessera_store::Error::Corrupt { .. } => self.discard_corrupt(id),
+    /// Opens a segment, which checks each block as it is read. A corrupt or foreign file is discarded.
+    pub fn open_segment(&self, label: Label) -> Result<Segment, FileError> {
+        let path = self.path(FILES, label.id);
+        Segment::from_file(self.open_file(label)?, &path, label.bytes).map_err(|error| match error {
+            tessera_store::Error::Corrupt { .. } => self.discard_corrupt(label.id),
             other => FileError::Io(other.to_string()),
         })
     }
 
-    /// A file's content, checked. A corrupt file is discarded.
-    pub fn read(&self, id: FileId) -> Result<Bytes, FileError> {
-        let (file, label) = self.open_file(id)?;
+    /// A file's content, checked. A corrupt or foreign file is discarded.
+    pub fn read(&self, label: Label) -> Result<Bytes, FileError> {
+        let (file, id) = (self.open_file(label)?, label.id);
         let mut content = vec![0; label.bytes as usize];
         file.read_exact_at(&mut content, 0).map_err(|error| self.unreadable(id, error))?;
-        if Label::of_content(id, &content) != label {
+        if label_of(id, &content) != label {
             return Err(self.discard_corrupt(id));
         }
         Ok(content.into())
     }
 
-    /// Checks a whole file and returns its size. A corrupt file is discarded.
-    pub fn verify(&self, id: FileId) -> Result<u64, FileError> {
-        let (file, label) = self.open_file(id)?;
-        if Label::of_file(id, &file, label.bytes).map_err(|error| self.unreadable(id, error))? != label {
-            return Err(self.discard_corrupt(id));
+    /// Checks a whole file. A corrupt or foreign one is discarded.
+    pub fn verify(&self, label: Label) -> Result<(), FileError> {
+        match has_content(&self.open_file(label)?, label) {
+            Ok(true) => Ok(()),
+            Ok(false) => Err(self.discard_corrupt(label.id)),
+            Err(error) => Err(self.unreadable(label.id, error)),
         }
-        Ok(label.bytes)
     }
 
-    /// Whether the file is here.
+    /// Whether that very file is here, going by its last few bytes. Another file under its name is discarded.
+    pub fn holds(&self, label: Label) -> bool {
+        self.open_file(label).is_ok()
+    }
+
+    /// What a file says of itself. That shows damage, but only the catalog knows whether it is the right file.
+    pub fn claimed_label(&self, id: FileId) -> Result<Label, FileError> {
+        Ok(self.open_by_name(id)?.1)
+    }
+
+    /// Whether a file of this name is here.
     pub fn has(&self, id: FileId) -> bool {
         self.path(FILES, id).exists()
     }
@@ -130,7 +145,7 @@ impl FileStore {
     /// Sets a corrupt file aside, so that the node fetches a good copy. Returns the error to report.
     pub fn discard_corrupt(&self, id: FileId) -> FileError {
         let moved = fs::rename(self.path(FILES, id), self.path(DAMAGED, id));
-        tracing::error!(file = %id, set_aside = moved.is_ok(), "a file is corrupt");
+        tracing::error!(file = %id, set_aside = moved.is_ok(), "a file is corrupt, or not the one on record");
         FileError::Corrupt(id)
     }
 
@@ -174,7 +189,7 @@ impl FileStore {
 
     /// The part of a file that starts at `offset`, unchecked.
     pub(super) fn read_part(&self, id: FileId, offset: u64, transfer: u64) -> Result<Part, FileError> {
-        let (file, label) = self.open_file(id)?;
+        let (file, label) = self.open_by_name(id)?;
         let mut bytes = vec![0; label.bytes.saturating_sub(offset).min(PART_BYTES_MAX) as usize];
         file.read_exact_at(&mut bytes, offset).map_err(|error| self.unreadable(id, error))?;
         Ok(Part { label, transfer, offset, bytes: bytes.into() })
@@ -221,21 +236,27 @@ impl FileStore {
         if !part.is_last() {
             return Ok(());
         }
-        if Label::of_file(label.id, &file, label.bytes)? != label {
-            return Err(FileError::Corrupt(label.id));
-        }
         self.install(&path, &file, label, sync)
     }
 
     fn install(&self, path: &Path, file: &File, label: Label, sync: Syncing) -> Result<(), FileError> {
-        label.write(file)?;
+        file.set_len(label.bytes)?;
+        if !has_content(file, label)? {
+            return Err(FileError::Corrupt(label.id));
+        }
+        write_trailer(file, label)?;
         sync(file)?;
         Ok(fs::rename(path, self.path(FILES, label.id))?)
     }
 
-    fn open_file(&self, id: FileId) -> Result<(File, Label), FileError> {
+    fn open_file(&self, label: Label) -> Result<File, FileError> {
+        let (file, found) = self.open_by_name(label.id)?;
+        if found == label { Ok(file) } else { Err(self.discard_corrupt(label.id)) }
+    }
+
+    fn open_by_name(&self, id: FileId) -> Result<(File, Label), FileError> {
         let file = File::open(self.path(FILES, id)).map_err(|error| self.unreadable(id, error))?;
-        let label = Label::read(id, &file).map_err(|error| self.unreadable(id, error))?;
+        let label = read_label(id, &file).map_err(|error| self.unreadable(id, error))?;
         Ok((file, label.ok_or_else(|| self.discard_corrupt(id))?))
     }
 

@@ -1,28 +1,24 @@
-//! A file as it lies on disk: its content, then the content's length and checksum.
+//! A file as it lies on disk: its content, then a trailer with the content's length and checksum.
 //!
-//! The checksum covers the file's name too, so one file cannot pass for another.
+//! The trailer lets a file be checked with no catalog at hand, and its checksum covers the file's name too. Whether it
+//! is the file that the catalog means shows in its [`Label`], which one short read gives. For a segment that read is
+//! enough: its tail holds the checksum of its table of contents, and that table the checksum of every block.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::FileId;
-use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_64_with_seed};
+use tessera_catalog::{Checksums, FileId, Label};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 /// The most of a file that is in memory, or in one call, at a time.
 pub(super) const PART_BYTES_MAX: u64 = 8 << 20;
 
 const TRAILER_BYTES: u64 = 16;
-
-/// What a file claims about its content.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Label {
-    pub id: FileId,
-    pub bytes: u64,
-    checksum: u64,
-}
+/// How much of the content [`Checksums::tail`] covers. A segment's footer must fit.
+const TAIL_BYTES: usize = 256;
 
 /// A stretch of a file on its way to a disk. The parts of one transfer are written in order.
 #[derive(Clone, Serialize, Deserialize)]
@@ -34,45 +30,83 @@ pub(super) struct Part {
     pub bytes: Bytes,
 }
 
-impl Label {
-    pub fn of_content(id: FileId, content: &[u8]) -> Self {
-        Self { id, bytes: content.len() as u64, checksum: xxh3_64_with_seed(content, seed(id)) }
+/// Passes a file's content on to `out`, and works out its label on the way.
+pub(super) struct Labelling<W> {
+    out: W,
+    id: FileId,
+    bytes: u64,
+    whole: Xxh3,
+    tail: Vec<u8>,
+}
+
+impl<W: Write> Labelling<W> {
+    pub fn new(id: FileId, out: W) -> Self {
+        let whole = Xxh3::with_seed(xxh3_64(id.to_string().as_bytes()));
+        Self { out, id, bytes: 0, whole, tail: Vec::new() }
     }
 
-    /// Works out the label of the first `bytes` of `file`.
-    pub fn of_file(id: FileId, file: &File, bytes: u64) -> io::Result<Self> {
-        let mut hasher = Xxh3::with_seed(seed(id));
-        let mut buffer = vec![0; bytes.clamp(1, 1 << 20) as usize];
-        for offset in (0..bytes).step_by(buffer.len()) {
-            let length = buffer.len().min((bytes - offset) as usize);
-            file.read_exact_at(&mut buffer[..length], offset)?;
-            hasher.update(&buffer[..length]);
-        }
-        Ok(Self { id, bytes, checksum: hasher.digest() })
+    /// The label of what has been written so far.
+    pub fn label(&self) -> Label {
+        let checksums = Checksums { whole: self.whole.digest(), tail: xxh3_64(&self.tail) };
+        Label { id: self.id, bytes: self.bytes, checksums }
     }
 
-    /// The label in the file's trailer, or `None` if the file is not as long as that says.
-    pub fn read(id: FileId, file: &File) -> io::Result<Option<Self>> {
-        let Some(bytes) = file.metadata()?.len().checked_sub(TRAILER_BYTES) else { return Ok(None) };
-        let mut trailer = [[0; 8]; 2];
-        file.read_exact_at(trailer.as_flattened_mut(), bytes)?;
-        let [claimed_bytes, checksum] = trailer.map(u64::from_le_bytes);
-        Ok((claimed_bytes == bytes).then_some(Self { id, bytes, checksum }))
-    }
-
-    pub fn write(&self, file: &File) -> io::Result<()> {
-        file.write_all_at([self.bytes, self.checksum].map(u64::to_le_bytes).as_flattened(), self.bytes)
+    fn add(&mut self, bytes: &[u8]) {
+        self.bytes += bytes.len() as u64;
+        self.whole.update(bytes);
+        self.tail.extend_from_slice(&bytes[bytes.len().saturating_sub(TAIL_BYTES)..]);
+        self.tail.drain(..self.tail.len().saturating_sub(TAIL_BYTES));
     }
 }
 
+impl<W: Write> Write for Labelling<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.out.write(bytes).inspect(|&written| self.add(&bytes[..written]))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.out.flush()
+    }
+}
+
+/// The label of a file with this name and content.
+pub fn label_of(id: FileId, content: &[u8]) -> Label {
+    let mut labelling = Labelling::new(id, io::sink());
+    labelling.add(content);
+    labelling.label()
+}
+
+/// Whether `file` begins with the content that `label` describes. Reads all of that.
+pub(super) fn has_content(file: &File, label: Label) -> io::Result<bool> {
+    let mut labelling = Labelling::new(label.id, io::sink());
+    let mut buffer = vec![0; label.bytes.clamp(1, 1 << 20) as usize];
+    for offset in (0..label.bytes).step_by(buffer.len()) {
+        let length = buffer.len().min((label.bytes - offset) as usize);
+        file.read_exact_at(&mut buffer[..length], offset)?;
+        labelling.add(&buffer[..length]);
+    }
+    Ok(labelling.label() == label)
+}
+
+/// The label that a file claims, going by its tail and trailer. `None` if it is not as long as the trailer says.
+pub(super) fn read_label(id: FileId, file: &File) -> io::Result<Option<Label>> {
+    let Some(bytes) = file.metadata()?.len().checked_sub(TRAILER_BYTES) else { return Ok(None) };
+    let tail_bytes = bytes.min(TAIL_BYTES as u64);
+    let mut end = vec![0; (tail_bytes + TRAILER_BYTES) as usize];
+    file.read_exact_at(&mut end, bytes - tail_bytes)?;
+    let (tail, trailer) = end.split_at(tail_bytes as usize);
+    let word = |at: usize| u64::from_le_bytes(trailer[at..at + 8].try_into().expect("eight bytes"));
+    let checksums = Checksums { whole: word(8), tail: xxh3_64(tail) };
+    Ok((word(0) == bytes).then_some(Label { id, bytes, checksums }))
+}
+
+pub(super) fn write_trailer(file: &File, label: Label) -> io::Result<()> {
+    file.write_all_at([label.bytes, label.checksums.whole].map(u64::to_le_bytes).as_flattened(), label.bytes)
+}
+
 impl Part {
-    pub fn whole(id: FileId, content: Bytes) -> Self {
-        Self {
-            label: Label::of_content(id, &content),
-            transfer: fastrand::u64(..),
-            offset: 0,
-            bytes: content,
-        }
+    pub fn whole(label: Label, content: Bytes) -> Self {
+        Self { label, transfer: fastrand::u64(..), offset: 0, bytes: content }
     }
 
     pub fn end(&self) -> u64 {
@@ -82,8 +116,4 @@ impl Part {
     pub fn is_last(&self) -> bool {
         self.end() >= self.label.bytes
     }
-}
-
-fn seed(id: FileId) -> u64 {
-    xxh3_64(id.to_string().as_bytes())
 }

@@ -1,16 +1,16 @@
 //! Moves files between nodes, in parts of bounded size.
 //!
-//! A file's checksum travels with it and is checked where it lands, so neither the network nor
-//! a corrupt source can make a bad copy look good. A source that sent a bad copy checks its own.
+//! What lands is checked against the label of the file that was asked for, so neither the network nor
+//! a corrupt or foreign source can make a bad copy look good. A source that sent a bad copy checks its own.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::FileId;
+use tessera_catalog::{FileId, Label};
 use tessera_peer::Call;
 
-use super::stored::{Label, PART_BYTES_MAX, Part};
+use super::stored::{PART_BYTES_MAX, Part, label_of};
 use super::{FileError, FileStore, Files};
 
 /// For one part. Generous: callers that have somewhere else to go stop waiting sooner.
@@ -52,12 +52,13 @@ impl Files {
         self.network.ration::<Write>(copies_bytes);
         self.answer(|store, Write(parts)| store.write(&parts));
         self.answer(|store, Read { id, offset, transfer }| store.read_part(id, offset, transfer));
-        self.answer(|store, Verify(id)| store.verify(id));
+        let files = self.clone();
+        self.network.handle(move |Verify(id)| files.verify_local(id));
     }
 
     /// Makes a new file durable on the node at `address`, which may be this one.
-    pub async fn put(&self, address: &str, id: FileId, content: Bytes) -> Result<(), FileError> {
-        let whole = Part::whole(id, content);
+    pub async fn put(&self, address: &str, label: Label, content: Bytes) -> Result<(), FileError> {
+        let whole = Part::whole(label, content);
         for offset in (0..whole.label.bytes.max(1)).step_by(PART_BYTES_MAX as usize) {
             let end = whole.label.bytes.min(offset + PART_BYTES_MAX);
             let bytes = whole.bytes.slice(offset as usize..end as usize);
@@ -67,29 +68,31 @@ impl Files {
     }
 
     /// Makes local files durable on the node at `address`. Small ones share a call, and so a wait for its disk.
-    pub async fn copy(&self, address: &str, ids: Vec<FileId>) -> Result<(), FileError> {
+    pub async fn copy(&self, address: &str, labels: Vec<Label>) -> Result<(), FileError> {
         let transfer = fastrand::u64(..);
-        let mut left: Vec<_> = ids.into_iter().map(|id| (id, 0)).collect();
+        let mut left: Vec<_> = labels.iter().map(|&label| (label, 0)).collect();
         while !left.is_empty() {
             let parts;
             (parts, left) = self.on_disk(move |store| next_call(store, left, transfer)).await?;
             let written = self.write(address, parts).await;
-            if let Err(FileError::Corrupt(id)) = written {
-                self.on_disk(move |store| store.verify(id)).await?;
+            if let Err(FileError::Corrupt(id)) = written
+                && let Some(&label) = labels.iter().find(|label| label.id == id)
+            {
+                self.on_disk(move |store| store.verify(label)).await?;
             }
-            written?;
+            written.map_err(FileError::blaming_the_disk)?;
         }
         Ok(())
     }
 
     /// A file's checked content: the local copy, or else one from `sources`, which is not kept.
-    pub async fn get(&self, id: FileId, sources: &[String]) -> Result<Bytes, FileError> {
-        let mut outcome = self.on_disk(move |store| store.read(id)).await;
+    pub async fn get(&self, label: Label, sources: &[String]) -> Result<Bytes, FileError> {
+        let mut outcome = self.on_disk(move |store| store.read(label)).await;
         for source in sources.iter().filter(|source| **source != self.address) {
             if outcome.is_ok() {
                 break;
             }
-            outcome = self.blaming(source, self.get_from(source, id)).await;
+            outcome = self.blaming(source, self.get_from(source, label)).await;
         }
         outcome
     }
@@ -100,13 +103,13 @@ impl Files {
     }
 
     /// Makes a durable local copy of the one at `source`.
-    pub(super) async fn fetch(&self, source: &str, id: FileId) -> Result<(), FileError> {
-        let mut next = Read { id, offset: 0, transfer: fastrand::u64(..) };
+    pub(super) async fn fetch(&self, source: &str, label: Label) -> Result<(), FileError> {
+        let (mut offset, transfer) = (0, fastrand::u64(..));
         let fetch = async {
             loop {
-                let part = self.network.call(source, &next, CALL_TIME_MAX).await??;
+                let part = self.part_from(source, label, offset, transfer).await?;
                 let is_last = part.is_last();
-                next.offset = part.end();
+                offset = part.end();
                 self.write(&self.address, vec![part]).await?;
                 if is_last {
                     return Ok(());
@@ -116,17 +119,28 @@ impl Files {
         self.blaming(source, fetch).await
     }
 
-    async fn get_from(&self, source: &str, id: FileId) -> Result<Bytes, FileError> {
+    async fn get_from(&self, source: &str, label: Label) -> Result<Bytes, FileError> {
         let mut content = Vec::new();
         loop {
-            let next = Read { id, offset: content.len() as u64, transfer: 0 };
-            let part = self.network.call(source, &next, CALL_TIME_MAX).await??;
+            let part = self.part_from(source, label, content.len() as u64, 0).await?;
             content.extend_from_slice(&part.bytes);
             if part.is_last() {
-                let intact = Label::of_content(id, &content) == part.label;
-                return intact.then(|| content.into()).ok_or(FileError::Corrupt(id));
+                let intact = label_of(label.id, &content) == label;
+                return intact.then(|| content.into()).ok_or(FileError::Corrupt(label.id));
             }
         }
+    }
+
+    async fn part_from(
+        &self,
+        source: &str,
+        label: Label,
+        offset: u64,
+        transfer: u64,
+    ) -> Result<Part, FileError> {
+        let part =
+            self.network.call(source, &Read { id: label.id, offset, transfer }, CALL_TIME_MAX).await??;
+        if part.label == label { Ok(part) } else { Err(FileError::Corrupt(label.id)) }
     }
 
     /// Runs a transfer from `source`, and has the source check its copy if what arrives is bad.
@@ -161,17 +175,20 @@ impl Files {
 }
 
 /// Files that are still to be sent, each with the offset that it has reached.
-type Left = Vec<(FileId, u64)>;
+type Left = Vec<(Label, u64)>;
 
 /// Reads the parts for one call. Only a part that fills the call can be followed by more of its file.
 fn next_call(store: &FileStore, mut left: Left, transfer: u64) -> Result<(Vec<Part>, Left), FileError> {
     let (mut parts, mut bytes) = (Vec::new(), 0);
     while bytes < PART_BYTES_MAX
-        && let Some((id, offset)) = left.pop()
+        && let Some((label, offset)) = left.pop()
     {
-        let part = store.read_part(id, offset, transfer)?;
+        let part = store.read_part(label.id, offset, transfer)?;
+        if part.label != label {
+            return Err(store.discard_corrupt(label.id));
+        }
         if !part.is_last() {
-            left.push((id, part.end()));
+            left.push((label, part.end()));
         }
         bytes += part.bytes.len() as u64;
         parts.push(part);

@@ -63,7 +63,7 @@ async fn chunk(
     let catalog = node.catalog().await?;
     let chunk = catalog.batches.get(&id).and_then(|batch| batch.chunks.get(number));
     let file = chunk.ok_or_else(|| Problem::not_found(format!("batch {id} has no chunk {number}")))?.file;
-    Ok(node.files.get(file, &node.addresses(&catalog, file)).await?)
+    Ok(node.read_file(file).await?)
 }
 
 async fn begin_restore(

@@ -46,13 +46,13 @@ impl Intake {
         file.holders = counted(catalog, file);
         let mut nodes = catalog.usable_nodes();
         nodes.retain(|node| file.holders.iter().all(|it| catalog.machine(it.node) != catalog.machine(*node)));
-        let mut candidates = policy::chunk_holders(catalog, file.id, &nodes);
+        let mut candidates = policy::chunk_holders(catalog, file.label.id, &nodes);
         let slow = self.node.consensus.slow_nodes();
         candidates.sort_by_cached_key(|node| (slow.contains(node), self.laggards.contains(*node)));
 
-        let (id, content) = (file.id, &content);
+        let (label, content) = (file.label, &content);
         let mut untried = candidates.iter().map(|&node| async move {
-            let put = self.node.files.put(&catalog.nodes[&node].profile.address, id, content.clone());
+            let put = self.node.files.put(&catalog.nodes[&node].profile.address, label, content.clone());
             if tessera_faults::planted("early-acknowledgement")
                 && catalog.machine(node) != self.node.config.machine
             {

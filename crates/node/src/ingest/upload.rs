@@ -19,6 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Intake;
 use super::content_hash::ContentHash;
 use super::copies::{counted, too_few_machines};
+use crate::files::label_of;
 use crate::http::Problem;
 
 /// How long to wait for a turn among the uploads.
@@ -105,15 +106,18 @@ impl Intake {
         let parse = tokio::task::spawn_blocking(move || {
             let (_core, room) = (core, piece.take_room());
             let chunk = piece.parse()?;
-            let encoded = file.filter(|_| !chunk.triples.is_empty()).map(|id| (id, chunk.encode()));
+            let encoded = file.filter(|_| !chunk.triples.is_empty()).map(|id| {
+                let content = chunk.encode();
+                (label_of(id, &content), content)
+            });
             Ok::<_, Problem>((ContentHash::of(&chunk), encoded, room))
         });
         let (hash, encoded, mut room) = parse.await.map_err(Problem::internal)??;
         self.node.counters.parsed_triples.add(hash.triples);
-        let Some((id, content)) = encoded else { return Ok((hash, None)) };
+        let Some((label, content)) = encoded else { return Ok((hash, None)) };
         // The chunk, and a message to each holder.
         room.shrink_to(content.len() * (1 + self.node.consensus.local().copies.batch));
-        let mut file = NewFile { id, bytes: content.len() as u64, holders: Vec::new() };
+        let mut file = NewFile { label, holders: Vec::new() };
         self.complete_copies(&mut file, content.into()).await?;
         failpoint("upload-after-chunk");
         Ok((hash, Some(file)))
@@ -165,7 +169,7 @@ impl Intake {
                 let up = file.holders.iter().filter(|holder| catalog.is_up(holder.node));
                 let sources: Vec<_> =
                     up.map(|holder| catalog.nodes[&holder.node].profile.address.clone()).collect();
-                let content = self.node.files.get(file.id, &sources).await?;
+                let content = self.node.files.get(file.label, &sources).await?;
                 self.complete_copies(file, content).await
             })
             .collect();

@@ -106,10 +106,7 @@ pub(super) async fn with_chunk<T: Send + 'static>(
     file: FileId,
     work: impl FnOnce(Chunk) -> T + Send + 'static,
 ) -> Result<T, FileError> {
-    let catalog = node.consensus.local();
-    let sources: Vec<_> =
-        holders_up(&catalog, file).map(|holder| catalog.nodes[&holder].profile.address.clone()).collect();
-    let bytes = node.files.get(file, &sources).await?;
+    let bytes = node.read_file(file).await?;
     node.files
         .on_disk(move |_| {
             in_background(|| Chunk::decode(&bytes).map(work).map_err(|_| FileError::Corrupt(file)))

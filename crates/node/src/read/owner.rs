@@ -112,7 +112,8 @@ fn work_out(
         catalog.closures.get(&number).map(|closure| &closure.partitions[*index]).ok_or_else(dropped)
     };
     let partition = |files: &Vec<FileId>| {
-        let segments = files.iter().map(|&id| open_segment(node, id)).collect::<Result<_, FileError>>()?;
+        let segments =
+            files.iter().map(|&id| open_segment(node, catalog, id)).collect::<Result<_, FileError>>()?;
         Ok::<_, FileError>(Partition { index: *index, segments })
     };
     let own = files_of(version.number)?;
@@ -127,16 +128,18 @@ fn work_out(
         | tessera_store::Error::Io { path, .. }
         | tessera_store::Error::Format { path, .. }) = &error;
         let failed = files.into_iter().find(|id| path.ends_with(id.to_string()));
-        failed.and_then(|&id| node.files.store.verify(id).err()).unwrap_or(FileError::Io(error.to_string()))
+        failed
+            .and_then(|&id| node.files.store.verify(catalog.label(id)?).err())
+            .unwrap_or(FileError::Io(error.to_string()))
     })
 }
 
-fn open_segment(node: &Node, id: FileId) -> Result<Arc<Segment>, FileError> {
+fn open_segment(node: &Node, catalog: &Catalog, id: FileId) -> Result<Arc<Segment>, FileError> {
     let Segments(open) = &node.reads.segments;
     if let Some(segment) = open.read().get(&id) {
         return Ok(segment.clone());
     }
-    let segment = Arc::new(node.files.store.open_segment(id)?);
+    let segment = Arc::new(node.files.store.open_segment(catalog.label(id).ok_or(FileError::Missing(id))?)?);
     open.write().insert(id, segment.clone());
     Ok(segment)
 }
@@ -156,7 +159,7 @@ async fn open_published(node: Arc<Node>) {
             let files = partitions.filter(|(_, homes)| homes.contains(&me)).flat_map(|(files, _)| files);
             let (held, node): (Vec<FileId>, _) = (files.copied().filter(is_held).collect(), node.clone());
             // One that fails now fails again for the first reader, who turns to another copy.
-            let open_all = move || held.into_iter().for_each(|id| drop(open_segment(&node, id)));
+            let open_all = move || held.into_iter().for_each(|id| drop(open_segment(&node, &catalog, id)));
             drop(tokio::task::spawn_blocking(open_all).await);
             opened = latest;
         }

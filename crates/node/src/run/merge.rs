@@ -9,7 +9,7 @@ use std::thread;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use tessera_catalog::{Catalog, Command, FileId, NewFile, NodeId, Purpose};
+use tessera_catalog::{Catalog, Command, FileId, Label, NewFile, NodeId, Purpose};
 use tessera_faults::failpoint;
 use tessera_store::{Segment, guarded, segments_to_merge};
 use tokio::sync::oneshot;
@@ -90,36 +90,38 @@ async fn carry_out(node: &Node, me: NodeId, Merge { replaced, backups }: Merge) 
     // Named before the copies are made, so that a node which restarts meanwhile does not count.
     let holders = backups.iter().chain([&me]).filter_map(|home| catalog.holder(*home)).collect();
 
-    let (store, parts, (done, written)) = (node.files.store.clone(), replaced.clone(), oneshot::channel());
+    let parts = replaced.iter().map(|&part| catalog.label(part).ok_or(FileError::Missing(part)));
+    let parts = parts.collect::<Result<Vec<_>, _>>()?;
+    let (store, (done, written)) = (node.files.store.clone(), oneshot::channel());
     let config = node.config.clone();
     thread::spawn(move || {
         crate::priority::lower();
         done.send(write_merged(&config, &store, &parts, id))
     });
-    let bytes = written.await.map_err(Problem::internal)??;
+    let label = written.await.map_err(Problem::internal)??;
     failpoint("merge-before-copies");
     let copy = async |backup: &NodeId| {
         let address = &catalog.nodes.get(backup).ok_or(FileError::Missing(id))?.profile.address;
-        node.while_up(*backup, node.files.copy(address, vec![id])).await?
+        node.while_up(*backup, node.files.copy(address, vec![label])).await?
     };
     try_join_all(backups.iter().map(copy)).await?;
 
     // A run has its own list of these segments. Once it has published, the merge applies to that too.
     _ = node.consensus.watch().wait_for(|catalog| catalog.run.is_none()).await;
     failpoint("merge-before-commit");
-    node.propose(Command::Merge { job: job.id(), replaced, merged: NewFile { id, bytes, holders } }).await?;
+    node.propose(Command::Merge { job: job.id(), replaced, merged: NewFile { label, holders } }).await?;
     failpoint("merge-after-commit");
     Ok(())
 }
 
-fn write_merged(config: &Config, store: &FileStore, parts: &[FileId], id: FileId) -> Result<u64, FileError> {
+fn write_merged(config: &Config, store: &FileStore, parts: &[Label], id: FileId) -> Result<Label, FileError> {
     let parts =
         parts.iter().map(|part| store.open_segment(*part).map(Arc::new)).collect::<Result<Vec<_>, _>>()?;
     let merged = guarded(|| Segment::merge(&parts, config.memory().merge(), &config.data))
         .map_err(|error| file_error(store, &error))?;
-    let bytes = stage(store, id, &merged)?;
-    store.adopt(&[id])?;
-    Ok(bytes)
+    let label = stage(store, id, &merged)?;
+    store.adopt(&[label])?;
+    Ok(label)
 }
 
 #[test]

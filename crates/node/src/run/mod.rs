@@ -18,13 +18,11 @@ mod member;
 mod merge;
 mod pipe;
 
-use std::fs::File;
-use std::io::{BufWriter, Seek};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use axum::Router;
-use tessera_catalog::{FileId, JobId};
+use tessera_catalog::{FileId, JobId, Label};
 use tessera_peer::Call;
 use tessera_store::Segment;
 
@@ -51,16 +49,9 @@ async fn call_coordinator<T>(node: &Node, call: &impl Call<Reply = Option<T>>, l
     node.network.call(&node.consensus.leader_address()?, call, limit).await.ok()?
 }
 
-/// Writes a segment where [`FileStore::adopt`] will find it, and returns its size.
-fn stage(store: &FileStore, id: FileId, segment: &Segment) -> Result<u64, FileError> {
-    if store.room_bytes()? <= segment.bytes() {
-        return Err(FileError::Full);
-    }
-    let buffer_bytes = segment.bytes().clamp(4 << 10, 1 << 20) as usize;
-    let mut file = BufWriter::with_capacity(buffer_bytes, File::create(store.staging_path(id))?);
-    segment.write_to(&mut file)?;
-    // Seeking flushes.
-    Ok(file.stream_position()?)
+/// Writes a segment where [`FileStore::adopt`] will find it.
+fn stage(store: &FileStore, id: FileId, segment: &Segment) -> Result<Label, FileError> {
+    store.stage(id, segment.bytes(), |mut out| segment.write_to(&mut out))
 }
 
 /// A segment that turned out to be corrupt is set aside, so that a good copy is fetched.

@@ -7,7 +7,7 @@ use std::io::{self, Read, Write};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Change, FileId, JobId, NodeId, Rules};
+use tessera_catalog::{Change, JobId, Label, NodeId, Rules};
 use tessera_engine::{Figures, Header};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
@@ -33,7 +33,7 @@ pub struct Briefing {
     /// The worker that owns each partition.
     pub owners: Vec<usize>,
     /// The segments that each partition starts with; none are listed for those of other processes.
-    pub segments: Vec<Vec<FileId>>,
+    pub segments: Vec<Vec<Label>>,
 }
 
 impl Briefing {
@@ -82,8 +82,7 @@ pub struct Written {
     /// Their holders are for the member to fill in.
     pub changes: Vec<Change>,
     /// Each new segment, with its partition.
-    pub new: Vec<(u32, FileId)>,
-    pub new_bytes: u64,
+    pub new: Vec<(u32, Label)>,
     pub lines: u64,
     pub figures: Figures,
     pub held_seconds: f64,

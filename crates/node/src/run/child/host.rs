@@ -9,7 +9,7 @@ use std::thread::ScopedJoinHandle;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use tessera_catalog::FileId;
+use tessera_catalog::Label;
 use tessera_engine::{Host, HostError, RoundEnd};
 use tessera_faults::failpoint;
 use tessera_rdf::Chunk;
@@ -74,10 +74,10 @@ impl ClusterHost {
 
 /// Each partition's segments. Their tables of contents take long enough to read that all cores should.
 fn open_segments(briefing: &Briefing, store: &FileStore) -> Result<Vec<Vec<Arc<Segment>>>, FileError> {
-    let open = |ids: &[FileId]| ids.iter().map(|id| store.open_segment(*id).map(Arc::new)).collect();
+    let open = |labels: &[Label]| labels.iter().map(|it| store.open_segment(*it).map(Arc::new)).collect();
     std::thread::scope(|scope| {
         let threads =
-            briefing.segments.iter().map(|ids| (!ids.is_empty()).then(|| scope.spawn(|| open(ids))));
+            briefing.segments.iter().map(|labels| (!labels.is_empty()).then(|| scope.spawn(|| open(labels))));
         let threads: Vec<_> = threads.collect();
         let join = |thread: ScopedJoinHandle<_>| thread.join().expect("opening does not panic");
         threads.into_iter().map(|thread| thread.map_or(Ok(Vec::new()), join)).collect()

@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Instant;
 
-use tessera_catalog::{Change, FileId, NodeId, Patch};
+use tessera_catalog::{Change, FileId, Label, NodeId, Patch};
 use tessera_engine::RoundEnd;
 use tessera_rdf::Kind;
 use tessera_store::{Entry, Id, Order, Partition, Segment, Span, guarded};
@@ -43,9 +43,7 @@ pub struct Writer {
 struct Filed {
     /// Keeps the address from being used again, but not the content from being freed.
     segment: Weak<Segment>,
-    id: FileId,
-    /// Known only for the attempt's own files. The others never move in their list.
-    bytes: u64,
+    label: Label,
 }
 
 impl Filed {
@@ -60,7 +58,7 @@ impl Writer {
         let owner = briefing.process * briefing.workers + worker;
         let filed = |partition: usize| {
             let files = start[partition].iter().zip(&briefing.segments[partition]);
-            files.map(|(segment, &id)| Filed { segment: Arc::downgrade(segment), id, bytes: 0 }).collect()
+            files.map(|(segment, &label)| Filed { segment: Arc::downgrade(segment), label }).collect()
         };
         let owned = (0..briefing.owners.len()).filter(|partition| briefing.owners[*partition] == owner);
         Self {
@@ -112,8 +110,7 @@ impl Writer {
             lines: guarded(count).map_err(|error| file_error(&self.store, &error))?,
             state: RoundState { header: patch, fixpoint: end.header.fixpoint, feeds_taken },
             changes,
-            new_bytes: new.iter().map(|(_, file)| file.bytes).sum(),
-            new: new.into_iter().map(|(partition, file)| (partition, file.id)).collect(),
+            new: new.into_iter().map(|(partition, file)| (partition, file.label)).collect(),
             figures: end.figures,
             held_seconds,
             write_seconds: started.elapsed().as_secs_f64(),
@@ -142,7 +139,7 @@ impl Writer {
         let change = (keep < files.len() || !replaced.is_empty()).then(|| Change {
             partition: partition.index as u32,
             keep: keep as u32,
-            segments: files[keep..].iter().map(|file| (file.id, file.bytes)).collect(),
+            segments: files[keep..].iter().map(|file| file.label).collect(),
             holders: Vec::new(),
         });
         self.partitions.insert(partition.index, files);
@@ -152,7 +149,7 @@ impl Writer {
     fn write_segment(&mut self, segment: &Arc<Segment>) -> Result<Filed, FileError> {
         let id = self.next_file;
         self.next_file.number += self.all_workers;
-        Ok(Filed { segment: Arc::downgrade(segment), id, bytes: stage(&self.store, id, segment)? })
+        Ok(Filed { segment: Arc::downgrade(segment), label: stage(&self.store, id, segment)? })
     }
 }
 

@@ -30,8 +30,9 @@ pub fn prepare(node: &Node, catalog: &Catalog, member: NodeId) -> Result<Briefin
         let dealt = dealt.entry(homes[0]).and_modify(|dealt| *dealt += 1).or_insert(0);
         process_of(homes[0]) * workers + *dealt % workers_of(homes[0])
     };
-    let own =
-        |(segments, homes): (&Vec<_>, &Vec<_>)| if homes[0] == member { segments.clone() } else { vec![] };
+    let own = |(segments, homes): (&Vec<_>, &Vec<_>)| {
+        segments.iter().filter(|_| homes[0] == member).map(|id| catalog.files[id].label(*id)).collect()
+    };
 
     let mut start = match &*closure.header {
         [] => Header::empty(homes.len()),

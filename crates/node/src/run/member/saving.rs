@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use futures::{TryStreamExt, stream};
-use tessera_catalog::{Catalog, FileId, NodeId};
+use tessera_catalog::{Catalog, FileId, Label, NodeId};
 use tessera_faults::failpoint;
 use tokio::sync::mpsc::UnboundedReceiver;
 
@@ -39,22 +39,22 @@ impl Member {
 
     async fn save_round(&self, mut parts: Vec<Written>) -> Result<(), Fault> {
         parts.sort_by_key(|part| part.worker);
-        let mut by_backup = BTreeMap::<NodeId, Vec<FileId>>::new();
-        for &(partition, id) in parts.iter().flat_map(|part| &part.new) {
+        let mut by_backup = BTreeMap::<NodeId, Vec<Label>>::new();
+        for &(partition, label) in parts.iter().flat_map(|part| &part.new) {
             for backup in &self.placement.homes[partition as usize][1..] {
-                by_backup.entry(*backup).or_default().push(id);
+                by_backup.entry(*backup).or_default().push(label);
             }
         }
-        let (started, ids) =
+        let (started, labels) =
             (Instant::now(), Vec::from_iter(parts.iter().flat_map(|it| &it.new).map(|new| new.1)));
-        if !ids.is_empty() {
-            self.adopt(ids, parts.iter().map(|part| part.new_bytes).sum()).await?;
+        if !labels.is_empty() {
+            self.adopt(labels).await?;
         }
         let write_seconds = parts.iter().map(|part| part.write_seconds).fold(0.0, f64::max);
         let own = (self.id, write_seconds + started.elapsed().as_secs_f64());
         failpoint("checkpoint-before-copies");
         let mut copies =
-            try_join_all(by_backup.into_iter().map(|(backup, ids)| self.copy(backup, ids))).await?;
+            try_join_all(by_backup.into_iter().map(|(backup, labels)| self.copy(backup, labels))).await?;
         copies.push(own);
         failpoint("checkpoint-after-copies");
 
@@ -74,12 +74,13 @@ impl Member {
     }
 
     /// Nobody else would notice a disk that hangs here. It is waited for only if the run needs this node.
-    async fn adopt(&self, ids: Vec<FileId>, bytes: u64) -> Result<(), Fault> {
+    async fn adopt(&self, labels: Vec<Label>) -> Result<(), Fault> {
+        let bytes: u64 = labels.iter().map(|label| label.bytes).sum();
         let others = self.placement.nodes().into_iter().filter(|node| *node != self.id);
         let can_go = self.catalog.machines(others) >= self.catalog.copies.segment;
         let limit = SYNC_TIME_MAX + Duration::from_secs(bytes / SYNC_BYTES_PER_SECOND_MIN);
         tokio::select! {
-            adopted = self.node.files.on_disk(move |store| store.adopt(&ids)) => {
+            adopted = self.node.files.on_disk(move |store| store.adopt(&labels)) => {
                 adopted.map_err(|error| fault_of_files(self.id, &error))
             }
             () = tokio::time::sleep(limit), if can_go => Err(Fault::Disk(self.id, "it hangs".into())),
@@ -87,11 +88,11 @@ impl Member {
     }
 
     /// Returns how long the backup took.
-    async fn copy(&self, backup: NodeId, ids: Vec<FileId>) -> Result<(NodeId, f64), Fault> {
+    async fn copy(&self, backup: NodeId, labels: Vec<Label>) -> Result<(NodeId, f64), Fault> {
         let started = Instant::now();
         self.node
             .files
-            .copy(self.address(backup), ids)
+            .copy(self.address(backup), labels)
             .await
             .map_err(|error| fault_of_files(backup, &error))?;
         Ok((backup, started.elapsed().as_secs_f64()))
@@ -102,7 +103,7 @@ impl Member {
             Costs { save_seconds, start_seconds: self.pace.lock().start_seconds, ..Costs::default() };
         for part in parts {
             costs.figures.add(&part.figures);
-            costs.written_bytes += part.new_bytes;
+            costs.written_bytes += part.new.iter().map(|(_, label)| label.bytes).sum::<u64>();
             costs.peak_memory_bytes = costs.peak_memory_bytes.max(part.peak_memory_bytes);
         }
         (costs.figures.seconds, costs.figures.phases) = (parts[0].figures.seconds, parts[0].figures.phases);

@@ -1,16 +1,11 @@
 //! Brings a member's process what it needs: the segments to start from, the chunks of each feed, and turns to send.
 
-use std::sync::Arc;
-
-use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tessera_catalog::FileId;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Member, briefing};
-use crate::Node;
-use crate::files::FileError;
 use crate::run::calls::{Fault, NextShare, Share, fault_of_files};
 use crate::run::pipe::Order;
 
@@ -36,11 +31,11 @@ impl Member {
         let ids: Vec<FileId> = partitions.flat_map(|(segments, _)| segments).copied().collect();
         if self.is_wary {
             // A corrupt file is set aside, and so is fetched below.
-            let ids = ids.clone();
+            let labels = Vec::from_iter(ids.iter().filter_map(|id| self.catalog.label(*id)));
             let check = self
                 .node
                 .files
-                .on_disk(move |store| Ok(ids.iter().filter(|id| store.verify(**id).is_err()).count()));
+                .on_disk(move |store| Ok(labels.iter().filter(|it| store.verify(**it).is_err()).count()));
             let bad = check.await.map_err(|error| fault_of_files(self.id, &error))?;
             tracing::info!(bad, "checked this node's segments");
         }
@@ -70,7 +65,10 @@ impl Member {
             };
             self.order(Order::Feed(Some(ids.len())));
             // Each read is a task, so that it goes on while this one waits for the workers.
-            let start = |id| AbortOnDropHandle::new(tokio::spawn(read_chunk(self.node.clone(), id)));
+            let start = |id| {
+                let node = self.node.clone();
+                AbortOnDropHandle::new(tokio::spawn(async move { node.read_file(id).await }))
+            };
             let mut chunks = stream::iter(ids).map(start).buffer_unordered(CHUNKS_AHEAD);
             while let Some(chunk) = chunks.next().await {
                 let chunk = chunk.expect("reading does not panic");
@@ -89,8 +87,4 @@ impl Member {
         }
         Ok(())
     }
-}
-
-async fn read_chunk(node: Arc<Node>, id: FileId) -> Result<Bytes, FileError> {
-    node.files.get(id, &node.addresses(&node.consensus.local(), id)).await
 }

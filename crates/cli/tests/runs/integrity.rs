@@ -1,0 +1,151 @@
+//! Files that are damaged as they are written, or are not the ones on record, cost time and never an answer.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::thread;
+
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use tessera_testkit::cluster::{Cluster, retried, wait_until};
+
+use crate::{Site, TESSERA, sorted_lines};
+
+/// A cluster whose scrub does not find things before its readers do.
+fn without_scrub(nodes: usize) -> Site {
+    let mut cluster = Cluster::stopped(TESSERA, nodes);
+    cluster.environment.push(("TESSERA_SCRUB_EVERY".into(), "1h".into()));
+    cluster.start_all();
+    cluster.init();
+    Site::of(cluster)
+}
+
+/// Flips the first bit of `count` files in `staging` whose names end in `suffix`, as soon as each is written.
+fn flip_staged(staging: &Path, suffix: &str, count: usize) {
+    let mut flipped = BTreeSet::new();
+    // The folder goes when the test ends, however it ends.
+    while let Ok(entries) = fs::read_dir(staging)
+        && flipped.len() < count
+    {
+        let is_new = |path: &PathBuf| path.to_string_lossy().ends_with(suffix) && !flipped.contains(path);
+        let mut first = [0];
+        if let Some(path) = entries.flatten().map(|entry| entry.path()).find(is_new)
+            && let Ok(file) = File::options().read(true).write(true).open(&path)
+            && (0..1000).any(|_| file.read_exact_at(&mut first, 0).is_ok())
+        {
+            file.write_all_at(&[first[0] ^ 1], 0).unwrap();
+            flipped.insert(path);
+        }
+    }
+}
+
+/// Publishes nights until that many bits have been flipped, and checks the last of them.
+fn survives_flips_in_staging(suffix: &'static str, count: usize) {
+    let site = without_scrub(2);
+    let staging = site.data(0).join("staging");
+    let flipper = thread::spawn(move || flip_staged(&staging, suffix, count));
+    let mut nights = 0;
+    wait_until("the bits are flipped", || {
+        let is_last = flipper.is_finished();
+        site.save_night(nights);
+        nights += 1;
+        assert!(!site.run(false).rebuild || nights == 1, "nothing had to be recomputed");
+        is_last
+    });
+    site.assert_exact(nights.into(), nights as usize);
+}
+
+#[test]
+fn a_bit_that_flips_in_a_runs_new_segment_reaches_no_version() {
+    survives_flips_in_staging("", 10);
+}
+
+#[test]
+fn a_bit_that_flips_in_a_merged_segment_reaches_no_version() {
+    // A merge gives its one file the number 0.
+    survives_flips_in_staging("-0", 4);
+}
+
+/// Saves and publishes 400 triples that name their `cluster`.
+fn publish_own_triples(site: &Site, cluster: &str) {
+    let line = |n| format!("<x:s{n}> <x:p> \"{cluster} {n}\" .\n");
+    site.save("only", (0..400).map(line).collect::<String>().as_bytes());
+    site.run(false);
+}
+
+/// Starts node 0 again, with `folders` taken from the data directory `donor`.
+fn restart_with(site: &mut Site, donor: &Path, folders: &[&str]) {
+    site.remove_bundles();
+    for folder in folders {
+        fs::remove_dir_all(site.data(0).join(folder)).unwrap();
+        fs::rename(donor.join(folder), site.data(0).join(folder)).unwrap();
+    }
+    site.start_all();
+    site.wait_ready();
+}
+
+#[track_caller]
+fn assert_exact_on_every_node(site: &Site, version: u64) {
+    let expected = sorted_lines(&fs::read_to_string(site.copy_of("only")).unwrap());
+    for node in site.running() {
+        let answer = retried(|| site.get(node, &format!("/versions/{version}/triples")));
+        assert!(sorted_lines(&answer.text) == expected, "version {version} on node {node}");
+    }
+}
+
+/// Node 0's copies must be good again once the status says so, and all that is built on them must be exact.
+#[track_caller]
+fn assert_mended(site: &Site, version: u64) {
+    assert_exact_on_every_node(site, version);
+    site.await_full_copies();
+    site.tessera(&["verify"]);
+    for rebuild in [false, true] {
+        assert_exact_on_every_node(site, site.run(rebuild).version);
+    }
+}
+
+#[test]
+fn another_clusters_files_pass_for_none_of_this_ones() {
+    for (folders, loses_its_catalog) in [(&["files"][..], false), (&["files", "bundles", "staging"], true)] {
+        let (mut earlier, mut site) = (without_scrub(3), without_scrub(3));
+        publish_own_triples(&earlier, "old");
+        earlier.kill(0);
+        publish_own_triples(&site, "new");
+        site.kill(0);
+        if loses_its_catalog {
+            fs::remove_dir_all(site.data(0).join("catalog")).unwrap();
+        }
+        restart_with(&mut site, &earlier.data(0), folders);
+        assert_mended(&site, 1);
+    }
+}
+
+#[test]
+fn the_files_of_a_lost_cluster_pass_for_none_of_the_restored_ones() {
+    let (mut earlier, mut site, source) = (without_scrub(3), without_scrub(3), without_scrub(1));
+    publish_own_triples(&earlier, "old");
+    earlier.kill(0);
+    publish_own_triples(&source, "new");
+    let backup = source.directory().join("backup").display().to_string();
+    source.tessera(&["backup", &backup]);
+    site.tessera(&["restore", &backup, "--last-seen", "1"]);
+    fs::copy(source.copy_of("only"), site.copy_of("only")).unwrap();
+    site.kill(0);
+    restart_with(&mut site, &earlier.data(0), &["files"]);
+    assert_mended(&site, 2);
+}
+
+#[test]
+fn a_run_is_not_misled_by_segments_that_have_swapped_names() {
+    let site = without_scrub(3);
+    site.save_night(0);
+    site.run(false);
+    site.save_night(1);
+    site.remove_bundles();
+    // A merge may have removed one meanwhile.
+    for pair in site.segments(0).chunks_exact(2) {
+        _ = renameat_with(CWD, &pair[0], CWD, &pair[1], RenameFlags::EXCHANGE);
+    }
+    assert!(!site.run(false).rebuild);
+    site.assert_exact(2, 2);
+}
