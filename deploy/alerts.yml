@@ -8,6 +8,8 @@ groups:
       - alert: TesseraFilesShortOfCopies
         expr: max(tessera_under_replicated_files) > 0
         for: 10m
+      - alert: TesseraCatalogDamaged
+        expr: increase(tessera_catalog_repairs_total[1h]) > 0 or tessera_catalog_damaged_files > 0
       - alert: TesseraDiskFillingUp
         expr: tessera_disk_room_bytes < 10e9
         for: 5m

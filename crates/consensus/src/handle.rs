@@ -20,6 +20,7 @@ use crate::read::{Committed, SharedRead, readable_version};
 use crate::recovery::Probe;
 use crate::relay::Relay;
 use crate::replica::{Applied, Position, Proposal, Replica};
+use crate::scrub::{Scrub, ScrubReport};
 use crate::seat::{self, Fence, Found, Keeper, Seat, TakeSeat, Vacate};
 use crate::slow::{Echo, Fitness};
 use crate::{Config, Error, blocking, random};
@@ -47,6 +48,7 @@ pub(crate) struct Shared {
     pub callers: Mutex<BTreeMap<String, bool>>,
 
     pub keeper: tokio::sync::Mutex<Keeper>,
+    pub scrub_report: Mutex<ScrubReport>,
     pub seat: watch::Sender<Option<Arc<Seat>>>,
     pub leadership: watch::Sender<Option<u64>>,
     pub reads_as_leader: SharedRead,
@@ -106,6 +108,7 @@ impl Consensus {
             saving_identity: Default::default(),
             callers: Default::default(),
             keeper: keeper.into(),
+            scrub_report: Default::default(),
             seat: Default::default(),
             leadership: Default::default(),
             reads_as_leader: SharedRead::new(1),
@@ -136,6 +139,7 @@ impl Consensus {
         tasks.spawn(node.clone().measure_link());
         tasks.spawn(node.clone().take_part());
         tasks.spawn(node.clone().keep_house());
+        tasks.spawn(node.clone().keep_scrubbing());
         tasks.spawn(node.clone().close_dropped_jobs());
         tasks.spawn(node.clone().lead_when_elected());
         *node.0.tasks.lock() = tasks;
@@ -154,6 +158,7 @@ impl Consensus {
         self.serve::<Vacate>();
         self.serve::<Fence>();
         self.serve::<Found>();
+        self.serve::<Scrub>();
         seat::serve(self);
     }
 

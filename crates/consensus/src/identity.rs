@@ -7,7 +7,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 use crate::recovery::Epoch;
-use crate::{checked, random};
+use crate::{checked, random, record_file};
 
 /// Kept twice, so that one flipped bit does not turn a full disk into an unknown one.
 const FILES: [&str; 2] = ["identity", "identity.copy"];
@@ -38,6 +38,12 @@ impl Identity {
         identity.save(dir)?;
         File::open(dir.join(".."))?.sync_all()?;
         Ok(identity)
+    }
+
+    /// Whether both files hold this very identity.
+    pub fn is_saved_in(&self, dir: &Path) -> bool {
+        let expected = checked::encode(self);
+        FILES.iter().all(|name| record_file::read_uncached(&dir.join(name)).is_ok_and(|it| it == expected))
     }
 
     pub fn save(&self, dir: &Path) -> io::Result<()> {

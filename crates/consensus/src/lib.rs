@@ -16,9 +16,11 @@ mod jobs;
 mod leader;
 mod member;
 mod read;
+mod record_file;
 pub mod recovery;
 mod relay;
 mod replica;
+mod scrub;
 mod seat;
 mod slow;
 
@@ -31,6 +33,7 @@ use tessera_catalog::{Label, Refusal};
 
 pub use handle::{Consensus, Status};
 pub use jobs::OpenJob;
+pub use scrub::{Damage, ScrubReport};
 
 /// What a node must say to take part.
 #[derive(Clone)]

@@ -2,6 +2,7 @@
 
 mod access;
 mod batches;
+mod catalog;
 mod closures;
 mod copies;
 mod hostile;

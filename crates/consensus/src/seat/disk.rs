@@ -1,49 +1,55 @@
-//! A seat's file: a snapshot and the entries after it, in redb.
+//! A seat's file: a snapshot and the changes to the log after it.
 //!
 //! Writes reach the disk in the order in which they were queued, on a thread of their own, so a slow fsync
 //! holds up no heartbeat. Votes are not stored: a seat never votes again once its process has ended.
+//!
+//! All that is synced together is one record. So a crash can tear only the last, which nobody was told of.
 
-use std::fs::{self, File};
+use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use super::Entry;
-use crate::checked;
+use crate::record_file::{self, RecordFile};
 use crate::replica::Replica;
 
-const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
-const SNAPSHOT: TableDefinition<(), &[u8]> = TableDefinition::new("snapshot");
-const CACHE_BYTES: usize = 8 << 20;
+/// A disk with less room than this is not given a log.
+const ROOM_BYTES_MIN: u64 = 1 << 20;
 
+#[derive(Serialize, Deserialize)]
 pub enum Write {
     Append(Vec<Entry>),
     /// Removes the entries from this index on.
     Truncate(u64),
-    /// Also removes the entries that it covers.
-    Snapshot(Replica),
+    /// Starts the file anew, with a snapshot and the entries after it.
+    Replace(Option<Box<Replica>>, Vec<Entry>),
 }
 
 /// Told once a write is durable, or has failed.
 pub type Done = Box<dyn FnOnce(io::Result<()>) + Send>;
 
 pub struct Writer {
+    pub file: Arc<Mutex<RecordFile>>,
     queue: mpsc::Sender<(Write, Done)>,
-    thread: JoinHandle<()>,
+    thread: JoinHandle<bool>,
 }
 
 impl Writer {
     pub fn create(path: &Path) -> io::Result<Self> {
-        let created = Database::builder().set_cache_size(CACHE_BYTES).create(path).map_err(io::Error::other);
-        let database = created.inspect_err(|_| drop(fs::remove_file(path)))?;
-        File::open(path.parent().expect("the file is in a directory"))?.sync_all()?;
-        let (queue, writes) = mpsc::channel();
+        let disk = rustix::fs::statvfs(path.parent().expect("the file is in a directory"))?;
+        if disk.f_bavail * disk.f_frsize < ROOM_BYTES_MIN {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let file = Arc::new(Mutex::new(RecordFile::create::<Vec<Write>>(path, &[])?));
+        let ((queue, writes), shared) = (mpsc::channel(), file.clone());
         let thread =
-            std::thread::Builder::new().name("seat".into()).spawn(move || serve(&database, &writes))?;
-        Ok(Self { queue, thread })
+            std::thread::Builder::new().name("seat".into()).spawn(move || serve(&shared, &writes))?;
+        Ok(Self { file, queue, thread })
     }
 
     pub fn write(&self, write: Write, done: Done) {
@@ -52,73 +58,59 @@ impl Writer {
         }
     }
 
-    /// Blocks until the queue is empty and the file is closed.
-    pub fn close(self) {
+    /// Blocks until the queue is empty, and says whether every write succeeded.
+    pub fn close(self) -> bool {
         drop(self.queue);
-        if self.thread.join().is_err() {
-            tracing::error!("the log's writer panicked");
-        }
+        self.thread.join().inspect_err(|_| tracing::error!("the log's writer panicked")).unwrap_or(false)
     }
 }
 
-fn serve(database: &Database, queue: &mpsc::Receiver<(Write, Done)>) {
+fn serve(file: &Mutex<RecordFile>, queue: &mpsc::Receiver<(Write, Done)>) -> bool {
     let mut result = Ok(());
     while let Ok(first) = queue.recv() {
         let (writes, waiting): (Vec<_>, Vec<_>) = [first].into_iter().chain(queue.try_iter()).unzip();
         // After a failure nothing more is written, or the log would have a hole.
-        result = result.and_then(|()| commit(database, &writes).map_err(|error| error.to_string()));
+        result = result.and_then(|()| commit(&mut file.lock(), &writes).map_err(|error| error.to_string()));
         waiting.into_iter().for_each(|done| done(result.clone().map_err(io::Error::other)));
     }
+    result.is_ok()
 }
 
-fn commit(database: &Database, writes: &[Write]) -> Result<(), redb::Error> {
-    let transaction = database.begin_write()?;
-    let (mut entries, mut snapshot) = (transaction.open_table(ENTRIES)?, transaction.open_table(SNAPSHOT)?);
-    for write in writes {
-        match write {
-            Write::Append(appended) => {
-                for entry in appended {
-                    entries.insert(entry.log_id.index, &*checked::encode(entry))?;
-                }
-            }
-            Write::Truncate(from) => entries.retain_in(*from.., |_, _| false)?,
-            Write::Snapshot(replica) => {
-                snapshot.insert((), &*checked::encode(replica))?;
-                entries.retain_in(..=replica.position().index, |_, _| false)?;
-            }
-        }
-    }
-    drop((entries, snapshot));
+fn commit(file: &mut RecordFile, writes: &[Write]) -> io::Result<()> {
     tessera_faults::failpoint("catalog-before-sync");
-    Ok(transaction.commit()?)
+    match writes.iter().rposition(|write| matches!(write, Write::Replace(..))) {
+        Some(start) => *file = RecordFile::create(file.path(), &[&writes[start..]])?,
+        None => file.append(&[writes])?,
+    }
+    Ok(())
+}
+
+/// Writes a log from which [`load`] gives `replica`.
+pub fn save(path: &Path, replica: Replica) -> io::Result<()> {
+    RecordFile::create(path, &[vec![Write::Replace(Some(Box::new(replica)), Vec::new())]]).map(drop)
 }
 
 /// The state after every entry in the file, committed or not. `None` if the seat never had any.
 pub fn load(path: &Path) -> io::Result<Option<Replica>> {
-    // redb may panic on a damaged page.
-    let read = std::panic::catch_unwind(|| read(path)).map_err(|_| io::Error::other("a page is damaged"))?;
-    let (Some(snapshot), entries) = read.map_err(io::Error::other)? else { return Ok(None) };
-    let mut replica: Replica = checked::decode(&snapshot)?;
-    for entry in entries {
-        let entry: Entry = checked::decode(&entry)?;
-        if entry.log_id.index != replica.position().index + 1 {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "the log has a hole"));
+    let damaged = |how| io::Error::new(io::ErrorKind::InvalidData, how);
+    let mut records = record_file::read::<Vec<Write>>(path)?;
+    records.truncate(records.iter().rposition(Option::is_some).map_or(0, |last| last + 1));
+    let records: Option<Vec<_>> = records.into_iter().collect();
+    let (mut snapshot, mut entries) = (None, BTreeMap::new());
+    let indexed = |entries: Vec<Entry>| entries.into_iter().map(|entry| (entry.log_id.index, entry));
+    for write in records.ok_or(damaged("a record fails its checksum"))?.into_iter().flatten() {
+        match write {
+            Write::Append(appended) => entries.extend(indexed(appended)),
+            Write::Truncate(from) => drop(entries.split_off(&from)),
+            Write::Replace(replica, later) => (snapshot, entries) = (replica, indexed(later).collect()),
+        }
+    }
+    let Some(mut replica) = snapshot else { return Ok(None) };
+    for (index, entry) in entries {
+        if index != replica.position().index + 1 {
+            return Err(damaged("the log has a hole"));
         }
         replica.apply(&entry);
     }
-    Ok(Some(replica))
-}
-
-type Encoded = Vec<u8>;
-
-fn read(path: &Path) -> Result<(Option<Encoded>, Vec<Encoded>), redb::Error> {
-    let database = Database::builder().set_cache_size(CACHE_BYTES).open(path)?;
-    let transaction = database.begin_read()?;
-    let snapshot = match transaction.open_table(SNAPSHOT) {
-        Err(redb::TableError::TableDoesNotExist(_)) => return Ok((None, Vec::new())),
-        table => table?.get(())?.map(|bytes| bytes.value().to_vec()),
-    };
-    let entries = transaction.open_table(ENTRIES)?;
-    let entries = entries.iter()?.map(|row| row.map(|(_, bytes)| bytes.value().to_vec()));
-    Ok((snapshot, entries.collect::<Result<_, _>>()?))
+    Ok(Some(*replica))
 }

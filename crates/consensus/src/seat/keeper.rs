@@ -16,12 +16,14 @@ use super::{Seat, disk};
 use crate::calls::Request;
 use crate::recovery::{Epoch, SeatId, Standing};
 use crate::replica::Replica;
-use crate::{Consensus, Error, blocking, random};
+use crate::{Consensus, Damage, Error, blocking, random, record_file};
 
 /// Locked for the whole of each step.
 pub struct Keeper {
     /// The best log of an earlier seat, with all its entries applied.
     earlier: Option<Replica>,
+    /// False if that log's last entries never reached the disk, which is then not damaged for lacking them.
+    is_stored: bool,
     /// The one group that the node may help to found. A restart or a new seat takes the offer back.
     fenced_for: Option<Epoch>,
     is_tidy: bool,
@@ -30,13 +32,28 @@ pub struct Keeper {
 
 impl Keeper {
     pub fn load(dir: &Path) -> io::Result<Self> {
-        Ok(Self { earlier: best_log(dir)?, fenced_for: None, is_tidy: false, is_stopped: false })
+        files_ending(dir, record_file::DRAFT)?.into_iter().try_for_each(fs::remove_file)?;
+        Ok(Self {
+            earlier: best_log(dir)?,
+            is_stored: true,
+            fenced_for: None,
+            is_tidy: false,
+            is_stopped: false,
+        })
     }
 }
 
 fn seat_files(dir: &Path) -> io::Result<Vec<PathBuf>> {
+    files_ending(dir, "seat")
+}
+
+fn new_seat_file(dir: &Path) -> PathBuf {
+    dir.join(format!("{:016x}.seat", random()))
+}
+
+fn files_ending(dir: &Path, extension: &str) -> io::Result<Vec<PathBuf>> {
     let paths = fs::read_dir(dir)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
-    Ok(paths.into_iter().filter(|path| path.extension().is_some_and(|ending| ending == "seat")).collect())
+    Ok(paths.into_iter().filter(|path| path.extension().is_some_and(|ending| ending == extension)).collect())
 }
 
 /// Deletes the logs that are no better. A damaged log counts as the one stale disk that recovery allows for.
@@ -53,6 +70,17 @@ fn best_log(dir: &Path) -> io::Result<Option<Replica>> {
     let best = logs.pop().and_then(|(replica, _)| replica);
     logs.into_iter().try_for_each(|(_, path)| fs::remove_file(path))?;
     Ok(best)
+}
+
+/// If no file but the `live` one holds the log of an earlier seat any more, puts a good one in their place.
+fn scrub_earlier_log(dir: &Path, live: Option<PathBuf>, earlier: Replica) -> Option<io::Result<()>> {
+    let mut files = seat_files(dir).ok()?;
+    files.retain(|path| Some(path) != live.as_ref());
+    let is_as_good = |log: Replica| (log.epoch, log.applied) >= (earlier.epoch, earlier.applied);
+    if files.iter().any(|path| disk::load(path).ok().flatten().is_some_and(is_as_good)) {
+        return None;
+    }
+    Some(disk::save(&new_seat_file(dir), earlier).and_then(|()| files.iter().try_for_each(fs::remove_file)))
 }
 
 impl Consensus {
@@ -81,9 +109,28 @@ impl Consensus {
             let others =
                 seat_files(&self.0.config.dir)?.into_iter().filter(move |path| *path != seat.log.path);
             blocking(|| others.into_iter().try_for_each(fs::remove_file)).await??;
-            (keeper.earlier, keeper.is_tidy) = (None, true);
+            (keeper.earlier, keeper.is_stored, keeper.is_tidy) = (None, true, true);
         }
         Ok(())
+    }
+
+    /// Checks the files of the live seat and of the best earlier one.
+    pub(crate) async fn scrub_logs(&self) -> Vec<Damage> {
+        let mut repairs = Vec::new();
+        // Outside the lock, so that a slow disk does not keep a voter from answering a survey.
+        if let Some(seat) = self.seat() {
+            repairs.extend(seat.log.scrub().await);
+        }
+        let mut keeper = self.0.keeper.lock().await;
+        if let Some(earlier) = keeper.earlier.clone() {
+            let (dir, live) = (self.0.config.dir.clone(), self.seat().map(|seat| seat.log.path.clone()));
+            let repair = blocking(move || scrub_earlier_log(&dir, live, earlier)).await.ok().flatten();
+            match keeper.is_stored {
+                true => repairs.extend(repair),
+                false => keeper.is_stored = repair.is_none_or(|written| written.is_ok()),
+            }
+        }
+        repairs.into_iter().map(|repair| Damage::new("the catalog's log", repair)).collect()
     }
 
     pub(crate) async fn leave_for_good(&self) {
@@ -109,7 +156,7 @@ impl Consensus {
             return Err(Error::unavailable("the node is stopping"));
         }
         if let Some(seat) = self.0.seat.send_replace(None) {
-            seat.stop().await;
+            keeper.is_stored &= seat.stop().await;
             // Memory holds all that the file does, and needs neither room nor a healthy disk to be read.
             let logs = keeper.earlier.take().into_iter().chain(seat.log.replay());
             keeper.earlier = logs.max_by_key(|replica| (replica.epoch, replica.applied));
@@ -127,7 +174,7 @@ impl Consensus {
         (keeper.fenced_for, keeper.is_tidy) = (None, false);
         self.belong_to(seat.0.cluster).await?;
         let dir = self.0.config.dir.clone();
-        let path = dir.join(format!("{:016x}.seat", random()));
+        let path = new_seat_file(&dir);
         // Keeps the files of seats that fail one after another from piling up.
         blocking(move || best_log(&dir)).await??;
         let seat = Seat::start(path, seat, state, self.0.network.clone()).await?;

@@ -47,6 +47,13 @@ impl Contents {
         self.write(write, Box::new(|result| drop(sender.send(result))));
         async { receiver.await.map_err(io::Error::other)? }
     }
+
+    /// Replaces the file by what is in memory.
+    fn rewritten(&self) -> impl Future<Output = io::Result<()>> + use<> {
+        let covered = self.snapshot.as_ref().and_then(|snapshot| snapshot.applied);
+        let later = self.entries.range(covered.next_index()..).map(|(_, entry)| entry.clone());
+        self.written(Write::Replace(self.snapshot.clone().map(Box::new), later.collect()))
+    }
 }
 
 impl Log {
@@ -75,8 +82,8 @@ impl Log {
             if contents.snapshot.as_ref().is_some_and(|saved| saved.applied > replica.applied) {
                 return Ok(());
             }
-            contents.snapshot = Some(replica.clone());
-            contents.written(Write::Snapshot(replica))
+            contents.snapshot = Some(replica);
+            contents.rewritten()
         };
         written.await
     }
@@ -110,9 +117,20 @@ impl Log {
         written.await
     }
 
-    pub async fn close(&self) {
+    /// If the file is damaged, writes it again and says how that went.
+    pub async fn scrub(&self) -> Option<io::Result<()>> {
+        let file = self.contents.lock().writer.as_ref()?.file.clone();
+        if blocking(move || file.lock().is_intact()).await.ok()? {
+            return None;
+        }
+        let rewritten = self.contents.lock().rewritten();
+        Some(rewritten.await)
+    }
+
+    /// Says whether the file has all that is in memory.
+    pub async fn close(&self) -> bool {
         let writer = self.contents.lock().writer.take();
-        blocking(|| writer.map(Writer::close)).await.ok();
+        blocking(|| writer.is_some_and(Writer::close)).await.unwrap_or(false)
     }
 }
 

@@ -66,11 +66,12 @@ impl Seat {
     }
 
     /// Afterwards the seat acknowledges nothing, and all that it has acknowledged is in its file.
-    async fn stop(&self) {
+    /// Says whether the rest of its log is there too.
+    async fn stop(&self) -> bool {
         if let Err(error) = self.raft.shutdown().await {
             tracing::warn!(%error, "a seat had failed");
         }
-        self.log.close().await;
+        self.log.close().await
     }
 }
 

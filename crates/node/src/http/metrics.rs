@@ -28,7 +28,7 @@ pub(super) async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse 
 }
 
 fn of_node(node: &Node) -> Vec<Metric> {
-    let counters = &node.counters;
+    let (counters, scrub) = (&node.counters, node.consensus.scrub_report());
     vec![
         ("ready", "Whether this node has caught up.", node.consensus.is_ready().into()),
         (
@@ -44,6 +44,12 @@ fn of_node(node: &Node) -> Vec<Metric> {
         ("copies_lost_total", "Files found missing or corrupt here.", counters.copies_lost.get()),
         ("copies_fetched_total", "Files copied here from other nodes.", counters.copies_fetched.get()),
         ("scrubbed_bytes_total", "Bytes checked by the scrub.", counters.scrubbed_bytes.get()),
+        ("catalog_repairs_total", "Damaged files of the catalog written again here.", scrub.repairs),
+        (
+            "catalog_damaged_files",
+            "Files of the catalog that stay damaged here.",
+            scrub.unrepaired.len() as u64,
+        ),
     ]
 }
 

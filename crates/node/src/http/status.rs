@@ -17,6 +17,9 @@ pub(super) async fn ready(State(node): State<Arc<Node>>) -> Result<&'static str,
         let reason = node.consensus.status().waiting_for;
         return Err(Problem::retry(format!("waiting for {}", reason.as_deref().unwrap_or("the cluster"))));
     }
+    if let Some(damage) = node.consensus.scrub_report().unrepaired.first() {
+        return Err(Problem::retry(damage));
+    }
     node.catalog().await.map(|_| "ready\n")
 }
 

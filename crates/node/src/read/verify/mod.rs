@@ -89,6 +89,9 @@ type Auditors = BTreeMap<NodeId, Channel>;
 
 impl Audit {
     async fn run(self, sample: Option<usize>) -> Result<Verification, Problem> {
+        if sample.is_some() {
+            self.check_catalog().await;
+        }
         let copies = if sample.is_some() { self.check_files().await? } else { 0 };
         match self.check_contents(sample).await {
             Ok(()) => {}
@@ -99,6 +102,19 @@ impl Audit {
         let Findings { problems, asserted, proved, undecided, fingerprint, .. } = self.findings.into_inner();
         let (version, triples, fingerprint) = (self.version, fingerprint.lines(), fingerprint.to_string());
         Ok(Verification { version, problems, copies, asserted, proved, undecided, triples, fingerprint })
+    }
+
+    /// Has every node that is up read its files of the catalog.
+    async fn check_catalog(&self) {
+        let up = self.catalog.nodes.keys().copied().filter(|&node| self.catalog.is_up(node));
+        let checks = up.map(async |node| {
+            let address = self.address(node);
+            // As with the other files, a node that does not answer has no copy that counts.
+            if let Ok(Ok(found)) = self.node.while_up(node, self.node.consensus.scrub(address)).await {
+                found.iter().for_each(|damage| self.report(format!("on {address}, {damage}")));
+            }
+        });
+        join_all(checks).await;
     }
 
     /// Has every copy of every file read whole. Returns the number of good ones.

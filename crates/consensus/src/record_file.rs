@@ -1,0 +1,113 @@
+//! An append-only file of checksummed records, whose owner also has them in memory.
+//!
+//! Records are COBS-encoded and lie between zero bytes, so damage to one does not hide those after it.
+//! The writer keeps a hash of all that it wrote, by which a scrub sees any change to the file.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+
+use crate::checked;
+
+/// The extension of a file that is still being written, and is of no use after a crash.
+pub const DRAFT: &str = "draft";
+
+pub struct RecordFile {
+    path: PathBuf,
+    file: File,
+    bytes: u64,
+    hash: Xxh3,
+}
+
+impl RecordFile {
+    /// Durably replaces whatever is at `path`, all at once.
+    pub fn create<T: Serialize>(path: &Path, records: &[T]) -> io::Result<Self> {
+        let draft = path.with_extension(DRAFT);
+        let file = File::options().read(true).write(true).create(true).truncate(true).open(&draft)?;
+        let mut created = Self { path: path.to_owned(), file, bytes: 0, hash: Xxh3::new() };
+        created.append(records).inspect_err(|_| drop(fs::remove_file(&draft)))?;
+        fs::rename(draft, path)?;
+        File::open(path.parent().expect("the file is in a directory"))?.sync_all()?;
+        Ok(created)
+    }
+
+    /// Returns once the records are durable. After a failure the file must be created anew.
+    pub fn append<T: Serialize>(&mut self, records: &[T]) -> io::Result<()> {
+        let mut bytes = vec![0];
+        for record in records {
+            bytes.extend(cobs::encode_vec(&checked::encode(record)));
+            bytes.push(0);
+        }
+        self.file.write_all(&bytes)?;
+        self.bytes += bytes.len() as u64;
+        self.hash.update(&bytes);
+        self.file.sync_data()
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Whether the disk still has exactly what was written, under the same name.
+    pub fn is_intact(&self) -> bool {
+        let check = || {
+            let (named, open) = (fs::metadata(&self.path)?, self.file.metadata()?);
+            let mut content = vec![0; self.bytes as usize];
+            forget_cached(&self.file);
+            self.file.read_exact_at(&mut content, 0)?;
+            io::Result::Ok(
+                (named.ino(), named.len()) == (open.ino(), self.bytes)
+                    && xxh3_64(&content) == self.hash.digest(),
+            )
+        };
+        check().unwrap_or(false)
+    }
+}
+
+/// A file's content as the disk has it.
+pub fn read_uncached(path: &Path) -> io::Result<Vec<u8>> {
+    // Opening anything else, such as a pipe, might never return.
+    if !fs::metadata(path)?.is_file() {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "not a regular file"));
+    }
+    forget_cached(&File::open(path)?);
+    fs::read(path)
+}
+
+/// The records in order, with `None` in the place of damaged ones.
+pub fn read<T: DeserializeOwned>(path: &Path) -> io::Result<Vec<Option<T>>> {
+    let decode = |frame: &[u8]| match cobs::decode_vec(frame).map(|bytes| checked::decode(&bytes)) {
+        Ok(Err(error)) if error.kind() == io::ErrorKind::Unsupported => Err(error),
+        decoded => Ok(decoded.ok().and_then(Result::ok)),
+    };
+    read_uncached(path)?.split(|byte| *byte == 0).filter(|frame| !frame.is_empty()).map(decode).collect()
+}
+
+/// Without this a scrub would check the page cache. It is only advice, so a failure is no error.
+fn forget_cached(file: &File) {
+    _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+}
+
+#[test]
+fn every_flipped_bit_is_noticed_and_costs_at_most_two_records() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, records) = (directory.path().join("file"), [0_u64, 1 << 40, 7, 0, 9]);
+    let mut file = RecordFile::create(&path, &records[..3]).unwrap();
+    file.append(&records[3..]).unwrap();
+    assert!(file.is_intact());
+    assert_eq!(read::<u64>(&path).unwrap(), records.map(Some));
+
+    let sound = fs::read(&path).unwrap();
+    for bit in 0..8 * sound.len() {
+        file.file.write_all_at(&sound, 0).unwrap();
+        file.file.write_all_at(&[sound[bit / 8] ^ (1 << (bit % 8))], bit as u64 / 8).unwrap();
+        assert!(!file.is_intact());
+        let left = Vec::from_iter(read::<u64>(&path).unwrap().into_iter().flatten());
+        assert!(left.len() >= 3 && left.iter().all(|record| records.contains(record)), "{bit}: {left:?}");
+    }
+}
