@@ -19,6 +19,7 @@ STATUSES = {
     "withdrawal": {200, 404},
     "start-run": {202},
     "run": {200},
+    "cancel": {200, 409},
     "version": {200, 404},
     "export": {200, 404, 410},
     "query": {200, 404, 410},
@@ -208,6 +209,28 @@ def withdrawals_take_effect(record):
                 yield f"{batch} was left out unasked", [body, *record.deletes[batch]]
 
 
+def cancellations_stand(record):
+    cancels, reports = defaultdict(list), defaultdict(list)
+    for event in record.of("cancel"):
+        cancels[event["run"]].append(event)
+    for event in record.of("run", 200) + record.of("cancel", 200):
+        reports[event["run"]].append(event)
+    for run, told in reports.items():
+        for report in told:
+            asked = [it for it in cancels[run] if it["start"] < report["end"] and it["status"] != 409]
+            if report["body"]["state"] == "cancelled" and not asked:
+                yield "a run was cancelled unasked", [report]
+    for run, asked in cancels.items():
+        answered = [cancel for cancel in asked if cancel["status"] in (200, 409)]
+        if len({cancel["status"] for cancel in answered}) > 1:
+            yield "a run was both cancelled and too late to cancel", answered
+        for cancel, report in itertools.product(answered, reports[run]):
+            due, state = "cancelled" if cancel["status"] == 200 else "published", report["body"]["state"]
+            may_be_running = report is not cancel and report["start"] < cancel["end"]
+            if state != due and not (state == "running" and may_be_running):
+                yield f"a run is {state}, though the answer to cancelling it means that it is {due}", [cancel, report]
+
+
 def records_are_kept(record):
     for event in record.of("version", 200):
         version = event["body"]["version"]
@@ -344,6 +367,7 @@ def check(events, expected):
         ("rising", versions_only_rise(record)),
         ("idempotent", uploads_are_idempotent(record)),
         ("withdrawn", withdrawals_take_effect(record)),
+        ("cancelled", cancellations_stand(record)),
         ("on record", records_are_kept(record)),
         ("explained", proofs_are_true(record, expected)),
         ("guarded", roles_are_kept(record)),

@@ -57,6 +57,9 @@ class Client:
     def run(self, node, run):
         return self._request("run", node, "GET", f"/runs/{run}", dict(run=run))
 
+    def cancel(self, node, run):
+        return self._request("cancel", node, "DELETE", f"/runs/{run}", dict(run=run))
+
     def version(self, node, pinned=None):
         path = f"/versions/{'latest' if pinned is None else pinned}"
         return self._request("version", node, "GET", path, dict(pinned=pinned))

@@ -58,6 +58,11 @@ def deep(name, lanes):
     return ntriples(chains(name, 0, 40, lanes) + starts(name, lanes))
 
 
+def exploding(name):
+    """A batch whose closure has over a billion triples."""
+    return ntriples(f":{name}-{i} :within :{name}-{i + 1}" for i in range(50_000))
+
+
 def linked(seed, number, variant=""):
     """Batch `number`: a quarter of its group's chains, with equalities and schema that reach into the other quarters."""
     rng = random.Random(f"{seed}/{number}/{variant}")

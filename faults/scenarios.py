@@ -2,7 +2,19 @@
 
 from dataclasses import dataclass
 
-from .kinds import backups, clauses, disks, failpoints, hindrances, moments, operations, partitions, processes, shares
+from .kinds import (
+    backups,
+    clauses,
+    disks,
+    failpoints,
+    hindrances,
+    moments,
+    operations,
+    partitions,
+    processes,
+    runaways,
+    shares,
+)
 from .trial import Trial
 
 
@@ -76,6 +88,8 @@ SUITE = {
         load=False,
         ending=clauses.damaged_backup,
     ),
+    "cancellations": Scenario(5, [runaways.cancellations] * 2),
+    "runaway": Scenario(4, [runaways.runaway], load=False),
     "disks": Scenario(5, DISKS * 2),
     "vanished-disk": Scenario(5, [disks.vanished_disk] * 3),
     "corruption": Scenario(5, CORRUPTION * 2),

@@ -25,6 +25,7 @@ GUARDED = [
     ("write", "PUT", "/batches/forbidden", b"<x:s> <x:p> <x:o> .\n"),
     ("write", "DELETE", "/batches/schema", None),
     ("write", "POST", "/runs", None),
+    ("write", "DELETE", "/runs/1", None),
     ("admin", "GET", "/admin/backup", None),
     ("admin", "PUT", "/admin/rules", b"{}"),
     ("admin", "DELETE", "/admin/nodes/0", None),

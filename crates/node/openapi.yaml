@@ -84,6 +84,18 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/Run" } } }
         "404": { $ref: "#/components/responses/Problem", description: It is not one of the latest 64 runs. }
         default: { $ref: "#/components/responses/Problem" }
+    delete:
+      summary: Cancel a run, at any stage
+      description: Its batches stay saved, can be withdrawn, and wait for the next run. A run that has failed stays failed.
+      security: [token: [write]]
+      parameters: [{ name: run, in: path, required: true, schema: { type: integer } }]
+      responses:
+        "200":
+          description: It has ended, and publishes nothing. This is its report.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Run" } } }
+        "404": { $ref: "#/components/responses/Problem", description: It is not one of the latest 64 runs. }
+        "409": { $ref: "#/components/responses/Problem", description: It has published. }
+        default: { $ref: "#/components/responses/Problem" }
 
   /versions/latest:
     get:
@@ -544,7 +556,7 @@ components:
       required: [run, state, rebuild, version, seconds, round, rounds, attempts, work_max_over_mean, load, derived_by_rule]
       properties:
         run: { type: integer }
-        state: { enum: [running, published, failed] }
+        state: { enum: [running, published, failed, cancelled] }
         error: { type: string, description: Why it failed. }
         rebuild: { type: boolean }
         version: { type: integer, description: "The version that it published, or is going to." }

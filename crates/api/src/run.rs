@@ -69,6 +69,8 @@ pub enum RunState {
     Published,
     /// It gave up, and published nothing.
     Failed,
+    /// It was stopped on request, and published nothing.
+    Cancelled,
 }
 
 /// The figures of one round, summed over the workers.

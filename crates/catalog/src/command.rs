@@ -79,6 +79,10 @@ pub enum Command {
     NoteChanges { run: u64, changes: String },
     /// Gives up a run that retrying cannot help.
     FailRun { run: u64, reason: String, at_ms: u64 },
+    /// Ends a run at any stage, unless it has published. One that has ended otherwise stays as it is.
+    CancelRun { run: u64, at_ms: u64 },
+    /// Ends the run of this attempt, which is about to fill the disks.
+    StopRunaway { attempt: JobId, reason: String, at_ms: u64 },
 }
 
 /// What an accepted command yields.

@@ -90,6 +90,12 @@ impl Catalog {
         self.machines(nodes.into_iter().filter(|node| self.is_up(*node)))
     }
 
+    /// What to call a node in a message. Operators know it by its address.
+    pub fn name(&self, id: NodeId) -> String {
+        let address = self.nodes.get(&id).map_or("removed", |node| &node.profile.address);
+        format!("node {id} ({address})")
+    }
+
     pub(crate) fn create(&mut self, nodes: &[Profile], rules: &Rules) -> Result<(), Refusal> {
         if self.is_created() {
             return Err(Refusal::AlreadyCreated);

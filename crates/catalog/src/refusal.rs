@@ -28,7 +28,7 @@ pub enum Refusal {
     Closed(JobId),
     #[error("the attempt or its coordinator has been superseded")]
     Superseded,
-    #[error("a version is being published")]
+    #[error("a run is finishing its version; wait for it, or stop it with `tessera run --cancel`")]
     Sealed,
     #[error("the run has been set back already, and is to publish first")]
     Guarded,
@@ -46,6 +46,10 @@ pub enum Refusal {
     OtherRestore { backup: String, last_seen: u64 },
     #[error("no run is in progress")]
     NoRun,
+    #[error("no report of run {0}")]
+    UnknownRun(u64),
+    #[error("run {run} has published version {version} already")]
+    Published { run: u64, version: u64 },
     #[error("an attempt is using these partitions")]
     Busy,
     #[error("file {0} is short of copies")]
@@ -73,6 +77,8 @@ impl Refusal {
                 | Self::TooFewMachines { .. }
                 | Self::Conflict(_)
                 | Self::UnknownBatch(_)
+                | Self::UnknownRun(_)
+                | Self::Published { .. }
                 | Self::VersionDropped(_)
                 | Self::NotEmpty
                 | Self::OtherRestore { .. }

@@ -23,7 +23,7 @@ pub struct Report {
     pub rebuild: bool,
     /// When it started, in Unix time.
     pub started_ms: u64,
-    /// When it was published or failed.
+    /// When it ended.
     pub ended_ms: Option<u64>,
     /// The rounds up to its checkpoint; of very many, the latest.
     pub rounds: Vector<Round>,
@@ -47,6 +47,10 @@ pub enum RunState {
     Published,
     /// Given up, for this reason.
     Failed(String),
+    /// Stopped because it was about to fill the disks, as this says. Trying again would only do the same.
+    Runaway(String),
+    /// Stopped on request.
+    Cancelled,
 }
 
 /// The figures of one round, summed over all workers.

@@ -272,6 +272,25 @@ impl Catalog {
         Ok(())
     }
 
+    pub(crate) fn cancel_run(&mut self, run: u64, at_ms: u64) -> Result<(), Refusal> {
+        let report = self.reports.get(&run).ok_or(Refusal::UnknownRun(run))?;
+        match report.state {
+            RunState::Published => return Err(Refusal::Published { run, version: report.version }),
+            RunState::Running if planted("cancelled-run-goes-on") => {
+                self.end_attempt("the run was cancelled")
+            }
+            RunState::Running => self.end_run("the run was cancelled", RunState::Cancelled, at_ms),
+            RunState::Failed(_) | RunState::Runaway(_) | RunState::Cancelled => {}
+        }
+        Ok(())
+    }
+
+    pub(crate) fn stop_runaway(&mut self, attempt: JobId, reason: &str, at_ms: u64) -> Result<(), Refusal> {
+        self.open_attempt(attempt)?;
+        self.end_run("the disks were about to fill", RunState::Runaway(reason.to_owned()), at_ms);
+        Ok(())
+    }
+
     pub(crate) fn end_run(&mut self, reason: &str, state: RunState, at_ms: u64) {
         self.end_attempt(reason);
         let report = self.report_mut();
@@ -289,7 +308,7 @@ impl Catalog {
 
     pub(crate) fn end_attempt_with(&mut self, node: NodeId, because_it: &str) {
         if self.attempt().is_some_and(|attempt| attempt.participants.contains(&node)) {
-            self.end_attempt(&format!("node {node} {because_it}"));
+            self.end_attempt(&format!("{} {because_it}", self.name(node)));
         }
     }
 

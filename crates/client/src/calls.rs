@@ -78,7 +78,12 @@ impl Client {
         Ok(started.run)
     }
 
-    /// Waits until `run` has published or failed, showing `on_report` each report on the way and the last.
+    /// Stops `run` unless it has published, and returns its report.
+    pub fn cancel_run(&self, run: u64) -> Result<Run, Error> {
+        self.call(Method::DELETE, &["runs", &run.to_string()], |request| request)
+    }
+
+    /// Waits until `run` has ended, showing `on_report` each report on the way and the last.
     pub fn await_run(&self, run: u64, mut on_report: impl FnMut(&Run)) -> Result<Run, Error> {
         let (run, wait) = (run.to_string(), [("wait_ms", REPORT_INTERVAL.as_millis() as u64)]);
         loop {

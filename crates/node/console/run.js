@@ -6,7 +6,7 @@ import { badge, card, columns, count, failure, html, note, seconds, size, table 
 import { term } from "./terms.js";
 
 const ROWS_MAX = 8;
-const TONES = { running: "busy", published: "good", failed: "bad" };
+const TONES = { running: "busy", published: "good", failed: "bad", cancelled: "bad" };
 
 /** Without a `number`, it follows the latest run. */
 export async function runPage(status, number) {
@@ -54,7 +54,7 @@ function figures(run) {
 }
 
 function predicates({ changes, state }) {
-  if (!changes) return card("What changed", note(state === "failed" ? "Nothing." : "This is worked out after publication."));
+  if (!changes) return card("What changed", note(["failed", "cancelled"].includes(state) ? "Nothing." : "This is worked out after publication."));
   const rows = changes.predicates.slice(0, ROWS_MAX).map(({ predicate, added, triples }) =>
     [term(predicate), (added > 0 ? "+" : "") + count(added), count(triples)]);
   const others = changes.predicates_changed - rows.length;

@@ -60,7 +60,7 @@ impl Node {
         let down = async { drop(catalog.wait_for(|catalog| !catalog.is_up(other)).await) };
         tokio::select! {
             done = work => Ok(done),
-            () = down => Err(FileError::Peer(format!("node {other} is down"))),
+            () = down => Err(FileError::Peer(format!("{} is down", self.consensus.local().name(other)))),
         }
     }
 }

@@ -4,11 +4,12 @@
 //! and all agree on its header. Reports may come twice, and in any order.
 //!
 //! There is no limit on how long a round may take. An attempt ends only when the catalog ends it, a member
-//! says that it cannot go on, or the others would be quicker without one of them.
+//! says that it cannot go on, the others would be quicker without one of them, or it is about to fill the disks.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use super::runaway::{self, DiskUse};
 use super::shares::share_out;
 use super::suspects::Suspects;
 use super::{Fault, LOOK_EVERY, Saved, Share, Sight, Step};
@@ -31,6 +32,7 @@ pub struct Conduct {
     /// A feed is shared out once, so every chunk goes to exactly one member.
     feeds: BTreeMap<u32, BTreeMap<NodeId, Vec<FileId>>>,
     faults: Vec<(NodeId, Fault)>,
+    disks: BTreeMap<NodeId, DiskUse>,
     failing_since: Option<Instant>,
     finished_since: Option<Instant>,
     ending: Option<Ending>,
@@ -52,6 +54,7 @@ impl Conduct {
             lines: 0,
             feeds: BTreeMap::new(),
             faults: Vec::new(),
+            disks: BTreeMap::new(),
             failing_since: None,
             finished_since: None,
             ending: None,
@@ -66,6 +69,11 @@ impl Conduct {
     /// A member has saved a round.
     pub fn saved(&mut self, saved: Saved) {
         self.waiting.entry(saved.round).or_default().insert(saved.member, saved);
+    }
+
+    /// A member has looked at its disk.
+    pub fn measured(&mut self, member: NodeId, disk: DiskUse) {
+        self.disks.insert(member, disk);
     }
 
     /// A member cannot go on.
@@ -137,11 +145,14 @@ impl Conduct {
             let (triples, details) = (self.lines, String::new());
             return Ok(Step::Propose(Command::Publish { attempt, triples, details, at_ms: sight.at_ms }));
         }
+        if !is_finished && let Some(reason) = self.runaway(catalog) {
+            return Ok(Step::Propose(Command::StopRunaway { attempt, reason, at_ms: sight.at_ms }));
+        }
         if !self.faults.is_empty() {
-            return self.find_cause(sight.now, answering, suspects);
+            return self.find_cause(catalog, sight.now, answering, suspects);
         }
         if !is_finished && let Some(slow) = self.slow_member(catalog, sight, suspects) {
-            return Err(Ending { reason: format!("node {slow} is too slow"), is_explained: true });
+            return Err(Ending { reason: format!("{} is too slow", catalog.name(slow)), is_explained: true });
         }
         Ok(Step::Wait(sight.now + LOOK_EVERY))
     }
@@ -173,6 +184,18 @@ impl Conduct {
         }))
     }
 
+    /// Why the run has to be stopped, if it does. What is growing is for the driver to add.
+    fn runaway(&self, catalog: &Catalog) -> Option<String> {
+        let was_found_full = self.faults.iter().any(|(_, fault)| matches!(fault, Fault::Full(_)));
+        let (member, disk) = runaway::find(&self.members, &self.disks, was_found_full)?;
+        Some(format!(
+            "the run was about to fill the disks: it needed {} MiB on {}, where {} MiB were left",
+            disk.run_bytes >> 20,
+            catalog.name(member),
+            disk.room_bytes >> 20
+        ))
+    }
+
     /// A member that holds the others up, if they can do without it.
     fn slow_member(&self, catalog: &Catalog, sight: &Sight, suspects: &mut Suspects) -> Option<NodeId> {
         let can_go = |leaves: &dyn Fn(&NodeId) -> bool| {
@@ -189,6 +212,7 @@ impl Conduct {
     /// Ends the attempt with the most telling of the members' faults, once that is known.
     fn find_cause(
         &mut self,
+        catalog: &Catalog,
         now: Instant,
         answering: Option<BTreeSet<NodeId>>,
         suspects: &mut Suspects,
@@ -203,7 +227,7 @@ impl Conduct {
             let Some(answering) = answering else { return Ok(Step::CallRoll) };
             if let Some(absent) = self.members.iter().find(|member| !answering.contains(member)) {
                 return Err(Ending {
-                    reason: format!("node {absent} no longer answers"),
+                    reason: format!("{} no longer answers", catalog.name(*absent)),
                     is_explained: true,
                 });
             }
@@ -211,6 +235,6 @@ impl Conduct {
         self.faults.iter().for_each(|(member, fault)| suspects.add_fault(*member, fault, now));
         let (member, fault) = cause.unwrap_or(&self.faults[0]);
         let is_explained = !matches!(fault, Fault::Stopped(_) | Fault::Crashed(_));
-        Err(Ending { reason: format!("node {member} {fault}"), is_explained })
+        Err(Ending { reason: fault.describe(*member, catalog), is_explained })
     }
 }

@@ -7,6 +7,7 @@
 
 mod conduct;
 mod reports;
+mod runaway;
 mod shares;
 mod suspects;
 
@@ -15,6 +16,7 @@ use std::time::{Duration, Instant};
 
 pub use self::conduct::Conduct;
 pub use self::reports::{Fault, Saved, Share};
+pub use self::runaway::DiskUse;
 use self::suspects::Suspects;
 use crate::{Catalog, Command, Guard, Health, JobId, NodeId, Run, RunState, policy};
 
@@ -36,7 +38,10 @@ const UNEXPLAINED_TIME_MAX: Duration = Duration::from_secs(60);
 /// A run that has failed is started again unasked, after a pause that doubles up to the second of these.
 const RETRY_PAUSES: (Duration, Duration) = (Duration::from_secs(15), Duration::from_secs(3_600));
 
-/// A withdrawal may be the only way to end a run that has got out of hand, so a guard lasts only this long.
+/// After a run was cancelled or stopped as a runaway, none starts unasked for this long, so that its cause can be removed.
+const PAUSE_AFTER_STOP: Duration = Duration::from_secs(15);
+
+/// A withdrawal may be meant to end a run that has got out of hand, so a guard lasts only this long.
 /// The time doubles with each further setback, so any run that can end is given long enough at last.
 const GUARD_TIME: Duration = Duration::from_secs(600);
 
@@ -177,7 +182,10 @@ impl Coordinator {
             return None;
         }
         let is_scheduled = self.run_every.is_some_and(|every| idle >= every) && catalog.has_news();
-        if is_scheduled || policy::needs_recomputing(catalog) {
+        let last = catalog.reports.get_max().map(|(_, report)| &report.state);
+        let is_paused =
+            matches!(last, Some(RunState::Cancelled | RunState::Runaway(_))) && idle < PAUSE_AFTER_STOP;
+        if !is_paused && (is_scheduled || policy::needs_recomputing(catalog)) {
             return Some(Command::StartRun { rebuild: false, at_ms });
         }
         let failed = catalog.reports.values().rev().take_while(|it| matches!(it.state, RunState::Failed(_)));

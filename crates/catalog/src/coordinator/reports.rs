@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, FileId, NodeId, Patch};
+use crate::{Catalog, Change, FileId, NodeId, Patch};
 
 /// One member has finished a round, and all that it made is fsynced on its partitions' homes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,19 +38,30 @@ pub enum Share {
     Finished,
 }
 
-/// Why a member cannot go on. The message reads on from the member's name.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages say it")]
+/// Why a member cannot go on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "`describe` says it")]
 pub enum Fault {
-    #[error("cannot reach node {0}")]
     Unreachable(NodeId),
-    #[error("cannot use the disk of node {0}: {1}")]
+    Full(NodeId),
     Disk(NodeId, String),
-    #[error("lacks a file: {0}")]
     Lacks(String),
-    #[error("lost its reasoning process: {0}")]
     Crashed(String),
     /// Nobody is known to be at fault. Mostly this is how a member learns that another has failed.
-    #[error("stopped: {0}")]
     Stopped(String),
+}
+
+impl Fault {
+    /// A sentence about the `member` that has reported it.
+    pub fn describe(&self, member: NodeId, catalog: &Catalog) -> String {
+        let what = match self {
+            Self::Unreachable(node) => format!("cannot reach {}", catalog.name(*node)),
+            Self::Full(node) => format!("cannot use the disk of {}: the disk is full", catalog.name(*node)),
+            Self::Disk(node, why) => format!("cannot use the disk of {}: {why}", catalog.name(*node)),
+            Self::Lacks(why) => format!("lacks a file: {why}"),
+            Self::Crashed(why) => format!("lost its reasoning process: {why}"),
+            Self::Stopped(why) => format!("stopped: {why}"),
+        };
+        format!("{} {what}", catalog.name(member))
+    }
 }

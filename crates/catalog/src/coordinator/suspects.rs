@@ -30,7 +30,7 @@ impl Suspects {
     pub fn add_fault(&mut self, member: NodeId, fault: &Fault, now: Instant) {
         match fault {
             Fault::Unreachable(peer) => _ = self.cuts.insert((member, *peer), now + FAULT_REMEMBERED),
-            Fault::Disk(node, _) => _ = self.broken.insert(*node, now + FAULT_REMEMBERED),
+            Fault::Full(node) | Fault::Disk(node, _) => _ = self.broken.insert(*node, now + FAULT_REMEMBERED),
             Fault::Crashed(_) => {
                 if self.crashed.insert(member, now + FAULT_REMEMBERED).is_some_and(|until| until > now) {
                     self.broken.insert(member, now + FAULT_REMEMBERED);
@@ -96,7 +96,7 @@ impl Suspects {
 #[test]
 fn as_few_nodes_are_left_out_as_will_do_and_only_for_a_while() {
     let cut = |from, to| (NodeId(from), Fault::Unreachable(NodeId(to)));
-    let full = |node| (NodeId(0), Fault::Disk(NodeId(node), String::new()));
+    let full = |node| (NodeId(0), Fault::Full(NodeId(node)));
     let crash = |node| (NodeId(node), Fault::Crashed(String::new()));
     let cases = [
         ("crashes", vec![0, 1, 2, 3], vec![crash(0), crash(1), crash(1)], vec![0, 2, 3]),

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use super::leader::{ask, share};
 use super::planted;
 use super::world::{Fact, World, give_way, label};
-use crate::coordinator::{Fault, Saved, Share};
+use crate::coordinator::{DiskUse, Fault, Saved, Share};
 use crate::{Catalog, Change, FileId, JobId, NodeId};
 
 pub const DEPTH: u32 = 3;
@@ -69,6 +69,13 @@ impl Members {
                 read(chunk)?;
                 let catalog = world.catalog();
                 let (batch, _) = catalog.batches.iter().find(|(_, it)| it.chunks[0].file == chunk).unwrap();
+                if world.has_faults() && world.one_in(100) {
+                    world.state().exploding.insert(batch.clone());
+                }
+                if world.state().exploding.contains(batch) {
+                    self.explode().await;
+                    return Ok(());
+                }
                 // Batches leave some partitions untouched.
                 let partitions = (0..self.lists.len()).filter(|partition| touches(batch, *partition));
                 delta.extend(partitions.map(|partition| Fact {
@@ -84,6 +91,19 @@ impl Members {
             }
         }
         Ok(())
+    }
+
+    /// A round that never ends, and takes ever more of each member's disk.
+    async fn explode(&self) {
+        let mut disk = DiskUse { run_bytes: 0, room_bytes: 1 << 30 };
+        while !self.world.catalog().is_closed(self.id) {
+            let taken = disk.room_bytes / 2;
+            disk = DiskUse { run_bytes: disk.run_bytes + taken, room_bytes: disk.room_bytes - taken };
+            for &member in self.members.iter().filter(|_| !planted("unwatched-disks")) {
+                ask(&self.world, self.id, |conduct, _| conduct.measured(member, disk)).await;
+            }
+            give_way().await;
+        }
     }
 
     /// The chunks in all the members' shares, for which each asks in its own time.

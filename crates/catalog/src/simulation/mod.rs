@@ -1,7 +1,7 @@
 //! The real catalog, plans and coordinator, driven by a simulated cluster in an order that a seed decides.
 //!
 //! Nodes act on stale copies of the catalog. Commands arrive late, or never. Processes pause, and restart on
-//! old or empty disks. Coordinators and attempts go on long after they were superseded. Files have contents,
+//! old or empty disks. Coordinators and attempts go on long after they were superseded. Runs are cancelled, and some would never end. Files have contents,
 //! so [`promises`] can tell a wrong closure from a right one without asking the catalog.
 //!
 //! `TESSERA_SEEDS=FROM..TO` chooses the seeds.
@@ -74,6 +74,8 @@ fn planted_bugs_are_caught() {
         ("fetch-without-job", "copies"),
         ("unpinned-reader", "reader"),
         ("unclosed-job", "settling"),
+        ("cancelled-run-goes-on", "cancelled"),
+        ("unwatched-disks", "progress"),
     ];
     for (bug, promise) in bugs {
         PLANTED.set(bug);

@@ -6,7 +6,7 @@ use tessera_rules::RuleFile;
 
 use super::world::World;
 use super::{attempt, leader, node};
-use crate::{Catalog, Command, Content, Health, NodeId, Profile};
+use crate::{Catalog, Command, Content, Health, NodeId, Profile, RunState};
 
 pub fn add_computer(world: &World, machine: usize) -> Profile {
     let node = world.state().computers.len();
@@ -36,6 +36,7 @@ pub fn start(world: &World) {
     world.spawn(None, cause_faults(world.clone()));
     world.spawn(None, judge(world.clone()));
     world.spawn(None, operate(world.clone()));
+    world.spawn(None, curate(world.clone()));
 }
 
 async fn cause_faults(world: World) {
@@ -100,6 +101,23 @@ async fn judge(world: World) {
         if let Some(holder) = world.pick(dead) {
             let health = if catalog.is_up(holder.node) { Health::Down } else { Health::Gone };
             world.propose(Command::Silent { holder, health }).await;
+        }
+    }
+}
+
+/// Cancels runs, at any stage and even after their end. Withdraws an exploding batch only once a run has been stopped.
+async fn curate(world: World) {
+    loop {
+        world.idle(30).await;
+        let catalog = world.catalog();
+        if let Some((run, _)) = catalog.reports.get_max().filter(|_| world.has_faults() && world.one_in(12)) {
+            world.propose(Command::CancelRun { run: *run, at_ms: 0 }).await;
+        }
+        if catalog.reports.values().rev().take(2).any(|report| matches!(report.state, RunState::Runaway(_))) {
+            let exploding = world.state().exploding.clone();
+            for batch in exploding.into_iter().filter(|id| catalog.batches[id].withdrawn.is_none()) {
+                world.propose(Command::Withdraw { batch }).await;
+            }
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::attempt::{DEPTH, touches};
 use super::world::{Broken, Fact, State, World};
-use crate::{Catalog, Command, FileId, NodeId, Outcome, Refusal, policy};
+use crate::{Catalog, Command, FileId, NodeId, Outcome, Refusal, RunState, policy};
 
 fn ensure(holds: bool, promise: &'static str, detail: impl FnOnce() -> String) -> Result<(), Broken> {
     if holds { Ok(()) } else { Err(Broken { promise, detail: detail() }) }
@@ -18,6 +18,7 @@ pub fn check_command(
 ) -> Result<(), Broken> {
     let now = &state.catalog;
     ensure(!matches!(result, Err(Refusal::Invalid(_))), "sense", || format!("{command:?}: {result:?}"))?;
+    check_ends(before, now, command, result.is_ok())?;
     if result.is_err() || !before.is_created() {
         return Ok(());
     }
@@ -44,6 +45,18 @@ pub fn check_command(
         now.closures.keys().try_for_each(|version| check_exact(state, *version))?;
     }
     check_records(state)
+}
+
+/// Only a run that has published cannot be cancelled, and a run that has ended stays so.
+fn check_ends(before: &Catalog, now: &Catalog, command: &Command, was_accepted: bool) -> Result<(), Broken> {
+    if let Command::CancelRun { run, .. } = command {
+        let is_due = before.reports.get(run).is_some_and(|report| report.state != RunState::Published);
+        let goes_on = now.run.as_ref().is_some_and(|it| it.id == *run);
+        ensure(was_accepted == is_due && !goes_on, "cancelled", || format!("run {run}"))?;
+    }
+    let Some((run, report)) = before.reports.get_max() else { return Ok(()) };
+    let stays = report.state == RunState::Running || report.state == now.reports[run].state;
+    ensure(stays, "cancelled", || format!("run {run} has ended twice"))
 }
 
 /// A version holds exactly what follows from the batches that the records list, less the withdrawn.

@@ -49,6 +49,8 @@ pub struct State {
     pub broken: Option<Broken>,
     /// The versions that jobs are reading.
     pub being_read: Vec<(JobId, u64)>,
+    /// The batches from which reasoning derives without end.
+    pub exploding: BTreeSet<String>,
     pub desk: Option<Desk>,
     spawned: Vec<Task>,
 }

@@ -48,6 +48,7 @@ pub fn show(client: &Client, report: &Run, json: bool) -> anyhow::Result<()> {
         RunState::Failed => {
             return print(format!("run {run} failed: {}", report.error.as_deref().unwrap_or("?")));
         }
+        RunState::Cancelled => return print(format!("run {run} was cancelled in round {round}")),
         RunState::Published => {}
     }
     let triples = count(client.version(Some(*version))?.triples);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::bail;
+use anyhow::{Context, bail};
 use tessera_api::{Round, Run, RunState};
 use tessera_client::Client;
 
@@ -18,6 +18,9 @@ pub struct Args {
     /// Start again from the saved batches, rather than from the published closure
     #[arg(long)]
     rebuild: bool,
+    /// Stop the run in progress, or the one named. Its batches stay saved, and wait for the next run
+    #[arg(long, value_name = "RUN", conflicts_with = "rebuild")]
+    cancel: Option<Option<u64>>,
     /// Print the run's report as JSON
     #[arg(long)]
     json: bool,
@@ -26,7 +29,15 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let (client, progress) = (args.connection.client()?, Progress::start());
+    let client = args.connection.client()?;
+    if let Some(named) = args.cancel {
+        let run = match named {
+            Some(run) => run,
+            None => client.status()?.run.context("no run is in progress")?,
+        };
+        return super::report::show(&client, &client.cancel_run(run)?, args.json);
+    }
+    let progress = Progress::start();
     let report = publish(&client, args.rebuild, &progress, |round| {
         let (number, seconds) = (round.round, round.seconds);
         let (derived, new) = (count(round.derived), count(round.new));
@@ -67,11 +78,12 @@ fn follow(
         rounds_seen = rounds_seen.max(report.rounds.len());
         progress.show(format!("run {run}: round {}", report.round), None);
     })?;
-    if report.state == RunState::Failed {
-        bail!(
+    match report.state {
+        RunState::Failed => bail!(
             "run {run} failed, and published nothing: {}",
             report.error.as_deref().unwrap_or("see the logs")
-        );
+        ),
+        RunState::Cancelled => bail!("run {run} was cancelled, and published nothing"),
+        RunState::Published | RunState::Running => Ok(report),
     }
-    Ok(report)
 }

@@ -5,6 +5,7 @@ mod failures;
 mod integrity;
 mod memory;
 mod nights;
+mod stopping;
 mod upkeep;
 
 use std::collections::BTreeSet;

@@ -87,7 +87,9 @@ impl From<Refusal> for Problem {
     fn from(refusal: Refusal) -> Self {
         match refusal {
             _ if refusal.retry_may_help() => Self::retry(refusal),
-            Refusal::UnknownBatch(_) | Refusal::UnknownNode(_) => Self::not_found(refusal),
+            Refusal::UnknownBatch(_) | Refusal::UnknownRun(_) | Refusal::UnknownNode(_) => {
+                Self::not_found(refusal)
+            }
             Refusal::VersionDropped(_) => Self::gone(refusal),
             Refusal::Invalid(_) => Self::bad_request(refusal),
             _ => Self::conflict(refusal),

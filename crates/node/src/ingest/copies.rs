@@ -72,7 +72,7 @@ impl Intake {
                 }
                 Ok(Some((node, Err(error)))) => {
                     self.laggards.add(node);
-                    failure = Some(format!("node {node}: {error}"));
+                    failure = Some(format!("{}: {error}", catalog.name(node)));
                     puts.extend(untried.next());
                 }
                 Ok(None) => return Err(too_few_machines(catalog, failure)),

@@ -165,7 +165,7 @@ impl Replicas {
                 Some((server, positions, replies)) = calls.next() => {
                     if let Err(why) = deliver(&mut errands, &positions, replies) {
                         self.suspect([server]);
-                        trouble = format!("node {server}: {why}");
+                        trouble = format!("{}: {why}", routes.catalog.name(server));
                     }
                 }
                 () = sleep_until(overdue_at) => {

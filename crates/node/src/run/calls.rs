@@ -4,10 +4,11 @@
 //! until the catalog tells it that the attempt is over.
 
 use serde::{Deserialize, Serialize};
-pub use tessera_catalog::coordinator::{Fault, Saved, Share};
+pub use tessera_catalog::coordinator::{DiskUse, Fault, Saved, Share};
 use tessera_catalog::{JobId, NodeId, Patch};
 use tessera_engine::Figures;
 use tessera_peer::Call;
+use tessera_store::Id;
 
 use crate::files::FileError;
 
@@ -80,13 +81,40 @@ pub fn fault_of_files(holder: NodeId, error: &FileError) -> Fault {
     match error {
         FileError::Missing(_) | FileError::Corrupt(_) => Fault::Lacks(error.to_string()),
         FileError::Peer(_) => Fault::Unreachable(holder),
-        FileError::Full | FileError::Io(_) => Fault::Disk(holder, error.to_string()),
+        FileError::Full => Fault::Full(holder),
+        FileError::Io(_) => Fault::Disk(holder, error.to_string()),
     }
 }
 
 impl Call for Failed {
     const NAME: &'static str = "run.failed";
     type Reply = Option<()>;
+}
+
+/// How much a member's part of an attempt has grown so far.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Growth {
+    pub attempt: JobId,
+    pub member: NodeId,
+    pub disk: DiskUse,
+    pub derived: Derived,
+}
+
+/// Pairs of a rule and a predicate, with about how many triples each has derived, the most first.
+pub type Derived = Vec<((usize, Id), u64)>;
+
+impl Call for Growth {
+    const NAME: &'static str = "run.growth";
+    type Reply = Option<()>;
+}
+
+/// Asks a holder of a term's partition for its text, if the run's checkpoint has the term.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TermText(pub JobId, pub Id);
+
+impl Call for TermText {
+    const NAME: &'static str = "run.term-text";
+    type Reply = Option<String>;
 }
 
 /// Asks whether a node can be reached.

@@ -1,4 +1,4 @@
-//! `POST /runs` and `GET /runs/{run}`, on any node.
+//! Starting, following and cancelling runs, on any node.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::Deserialize;
 use tessera_api as api;
-use tessera_catalog::{Catalog, Command, Outcome, Report, RunState};
+use tessera_catalog::{Catalog, Command, Outcome, Refusal, Report, RunState};
 use tokio::time::timeout;
 
 use super::calls::Progress;
@@ -23,7 +23,7 @@ const WAIT_MAX: Duration = Duration::from_secs(60);
 const DETAILS_TIME_MAX: Duration = Duration::from_millis(250);
 
 pub fn routes() -> Router<Arc<Node>> {
-    Router::new().route("/runs", post(start)).route("/runs/{run}", get(report))
+    Router::new().route("/runs", post(start)).route("/runs/{run}", get(report).delete(cancel))
 }
 
 #[derive(Deserialize)]
@@ -42,7 +42,12 @@ async fn start(
     }
 }
 
-#[derive(Deserialize)]
+async fn cancel(State(node): State<Arc<Node>>, Path(run): Path<u64>) -> Result<Json<api::Run>, Problem> {
+    node.propose(Command::CancelRun { run, at_ms: now_ms() }).await?;
+    report(State(node), Path(run), Query(Wait::default())).await
+}
+
+#[derive(Default, Deserialize)]
 struct Wait {
     #[serde(default)]
     wait_ms: u64,
@@ -66,7 +71,7 @@ impl Awaited {
             RunState::Published => {
                 self == Self::Changes && report.changes.is_none() && catalog.closure(report.version).is_some()
             }
-            RunState::Failed(_) => false,
+            RunState::Failed(_) | RunState::Runaway(_) | RunState::Cancelled => false,
         })
     }
 }
@@ -84,8 +89,7 @@ async fn report(
         _ = timeout(Duration::from_millis(wait_ms).min(WAIT_MAX), happened).await;
         catalog = node.consensus.local();
     }
-    let report =
-        catalog.reports.get(&run).ok_or_else(|| Problem::not_found(format!("no report of run {run}")))?;
+    let report = catalog.reports.get(&run).ok_or(Refusal::UnknownRun(run))?;
     let details = match catalog.attempt().filter(|_| is_running(&catalog)) {
         Some(attempt) => call_coordinator(&node, &Progress(attempt.id), DETAILS_TIME_MAX).await,
         None => Some(report.details.clone()),
@@ -100,7 +104,8 @@ fn describe(run: u64, report: &Report, mut details: api::Run) -> api::Run {
     let (state, error) = match &report.state {
         RunState::Running => (api::RunState::Running, None),
         RunState::Published => (api::RunState::Published, None),
-        RunState::Failed(reason) => (api::RunState::Failed, Some(reason.clone())),
+        RunState::Cancelled => (api::RunState::Cancelled, None),
+        RunState::Failed(reason) | RunState::Runaway(reason) => (api::RunState::Failed, Some(reason.clone())),
     };
     if let Some(last) = report.attempts.back().filter(|_| report.attempts.len() > 1) {
         let earlier =

@@ -18,17 +18,22 @@ mod member;
 mod merge;
 mod pipe;
 
+use std::cmp::Reverse;
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use axum::Router;
 use tessera_catalog::{FileId, JobId, Label};
 use tessera_peer::Call;
-use tessera_store::Segment;
+use tessera_store::{Id, Segment};
 
 pub use self::child::reason_for_parent;
 use crate::Node;
 use crate::files::{FileError, FileStore};
+
+/// How many pairs of a rule and a predicate are named when a run is about to fill the disks.
+const CAUSES_MAX: usize = 3;
 
 /// Starts this node's part in runs, and returns their routes.
 pub(crate) fn start(node: &Arc<Node>) -> Router<Arc<Node>> {
@@ -62,6 +67,13 @@ fn file_error(store: &FileStore, error: &tessera_store::Error) -> FileError {
         return store.discard_corrupt(id);
     }
     FileError::Io(error.to_string())
+}
+
+fn most_derived(counts: &HashMap<(usize, Id), u64>) -> calls::Derived {
+    let mut counts = Vec::from_iter(counts.iter().map(|(cause, triples)| (*cause, *triples)));
+    counts.sort_unstable_by_key(|&(cause, triples)| (Reverse(triples), cause));
+    counts.truncate(CAUSES_MAX);
+    counts
 }
 
 /// Unix time, for reports only.

@@ -11,7 +11,7 @@ use tessera_catalog::{Change, JobId, Label, NodeId, Rules};
 use tessera_engine::{Figures, Header};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use super::calls::{Fault, RoundState};
+use super::calls::{Derived, Fault, RoundState};
 use crate::Config;
 
 /// The first message to the process: all that it knows of the attempt.
@@ -69,7 +69,19 @@ pub enum Event {
     /// A worker is in this round.
     Reached(u32),
     Written(Box<Written>),
+    Measured(Measurement),
     Failed(Fault),
+}
+
+/// What the process has made so far in this attempt.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Measurement {
+    /// One copy of its segments, whether or not they have been written yet.
+    pub segment_bytes: u64,
+    pub scratch_bytes: u64,
+    /// How much more may be written to the disk.
+    pub room_bytes: u64,
+    pub derived: Derived,
 }
 
 /// One worker has finished a round, and its new segments are staged.

@@ -13,8 +13,9 @@ use tessera_catalog::Label;
 use tessera_engine::{Host, HostError, RoundEnd};
 use tessera_faults::failpoint;
 use tessera_rdf::Chunk;
-use tessera_store::Segment;
+use tessera_store::{Id, Segment};
 
+use super::growth::Meter;
 use super::parent::Parent;
 use super::writer::{Unwritten, Writer};
 use crate::files::{FileError, FileStore};
@@ -27,6 +28,7 @@ pub struct ClusterHost {
     parent: Parent,
     start: Vec<Vec<Arc<Segment>>>,
     input: Mutex<Input>,
+    meter: Arc<Meter>,
     /// For each worker of this process.
     workers: Vec<Mutex<Worker>>,
 }
@@ -54,7 +56,8 @@ impl ClusterHost {
             Mutex::new(Worker { writer, held_seconds: 0.0 })
         };
         let workers = (0..briefing.workers).map(worker).collect();
-        Ok(Self { parent: parent.clone(), start, input: Mutex::default(), workers })
+        let meter = Meter::start(briefing.member(), parent.clone(), store.clone());
+        Ok(Self { parent: parent.clone(), start, input: Mutex::default(), meter, workers })
     }
 
     /// The first worker out of a round decides, as it may open another feed before the last is out.
@@ -107,10 +110,18 @@ impl Host for ClusterHost {
         Ok(Some(Chunk::decode(&self.parent.chunk())?))
     }
 
+    fn derived(&self, rule: usize, predicate: Id, triples: u64) {
+        self.meter.add_derived(rule, predicate, triples);
+    }
+
     fn round_ended(&self, end: RoundEnd) -> Result<(), HostError> {
         let (next_round, fixpoint) = (end.round + 1, end.header.fixpoint);
         failpoint("worker-after-round");
         let feeds_taken = self.feeds_in(end.round);
+        self.meter.set_segment_bytes(end.partitions.iter().map(|partition| {
+            let made = partition.segments.iter().skip(self.start[partition.index].len());
+            (partition.index, made.map(|segment| segment.bytes()).sum())
+        }));
         let mut worker = self.workers[end.worker % self.workers.len()].lock();
         let unwritten = Unwritten { end, feeds_taken, held_seconds: worker.held_seconds };
         worker.writer.send(unwritten).map_err(|_| "segments can no longer be written")?;

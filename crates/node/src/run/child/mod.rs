@@ -4,6 +4,7 @@
 //! node can kill. That process knows nothing of the catalog, and the only trace that it leaves is files
 //! named after its attempt. It ends as soon as its node does.
 
+mod growth;
 mod host;
 mod parent;
 mod sockets;

@@ -1,6 +1,6 @@
 //! Where the coordinator sits while this node leads, and where members' calls reach it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,8 +13,8 @@ use tokio::time::timeout;
 
 use super::ledger::Ledger;
 use crate::Node;
-use crate::run::calls::{Failed, NextShare, Progress, SavedRound};
-use crate::run::now_ms;
+use crate::run::calls::{Derived, Failed, Growth, NextShare, Progress, SavedRound};
+use crate::run::{most_derived, now_ms};
 
 /// A member may hear of an attempt a moment before its coordinator does.
 const EARLY_MAX: Duration = Duration::from_millis(200);
@@ -42,6 +42,13 @@ impl Desk {
         });
         desk.answer(node, async |desk, _, Failed { attempt, member, fault }| {
             let report = desk.with(attempt, |conduct, _| conduct.failed(member, fault));
+            report.await.inspect(|()| desk.news.notify_one())
+        });
+        desk.answer(node, async |desk, _, Growth { attempt, member, disk, derived }| {
+            let report = desk.with(attempt, |conduct, ledger| {
+                ledger.derived.insert(member, derived);
+                conduct.measured(member, disk);
+            });
             report.await.inspect(|()| desk.news.notify_one())
         });
         desk.answer(node, async |desk, node, wanted: NextShare| desk.share(&node, wanted).await);
@@ -82,6 +89,16 @@ impl Desk {
             _ => {}
         }
         step
+    }
+
+    /// Summed over the members of the attempt being conducted.
+    pub fn most_derived(&self) -> Derived {
+        let (seated, mut sums) = (self.seated.lock(), HashMap::new());
+        let ledger = seated.iter().flat_map(|(_, ledger)| ledger);
+        for (cause, triples) in ledger.flat_map(|ledger| ledger.derived.values().flatten()) {
+            *sums.entry(*cause).or_default() += triples;
+        }
+        most_derived(&sums)
     }
 
     pub fn answering(&self, nodes: BTreeSet<NodeId>) {

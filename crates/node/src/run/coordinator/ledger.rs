@@ -8,7 +8,7 @@ use tessera_catalog::{Catalog, Checkpoint, NodeId, Round};
 use tessera_engine::Figures;
 use tessera_rules::RuleSet;
 
-use crate::run::calls::Costs;
+use crate::run::calls::{Costs, Derived};
 
 /// A member is a straggler once it has taken this many times as long as the typical one ...
 const STRAGGLER_RATIO: f64 = 4.0;
@@ -18,6 +18,8 @@ const STRAGGLER_SECONDS: f64 = 10.0;
 pub struct Ledger {
     /// A member that has been much slower than the others.
     pub straggler: Option<NodeId>,
+    /// What each member has derived most, in the rounds that have not ended too.
+    pub derived: BTreeMap<NodeId, Derived>,
     started: Instant,
     /// The names of the rules, as the engine numbers them.
     rules: Vec<String>,
@@ -38,6 +40,7 @@ impl Ledger {
         let rules = RuleSet::parse(&catalog.rules).unwrap_or_default().rules;
         Self {
             straggler: None,
+            derived: BTreeMap::new(),
             started: Instant::now(),
             rules: rules.into_iter().map(|rule| rule.name).collect(),
             waiting: BTreeMap::new(),

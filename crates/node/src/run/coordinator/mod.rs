@@ -1,5 +1,6 @@
 //! Carries out the decisions of the catalog's [`Coordinator`] whenever this node leads.
 
+mod causes;
 mod desk;
 mod ledger;
 
@@ -26,6 +27,7 @@ const PROPOSE_AGAIN_AFTER: Duration = Duration::from_millis(50);
 /// Answers members from now on. The future coordinates whenever this node leads.
 pub fn start(node: &Arc<Node>) -> impl Future<Output = ()> + use<> {
     let (node, desk) = (node.clone(), Desk::open(node));
+    causes::answer_calls(&node);
     async move {
         let mut leadership = node.consensus.leadership();
         while let Ok(Some(term)) = leadership.wait_for(Option::is_some).await.map(|term| *term) {
@@ -65,13 +67,17 @@ async fn coordinate(node: &Node, desk: &Desk) {
     }
 }
 
-async fn propose(node: &Node, desk: &Desk, command: Command) {
+async fn propose(node: &Node, desk: &Desk, mut command: Command) {
     let is_checkpoint = matches!(command, Command::Checkpoint { .. });
-    match &command {
+    match &mut command {
         Command::Checkpoint { .. } => failpoint("checkpoint-before-commit"),
         Command::Publish { .. } => failpoint("before-publication"),
         Command::EndAttempt { attempt, reason, .. } => tracing::warn!(%attempt, reason, "ending an attempt"),
         Command::FailRun { run, reason, .. } => tracing::error!(run, reason, "the run has failed"),
+        Command::StopRunaway { attempt, reason, .. } => {
+            *reason = format!("{reason}. {}", causes::describe(node, *attempt, desk.most_derived()).await);
+            tracing::error!(reason, "stopping the run");
+        }
         _ => {}
     }
     match node.consensus.propose(command).await {

@@ -5,6 +5,7 @@
 //! go on for a while, but the catalog refuses all that comes of it.
 
 mod briefing;
+mod growth;
 mod links;
 mod process;
 mod saving;
@@ -19,11 +20,12 @@ use tessera_catalog::{Catalog, Command, JobId, NodeId, Placement};
 use tessera_faults::failpoint;
 use tessera_peer::Call;
 use tokio::sync::mpsc::{self, UnboundedSender};
+use tokio::sync::watch;
 use tokio::time::sleep;
 
 use self::process::Process;
 use super::calls::{Failed, Fault};
-use super::pipe::{Event, Order};
+use super::pipe::{Event, Measurement, Order};
 use super::{attempt_ended, call_coordinator};
 use crate::Node;
 
@@ -41,6 +43,8 @@ struct Member {
     /// To the reasoning process.
     orders: UnboundedSender<Order>,
     pace: Mutex<Pace>,
+    /// The latest from the reasoning process.
+    measurement: watch::Sender<Option<Measurement>>,
     /// Whether to check all segments before they are used. Where one file was bad more may be, and to
     /// find them by reasoning would cost an attempt each.
     is_wary: bool,
@@ -69,7 +73,18 @@ pub async fn take_part(node: Arc<Node>) {
         let placement = catalog.layouts[&briefing::start(&catalog).layout].clone();
         let (orders, pending) = mpsc::unbounded_channel();
         let pace = Mutex::new(Pace { round: None, since: Instant::now(), start_seconds: 0.0 });
-        let member = Member { node: node.clone(), id, attempt, catalog, placement, orders, pace, is_wary };
+        let measurement = watch::Sender::default();
+        let member = Member {
+            node: node.clone(),
+            id,
+            attempt,
+            catalog,
+            placement,
+            orders,
+            pace,
+            measurement,
+            is_wary,
+        };
 
         let mut process = None;
         is_wary = false;
@@ -112,6 +127,7 @@ impl Member {
                 Event::TurnWanted => _ = turns.send(()),
                 Event::Reached(round) => self.reach(round),
                 Event::Written(round) => _ = written.send(*round),
+                Event::Measured(measurement) => _ = self.measurement.send_replace(Some(measurement)),
                 Event::Failed(fault) => return Err(fault),
             }
             Ok(())
@@ -125,6 +141,7 @@ impl Member {
             self.save_rounds(briefing.workers, unsaved),
             self.follow_checkpoints(),
             self.watch_links(),
+            self.keep_reporting_growth(),
         )
         .map(|(never, ..)| never)
     }
@@ -132,7 +149,10 @@ impl Member {
     /// The process stays until the attempt is over, so that the coordinator hears of the cause before it
     /// hears from others that their links broke.
     async fn give_up(&self, fault: Fault) -> Infallible {
-        tracing::debug!(attempt = %self.attempt, "this node {fault}");
+        tracing::debug!(attempt = %self.attempt, "{}", fault.describe(self.id, &self.catalog));
+        if matches!(fault, Fault::Full(_)) {
+            self.report_growth().await;
+        }
         self.ask(&Failed { attempt: self.attempt, member: self.id, fault }).await;
         std::future::pending().await
     }

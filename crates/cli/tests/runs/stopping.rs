@@ -1,0 +1,104 @@
+//! A run that has got out of hand can be stopped, and stops by itself before it fills the disks.
+
+use std::process::Stdio;
+
+use tessera_testkit::cluster::SmallDisk;
+
+use super::*;
+
+const PAIRS: &str = "{ ?a <e:in> ?group . ?b <e:in> ?group } => { ?a <e:meets> ?b } .";
+
+/// From this, transitivity derives over a billion triples in many rounds.
+fn long_chain() -> String {
+    let links = (0..50_000).map(|n| format!("<e:t{n}> <e:before> <e:t{}> .\n", n + 1));
+    let (kind, class) = (oxrdf::vocab::rdf::TYPE, "<http://www.w3.org/2002/07/owl#TransitiveProperty>");
+    format!("<e:before> {kind} {class} .\n{}", String::from_iter(links))
+}
+
+/// From this, [`PAIRS`] derives as many in a single round.
+fn one_crowd() -> String {
+    (0..40_000).map(|n| format!("<e:m{n}> <e:in> <e:crowd> .\n")).collect()
+}
+
+impl Site {
+    fn cancel(&self, run: u64) -> u16 {
+        retried(|| self.send(self.running()[0], "DELETE", &format!("/runs/{run}"), "text/plain", "")).status
+    }
+}
+
+#[test]
+fn a_run_can_be_cancelled_at_any_stage_until_it_has_published() {
+    let mut site = Site::before_a_night(3);
+    assert_eq!([site.cancel(1), site.cancel(9)], [409, 404]);
+
+    // The workers never come back from these: after loading, and in the middle of the rounds.
+    for (run, passing) in [(2, 1), (3, 12)] {
+        let failpoint = format!("worker-after-round=sleep:600000@{passing}");
+        site.restart(|_| vec![("TESSERA_FAILPOINTS", &failpoint)]);
+        let held = || (0..3).map(|node| site.log(node).matches("failpoint").count()).sum::<usize>();
+        let (before, waiting) = (held(), site.command(&["run"]).stderr(Stdio::piped()).spawn().unwrap());
+        wait_until("the workers are held up", || held() > before);
+        assert!(site.tessera(&["run", "--cancel"]).contains(&format!("run {run} was cancelled")));
+        assert_eq!((site.cancel(run), site.report(run).state), (200, RunState::Cancelled));
+        let waited = waiting.wait_with_output().unwrap();
+        assert!(
+            waited.status.code() == Some(1) && String::from_utf8_lossy(&waited.stderr).contains("cancelled")
+        );
+    }
+
+    site.restart(|_| vec![]);
+    assert_eq!(site.run(false).version, 2);
+    site.assert_exact(2, 2);
+}
+
+#[test]
+fn cancelling_a_sealed_run_lets_changes_in_again() {
+    let mut site = Site::start(1);
+    site.restart(|_| vec![("TESSERA_FAILPOINTS", "before-publication=sleep:600000")]);
+    for batch in ["good", "bad"] {
+        site.save(batch, format!("<e:{batch}> <e:p> <e:o> .\n").as_bytes());
+    }
+    let run = site.start_run(false);
+    wait_until("the run is sealed", || site.log(0).contains("failpoint before-publication"));
+
+    std::thread::scope(|scope| {
+        let withdrawal = scope.spawn(|| site.ask("DELETE", "/batches/bad", &[]));
+        assert_eq!(site.cancel(run), 200);
+        assert_eq!(withdrawal.join().unwrap()["version"], 1);
+    });
+    site.restart(|_| vec![]);
+    site.run(false);
+    site.assert_exact(1, 1);
+}
+
+#[test]
+#[ignore = "fills some hundred megabytes"]
+fn a_runaway_stops_by_itself_and_names_its_cause() {
+    let cases = [(long_chain(), "rdfp4 ", "<e:before>"), (one_crowd(), "pairs.n3:1 ", "<e:meets>")];
+    for (exploding, rule, predicate) in cases {
+        let mut cluster = Cluster::stopped(TESSERA, 3);
+        let disks =
+            Option::<Vec<_>>::from_iter((0..3).map(|node| SmallDisk::mount(&cluster.data(node), "128m")));
+        let Some(_disks) = disks else { return };
+        cluster.environment.push(("TESSERA_MEMORY".into(), "512MiB".into()));
+        cluster.start_all();
+        let site = Site::of(cluster);
+        let rules = site.directory().join("pairs.n3");
+        fs::write(&rules, PAIRS).unwrap();
+        site.tessera(&["init", "--nodes", "3", "--rules", "owl-horst", "--rules", rules.to_str().unwrap()]);
+        site.save_night(0);
+        site.save("exploding", exploding.as_bytes());
+
+        let run = site.start_run(false);
+        wait_until("the run has ended", || site.report(run).state != RunState::Running);
+        let report = site.report(run);
+        let error = report.error.unwrap_or_default();
+        eprintln!("after {} s and {:?}: {error}", report.seconds, report.attempts);
+        let cause = error.split("Growing most: ").nth(1).and_then(|causes| causes.split(';').next());
+        assert!(cause.is_some_and(|cause| cause.contains(rule) && cause.contains(predicate)), "{error}");
+
+        site.tessera(&["withdraw", "exploding"]);
+        site.run(false);
+        site.assert_exact(1, 1);
+    }
+}
