@@ -10,7 +10,9 @@ tests:
       - { series: tessera_run_in_progress, values: 1x60 }
       - { series: tessera_run_round, values: 0+1x30 30x30 }
       - { series: tessera_version_published_timestamp_seconds, values: -91200x60 }
-      - { series: tessera_pending_batches, values: 1x60 }
+      - { series: tessera_pending_batches, values: 0x60 }
+      - { series: tessera_pending_withdrawals, values: 1x60 }
+      - { series: tessera_pending_rules, values: 0x60 }
     promql_expr_test:
       - { eval_time: 30m, expr: ALERTS, exp_samples: [] }
       - eval_time: 60m

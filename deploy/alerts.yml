@@ -16,4 +16,6 @@ groups:
       - alert: TesseraRunStalled
         expr: max(min_over_time(tessera_run_in_progress[20m])) == 1 and max(changes(tessera_run_round[20m])) == 0
       - alert: TesseraVersionOld
-        expr: time() - max(tessera_version_published_timestamp_seconds) > 26 * 3600 and max(tessera_pending_batches) > 0
+        expr: >
+          time() - max(tessera_version_published_timestamp_seconds) > 26 * 3600
+          and max(tessera_pending_batches + tessera_pending_withdrawals + tessera_pending_rules) > 0

@@ -592,7 +592,7 @@ components:
       required: [round, derived, shipped, new, seconds]
       properties:
         round: { type: integer }
-        derived: { type: integer, description: Duplicates included. }
+        derived: { type: integer, description: "Triples loaded, concluded, or rewritten because cliques merged; duplicates included." }
         shipped: { type: integer, description: "What was sent for them: triples, or records and sets that stand for many." }
         new: { type: integer }
         seconds: { type: number }
@@ -640,6 +640,8 @@ components:
         rules: { $ref: "#/components/schemas/Names", description: Those of the next run. }
         batches: { type: integer }
         pending_batches: { type: integer, description: Those that no version holds yet. }
+        pending_withdrawals: { type: integer, description: Withdrawals that no version shows yet. }
+        pending_rules: { type: boolean, description: Whether the rules differ from those of the latest version. }
         run: { type: [integer, "null"], description: The run in progress. }
         last_run: { type: [integer, "null"], description: The run that was started last. }
         under_replicated: { type: integer, description: The files that are short of copies. }

@@ -79,11 +79,11 @@ pub enum RunState {
 pub struct Round {
     /// The round's number.
     pub round: u64,
-    /// The triples that rules derived, duplicates included.
+    /// The triples that were loaded, concluded by rules, or rewritten because cliques merged, duplicates included.
     pub derived: u64,
     /// What was sent for them: triples, or records and sets that stand for many.
     pub shipped: u64,
-    /// The triples that were not known before.
+    /// Those of them that were not known before.
     pub new: u64,
     /// How long it took.
     pub seconds: f64,
@@ -125,8 +125,13 @@ pub struct Derivations {
 impl Derivations {
     /// Lists the rules with their `derived` and `new`, those that added most first.
     pub fn ranked(counts: &BTreeMap<String, (u64, u64)>) -> Vec<Self> {
-        let mut ranked: Vec<_> =
-            counts.iter().map(|(rule, &(derived, new))| Self { rule: rule.clone(), derived, new }).collect();
+        // An estimate can exceed what is possible.
+        let row = |(rule, &(derived, new)): (&String, &(u64, u64))| Self {
+            rule: rule.clone(),
+            derived,
+            new: new.min(derived),
+        };
+        let mut ranked: Vec<_> = counts.iter().map(row).collect();
         ranked.sort_by_key(|rule| Reverse((rule.new, rule.derived)));
         ranked
     }

@@ -16,6 +16,10 @@ pub struct Status {
     pub batches: u64,
     /// The number of those that no version holds yet.
     pub pending_batches: u64,
+    /// The number of withdrawals that no version shows yet.
+    pub pending_withdrawals: u64,
+    /// Whether `rules` differ from those of the latest version.
+    pub pending_rules: bool,
     /// The run in progress.
     pub run: Option<u64>,
     /// The run that was started last, whether or not it has ended.

@@ -58,7 +58,7 @@ pub enum RunState {
 pub struct Round {
     /// Its number within the run.
     pub round: u32,
-    /// Triples derived, duplicates included.
+    /// Triples loaded, concluded or rewritten, duplicates included.
     pub derived: u64,
     /// Those of them that were sent to their owners.
     pub shipped: u64,

@@ -20,8 +20,17 @@ pub struct Pieces<'a> {
 }
 
 enum Rest<'a> {
-    Lines { text: BufReader<Box<dyn Read + Send + 'a>>, format: Format, scope: Scope, lines_before: u64 },
+    Lines(Lines<'a>),
     Document(Document<'a>),
+}
+
+struct Lines<'a> {
+    stream: BufReader<Box<dyn Read + Send + 'a>>,
+    format: Format,
+    scope: Scope,
+    lines_before: u64,
+    /// The start of a long line that the last piece has left for the next, and its room.
+    begun: (Vec<u8>, Room),
 }
 
 /// Part of a stream. It is valid only if it parses, and the stream only if all its pieces do.
@@ -55,7 +64,8 @@ impl<'a> Pieces<'a> {
         let room = budget.room();
         let text = compression.unpack_in(stream, room.another());
         let rest = if format.is_line_based() {
-            Rest::Lines { text: BufReader::new(text), format, scope, lines_before: 0 }
+            let begun = (Vec::new(), room.another());
+            Rest::Lines(Lines { stream: BufReader::new(text), format, scope, lines_before: 0, begun })
         } else {
             Rest::Document(Document::new(text, format, scope, room.another()))
         };
@@ -85,13 +95,23 @@ impl Iterator for Pieces<'_> {
 
 impl Rest<'_> {
     fn cut(&mut self, bytes: usize, room: &mut Room) -> Result<Option<Content>, Error> {
-        let (stream, format, scope, lines_so_far) = match self {
-            Self::Document(document) => return Ok(document.next_chunk(bytes, room)?.map(Content::Parsed)),
-            Self::Lines { text, format, scope, lines_before } => (text, *format, scope, lines_before),
-        };
+        match self {
+            Self::Document(document) => Ok(document.next_chunk(bytes, room)?.map(Content::Parsed)),
+            Self::Lines(lines) => lines.cut(bytes, room),
+        }
+    }
+}
+
+impl Lines<'_> {
+    /// A piece is about as large as is asked for, or else it is a single line.
+    fn cut(&mut self, bytes: usize, room: &mut Room) -> Result<Option<Content>, Error> {
+        let Self { stream, format, scope, lines_before: lines_so_far, begun: (begun, begun_room) } = self;
+        let mut text = std::mem::take(begun);
+        begun_room.shrink_to(0);
         // With room for the rest of an ordinary line, so that the text is never moved.
-        let mut text = Vec::with_capacity(bytes.min(room.ample_bytes() / 3) + 4096);
-        let (lines_before, mut parsing_bytes, mut rest_bytes) = (*lines_so_far, 0, 0);
+        text.reserve_exact((bytes.min(room.ample_bytes() / 3) + 4096).saturating_sub(text.len()));
+        let (lines_before, mut parsing_bytes, mut rest_bytes) =
+            (*lines_so_far, lines::parsing_bytes(&text), 0);
         loop {
             let start = text.len();
             let is_full = start >= bytes || parsing_bytes >= room.ample_bytes();
@@ -105,6 +125,19 @@ impl Rest<'_> {
             if read == 0 || (is_full && text.ends_with(b"\n")) {
                 break;
             }
+            // The piece is full, and its last line goes on and on. That is looked for only once.
+            if is_full
+                && rest_bytes == 0
+                && read == STEP_BYTES
+                && let Some(end) = memchr::memrchr(b'\n', &text)
+            {
+                *begun = text.split_off(end + 1);
+                text.shrink_to_fit();
+                parsing_bytes -= lines::parsing_bytes(begun);
+                room.shrink_to(text.len());
+                begun_room.grow_to(begun.len(), "a line")?;
+                break;
+            }
             rest_bytes += if is_full { read } else { 0 };
             if rest_bytes > LINE_BYTES_MAX {
                 // What there is of the line is too long already, and parsing it says so.
@@ -115,7 +148,12 @@ impl Rest<'_> {
             room.grow_to(text.len(), "a line")?;
         }
         room.grow_to(parsing_bytes, "a line")?;
-        Ok((!text.is_empty()).then(|| Content::Lines { text, format, scope: scope.clone(), lines_before }))
+        Ok((!text.is_empty()).then(|| Content::Lines {
+            text,
+            format: *format,
+            scope: scope.clone(),
+            lines_before,
+        }))
     }
 }
 

@@ -103,14 +103,13 @@ fn close(problem: &Problem, workers: usize, memory_bytes: Option<u64>) -> anyhow
             let sums = by_rule.entry(rule).or_default();
             *sums = (sums.0 + derived, sums.1 + new);
         }
-        let Figures { derived, new, seconds, .. } = figures;
+        let Round { derived, new, seconds, .. } = record(&mut report, round.into(), &figures);
         progress.line(format!(
             "round {round}: {} derived, {} new, {seconds:.2} s",
             count(derived),
             count(new)
         ));
         progress.show(format!("round {}", round + 1), None);
-        record(&mut report, round.into(), &figures);
     });
     let closure = outcome.map_err(|error| match error {
         Error::Host(error) => {
@@ -139,13 +138,15 @@ fn close(problem: &Problem, workers: usize, memory_bytes: Option<u64>) -> anyhow
     Ok((closure, report))
 }
 
-fn record(report: &mut Run, round: u64, figures: &Figures) {
-    let &Figures { derived, shipped, new, seconds, bytes_shipped, .. } = figures;
+fn record(report: &mut Run, round: u64, figures: &Figures) -> Round {
+    let &Figures { derived, rewritten, shipped, new, seconds, bytes_shipped, .. } = figures;
     report.round = round;
-    report.rounds.push(Round { round, derived, shipped, new, seconds, bytes_shipped });
+    let recorded = Round { round, derived: derived + rewritten, shipped, new, seconds, bytes_shipped };
+    report.rounds.push(recorded.clone());
     let phases = figures.phases.named();
     report.phases.resize(phases.len(), Phase::default());
     for (sum, (name, seconds)) in report.phases.iter_mut().zip(phases) {
         *sum = Phase { phase: name.to_owned(), seconds: sum.seconds + seconds };
     }
+    recorded
 }

@@ -26,17 +26,21 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 /// The status for a person.
 pub fn describe(status: &Status) -> String {
-    let Status { version, pending_batches, batch_copies, segment_copies, .. } = status;
+    let Status { version, pending_batches, pending_withdrawals, batch_copies, segment_copies, .. } = status;
     let run = status.run.map_or("none in progress".into(), |run| format!("{run} is in progress"));
     let missing = match status.under_replicated {
         0 => "none missing".into(),
         files => format!("{} FILES ARE SHORT OF COPIES", count(files)),
     };
+    let changed = if status.pending_rules { "; changed, and waiting for a run" } else { "" };
     let live = status.nodes.iter().filter(|node| node.live).count();
     let lines = [
         format!("version  {version}, with {} triples in canonical form", count(status.triples)),
-        format!("rules    {}", status.rules.join(", ")),
-        format!("batches  {} saved, {pending_batches} waiting for a run", count(status.batches)),
+        format!("rules    {}{changed}", status.rules.join(", ")),
+        format!(
+            "batches  {} saved, {pending_batches} waiting for a run; {pending_withdrawals} withdrawals waiting",
+            count(status.batches)
+        ),
         format!("run      {run}"),
         format!("copies   {batch_copies} of a batch, {segment_copies} of a segment; {missing}"),
         format!("nodes    {live} of {} up", status.nodes.len()),

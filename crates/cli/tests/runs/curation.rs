@@ -160,3 +160,39 @@ fn a_report_counts_predicates_as_the_exports_do_and_outlasts_its_version() {
     assert_eq!(super::retried(|| site.get(0, "/versions/2/triples")).status, 410);
     assert_eq!(site.report(report.run).changes, Some(changes));
 }
+
+#[test]
+fn no_report_has_more_new_triples_than_were_derived() {
+    let (site, drugs) = (Site::start(1), concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/drugs.ttl"));
+    site.tessera(&["ingest", drugs]);
+    let alone = site.directory().join("report.json");
+    site.tessera(&["reason", drugs, "--report", alone.to_str().unwrap()]);
+    let mut reports = vec![site.run(false), serde_json::from_slice(&fs::read(alone).unwrap()).unwrap()];
+    // Here what the rules add is estimated.
+    site.save_night(0);
+    reports.push(site.run(false));
+    for report in reports {
+        assert!(report.rounds.iter().all(|it| it.new <= it.derived), "{:?}", report.rounds);
+        assert!(report.derived_by_rule.iter().all(|it| it.new <= it.derived), "{:?}", report.derived_by_rule);
+    }
+}
+
+#[test]
+fn the_status_and_the_metrics_show_all_that_waits_for_a_run() {
+    let site = Site::start(1);
+    site.save("wrong", b"<e:s> <e:p> <e:o> .\n");
+    site.run(false);
+    site.tessera(&["withdraw", "wrong"]);
+    site.tessera(&["admin", "rules", "rdfs"]);
+    for waiting in [1, 0] {
+        let (status, metrics) = (site.status(0), site.get(0, "/metrics").text);
+        assert_eq!(
+            json!([status["pending_withdrawals"], status["pending_rules"]]),
+            json!([waiting, waiting == 1])
+        );
+        for name in ["withdrawals", "rules"] {
+            assert!(metrics.contains(&format!("\ntessera_pending_{name} {waiting}\n")), "{metrics}");
+        }
+        site.run(false);
+    }
+}

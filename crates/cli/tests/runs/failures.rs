@@ -57,6 +57,9 @@ fn a_crash_in_round_30_redoes_at_most_three_rounds() {
         let report = site.await_publication(run);
         eprintln!("{} s, {:?}", report.seconds, report.attempts);
         assert_few_rounds_redone(&report);
+        if !coordinator && !returns {
+            assert_an_attempt_ended_by(&report, &format!("({})", site.address(crashed)));
+        }
         assert!(report.attempts.last().unwrap().from_round >= 28, "{:?}", report.attempts);
         assert_eq!((report.version, report.rebuild), (2, rebuild));
         site.assert_exact(2, 2);

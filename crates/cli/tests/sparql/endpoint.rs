@@ -1,7 +1,7 @@
 //! Versions, views and limits as a client sees them, and answers on outside and generated data.
 
 use std::{
-    io::{BufRead, BufReader, Write},
+    io::{BufRead, BufReader, Read, Write},
     net::TcpStream,
     process::Stdio,
 };
@@ -118,6 +118,25 @@ fn endless_queries_stop_and_hold_nobody_up() {
     assert_eq!(rows(&cluster, 0, "", "SELECT ?n { <e:s7> <e:p> ?n }"), ["7"]);
     drop(hogs);
     wait_until("the abandoned queries have given up their places", || heavy_status() == 422);
+}
+
+#[test]
+fn clients_that_stop_reading_give_way_to_other_heavy_queries() {
+    let cluster = Cluster::start(BINARY, 1);
+    publish(&cluster, "numbers", &(0..1000).map(|n| format!("<e:s{n}> <e:p> {n} . ")).collect::<String>());
+    let endless = "SELECT * { ?a ?p ?b . ?c ?p ?d . ?e ?p ?f }";
+    let stall = |_| {
+        let mut socket = TcpStream::connect(cluster.address(0)).unwrap();
+        let head = "POST /sparql?timeout=1800 HTTP/1.1\r\nhost: h\r\ncontent-type: application/sparql-query";
+        write!(socket, "{head}\r\ncontent-length: {}\r\n\r\n{endless}", endless.len()).unwrap();
+        // Only a query that has one of the two places for heavy ones gets so far.
+        socket.read_exact(&mut vec![0; 2 << 20]).unwrap();
+        socket
+    };
+    let _stalled = [0, 1].map(stall);
+    // It waits for a place for half of its time limit.
+    let answer = ask(&cluster, 0, "timeout=40", "text/csv", &format!("{endless} LIMIT 50000"));
+    assert_eq!((answer.status, answer.text.lines().count()), (200, 50_001), "{:.200}", answer.text);
 }
 
 #[test]

@@ -68,6 +68,45 @@ fn what_is_too_large_too_deep_or_out_of_bounds_is_refused() {
 }
 
 #[test]
+fn a_head_that_cannot_be_read_gets_a_reason() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let long = |bytes| format!("GET /sparql?query={} HTTP/1.1\r\n\r\n", "a".repeat(bytes));
+    for (head, status) in [(long(70_000), 414), (long(1 << 20), 431), ("what is this?\r\n\r\n".into(), 400)] {
+        for is_first in [true, false] {
+            let mut socket = TcpStream::connect(cluster.address(0)).unwrap();
+            let mut answer = Vec::new();
+            if !is_first {
+                socket.write_all(b"GET /healthz HTTP/1.1\r\n\r\n").unwrap();
+                while !answer.ends_with(b"alive\n") {
+                    assert_eq!((&socket).take(1).read_to_end(&mut answer).unwrap(), 1);
+                }
+            }
+            socket.write_all(head.as_bytes()).unwrap();
+            let answer = std::io::read_to_string(socket).unwrap();
+            let (head, body) = answer.split_once("\r\n\r\n").unwrap();
+            assert!(
+                head.starts_with(&format!("HTTP/1.1 {status}")) && head.contains("problem+json"),
+                "{answer}"
+            );
+            assert_eq!(serde_json::from_str::<serde_json::Value>(body).unwrap()["status"], status);
+        }
+    }
+}
+
+#[test]
+fn only_the_longest_line_of_an_upload_has_to_fit() {
+    let mut cluster = Cluster::stopped(TESSERA, 1);
+    cluster.start_node(0, &[("TESSERA_MEMORY", "1GiB")]);
+    cluster.init();
+    let long = |n| format!("<e:s> <e:p> \"{n}{}\" .\n", "a".repeat(15_000_000));
+    let text = lines(0..1000) + &String::from_iter((0..5).map(long));
+    let saved = retried(|| cluster.put_batch(0, "long", &text));
+    assert_eq!((saved.status, &saved.json()["triples"]), (201, &1005.into()), "{saved:?}");
+    let refused = retried(|| cluster.put_batch(0, "bad", format!("{text}<e:s> .\n")));
+    assert_eq!(refused.json()["line"], 1006, "{refused:?}");
+}
+
+#[test]
 fn uploads_and_long_queries_stay_within_a_small_memory() {
     let mut cluster = Cluster::stopped(TESSERA, 1);
     cluster.start_node(0, &[("TESSERA_MEMORY", "256MiB")]);

@@ -64,6 +64,12 @@ fn of_cluster(node: &Node, catalog: &Catalog) -> Vec<Metric> {
         ("version_triples", "The lines of its canonical form.", status.triples),
         ("batches", "Saved batches.", status.batches),
         ("pending_batches", "Saved batches that no version holds yet.", status.pending_batches),
+        ("pending_withdrawals", "Withdrawals that no version shows yet.", status.pending_withdrawals),
+        (
+            "pending_rules",
+            "Whether the rules have changed since the latest version.",
+            status.pending_rules.into(),
+        ),
         ("run_in_progress", "Whether a run is in progress.", status.run.is_some().into()),
         ("run_round", "The last round of that run that has a checkpoint.", round.into()),
         ("under_replicated_files", "Files that are short of copies.", status.under_replicated),

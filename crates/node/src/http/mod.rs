@@ -2,6 +2,7 @@
 
 mod access;
 mod admin;
+mod bad_head;
 mod body;
 mod console;
 mod metrics;

@@ -71,6 +71,26 @@ impl Problem {
         Self { line_and_column: Some((line, column)), ..self }
     }
 
+    /// The whole of an answer in HTTP/1.1, after which the connection is closed.
+    pub(super) fn as_last_answer(&self) -> String {
+        let body = serde_json::to_string(&self.body()).expect("a problem is JSON");
+        let headers =
+            format!("connection: close\r\ncontent-type: {MEDIA_TYPE}\r\ncontent-length: {}", body.len());
+        format!("HTTP/1.1 {}\r\n{headers}\r\n\r\n{body}", self.status)
+    }
+
+    fn body(&self) -> tessera_api::Problem {
+        let (line, column) = self.line_and_column.unzip();
+        let title = self.status.canonical_reason().unwrap_or_default().to_owned();
+        tessera_api::Problem {
+            status: self.status.as_u16(),
+            title,
+            detail: self.detail.clone(),
+            line,
+            column,
+        }
+    }
+
     /// Whether trying again may help.
     fn is_retry(&self) -> bool {
         self.status == StatusCode::SERVICE_UNAVAILABLE
@@ -109,16 +129,7 @@ impl From<tessera_consensus::Error> for Problem {
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
         let status = self.status;
-        let (line, column) = self.line_and_column.unzip();
-        let title = status.canonical_reason().unwrap_or_default().to_owned();
-        let body = tessera_api::Problem {
-            status: status.as_u16(),
-            title,
-            detail: self.detail.clone(),
-            line,
-            column,
-        };
-        let mut response = (status, [(CONTENT_TYPE, MEDIA_TYPE)], axum::Json(body)).into_response();
+        let mut response = (status, [(CONTENT_TYPE, MEDIA_TYPE)], axum::Json(self.body())).into_response();
         if self.is_retry() {
             response.headers_mut().insert(RETRY_AFTER, HeaderValue::from(1));
         } else if status == StatusCode::UNAUTHORIZED {

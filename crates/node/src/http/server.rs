@@ -6,6 +6,8 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::Request;
+use futures::TryFutureExt;
+use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -20,6 +22,7 @@ use tokio_util::either::Either;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use super::bad_head::{Stream, Turns};
 use super::body::Paced;
 use super::visit::{Seats, Visit};
 use crate::TlsFiles;
@@ -91,20 +94,30 @@ async fn serve_client(
         Some(tls) => Either::Left(timeout(IDLE_TIME_MAX, tls.accept(socket)).await??),
         None => Either::Right(socket),
     };
-    let routes = TowerToHyperService::new(routes);
+    let (routes, turns) = (TowerToHyperService::new(routes), Turns::default());
+    let mut stream = Stream::new(stream, turns.clone());
     let service = service_fn(move |mut request: Request<Incoming>| {
         request.extensions_mut().insert(visit.clone());
-        routes.call(request.map(|body| Paced::wrap(Body::new(body))))
+        let turn = turns.begin();
+        // Unlike the other adapters, `map_err` keeps a body's length.
+        let keep_turn = move |error| {
+            let _turn = &turn;
+            error
+        };
+        let answer = routes.call(request.map(|body| Paced::wrap(Body::new(body))));
+        answer.map_ok(|answer| answer.map(|body| body.map_err(keep_turn)))
     });
-    let connection = hyper::server::conn::http1::Builder::new()
+    let mut connection = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIME_MAX)
         .max_buf_size(BUFFER_BYTES_MAX)
-        .serve_connection(TokioIo::new(stream), service);
-    let mut connection = std::pin::pin!(connection);
-    if let Some(ended) = stop.run_until_cancelled(connection.as_mut()).await {
+        .serve_connection(TokioIo::new(&mut stream), service);
+    if let Some(ended) = stop.run_until_cancelled(&mut connection).await {
+        // The visit must keep its place in the lobby meanwhile.
+        let _service = connection.into_parts().service;
+        stop.run_until_cancelled(timeout(IDLE_TIME_MAX, stream.finish())).await;
         return Ok(ended?);
     }
-    connection.as_mut().graceful_shutdown();
+    std::pin::Pin::new(&mut connection).graceful_shutdown();
     Ok(connection.await?)
 }

@@ -53,6 +53,12 @@ pub(super) fn describe(node: &Node, catalog: &Catalog) -> Status {
         batches: catalog.batches.len() as u64,
         pending_batches: catalog.batches.values().filter(|batch| batch.version > latest.version).count()
             as u64,
+        pending_withdrawals: catalog
+            .batches
+            .values()
+            .filter(|batch| batch.withdrawn > Some(latest.version))
+            .count() as u64,
+        pending_rules: catalog.rules != latest.rules,
         run: catalog.run.as_ref().map(|run| run.id),
         last_run: catalog.reports.get_max().map(|(run, _)| *run),
         under_replicated: catalog.under_replicated() as u64,

@@ -92,6 +92,11 @@ impl Admission {
         Ok(permits.await.map_err(|_| Problem::retry("too many exports at once"))?.expect("nobody closes it"))
     }
 
+    pub fn are_heavy_queries_waiting(&self) -> bool {
+        self.heavy_queries.available_permits() == 0
+            && self.heavy_queue.available_permits() < HEAVY_QUERIES_WAITING_MAX
+    }
+
     pub fn audits_under_way(&self) -> usize {
         AUDITS_MAX - self.audits.available_permits()
     }

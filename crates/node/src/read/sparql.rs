@@ -95,6 +95,8 @@ async fn answer(
     let (accept, media_type) = (header(head, ACCEPT).to_owned(), Arc::new(OnceLock::new()));
     let chosen = media_type.clone();
     let body = stream::body(head.version, reading.replicas.cancelled.clone(), move |out| {
+        let host = node.clone();
+        out.is_place_wanted = Box::new(move || host.reads.admission.are_heavy_queries_waiting());
         let supervisor = Supervisor::new(&node, &reading, permit, time_limit);
         let limits = Limits {
             memory_bytes: node.reads.admission.query_memory_bytes,

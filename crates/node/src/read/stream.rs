@@ -5,7 +5,7 @@
 
 use std::{
     io::{self, Write},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use axum::{
@@ -14,7 +14,7 @@ use axum::{
 };
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use tokio::{runtime::Handle, sync::mpsc};
+use tokio::{runtime::Handle, sync::mpsc, time::timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::http::Problem;
@@ -24,6 +24,9 @@ const PIECE_BYTES: usize = 1 << 18;
 pub(super) const QUEUED_BYTES_MAX: usize = 4 * PIECE_BYTES;
 /// A client that reads nothing for this long gives up its place.
 const STALL_TIME_MAX: Duration = Duration::from_secs(60);
+/// The same while others are waiting for that place.
+const STALL_TIME_MAX_IF_WANTED: Duration = Duration::from_secs(2);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 enum Message {
     Piece(Bytes),
@@ -36,12 +39,24 @@ pub(super) struct Writer {
     buffer: Vec<u8>,
     messages: mpsc::Sender<Message>,
     runtime: Handle,
+    /// Whether others are waiting for the place that this read holds.
+    pub is_place_wanted: Box<dyn Fn() -> bool + Send>,
 }
 
 impl Writer {
     fn send(&self, message: Message) -> io::Result<()> {
-        let sent = self.runtime.block_on(self.messages.send_timeout(message, STALL_TIME_MAX));
-        sent.map_err(|_| io::Error::new(io::ErrorKind::BrokenPipe, "the client has stopped reading"))
+        let since = Instant::now();
+        let patience = || if (self.is_place_wanted)() { STALL_TIME_MAX_IF_WANTED } else { STALL_TIME_MAX };
+        loop {
+            match self.runtime.block_on(async { timeout(LOOK_EVERY, self.messages.reserve()).await }) {
+                Ok(Ok(room)) => {
+                    room.send(message);
+                    return Ok(());
+                }
+                Err(_) if since.elapsed() < patience() => {}
+                _ => return Err(io::Error::new(io::ErrorKind::BrokenPipe, "the client has stopped reading")),
+            }
+        }
     }
 }
 
@@ -69,11 +84,14 @@ pub(super) async fn body(
     let (messages, mut received) = mpsc::channel(QUEUED_BYTES_MAX / PIECE_BYTES);
     let wanted = cancelled.drop_guard();
     tokio::task::spawn_blocking(move || {
-        let mut writer = Writer { buffer: Vec::new(), messages, runtime: Handle::current() };
+        let (runtime, is_place_wanted) = (Handle::current(), Box::new(|| false));
+        let mut writer = Writer { buffer: Vec::new(), messages, runtime, is_place_wanted };
         let last = match produce(&mut writer) {
             Ok(()) => Message::Last(std::mem::take(&mut writer.buffer).into()),
             Err(problem) => Message::Failed(problem),
         };
+        // The read has given its place back.
+        writer.is_place_wanted = Box::new(|| false);
         drop(writer.send(last));
     });
     let first = match received.recv().await {

@@ -67,8 +67,8 @@ impl Ledger {
                 self.account(&reports)
             }
         };
-        let Figures { derived, shipped, new, bytes_shipped: shipped_bytes, seconds, .. } = figures;
-        let micros = (seconds * 1e6) as u64;
+        let Figures { derived, rewritten, shipped, new, bytes_shipped: shipped_bytes, seconds, .. } = figures;
+        let (derived, micros) = (derived + rewritten, (seconds * 1e6) as u64);
         checkpoint.rounds = vec![Round { round, derived, shipped, new, shipped_bytes, micros }];
         checkpoint.by_rule = figures.by_rule(self.rules.iter());
         (self.last, self.straggler) = (Some((round, figures)), self.find_straggler());
