@@ -12,7 +12,9 @@ security: [token: [read]]
 paths:
   /batches:
     get:
-      summary: The 200 batches that were saved or withdrawn most recently
+      summary: The batches that were saved or withdrawn most recently
+      parameters:
+        - { name: limit, in: query, schema: { type: integer, default: 200 } }
       responses:
         "200":
           description: The latest first.
@@ -22,18 +24,21 @@ paths:
     parameters: [$ref: "#/components/parameters/Batch"]
     put:
       summary: Save a batch
-      description: The body may be of any size. The client picks the id, so a retry is safe.
+      description: The body may be of any size. The client picks the id, so a retry is safe. A batch adds its triples, unless it replaces a graph or is a patch.
       security: [token: [write]]
       parameters:
         - { name: Content-Encoding, in: header, schema: { enum: [gzip, zstd] } }
+        - { name: graph, in: query, schema: { type: string, maxLength: 2048 }, description: The IRI of the graph for triples that name none. }
+        - { name: replace, in: query, schema: { type: boolean }, description: That graph holds exactly this afterwards. }
       requestBody:
         required: true
-        content: { application/n-triples: {}, application/n-quads: {}, text/turtle: {}, application/trig: {}, application/rdf+xml: {} }
+        content:
+          { application/n-triples: {}, application/n-quads: {}, text/turtle: {}, application/trig: {}, application/rdf+xml: {}, application/rdf-patch: {} }
       responses:
         "201": { $ref: "#/components/responses/Batch", description: "The acknowledgement: the batch is saved for good." }
         "200": { $ref: "#/components/responses/Batch", description: "It was saved before, with the same content." }
         "400": { $ref: "#/components/responses/Problem", description: "Bad input, of which nothing is saved." }
-        "409": { $ref: "#/components/responses/Problem", description: This id was saved with other content. }
+        "409": { $ref: "#/components/responses/Problem", description: "This id was saved with other content, graph or kind." }
         "415": { $ref: "#/components/responses/Problem", description: An unknown format or compression. }
         default: { $ref: "#/components/responses/Problem" }
     get:
@@ -482,15 +487,30 @@ components:
         column: { type: integer }
     Batch:
       type: object
-      required: [batch, triples, version]
+      required: [batch, triples, version, sequence]
       properties:
         batch: { type: string }
-        triples: { type: integer, description: Repeats included. }
+        triples: { type: integer, description: Repeats and deletions included. }
         version: { type: integer, description: The first version that holds it. }
+        sequence: { type: integer, description: Rises in the order in which batches take effect. }
+    Source:
+      type: object
+      description: How a batch was sent.
+      properties:
+        kind: { enum: [add, replace, patch] }
+        graph: { type: [string, "null"], description: The one that the request named. }
+        sender: { type: string, description: The address that it came from. Empty if it was saved by 0.1. }
+        saved_ms: { type: integer, description: Unix time. }
     ListedBatch:
       type: object
-      required: [batch, triples, version, withdrawn]
+      required: [batch, triples, version, sequence, kind, graph, sender, saved_ms, bytes, withdrawn]
       properties:
+        sequence: { type: integer }
+        kind: { $ref: "#/components/schemas/Source/properties/kind" }
+        graph: { $ref: "#/components/schemas/Source/properties/graph" }
+        sender: { $ref: "#/components/schemas/Source/properties/sender" }
+        saved_ms: { $ref: "#/components/schemas/Source/properties/saved_ms" }
+        bytes: { type: integer, description: The size of one copy. }
         batch: { type: string }
         triples: { type: integer }
         version: { type: integer }
@@ -500,7 +520,7 @@ components:
       required: [version, batches, withdrawn, rules, triples]
       properties:
         version: { type: integer }
-        batches: { $ref: "#/components/schemas/Names", description: Those that it is the first to hold. }
+        batches: { $ref: "#/components/schemas/Names", description: "Those that it is the first to hold, in order." }
         withdrawn: { $ref: "#/components/schemas/Names", description: Those that it is the first to leave out. }
         rules: { $ref: "#/components/schemas/Names" }
         triples: { type: integer, description: The lines of its canonical form. }
@@ -525,6 +545,8 @@ components:
             required: [batch, content_hash, chunks, version]
             properties:
               batch: { type: string }
+              sequence: { type: integer }
+              source: { $ref: "#/components/schemas/Source" }
               content_hash: { type: string, pattern: "^[0-9a-f]{64}$" }
               chunks: { type: integer }
               version: { type: integer }

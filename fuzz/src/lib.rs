@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tessera_rdf::{Format, Kind, parse_document};
-use tessera_store::{Dictionary, Entry, Flags, Id, Segment};
+use tessera_store::{Dictionary, Entry, Flags, Id, Quad, QuadRun, Reader, Segment, Span, Stamp};
 
 /// A small graph with many sorts of term, as the one segment of partition 0.
 pub fn segment(compress: bool) -> Segment {
@@ -16,7 +16,10 @@ pub fn segment(compress: bool) -> Segment {
         sorted.into_iter().map(|entry| entry.with(Flags::ASSERTED)).collect()
     };
     let dictionary = Dictionary::new(0, &terms, compress);
-    Segment { by_subject: run([1, 0, 2]), by_object: run([1, 2, 0]), dictionary, generation: 1 }
+    let predicates = Reader::new([&run([1, 0, 2])]).predicates(Span::ALL);
+    let quad = |id| Quad { triple: Entry::new(id, id, id), graph: id, stamp: Stamp::HELD };
+    let quads = QuadRun::of_sorted(predicates.into_iter().map(quad), None);
+    Segment { by_subject: run([1, 0, 2]), by_object: run([1, 2, 0]), dictionary, quads, generation: 1 }
 }
 
 /// Overwrites bytes of a sound file, each named by two bytes of position and one of value. Unlike

@@ -8,16 +8,19 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     check(&[start, bytes].concat());
 
     // The same behind the compression, with counts that add up.
-    let [terms, triples, content @ ..] = bytes else { return };
-    let [terms, triples] = [terms, triples].map(|count| u32::from(*count));
-    let Some(text_bytes) = (content.len() as u32).checked_sub(4 * terms + 12 * triples) else { return };
-    let counts = [terms, triples, text_bytes].map(u32::to_le_bytes);
+    let [terms, triples, operations, content @ ..] = bytes else { return };
+    let [terms, triples, operations] = [terms, triples, operations].map(|count| u32::from(*count));
+    let Some(text_bytes) = (content.len() as u32).checked_sub(4 * terms + 12 * (triples + operations)) else {
+        return;
+    };
+    let counts = [terms, triples, text_bytes, operations].map(u32::to_le_bytes);
     check(&[start, counts.as_flattened(), &zstd::bulk::compress(content, 1).unwrap()].concat());
 });
 
 fn check(bytes: &[u8]) {
     if let Ok(chunk) = Chunk::decode(bytes) {
         chunk.iter().for_each(drop);
+        chunk.changes().for_each(|(_, graph, _)| _ = chunk.graph(graph));
         assert_eq!(Chunk::decode(&chunk.encode()), Ok(chunk));
     }
 }

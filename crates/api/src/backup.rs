@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::RuleSet;
+use crate::{RuleSet, Source};
 
 /// The answer to `GET /admin/backup`: at one moment, all of the catalog that cannot be recomputed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +36,12 @@ pub struct PastBatch {
     pub content_hash: [u8; 32],
     /// How many chunks it has. They are at `GET /admin/backup/batches/{id}/{chunk}`, counted from 0.
     pub chunks: usize,
+    /// Its place in the order of batches. In a backup made by 0.1, where order did not matter, it is 0.
+    #[serde(default)]
+    pub sequence: u64,
+    /// How it was sent.
+    #[serde(default)]
+    pub source: Source,
     /// The first version that holds it.
     pub version: u64,
     /// The first version that leaves it out.

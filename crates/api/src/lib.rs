@@ -3,11 +3,13 @@
 //! Scripts outside the project read these names: add to them, but never rename or remove one.
 
 mod backup;
+mod batches;
 mod changes;
 mod run;
 mod status;
 
 pub use backup::{History, PastBatch, PastVersion, Restore};
+pub use batches::{Batch, BatchKind, ListedBatch, Source, Withdrawal};
 pub use changes::{Changes, Clique, PredicateChange};
 pub use run::{Attempt, Derivations, Load, Phase, Round, Run, RunStarted, RunState};
 use serde::{Deserialize, Serialize};
@@ -68,40 +70,12 @@ pub struct RuleSet {
     pub text: Option<String>,
 }
 
-/// The acknowledgement of `PUT /batches/{id}`, and the answer to `GET /batches/{id}`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Batch {
-    /// The id that the client picked.
-    pub batch: String,
-    /// The number of triples read, repeats included.
-    pub triples: u64,
-    /// The first version that holds the batch.
-    pub version: u64,
-}
-
-/// One of the batches that `GET /batches` lists.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ListedBatch {
-    /// What its acknowledgement said.
-    #[serde(flatten)]
-    pub batch: Batch,
-    /// The first version that leaves it out, if it has been withdrawn.
-    pub withdrawn: Option<u64>,
-}
-
-/// The answer to `DELETE /batches/{id}`, and from then on to `GET /batches/{id}/withdrawal`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Withdrawal {
-    /// The first version that leaves the batch out.
-    pub version: u64,
-}
-
 /// The answer to `GET /versions/{n}`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Version {
     /// The version's number.
     pub version: u64,
-    /// The batches first held by this version.
+    /// The batches first held by this version, in the order in which they take effect.
     pub batches: Vec<String>,
     /// The batches first left out of this version.
     pub withdrawn: Vec<String>,

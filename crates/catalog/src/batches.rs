@@ -3,24 +3,44 @@
 //! Invariant: every change here takes effect in the very next version. While an attempt holds the seal
 //! it can take in nothing more, so changes are refused until it has published or ended. A run's guard does
 //! the same to those changes that would undo its work, and outlasts the attempt.
+//!
+//! Batches take effect in the order in which they are recorded here, which their sequence numbers give.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tessera_api::{BatchKind, Source};
 
 use crate::{Catalog, Content, FileId, JobId, NewFile, Outcome, Refusal, Rules};
 
 /// A saved batch. Its record and its files are kept for good, even once it is withdrawn.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
     /// Tells a repeated upload from a conflicting one.
     pub content_hash: [u8; 32],
-    /// Its parts.
+    /// Its parts, in the order in which they take effect.
     pub chunks: Vec<Chunk>,
+    /// Its place in the order of batches, from 1.
+    pub sequence: u64,
+    /// How it was sent.
+    pub source: Source,
     /// The first version that holds it.
     pub version: u64,
     /// The first version that leaves it out.
     pub withdrawn: Option<u64>,
+}
+
+/// A batch that is being saved.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Upload {
+    /// Tells a repeated upload from a conflicting one.
+    pub content_hash: [u8; 32],
+    /// Its parts, in order.
+    pub chunks: Vec<NewChunk>,
+    /// How it was sent.
+    pub source: Source,
+    /// It is refused if a batch or withdrawal is on record that this version lacks.
+    pub if_match: Option<u64>,
 }
 
 /// A part of a batch.
@@ -47,8 +67,23 @@ impl Batch {
         self.chunks.iter().map(|chunk| chunk.triples).sum()
     }
 
+    /// Whether its chunk `file` may delete or clear. A replacement clears its graph in its first.
+    pub fn may_remove_in(&self, file: FileId) -> bool {
+        match self.source.kind {
+            BatchKind::Add => false,
+            BatchKind::Replace => self.chunks.first().is_some_and(|first| first.file == file),
+            BatchKind::Patch => true,
+        }
+    }
+
+    /// What a client is told about it.
+    pub fn acknowledgement(&self, id: &str) -> tessera_api::Batch {
+        let Self { version, sequence, .. } = *self;
+        tessera_api::Batch { batch: id.to_owned(), triples: self.triples(), version, sequence }
+    }
+
     fn saved(&self, created: bool) -> Outcome {
-        Outcome::Saved { created, triples: self.triples(), version: self.version }
+        Outcome::Saved { created, triples: self.triples(), version: self.version, sequence: self.sequence }
     }
 }
 
@@ -63,6 +98,13 @@ impl Catalog {
     /// The batches that the next version must hold.
     pub fn live_batches(&self) -> impl Iterator<Item = &String> {
         self.batches.iter().filter(|(_, batch)| batch.withdrawn.is_none()).map(|(id, _)| id)
+    }
+
+    /// `batches` in the order in which they take effect.
+    pub fn in_sequence<'a>(&self, batches: impl IntoIterator<Item = &'a String>) -> Vec<String> {
+        let mut batches = Vec::from_iter(batches.into_iter().cloned());
+        batches.sort_by_cached_key(|id| self.batches[id].sequence);
+        batches
     }
 
     /// Whether the next version would differ from the latest in its batches or rules.
@@ -80,13 +122,8 @@ impl Catalog {
         self.attempt().is_some_and(|attempt| attempt.sealed)
     }
 
-    pub(crate) fn save_batch(
-        &mut self,
-        job: JobId,
-        id: &str,
-        content_hash: [u8; 32],
-        chunks: &[NewChunk],
-    ) -> Result<Outcome, Refusal> {
+    pub(crate) fn save_batch(&mut self, job: JobId, id: &str, upload: &Upload) -> Result<Outcome, Refusal> {
+        let &Upload { content_hash, ref chunks, ref source, if_match } = upload;
         if let Some(before) = self.batches.get(id).cloned() {
             if before.content_hash != content_hash {
                 return Err(Refusal::Conflict(id.to_owned()));
@@ -98,17 +135,28 @@ impl Catalog {
         if restored.as_ref().is_some_and(|before| before.content_hash != content_hash) {
             return Err(Refusal::Conflict(id.to_owned()));
         }
+        if let Some(version) = if_match.filter(|version| !self.has_all_changes(*version)) {
+            return Err(Refusal::Changed(version));
+        }
         self.check_unsealed()?;
+        if source.kind != BatchKind::Add {
+            // It may take a triple from its last graph, which would undo the run's work.
+            self.check_unguarded()?;
+        }
         self.finish(job)?;
         for chunk in chunks {
             self.add_new_file(job, &chunk.file, Content::Chunk)?;
         }
         let chunks =
             chunks.iter().map(|chunk| Chunk { file: chunk.file.label.id, triples: chunk.triples }).collect();
-        let (version, withdrawn) =
-            restored.as_ref().map_or((self.next_version(), None), |it| (it.version, it.withdrawn));
-        let batch = Batch { content_hash, chunks, version, withdrawn };
-        let outcome = batch.saved(restored.is_none());
+        let created = restored.is_none();
+        let record = restored.unwrap_or_else(|| {
+            self.last_sequence += 1;
+            let (sequence, version) = (self.last_sequence, self.next_version());
+            Batch { content_hash, sequence, source: source.clone(), version, ..Batch::default() }
+        });
+        let batch = Batch { chunks, ..record };
+        let outcome = batch.saved(created);
         self.batches.insert(id.to_owned(), Arc::new(batch));
         Ok(outcome)
     }
@@ -131,6 +179,12 @@ impl Catalog {
         self.rules = rules.clone();
         self.set_back_if_outdated("the rules were changed")?;
         Ok(self.next_version())
+    }
+
+    /// Whether `version` has been published, and with every batch and withdrawal that is on record.
+    fn has_all_changes(&self, version: u64) -> bool {
+        let is_in = |batch: &Arc<Batch>| batch.withdrawn.unwrap_or(batch.version) <= version;
+        self.version(version).is_some() && !self.is_restoring() && self.batches.values().all(is_in)
     }
 
     fn check_unsealed(&self) -> Result<(), Refusal> {

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Checkpoint, Copies, FileId, Guard, Health, History, Holder, JobId, LayoutId, NewChunk, NewFile, NodeId,
-    Placement, Profile, Purpose, Rules,
+    Checkpoint, Copies, FileId, Guard, Health, History, Holder, JobId, LayoutId, NewFile, NodeId, Placement,
+    Profile, Purpose, Rules, Upload,
 };
 
 /// A request to change the catalog. Each yields [`Outcome::Done`] unless it says otherwise.
@@ -42,8 +42,9 @@ pub enum Command {
     /// Gives up a job, if it is still open.
     Close { job: JobId },
 
-    /// Records a batch and closes its upload. Yields [`Outcome::Saved`]. Waits for a seal.
-    SaveBatch { job: JobId, batch: String, content_hash: [u8; 32], chunks: Vec<NewChunk> },
+    /// Records a batch and closes its upload. Yields [`Outcome::Saved`]. Waits for a seal and, unless the batch only
+    /// adds, for a guard.
+    SaveBatch { job: JobId, batch: String, upload: Upload },
     /// Leaves a batch out from the [`Outcome::Version`] on. Waits for a seal or guard.
     Withdraw { batch: String },
 
@@ -68,7 +69,9 @@ pub enum Command {
     NextFeed { attempt: JobId, feed: u32 },
     /// Records the state after a round.
     Checkpoint { attempt: JobId, checkpoint: Checkpoint },
-    /// Lets withdrawals and changes of rules set the run back again, if this guard is still on it.
+    /// A feed has taken a triple from its last graph. Ends the attempt, and has the next one build from nothing.
+    TurnToRebuild { attempt: JobId },
+    /// Lets deletions, withdrawals and changes of rules set the run back again, if this guard is still on it.
     LiftGuard { guard: Guard },
     /// Ends an attempt, lifting its seal. If it has ended already, only adds to its report.
     EndAttempt { attempt: JobId, last_round: u32, reason: String },
@@ -102,6 +105,8 @@ pub enum Outcome {
         triples: u64,
         /// The first version that holds it.
         version: u64,
+        /// Its place in the order of batches.
+        sequence: u64,
     },
     /// The run in progress.
     Run(u64),

@@ -27,7 +27,7 @@ use simulation::planted;
 #[cfg(not(test))]
 use tessera_faults::planted;
 
-pub use batches::{Batch, Chunk, NewChunk};
+pub use batches::{Batch, Chunk, NewChunk, Upload};
 pub use command::{Command, Outcome};
 pub use files::{Checksums, Content, File, Label, NewFile};
 pub use ids::{FileId, Holder, JobId, LayoutId, NodeId};

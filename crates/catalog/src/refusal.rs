@@ -34,6 +34,8 @@ pub enum Refusal {
     Guarded,
     #[error("batch {0} was saved before with other content")]
     Conflict(String),
+    #[error("version {0} is not the latest with every saved batch and withdrawal")]
+    Changed(u64),
     #[error("there is no batch {0}")]
     UnknownBatch(String),
     #[error("version {0} is not kept")]
@@ -76,6 +78,7 @@ impl Refusal {
                 | Self::Removed
                 | Self::TooFewMachines { .. }
                 | Self::Conflict(_)
+                | Self::Changed(_)
                 | Self::UnknownBatch(_)
                 | Self::UnknownRun(_)
                 | Self::Published { .. }

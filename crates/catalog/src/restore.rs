@@ -70,7 +70,13 @@ impl Catalog {
         require(last_seen < 1 << 53, "a version number that JSON can carry")?;
 
         let mut awaited = OrdMap::new();
-        for (id, mut batch) in old.batches.iter().cloned() {
+        let mut batches = old.batches.clone();
+        batches.sort_by_key(|(_, batch)| (batch.sequence, batch.version));
+        for (id, mut batch) in batches {
+            require(batch.sequence < 1 << 53, "a sequence number that JSON can carry")?;
+            // A backup made by 0.1 has no sequence numbers.
+            self.last_sequence = batch.sequence.max(self.last_sequence + 1);
+            batch.sequence = self.last_sequence;
             // What no version of the backup lists yet takes effect in the first one of this cluster.
             match self.versions.get_mut(&batch.version) {
                 Some(record) => Arc::make_mut(record).batches.push(id.clone()),

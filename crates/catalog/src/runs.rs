@@ -27,7 +27,7 @@ pub struct Run {
     pub closure: Option<Arc<Closure>>,
     /// The last round that `closure` includes; `None` before the run's first checkpoint.
     pub round: Option<u32>,
-    /// How often a withdrawal or a change of rules has made it throw work away.
+    /// How often a deletion, a withdrawal or a change of rules has made it throw work away.
     pub setbacks: u32,
     /// Whether changes that would undo its work have to wait, because one has set it back already.
     pub guarded: bool,
@@ -321,17 +321,39 @@ impl Catalog {
         if !is_outdated && fed.all(|id| self.batches[id].withdrawn.is_none()) {
             return Ok(());
         }
-        let can_resume = || run.round.is_some() && !self.is_unreachable(self.checkpointed());
-        if run.guarded && (run.attempt.is_some() || can_resume()) {
-            return Err(Refusal::Guarded);
-        }
-        self.run_mut().setbacks += 1;
-        self.run_mut().guarded = true;
+        self.check_unguarded()?;
+        self.note_setback();
         self.end_attempt(reason);
         if is_outdated {
             self.discard_checkpoint();
         }
         Ok(())
+    }
+
+    pub(crate) fn turn_to_rebuild(&mut self, id: JobId) -> Result<(), Refusal> {
+        // To learn this from the run's first feed throws no work away.
+        if self.open_attempt(id)?.feeds.len() > 1 || self.next_round() > 0 {
+            self.note_setback();
+        }
+        self.end_attempt("triples have left the input");
+        self.discard_checkpoint();
+        Ok(())
+    }
+
+    /// Refuses while a guard is on a run that has work to lose.
+    pub(crate) fn check_unguarded(&self) -> Result<(), Refusal> {
+        let can_resume = |run: &Run| run.round.is_some() && !self.is_unreachable(self.checkpointed());
+        let has_work = |run: &Run| run.attempt.is_some() || can_resume(run);
+        if self.run.as_ref().is_some_and(|run| run.guarded && has_work(run)) {
+            Err(Refusal::Guarded)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn note_setback(&mut self) {
+        self.run_mut().setbacks += 1;
+        self.run_mut().guarded = true;
     }
 
     pub(crate) fn lift_guard(&mut self, guard: Guard) {
@@ -347,11 +369,11 @@ impl Catalog {
         self.drop_closure(closure);
     }
 
-    /// The live batches that are neither in the checkpoint nor in a feed of the open attempt.
+    /// The live batches that are neither in the checkpoint nor in a feed of the open attempt, in order.
     fn unfed_batches(&self) -> Vec<String> {
         let fed: BTreeSet<_> = self.attempt().iter().flat_map(|it| it.feeds.iter().flatten()).collect();
         let held = &self.checkpointed().batches;
-        self.live_batches().filter(|id| !held.contains(*id) && !fed.contains(id)).cloned().collect()
+        self.in_sequence(self.live_batches().filter(|id| !held.contains(*id) && !fed.contains(id)))
     }
 
     pub(crate) fn open_attempt(&self, id: JobId) -> Result<Arc<Attempt>, Refusal> {

@@ -55,6 +55,7 @@ pub struct Catalog {
     pub(crate) removed_disks: OrdSet<u64>,
     pub(crate) next_node: u32,
     pub(crate) next_job: u64,
+    pub(crate) last_sequence: u64,
 }
 
 impl Catalog {
@@ -90,9 +91,7 @@ impl Catalog {
             C::Restore { backup, last_seen, history } => self.begin_restore(backup, *last_seen, history)?,
             C::Open { owner, purpose } => return self.open(*owner, purpose).map(Outcome::Job),
             C::Close { job } => self.close(*job),
-            C::SaveBatch { job, batch, content_hash, chunks } => {
-                return self.save_batch(*job, batch, *content_hash, chunks);
-            }
+            C::SaveBatch { job, batch, upload } => return self.save_batch(*job, batch, upload),
             C::Withdraw { batch } => return self.withdraw(batch).map(Outcome::Version),
             C::Fetched { job, files } => self.fetched(*job, files)?,
             C::Lost { holder, files } => self.lost(*holder, files)?,
@@ -106,6 +105,7 @@ impl Catalog {
             }
             C::NextFeed { attempt, feed } => return self.next_feed(*attempt, *feed).map(Outcome::Feed),
             C::Checkpoint { attempt, checkpoint } => self.checkpoint(*attempt, checkpoint)?,
+            C::TurnToRebuild { attempt } => self.turn_to_rebuild(*attempt)?,
             C::LiftGuard { guard } => self.lift_guard(*guard),
             C::EndAttempt { attempt, last_round, reason } => self.give_up(*attempt, *last_round, reason),
             C::Publish { attempt, triples, details, at_ms } => {

@@ -27,7 +27,7 @@ pub type Rules = Arc<Vec<RuleFile>>;
 pub struct Version {
     /// Its number.
     pub version: u64,
-    /// The batches that it is the first to list. One that was withdrawn at once is in `withdrawn` too.
+    /// The batches that it is the first to list, in order. One that was withdrawn at once is in `withdrawn` too.
     pub batches: Vec<String>,
     /// The batches that it is the first to leave out.
     pub withdrawn: Vec<String>,
@@ -159,7 +159,7 @@ impl Catalog {
     pub(crate) fn record_version(&mut self, triples: u64, details: &str, at_ms: u64) -> u64 {
         let version = self.next_version();
         let listed = |is_listed: &dyn Fn(&Batch) -> bool| {
-            self.batches.iter().filter(|(_, batch)| is_listed(batch)).map(|(id, _)| id.clone()).collect()
+            self.in_sequence(self.batches.iter().filter(|(_, batch)| is_listed(batch)).map(|(id, _)| id))
         };
         let record = Version {
             version,

@@ -7,7 +7,7 @@ use tessera_catalog::Command::{self, *};
 use tessera_catalog::coordinator::{Coordinator, Sight, Step};
 use tessera_catalog::{
     Batch, Catalog, Change, FileId, Guard, Health, History, Holder, JobId, Label, NewChunk, NewFile, NodeId,
-    Outcome, Placement, Profile, Purpose, Refusal, Rules, Version,
+    Outcome, Placement, Profile, Purpose, Refusal, Rules, Upload, Version,
 };
 use tessera_rules::RuleFile;
 
@@ -34,7 +34,11 @@ fn label(job: u64) -> Label {
 fn save(job: u64, batch: &str, holders: &[u32]) -> Command {
     let file = NewFile { label: label(job), holders: holders.iter().copied().map(holder).collect() };
     let chunks = vec![NewChunk { file, triples: 7 }];
-    SaveBatch { job: JobId(job), batch: batch.into(), content_hash: [job as u8; 32], chunks }
+    SaveBatch {
+        job: JobId(job),
+        batch: batch.into(),
+        upload: Upload { content_hash: [job as u8; 32], chunks, ..Upload::default() },
+    }
 }
 
 fn start_attempt(term: u64) -> Command {
@@ -119,7 +123,7 @@ fn what_would_break_a_promise_is_refused_and_changes_nothing() {
 
 #[test]
 fn a_batch_that_waited_for_the_seal_belongs_to_the_version_after() {
-    let saved = |created, version| Outcome::Saved { created, triples: 7, version };
+    let saved = |created, version| Outcome::Saved { created, triples: 7, version, sequence: version };
     let mut catalog = running();
     for (command, outcome) in [
         (checkpoint(true, &[0, 1]), Outcome::Done),
@@ -137,16 +141,16 @@ fn a_batch_that_waited_for_the_seal_belongs_to_the_version_after() {
 fn after_one_setback_only_changes_that_undo_no_work_pass_the_guard() {
     let withdraw = |batch: &str| Withdraw { batch: batch.into() };
     let rules = Arc::new(vec![RuleFile { name: "new".into(), text: String::new() }]);
-    let saved = Ok(Outcome::Saved { created: true, triples: 7, version: 1 });
+    let saved = |sequence| Ok(Outcome::Saved { created: true, triples: 7, version: 1, sequence });
     let mut catalog = running();
     for (command, outcome) in [
-        (save(1, "b", &[0, 1, 2]), saved.clone()),
+        (save(1, "b", &[0, 1, 2]), saved(2)),
         (withdraw("a"), Ok(Outcome::Version(1))),
         (start_attempt(0), Ok(Outcome::Job(JobId(4)))),
         (withdraw("b"), Err(Refusal::Guarded)),
         (SetRules { rules }, Err(Refusal::Guarded)),
         (withdraw("a"), Ok(Outcome::Version(1))),
-        (save(2, "c", &[0, 1, 2]), saved),
+        (save(2, "c", &[0, 1, 2]), saved(3)),
         (withdraw("c"), Ok(Outcome::Version(1))),
         (LiftGuard { guard: Guard { run: 1, setback: 2 } }, Ok(Outcome::Done)),
         (withdraw("b"), Err(Refusal::Guarded)),
@@ -177,8 +181,7 @@ fn between_attempts_the_guard_holds_if_there_is_a_checkpoint_to_go_on_from() {
 
 #[test]
 fn a_restore_takes_only_the_batches_of_its_backup_and_runs_only_with_all() {
-    let batch =
-        |job, version| Batch { content_hash: [job; 32], chunks: Vec::new(), version, withdrawn: None };
+    let batch = |job, version| Batch { content_hash: [job; 32], version, ..Batch::default() };
     let versions = [0, 1].map(|version| Version { version, ..Version::default() }).into();
     let batches = vec![("a".into(), batch(0, 1)), ("b".into(), batch(1, 2))];
     let history = History { rules: Rules::default(), versions, batches };
@@ -187,7 +190,7 @@ fn a_restore_takes_only_the_batches_of_its_backup_and_runs_only_with_all() {
 
     let (open, run) =
         (Open { owner: holder(2), purpose: Purpose::Write }, StartRun { rebuild: false, at_ms: 0 });
-    let saved = |version| Ok(Outcome::Saved { created: false, triples: 7, version });
+    let saved = |version, sequence| Ok(Outcome::Saved { created: false, triples: 7, version, sequence });
     let mut catalog = Catalog::default();
     for (command, outcome) in [
         (
@@ -198,11 +201,11 @@ fn a_restore_takes_only_the_batches_of_its_backup_and_runs_only_with_all() {
         (open.clone(), Ok(Outcome::Job(JobId(0)))),
         (open, Ok(Outcome::Job(JobId(1)))),
         (save(0, "b", &[0, 1, 2]), Err(Refusal::Conflict("b".into()))),
-        (save(0, "a", &[0, 1, 2]), saved(1)),
+        (save(0, "a", &[0, 1, 2]), saved(1, 1)),
         (restore, Ok(Outcome::Done)),
         (run.clone(), Err(Refusal::Restoring)),
         (Withdraw { batch: "b".into() }, Err(Refusal::Restoring)),
-        (save(1, "b", &[0, 1, 2]), saved(6)),
+        (save(1, "b", &[0, 1, 2]), saved(6, 2)),
         (run, Ok(Outcome::Run(1))),
     ] {
         assert_eq!(catalog.apply(&command), outcome, "{command:?}");
@@ -225,5 +228,44 @@ fn the_coordinator_lifts_a_guard_later_after_each_setback() {
         assert!(matches!([step_after(0), step_after(minutes - 1)], [Step::Wait(_), Step::Wait(_)]));
         let Step::Propose(lift @ LiftGuard { .. }) = step_after(minutes) else { panic!("the guard stays") };
         catalog.apply(&lift).unwrap();
+    }
+}
+
+/// Saves the batch of `job` with something changed.
+fn save_with(job: u64, batch: &str, change: impl Fn(&mut Upload)) -> Command {
+    let mut command = save(job, batch, &[0, 1, 2]);
+    let SaveBatch { upload, .. } = &mut command else { unreachable!() };
+    change(upload);
+    command
+}
+
+#[test]
+fn if_match_fails_unless_the_version_has_every_batch_and_withdrawal() {
+    let matching = |job, batch, version| save_with(job, batch, |upload| upload.if_match = Some(version));
+    let mut catalog = running();
+    assert_eq!(catalog.apply(&matching(1, "b", 0)), Err(Refusal::Changed(0)));
+    assert_eq!(catalog.apply(&matching(1, "b", 1)), Err(Refusal::Changed(1)));
+    catalog.apply(&checkpoint(true, &[0, 1])).and_then(|_| catalog.apply(&publish())).unwrap();
+
+    let mut withdrawn = catalog.clone();
+    withdrawn.apply(&Withdraw { batch: "a".into() }).unwrap();
+    assert_eq!(withdrawn.apply(&matching(1, "b", 1)), Err(Refusal::Changed(1)));
+    assert!(matches!(catalog.apply(&matching(1, "b", 1)), Ok(Outcome::Saved { created: true, .. })));
+    assert!(matches!(catalog.apply(&matching(1, "b", 1)), Ok(Outcome::Saved { created: false, .. })));
+    assert_eq!(catalog.apply(&matching(2, "c", 1)), Err(Refusal::Changed(1)));
+}
+
+#[test]
+fn patches_wait_once_a_deletion_has_thrown_work_away() {
+    let patch = save_with(1, "b", |upload| upload.source.kind = tessera_api::BatchKind::Patch);
+    for (rounds, is_guarded) in [(vec![], false), (vec![checkpoint(true, &[0, 1])], true)] {
+        let mut catalog = running();
+        for command in rounds.iter().chain(&[TurnToRebuild { attempt: ATTEMPT }, start_attempt(0)]) {
+            catalog.apply(command).unwrap();
+        }
+        assert_eq!(catalog.attempt().unwrap().feeds, [["a"]]);
+        assert_eq!(catalog.apply(&TurnToRebuild { attempt: ATTEMPT }), Err(Refusal::Superseded));
+        assert_eq!(catalog.apply(&patch) == Err(Refusal::Guarded), is_guarded);
+        assert!(catalog.apply(&save(2, "c", &[0, 1, 2])).is_ok());
     }
 }

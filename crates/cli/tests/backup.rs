@@ -110,7 +110,7 @@ fn there_and_back(place: &str, environment: &[(String, String)]) {
     assert_eq!(save(&new, "next", FACTS).1["version"], 9);
     assert!(new.tessera(&["run"]).contains("version 9"));
     assert!(back_up(&new, &[place, "--verify"]).contains("copied 1 of 7 batches"));
-    assert_eq!(get(&new, "/versions/1")["batches"][0], ODD_ID[0]);
+    assert_eq!(get(&new, "/versions/1")["batches"], json!(["generated", ODD_ID[0], "early", "empty"]));
 }
 
 #[test]
@@ -187,10 +187,27 @@ fn damage_and_interruptions_never_publish_a_part() {
 
     fs::remove_file(&chunks[1]).unwrap();
     assert!(back_up(&old, &[place]).contains("copied 1 of 3 batches"));
-    let edited = fs::read_to_string(&first).unwrap().replace("\"format\": 1", "\"format\": 99");
+    let edited = fs::read_to_string(&first).unwrap().replace("\"format\": 2", "\"format\": 99");
     fs::write(&first, &edited).unwrap();
     refused(&new, &restore, 1, "fails its checksum");
     let checksum = xxhash_rust::xxh3::xxh3_128(edited.as_bytes());
     fs::write(folder.join(format!("manifests/000009-{checksum:032x}.json")), edited).unwrap();
     refused(&new, &restore[..4], 1, "has format 99");
+}
+
+/// The folder was written by release 0.1. Its first batch is `FACTS`, and its second was waiting for a run.
+#[test]
+fn a_backup_made_by_the_first_release_restores() {
+    let cluster = Cluster::start(TESSERA, 1);
+    cluster.tessera(&[
+        "restore",
+        concat!(env!("CARGO_MANIFEST_DIR"), "/tests/backup-0.1"),
+        "--last-seen",
+        "1",
+    ]);
+    let export = cluster.tessera(&["export"]);
+    assert_eq!((export.lines().count(), export.matches("_:tsr").count()), (3, 2), "{export}");
+    let acknowledgement = json!({"batch": "second-by-name", "triples": 2, "version": 1, "sequence": 1});
+    assert_eq!(save(&cluster, "second-by-name", FACTS), (200, acknowledgement));
+    assert_eq!(save(&cluster, "next", FACTS).1["sequence"], 3);
 }

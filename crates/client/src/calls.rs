@@ -8,7 +8,9 @@ use reqwest::header::ACCEPT;
 use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tessera_api::{Batch, History, Init, Restore, Run, RunStarted, RunState, Status, Version, Withdrawal};
+use tessera_api::{
+    Batch, History, Init, ListedBatch, Restore, Run, RunStarted, RunState, Status, Version, Withdrawal,
+};
 
 use crate::retry::Failure;
 use crate::{Client, Error, Stream};
@@ -59,6 +61,11 @@ impl Client {
     /// The acknowledgement of the batch `id`, if it has been saved.
     pub fn batch(&self, id: &str) -> Result<Option<Batch>, Error> {
         self.find(&["batches", id])
+    }
+
+    /// The batches that were saved or withdrawn last, the latest first.
+    pub fn batches(&self, limit: usize) -> Result<Vec<ListedBatch>, Error> {
+        self.call(Method::GET, &["batches"], |request| request.query(&[("limit", limit)]))
     }
 
     /// The withdrawal of the batch `id`, if there has been one.

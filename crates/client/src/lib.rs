@@ -19,7 +19,7 @@ pub use reqwest::Method;
 use reqwest::{Certificate, RequestBuilder, Url};
 pub use stream::Stream;
 use tokio::runtime::Runtime;
-pub use upload::{Saved, ZSTD_LEVEL};
+pub use upload::{Saved, Target, ZSTD_LEVEL};
 
 /// How to reach a cluster.
 #[derive(Clone)]

@@ -27,20 +27,37 @@ pub struct Saved {
     pub already: bool,
 }
 
+/// The batch that an upload is to be. An id alone adds to the unnamed graph.
+#[derive(Clone, Copy, Debug)]
+pub struct Target<'a> {
+    /// Its id.
+    pub id: &'a str,
+    /// The IRI of the graph for the triples that name none.
+    pub graph: Option<&'a str>,
+    /// Whether the graph is to hold nothing else afterwards.
+    pub replace: bool,
+}
+
+impl<'a, T: AsRef<str> + ?Sized> From<&'a T> for Target<'a> {
+    fn from(id: &'a T) -> Self {
+        Self { id: id.as_ref(), graph: None, replace: false }
+    }
+}
+
 impl Client {
     /// As [`Client::upload`], for plain text. It is compressed on the way if the settings say so.
-    pub fn upload_text(
+    pub fn upload_text<'a>(
         &self,
-        id: &str,
+        target: impl Into<Target<'a>>,
         format: Format,
         mut text: impl FnMut(&mut dyn Write) -> io::Result<()>,
     ) -> Result<Saved, Error> {
         let is_local = |host: &str| matches!(host, "localhost" | "[::1]") || host.starts_with("127.");
         let is_remote = || !self.nodes.iter().all(|url| url.host_str().is_some_and(is_local));
         if !self.settings.compress.unwrap_or_else(is_remote) {
-            return self.upload(id, (format, Compression::None), text);
+            return self.upload(target, (format, Compression::None), text);
         }
-        self.upload(id, (format, Compression::Zstd), |body| {
+        self.upload(target, (format, Compression::Zstd), |body| {
             let mut encoder = zstd::Encoder::new(body, ZSTD_LEVEL)?;
             encoder.include_checksum(true)?;
             text(&mut encoder)?;
@@ -48,15 +65,17 @@ impl Client {
         })
     }
 
-    /// Saves what `content` writes as the batch `id`. It is called once for each try, and must write the
+    /// Saves what `content` writes as a batch. It is called once for each try, and must write the
     /// same each time. If it fails, the request is broken off, so that nothing is saved.
-    pub fn upload(
+    pub fn upload<'a>(
         &self,
-        id: &str,
+        target: impl Into<Target<'a>>,
         (format, compression): (Format, Compression),
         content: impl FnMut(&mut dyn Write) -> io::Result<()>,
     ) -> Result<Saved, Error> {
-        self.put(&["batches", id], (format.media_type(), compression), content)
+        let Target { id, graph, replace } = target.into();
+        let parameters = [("graph", graph), ("replace", replace.then_some("true"))];
+        self.put(&["batches", id], &parameters, (format.media_type(), compression), content)
     }
 
     /// Sends a batch that a restore awaits. `chunks` is called once for each try.
@@ -66,6 +85,7 @@ impl Client {
     {
         self.put(
             &["admin", "restore", "batches", id],
+            &[],
             ("application/octet-stream", Compression::None),
             |body| {
                 chunks().try_for_each(|chunk| {
@@ -80,13 +100,14 @@ impl Client {
     fn put(
         &self,
         path: &[&str],
+        parameters: &[(&str, Option<&str>)],
         (media_type, compression): (&str, Compression),
         mut content: impl FnMut(&mut dyn Write) -> io::Result<()>,
     ) -> Result<Saved, Error> {
         let first = self.next_upload.fetch_add(1, Relaxed) % self.nodes.len();
         let (status, body) = self.retrying(first, |node| {
             let (blocks, body) = channel();
-            let request = self.request(node, Method::PUT, path).body(body);
+            let request = self.request(node, Method::PUT, path).query(parameters).body(body);
             let mut request = request.header(CONTENT_TYPE, media_type);
             if compression != Compression::None {
                 request = request.header(CONTENT_ENCODING, compression.encoding());

@@ -105,7 +105,7 @@ pub fn chunk(triples: &[Triple]) -> Chunk {
     let mut terms = Interner::default();
     let triples =
         triples.iter().map(|triple| triple.each_ref().map(|term| terms.intern(term.as_bytes()))).collect();
-    Chunk { terms: terms.into_terms(), triples }
+    Chunk { terms: terms.into_terms(), triples, ..Chunk::default() }
 }
 
 /// Compares sorted lists of lines, not sets, so that a duplicate is a difference too.

@@ -3,6 +3,7 @@
 
 mod case;
 pub mod engine;
+pub mod history;
 pub mod naive;
 mod random;
 mod values;

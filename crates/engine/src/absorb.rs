@@ -195,7 +195,13 @@ impl Worker<'_> {
                 .map(|channel| self.pack(inbox.take_entries(channel, address)));
             let owned = &mut self.partitions[partition];
             let segments = [
-                Segment { by_subject, by_object, dictionary: mem::take(&mut owned.new_terms), generation },
+                Segment {
+                    by_subject,
+                    by_object,
+                    dictionary: mem::take(&mut owned.new_terms),
+                    quads: mem::take(&mut owned.new_quads),
+                    generation,
+                },
                 Segment { by_subject: amended, generation, ..Segment::default() },
             ];
             owned

@@ -115,6 +115,8 @@ pub struct Tuning {
     pub scratch: PathBuf,
     /// Whether to compress the text of terms, which pays if segments are to be saved.
     pub compress_terms: bool,
+    /// Whether to keep which graphs hold each triple. Without that, every triple of the input is taken as added.
+    pub keep_graphs: bool,
     /// How much a worker sends before it lets the others catch up.
     pub wave_bytes: usize,
     /// How often an object must seem to occur in one delta, at the least, to become a hub.
@@ -141,6 +143,7 @@ impl Default for Tuning {
             memory_bytes: None,
             scratch: std::env::temp_dir(),
             compress_terms: true,
+            keep_graphs: true,
             wave_bytes: 16 << 20,
             hub_entries_min: 4096,
             hub_subject_entries_min: 32_768,
@@ -166,7 +169,8 @@ pub trait Host: Sync {
     /// from 0 in each job, and every process must answer alike. The job ends at the first no.
     fn open_feed(&self, feed: u32) -> Result<bool, HostError>;
 
-    /// The next chunk of this process's share of the open feed. Any process may load any chunk.
+    /// The next chunk of this process's share of the open feed. Any process may load any chunk, in any
+    /// order: their positions, which must differ unless the chunks only add, say which takes effect first.
     fn next_chunk(&self) -> Result<Option<Chunk>, HostError>;
 
     /// In the middle of a round: a rule has derived about so many more triples with this predicate, duplicates
@@ -203,6 +207,9 @@ pub enum Error {
     /// A segment or a scratch file could not be read or written.
     #[error(transparent)]
     Store(#[from] tessera_store::Error),
+    /// A triple of the closure has lost its last graph. What was derived from it cannot be taken back.
+    #[error("triples have left the input, so the closure must be built anew")]
+    NeedsRebuild,
     /// A link to another process broke, or a check inside the engine failed.
     #[error("a worker stopped: {0}")]
     Stopped(String),

@@ -108,7 +108,8 @@ fn spawn<'scope>(
 ) -> ScopedJoinHandle<'scope, Option<Error>> {
     let guarded = move || {
         let outcome = panic::catch_unwind(AssertUnwindSafe(work));
-        abandoned.fetch_or(!matches!(outcome, Ok(Ok(()))), Ordering::Relaxed);
+        // All workers learn of the need for a rebuild at once, and leave in order.
+        abandoned.fetch_or(!matches!(outcome, Ok(Ok(()) | Err(Error::NeedsRebuild))), Ordering::Relaxed);
         outcome.map_or_else(cause, Result::err)
     };
     thread::Builder::new().name(name.into()).spawn_scoped(scope, guarded).expect("a thread")

@@ -11,6 +11,7 @@ mod candidates;
 mod credit;
 mod equality;
 mod figures;
+mod graphs;
 mod hubs;
 mod job;
 mod join;

@@ -3,16 +3,19 @@
 //! An owner answers each parcel of terms with a parcel of ids in the same order, so a worker only has to
 //! remember to which partition each term went. The owner also knows the term's representative, which is why
 //! input, like everything derived, reaches the store in canonical terms.
+//!
+//! Numbered chunks are changes to [`graphs`](crate::graphs). Only a triple that gains its first graph is a candidate.
 
 use std::{mem, sync::Arc, vec};
 
 use tessera_rdf::{Chunk, Interner, Kind, Terms};
-use tessera_store::{Dictionary, Entry, Flags, Id, Segment};
+use tessera_store::{Dictionary, Entry, Flags, Id, Partition, Reader, Run, Segment, Span};
 
 use crate::{
-    Error,
+    Error, Job,
     candidates::Candidates,
-    mesh::{Address, Body, Channel, Delivery, Inbox, Parcel, Votes, hand_over},
+    graphs::{ChangeOutbox, Netted, Received},
+    mesh::{Address, Body, Channel, Delivery, Inbox, Mesh, Parcel, Votes, hand_over},
     stack::Owned,
     worker::Worker,
 };
@@ -25,11 +28,17 @@ const TERM_BYTES: usize = 64;
 /// A term's own id, and its representative's.
 type Numbered = (Id, Id);
 
+/// A chunk whose terms are `ids`, and no longer text.
+pub(crate) struct NumberedChunk {
+    pub ids: Vec<Numbered>,
+    pub chunk: Chunk,
+}
+
 impl Worker<'_> {
     /// Numbers the rules' constants and, if `has_input`, the host's open feed. Returns the candidates.
     pub fn load(&mut self, has_input: bool) -> Result<Inbox, Error> {
         let mut requests = Requests { by_partition: vec![Vec::new(); self.job.owners.len()], bytes: 0 };
-        let constants = Chunk { terms: self.program.constants.terms(), triples: Vec::new() };
+        let constants = Chunk { terms: self.program.constants.terms(), ..Chunk::default() };
         self.request_ids(&constants, &mut requests);
         while has_input && let Some(chunk) = self.host.next_chunk().map_err(Error::Host)? {
             self.request_ids(&chunk, &mut requests);
@@ -44,25 +53,52 @@ impl Worker<'_> {
         let answers = |partition| Answers::new(inbox.take(Channel::Ids, Address::Partition(partition)));
         let mut answers: Vec<_> = (0..self.job.owners.len()).map(answers).collect();
         let mut chunks = inbox.take(Channel::Chunks, Address::Everyone).into_iter();
-        let (constants, _) = number(chunks.next().expect("the constants come first"), &mut answers);
+        let constants = number(chunks.next().expect("the constants come first"), &mut answers).ids;
         self.program.constants.ids =
             constants.into_iter().map(|(_, representative)| representative).collect();
         if !has_input {
             return Ok(Inbox::default());
         }
+        let chunks = chunks.map(move |chunk| number(chunk, &mut answers));
         let mut candidates = Candidates::new(self.job, &self.header.layout, &self.mesh);
-        for chunk in chunks {
-            let (terms, triples) = number(chunk, &mut answers);
-            self.assert_triples(&terms, &triples, &mut candidates);
+        let (mut loaded, mut votes) = (0, Votes::default());
+        let chunks = chunks.inspect(|numbered| loaded += numbered.chunk.triples.len() as u64);
+        if self.job.tuning.keep_graphs {
+            let mut changes = ChangeOutbox::new(self.job, &self.header.layout, &self.mesh);
+            chunks.for_each(|chunk| changes.push(&mut self.mesh, &chunk));
+            changes.flush(&mut self.mesh);
+            let mut received = Received::new(self.job, self.mesh.meet(Votes::default()).0);
+            for partition in 0..self.partitions.len() {
+                let Netted { mut quads, gained, lost } = received.net(&self.partitions[partition].stored);
+                votes.lost += lost.len();
+                let aliases = received.aliases(self.partitions[partition].stored.index);
+                assert_all(&gained, &aliases, self.job, &mut candidates, &mut self.mesh);
+                self.fit(quads.memory_bytes(), |scratch| quads.spill(scratch));
+                self.partitions[partition].new_quads = quads;
+            }
+        } else {
+            for NumberedChunk { ids, chunk } in chunks {
+                for triple in chunk.triples {
+                    assert_triple(
+                        triple.map(|position| ids[position as usize]),
+                        &mut candidates,
+                        &mut self.mesh,
+                    );
+                }
+            }
         }
+        self.figures.derived += loaded;
+        self.figures.shipped += loaded;
         candidates.flush(&mut self.mesh);
-        Ok(self.mesh.meet(Votes::default()).0)
+        let (inbox, votes) = self.mesh.meet(votes);
+        if votes.lost > 0 { Err(Error::NeedsRebuild) } else { Ok(inbox) }
     }
 
     /// Sends the terms to their owners, and the triples to this worker itself, to wait within its budget.
     fn request_ids(&mut self, chunk: &Chunk, requests: &mut Requests) {
         let (positions, width) = (chunk.triples.as_flattened(), position_bytes(chunk.terms.len()));
-        let mut waiting = Vec::with_capacity(2 * chunk.terms.len() + width * positions.len() + 4);
+        let mut waiting = postcard::to_stdvec(&(chunk.position, &chunk.operations)).expect("plain data");
+        waiting.reserve_exact(2 * chunk.terms.len() + width * positions.len() + 4);
         for term in chunk.terms.iter() {
             let partition = self.header.layout.partition_of(term);
             requests.by_partition[partition].extend_from_slice(term);
@@ -170,21 +206,39 @@ impl Worker<'_> {
         self.partitions[partition].new_terms = dictionary;
         numbered
     }
+}
 
-    fn assert_triples(&mut self, terms: &[Numbered], triples: &[[u32; 3]], candidates: &mut Candidates) {
-        for triple in triples {
-            let [subject, predicate, object] = triple.map(|position| terms[position as usize]);
-            let as_written = Entry::new(predicate.0, subject.0, object.0);
-            let canonical = Entry::new(predicate.1, subject.1, object.1);
-            if as_written == canonical {
-                candidates.push(&mut self.mesh, as_written.with(Flags::ASSERTED | Flags::DIRECT));
-            } else {
-                candidates.push(&mut self.mesh, as_written.with(Flags::ASSERTED | Flags::RETIRED));
-                candidates.push(&mut self.mesh, canonical.with(Flags::DIRECT));
+/// Sends the candidates for triples that have gained their first graph.
+fn assert_all(gained: &Run, aliases: &Partition, job: &Job, candidates: &mut Candidates, mesh: &mut Mesh) {
+    let (mut reader, mut span) = (Reader::new([gained]), Span::ALL);
+    let (mut entries, mut ids) = (Vec::new(), Vec::new());
+    // Each look-up of representatives goes through all the aliases, so it is made for many triples at once.
+    let ids_max = if aliases.segments.is_empty() { 0 } else { job.budget().wave_bytes / size_of::<Id>() };
+    loop {
+        let is_last = !reader.read(&mut span, &mut entries);
+        ids.extend(entries.iter().flat_map(|entry| [entry.key(), entry.predicate(), entry.value()]));
+        if is_last || ids.len() >= ids_max {
+            let representatives = aliases.representatives(&ids);
+            for (own, others) in ids.as_chunks::<3>().0.iter().zip(representatives.as_chunks::<3>().0) {
+                assert_triple([0, 1, 2].map(|place| (own[place], others[place])), candidates, mesh);
             }
+            ids.clear();
         }
-        self.figures.derived += triples.len() as u64;
-        self.figures.shipped += triples.len() as u64;
+        if is_last {
+            return;
+        }
+    }
+}
+
+#[inline]
+fn assert_triple([subject, predicate, object]: [Numbered; 3], candidates: &mut Candidates, mesh: &mut Mesh) {
+    let as_written = Entry::new(predicate.0, subject.0, object.0);
+    let canonical = Entry::new(predicate.1, subject.1, object.1);
+    if as_written == canonical {
+        candidates.push(mesh, as_written.with(Flags::ASSERTED | Flags::DIRECT));
+    } else {
+        candidates.push(mesh, as_written.with(Flags::ASSERTED | Flags::RETIRED));
+        candidates.push(mesh, canonical.with(Flags::DIRECT));
     }
 }
 
@@ -219,9 +273,11 @@ impl Answers {
 }
 
 /// Opens a chunk that was waiting for its ids.
-fn number(chunk: Delivery, answers: &mut [Answers]) -> (Vec<Numbered>, Vec<[u32; 3]>) {
+fn number(chunk: Delivery, answers: &mut [Answers]) -> NumberedChunk {
     let term_count = chunk.tag as usize;
     let bytes = chunk.open().into_bytes();
+    let ((chunk_position, operations), bytes) =
+        postcard::take_from_bytes(&bytes).expect("a chunk as it waited");
     let (owners, triples) = bytes.split_at(2 * term_count);
     let terms =
         owners.as_chunks().0.iter().map(|&owner| answers[usize::from(u16::from_le_bytes(owner))].next());
@@ -232,7 +288,9 @@ fn number(chunk: Delivery, answers: &mut [Answers]) -> (Vec<Numbered>, Vec<[u32;
     };
     let triples = (0..(triples.len() - 4) / width / 3)
         .map(|n| [position(3 * n), position(3 * n + 1), position(3 * n + 2)]);
-    (terms.collect(), triples.collect())
+    let chunk =
+        Chunk { terms: Terms::default(), triples: triples.collect(), operations, position: chunk_position };
+    NumberedChunk { ids: terms.collect(), chunk }
 }
 
 /// How wide a position among so many terms is while it waits. Fresh memory is among the dearest parts of loading.

@@ -5,12 +5,12 @@
 
 use std::{path::Path, sync::Arc};
 
-use tessera_store::{Dictionary, Partition, Segment, segments_to_merge};
+use tessera_store::{Dictionary, Partition, QuadRun, Segment, segments_to_merge};
 
 use crate::worker::Worker;
 
 /// Smaller parts of segments stay in memory whatever the budget, since each file costs a descriptor.
-const SPILLED_BYTES_MIN: u64 = 64 << 10;
+pub(crate) const SPILLED_BYTES_MIN: u64 = 64 << 10;
 
 /// A partition that this worker owns.
 pub(crate) struct Owned {
@@ -19,11 +19,18 @@ pub(crate) struct Owned {
     inherited: usize,
     /// Terms that were just numbered, and go into the next segment.
     pub new_terms: Dictionary,
+    /// Changes to graphs that were just loaded, and go there too.
+    pub new_quads: QuadRun,
 }
 
 impl Owned {
     pub fn new(stored: Partition) -> Self {
-        Self { inherited: stored.segments.len(), stored, new_terms: Dictionary::default() }
+        Self {
+            inherited: stored.segments.len(),
+            stored,
+            new_terms: Dictionary::default(),
+            new_quads: QuadRun::default(),
+        }
     }
 
     /// The segments before the round of `generation`, and those from it.
@@ -53,6 +60,7 @@ impl Worker<'_> {
         self.fit(merged.by_subject.memory_bytes(), |scratch| merged.by_subject.spill(scratch));
         self.fit(merged.by_object.memory_bytes(), |scratch| merged.by_object.spill(scratch));
         self.fit(merged.dictionary.memory_bytes(), |scratch| merged.dictionary.spill(scratch));
+        self.fit(merged.quads.memory_bytes(), |scratch| merged.quads.spill(scratch));
         self.partitions[partition].stored.segments.splice(range, [Arc::new(merged)]);
     }
 

@@ -107,7 +107,13 @@ impl<'a> Worker<'a> {
                 feed += 1;
                 self.pace = Pace::default();
                 started = Instant::now();
-                self.timed(|phases| &mut phases.load, |worker| worker.load(has_input))?
+                match self.timed(|phases| &mut phases.load, |worker| worker.load(has_input)) {
+                    Err(Error::NeedsRebuild) => {
+                        self.mesh.finish();
+                        return Err(Error::NeedsRebuild);
+                    }
+                    loaded => loaded?,
+                }
             } else {
                 started = Instant::now();
                 self.timed(|phases| &mut phases.join, Self::join)

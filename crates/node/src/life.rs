@@ -31,7 +31,8 @@ pub async fn run_until(config: Config, stop: impl Future<Output = ()>) -> anyhow
     let node = assemble(config, Network::new(secret.as_ref())).await?;
     files::start(&node);
     read::start(&node);
-    let routes = http::routes().merge(ingest::routes(&node)).merge(run::start(&node)).merge(read::routes());
+    let routes = http::routes().merge(ingest::routes()).merge(run::start(&node)).merge(read::routes());
+    let routes = routes.layer(axum::Extension(ingest::Intake::new(&node)));
     node.spawn("peers", node.network.clone().serve(peers));
 
     let closing = CancellationToken::new();

@@ -28,6 +28,11 @@ impl Shares {
         Self { uploads, queries, upkeep, reasoning: memory_bytes - uploads - queries - upkeep }
     }
 
+    /// The part of `uploads` in which replacements hold their triples with blank nodes.
+    pub fn blank_nodes(self) -> u64 {
+        self.uploads / 32 + self.uploads.saturating_sub(SHARE_BYTES_MIN) / 4
+    }
+
     /// For the bodies of long queries.
     pub fn query_bodies(self) -> u64 {
         self.upkeep / 8

@@ -1,9 +1,11 @@
 //! Finds the chunks that asserted triples came from. A [`Summary`] rules out nearly all, and the text decides.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use hashbrown::HashMap;
-use tessera_rdf::{Chunk, term_hash};
+use serde::{Deserialize, Serialize};
+use tessera_rdf::{Action, Chunk, term_hash};
 use tessera_store::{Entry, Error, Id, Reader, Run, guarded};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -24,7 +26,11 @@ fn summary_entry(terms: [u64; 3]) -> Entry {
 }
 
 /// Part of the hash of each triple of one chunk, in order.
-pub struct Summary(Run);
+pub struct Summary {
+    hashes: Run,
+    /// Whether the chunk clears a graph, which may bear on any triple.
+    clears: bool,
+}
 
 impl Summary {
     /// The summary of `chunk`, kept in a nameless file in `scratch`.
@@ -39,7 +45,7 @@ impl Summary {
         if run.memory_bytes() >= SPILLED_BYTES_MIN {
             run.spill(scratch)?;
         }
-        Ok(Self(run))
+        Ok(Self { hashes: run, clears: chunk.changes().any(|(action, ..)| action == Action::Clear) })
     }
 }
 
@@ -64,26 +70,58 @@ impl Wanted {
         Self { terms, facts, entries }
     }
 
-    /// The positions among the wanted facts of all that the chunk of `summary` has, and very few others.
+    /// The positions among the wanted facts of all that the chunk of `summary` bears on, and very few others.
     pub fn perhaps_within(&self, summary: &Summary) -> Result<Vec<usize>, Error> {
-        let mut reader = Reader::new([&summary.0]);
+        let mut reader = Reader::new([&summary.hashes]);
         guarded(|| {
             self.entries
                 .iter()
-                .filter(|(entry, _)| reader.get(*entry).is_some())
+                .filter(|(entry, _)| summary.clears || reader.get(*entry).is_some())
                 .map(|&(_, position)| position)
                 .collect()
         })
     }
 
-    /// The positions among the wanted facts of those that `chunk` has.
-    pub fn within(&self, chunk: &Chunk) -> Vec<usize> {
+    /// What `chunk` does to the wanted facts, in order.
+    pub fn within(&self, chunk: &Chunk) -> Vec<Mention> {
         let numbers: Vec<Option<usize>> =
             chunk.terms.iter().map(|term| self.terms.get(term).copied()).collect();
         let position = |triple: &[u32; 3]| {
             let [subject, predicate, object] = triple.map(|term| numbers[term as usize]);
             self.facts.get(&[subject?, predicate?, object?]).copied()
         };
-        chunk.triples.iter().filter_map(position).collect()
+        let mention = |(action, graph, triples): (_, _, &[[u32; 3]])| {
+            let facts = Vec::from_iter(triples.iter().filter_map(position));
+            let graph = || chunk.graph(graph).map(<[u8]>::to_vec);
+            (action == Action::Clear || !facts.is_empty()).then(|| Mention { action, graph: graph(), facts })
+        };
+        chunk.changes().filter_map(mention).collect()
     }
+}
+
+/// An operation of a chunk, as far as it concerns the wanted facts.
+#[derive(Serialize, Deserialize)]
+pub struct Mention {
+    action: Action,
+    graph: Option<Vec<u8>>,
+    /// Positions among the wanted facts.
+    pub facts: Vec<usize>,
+}
+
+/// Replays the mentions of some batches, in order. For each fact that some graph holds at the end, gives the
+/// earliest batch whose addition of it has not been undone.
+pub fn earliest_in_force<B: Copy>(mentions: impl IntoIterator<Item = (B, Mention)>) -> BTreeMap<usize, B> {
+    let mut graphs = HashMap::<_, HashMap<usize, (usize, B)>>::new();
+    for (time, (batch, Mention { action, graph, facts })) in mentions.into_iter().enumerate() {
+        let held = graphs.entry(graph).or_default();
+        match action {
+            Action::Add => facts.into_iter().for_each(|fact| _ = held.entry(fact).or_insert((time, batch))),
+            Action::Delete => facts.iter().for_each(|fact| _ = held.remove(fact)),
+            Action::Clear => held.clear(),
+        }
+    }
+    let mut held = Vec::from_iter(graphs.into_values().flatten());
+    // Of several for one fact, the map keeps the last.
+    held.sort_by_key(|(_, (time, _))| std::cmp::Reverse(*time));
+    held.into_iter().map(|(fact, (_, batch))| (fact, batch)).collect()
 }

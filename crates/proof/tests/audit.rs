@@ -29,7 +29,7 @@ fn audit(case: &Case, rules: &RuleSet, closure: &Closure) -> Findings {
     let (partitions, mut findings) = (closure.all_partitions(), Findings::default());
     partitions.iter().for_each(|&partition| findings.merge(audit.hash_terms(partition).unwrap()));
     partitions.iter().for_each(|&partition| findings.merge(audit.check_partition(partition).unwrap()));
-    findings.merge(audit.check_chunk(&chunk(&case.triples())).unwrap());
+    findings.merge(audit.check_chunk(&chunk(&case.triples()), std::iter::empty()).unwrap());
     findings.check_orders_agree();
     findings
 }
@@ -139,5 +139,5 @@ fn a_summary_rules_out_the_facts_that_its_chunk_lacks() {
     let mut perhaps = wanted.perhaps_within(&summary).unwrap();
     perhaps.sort_unstable();
     assert_eq!(perhaps, Vec::from_iter((0..1000).step_by(2)));
-    assert_eq!(perhaps, wanted.within(&even));
+    assert_eq!(perhaps, wanted.within(&even)[0].facts);
 }

@@ -1,7 +1,8 @@
 //! The unit in which input is parsed, saved and loaded, and its form as bytes.
 //!
-//! The bytes are `TSCH`, the format version, a checksum of all that follows, three counts (terms,
-//! triples, bytes of text), and one zstd frame: the terms' text, their lengths, and the triples.
+//! The bytes are `TSCH`, the format version, a checksum of all that follows, four counts (terms,
+//! triples, bytes of text, operations), and one zstd frame: the terms' text, their lengths, the triples, and the
+//! operations. Version 1, which backups made by 0.1 hold, has no operations and no count of them.
 //! Numbers are stored as *planes*, all their first bytes and then all their second bytes and so on,
 //! which zstd compresses well and which are read back without a branch.
 
@@ -10,10 +11,10 @@ use std::io::Write;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Terms;
+use crate::{Action, Kind, Operation, Terms, scope};
 
 const MAGIC: &[u8; 4] = b"TSCH";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 /// Bounds what hostile bytes can make a reader allocate. Real chunks are a hundredth of this.
 const UNPACKED_BYTES_MAX: usize = 1 << 30;
 
@@ -24,13 +25,17 @@ const REPEATED: u32 = 1;
 /// Any other position is stored with this added.
 const POSITION_BIAS: u32 = 2;
 
-/// Some triples with their own term table, so that they mean the same without any dictionary.
+/// Some changes to graphs, with their own term table, so that they mean the same without any dictionary.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Chunk {
     /// The distinct terms of this chunk. Blank node labels already carry the scope of their file.
     pub terms: Terms,
     /// Subject, predicate and object as positions in `terms`. A triple may repeat.
     pub triples: Vec<[u32; 3]>,
+    /// What is done with the triples, in order. With none, all are added to the unnamed graph.
+    pub operations: Vec<Operation>,
+    /// Of chunks that are loaded together, those with lower positions take effect first. It is not saved.
+    pub position: u32,
 }
 
 /// Bytes that are not what was written. Reading them again cannot help; another copy can.
@@ -46,8 +51,8 @@ impl Chunk {
 
     /// The chunk as compact, checksummed bytes.
     pub fn encode(&self) -> Vec<u8> {
-        let counts = [self.terms.len(), self.triples.len(), self.terms.text_bytes()];
-        assert!(counts[2] + number_bytes(counts[0], counts[1]) <= UNPACKED_BYTES_MAX, "a readable size");
+        let counts = [self.terms.len(), self.triples.len(), self.terms.text_bytes(), self.operations.len()];
+        assert!(unpacked_bytes(counts) <= UNPACKED_BYTES_MAX, "a readable size");
 
         let mut bytes = [MAGIC.as_slice(), &FORMAT_VERSION.to_le_bytes(), &[0; 8]].concat();
         bytes.extend(counts.iter().flat_map(|&count| (count as u32).to_le_bytes()));
@@ -59,20 +64,24 @@ impl Chunk {
 
     /// Reads what [`Chunk::encode`] wrote. Whatever the bytes, every position in the result is in range.
     pub fn decode(bytes: &[u8]) -> Result<Self, Corrupt> {
-        let (header, frame) = bytes.split_at_checked(28).ok_or(Corrupt("it is cut short"))?;
+        let is_old = bytes.get(4..8) == Some(&1_u32.to_le_bytes());
+        let (header, frame) =
+            bytes.split_at_checked(if is_old { 28 } else { 32 }).ok_or(Corrupt("it is cut short"))?;
         let word = |at: usize| u32::from_le_bytes(header[at..at + 4].try_into().expect("four bytes"));
         check(header.starts_with(MAGIC), "it is some other kind of file")?;
-        check(word(4) == FORMAT_VERSION, "its format version is not the one that this program reads")?;
+        check(is_old || word(4) == FORMAT_VERSION, "its format version is not one that this program reads")?;
         check(header[8..16] == xxh3_64(&bytes[16..]).to_le_bytes(), "its checksum does not match")?;
 
         let [term_count, triple_count, text_bytes] = [16, 20, 24].map(|at| word(at) as usize);
-        let unpacked_bytes = text_bytes + number_bytes(term_count, triple_count);
+        let operation_count = if is_old { 0 } else { word(28) as usize };
+        let unpacked_bytes = unpacked_bytes([term_count, triple_count, text_bytes, operation_count]);
         check(unpacked_bytes <= UNPACKED_BYTES_MAX, "it is too large")?;
         let mut text = Vec::with_capacity(unpacked_bytes);
         let unpacked = zstd::zstd_safe::decompress(&mut text, frame);
         check(unpacked == Ok(unpacked_bytes), "its content does not match its counts")?;
 
         let (lengths, columns) = text[text_bytes..].split_at(4 * term_count);
+        let (columns, operations) = columns.split_at(12 * triple_count);
         let mut end = 0;
         let ends = Vec::from_iter(read_planes(lengths).map(|length| {
             end += length as usize;
@@ -80,15 +89,32 @@ impl Chunk {
         }));
         check(end == text_bytes, "its terms do not match its text")?;
         let triples = read_triples(columns, term_count)?;
+        let operations = read_operations(operations)?;
         text.truncate(text_bytes);
-        Ok(Self { terms: Terms { text, ends }, triples })
+        let terms = Terms { text, ends };
+        let terms = if is_old { scope::with_current_labels(&terms) } else { terms };
+        let is_iri =
+            |graph: u32| (graph as usize) < term_count && Kind::of(terms.get(graph as usize)) == Kind::Iri;
+        check(operations.iter().filter_map(|it| it.graph).all(is_iri), "a graph's name is not an IRI")?;
+        let taken: u64 = operations.iter().map(|operation| u64::from(operation.triples)).sum();
+        check(
+            operations.is_empty() || taken == triple_count as u64,
+            "its operations do not match its triples",
+        )?;
+        Ok(Self { terms, triples, operations, position: 0 })
     }
 
     fn compress(&self, header: Vec<u8>) -> std::io::Result<Vec<u8>> {
         let mut frame = zstd::Encoder::new(header, 1)?;
         frame.write_all(&self.terms.text)?;
         let lengths = self.terms.iter().map(|term| term.len() as u32).collect();
-        for numbers in std::iter::once(lengths).chain(self.columns()) {
+        let field = |of: fn(&Operation) -> u32| self.operations.iter().map(of).collect();
+        let operations = [
+            field(|it| it.action as u32),
+            field(|it| it.graph.map_or(0, |at| at + 1)),
+            field(|it| it.triples),
+        ];
+        for numbers in std::iter::once(lengths).chain(self.columns()).chain(operations) {
             for shift in [0, 8, 16, 24] {
                 // Each plane starts a block, to get a code that suits it.
                 frame.flush()?;
@@ -114,10 +140,9 @@ impl Chunk {
 }
 
 fn read_triples(columns: &[u8], term_count: usize) -> Result<Vec<[u32; 3]>, Corrupt> {
-    let column = |place: usize| read_planes(&columns[place * columns.len() / 3..][..columns.len() / 3]);
     let (mut fresh, mut above) = (0_u32, [0; 3]);
-    let triples = Vec::from_iter(column(0).zip(column(1)).zip(column(2)).map(|((s, p), o)| {
-        for (position, code) in above.iter_mut().zip([s, p, o]) {
+    let triples = Vec::from_iter(read_rows(columns).map(|codes| {
+        for (position, code) in above.iter_mut().zip(codes) {
             let known = select_unpredictable(code == REPEATED, *position, code.wrapping_sub(POSITION_BIAS));
             *position = select_unpredictable(code == FRESH, fresh, known);
             fresh = fresh.max(position.saturating_add(1));
@@ -128,13 +153,29 @@ fn read_triples(columns: &[u8], term_count: usize) -> Result<Vec<[u32; 3]>, Corr
     Ok(triples)
 }
 
+fn read_operations(columns: &[u8]) -> Result<Vec<Operation>, Corrupt> {
+    let operation = |[action, graph, triples]: [u32; 3]| {
+        let action = [Action::Add, Action::Delete, Action::Clear].into_iter().find(|it| *it as u32 == action);
+        let action = action.filter(|action| *action != Action::Clear || triples == 0);
+        let action = action.ok_or(Corrupt("an operation makes no sense"))?;
+        Ok(Operation { action, graph: graph.checked_sub(1), triples })
+    };
+    read_rows(columns).map(operation).collect()
+}
+
+/// The rows of three columns that lie one after the other.
+fn read_rows(columns: &[u8]) -> impl ExactSizeIterator<Item = [u32; 3]> {
+    let column = |place: usize| read_planes(&columns[place * columns.len() / 3..][..columns.len() / 3]);
+    column(0).zip(column(1)).zip(column(2)).map(|((a, b), c)| [a, b, c])
+}
+
 fn read_planes(planes: &[u8]) -> impl ExactSizeIterator<Item = u32> {
     let [a, b, c, d] = [0, 1, 2, 3].map(|plane| &planes[plane * planes.len() / 4..][..planes.len() / 4]);
     a.iter().zip(b).zip(c).zip(d).map(|(((&a, &b), &c), &d)| u32::from_le_bytes([a, b, c, d]))
 }
 
-fn number_bytes(term_count: usize, triple_count: usize) -> usize {
-    4 * term_count + 12 * triple_count
+fn unpacked_bytes([terms, triples, text_bytes, operations]: [usize; 4]) -> usize {
+    text_bytes + 4 * terms + 12 * (triples + operations)
 }
 
 fn check(holds: bool, otherwise: &'static str) -> Result<(), Corrupt> {

@@ -54,7 +54,9 @@ impl Error {
     /// The same error, with what a user of the command line can do about it if it is one of syntax.
     #[must_use]
     pub fn with_advice(mut self, format: Format) -> Self {
-        let advice = if format.is_line_based() {
+        let advice = if format == Format::Patch {
+            "Mend the row"
+        } else if format.is_line_based() {
             "Mend the line, or pass --skip-bad-lines to leave out such lines"
         } else {
             "Mend the file there; it must be valid RDF 1.1, with a base for any relative IRI"

@@ -9,19 +9,22 @@ use crate::{Compression, Error};
 pub enum Format {
     /// `.nt`
     NTriples,
-    /// `.nq`; graph names are dropped.
+    /// `.nq`
     NQuads,
     /// `.ttl`
     Turtle,
-    /// `.trig`; graph names are dropped.
+    /// `.trig`
     TriG,
     /// `.rdf` and `.owl`
     RdfXml,
+    /// `.rdfp`, the text form of RDF Patch
+    Patch,
 }
 
 impl Format {
     /// Every format.
-    pub const ALL: [Self; 5] = [Self::NTriples, Self::NQuads, Self::Turtle, Self::TriG, Self::RdfXml];
+    pub const ALL: [Self; 6] =
+        [Self::NTriples, Self::NQuads, Self::Turtle, Self::TriG, Self::RdfXml, Self::Patch];
 
     /// What the ending of `path` says. `-`, which is stdin, is N-Triples.
     pub fn of_path(path: &Path) -> Result<(Self, Compression), Error> {
@@ -38,9 +41,10 @@ impl Format {
             Some((_, "ttl")) => Self::Turtle,
             Some((_, "trig")) => Self::TriG,
             Some((_, "rdf" | "owl")) => Self::RdfXml,
+            Some((_, "rdfp")) => Self::Patch,
             _ => {
                 let message = "unknown format. Give the file a name that ends in .nt, .nq, .ttl, .trig, \
-                               .rdf or .owl, and then in .gz or .zst if it is compressed";
+                               .rdf, .owl or .rdfp, and then in .gz or .zst if it is compressed";
                 return Err(Error::unusable(message).in_file(&path.to_string_lossy()));
             }
         };
@@ -61,17 +65,12 @@ impl Format {
             Self::Turtle => "text/turtle",
             Self::TriG => "application/trig",
             Self::RdfXml => "application/rdf+xml",
+            Self::Patch => "application/rdf-patch",
         }
-    }
-
-    /// What a user must be told about reading this format.
-    pub fn notice(self) -> Option<&'static str> {
-        let notice = "graph names are dropped, and all graphs are reasoned over as one";
-        matches!(self, Self::NQuads | Self::TriG).then_some(notice)
     }
 
     /// Whether each line stands alone, so that the text can be cut between any two.
     pub fn is_line_based(self) -> bool {
-        matches!(self, Self::NTriples | Self::NQuads)
+        matches!(self, Self::NTriples | Self::NQuads | Self::Patch)
     }
 }

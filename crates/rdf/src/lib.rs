@@ -8,12 +8,14 @@
 
 mod budget;
 mod chunk;
+mod components;
 mod compression;
 mod document;
 mod error;
 mod fingerprint;
 mod format;
 mod lines;
+mod operation;
 mod piece;
 mod scope;
 mod source;
@@ -22,10 +24,12 @@ mod text;
 
 pub use budget::{Budget, Room};
 pub use chunk::{Chunk, Corrupt};
+pub use components::label_by_component;
 pub use compression::Compression;
 pub use error::Error;
 pub use fingerprint::{Fingerprint, TermDigest};
 pub use format::Format;
+pub use operation::{Action, ChunkBuilder, Operation};
 pub use piece::{Piece, Pieces, parse_document};
 pub use scope::Scope;
 pub use source::{BadLines, Source};

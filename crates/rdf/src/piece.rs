@@ -160,7 +160,10 @@ impl Lines<'_> {
 impl Piece {
     /// Waits for room for a chunk and its encoding. One that is large for the `budget` takes most of it.
     pub fn of_chunk(chunk: Chunk, budget: &Budget) -> Result<Self, Error> {
-        let bytes = chunk.terms.text.len() + size_of_val(&*chunk.terms.ends) + size_of_val(&*chunk.triples);
+        let bytes = chunk.terms.text.len()
+            + size_of_val(&*chunk.terms.ends)
+            + size_of_val(&*chunk.triples)
+            + size_of_val(&*chunk.operations);
         let mut room = budget.room();
         room.grow_to((3 * bytes).min(room.ample_bytes()), "a chunk")?;
         room.detach();

@@ -1,34 +1,109 @@
 //! Keeps the blank nodes of different files apart, by their labels alone.
 
 use std::io::Write;
+use std::sync::Arc;
 
-/// What is put before each blank node label of one file. Made of letters and digits only, so that the
-/// mark after it keeps different scopes, and the kinds of label within one, from ever meeting.
+use oxrdf::{GraphName, NamedNodeRef};
+
+use crate::{Error, Terms};
+
+/// How the label of every blank node in a cluster begins.
+const STORED: &str = "tsr";
+
+/// What one file's blank node labels and its default graph stand for.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Scope(String);
+pub struct Scope {
+    /// What is put before each label. Made of letters and digits only, so that the mark after it keeps
+    /// different scopes, and the kinds of label within one, from ever meeting.
+    prefix: String,
+    graph: Option<Arc<[u8]>>,
+}
+
+/// The terms of a chunk that 0.1 saved, whose labels lack the [`STORED`] prefix.
+pub(crate) fn with_current_labels(old: &Terms) -> Terms {
+    let mut terms = Terms::default();
+    for term in old.iter() {
+        match term.strip_prefix(b"_:") {
+            Some(label) => terms.push(&[b"_:", STORED.as_bytes(), label].concat()),
+            None => terms.push(term),
+        }
+    }
+    terms
+}
 
 impl Scope {
     /// The scope of the file at `index` among the inputs of one command.
     pub fn of_file(index: usize) -> Self {
-        Self(format!("f{index}"))
+        Self { prefix: format!("f{index}"), graph: None }
     }
 
     /// The scope of the batch `id`. Its 96 bits keep a billion batches apart.
     pub fn of_batch(id: &str) -> Self {
-        Self(format!("b{:024x}", xxhash_rust::xxh3::xxh3_128(id.as_bytes()) >> 32))
+        let hash = xxhash_rust::xxh3::xxh3_128(id.as_bytes()) >> 32;
+        Self { prefix: format!("{STORED}b{hash:024x}"), graph: None }
+    }
+
+    /// The scope of the blank nodes of one structure, by its hash.
+    pub(crate) fn of_component(hash: u128) -> Self {
+        Self { prefix: format!("{STORED}c{:024x}", hash >> 32), graph: None }
+    }
+
+    /// Puts the triples that name no graph in this one, and not in the unnamed graph.
+    pub fn in_graph(self, iri: Option<&str>) -> Result<Self, Error> {
+        let text = |iri| match NamedNodeRef::new(iri) {
+            Ok(iri) => Ok(crate::to_text(iri).into()),
+            Err(error) => Err(Error::unusable(format!("the graph's name must be an absolute IRI: {error}"))),
+        };
+        Ok(Self { graph: iri.map(text).transpose()?, ..self })
+    }
+
+    /// The graph of the triples that name none, as canonical text.
+    pub fn default_graph(&self) -> Option<&[u8]> {
+        self.graph.as_deref()
+    }
+
+    /// The graph that the file calls `name`, perhaps written in `text`. A blank node means the unnamed graph.
+    pub(crate) fn graph_of<'a>(&'a self, name: &GraphName, text: &'a mut Vec<u8>) -> Option<&'a [u8]> {
+        match name {
+            GraphName::DefaultGraph => self.default_graph(),
+            GraphName::BlankNode(_) => None,
+            GraphName::NamedNode(iri) => {
+                text.clear();
+                crate::text::write_text(iri.as_ref().into(), text);
+                Some(text)
+            }
+        }
+    }
+
+    /// Whether `label`, which is without its `_:`, is of the kind that a cluster gives. In a patch, such a label
+    /// means the stored node.
+    pub fn is_stored_label(label: &[u8]) -> bool {
+        label.starts_with(STORED.as_bytes())
+    }
+
+    /// `term` as 0.1 wrote it, for hashes that must not change.
+    pub fn without_stored_prefix(term: &[u8]) -> Option<Vec<u8>> {
+        Some([b"_:", term.strip_prefix(b"_:")?.strip_prefix(STORED.as_bytes())?].concat())
+    }
+
+    /// The term for the blank node that the file calls `label`.
+    pub fn label(&self, label: &[u8]) -> Vec<u8> {
+        let mut term = Vec::new();
+        self.write_labelled(label, &mut term);
+        term
     }
 
     /// Appends the term for the blank node that the file calls `label`.
     pub(crate) fn write_labelled(&self, label: &[u8], text: &mut Vec<u8>) {
         // RDF/XML lets a label end in a dot, which N-Triples does not.
         let (mark, end): (&[u8], &[u8]) = if label.ends_with(b".") { (b".", b"_") } else { (b"_", b"") };
-        for part in [b"_:", self.0.as_bytes(), mark, label, end] {
+        for part in [b"_:", self.prefix.as_bytes(), mark, label, end] {
             text.extend_from_slice(part);
         }
     }
 
     /// Appends the term for the file's blank node `number` among those without a label.
     pub(crate) fn write_anonymous(&self, number: usize, text: &mut Vec<u8>) {
-        write!(text, "_:{}-{number}", self.0).expect("writing to memory cannot fail");
+        write!(text, "_:{}-{number}", self.prefix).expect("writing to memory cannot fail");
     }
 }

@@ -87,6 +87,23 @@ impl Source {
         })
     }
 
+    /// Puts the triples that name no graph in this one.
+    pub fn in_graph(mut self, iri: Option<&str>) -> Result<Self, Error> {
+        for input in &mut self.inputs {
+            input.scope = input.scope.clone().in_graph(iri)?;
+        }
+        Ok(self)
+    }
+
+    /// Refuses patches, for a reader that takes every triple as added and keeps no order.
+    pub fn without_patches(self) -> Result<Self, Error> {
+        match self.inputs.iter().find(|input| input.format == Format::Patch) {
+            Some(patch) => Err(Error::unusable("a patch changes a cluster: use `tessera ingest`")
+                .in_file(&name(&patch.path))),
+            None => Ok(self),
+        }
+    }
+
     /// Makes each chunk of about `bytes` of N-Triples, rather than 8 MiB.
     #[must_use]
     pub fn with_piece_bytes(self, bytes: usize) -> Self {
@@ -119,12 +136,11 @@ impl Source {
         Some(self.bytes_read.load(Relaxed) as f64 / bytes.max(1) as f64)
     }
 
-    /// What the user must be told, once all is read: graph names dropped, and lines skipped.
+    /// What the user must be told, once all is read: the lines that were skipped.
     pub fn notices(&self) -> Vec<String> {
         let mut notices = Vec::new();
         for input in &self.inputs {
             let (name, skipped) = (name(&input.path), lock(&input.skipped));
-            notices.extend(input.format.notice().map(|notice| format!("{name}: {notice}")));
             notices.extend(skipped.listed.values().map(|error| format!("skipped {error}")));
             if skipped.count > 0 {
                 notices.push(format!("{name}: bad lines skipped: {}", skipped.count));

@@ -71,7 +71,7 @@ fn chunk() -> impl Strategy<Value = Chunk> {
         let mut terms = Interner::default();
         let positions: Vec<u32> = texts.iter().map(|text| terms.intern(text.as_bytes())).collect();
         let triples = picks.iter().map(|triple| triple.map(|pick| *pick.get(&positions))).collect();
-        Chunk { terms: terms.into_terms(), triples }
+        Chunk { terms: terms.into_terms(), triples, ..Chunk::default() }
     })
 }
 
@@ -125,11 +125,11 @@ proptest! {
     #[test]
     fn forged_chunks_are_safe_to_use(chunk in chunk(), changes in vec(any::<(Index, u8)>(), 1..4)) {
         let bytes = chunk.encode();
-        let mut content = zstd::decode_all(&bytes[28..]).unwrap();
+        let mut content = zstd::decode_all(&bytes[32..]).unwrap();
         for (place, byte) in changes {
             *place.get_mut(&mut content[chunk.terms.text_bytes()..]) = byte;
         }
-        let body = [&bytes[16..28], &zstd::encode_all(&content[..], 1).unwrap()].concat();
+        let body = [&bytes[16..32], &zstd::encode_all(&content[..], 1).unwrap()].concat();
         let forged = [&bytes[..8], &xxhash_rust::xxh3::xxh3_64(&body).to_le_bytes(), &body].concat();
         if let Ok(forged) = Chunk::decode(&forged) {
             prop_assert_eq!(forged.iter().collect::<Vec<_>>().len(), chunk.triples.len());

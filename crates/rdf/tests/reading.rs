@@ -88,14 +88,14 @@ fn every_triple_is_read_once_in_every_format_and_compression() {
 }
 
 #[test]
-fn blank_nodes_stay_within_their_file_and_graph_names_go() {
+fn blank_nodes_stay_within_their_file() {
     let xml = format!(r#"<r:Description {RDF} r:nodeID="x."><e:p><r:Description/></e:p></r:Description>"#);
     let files = [
         ("a.nq", "_:x <e:p> _:x <e:g> .\n_:f0_x <e:p> <e:o> _:g .".as_bytes()),
         ("b.trig", b"<e:g> { _:x <e:p> [ <e:q> _:0 ] }"),
         ("c.owl", xml.as_bytes()),
     ];
-    let (triples, notices) = read(&files, BadLines::Refuse).unwrap();
+    let (triples, _) = read(&files, BadLines::Refuse).unwrap();
     let expected = [
         "_:f0_f0_x <e:p> <e:o>",
         "_:f0_x <e:p> _:f0_x",
@@ -104,7 +104,6 @@ fn blank_nodes_stay_within_their_file_and_graph_names_go() {
         "_:f2.x._ <e:p> _:f2-0",
     ];
     assert_eq!(triples, expected);
-    assert!(matches!(&notices[..], [a, b] if a.starts_with("a.nq: graph names") && b.starts_with("b.trig")));
 }
 
 #[test]

@@ -32,6 +32,8 @@ impl Id {
     pub const MIN: Self = Self(0);
     /// Above every id.
     pub const MAX: Self = Self((1 << Self::BITS) - 1);
+    /// The graph that has no IRI. It is no term, so it has no text.
+    pub const UNNAMED_GRAPH: Self = Self::MAX;
     /// The predicate of `member ALIAS_OF representative`, which records a clique. It is no term, so it has
     /// no text and no kind. Each member but the representative has exactly one such live triple.
     pub const ALIAS_OF: Self = Self(Self::first_of_relation(BINARY).0 | 1 << ARGUMENT_KIND_SHIFT);

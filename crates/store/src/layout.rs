@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tessera_rdf::term_hash;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Entry, Id, Order, PARTITIONS_MAX};
 
@@ -39,6 +40,12 @@ impl Layout {
     #[inline]
     pub fn partition_of(&self, term: &[u8]) -> usize {
         (((term_hash(term) >> 32) * self.partitions as u64) >> 32) as usize
+    }
+
+    /// The partition that keeps the [`Quad`](crate::Quad)s of the triple of this by-subject entry.
+    #[inline]
+    pub fn graphs_partition(&self, triple: Entry) -> usize {
+        (((xxh3_64(&triple.bare().bits().to_le_bytes()) >> 32) * self.partitions as u64) >> 32) as usize
     }
 
     /// Whether `object` is a hub object, so that a look-up by it must ask every partition.

@@ -2,6 +2,7 @@
 //!
 //! A closure is a [`Layout`] and some [`Partition`]s. A partition is a stack of [`Segment`]s, in which a
 //! newer [`Entry`] for a triple overrides an older one. Each triple is entered twice, once in each [`Order`].
+//! An asserted triple also has a [`Quad`] for each graph that holds it.
 //!
 //! Every block is checked each time it is read from a file. A bad one unwinds to the nearest [`guarded`],
 //! so look-ups return plain values and nobody can forget to check.
@@ -13,6 +14,7 @@ mod error;
 mod id;
 mod layout;
 mod partition;
+mod quads;
 mod reader;
 mod run;
 mod segment;
@@ -24,6 +26,7 @@ pub use error::{Error, guarded};
 pub use id::{Id, PARTITIONS_MAX};
 pub use layout::Layout;
 pub use partition::{Partition, segments_to_merge};
+pub use quads::{Quad, QuadReader, QuadRun, QuadWriter, Stamp};
 pub use reader::Reader;
 pub use run::{Run, RunWriter};
 pub use segment::Segment;

@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc};
 use tessera_rdf::{Kind, Terms};
 
 use crate::{
-    Entry, Id, Order, Reader, Segment, Span,
+    Entry, Id, Order, QuadReader, Reader, Segment, Span,
     dictionary::{Page, index_span},
 };
 
@@ -22,6 +22,16 @@ impl Partition {
     /// A reader of all the entries in `order`.
     pub fn reader(&self, order: Order) -> Reader<'_> {
         Reader::new(self.segments.iter().map(|segment| segment.run(order)))
+    }
+
+    /// A reader of the quads that [lie here](crate::Layout::graphs_partition).
+    pub fn quads(&self) -> QuadReader<'_> {
+        QuadReader::new(self.segments.iter().map(|segment| &segment.quads))
+    }
+
+    /// The same for only some `graphs`, which must be sorted.
+    pub fn quads_of<'a>(&'a self, graphs: &'a [Id]) -> QuadReader<'a> {
+        self.quads().only(graphs)
     }
 
     /// Finds what is stored for the by-subject entries of which this is the [decider](crate::Layout::decider).

@@ -1,6 +1,6 @@
 //! The immutable file that is at once engine state, checkpoint, unit of copying and query index.
 //!
-//! A file is the blocks of its four parts, then a table of contents, then a footer: the table's length and
+//! A file is the blocks of its five parts, then a table of contents, then a footer: the table's length and
 //! checksum, the format version, and a magic word. Opening it reads only the table.
 
 use std::{
@@ -14,13 +14,13 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    Dictionary, Error, Flags, Order, Reader, Run, RunWriter, Span,
+    Dictionary, Error, Flags, Order, QuadReader, QuadRun, Reader, Run, RunWriter, Span,
     blocks::{Blocks, Source},
     guarded,
 };
 
 const MAGIC: [u8; 4] = *b"TSEG";
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const FOOTER_BYTES: u64 = 24;
 
 /// What one step of reasoning added to one partition, or several such steps merged.
@@ -32,6 +32,8 @@ pub struct Segment {
     pub by_object: Run,
     /// The new terms.
     pub dictionary: Dictionary,
+    /// Changes to which graphs hold which triples.
+    pub quads: QuadRun,
     /// The round that made it, counted over the closure's whole life, by which the delta is recognised.
     pub generation: u64,
 }
@@ -65,6 +67,7 @@ impl Segment {
             by_subject: merged(Order::BySubject),
             by_object: merged(Order::ByObject),
             dictionary: Dictionary::concatenate(&dictionaries, scratch),
+            quads: QuadRun::of_sorted(QuadReader::new(segments.iter().map(|it| &it.quads)), scratch),
             generation: segments.last().map_or(0, |newest| newest.generation),
         }
     }
@@ -125,13 +128,14 @@ impl Segment {
             .ok()
             .filter(|segment| segment.describes(blocks_bytes))
             .ok_or_else(|| source.corrupt("its table of contents does not fit it"))?;
-        let Self { by_subject, by_object, dictionary, .. } = &mut segment;
+        let Self { by_subject, by_object, dictionary, quads, .. } = &mut segment;
         let mut offset = 0;
         for part in [
             &mut by_subject.blocks,
             &mut by_object.blocks,
             &mut dictionary.index.blocks,
             &mut dictionary.text,
+            &mut quads.blocks,
         ] {
             part.attach(source.clone(), offset);
             offset += part.bytes();
@@ -147,12 +151,13 @@ impl Segment {
     }
 
     /// The parts in the order in which they lie in the file.
-    fn parts(&self) -> [&Blocks; 4] {
+    fn parts(&self) -> [&Blocks; 5] {
         [
             &self.by_subject.blocks,
             &self.by_object.blocks,
             &self.dictionary.index.blocks,
             &self.dictionary.text,
+            &self.quads.blocks,
         ]
     }
 
@@ -162,5 +167,6 @@ impl Segment {
             && self.by_subject.is_consistent()
             && self.by_object.is_consistent()
             && self.dictionary.is_consistent()
+            && self.quads.is_consistent()
     }
 }

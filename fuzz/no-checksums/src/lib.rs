@@ -14,6 +14,10 @@ pub mod xxh3 {
         0
     }
 
+    pub fn xxh3_128_with_seed(_: &[u8], _: u64) -> u128 {
+        0
+    }
+
     #[derive(Default)]
     pub struct Xxh3;
 

@@ -10,10 +10,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use super::runaway::{self, DiskUse};
-use super::shares::share_out;
+use super::shares::{Shares, share_out};
 use super::suspects::Suspects;
 use super::{Fault, LOOK_EVERY, Saved, Share, Sight, Step};
-use crate::{Attempt, Catalog, Checkpoint, Command, FileId, JobId, NodeId, Refusal, planted};
+use crate::{Attempt, Catalog, Checkpoint, Command, JobId, NodeId, Refusal, planted};
 
 /// One failure breaks every link. After the first report, the one that names the cause is awaited this long.
 const CAUSE_TIME_MAX: Duration = Duration::from_millis(100);
@@ -30,7 +30,7 @@ pub struct Conduct {
     /// The lines of the canonical form, if the last checkpoint is a fixpoint.
     lines: u64,
     /// A feed is shared out once, so every chunk goes to exactly one member.
-    feeds: BTreeMap<u32, BTreeMap<NodeId, Vec<FileId>>>,
+    feeds: BTreeMap<u32, Shares>,
     faults: Vec<(NodeId, Fault)>,
     disks: BTreeMap<NodeId, DiskUse>,
     failing_since: Option<Instant>,
@@ -131,6 +131,9 @@ impl Conduct {
         suspects: &mut Suspects,
     ) -> Result<Step, Ending> {
         let (attempt, open) = (self.attempt, catalog.attempt().expect("the attempt is open"));
+        if self.faults.iter().any(|(_, fault)| *fault == Fault::NeedsRebuild) {
+            return Ok(Step::Propose(Command::TurnToRebuild { attempt }));
+        }
         if let Some(checkpoint) = self.checkpoint(catalog, open)? {
             return Ok(Step::Propose(Command::Checkpoint { attempt, checkpoint }));
         }

@@ -32,8 +32,8 @@ impl Saved {
 /// What a member gets of a feed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Share {
-    /// The chunks to load, which may be none.
-    Chunks(Vec<FileId>),
+    /// The chunks to load, which may be none, each with its position in the feed.
+    Chunks(Vec<(u32, FileId)>),
     /// The attempt has had its last feed.
     Finished,
 }
@@ -47,6 +47,8 @@ pub enum Fault {
     Disk(NodeId, String),
     Lacks(String),
     Crashed(String),
+    /// Its feed has taken a triple from its last graph.
+    NeedsRebuild,
     /// Nobody is known to be at fault. Mostly this is how a member learns that another has failed.
     Stopped(String),
 }
@@ -60,6 +62,7 @@ impl Fault {
             Self::Disk(node, why) => format!("cannot use the disk of {}: {why}", catalog.name(*node)),
             Self::Lacks(why) => format!("lacks a file: {why}"),
             Self::Crashed(why) => format!("lost its reasoning process: {why}"),
+            Self::NeedsRebuild => "found that triples have left the input".to_owned(),
             Self::Stopped(why) => format!("stopped: {why}"),
         };
         format!("{} {what}", catalog.name(member))

@@ -8,21 +8,25 @@ use std::collections::BTreeMap;
 
 use crate::{Catalog, FileId, NodeId};
 
+/// The chunks of each member, with their positions in the feed.
+pub type Shares = BTreeMap<NodeId, Vec<(u32, FileId)>>;
+
 /// A share for every member. Each chunk of `batches` is in exactly one.
-pub fn share_out(catalog: &Catalog, members: &[NodeId], batches: &[String]) -> BTreeMap<NodeId, Vec<FileId>> {
+pub fn share_out(catalog: &Catalog, members: &[NodeId], batches: &[String]) -> Shares {
     let chunks = batches.iter().flat_map(|batch| &catalog.batches[batch].chunks);
-    let chunks =
-        chunks.map(|chunk| (chunk.file, chunk.triples, catalog.files[&chunk.file].holders.as_slice()));
+    let chunks = (0..)
+        .zip(chunks)
+        .map(|(at, chunk)| ((at, chunk.file), chunk.triples, catalog.files[&chunk.file].holders.as_slice()));
     let workers = members.iter().map(|member| (*member, catalog.nodes[member].profile.workers.into()));
     deal(chunks.collect(), &workers.collect())
 }
 
 /// The largest chunks go first, each to the least loaded of its holders unless that would put the holder
 /// over its due, and otherwise to the least loaded of all.
-fn deal(
-    mut chunks: Vec<(FileId, u64, &[NodeId])>,
+fn deal<C>(
+    mut chunks: Vec<(C, u64, &[NodeId])>,
     workers: &BTreeMap<NodeId, u64>,
-) -> BTreeMap<NodeId, Vec<FileId>> {
+) -> BTreeMap<NodeId, Vec<C>> {
     chunks.sort_by_key(|(_, triples, _)| Reverse(*triples));
     let all_triples: u64 = chunks.iter().map(|(_, triples, _)| triples).sum();
     let due = all_triples.div_ceil(workers.values().sum());

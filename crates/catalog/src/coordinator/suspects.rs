@@ -36,7 +36,7 @@ impl Suspects {
                     self.broken.insert(member, now + FAULT_REMEMBERED);
                 }
             }
-            Fault::Lacks(_) | Fault::Stopped(_) => {}
+            Fault::Lacks(_) | Fault::NeedsRebuild | Fault::Stopped(_) => {}
         }
     }
 

@@ -3,6 +3,8 @@
 
 use std::collections::BTreeSet;
 
+use tessera_api::BatchKind;
+
 use super::leader::{ask, share};
 use super::planted;
 use super::world::{Fact, World, give_way, label};
@@ -65,10 +67,16 @@ impl Members {
         }
         let rules = self.start.checkpointed().rules.len();
         while let Some(chunks) = self.next_feed().await {
+            let is_first = self.feeds_taken == 0 && facts.is_empty();
             for chunk in chunks {
                 read(chunk)?;
                 let catalog = world.catalog();
-                let (batch, _) = catalog.batches.iter().find(|(_, it)| it.chunks[0].file == chunk).unwrap();
+                let (batch, record) =
+                    catalog.batches.iter().find(|(_, it)| it.chunks[0].file == chunk).unwrap();
+                // As if every patch deleted something, if anything was there.
+                if record.source.kind == BatchKind::Patch && !is_first {
+                    return Err(Fault::NeedsRebuild);
+                }
                 if world.has_faults() && world.one_in(100) {
                     world.state().exploding.insert(batch.clone());
                 }
@@ -111,7 +119,7 @@ impl Members {
         let mut chunks = Vec::new();
         for member in &self.members {
             match share(&self.world, self.id, *member, self.feeds_taken).await? {
-                Share::Chunks(share) => chunks.extend(share),
+                Share::Chunks(share) => chunks.extend(share.into_iter().map(|(_, file)| file)),
                 Share::Finished => return None,
             }
             if self.world.one_in(3) {

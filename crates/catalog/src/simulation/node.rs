@@ -3,9 +3,11 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use tessera_api::{BatchKind, Source};
+
 use super::world::{World, give_way, label};
 use super::{planted, promises};
-use crate::{Command, FileId, Holder, JobId, NewChunk, NewFile, NodeId, Outcome, Purpose, policy};
+use crate::{Command, FileId, Holder, JobId, NewChunk, NewFile, NodeId, Outcome, Purpose, Upload, policy};
 
 #[derive(Clone)]
 struct Process {
@@ -134,7 +136,10 @@ impl Process {
             // Now and then a client repeats an id, with the same content or not.
             let batch = format!("{:04}", job.0 - self.world.one_in(8) as u64 * (job.0 % 16));
             let content_hash = [self.world.one_in(4).into(); 32];
-            self.propose(Command::SaveBatch { job, batch, content_hash, chunks }).await
+            let kind = if job.0.is_multiple_of(7) { BatchKind::Patch } else { BatchKind::Add };
+            let upload =
+                Upload { content_hash, chunks, source: Source { kind, ..Source::default() }, if_match: None };
+            self.propose(Command::SaveBatch { job, batch, upload }).await
         };
         if self.world.has_clients() {
             self.with_job(Purpose::Write, work).await;

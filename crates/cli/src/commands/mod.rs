@@ -3,6 +3,7 @@
 mod admin;
 mod attempt;
 mod backup;
+mod batches;
 mod bench;
 mod completions;
 mod demo;
@@ -43,6 +44,8 @@ pub enum Command {
     Init(init::Args),
     /// Save files in a cluster, each as one batch
     Ingest(ingest::Args),
+    /// List the batches in the order in which they take effect, with sizes, dates and senders
+    Batches(batches::Args),
     /// Publish the next version, with every saved batch, and wait for it
     Run(run::Args),
     /// Show what a run changed: by rule, by predicate, and which cliques are large, grew suddenly or split
@@ -92,6 +95,7 @@ impl Command {
             Self::Node(args) => node::run(*args),
             Self::Init(args) => init::run(args),
             Self::Ingest(args) => ingest::run(args),
+            Self::Batches(args) => batches::run(args),
             Self::Run(args) => run::run(args),
             Self::Report(args) => report::run(args),
             Self::Status(args) => status::run(args),

@@ -39,6 +39,7 @@ impl Problem {
     }
 
     pub fn source(&self) -> anyhow::Result<Source> {
-        Ok(Source::open(&self.inputs, if self.skip_bad_lines { BadLines::Skip } else { BadLines::Refuse })?)
+        Ok(Source::open(&self.inputs, if self.skip_bad_lines { BadLines::Skip } else { BadLines::Refuse })?
+            .without_patches()?)
     }
 }

@@ -85,7 +85,7 @@ fn close(problem: &Problem, workers: usize, memory_bytes: Option<u64>) -> anyhow
     let piece_bytes =
         memory_bytes.map(|bytes| (bytes / workers as u64 / 16).clamp(1 << 20, 32 << 20) as usize);
     let source = piece_bytes.into_iter().fold(source, Source::with_piece_bytes);
-    let tuning = Tuning { memory_bytes, compress_terms: false, ..Tuning::default() };
+    let tuning = Tuning { memory_bytes, compress_terms: false, keep_graphs: false, ..Tuning::default() };
     let input = || {
         progress.show("reading", source.fraction_read());
         Ok(source.next_chunk()?)

@@ -2,6 +2,7 @@
 
 mod curation;
 mod failures;
+mod graphs;
 mod integrity;
 mod memory;
 mod nights;

@@ -48,7 +48,8 @@ fn new_repeated_conflicting_bad_and_empty_batches_get_their_answers() {
         let answer = retried(|| request("PUT", &cluster.url(case % 3, &path), &headers, body));
         assert_eq!(answer.status, status, "case {case}: {answer:?}");
         if status < 300 {
-            let expected = json!({"batch": id.replace("%2F", "/"), "triples": triples, "version": 1});
+            let sequence = cases[..=case].iter().filter(|case| case.4 == 201).count();
+            let expected = json!({"batch": id.replace("%2F", "/"), "triples": triples, "version": 1, "sequence": sequence});
             assert_eq!(answer.json(), expected, "case {case}");
             assert_eq!(retried(|| cluster.get((case + 1) % 3, &path)).json(), expected, "case {case}");
         } else {

@@ -173,7 +173,12 @@ impl Cluster {
         retry(async || {
             let job = node.open(Purpose::Write).await?;
             let (batch, content_hash) = (batch.clone(), [0; 32]);
-            node.propose(Command::SaveBatch { job: job.id(), batch, content_hash, chunks: Vec::new() }).await
+            node.propose(Command::SaveBatch {
+                job: job.id(),
+                batch,
+                upload: tessera_catalog::Upload { content_hash, ..Default::default() },
+            })
+            .await
         })
         .await;
         self.saved.push(batch);

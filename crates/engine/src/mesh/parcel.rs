@@ -25,6 +25,12 @@ pub(crate) enum Channel {
     Ids,
     /// Triples that wait for them.
     Chunks,
+    /// Additions to graphs and deletions from them, for the partition that keeps the triple's graphs.
+    Changes,
+    /// The representatives of the terms in those.
+    Aliases,
+    /// Graphs that are cleared, and when.
+    Clearings,
     /// Triples that may be new, for the partition that decides.
     Candidates,
     /// The same, waiting with their sender.

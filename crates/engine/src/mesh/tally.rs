@@ -19,6 +19,8 @@ pub(crate) struct Votes {
     pub links_left: u64,
     /// Work that was handed on or put off, and needs a further exchange.
     pub deferred: u64,
+    /// Triples that have lost their last graph.
+    pub lost: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,6 +84,7 @@ impl Tally {
             sum.links += votes.links;
             sum.links_left += votes.links_left;
             sum.deferred += votes.deferred;
+            sum.lost += votes.lost;
         }
         Ok(sum)
     }

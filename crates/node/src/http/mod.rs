@@ -27,6 +27,7 @@ pub use self::access::{Role, issue_token};
 pub use self::problem::Problem;
 pub(crate) use self::server::{serve, tls_acceptor};
 pub(crate) use self::status::find_version;
+pub(crate) use self::visit::Visit;
 use crate::Node;
 
 pub(crate) fn routes() -> Router<Arc<Node>> {

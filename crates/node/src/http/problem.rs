@@ -111,6 +111,7 @@ impl From<Refusal> for Problem {
                 Self::not_found(refusal)
             }
             Refusal::VersionDropped(_) => Self::gone(refusal),
+            Refusal::Changed(_) => Self::new(StatusCode::PRECONDITION_FAILED, refusal),
             Refusal::Invalid(_) => Self::bad_request(refusal),
             _ => Self::conflict(refusal),
         }

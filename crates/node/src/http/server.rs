@@ -59,7 +59,8 @@ pub(crate) async fn serve(
             Ok((socket, from)) => {
                 let evicted = CancellationToken::new();
                 let eviction = evicted.clone();
-                let visit = Visit::new(lobby.enter(from.ip(), move || eviction.cancel()), seats.clone());
+                let visit =
+                    Visit::new(from.ip(), lobby.enter(from.ip(), move || eviction.cancel()), seats.clone());
                 let served = serve_client(socket, tls.clone(), routes.clone(), visit, stop.clone());
                 connections.spawn(evicted.run_until_cancelled_owned(async move {
                     if let Err(error) = served.await {

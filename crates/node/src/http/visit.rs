@@ -1,6 +1,7 @@
 //! A client's connection counts among the node's own only once it has shown a token that is good for a request.
 
 use std::collections::HashMap;
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -56,7 +57,8 @@ impl Drop for Seat {
 
 /// The standing of the connection that a request came on.
 #[derive(Clone)]
-pub(super) struct Visit {
+pub(crate) struct Visit {
+    from: IpAddr,
     standing: Arc<Mutex<Standing>>,
     seats: Arc<Mutex<Seats>>,
 }
@@ -67,8 +69,13 @@ enum Standing {
 }
 
 impl Visit {
-    pub fn new(place: Stranger, seats: Arc<Mutex<Seats>>) -> Self {
-        Self { standing: Arc::new(Mutex::new(Standing::Stranger { _place: place })), seats }
+    pub(super) fn new(from: IpAddr, place: Stranger, seats: Arc<Mutex<Seats>>) -> Self {
+        Self { from, standing: Arc::new(Mutex::new(Standing::Stranger { _place: place })), seats }
+    }
+
+    /// Who is at the other end, as a batch records it.
+    pub fn sender(&self) -> String {
+        self.from.to_string()
     }
 
     /// From now on, no newcomer can end the connection.

@@ -14,7 +14,7 @@ use axum::{Extension, Json, Router};
 use bytes::Bytes;
 use tessera_api as api;
 use tessera_catalog::{Batch, Command, History, Refusal, Rules, Version};
-use tessera_rdf::{Budget, Chunk, Piece};
+use tessera_rdf::Chunk;
 use tessera_rules::RuleFile;
 
 use super::Intake;
@@ -49,6 +49,8 @@ async fn history(State(node): State<Arc<Node>>) -> Result<Json<api::History>, Pr
         batch: id.clone(),
         content_hash: batch.content_hash,
         chunks: batch.chunks.len(),
+        sequence: batch.sequence,
+        source: batch.source.clone(),
         version: batch.version,
         withdrawn: batch.withdrawn,
     });
@@ -76,9 +78,9 @@ async fn begin_restore(
         Version { version: past.version, rules: rules.clone(), triples: past.triples, ..Version::default() }
     });
     let batches = history.batches.into_iter().map(
-        |api::PastBatch { batch, content_hash, version, withdrawn, .. }| {
+        |api::PastBatch { batch, content_hash, sequence, source, version, withdrawn, .. }| {
             super::check_id(&batch)?;
-            Ok((batch, Batch { content_hash, chunks: Vec::new(), version, withdrawn }))
+            Ok((batch, Batch { content_hash, chunks: Vec::new(), sequence, source, version, withdrawn }))
         },
     );
     let batches = batches.collect::<Result<_, Problem>>()?;
@@ -94,15 +96,15 @@ async fn restore_batch(
     body: Body,
 ) -> Result<Json<api::Batch>, Problem> {
     let catalog = intake.node.catalog().await?;
-    if !catalog.awaits(&id) && !catalog.batches.contains_key(&id) {
-        return Err(Problem::not_found(format!("no restore awaits the batch {id}")));
-    }
-    let (mut body, memory) = (BufReader::new(intake.reader(body)), intake.memory.clone());
-    let pieces = std::iter::from_fn(move || read_chunk(&mut body, &memory).transpose());
-    Ok(Json(intake.upload(id, pieces).await?.1))
+    let awaited = catalog.restore.as_ref().and_then(|restore| restore.awaited.get(&id));
+    let record = awaited.or(catalog.batches.get(&id).map(Arc::as_ref)).cloned();
+    let record = record.ok_or_else(|| Problem::not_found(format!("no restore awaits the batch {id}")))?;
+    let mut body = BufReader::new(intake.reader(body));
+    let pieces = intake.pieces_of(std::iter::from_fn(move || read_chunk(&mut body).transpose()));
+    Ok(Json(intake.upload_restored(id, record, pieces).await?.1))
 }
 
-fn read_chunk(body: &mut impl BufRead, memory: &Budget) -> Result<Option<Piece>, Problem> {
+fn read_chunk(body: &mut impl BufRead) -> Result<Option<Chunk>, Problem> {
     let broken = |error: io::Error| Problem::retry(format!("the upload broke off: {error}"));
     if body.fill_buf().map_err(broken)?.is_empty() {
         return Ok(None);
@@ -112,7 +114,7 @@ fn read_chunk(body: &mut impl BufRead, memory: &Budget) -> Result<Option<Piece>,
     body.take(u32::from_be_bytes(length).min(CHUNK_BYTES_MAX).into())
         .read_to_end(&mut bytes)
         .map_err(broken)?;
-    Ok(Some(Piece::of_chunk(Chunk::decode(&bytes).map_err(Problem::bad_request)?, memory)?))
+    Ok(Some(Chunk::decode(&bytes).map_err(Problem::bad_request)?))
 }
 
 fn rule_sets(rules: &Rules) -> Vec<api::RuleSet> {

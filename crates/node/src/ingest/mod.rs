@@ -9,6 +9,7 @@
 //! The chunks are spread over the whole cluster, and with them all further work.
 
 mod backup;
+mod content;
 mod content_hash;
 mod copies;
 mod upload;
@@ -17,22 +18,24 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{get, put};
 use axum::{Extension, Json, Router};
-use tessera_api::{Batch, ListedBatch, Withdrawal};
+use serde::Deserialize;
+use tessera_api::{Batch, BatchKind, ListedBatch, Withdrawal};
 use tessera_catalog::{Command, Outcome};
-use tessera_rdf::{Budget, Compression, Format, Pieces, Scope};
+use tessera_rdf::{Budget, Chunk, Compression, Format, Piece, Pieces, Scope};
 use tokio::sync::Semaphore;
 
 use self::copies::Laggards;
 use crate::Node;
-use crate::http::Problem;
+use crate::http::{Problem, Visit};
 
 const ID_BYTES_MAX: usize = 255;
-const LISTED_MAX: usize = 200;
+const GRAPH_BYTES_MAX: usize = 2048;
+const LISTED_BY_DEFAULT: usize = 200;
 
 /// The least in which uploads can work, whatever their share.
 const MEMORY_BYTES_MIN: usize = 32 << 20;
@@ -42,9 +45,11 @@ const UPLOADS_MIN: usize = 4;
 const UPLOADS_MAX: usize = 64;
 
 /// What all uploads to this node share, which bounds their memory and their threads.
-struct Intake {
+pub(crate) struct Intake {
     node: Arc<Node>,
     memory: Budget,
+    /// In KiB, for the blank nodes of replacements.
+    blank_memory: Arc<Semaphore>,
     uploads: Semaphore,
     /// Pieces between being cut and having their copies.
     pieces: Arc<Semaphore>,
@@ -53,39 +58,116 @@ struct Intake {
     laggards: Laggards,
 }
 
-pub(crate) fn routes(node: &Arc<Node>) -> Router<Arc<Node>> {
-    let memory_bytes = node.config.memory_bytes as usize;
-    let intake = Arc::new(Intake {
-        node: node.clone(),
-        memory: Budget::new(MEMORY_BYTES_MIN.max(node.config.memory().uploads as usize)),
-        uploads: Semaphore::new((memory_bytes / MEMORY_PER_UPLOAD_BYTES).clamp(UPLOADS_MIN, UPLOADS_MAX)),
-        pieces: Arc::new(Semaphore::new(2 * node.config.workers + 16)),
-        cores: Arc::new(Semaphore::new(node.config.workers)),
-        laggards: Laggards::default(),
-    });
+/// What a request says about the batch that it brings.
+pub(crate) struct NewBatch {
+    pub id: String,
+    pub kind: BatchKind,
+    /// The IRI of the graph that is replaced, and that takes the triples that name none.
+    pub graph: Option<String>,
+    pub sender: String,
+    /// The batch is refused if a batch or withdrawal is on record that this version lacks.
+    pub if_match: Option<u64>,
+}
+
+impl NewBatch {
+    /// Checks the id and the graph.
+    fn scope(&self) -> Result<Scope, Problem> {
+        check_id(&self.id)?;
+        if self.graph.as_ref().is_some_and(|graph| graph.len() > GRAPH_BYTES_MAX) {
+            return Err(Problem::bad_request(format!("`graph` has at most {GRAPH_BYTES_MAX} bytes")));
+        }
+        Ok(Scope::of_batch(&self.id).in_graph(self.graph.as_deref())?)
+    }
+}
+
+impl Intake {
+    pub fn new(node: &Arc<Node>) -> Arc<Self> {
+        let (memory_bytes, shares) = (node.config.memory_bytes as usize, node.config.memory());
+        Arc::new(Self {
+            node: node.clone(),
+            memory: Budget::new(MEMORY_BYTES_MIN.max((shares.uploads - shares.blank_nodes()) as usize)),
+            blank_memory: Arc::new(Semaphore::new(shares.blank_nodes() as usize / 1024)),
+            uploads: Semaphore::new((memory_bytes / MEMORY_PER_UPLOAD_BYTES).clamp(UPLOADS_MIN, UPLOADS_MAX)),
+            pieces: Arc::new(Semaphore::new(2 * node.config.workers + 16)),
+            cores: Arc::new(Semaphore::new(node.config.workers)),
+            laggards: Laggards::default(),
+        })
+    }
+
+    /// Saves the body of a request as a batch, and says whether that is new. An addition whose body is a patch is a patch.
+    pub async fn save_body(
+        self: &Arc<Self>,
+        mut new: NewBatch,
+        headers: &HeaderMap,
+        body: Body,
+    ) -> Result<(bool, Batch), Problem> {
+        let (scope, (format, compression)) = (new.scope()?, encoding(headers)?);
+        if format == Format::Patch {
+            if new.kind == BatchKind::Replace {
+                return Err(Problem::bad_request("a patch cannot replace a graph"));
+            }
+            new.kind = BatchKind::Patch;
+        }
+        let pieces = Pieces::new(self.reader(body), format, compression, scope, &self.memory);
+        self.upload(new, pieces.map(|piece| Ok(piece?))).await
+    }
+
+    /// The same for chunks, which are asked for on a thread that may block.
+    #[allow(dead_code, reason = "updates are to use it")]
+    pub async fn save_chunks(
+        self: &Arc<Self>,
+        new: NewBatch,
+        chunks: impl Iterator<Item = Result<Chunk, Problem>> + Send + 'static,
+    ) -> Result<(bool, Batch), Problem> {
+        self.upload(new, self.pieces_of(chunks)).await
+    }
+
+    fn pieces_of<I>(&self, chunks: I) -> impl Iterator<Item = Result<Piece, Problem>> + use<I>
+    where
+        I: Iterator<Item = Result<Chunk, Problem>>,
+    {
+        let memory = self.memory.clone();
+        chunks.map(move |chunk| Ok(Piece::of_chunk(chunk?, &memory)?))
+    }
+}
+
+/// They need the [`Intake`] as an extension.
+pub(crate) fn routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/batches", get(list))
         .route("/batches/{id}", put(save).get(look_up).delete(withdraw))
         .route("/batches/{id}/withdrawal", get(look_up_withdrawal))
         .merge(backup::routes())
-        .layer(Extension(intake))
+}
+
+/// A misspelt parameter must not turn a replacement into an addition.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Target {
+    graph: Option<String>,
+    #[serde(default)]
+    replace: bool,
 }
 
 async fn save(
     Extension(intake): Extension<Arc<Intake>>,
+    Extension(visit): Extension<Visit>,
     Path(id): Path<String>,
+    Query(Target { graph, replace }): Query<Target>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<(StatusCode, Json<Batch>), Problem> {
-    check_id(&id)?;
-    let (format, compression) = encoding(&headers)?;
-    let pieces = Pieces::new(intake.reader(body), format, compression, Scope::of_batch(&id), &intake.memory);
-    let (created, batch) = intake.upload(id, pieces.map(|piece| Ok(piece?))).await?;
+    if replace && graph.is_none() {
+        return Err(Problem::bad_request("`replace` needs a `graph`"));
+    }
+    let kind = if replace { BatchKind::Replace } else { BatchKind::Add };
+    let new = NewBatch { id, kind, graph, sender: visit.sender(), if_match: None };
+    let (created, batch) = intake.save_body(new, &headers, body).await?;
     Ok((if created { StatusCode::CREATED } else { StatusCode::OK }, Json(batch)))
 }
 
 /// An id never becomes a file's name. But it is shown to people, and clients must be able to put it in a URL.
-fn check_id(id: &str) -> Result<(), Problem> {
+pub(crate) fn check_id(id: &str) -> Result<(), Problem> {
     if id.len() > ID_BYTES_MAX || id.contains(char::is_control) || matches!(id, "" | "." | "..") {
         let rule = format!(
             "a batch's id has 1 to {ID_BYTES_MAX} bytes and no control characters, and is not . or .."
@@ -105,22 +187,36 @@ fn encoding(headers: &HeaderMap) -> Result<(Format, Compression), Problem> {
     Ok((format, compression.ok_or_else(|| unsupported("Content-Encoding may be gzip or zstd".into()))?))
 }
 
-/// The batches that were saved or withdrawn most recently. The records of versions list all.
-async fn list(State(node): State<Arc<Node>>) -> Result<Json<Vec<ListedBatch>>, Problem> {
+#[derive(Deserialize)]
+struct Listing {
+    limit: Option<usize>,
+}
+
+/// The batches that were saved or withdrawn most recently.
+async fn list(
+    State(node): State<Arc<Node>>,
+    Query(Listing { limit }): Query<Listing>,
+) -> Result<Json<Vec<ListedBatch>>, Problem> {
     let catalog = node.catalog().await?;
     let mut batches = Vec::from_iter(&catalog.batches);
-    batches.sort_by_key(|(_, batch)| Reverse(batch.withdrawn.unwrap_or(batch.version)));
-    let listed = batches.into_iter().take(LISTED_MAX).map(|(id, batch)| ListedBatch {
-        batch: Batch { batch: id.clone(), triples: batch.triples(), version: batch.version },
-        withdrawn: batch.withdrawn,
-    });
+    batches.sort_by_key(|(_, batch)| Reverse((batch.withdrawn.unwrap_or(batch.version), batch.sequence)));
+    let listed =
+        batches.into_iter().take(limit.unwrap_or(LISTED_BY_DEFAULT)).map(|(id, batch)| ListedBatch {
+            batch: batch.acknowledgement(id),
+            source: batch.source.clone(),
+            bytes: batch
+                .chunks
+                .iter()
+                .filter_map(|chunk| catalog.files.get(&chunk.file))
+                .map(|it| it.bytes)
+                .sum(),
+            withdrawn: batch.withdrawn,
+        });
     Ok(Json(listed.collect()))
 }
 
 async fn look_up(State(node): State<Arc<Node>>, Path(id): Path<String>) -> Result<Json<Batch>, Problem> {
-    let catalog = node.catalog().await?;
-    let batch = catalog.batch(&id)?;
-    Ok(Json(Batch { triples: batch.triples(), version: batch.version, batch: id }))
+    Ok(Json(node.catalog().await?.batch(&id)?.acknowledgement(&id)))
 }
 
 async fn look_up_withdrawal(

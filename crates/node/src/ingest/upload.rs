@@ -2,23 +2,25 @@
 
 use std::io::{self, Read};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use tessera_api::Batch;
-use tessera_catalog::{Command, FileId, JobId, NewChunk, NewFile, Outcome, Purpose, Refusal};
-use tessera_consensus::Error;
+use tessera_api::{Batch, BatchKind, Source};
+use tessera_catalog::{Command, FileId, JobId, NewChunk, NewFile, Outcome, Purpose, Refusal, Upload};
+use tessera_consensus::{Error, OpenJob};
 use tessera_faults::failpoint;
-use tessera_rdf::Piece;
-use tokio::sync::OwnedSemaphorePermit;
+use tessera_rdf::{Chunk, Piece};
+use tokio::sync::{OwnedSemaphorePermit, SemaphorePermit};
 use tokio_util::io::{StreamReader, SyncIoBridge};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::Intake;
+use super::content::Content;
 use super::content_hash::ContentHash;
 use super::copies::{counted, too_few_machines};
+use super::{Intake, NewBatch};
 use crate::files::label_of;
 use crate::http::Problem;
 
@@ -28,6 +30,19 @@ const QUEUE_TIME_MAX: Duration = Duration::from_secs(30);
 const PIECES_AHEAD_MAX: usize = 1024;
 /// A batch that took long to send is not thrown away for a short election.
 const SAVE_TIME_MAX: Duration = Duration::from_secs(20);
+
+/// What the pieces of one upload share.
+struct Underway {
+    content: Content,
+    /// `None` if the batch has been saved before, so that its content is only compared.
+    job: Option<JobId>,
+    files_made: AtomicU64,
+}
+
+/// Turns a parsed chunk into the one to save.
+type Admit = fn(&Content, Chunk) -> Result<Chunk, Problem>;
+
+const AS_IT_IS: Admit = |_, chunk| Ok(chunk);
 
 impl Intake {
     /// A request's body, for a thread that may block.
@@ -42,112 +57,168 @@ impl Intake {
     /// Saves a batch, and says whether it is new.
     pub(super) async fn upload(
         self: &Arc<Self>,
-        id: String,
+        new: NewBatch,
         pieces: impl Iterator<Item = Result<Piece, Problem>> + Send + 'static,
     ) -> Result<(bool, Batch), Problem> {
-        let turn = tokio::time::timeout(QUEUE_TIME_MAX, self.uploads.acquire()).await;
-        let _turn = turn.map_err(|_| Problem::retry("this node is busy with other uploads"))?;
-        let catalog = self.node.catalog().await?;
-        let pieces = cut(pieces);
+        let content = Content::new(new.kind, new.scope()?.default_graph(), self.blank_memory.clone());
+        let NewBatch { id, kind, graph, sender, if_match } = new;
+        let source = Source { kind, graph, sender, saved_ms: 0 };
+        let (_turn, job, underway) = self.begin(&id, content).await?;
+        if job.is_none() {
+            let (sent, _) = self.digest_all(pieces, &underway, AS_IT_IS).await?;
+            return self.repeat(&id, ContentHash::new(&source).followed_by(sent).to_bytes());
+        }
 
-        if let Some(saved) = catalog.batches.get(&id) {
-            let (hash, _) = self.digest_all(pieces, None).await?;
-            if hash.to_bytes() != saved.content_hash {
-                return Err(Refusal::Conflict(id).into());
-            }
-            return Ok((false, Batch { batch: id, triples: saved.triples(), version: saved.version }));
-        }
-        if catalog.machines(catalog.usable_nodes()) < catalog.copies.batch {
-            return Err(too_few_machines(&catalog, None));
-        }
-        let job = self.node.consensus.open(Purpose::Write).await?;
-        let (hash, chunks) = self.digest_all(pieces, Some(job.id())).await?;
-        failpoint("upload-before-save");
-        let saved = self.save(job.id(), id, hash, chunks).await?;
-        failpoint("upload-after-save");
-        Ok(saved)
+        let opening = self.pieces_of(underway.content.opening().into_iter().map(Ok));
+        let (_, mut chunks) = self.digest_all(opening, &underway, AS_IT_IS).await?;
+        let (sent, admitted) = self.digest_all(pieces, &underway, Content::admit).await?;
+        chunks.extend(admitted);
+        let shared = underway.clone();
+        let mut held =
+            tokio::task::spawn_blocking(move || shared.content.closing()).await.map_err(Problem::internal)?;
+        let closing = self.pieces_of(std::mem::take(&mut held.chunks).into_iter().map(Ok));
+        chunks.extend(self.digest_all(closing, &underway, AS_IT_IS).await?.1);
+        drop(held);
+
+        let content_hash = ContentHash::new(&source).followed_by(sent).to_bytes();
+        let source = Source { saved_ms: crate::run::now_ms(), ..source };
+        self.save(underway.job, id, Upload { content_hash, chunks, source, if_match }).await
     }
 
-    /// Parses all pieces, and saves their chunks if there is a job. Of several errors, the earliest in the text wins.
+    /// Saves the chunks of a backup as they are, if they are those of the batch that `record` describes.
+    pub(super) async fn upload_restored(
+        self: &Arc<Self>,
+        id: String,
+        record: tessera_catalog::Batch,
+        pieces: impl Iterator<Item = Result<Piece, Problem>> + Send + 'static,
+    ) -> Result<(bool, Batch), Problem> {
+        let tessera_catalog::Batch { source, content_hash: recorded, .. } = record;
+        let (_turn, _job, underway) =
+            self.begin(&id, Content::new(source.kind, None, self.blank_memory.clone())).await?;
+        let (sent, chunks) = self.digest_all(pieces, &underway, AS_IT_IS).await?;
+        // A replacement was hashed before its blank nodes were relabelled, so only its size can be compared.
+        let is_replacement = source.kind == BatchKind::Replace && sent.has_size_of(recorded);
+        let content_hash =
+            if is_replacement { recorded } else { ContentHash::new(&source).followed_by(sent).to_bytes() };
+        self.save(underway.job, id, Upload { content_hash, chunks, source, if_match: None }).await
+    }
+
+    /// Waits for a turn among the uploads, and opens a job unless the batch has been saved before.
+    async fn begin(
+        &self,
+        id: &str,
+        content: Content,
+    ) -> Result<(SemaphorePermit<'_>, Option<OpenJob>, Arc<Underway>), Problem> {
+        let turn = tokio::time::timeout(QUEUE_TIME_MAX, self.uploads.acquire()).await;
+        let turn = turn.map_err(|_| Problem::retry("this node is busy with other uploads"))?;
+        let catalog = self.node.catalog().await?;
+        let job = if catalog.batches.contains_key(id) {
+            None
+        } else if catalog.machines(catalog.usable_nodes()) < catalog.copies.batch {
+            return Err(too_few_machines(&catalog, None));
+        } else {
+            Some(self.node.consensus.open(Purpose::Write).await?)
+        };
+        let underway =
+            Underway { content, job: job.as_ref().map(OpenJob::id), files_made: AtomicU64::new(0) };
+        Ok((turn.map_err(Problem::internal)?, job, Arc::new(underway)))
+    }
+
+    /// The outcome for a batch that was saved before.
+    fn repeat(&self, id: &str, content_hash: [u8; 32]) -> Result<(bool, Batch), Problem> {
+        let catalog = self.node.consensus.local();
+        let saved = catalog.batch(id)?;
+        if content_hash != saved.content_hash {
+            return Err(Refusal::Conflict(id.to_owned()).into());
+        }
+        Ok((false, saved.acknowledgement(id)))
+    }
+
+    /// Parses and hashes all pieces, and saves their chunks if there is a job. Of several errors, the earliest in the
+    /// text wins.
     async fn digest_all(
         self: &Arc<Self>,
-        pieces: BoxStream<'static, Result<Piece, Problem>>,
-        job: Option<JobId>,
+        pieces: impl Iterator<Item = Result<Piece, Problem>> + Send + 'static,
+        underway: &Arc<Underway>,
+        admit: Admit,
     ) -> Result<(ContentHash, Vec<NewChunk>), Problem> {
-        let tasks = pieces.enumerate().then(|(number, piece)| {
-            let (intake, file) = (self.clone(), job.map(|job| FileId { job, number: number as u64 }));
+        let tasks = cut(pieces).then(|piece| {
+            let (intake, underway) = (self.clone(), underway.clone());
+            let file =
+                underway.job.map(|job| FileId { job, number: underway.files_made.fetch_add(1, Relaxed) });
             // Both are taken before the next piece is read, as text is many times the size of its chunk.
             let (place, core) = (self.pieces.clone().acquire_owned(), self.cores.clone().acquire_owned());
             let turn = async { (place.await, core.await) };
             turn.map(move |(place, core)| {
                 AbortOnDropHandle::new(tokio::spawn(async move {
                     let _place = place;
-                    intake.digest(piece?, core.map_err(Problem::internal)?, file).await
+                    let admit = move |chunk| {
+                        Ok((ContentHash::of(&chunk, underway.content.kind), admit(&underway.content, chunk)?))
+                    };
+                    intake.digest(piece?, core.map_err(Problem::internal)?, admit, file).await
                 }))
             })
         });
         let mut digested = std::pin::pin!(tasks.buffered(PIECES_AHEAD_MAX));
-        let (mut whole, mut chunks) = (ContentHash::default(), Vec::new());
+        let (mut whole, mut chunks) = (ContentHash::new(&Source::default()), Vec::new());
         while let Some(piece) = digested.next().await {
-            let (hash, file) = piece.map_err(Problem::internal)??;
-            whole = whole.merge(hash);
-            chunks.extend(file.map(|file| NewChunk { file, triples: hash.triples }));
+            let (hash, chunk) = piece.map_err(Problem::internal)??;
+            whole = whole.followed_by(hash);
+            chunks.extend(chunk);
         }
         Ok((whole, chunks))
     }
 
-    /// Parses a piece. If a `file` is named and the piece has triples, saves its chunk under that name.
+    /// Parses a piece. If a `file` is named and `admit` leaves anything of the chunk, saves that under this name.
     async fn digest(
         &self,
         mut piece: Piece,
         core: OwnedSemaphorePermit,
+        admit: impl FnOnce(Chunk) -> Result<(ContentHash, Chunk), Problem> + Send + 'static,
         file: Option<FileId>,
-    ) -> Result<(ContentHash, Option<NewFile>), Problem> {
+    ) -> Result<(ContentHash, Option<NewChunk>), Problem> {
         let parse = tokio::task::spawn_blocking(move || {
             let (_core, room) = (core, piece.take_room());
-            let chunk = piece.parse()?;
-            let encoded = file.filter(|_| !chunk.triples.is_empty()).map(|id| {
+            let (hash, chunk) = admit(piece.parse()?)?;
+            let encoded = file.filter(|_| !chunk.is_empty()).map(|id| {
                 let content = chunk.encode();
                 (label_of(id, &content), content)
             });
-            Ok::<_, Problem>((ContentHash::of(&chunk), encoded, room))
+            Ok::<_, Problem>((hash, chunk.triples.len() as u64, encoded, room))
         });
-        let (hash, encoded, mut room) = parse.await.map_err(Problem::internal)??;
-        self.node.counters.parsed_triples.add(hash.triples);
+        let (hash, triples, encoded, mut room) = parse.await.map_err(Problem::internal)??;
+        self.node.counters.parsed_triples.add(triples);
         let Some((label, content)) = encoded else { return Ok((hash, None)) };
         // The chunk, and a message to each holder.
         room.shrink_to(content.len() * (1 + self.node.consensus.local().copies.batch));
         let mut file = NewFile { label, holders: Vec::new() };
         self.complete_copies(&mut file, content.into()).await?;
         failpoint("upload-after-chunk");
-        Ok((hash, Some(file)))
+        Ok((hash, Some(NewChunk { file, triples })))
     }
 
     async fn save(
         &self,
-        job: JobId,
+        job: Option<JobId>,
         id: String,
-        hash: ContentHash,
-        mut chunks: Vec<NewChunk>,
+        mut upload: Upload,
     ) -> Result<(bool, Batch), Problem> {
+        let Some(job) = job else { return self.repeat(&id, upload.content_hash) };
+        failpoint("upload-before-save");
         let (started, mut may_be_saved) = (Instant::now(), false);
         loop {
-            self.replace_lost_copies(&mut chunks).await?;
-            let save = Command::SaveBatch {
-                job,
-                batch: id.clone(),
-                content_hash: hash.to_bytes(),
-                chunks: chunks.clone(),
-            };
+            self.replace_lost_copies(&mut upload.chunks).await?;
+            let save = Command::SaveBatch { job, batch: id.clone(), upload: upload.clone() };
             match self.node.consensus.propose(save).await {
-                Ok(Outcome::Saved { created, triples, version }) => {
+                Ok(Outcome::Saved { created, triples, version, sequence }) => {
+                    failpoint("upload-after-save");
                     let is_ours = |saved: &Arc<tessera_catalog::Batch>| {
                         saved.chunks.iter().all(|it| it.file.job == job)
                     };
                     let created = created
                         || (may_be_saved
                             && self.node.consensus.local().batches.get(&id).is_some_and(is_ours));
-                    return Ok((created, Batch { batch: id, triples, version }));
+                    return Ok((created, Batch { batch: id, triples, version, sequence }));
                 }
                 Ok(other) => return Err(Problem::internal(format!("saving yielded {other:?}"))),
                 Err(error) if started.elapsed() > SAVE_TIME_MAX => return Err(error.into()),

@@ -5,17 +5,19 @@
 //! only for a fact that the summary has. Summaries are scratch: without one, the chunk is simply read.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::iter::repeat;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Catalog, FileId, NodeId};
+use tessera_api::BatchKind;
+use tessera_catalog::{Batch, Catalog, FileId, NodeId};
 use tessera_peer::Call;
 use tessera_proof::{
     Fact,
-    sources::{Summary, Wanted},
+    sources::{Mention, Summary, Wanted, earliest_in_force},
 };
 use tessera_rdf::Chunk;
 use xxhash_rust::xxh3::xxh3_64;
@@ -36,12 +38,14 @@ struct Find {
     facts: Arc<[Fact]>,
     /// Those of earlier batches first.
     files: Vec<FileId>,
+    /// Whether no batch deletes, so that the first to have a fact is all that matters.
+    only_adds: bool,
 }
 
 impl Call for Find {
     const NAME: &'static str = "read.find";
-    /// For each file, the positions of the facts that it has. It may leave out those that an earlier file has.
-    type Reply = Result<Vec<Vec<usize>>, FileError>;
+    /// For each file, what it does to the facts.
+    type Reply = Result<Vec<Vec<Mention>>, FileError>;
 }
 
 pub(super) fn start(node: &Arc<Node>) {
@@ -50,7 +54,7 @@ pub(super) fn start(node: &Arc<Node>) {
     node.spawn("summarising batches", keep_summarising(node.clone()));
 }
 
-/// The earliest batch of `version` that has each of `facts`, if any has.
+/// The earliest batch of `version` that added each of `facts` to a graph that has held it since, if any did.
 pub(super) async fn batches(
     node: &Node,
     version: u64,
@@ -60,39 +64,38 @@ pub(super) async fn batches(
         return Ok(HashMap::new());
     }
     let catalog = node.consensus.local();
-    let mut shares = BTreeMap::<NodeId, (Vec<&String>, Vec<FileId>)>::new();
-    let mut chunks = chunks(&catalog, version);
-    chunks.sort_by_cached_key(|&(batch, _)| (catalog.batches[batch].version, batch));
-    for (batch, file) in chunks {
+    let mut shares = BTreeMap::<NodeId, (Vec<usize>, Vec<FileId>)>::new();
+    let chunks = chunks(&catalog, version);
+    let only_adds = chunks.iter().all(|(batch, _)| catalog.batches[*batch].source.kind == BatchKind::Add);
+    for (position, &(batch, file)) in chunks.iter().enumerate() {
         let holder = finder(&catalog, file)
             .ok_or_else(|| Problem::retry(format!("no node that is up has all of batch {batch}")))?;
-        let (batches, files) = shares.entry(holder).or_default();
-        batches.push(batch);
+        let (positions, files) = shares.entry(holder).or_default();
+        positions.push(position);
         files.push(file);
     }
-    let searches = shares.into_iter().map(async |(holder, (batches, files))| {
-        let request = Find { facts: facts.clone(), files };
+    let searches = shares.into_iter().map(async |(holder, (positions, files))| {
+        let request = Find { facts: facts.clone(), files, only_adds };
         let call = node.network.call(&catalog.nodes[&holder].profile.address, &request, TIME_MAX);
-        Ok::<_, FileError>(batches.into_iter().zip(node.while_up(holder, call).await???))
+        Ok::<_, FileError>(positions.into_iter().zip(node.while_up(holder, call).await???))
     });
     let mut found: Vec<_> =
         try_join_all(searches).await.map_err(Problem::retry)?.into_iter().flatten().collect();
-    found.sort_by_key(|&(batch, _)| (catalog.batches[batch].version, batch));
-    let mut earliest = HashMap::new();
-    for (batch, positions) in found {
-        for position in positions {
-            earliest.entry(facts[position].clone()).or_insert_with(|| batch.clone());
-        }
-    }
-    Ok(earliest)
+    found.sort_by_key(|&(position, _)| position);
+    let mentions =
+        found.into_iter().flat_map(|(position, mentions)| repeat(chunks[position].0).zip(mentions));
+    Ok(earliest_in_force(mentions)
+        .into_iter()
+        .map(|(fact, batch)| (facts[fact].clone(), batch.clone()))
+        .collect())
 }
 
-/// The files of the batches in `version`, each with its batch.
+/// The files of the batches in `version`, each with its batch, in the order in which they take effect.
 pub(super) fn chunks(catalog: &Catalog, version: u64) -> Vec<(&String, FileId)> {
-    let batches = catalog.batches.iter();
-    let held =
-        batches.filter(|(_, batch)| (batch.version..batch.withdrawn.unwrap_or(u64::MAX)).contains(&version));
-    held.flat_map(|(id, batch)| batch.chunks.iter().map(move |chunk| (id, chunk.file))).collect()
+    let is_held = |batch: &Batch| (batch.version..batch.withdrawn.unwrap_or(u64::MAX)).contains(&version);
+    let mut held = Vec::from_iter(catalog.batches.iter().filter(|(_, batch)| is_held(batch)));
+    held.sort_by_key(|(_, batch)| batch.sequence);
+    held.into_iter().flat_map(|(id, batch)| batch.chunks.iter().map(move |chunk| (id, chunk.file))).collect()
 }
 
 pub(super) fn holders_up(catalog: &Catalog, file: FileId) -> impl Iterator<Item = NodeId> {
@@ -119,7 +122,7 @@ fn finder(catalog: &Catalog, file: FileId) -> Option<NodeId> {
     holders_up(catalog, file).min_by_key(|&holder| xxh3_64(format!("{file} {holder}").as_bytes()))
 }
 
-async fn find(node: Arc<Node>, Find { facts, files }: Find) -> <Find as Call>::Reply {
+async fn find(node: Arc<Node>, Find { facts, files, only_adds }: Find) -> <Find as Call>::Reply {
     let wanted = Arc::new(Wanted::new(&facts));
     let summaries = Vec::from_iter(files.iter().map(|file| node.reads.summaries.0.lock().get(file).cloned()));
     let asked = wanted.clone();
@@ -136,8 +139,11 @@ async fn find(node: Arc<Node>, Find { facts, files }: Find) -> <Find as Call>::R
         let wanted = wanted.clone();
         with_chunk(node, file, move |chunk| wanted.within(&chunk)).await
     };
+    let note = |mentions: &Vec<Mention>| {
+        located.lock().extend(mentions.iter().filter(|_| only_adds).flat_map(|it| it.facts.iter().copied()));
+    };
     let found = stream::iter(files.into_iter().zip(candidates)).map(search).buffered(node.config.workers);
-    found.inspect_ok(|facts| located.lock().extend(facts.iter().copied())).try_collect().await
+    found.inspect_ok(note).try_collect().await
 }
 
 /// Keeps a summary of each chunk of the latest version whose finder this node is.

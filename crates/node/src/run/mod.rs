@@ -77,6 +77,6 @@ fn most_derived(counts: &HashMap<(usize, Id), u64>) -> calls::Derived {
 }
 
 /// Unix time, for reports only.
-fn now_ms() -> u64 {
+pub(crate) fn now_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

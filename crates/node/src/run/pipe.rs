@@ -50,8 +50,8 @@ pub enum Order {
     Begin,
     /// Answers [`Event::FeedWanted`]: how many chunks are in its share, if there is such a feed.
     Feed(Option<usize>),
-    /// Answers [`Event::ChunkWanted`].
-    Chunk(Bytes),
+    /// Answers [`Event::ChunkWanted`]: a chunk, and its position in the feed.
+    Chunk(u32, Bytes),
     /// Answers [`Event::TurnWanted`]: the dataflow may send this many more bytes.
     Turn(usize),
     /// The catalog has recorded this round.

@@ -5,16 +5,17 @@
 //! 1. [`Audit::hash_terms`] reads each dictionary once.
 //! 2. [`Audit::check_partition`] reads the triples, and asks for the hashes of their terms.
 //! 3. [`Audit::check_chunk`] hashes the triples of the batches, and asks whether step 2 saw them as asserted.
+//!    For those that it did not, a later batch must have a deletion.
 
 mod partition;
 mod tables;
 
 use std::collections::BTreeSet;
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use tessera_query::{Closure, Error, View};
-use tessera_rdf::{Chunk, Fingerprint, Kind, TermDigest, term_hash};
+use tessera_rdf::{Action, Chunk, Fingerprint, Kind, TermDigest, term_hash};
 use tessera_rules::{RuleSet, SAME_AS};
 use tessera_store::Id;
 
@@ -119,21 +120,40 @@ impl Audit<'_> {
         Ok(findings)
     }
 
-    /// Checks that each triple of `chunk` is in the closure, and is marked as asserted.
-    pub fn check_chunk(&self, chunk: &Chunk) -> Result<Findings, Error> {
-        let mut findings = Findings { asserted: chunk.triples.len() as u64, ..Findings::default() };
+    /// Checks that each triple that `chunk` adds is in the closure and is marked as asserted, unless the chunk itself
+    /// or one of the `later` ones takes it from its graph. Those are read only as far as is needed.
+    pub fn check_chunk(
+        &self,
+        chunk: &Chunk,
+        mut later: impl Iterator<Item = Result<Chunk, Error>>,
+    ) -> Result<Findings, Error> {
+        let added = chunk.changes().filter(|(action, ..)| *action == Action::Add);
+        let mut unseen =
+            Vec::from_iter(added.flat_map(|(_, graph, triples)| triples.iter().map(move |it| (graph, *it))));
+        let mut findings = Findings { asserted: unseen.len() as u64, ..Findings::default() };
         let hashes = Vec::from_iter(chunk.terms.iter().map(term_hash));
+        let hash = |triple: [u32; 3]| line_hash(triple.map(|term| hashes[term as usize]));
         let owners = Vec::from_iter(chunk.terms.iter().map(|term| self.closure.layout().partition_of(term)));
-        let mut unseen = chunk.triples.clone();
         // A triple lies with its subject or, if that is a hub, perhaps with its object.
         for end in [0, 2] {
-            let line = |triple: &[u32; 3]| {
-                (owners[triple[end] as usize], line_hash(triple.map(|term| hashes[term as usize])))
-            };
-            let positions = tables::unseen(self.peers, unseen.iter().map(line))?;
-            unseen = positions.into_iter().map(|position| unseen[position]).collect();
+            let lines = unseen.iter().map(|&(_, triple)| (owners[triple[end] as usize], hash(triple)));
+            unseen =
+                tables::unseen(self.peers, lines)?.into_iter().map(|position| unseen[position]).collect();
         }
-        for triple in unseen.into_iter().take(PROBLEMS_MAX) {
+        let excuse = |unseen: &mut Vec<(Option<u32>, [u32; 3])>, other: &Chunk| {
+            let removals = removals(other);
+            unseen.retain(|&(graph, triple)| {
+                let graph = graph.map(|position| hashes[position as usize]);
+                !removals.contains(&(graph, None)) && !removals.contains(&(graph, Some(hash(triple))))
+            });
+        };
+        excuse(&mut unseen, chunk);
+        while !unseen.is_empty()
+            && let Some(other) = later.next()
+        {
+            excuse(&mut unseen, &other?);
+        }
+        for (_, triple) in unseen.into_iter().take(PROBLEMS_MAX) {
             let terms = triple.map(|term| chunk.terms.get(term as usize));
             let is_stored = match self.closure.keys(View::Stored, &terms)?[..] {
                 [s @ Some(_), p @ Some(_), o @ Some(_)] => {
@@ -149,4 +169,21 @@ impl Audit<'_> {
         }
         Ok(findings)
     }
+}
+
+/// The hashes of the graphs that `chunk` takes triples from, each with the hash of a triple, or without if it is cleared.
+fn removals(chunk: &Chunk) -> HashSet<(Option<u64>, Option<u64>)> {
+    let hash = |term: u32| term_hash(chunk.terms.get(term as usize));
+    let mut removals = HashSet::new();
+    for (action, graph, triples) in chunk.changes() {
+        let graph = graph.map(hash);
+        match action {
+            Action::Add => {}
+            Action::Delete => {
+                removals.extend(triples.iter().map(|it| (graph, Some(line_hash(it.map(hash))))))
+            }
+            Action::Clear => removals.extend([(graph, None)]),
+        }
+    }
+    removals
 }

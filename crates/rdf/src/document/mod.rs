@@ -11,11 +11,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use hashbrown::HashMap;
-use oxrdf::{TermRef, Triple};
+use oxrdf::{Quad, TermRef};
 
 use crate::compression::Counted;
 use crate::text::write_text;
-use crate::{Chunk, Error, Format, Interner, Room, Scope};
+use crate::{Action, Chunk, ChunkBuilder, Error, Format, Room, Scope};
 
 /// How deep brackets or elements may nest. Some writers nest a list one level for each item.
 const DEPTH_MAX: usize = 4096;
@@ -31,10 +31,10 @@ const TERM_COPIES: usize = 6;
 /// What a table needs for an entry beyond its text, at the moment when it grows.
 const ENTRY_BYTES: usize = 88;
 
-type Triples<'a> = Box<dyn Iterator<Item = Result<Triple, Error>> + Send + 'a>;
+type Quads<'a> = Box<dyn Iterator<Item = Result<Quad, Error>> + Send + 'a>;
 
 pub struct Document<'a> {
-    triples: Triples<'a>,
+    quads: Quads<'a>,
     scope: Scope,
     /// The parsers give random labels to blank nodes that have none. Numbering those in order of
     /// appearance makes every reading of a file the same.
@@ -49,27 +49,33 @@ impl<'a> Document<'a> {
     pub fn new(text: impl Read + Send + 'a, format: Format, scope: Scope, room: Room) -> Self {
         let read_bytes = Arc::new(AtomicU64::new(0));
         let text = Counted { reader: text, bytes: read_bytes.clone() };
-        let triples = match format {
-            Format::RdfXml => xml::triples(text, room.another()),
-            _ => turtle::triples(text, format, room.another()),
+        let quads = match format {
+            Format::RdfXml => xml::quads(text, room.another()),
+            _ => turtle::quads(text, format, room.another()),
         };
-        Self { triples, scope, anonymous: HashMap::new(), anonymous_room: room, read_bytes, term_bytes: 0 }
+        Self { quads, scope, anonymous: HashMap::new(), anonymous_room: room, read_bytes, term_bytes: 0 }
     }
 
     /// The next triples, about as many as `bytes` of N-Triples would hold.
     pub fn next_chunk(&mut self, bytes: usize, room: &mut Room) -> Result<Option<Chunk>, Error> {
-        let (mut terms, mut triples) = (Interner::default(), Vec::new());
+        let mut chunk = ChunkBuilder::default();
         let (mut text, mut taken_bytes, mut chunk_bytes) = (Vec::new(), 0, 0);
-        while taken_bytes < bytes && (triples.is_empty() || chunk_bytes < room.ample_bytes()) {
-            let Some(Triple { subject, predicate, object }) = self.triples.next().transpose()? else { break };
-            triples.push([subject.as_ref().into(), predicate.as_ref().into(), object.as_ref()].map(|term| {
+        while taken_bytes < bytes && (chunk.triples.is_empty() || chunk_bytes < room.ample_bytes()) {
+            let Some(Quad { subject, predicate, object, graph_name }) = self.quads.next().transpose()? else {
+                break;
+            };
+            let triple = [subject.as_ref().into(), predicate.as_ref().into(), object.as_ref()].map(|term| {
                 text.clear();
                 self.write(term, &mut text);
                 taken_bytes += text.len();
-                terms.intern(&text)
-            }));
-            chunk_bytes =
-                2 * terms.terms().text_bytes() + ENTRY_BYTES * (terms.terms().len() + triples.len() / 2);
+                chunk.terms.intern(&text)
+            });
+            chunk.push_positions(Action::Add, self.scope.graph_of(&graph_name, &mut text), triple);
+            if !graph_name.is_default_graph() {
+                taken_bytes += text.len();
+            }
+            let terms = chunk.terms.terms();
+            chunk_bytes = 2 * terms.text_bytes() + ENTRY_BYTES * (terms.len() + chunk.triples.len() / 2);
             room.grow_to(chunk_bytes, "a term")?;
             self.anonymous_room
                 .grow_to(ENTRY_BYTES * self.anonymous.len(), "the blank nodes without labels")?;
@@ -80,7 +86,7 @@ impl<'a> Document<'a> {
             }
         }
         self.term_bytes += taken_bytes as u64;
-        Ok((!triples.is_empty()).then(|| Chunk { terms: terms.into_terms(), triples }))
+        Ok(Some(chunk.finish()).filter(|chunk| !chunk.is_empty()))
     }
 
     fn write(&mut self, term: TermRef<'_>, text: &mut Vec<u8>) {

@@ -3,16 +3,16 @@
 use std::io::{self, Read};
 
 use hashbrown::HashMap;
-use oxrdf::Quad;
+use oxrdf::GraphName;
 use oxttl::{TriGParser, TurtleParseError, TurtleParser};
 
-use super::{COPIED_BYTES_MAX, DEPTH_MAX, ENTRY_BYTES, Position, TERM_COPIES, Triples};
+use super::{COPIED_BYTES_MAX, DEPTH_MAX, ENTRY_BYTES, Position, Quads, TERM_COPIES};
 use crate::{Error, Format, LINE_BYTES_MAX, Room};
 
 /// The longest prefix or base. The parser copies it for each use.
 const DECLARED_BYTES_MAX: usize = 8 << 10;
 
-pub fn triples<'a>(text: impl Read + Send + 'a, format: Format, room: Room) -> Triples<'a> {
+pub fn quads<'a>(text: impl Read + Send + 'a, format: Format, room: Room) -> Quads<'a> {
     let text = Guard {
         text,
         position: Position::default(),
@@ -23,9 +23,10 @@ pub fn triples<'a>(text: impl Read + Send + 'a, format: Format, room: Room) -> T
         declarations: Declarations::default(),
     };
     if format == Format::TriG {
-        Box::new(TriGParser::new().for_reader(text).map(|quad| quad.map(Quad::into).map_err(explain)))
+        Box::new(TriGParser::new().for_reader(text).map(|quad| quad.map_err(explain)))
     } else {
-        Box::new(TurtleParser::new().for_reader(text).map(|triple| triple.map_err(explain)))
+        let triples = TurtleParser::new().for_reader(text);
+        Box::new(triples.map(|triple| Ok(triple.map_err(explain)?.in_graph(GraphName::DefaultGraph))))
     }
 }
 

@@ -8,13 +8,14 @@ use std::io::{self, BufRead, BufReader, Read};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use hashbrown::HashMap;
+use oxrdf::GraphName;
 use oxrdfxml::{RdfXmlParseError, RdfXmlParser};
 use quick_xml::events::{BytesStart, Event};
 
-use super::{COPIED_BYTES_MAX, DEPTH_MAX, ENTRY_BYTES, Position, TERM_COPIES, Triples};
+use super::{COPIED_BYTES_MAX, DEPTH_MAX, ENTRY_BYTES, Position, Quads, TERM_COPIES};
 use crate::{Error, LINE_BYTES_MAX, Room};
 
-pub fn triples<'a>(text: impl Read + Send + 'a, room: Room) -> Triples<'a> {
+pub fn quads<'a>(text: impl Read + Send + 'a, room: Room) -> Quads<'a> {
     let shared = Shared::default();
     let guard = Guard {
         events: quick_xml::Reader::from_reader(Recorder {
@@ -34,7 +35,7 @@ pub fn triples<'a>(text: impl Read + Send + 'a, room: Room) -> Triples<'a> {
     Box::new(RdfXmlParser::new().for_reader(guard).map(move |triple| {
         let mut reading = shared.lock();
         (reading.bytes_since_triple, reading.copies_since_triple) = (0, 0);
-        triple.map_err(|error| match error {
+        triple.map(|triple| triple.in_graph(GraphName::DefaultGraph)).map_err(|error| match error {
             RdfXmlParseError::Syntax(error) => reading.position.error(error),
             RdfXmlParseError::Io(error) => error.into(),
         })

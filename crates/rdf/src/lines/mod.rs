@@ -1,20 +1,21 @@
-//! Parses N-Triples and N-Quads, with the result that `oxttl` would give, many times faster.
+//! Parses N-Triples, N-Quads and the quads of patches, with the result that `oxttl` would give, many times faster.
 //!
 //! Nearly every real line is canonical terms with one space between them. Such a line is cut at its
 //! spaces and the parts are looked up as they are. Only a part that is new to the chunk is checked: the
 //! table holds nothing but valid, canonical terms, so whatever is found there is one. Any line that
 //! does not pass goes to `oxttl`, which alone decides what is an error.
 
+mod patch;
 mod plain;
 
 use std::io::{BufRead, Read};
 
 use memchr::{memchr, memrchr};
-use oxrdf::{Quad, TermRef, Triple};
+use oxrdf::{GraphName, Quad, TermRef};
 use oxttl::{NQuadsParser, NTriplesParser, TurtleSyntaxError};
 
 use crate::text::write_text;
-use crate::{Chunk, Error, Format, Interner, LINE_BYTES_MAX, Scope};
+use crate::{Action, Chunk, ChunkBuilder, Error, Format, LINE_BYTES_MAX, Scope};
 
 /// Parses all of `text`, whose lines count from 1. A bad line adds no triple; its error goes to
 /// `on_bad_line`, which may return it to stop there.
@@ -42,7 +43,7 @@ pub fn parse(
         text.consume(start);
         straddling.clear();
         if finish_line(&mut text, &mut straddling)? == 0 {
-            return Ok(Chunk { terms: parser.terms.into_terms(), triples: parser.triples });
+            return Ok(parser.chunk.finish());
         }
         take(straddling.strip_suffix(b"\n").unwrap_or(&straddling))?;
     }
@@ -68,10 +69,9 @@ fn finish_line(text: &mut impl BufRead, line: &mut Vec<u8>) -> std::io::Result<u
 }
 
 struct Parser<'a> {
-    has_graphs: bool,
+    format: Format,
     scope: &'a Scope,
-    terms: Interner,
-    triples: Vec<[u32; 3]>,
+    chunk: ChunkBuilder,
     /// The last graph name that was found valid.
     graph: Vec<u8>,
     scratch: Vec<u8>,
@@ -79,8 +79,8 @@ struct Parser<'a> {
 
 impl<'a> Parser<'a> {
     fn new(format: Format, scope: &'a Scope) -> Self {
-        let (terms, triples, graph, scratch) = Default::default();
-        Self { has_graphs: format == Format::NQuads, scope, terms, triples, graph, scratch }
+        let (chunk, graph, scratch) = Default::default();
+        Self { format, scope, chunk, graph, scratch }
     }
 
     #[inline]
@@ -88,13 +88,30 @@ impl<'a> Parser<'a> {
         if line.len() > LINE_BYTES_MAX {
             return Err(Error::syntax(1, 1, format!("the line is longer than {} MiB", LINE_BYTES_MAX >> 20)));
         }
-        let Some(triple) = self.plain_line(line) else { return self.any_line(line) };
-        self.triples.push(triple);
+        if self.format == Format::Patch {
+            // A carriage return ends a row too.
+            return line.split(|&byte| byte == b'\r').try_for_each(|row| self.row(row));
+        }
+        self.plain_line(Action::Add, line).map_or_else(|| self.any_line(Action::Add, line), Ok)
+    }
+
+    fn row(&mut self, row: &[u8]) -> Result<(), Error> {
+        let taken = match row {
+            [b'A', b' ', quad @ ..] => self.plain_line(Action::Add, quad),
+            [b'D', b' ', quad @ ..] => self.plain_line(Action::Delete, quad),
+            _ => None,
+        };
+        if taken.is_none()
+            && let Some((action, quad)) = patch::read_row(row)?
+        {
+            self.any_line(action, &quad)?;
+        }
         Ok(())
     }
 
+    /// Takes the line's triple, unless the line needs the full parser.
     #[inline]
-    fn plain_line(&mut self, line: &[u8]) -> Option<[u32; 3]> {
+    fn plain_line(&mut self, action: Action, line: &[u8]) -> Option<()> {
         let line = line.strip_suffix(b".").or_else(|| line.strip_suffix(b".\r"))?;
         let line = line.strip_suffix(b" ").unwrap_or(line);
         let (subject, rest) = match self.subject_above(line) {
@@ -105,15 +122,18 @@ impl<'a> Parser<'a> {
             }
         };
         let (predicate, rest) = first_word(rest).filter(|(word, _)| word.starts_with(b"<"))?;
-        let object = if self.has_graphs { self.without_graph(rest) } else { rest };
-        Some([subject, self.term(predicate)?, self.term(plain::without_xsd_string(object))?])
+        let (object, graph) =
+            if self.format == Format::NTriples { (rest, None) } else { self.split_graph(rest) };
+        let triple = [subject, self.term(predicate)?, self.term(plain::without_xsd_string(object))?];
+        self.chunk.push_positions(action, graph.or(self.scope.default_graph()), triple);
+        Some(())
     }
 
     /// If `line` starts with the IRI that the last triple started with: its position, and what follows it.
     #[inline]
     fn subject_above<'l>(&self, line: &'l [u8]) -> Option<(u32, &'l [u8])> {
-        let subject = self.triples.last()?[0];
-        let text = self.terms.terms().get(subject as usize);
+        let subject = self.chunk.triples.last()?[0];
+        let text = self.chunk.terms.terms().get(subject as usize);
         // A blank node's stored label is not the one that the file uses for it.
         let same = line.get(text.len()) == Some(&b' ') && text[0] == b'<' && line.starts_with(text);
         same.then(|| (subject, &line[text.len() + 1..]))
@@ -122,30 +142,37 @@ impl<'a> Parser<'a> {
     #[inline]
     fn term(&mut self, word: &[u8]) -> Option<u32> {
         let Some(label) = word.strip_prefix(b"_:") else {
-            return self.terms.intern_if(word, plain::is_iri_or_literal);
+            return self.chunk.terms.intern_if(word, plain::is_iri_or_literal);
         };
-        if !plain::is_label(label) {
-            return None;
-        }
-        self.scratch.clear();
-        self.scope.write_labelled(label, &mut self.scratch);
-        Some(self.terms.intern(&self.scratch))
+        plain::is_label(label).then(|| self.blank_node(label))
     }
 
-    fn without_graph<'l>(&mut self, rest: &'l [u8]) -> &'l [u8] {
-        let Some(space) = memrchr(b' ', rest) else { return rest };
+    #[inline]
+    fn blank_node(&mut self, label: &[u8]) -> u32 {
+        self.scratch.clear();
+        if self.format == Format::Patch && Scope::is_stored_label(label) {
+            self.scratch.extend(b"_:".iter().chain(label));
+        } else {
+            self.scope.write_labelled(label, &mut self.scratch);
+        }
+        self.chunk.terms.intern(&self.scratch)
+    }
+
+    /// The object, and the graph's IRI if one follows it.
+    fn split_graph<'l>(&mut self, rest: &'l [u8]) -> (&'l [u8], Option<&'l [u8]>) {
+        let Some(space) = memrchr(b' ', rest) else { return (rest, None) };
         let graph = &rest[space + 1..];
         if graph.is_empty() || graph != self.graph {
             if !plain::is_iri(graph) {
-                return rest;
+                return (rest, None);
             }
             graph.clone_into(&mut self.graph);
         }
-        &rest[..space]
+        (&rest[..space], Some(graph))
     }
 
     #[cold]
-    fn any_line(&mut self, line: &[u8]) -> Result<(), Error> {
+    fn any_line(&mut self, action: Action, line: &[u8]) -> Result<(), Error> {
         // Starting a parser costs a hundred times more than such a line.
         let is_space = |byte: &u8| b" \t\r".contains(byte);
         if line.iter().all(is_space) || (line[0] == b'#' && line.is_ascii() && !line.contains(&b'\r')) {
@@ -156,25 +183,24 @@ impl<'a> Parser<'a> {
             return Err(Error::syntax(1, column, "the text is not valid UTF-8"));
         }
         // A carriage return ends a line too, so there may be more than one triple here.
-        let triples: Result<Vec<Triple>, TurtleSyntaxError> = if self.has_graphs {
-            NQuadsParser::new().for_slice(line).map(|quad| quad.map(Quad::into)).collect()
+        let quads: Result<Vec<Quad>, TurtleSyntaxError> = if self.format == Format::NTriples {
+            let triples = NTriplesParser::new().for_slice(line);
+            triples.map(|triple| Ok(triple?.in_graph(GraphName::DefaultGraph))).collect()
         } else {
-            NTriplesParser::new().for_slice(line).collect()
+            NQuadsParser::new().for_slice(line).collect()
         };
         let at_fault =
             |error: TurtleSyntaxError| Error::syntax(1, error.location().start.column + 1, error.message());
-        for Triple { subject, predicate, object } in triples.map_err(at_fault)? {
+        for Quad { subject, predicate, object, graph_name } in quads.map_err(at_fault)? {
             let triple = [subject.as_ref().into(), predicate.as_ref().into(), object.as_ref()].map(|term| {
-                self.scratch.clear();
-                match term {
-                    TermRef::BlankNode(node) => {
-                        self.scope.write_labelled(node.as_str().as_bytes(), &mut self.scratch);
-                    }
-                    other => write_text(other, &mut self.scratch),
+                if let TermRef::BlankNode(node) = term {
+                    return self.blank_node(node.as_str().as_bytes());
                 }
-                self.terms.intern(&self.scratch)
+                self.scratch.clear();
+                write_text(term, &mut self.scratch);
+                self.chunk.terms.intern(&self.scratch)
             });
-            self.triples.push(triple);
+            self.chunk.push_positions(action, self.scope.graph_of(&graph_name, &mut self.scratch), triple);
         }
         Ok(())
     }

@@ -20,7 +20,7 @@ pub struct RunWriter {
 
 impl RunWriter {
     /// With a `scratch` directory, the run is written to a file there instead of to memory.
-    pub(crate) fn new(scratch: Option<&Path>) -> Self {
+    pub fn new(scratch: Option<&Path>) -> Self {
         Self { run: Run { blocks: Blocks::new(scratch), ..Run::default() }, ..Self::default() }
     }
 

@@ -22,8 +22,9 @@ use tokio::runtime::Runtime;
 
 use crate::exit::bad_input;
 
-/// Raised whenever manifests, or the places of files, change.
-const FORMAT: u32 = 1;
+/// Raised whenever manifests, or the places of files, change. Format 1, which 0.1 wrote, lacks only what
+/// has defaults.
+const FORMAT: u32 = 2;
 
 /// One backup.
 #[derive(Serialize, Deserialize)]
@@ -78,7 +79,10 @@ impl Archive {
     pub fn manifest(&self, name: &str) -> anyhow::Result<Manifest> {
         let bytes = self.get(&format!("manifests/{name}.json"), name.rsplit('-').next().unwrap_or(name))?;
         let WithFormat { format, .. } = serde_json::from_slice::<WithFormat<()>>(&bytes)?;
-        ensure!(format == FORMAT, "backup {name} has format {format}, but this build reads format {FORMAT}");
+        ensure!(
+            (1..=FORMAT).contains(&format),
+            "backup {name} has format {format}, but this build reads 1 to {FORMAT}"
+        );
         Ok(serde_json::from_slice(&bytes)?)
     }
 

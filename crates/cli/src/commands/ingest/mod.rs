@@ -1,6 +1,6 @@
 //! `tessera ingest`
 //!
-//! A file's batch is named after the file and its content. So after an interruption the same command
+//! A file's batch is named after the file, its content and its graph. So after an interruption the same command
 //! sends only what is missing, and a file that has changed becomes a batch of its own.
 
 mod spool;
@@ -12,8 +12,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::Context;
 use tessera_api::Problem;
-use tessera_client::{Client, Saved};
-use tessera_rdf::{BadLines, Compression, Format, Source};
+use tessera_client::{Client, Saved, Target};
+use tessera_rdf::{BadLines, Chunk, Compression, Format, Scope, Source};
 
 use self::spool::Spool;
 use crate::connection::Connection;
@@ -27,14 +27,20 @@ const BUFFER_BYTES: usize = 256 << 10;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// RDF files (.nt, .ttl, .nq, .trig, .rdf or .owl, perhaps .gz or .zst), or - for N-Triples on stdin.
+    /// RDF files (.nt, .ttl, .nq, .trig, .rdf or .owl) or patches (.rdfp), perhaps .gz or .zst, or - for N-Triples on stdin.
     /// Stdin is kept, compressed, in the temporary folder until it is saved, in case it must be sent again
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
     /// The id of the one batch; stdin needs it [default: from the file's name and content]
     #[arg(long)]
     id: Option<String>,
-    /// How many files to send at once
+    /// The graph for the triples that name none [default: the unnamed graph]
+    #[arg(long, value_name = "IRI")]
+    graph: Option<String>,
+    /// Make the graph hold exactly what the one file has
+    #[arg(long, requires = "graph")]
+    replace: bool,
+    /// How many files to send at once. If any is a patch, they go one by one, in order
     #[arg(short, long, value_name = "N", default_value_t = 4)]
     jobs: usize,
     /// Leave out and list the bad lines of N-Triples and N-Quads, rather than refuse the file
@@ -55,6 +61,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if args.id.is_none() && args.files.iter().any(|path| file_bytes(path).is_none()) {
         return Err(bad_input("a batch from stdin or a pipe needs a name: give one with --id"));
     }
+    if args.replace && args.files.len() > 1 {
+        return Err(bad_input("each file is a batch, and would replace the one before: give one file"));
+    }
+    Scope::of_file(0).in_graph(args.graph.as_deref()).map_err(|error| error.in_file("--graph"))?;
+    let is_patch = |path: &PathBuf| matches!(Format::of_path(path), Ok((Format::Patch, _)));
+    let jobs = if args.files.iter().any(is_patch) { 1 } else { args.jobs };
     let ingest = Ingest {
         client: args.connection.client()?,
         progress: Progress::start(),
@@ -62,7 +74,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         done_bytes: AtomicU64::new(0),
         args,
     };
-    in_parallel(&ingest.args.files, ingest.args.jobs, |path| ingest.report(path, &ingest.save(path)?))
+    in_parallel(&ingest.args.files, jobs, |path| ingest.report(path, &ingest.save(path)?))
 }
 
 struct Ingest {
@@ -79,7 +91,8 @@ impl Ingest {
             // Only the cluster can tell whether an id of the user's was saved with this content.
             Some(id) => id.clone(),
             None => {
-                let id = derived_id(path).with_context(|| format!("cannot read {}", path.display()))?;
+                let id = derived_id(path, &self.args)
+                    .with_context(|| format!("cannot read {}", path.display()))?;
                 if let Some(batch) = self.client.batch(&id)? {
                     self.done_bytes.fetch_add(file_bytes(path).unwrap_or(0), Relaxed);
                     return Ok(Saved { batch, already: true });
@@ -88,11 +101,8 @@ impl Ingest {
             }
         };
         let (format, compression) = Format::of_path(path)?;
-        if self.args.skip_bad_lines && format.is_line_based() {
+        if self.args.skip_bad_lines && matches!(format, Format::NTriples | Format::NQuads) {
             return self.send_good_lines(&id, path);
-        }
-        if let Some(notice) = format.notice() {
-            self.progress.line(format!("{}: {notice}", path.display()));
         }
         let outcome = match file_bytes(path) {
             Some(_) => self.send_file(&id, path, format, compression),
@@ -102,6 +112,10 @@ impl Ingest {
         outcome.map_err(|error| explain(error, path, format))
     }
 
+    fn target<'a>(&'a self, id: &'a str) -> Target<'a> {
+        Target { id, graph: self.args.graph.as_deref(), replace: self.args.replace }
+    }
+
     fn send_file(&self, id: &str, path: &Path, format: Format, packed: Compression) -> Outcome {
         let mut file = Metered { reader: File::open(path)?, ingest: self, position: 0, furthest: 0 };
         let mut copy = |body: &mut dyn Write| {
@@ -109,21 +123,23 @@ impl Ingest {
             io::copy(&mut BufReader::with_capacity(BUFFER_BYTES, &mut file), body).map(drop)
         };
         if packed == Compression::None {
-            self.client.upload_text(id, format, copy)
+            self.client.upload_text(self.target(id), format, copy)
         } else {
-            self.client.upload(id, (format, packed), &mut copy)
+            self.client.upload(self.target(id), (format, packed), &mut copy)
         }
     }
 
     fn send_stream(&self, id: &str, reader: impl Read, format: Format) -> Outcome {
         let mut spool = Spool::new(Metered { reader, ingest: self, position: 0, furthest: 0 })?;
-        self.client.upload(id, (format, Compression::Zstd), |body| spool.write_from_start(body))
+        self.client.upload(self.target(id), (format, Compression::Zstd), |body| spool.write_from_start(body))
     }
 
     fn send_good_lines(&self, id: &str, path: &Path) -> anyhow::Result<Saved> {
-        let source = Source::open(&[path.to_owned()], BadLines::Skip)?;
-        let good_lines = GoodLines { source: &source, unread: io::Cursor::default() };
-        let saved = self.send_stream(id, good_lines, Format::NTriples);
+        let source =
+            Source::open(&[path.to_owned()], BadLines::Skip)?.in_graph(self.args.graph.as_deref())?;
+        let unnamed: &[u8] = if self.args.graph.is_some() { b"_:g" } else { b"" };
+        let good_lines = GoodLines { source: &source, unnamed, unread: io::Cursor::default() };
+        let saved = self.send_stream(id, good_lines, Format::NQuads);
         source.notices().iter().for_each(|notice| self.progress.line(notice));
         saved.map_err(|error| explain(error, path, Format::NTriples))
     }
@@ -151,8 +167,11 @@ fn file_bytes(path: &Path) -> Option<u64> {
     file.map(|file| file.len())
 }
 
-fn derived_id(path: &Path) -> io::Result<String> {
+fn derived_id(path: &Path, args: &Args) -> io::Result<String> {
     let mut content = xxhash_rust::xxh3::Xxh3::new();
+    if let Some(graph) = &args.graph {
+        content.update(format!("{} <{graph}>", if args.replace { "replace" } else { "add to" }).as_bytes());
+    }
     let mut file = BufReader::with_capacity(BUFFER_BYTES, File::open(path)?);
     while let bytes @ [_, ..] = file.fill_buf()? {
         content.update(bytes);
@@ -212,9 +231,11 @@ impl<R: Read> Read for Metered<'_, R> {
     }
 }
 
-/// The triples of a source as N-Triples.
+/// The triples of a source as N-Quads.
 struct GoodLines<'a> {
     source: &'a Source,
+    /// What to write for the unnamed graph. Where no name would mean another graph, a blank node means this one.
+    unnamed: &'static [u8],
     unread: io::Cursor<Vec<u8>>,
 }
 
@@ -223,10 +244,23 @@ impl Read for GoodLines<'_> {
         if self.unread.fill_buf()?.is_empty()
             && let Some(chunk) = self.source.next_chunk()?
         {
-            let parts: Vec<&[u8]> =
-                chunk.iter().flat_map(|[s, p, o]| [s, b" ", p, b" ", o, b" .\n"]).collect();
-            self.unread = io::Cursor::new(parts.concat());
+            self.unread = io::Cursor::new(quads(&chunk, self.unnamed));
         }
         self.unread.read(buffer)
     }
+}
+
+fn quads(chunk: &Chunk, unnamed: &[u8]) -> Vec<u8> {
+    let mut text = Vec::new();
+    for (_, graph, triples) in chunk.changes() {
+        for triple in triples {
+            let terms = triple.iter().map(|&term| chunk.terms.get(term as usize));
+            for term in terms.chain([chunk.graph(graph).unwrap_or(unnamed)]).filter(|term| !term.is_empty()) {
+                text.extend_from_slice(term);
+                text.push(b' ');
+            }
+            text.extend_from_slice(b".\n");
+        }
+    }
+    text
 }

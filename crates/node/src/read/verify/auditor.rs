@@ -17,7 +17,12 @@ use tessera_query::Error;
 use tessera_rules::RuleSet;
 use tokio::runtime::Handle;
 
-use crate::read::{Reading, leaves::with_chunk, open, owner::Weight};
+use crate::read::{
+    Reading,
+    leaves::{chunks, with_chunk},
+    open,
+    owner::Weight,
+};
 use crate::{Node, http::Problem, priority::in_background};
 
 pub(super) const SERVICE: &str = "read.audit";
@@ -61,6 +66,10 @@ struct Auditor {
     reading: Reading,
     rules: RuleSet,
     tables: Tables,
+    /// Where each chunk of the version comes among all.
+    positions: HashMap<FileId, usize>,
+    /// The chunks that may delete or clear, with their positions.
+    removing: Vec<(usize, FileId)>,
     runtime: Handle,
     _place: tokio::sync::OwnedSemaphorePermit,
 }
@@ -124,7 +133,13 @@ impl Auditor {
             .map_err(Problem::internal)?;
         let table_bytes = if is_reasoning(node) { 0 } else { node.config.memory().audit_tables() };
         let tables = Tables::new(brief.owners.len(), table_bytes, node.config.data.clone());
+        let catalog = node.consensus.local();
+        let chunks = chunks(&catalog, brief.version);
+        let removing =
+            chunks.iter().enumerate().filter(|(_, (id, file))| catalog.batches[*id].may_remove_in(*file));
         let auditor = Arc::new(Self {
+            positions: chunks.iter().map(|(_, file)| *file).zip(0..).collect(),
+            removing: removing.map(|(position, (_, file))| (position, *file)).collect(),
             node: node.clone(),
             brief,
             reading,
@@ -147,12 +162,13 @@ impl Auditor {
             Ok(match check {
                 Check::Terms(partition) => audit.hash_terms(partition)?,
                 Check::Triples(partition) => audit.check_partition(partition)?,
-                Check::Chunk(file) => audit.check_chunk(
-                    &self
-                        .runtime
-                        .block_on(with_chunk(&self.node, file, |chunk| chunk))
-                        .map_err(Problem::retry)?,
-                )?,
+                Check::Chunk(file) => {
+                    let read = |file| self.runtime.block_on(with_chunk(&self.node, file, |chunk| chunk));
+                    let read = |file| read(file).map_err(|error| Error::Unavailable(error.to_string()));
+                    let later =
+                        self.removing.iter().filter(|(position, _)| *position > self.positions[&file]);
+                    audit.check_chunk(&read(file)?, later.map(|(_, file)| read(*file)))?
+                }
             })
         };
         tokio::task::spawn_blocking(|| in_background(work)).await.map_err(Problem::internal)?

@@ -107,7 +107,8 @@ impl Host for ClusterHost {
         let Some(left) = input.chunks_left.checked_sub(1) else { return Ok(None) };
         input.chunks_left = left;
         drop(input);
-        Ok(Some(Chunk::decode(&self.parent.chunk())?))
+        let (position, bytes) = self.parent.chunk();
+        Ok(Some(Chunk { position, ..Chunk::decode(&bytes)? }))
     }
 
     fn derived(&self, rule: usize, predicate: Id, triples: u64) {

@@ -80,6 +80,7 @@ fn reason(briefing: &Briefing, parent: &Parent) -> Result<(), Fault> {
             tessera_engine::Error::Store(error) => {
                 fault_of_files(briefing.member(), &file_error(&store, &error))
             }
+            tessera_engine::Error::NeedsRebuild => Fault::NeedsRebuild,
             other => Fault::Stopped(other.to_string()),
         },
     )

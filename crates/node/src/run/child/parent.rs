@@ -32,7 +32,7 @@ struct Shared {
 struct Heard {
     begin: bool,
     feeds: VecDeque<Option<usize>>,
-    chunks: VecDeque<Bytes>,
+    chunks: VecDeque<(u32, Bytes)>,
     next_turn: Option<usize>,
     first_unsaved_round: u32,
 }
@@ -77,8 +77,8 @@ impl Parent {
         self.wait(|heard| heard.feeds.pop_front())
     }
 
-    /// One more chunk of the feed.
-    pub fn chunk(&self) -> Bytes {
+    /// One more chunk of the feed, with its position.
+    pub fn chunk(&self) -> (u32, Bytes) {
         self.tell(&Event::ChunkWanted);
         self.wait(|heard| heard.chunks.pop_front())
     }
@@ -117,7 +117,7 @@ impl Parent {
             match order {
                 Order::Begin => heard.begin = true,
                 Order::Feed(chunks) => heard.feeds.push_back(chunks),
-                Order::Chunk(bytes) => heard.chunks.push_back(bytes),
+                Order::Chunk(position, bytes) => heard.chunks.push_back((position, bytes)),
                 Order::Turn(bytes) => heard.next_turn = Some(bytes),
                 Order::Checkpointed(round) => heard.first_unsaved_round = round + 1,
             }

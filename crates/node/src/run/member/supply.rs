@@ -65,16 +65,18 @@ impl Member {
             };
             self.order(Order::Feed(Some(ids.len())));
             // Each read is a task, so that it goes on while this one waits for the workers.
-            let start = |id| {
+            let start = |(position, id)| {
                 let node = self.node.clone();
-                AbortOnDropHandle::new(tokio::spawn(async move { node.read_file(id).await }))
+                AbortOnDropHandle::new(tokio::spawn(async move {
+                    node.read_file(id).await.map(|it| (position, it))
+                }))
             };
             let mut chunks = stream::iter(ids).map(start).buffer_unordered(CHUNKS_AHEAD);
             while let Some(chunk) = chunks.next().await {
                 let chunk = chunk.expect("reading does not panic");
-                let chunk = chunk.map_err(|error| Fault::Lacks(error.to_string()))?;
+                let (position, chunk) = chunk.map_err(|error| Fault::Lacks(error.to_string()))?;
                 chunks_wanted.recv().await;
-                self.order(Order::Chunk(chunk));
+                self.order(Order::Chunk(position, chunk));
             }
         }
         Ok(())

@@ -1,0 +1,65 @@
+//! Batches, and the graphs that they change.
+
+use serde::{Deserialize, Serialize};
+
+/// The acknowledgement of `PUT /batches/{id}`, and the answer to `GET /batches/{id}`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    /// The id that the client picked.
+    pub batch: String,
+    /// The number of triples read, repeats and deletions included.
+    pub triples: u64,
+    /// The first version that holds the batch.
+    pub version: u64,
+    /// Rises in the order in which batches take effect.
+    pub sequence: u64,
+}
+
+/// What sort of change a batch is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum BatchKind {
+    /// It only adds triples.
+    #[default]
+    Add,
+    /// It empties one graph, and adds its triples there.
+    Replace,
+    /// It adds, deletes and clears, in order.
+    Patch,
+}
+
+/// How a batch was sent. A backup made by 0.1 says nothing of this.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Source {
+    /// What sort of change it is.
+    pub kind: BatchKind,
+    /// The IRI of the graph that the request named, if it named one.
+    pub graph: Option<String>,
+    /// The address that the request came from.
+    pub sender: String,
+    /// When it was saved, in Unix time.
+    pub saved_ms: u64,
+}
+
+/// One of the batches that `GET /batches` lists.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedBatch {
+    /// What its acknowledgement said.
+    #[serde(flatten)]
+    pub batch: Batch,
+    /// How it was sent.
+    #[serde(flatten)]
+    pub source: Source,
+    /// The size of one copy of its files.
+    pub bytes: u64,
+    /// The first version that leaves it out, if it has been withdrawn.
+    pub withdrawn: Option<u64>,
+}
+
+/// The answer to `DELETE /batches/{id}`, and from then on to `GET /batches/{id}/withdrawal`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Withdrawal {
+    /// The first version that leaves the batch out.
+    pub version: u64,
+}

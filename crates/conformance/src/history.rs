@@ -1,0 +1,133 @@
+//! Random histories of additions, replacements, patches and withdrawals, and what comes of replaying them.
+
+use std::collections::BTreeSet;
+
+use fastrand::Rng;
+use tessera_rdf::{Action, Chunk, ChunkBuilder};
+
+use crate::Triple;
+
+/// A graph's IRI as a term, or `None` for the unnamed graph.
+pub type Graph = Option<String>;
+/// What is asserted.
+pub type Dataset = BTreeSet<(Graph, Triple)>;
+
+/// One batch.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    /// The graph that it clears first, if it is a replacement.
+    pub replaces: Option<String>,
+    /// Its additions and deletions, in order.
+    pub rows: Vec<(Action, Graph, Triple)>,
+    /// Whether it has been withdrawn.
+    pub is_withdrawn: bool,
+}
+
+/// A history that grows at random.
+#[derive(Debug)]
+pub struct History {
+    /// In the order in which they take effect.
+    pub batches: Vec<Batch>,
+    triples: Vec<Triple>,
+    graphs: Vec<Graph>,
+    rng: Rng,
+}
+
+impl History {
+    /// An empty history, whose batches will draw on `triples`. Some of their subjects name graphs too.
+    pub fn new(triples: Vec<Triple>, seed: u64) -> Self {
+        let subjects = triples.iter().map(|[subject, ..]| subject).filter(|subject| subject.starts_with('<'));
+        let mut graphs = vec![None, Some("<g:1>".to_owned())];
+        graphs.extend(subjects.take(2).cloned().map(Some));
+        Self { batches: Vec::new(), triples, graphs, rng: Rng::with_seed(seed) }
+    }
+
+    /// Saves a batch, or now and then withdraws one. Returns the batch's number.
+    pub fn step(&mut self) -> usize {
+        let (count, held) = (self.batches.len(), Vec::from_iter(self.replay()));
+        let Self { batches, triples, graphs, rng } = self;
+        let mut additions = |rng: &mut Rng, graphs: &[Graph], most: usize| {
+            let drawn = rng.usize(..=most).min(triples.len());
+            rng.shuffle(triples);
+            let row =
+                |triple: &Triple| (Action::Add, graphs[rng.usize(..graphs.len())].clone(), triple.clone());
+            Vec::from_iter(triples[..drawn].iter().map(row))
+        };
+        let (replaces, rows) = match rng.usize(..10) {
+            0 if count > 0 => {
+                let number = rng.usize(..count);
+                batches[number].is_withdrawn = true;
+                return number;
+            }
+            0..=4 => (None, additions(rng, graphs, 40)),
+            5..=6 => {
+                // Often it keeps all that the graph holds, so that nothing is lost.
+                let (graph, kept_percent) =
+                    (&graphs[rng.usize(1..graphs.len())], [0, 90, 100][rng.usize(..3)]);
+                let mut rows = additions(rng, std::slice::from_ref(graph), 5);
+                let kept =
+                    held.into_iter().filter(|(other, _)| other == graph && rng.u8(..100) < kept_percent);
+                rows.extend(kept.map(|(graph, triple)| (Action::Add, graph, triple)));
+                (graph.clone(), rows)
+            }
+            _ => {
+                let mut rows = additions(rng, graphs, 6);
+                let undone =
+                    rows.iter().filter(|_| rng.bool()).map(|(_, graph, it)| (graph.clone(), it.clone()));
+                let mut deleted = Vec::from_iter(undone);
+                let stored = rng.usize(..3);
+                deleted.extend(rng.choose_multiple(held, stored));
+                for (graph, triple) in deleted {
+                    // It may move to another graph, or come back.
+                    let next = rng.bool().then(|| graphs[rng.usize(..graphs.len())].clone());
+                    rows.extend(next.map(|next| (Action::Add, next, triple.clone())));
+                    rows.push((Action::Delete, graph, triple));
+                }
+                rng.shuffle(&mut rows);
+                (None, rows)
+            }
+        };
+        batches.push(Batch { replaces, rows, is_withdrawn: false });
+        count
+    }
+
+    /// What comes of the batches that have not been withdrawn.
+    pub fn replay(&self) -> Dataset {
+        let mut dataset = Dataset::new();
+        for batch in self.batches.iter().filter(|batch| !batch.is_withdrawn) {
+            dataset.retain(|(graph, _)| batch.replaces.is_none() || *graph != batch.replaces);
+            for (action, graph, triple) in batch.rows.iter().cloned() {
+                match action {
+                    Action::Add => dataset.insert((graph, triple)),
+                    _ => dataset.remove(&(graph, triple)),
+                };
+            }
+        }
+        dataset
+    }
+
+    /// The chunks of the batches from number `first` on, cut at random and shuffled, each with its position.
+    pub fn feed(&mut self, first: usize) -> Vec<Chunk> {
+        let mut builders = vec![ChunkBuilder::default()];
+        for batch in self.batches[first..].iter().filter(|batch| !batch.is_withdrawn) {
+            if let Some(graph) = &batch.replaces {
+                builders.last_mut().expect("one").clear(Some(graph.as_bytes()));
+            }
+            for (action, graph, triple) in &batch.rows {
+                builders.extend((self.rng.usize(..6) == 0).then(ChunkBuilder::default));
+                let (graph, triple) =
+                    (graph.as_deref().map(str::as_bytes), triple.each_ref().map(String::as_bytes));
+                builders.last_mut().expect("one").push(*action, graph, triple);
+            }
+        }
+        let chunk = |(position, builder): (_, ChunkBuilder)| Chunk { position, ..builder.finish() };
+        let mut chunks = Vec::from_iter((0..).zip(builders).map(chunk));
+        self.rng.shuffle(&mut chunks);
+        chunks
+    }
+}
+
+/// The triples that some graph holds.
+pub fn union(dataset: &Dataset) -> BTreeSet<Triple> {
+    dataset.iter().map(|(_, triple)| triple.clone()).collect()
+}

@@ -1,0 +1,150 @@
+//! The engine against a plain replay and the reference reasoner, on histories that change graphs.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+
+use fastrand::Rng;
+use tessera_conformance::engine::{Checkpoint, Setting};
+use tessera_conformance::history::{Dataset, History, union};
+use tessera_conformance::{Case, check_random_cases, chunk, compare};
+use tessera_engine::Error;
+use tessera_query::Form;
+use tessera_rdf::{
+    Action, Budget, Chunk, ChunkBuilder, Compression, Format, Pieces, Scope, label_by_component,
+};
+use tessera_rules::RuleSet;
+use tessera_store::{Flags, Id, Order, Span};
+
+/// What the graphs hold. Checks that just those triples are marked as asserted, and that each lies in its place.
+fn dataset(closure: &Checkpoint) -> Dataset {
+    let text = |id: Id| {
+        let mut text = String::new();
+        closure.partitions[id.partition()]
+            .texts(&[id], |_, term| text = String::from_utf8(term.into()).unwrap());
+        text
+    };
+    let (mut dataset, mut held, mut marked) = (Dataset::new(), BTreeSet::new(), BTreeSet::new());
+    for partition in &closure.partitions {
+        for quad in partition.quads().within(Span::ALL) {
+            assert_eq!(closure.header.layout.graphs_partition(quad.triple), partition.index);
+            let graph = (quad.graph != Id::UNNAMED_GRAPH).then(|| text(quad.graph));
+            dataset.insert((graph, quad.triple.triple(Order::BySubject).map(text)));
+            held.insert(quad.triple);
+        }
+        partition.reader(Order::BySubject).for_each(Span::FACTS, |entry| {
+            marked.extend(entry.flags().has(Flags::ASSERTED).then(|| entry.bare()));
+        });
+    }
+    assert_eq!(held, marked);
+    dataset
+}
+
+/// Each night takes a few steps. It must extend the closure unless a triple has left the input, and refuse if one has.
+fn check_history(case: &Case) -> Result<(), String> {
+    let (rules, mut rng) = (case.rule_set(), Rng::with_seed(!case.seed));
+    let mut history = History::new(case.triples(), case.seed);
+    let mut closure = Checkpoint::empty(rng.usize(1..6));
+    for night in 0..6 {
+        let (first, before) = (history.batches.len(), union(&history.replay()));
+        let changed = Vec::from_iter((0..rng.usize(1..4)).map(|_| history.step()));
+        let (expected, setting) = (history.replay(), Setting::cramped(rng.usize(1..4), &mut rng));
+        let is_lost = !before.is_subset(&union(&expected));
+        let is_withdrawn = changed.iter().any(|&number| number < first);
+        let extended = (!is_withdrawn).then(|| setting.finish(&rules, &closure, &[history.feed(first)]));
+        closure = match extended {
+            Some(Ok(extended)) if !is_lost => extended,
+            Some(Ok(_)) => return Err(format!("night {night} overlooked a loss")),
+            Some(Err(error)) if !is_lost || !error.ends_with(&Error::NeedsRebuild.to_string()) => {
+                return Err(error);
+            }
+            _ => setting.finish(&rules, &Checkpoint::empty(rng.usize(1..6)), &[history.feed(0)])?,
+        };
+        assert_eq!(dataset(&closure), expected, "night {night}");
+        let reference = tessera_reference::Closure::of(&rules, [&chunk(&Vec::from_iter(union(&expected)))]);
+        let lines = reference.sorted_lines(tessera_reference::Form::Expanded);
+        compare(&format!("night {night}"), &lines, &closure.sorted_lines(Form::Expanded))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_history_comes_out_as_its_replay() {
+    check_random_cases(0..80, check_history);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn thousands_more() {
+    check_random_cases(10_000..13_000, check_history);
+}
+
+/// One subject has all triples, one triple is in thousands of graphs, and the changes are many times what fits.
+#[test]
+fn a_giant_subject_and_many_graphs_are_netted_evenly_in_little_memory() {
+    let rules = RuleSet::parse(&[]).unwrap();
+    let mut setting = Setting::usual(2);
+    (setting.tuning.memory_bytes, setting.tuning.wave_bytes) = (Some(1 << 20), 1 << 16);
+    let triple = |number: u32| ["<e:s>".to_owned(), "<e:p>".to_owned(), format!("<e:{number}>")];
+    let graph = |number: u32| Some(format!("<g:{number}>"));
+    let feed = |rows: &mut dyn Iterator<Item = (Action, Option<String>, [String; 3])>| {
+        let mut chunk = ChunkBuilder::default();
+        for (action, graph, triple) in rows {
+            let graph = graph.as_deref().map(str::as_bytes);
+            match action {
+                Action::Clear => chunk.clear(graph),
+                _ => chunk.push(action, graph, triple.each_ref().map(String::as_bytes)),
+            }
+        }
+        [vec![chunk.finish()]]
+    };
+    let giant = || (0..120_000).map(|number| (Action::Add, graph(number % 2), triple(number)));
+    let copies = |action| (2..3_000).map(move |number| (action, graph(number), triple(0)));
+
+    let first = setting
+        .finish(&rules, &Checkpoint::empty(4), &feed(&mut giant().chain(copies(Action::Add))))
+        .unwrap();
+    assert!(
+        first.partitions.iter().all(|it| (27_000..36_000).contains(&it.quads().within(Span::ALL).count()))
+    );
+    let again =
+        [(Action::Clear, graph(0), triple(0))].into_iter().chain(giant()).chain(copies(Action::Clear));
+    let second = setting.finish(&rules, &first, &feed(&mut { again })).unwrap();
+    let written = second
+        .partitions
+        .iter()
+        .flat_map(|it| it.segments.last())
+        .filter(|it| it.generation > first.header.generation);
+    assert!(written.map(|segment| segment.bytes()).sum::<u64>() < 50_000, "only what changed is written");
+    assert_eq!(dataset(&second), giant().map(|(_, graph, triple)| (graph, triple)).collect());
+}
+
+/// The triples of a release, with its blank nodes labelled as in a replacement.
+fn release(name: &str) -> Option<BTreeSet<Vec<u8>>> {
+    let file = File::open(tessera_testkit::shared(&format!("data/releases/{name}.nt.gz"))?).unwrap();
+    let pieces =
+        Pieces::new(file, Format::NTriples, Compression::Gzip, Scope::of_batch(name), &Budget::unlimited());
+    let mut chunks =
+        Vec::from_iter(pieces.with_piece_bytes(200_000).map(|piece| piece.unwrap().parse().unwrap()));
+    let lines =
+        |chunks: &[Chunk]| BTreeSet::from_iter(chunks.iter().flat_map(Chunk::iter).map(|it| it.join(&b' ')));
+    let terms = |chunks: &[Chunk]| BTreeSet::from_iter(chunks.iter().flat_map(|it| it.terms.iter())).len();
+    let before = (lines(&chunks).len(), terms(&chunks));
+    label_by_component(&mut chunks, Some(b"<g:1>"));
+    assert_eq!((lines(&chunks).len(), terms(&chunks)), before, "no two nodes got one label");
+    Some(lines(&chunks))
+}
+
+#[test]
+fn the_next_release_keeps_the_blank_nodes_of_what_did_not_change() {
+    // (old, new, triples that were really removed, triples that were only relabelled)
+    for (old, new, removed, relabelled) in [
+        ("ro-v2025-06-24", "ro-v2025-12-17", 135, 3_854),
+        ("pato-base-v2025-02-01", "pato-base-v2025-05-14", 2, 12_387),
+        ("obib-v2021-11-12", "obib-v2023-04-05", 2_368, 5_594),
+    ] {
+        let (Some(old), Some(new)) = (release(old), release(new)) else { return };
+        let gone = old.difference(&new).count();
+        println!("{gone} triples go, of which {removed} must");
+        assert!(gone < removed + relabelled / 10, "{gone} triples go");
+    }
+}

@@ -1,0 +1,114 @@
+//! Sorts the changes that a worker was sent, in portions that fit its memory.
+
+use std::{mem, path::Path, sync::Arc};
+
+use tessera_store::{Id, Partition, Quad, QuadReader, QuadRun, Run, Segment, Span, Stamp, segments_to_merge};
+
+use super::{Clearings, Netted, net::net};
+use crate::{
+    Job,
+    mesh::{Address, Channel, Delivery, Inbox},
+    sort::consolidate,
+    stack::SPILLED_BYTES_MIN,
+};
+
+/// How many sorted portions of like size are merged, which keeps the number of open files low.
+const MERGE_FAN_IN: usize = 12;
+/// A larger portion sorts no faster, and the memory for it has to be touched first.
+const PORTION_QUADS_MAX: usize = 4 << 20;
+
+/// What all [`ChangeOutbox`](super::ChangeOutbox)es sent to one worker.
+pub(crate) struct Received<'a> {
+    job: &'a Job,
+    inbox: Inbox,
+    clearings: Clearings,
+}
+
+impl<'a> Received<'a> {
+    pub fn new(job: &'a Job, mut inbox: Inbox) -> Self {
+        let parcels = inbox.take(Channel::Clearings, Address::Everyone);
+        let words: Vec<u64> = parcels.into_iter().flat_map(|parcel| parcel.open().into_words()).collect();
+        let mut clearings = words.as_chunks::<2>().0.to_vec();
+        // Of several for one graph, the map keeps the last.
+        clearings.sort_unstable();
+        let clearings = clearings.into_iter().map(|[graph, time]| (Id::from_bits(graph), time)).collect();
+        Self { job, inbox, clearings }
+    }
+
+    /// What the changes to one of the worker's partitions come to.
+    pub fn net(&mut self, stored: &Partition) -> Netted {
+        let parcels = self.inbox.take(Channel::Changes, Address::Partition(stored.index));
+        let mut changes = self.sort(parcels);
+        changes.push(self.cleared(stored));
+        let scratch = self.scratch_for(changes.iter().map(QuadRun::bytes).sum());
+        net(QuadReader::new(&changes), stored.quads(), scratch)
+    }
+
+    /// The representatives of the terms in the changes to a partition, as [`Partition::representatives`] reads them.
+    pub fn aliases(&mut self, index: usize) -> Partition {
+        let mut parcels = self.inbox.take(Channel::Aliases, Address::Partition(index)).into_iter();
+        let (mut segments, mut aliases) = (Vec::new(), Vec::new());
+        while let Some(parcel) = parcels.next() {
+            parcel.open().append_entries_to(&mut aliases);
+            if parcels.len() == 0 || aliases.len() >= self.portion_quads() {
+                consolidate(&mut aliases);
+                let mut by_subject = Run::of_sorted(&mem::take(&mut aliases));
+                if parcels.len() > 0 && by_subject.memory_bytes() > SPILLED_BYTES_MIN {
+                    by_subject.spill(&self.job.tuning.scratch).unwrap_or_else(|error| error.raise());
+                }
+                segments.push(Arc::new(Segment { by_subject, ..Segment::default() }));
+            }
+        }
+        Partition { index, segments }
+    }
+
+    /// Runs of changes, each with only the last to a triple and graph, and none that a later clearing undoes.
+    fn sort(&self, parcels: Vec<Delivery>) -> Vec<QuadRun> {
+        let count = parcels.iter().map(|parcel| parcel.tag).sum::<u64>();
+        // A packed change takes less than half as much as one that is being sorted.
+        let scratch = self.scratch_for(count * size_of::<Quad>() as u64 / 2);
+        let mut portion = Vec::with_capacity(self.portion_quads().min(count as usize));
+        let (mut parcels, mut runs) = (parcels.into_iter().peekable(), Vec::new());
+        while let Some(parcel) = parcels.next() {
+            Quad::unpack(&parcel.open().into_bytes(), &mut portion).expect("changes as they were packed");
+            if parcels.peek().is_some_and(|next| portion.len() + next.tag as usize <= self.portion_quads()) {
+                continue;
+            }
+            portion.retain(|change| {
+                self.clearings.get(&change.graph).is_none_or(|&at| at <= change.stamp.time())
+            });
+            portion.sort_unstable();
+            let same = portion.chunk_by(|a, b| (a.triple, a.graph) == (b.triple, b.graph));
+            runs.push(QuadRun::of_sorted(same.map(|changes| changes[changes.len() - 1]), scratch));
+            portion.clear();
+            if let Some(range) =
+                segments_to_merge(&Vec::from_iter(runs.iter().map(QuadRun::bytes)), MERGE_FAN_IN)
+            {
+                let merged = QuadRun::of_sorted(QuadReader::new(&runs[range.clone()]), scratch);
+                runs.splice(range, [merged]);
+            }
+        }
+        runs
+    }
+
+    /// A deletion for each stored quad of a graph that is cleared.
+    fn cleared(&self, stored: &Partition) -> QuadRun {
+        if self.clearings.is_empty() {
+            return QuadRun::default();
+        }
+        let graphs = Vec::from_iter(self.clearings.keys().copied());
+        let deletion = |quad: Quad| Quad { stamp: Stamp::new(self.clearings[&quad.graph], false), ..quad };
+        let scratch = self.scratch_for(stored.segments.iter().map(|segment| segment.quads.bytes()).sum());
+        QuadRun::of_sorted(stored.quads_of(&graphs).within(Span::ALL).map(deletion), scratch)
+    }
+
+    fn portion_quads(&self) -> usize {
+        (self.job.budget().portion_bytes / size_of::<Quad>()).min(PORTION_QUADS_MAX)
+    }
+
+    /// Where to write runs that may take `bytes`, if not to memory. Up to four such lots exist at once.
+    fn scratch_for(&self, bytes: u64) -> Option<&'a Path> {
+        let room_bytes = SPILLED_BYTES_MIN.max(self.job.budget().portion_bytes as u64 / 4);
+        (bytes > room_bytes).then_some(&*self.job.tuning.scratch)
+    }
+}

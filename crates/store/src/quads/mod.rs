@@ -1,0 +1,162 @@
+//! Which graphs hold each asserted triple.
+//!
+//! Quads are sorted by their triple and then by their graph, so the graphs of one triple lie together however many
+//! graphs there are. The same sorted runs serve for what a segment stores and for changes that are being sorted.
+
+mod block;
+mod reader;
+
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+use self::block::BLOCK_QUADS;
+pub use self::reader::QuadReader;
+use crate::{Entry, Error, Id, blocks::Blocks};
+
+/// Says that a graph holds a triple, or that it no longer does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Quad {
+    /// By subject, without flags, and in the terms in which it was written.
+    pub triple: Entry,
+    /// The id of the graph's IRI, or [`Id::UNNAMED_GRAPH`].
+    pub graph: Id,
+    /// Whether the graph holds the triple, and since when.
+    pub stamp: Stamp,
+}
+
+/// Whether a graph holds a triple, and the time of that change. Later ones sort after earlier ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Stamp(u64);
+
+impl Stamp {
+    /// What segments store for an addition. They need no time, since the newer segment wins.
+    pub const HELD: Self = Self::new(0, true);
+    /// The same for a deletion.
+    pub const DELETED: Self = Self::new(0, false);
+
+    /// `time` has at most 63 bits.
+    pub const fn new(time: u64, is_held: bool) -> Self {
+        Self(time << 1 | is_held as u64)
+    }
+
+    /// When the change was made.
+    #[inline]
+    pub fn time(self) -> u64 {
+        self.0 >> 1
+    }
+
+    /// Whether it was an addition.
+    #[inline]
+    pub fn is_held(self) -> bool {
+        self.0 & 1 == 1
+    }
+}
+
+impl Quad {
+    /// Quads in any order as a message.
+    pub fn pack(quads: &[Self]) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        quads.chunks(BLOCK_QUADS).for_each(|quads| block::pack(quads, &mut bytes));
+        bytes.shrink_to_fit();
+        bytes
+    }
+
+    /// Appends what [`Quad::pack`] wrote to `all`, unless the bytes are plainly something else.
+    pub fn unpack(mut bytes: &[u8], all: &mut Vec<Self>) -> Option<()> {
+        while !bytes.is_empty() {
+            block::unpack(&mut bytes, all)?;
+        }
+        Some(())
+    }
+}
+
+/// Quads in rising order, one at most for each triple and graph.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct QuadRun {
+    /// The first triple of each block.
+    firsts: Vec<Entry>,
+    /// The [`graph_bit`]s of each block's graphs.
+    graph_bits: Vec<u64>,
+    pub(crate) blocks: Blocks,
+}
+
+/// Lets a search for a few graphs pass over most of the blocks that have none of them.
+fn graph_bit(graph: Id) -> u64 {
+    1 << (graph.bits().wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 58)
+}
+
+impl QuadRun {
+    /// The run of `quads`, which must be in order. With a `scratch` directory, it is written to a nameless file there.
+    pub fn of_sorted(quads: impl IntoIterator<Item = Quad>, scratch: Option<&Path>) -> Self {
+        let mut writer = QuadWriter::new(scratch);
+        quads.into_iter().for_each(|quad| writer.push(quad));
+        writer.finish()
+    }
+
+    /// Its size.
+    pub fn bytes(&self) -> u64 {
+        self.blocks.bytes()
+    }
+
+    /// How much [`QuadRun::spill`] would free.
+    pub fn memory_bytes(&self) -> u64 {
+        self.blocks.memory_bytes()
+    }
+
+    /// Moves the quads out of memory, to a nameless file in `directory`.
+    pub fn spill(&mut self, directory: &Path) -> Result<(), Error> {
+        self.blocks.spill(directory)
+    }
+
+    pub(crate) fn is_consistent(&self) -> bool {
+        self.firsts.len() == self.blocks.len()
+            && self.graph_bits.len() == self.blocks.len()
+            && self.firsts.is_sorted()
+    }
+}
+
+/// Packs a [`QuadRun`].
+#[derive(Debug)]
+pub struct QuadWriter {
+    run: QuadRun,
+    pending: Vec<Quad>,
+    packed: Vec<u8>,
+    last: Option<(Entry, Id)>,
+}
+
+impl QuadWriter {
+    /// With a `scratch` directory, the run is written to a nameless file there instead of to memory.
+    pub fn new(scratch: Option<&Path>) -> Self {
+        let run = QuadRun { blocks: Blocks::new(scratch), ..QuadRun::default() };
+        Self { run, pending: Vec::new(), packed: Vec::new(), last: None }
+    }
+
+    /// Appends a quad, which must come after all so far.
+    #[inline]
+    pub fn push(&mut self, quad: Quad) {
+        let key = Some((quad.triple, quad.graph));
+        assert!(self.last < key, "a run must be sorted and free of duplicates");
+        self.last = key;
+        self.pending.push(quad);
+        if self.pending.len() == BLOCK_QUADS {
+            self.write_pending();
+        }
+    }
+
+    /// The run of all that was pushed.
+    pub fn finish(mut self) -> QuadRun {
+        self.write_pending();
+        self.run.blocks.shrink_to_fit();
+        self.run
+    }
+
+    fn write_pending(&mut self) {
+        let Some(first) = self.pending.first() else { return };
+        self.packed.clear();
+        block::pack(&self.pending, &mut self.packed);
+        self.run.firsts.push(first.triple);
+        self.run.graph_bits.push(self.pending.drain(..).fold(0, |bits, quad| bits | graph_bit(quad.graph)));
+        self.run.blocks.push(&self.packed);
+    }
+}

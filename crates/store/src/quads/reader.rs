@@ -1,0 +1,129 @@
+//! Reads a stack of runs of quads as if it were one.
+
+use super::{Quad, QuadRun, block, graph_bit};
+use crate::{Entry, Id, Span};
+
+/// Yields the last word on each triple and graph, deletions included: that with the latest stamp, and of those the
+/// one in the newest run. Any sequence of look-ups is right; a rising one reads each block at most once.
+#[derive(Debug)]
+pub struct QuadReader<'a> {
+    /// Oldest first.
+    cursors: Vec<Cursor<'a>>,
+    /// Quads of triples before this are passed over.
+    start: Entry,
+    /// No quad of this triple or a later one has been passed yet.
+    untouched: Entry,
+}
+
+#[derive(Debug)]
+struct Cursor<'a> {
+    run: &'a QuadRun,
+    /// The graphs that are wanted, and their bits, unless all are.
+    wanted: Option<(&'a [Id], u64)>,
+    next_block: usize,
+    /// Those of the block before `next_block`, and how many of them have been passed.
+    quads: Vec<Quad>,
+    passed: usize,
+}
+
+impl<'a> QuadReader<'a> {
+    /// Reads `runs`, which come oldest first.
+    pub fn new(runs: impl IntoIterator<Item = &'a QuadRun>) -> Self {
+        let cursor = |run| Cursor { run, wanted: None, next_block: 0, quads: Vec::new(), passed: 0 };
+        let cursors = runs.into_iter().filter(|run| run.bytes() > 0).map(cursor).collect();
+        Self { cursors, start: Entry::default(), untouched: Entry::default() }
+    }
+
+    /// Yields only the quads of `graphs`, which must be sorted.
+    #[must_use]
+    pub(crate) fn only(mut self, graphs: &'a [Id]) -> Self {
+        let bits = graphs.iter().fold(0, |bits, &graph| bits | graph_bit(graph));
+        self.cursors.iter_mut().for_each(|cursor| cursor.wanted = Some((graphs, bits)));
+        self
+    }
+
+    /// The quads that are held, of the triples in a span by subject.
+    #[inline]
+    pub fn within(&mut self, span: Span) -> impl Iterator<Item = Quad> {
+        if span.start < self.untouched {
+            self.cursors.iter_mut().for_each(|cursor| cursor.rewind(span.start));
+        }
+        (self.start, self.untouched) = (span.start, span.start);
+        std::iter::from_fn(move || self.next_before(span.end)).filter(|quad| quad.stamp.is_held())
+    }
+
+    #[inline]
+    fn next_before(&mut self, end: Entry) -> Option<Quad> {
+        let (start, mut first) = (self.start, None::<Quad>);
+        let key = |quad: &Quad| (quad.triple, quad.graph);
+        for head in self.cursors.iter_mut().filter_map(|cursor| cursor.head(start, end)) {
+            let wins = |other: Quad| (key(&head), other.stamp.time()) <= (key(&other), head.stamp.time());
+            if first.is_none_or(wins) {
+                first = Some(head);
+            }
+        }
+        let first = first?;
+        for cursor in &mut self.cursors {
+            cursor.passed += usize::from(cursor.quads.get(cursor.passed).map(key) == Some(key(&first)));
+        }
+        self.untouched = first.triple.successor();
+        Some(first)
+    }
+}
+
+impl Iterator for QuadReader<'_> {
+    type Item = Quad;
+
+    #[inline]
+    fn next(&mut self) -> Option<Quad> {
+        self.next_before(Entry::END)
+    }
+}
+
+impl Cursor<'_> {
+    /// Moves to the first quad from `start` on, and returns it if it is before `end`.
+    #[inline]
+    fn head(&mut self, start: Entry, end: Entry) -> Option<Quad> {
+        if self.quads.get(self.passed).is_none_or(|quad| quad.triple < start) {
+            self.seek(start, end);
+        }
+        self.quads.get(self.passed).copied().filter(|quad| quad.triple < end)
+    }
+
+    fn seek(&mut self, start: Entry, end: Entry) {
+        let firsts = &self.run.firsts;
+        loop {
+            self.passed += self.quads[self.passed..].partition_point(|quad| quad.triple < start);
+            if self.passed < self.quads.len() || firsts.get(self.next_block).is_none_or(|&first| first >= end)
+            {
+                return;
+            }
+            // The quads of one triple may begin in the block before the first that starts with it.
+            let block =
+                self.next_block + firsts[self.next_block + 1..].partition_point(|&first| first < start);
+            self.read(block);
+        }
+    }
+
+    fn read(&mut self, block: usize) {
+        (self.next_block, self.passed) = (block + 1, 0);
+        self.quads.clear();
+        if self.wanted.is_some_and(|(_, bits)| bits & self.run.graph_bits[block] == 0) {
+            return;
+        }
+        if block::unpack(&mut &self.run.blocks.get(block)[..], &mut self.quads).is_none() {
+            self.run.blocks.refuse("a block of quads does not unpack");
+        }
+        if let Some((graphs, _)) = self.wanted {
+            self.quads.retain(|quad| graphs.binary_search(&quad.graph).is_ok());
+        }
+    }
+
+    fn rewind(&mut self, start: Entry) {
+        self.passed = 0;
+        if self.quads.first().is_none_or(|first| first.triple >= start) {
+            self.next_block = 0;
+            self.quads.clear();
+        }
+    }
+}
