@@ -17,10 +17,27 @@ fn real_data() {
 }
 
 #[test]
+fn real_chains_and_intersections() {
+    for name in ["ro-gocam", "wine-food"] {
+        let Some(input) = shared(&format!("data/real/{name}.nt.gz")) else { return };
+        check(&[input], "owl-rl");
+    }
+}
+
+#[test]
+#[ignore = "the oracle takes minutes"]
+fn all_ontologies_under_owl_rl() {
+    let Some(data) = shared("data") else { return };
+    for entry in ["real", "releases"].iter().flat_map(|folder| data.join(folder).read_dir().unwrap()) {
+        check(&[entry.unwrap().path()], "owl-rl owl-rl-restrictions");
+    }
+}
+
+#[test]
 #[ignore = "the oracle takes a minute"]
 fn lubm() {
     let Some(inputs) = lubm_files() else { return };
-    ["rdfs", "owl-horst"].iter().for_each(|rules| check(&inputs, rules));
+    ["rdfs", "owl-horst", "owl-rl"].iter().for_each(|rules| check(&inputs, rules));
 }
 
 #[test]
@@ -70,7 +87,8 @@ fn check(inputs: &[PathBuf], rules: &str) {
     let Some((python, oracle)) = python().zip(shared("tools/oracle.py")) else { return };
     let folder = TempDir::new().unwrap();
     let closure = folder.path().join("closure.nt");
-    for options in [&["--rules", rules][..], &["--rules", rules, "--canonical"]] {
+    let rules = Vec::from_iter(rules.split(' ').flat_map(|set| ["--rules", set]));
+    for options in [&rules[..], &[&rules[..], &["--canonical"]].concat()] {
         for reasoner in REASONERS {
             tessera(&[reasoner, options, &["-o", closure.to_str().unwrap()]].concat(), inputs);
             let mut check = Command::new(&python);

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{fmt, thread};
 
 use tessera_rdf::{Chunk, Interner};
-use tessera_reference::Closure;
+use tessera_reference::{Closure, Reasoner};
 use tessera_rules::{RuleFile, RuleSet};
 
 /// Three terms in canonical text.
@@ -18,21 +18,32 @@ pub type Triple = [String; 3];
 pub struct Case {
     /// What the case was drawn from. Checks draw their further choices from it, so that these survive shrinking.
     pub seed: u64,
-    /// One Notation3 statement each.
+    /// Each is one Notation3 statement, or the name of a built-in set.
     pub rules: Vec<String>,
     /// At least one, though any may be empty.
     pub increments: Vec<Vec<Triple>>,
 }
 
 impl Case {
-    /// The rules as a user would give them.
+    /// The statements as a user would give them.
     pub fn rule_file(&self) -> RuleFile {
-        RuleFile { name: "case.n3".into(), text: self.rules.join("\n") }
+        let statements = self.rules.iter().filter(|rule| RuleFile::built_in_set(rule).is_none());
+        RuleFile { name: "case.n3".into(), text: Vec::from_iter(statements.cloned()).join("\n") }
+    }
+
+    /// The built-in files, and then the statements.
+    pub fn rule_files(&self) -> Vec<RuleFile> {
+        self.rules
+            .iter()
+            .filter_map(|rule| RuleFile::built_in_set(rule))
+            .flatten()
+            .chain([self.rule_file()])
+            .collect()
     }
 
     /// The rules as a reasoner takes them.
     pub fn rule_set(&self) -> RuleSet {
-        RuleSet::parse(&[self.rule_file()]).expect("valid rules")
+        RuleSet::parse(&self.rule_files()).expect("valid rules")
     }
 
     /// All the triples.
@@ -42,7 +53,9 @@ impl Case {
 
     /// What the reference reasoner makes of them.
     pub fn closure(&self) -> Closure {
-        Closure::of(&self.rule_set(), [&chunk(&self.triples())])
+        let mut reasoner = Reasoner::for_files(&self.rule_files()).expect("valid rules");
+        reasoner.load(&chunk(&self.triples()));
+        reasoner.close(|_| ())
     }
 
     /// The same case with some more rules, which have helper relations of both kinds.
@@ -91,7 +104,7 @@ impl Case {
 
 impl fmt::Display for Case {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(formatter, "# rules\n{}", self.rule_file().text)?;
+        writeln!(formatter, "# rules\n{}", self.rules.join("\n"))?;
         for (number, triples) in self.increments.iter().enumerate() {
             writeln!(formatter, "# increment {number}")?;
             triples.iter().try_for_each(|triple| writeln!(formatter, "{} .", triple.join(" ")))?;
@@ -128,6 +141,15 @@ pub fn compare(what: &str, expected: &[String], found: &[String]) -> Result<(), 
 /// # Panics
 /// With a case that fails, shrunk until nothing more can be taken out.
 pub fn check_random_cases(seeds: Range<u64>, check: impl Fn(&Case) -> Result<(), String> + Sync) {
+    check_cases(Case::random, seeds, check);
+}
+
+/// [`check_random_cases`] with another way to `draw` a case from a seed.
+pub fn check_cases(
+    draw: fn(u64) -> Case,
+    seeds: Range<u64>,
+    check: impl Fn(&Case) -> Result<(), String> + Sync,
+) {
     let seeds = std::env::var("TESSERA_SEEDS").map_or(seeds, |range| {
         let (from, to) = range.split_once("..").expect("TESSERA_SEEDS=FROM..TO");
         from.parse().expect("a first seed")..to.parse().expect("a seed to stop at")
@@ -141,7 +163,7 @@ pub fn check_random_cases(seeds: Range<u64>, check: impl Fn(&Case) -> Result<(),
         while let (seed, None) = (next.fetch_add(1, Relaxed), failed.get())
             && seed < seeds.end
         {
-            let case = Case::random(seed);
+            let case = draw(seed);
             if let Some(reason) = failure(&case) {
                 failed.get_or_init(|| (case, reason));
             }

@@ -5,14 +5,15 @@ mod case;
 pub mod engine;
 pub mod history;
 pub mod naive;
+mod owl;
 mod random;
 mod values;
 
-use tessera_rdf::Chunk;
+use tessera_rdf::{Chunk, Format, parse_document};
 use tessera_reference::{Closure, Form};
 use tessera_rules::RuleSet;
 
-pub use case::{Case, Triple, check_random_cases, chunk, compare};
+pub use case::{Case, Triple, check_cases, check_random_cases, chunk, compare};
 use engine::{Checkpoint, Setting};
 pub use values::ENGINE_TESTS_VALUES;
 
@@ -29,4 +30,19 @@ pub fn agreed_closure(rules: &RuleSet, chunk: &Chunk) -> Vec<String> {
         compare("the engine", &expected, &found).unwrap_or_else(|difference| panic!("{difference}"));
     }
     expected
+}
+
+/// Parses Turtle that needs no prefixes and no last full stop, and may have `=` for `owl:sameAs`.
+pub fn turtle(text: &str) -> Chunk {
+    let prefixes = "PREFIX : <x:> PREFIX t: <urn:tessera:> PREFIX owl: <http://www.w3.org/2002/07/owl#> \
+        PREFIX rdf: <http://www.w3.org/1999/02/22-rdf-syntax-ns#> PREFIX rdfs: <http://www.w3.org/2000/01/rdf-schema#> \
+        PREFIX xsd: <http://www.w3.org/2001/XMLSchema#>";
+    let text = text.trim_end_matches([' ', '.']).replace(" = ", " owl:sameAs ");
+    let end = if text.is_empty() { "" } else { "." };
+    parse_document(format!("{prefixes} {text} {end}"), Format::Turtle).expect("valid Turtle")
+}
+
+/// The triples of [`turtle`], as sorted lines.
+pub fn turtle_lines(text: &str) -> Vec<String> {
+    naive::lines(turtle(text).iter().map(|triple| triple.map(|term| str::from_utf8(term).expect("UTF-8"))))
 }

@@ -1,7 +1,6 @@
 //! Closures worked out by hand. Each built-in rule has a row that comes out wrong without it.
 
-use tessera_conformance::{agreed_closure, naive};
-use tessera_rdf::{Chunk, Format, parse_document};
+use tessera_conformance::{agreed_closure, turtle, turtle_lines};
 use tessera_rules::{RuleFile, RuleSet};
 
 /// (rule, asserted, derived under `owl-horst`)
@@ -59,16 +58,8 @@ const CORNERS: [(&str, &str, &str); 7] = [
         ":u = :u ; :p :y . :v = :u, :v ; :p :x . :x = :x, :y . :y = :x, :y"),
 ];
 
-fn turtle(text: &str) -> Chunk {
-    let prefixes = "PREFIX : <x:> PREFIX owl: <http://www.w3.org/2002/07/owl#> \
-        PREFIX rdf: <http://www.w3.org/1999/02/22-rdf-syntax-ns#> PREFIX rdfs: <http://www.w3.org/2000/01/rdf-schema#>";
-    let text = text.trim_end_matches([' ', '.']).replace(" = ", " owl:sameAs ");
-    parse_document(format!("{prefixes} {text} ."), Format::Turtle).unwrap()
-}
-
 fn expected(asserted: &str, derived: &str) -> Vec<String> {
-    let all = turtle(&format!("{asserted} . {derived}"));
-    naive::lines(all.iter().map(|triple| triple.map(|term| str::from_utf8(term).unwrap())))
+    turtle_lines(&format!("{asserted} . {derived}"))
 }
 
 #[test]

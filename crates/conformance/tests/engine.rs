@@ -5,7 +5,9 @@ use std::ops::Range;
 
 use fastrand::Rng;
 use tessera_conformance::engine::{Checkpoint, Setting, with_least_labels};
-use tessera_conformance::{Case, ENGINE_TESTS_VALUES, check_random_cases, chunk, compare, naive};
+use tessera_conformance::{
+    Case, ENGINE_TESTS_VALUES, check_cases, check_random_cases, chunk, compare, naive,
+};
 use tessera_query::{Form, View};
 use tessera_rdf::Chunk;
 use tessera_rules::{RuleFile, SAME_AS};
@@ -13,7 +15,7 @@ use tessera_store::{Flags, Order, Span};
 
 #[test]
 fn in_one_go() {
-    check_in_one_go(0..150);
+    check_random_cases(0..150, check_in_one_go);
 }
 
 #[test]
@@ -29,6 +31,11 @@ fn resumed_from_any_round() {
 #[test]
 fn with_a_long_transitive_chain() {
     check_random_cases(3000..3030, check_with_a_chain);
+}
+
+#[test]
+fn with_lists_of_every_shape() {
+    check_cases(Case::random_owl, 0..150, check_in_any_way);
 }
 
 #[test]
@@ -89,20 +96,23 @@ fn a_job_with_more_memory_applies_the_schema_in_the_delta() {
 #[test]
 #[ignore = "takes minutes"]
 fn thousands_more() {
-    check_in_one_go(10_000..12_000);
+    check_random_cases(10_000..12_000, check_in_one_go);
     check_random_cases(20_000..21_500, check_in_increments);
     check_random_cases(30_000..31_500, check_resumed);
     check_random_cases(40_000..40_300, check_with_a_chain);
+    check_cases(Case::random_owl, 50_000..52_000, check_in_any_way);
 }
 
-fn check_in_one_go(seeds: Range<u64>) {
-    check_random_cases(seeds, |case| {
-        let mut rng = Rng::with_seed(!case.seed);
-        let workers = workers(&mut rng);
-        let start = Checkpoint::empty(rng.usize(1..=workers * 3));
-        let setting = if rng.bool() { Setting::usual(workers) } else { cramped(case, workers, &mut rng) };
-        check(case, &setting, &setting.finish(&case.rule_set(), &start, &[feeds(case).concat()])?)
-    });
+fn check_in_any_way(case: &Case) -> Result<(), String> {
+    [check_in_one_go, check_in_increments, check_resumed][case.seed as usize % 3](case)
+}
+
+fn check_in_one_go(case: &Case) -> Result<(), String> {
+    let mut rng = Rng::with_seed(!case.seed);
+    let workers = workers(&mut rng);
+    let start = Checkpoint::empty(rng.usize(1..=workers * 3));
+    let setting = if rng.bool() { Setting::usual(workers) } else { cramped(case, workers, &mut rng) };
+    check(case, &setting, &setting.finish(&case.rule_set(), &start, &[feeds(case).concat()])?)
 }
 
 /// Each increment is a job of its own, with its own workers, as nights are.

@@ -1,6 +1,7 @@
-//! The W3C's entailment tests for RDF and for OWL 2 RL, under `owl-horst`.
+//! The W3C's entailment tests for RDF under `owl-horst`, and for OWL 2 RL under `owl-rl` with `owl-rl-restrictions`.
 //!
-//! Every non-entailment must hold, and every entailment but those in `w3c-unmet.txt`, which must still fail.
+//! Every non-entailment must hold, no consistent premise may give a contradiction, and every entailment and inconsistency
+//! must be found, but those in `w3c-unmet.txt`, which must still fail.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
@@ -39,7 +40,9 @@ fn rdf_semantics() {
             }
         }));
     }
-    assert_eq!(check(&tests), (29, 65));
+    // The contradictions in this suite are all about datatypes.
+    tests.retain(|test| test.conclusion.is_some());
+    assert_eq!(check(&["owl-horst"], &tests), (29, 46));
 }
 
 #[test]
@@ -56,19 +59,23 @@ fn owl_2_rl() {
         };
         Test { name: name.to_owned(), premise: file("premise.nt"), conclusion, follows }
     };
-    assert_eq!(check(&manifest.lines().skip(1).map(test).collect::<Vec<_>>()), (42, 173));
+    let tests = Vec::from_iter(manifest.lines().skip(1).map(test));
+    // Of 95 entailments, 32 inconsistencies, and 46 tests in which nothing must follow.
+    assert_eq!(check(&["owl-rl", "owl-rl-restrictions"], &tests), (58 + 31 + 46, 173));
 }
 
-/// Returns how many of the tests that have a conclusion pass, and how many tests there are in all.
-fn check(tests: &[Test]) -> (usize, usize) {
-    let rules = RuleSet::parse(&RuleFile::resolve("owl-horst").unwrap()).unwrap();
+/// Returns how many of the tests pass, and how many tests there are in all.
+fn check(sets: &[&str], tests: &[Test]) -> (usize, usize) {
+    let rules = RuleSet::parse(&RuleFile::resolve_all(sets).unwrap()).unwrap();
     let unmet: BTreeSet<&str> = include_str!("w3c-unmet.txt").lines().collect();
     let mut passed = 0;
     for Test { name, premise, conclusion, follows } in tests {
         let closure = premise.exists().then(|| agreed_closure(&rules, &read(premise)));
-        let Some(conclusion) = conclusion else { continue };
         let passes = closure.is_some_and(|closure| {
             let facts: Vec<_> = closure.iter().map(|line| naive::terms(line)).collect();
+            let is_contradictory = facts.iter().any(|fact| fact[1] == "<urn:tessera:violates>");
+            let Some(conclusion) = conclusion else { return is_contradictory == *follows };
+            assert!(!is_contradictory, "{name}");
             matches(&texts(&read(conclusion)).collect::<Vec<_>>(), &facts, &HashMap::new()) == *follows
         });
         assert_eq!(passes, !unmet.contains(name.as_str()), "{name}");

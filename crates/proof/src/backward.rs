@@ -54,7 +54,9 @@ impl Backward {
 
     /// For each of `triples`, all the asserted triples that differ from it only by equal terms.
     pub fn spellings(&mut self, triples: &[Triple]) -> Result<Vec<Vec<Triple>>, Error> {
-        let mut unknown: Vec<Id> = triples.as_flattened().to_vec();
+        // No helper fact is asserted.
+        let facts = || triples.iter().enumerate().filter(|(_, triple)| triple[1].is_resource());
+        let mut unknown: Vec<Id> = facts().flat_map(|(_, triple)| *triple).collect();
         unknown.sort_unstable();
         unknown.dedup();
         unknown.retain(|term| !self.members.contains_key(term));
@@ -64,7 +66,7 @@ impl Backward {
         }
 
         let (mut patterns, mut askers) = (Vec::new(), Vec::new());
-        for (asker, triple) in triples.iter().enumerate() {
+        for (asker, triple) in facts() {
             let [subjects, predicates, objects] = triple.map(|term| &self.members[&term]);
             let is_few =
                 subjects.len() * objects.len() <= SPELLINGS_MAX.max(subjects.len()).max(objects.len());
@@ -133,7 +135,7 @@ impl Backward {
             let mut unmatched = partial.unmatched.clone();
             let atom = unmatched.swap_remove(position);
             // The matches of successive atoms multiply, so each rule has an allowance for each goal.
-            let count = counts.entry((goal, &rule.name)).or_insert(0);
+            let count = counts.entry((goal, std::ptr::from_ref(rule))).or_insert(0);
             let allowed = triples.len().min(limit * 4 - *count);
             *count += allowed;
             ways[goal].cut_short |= !is_all || allowed < triples.len();

@@ -33,16 +33,17 @@ impl Context {
         matches: &mut Matches,
     ) -> Result<Self, Error> {
         let is_open_in = |atoms: &[Atom], slot: &usize| {
-            values.slots()[*slot].is_none() && atoms.as_flattened().contains(slot)
+            values.slots()[*slot].is_none() && atoms.iter().any(|atom| atom.slots.contains(slot))
         };
-        let (data, schema): (Vec<Atom>, Vec<Atom>) =
-            atoms.iter().partition(|atom| atom.iter().any(|slot| is_open_in(&[anchor], slot)));
+        let (data, schema): (Vec<Atom>, Vec<Atom>) = atoms.iter().partition(|&&atom| {
+            !values.can_look_up(atom) || atom.slots.iter().any(|slot| is_open_in(&[anchor], slot))
+        });
         // Without its subject or its predicate, an atom might match far more than it does with them.
-        if data.iter().any(|atom| atom[..2].iter().any(|slot| is_open_in(&schema, slot))) {
+        if data.iter().any(|atom| atom.slots[..2].iter().any(|slot| is_open_in(&schema, slot))) {
             return Ok(Self::trivial(values));
         }
         let Some(solved) = solve(&schema, values, matches)? else { return Ok(Self::trivial(values)) };
-        let key = data.iter().map(|atom| atom[2]).find(|slot| is_open_in(&schema, slot));
+        let key = data.iter().map(|atom| atom.slots[2]).find(|slot| is_open_in(&schema, slot));
         let mut context = Self { key, solutions: HashMap::new() };
         for solution in solved {
             context.solutions.entry(key.and_then(|key| solution.slots()[key])).or_default().push(solution);

@@ -8,7 +8,7 @@ use hashbrown::{HashMap, HashSet};
 use tessera_query::Names;
 use tessera_store::Id;
 
-use crate::rules::{Rule, Rules, Values};
+use crate::rules::{Atom, Rule, Rules, Values, is_fact, rename};
 use crate::{Pattern, Triple};
 
 /// A fact, and unless it is asserted, how it was derived.
@@ -111,10 +111,9 @@ impl<'a> Forward<'a> {
     }
 
     fn is_wanted(&self, triple: Triple) -> bool {
-        triple[0].is_resource()
-            && triple[1].is_resource()
+        is_fact(triple)
             && !self.holds(triple)
-            && self.relevant.contains(&triple.map(|term| self.representatives[&term]))
+            && self.relevant.contains(&rename(triple, |term| self.representatives[&term]))
     }
 
     /// Whether a match that begins with `values` could still give something. Most of a large join cannot.
@@ -133,7 +132,7 @@ impl<'a> Forward<'a> {
     }
 
     fn in_leaders(&self, triple: Triple) -> Triple {
-        triple.map(|term| self.leader(term))
+        rename(triple, |term| self.leader(term))
     }
 
     fn learn(&mut self, record: usize) {
@@ -155,7 +154,8 @@ impl<'a> Forward<'a> {
             delta.map(|record| (record, self.in_leaders(self.records[record].triple))).collect();
         delta.retain(|(record, triple)| self.known[triple] == *record);
         for &(record, triple) in &delta {
-            for given in 0..8 {
+            // Only an atom that names a helper relation sees its facts.
+            for given in (0..8).filter(|given| given & 2 != 0 || triple[1].is_resource()) {
                 let pattern =
                     [0, 1, 2].map(|position| (given >> position & 1 == 1).then_some(triple[position]));
                 index.entry(pattern).or_default().push((record, triple));
@@ -166,7 +166,9 @@ impl<'a> Forward<'a> {
         let constants = |rule: &'a Rule| (rule, rule.values.map(|constant| self.leader(constant)));
         for (rule, constants) in Vec::from_iter(self.rules.list.iter().map(constants)) {
             // Most rules need some kind of schema that is not among these few triples.
-            if rule.body.iter().all(|&atom| index.contains_key(&constants.pattern(atom))) {
+            let may_match =
+                |&atom: &Atom| !constants.can_look_up(atom) || index.contains_key(&constants.pattern(atom));
+            if rule.body.iter().all(may_match) {
                 let mut premises = vec![None; rule.body.len()];
                 (0..rule.body.len())
                     .for_each(|atom| self.join(rule, atom, &delta, &constants, &mut premises, index));
@@ -195,7 +197,8 @@ impl<'a> Forward<'a> {
             premises[atom] = Some(record);
             let matches =
                 |atom: usize| index.get(&values.pattern(rule.body[atom])).map_or(&[][..], Vec::as_slice);
-            let unmatched = (0..premises.len()).filter(|&atom| premises[atom].is_none());
+            let unmatched = (0..premises.len())
+                .filter(|&atom| premises[atom].is_none() && values.can_look_up(rule.body[atom]));
             match unmatched.min_by_key(|&atom| matches(atom).len()) {
                 Some(next) => self.join(rule, next, matches(next), &values, premises, index),
                 None => self.conclude(rule, &premises.iter().flatten().copied().collect::<Vec<_>>()),

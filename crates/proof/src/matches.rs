@@ -43,12 +43,19 @@ impl Matches {
             s.is_some_and(|subject| !layout.is_hub_subject(subject))
                 || o.is_some_and(|object| !layout.is_hub(object))
         };
-        self.read(self.unread(choices.iter().flat_map(patterns).filter(is_local), limit), limit)?;
+        self.read(
+            self.unread(
+                choices.iter().flat_map(patterns).map(|(_, pattern)| pattern).filter(is_local),
+                limit,
+            ),
+            limit,
+        )?;
         let mut best: Vec<_> = choices.iter().map(|choice| self.best(choice)).collect();
 
         let is_wide = |&position: &usize| best[position].as_ref().is_none_or(|(_, found)| !found.is_all);
         let wide: Vec<usize> = (0..choices.len()).filter(is_wide).collect();
-        self.read(self.unread(wide.iter().flat_map(|&position| patterns(&choices[position])), limit), limit)?;
+        let all = wide.iter().flat_map(|&position| patterns(&choices[position])).map(|(_, pattern)| pattern);
+        self.read(self.unread(all, limit), limit)?;
         wide.into_iter().for_each(|position| best[position] = self.best(&choices[position]));
         Ok(best.into_iter().map(|best| best.expect("an atom to choose")).collect())
     }
@@ -75,9 +82,7 @@ impl Matches {
     }
 
     fn best(&self, choice: &(&Values, &[Atom])) -> Option<(usize, Found)> {
-        let read = patterns(choice)
-            .enumerate()
-            .filter_map(|(atom, pattern)| Some((atom, self.found.get(&pattern)?)));
+        let read = patterns(choice).filter_map(|(atom, pattern)| Some((atom, self.found.get(&pattern)?)));
         read.min_by_key(|(_, found)| (!found.is_all, found.triples.len()))
             .map(|(atom, found)| (atom, found.clone()))
     }
@@ -99,6 +104,10 @@ impl Matches {
     }
 }
 
-fn patterns<'a>(&(values, atoms): &(&'a Values, &'a [Atom])) -> impl Iterator<Item = Pattern> + use<'a> {
-    atoms.iter().map(|&atom| values.pattern(atom))
+/// The atoms that can be looked up yet, by position.
+fn patterns<'a>(
+    &(values, atoms): &(&'a Values, &'a [Atom]),
+) -> impl Iterator<Item = (usize, Pattern)> + use<'a> {
+    let ready = atoms.iter().enumerate().filter(|&(_, &atom)| values.can_look_up(atom));
+    ready.map(|(position, &atom)| (position, values.pattern(atom)))
 }

@@ -37,7 +37,7 @@ pub enum Reason {
     Rule {
         /// Which rule.
         name: String,
-        /// The step for each atom of the rule's body.
+        /// The step for each atom of the rule's body. In place of a helper fact, there are those that it rests on.
         premises: Vec<usize>,
     },
 }

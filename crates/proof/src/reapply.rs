@@ -11,7 +11,7 @@ use tessera_store::{Entry, Id, Order};
 use crate::Triple;
 use crate::context::Context;
 use crate::matches::{Found, Matches};
-use crate::rules::{Atom, Rule, Rules, Values, texts};
+use crate::rules::{Atom, Rule, Rules, Values, is_fact, texts};
 
 /// How many matches of a pattern are read at first. Where that is not enough, 64 times as many are.
 const FIRST_LIMIT: usize = 64;
@@ -72,7 +72,7 @@ impl<'a> Reapplication<'a> {
             let anchor = others.swap_remove(anchor(rule));
             let mut values = self.rules.constants_as_stored(rule);
             // The predicate alone rules out most rules, such as all those about kinds of property that it is not.
-            if !values.bind(anchor[1], triples[0][1]) || !self.may_match(&values, &others)? {
+            if !values.bind_predicate(anchor, triples[0][1]) || !self.may_match(&values, &others)? {
                 continue;
             }
             self.context =
@@ -141,7 +141,7 @@ impl<'a> Reapplication<'a> {
         }
         let support = |atom: &usize| votes.iter().filter(|vote| vote.0 == *atom).count();
         let atom = (0..atoms.len()).max_by_key(support).expect("an atom");
-        let patterns = Vec::from_iter(rows.map(|row| atoms[atom].map(|slot| row[slot])));
+        let patterns = Vec::from_iter(rows.map(|row| Values::pattern_in(row, atoms[atom])));
         Ok(self.matches.of(&patterns, limit)?.into_iter().map(|found| (atom, found)).collect())
     }
 
@@ -209,7 +209,7 @@ fn conclusions(rule: &Rule, values: &Values, literals: &Names) -> impl Iterator<
     let passes = rule.tests.iter().all(|test| values.passes(test, literals));
     let triples = rule.head.iter().filter(move |_| passes).map(|&atom| values.triple(atom));
     triples
-        .filter(|[subject, predicate, _]| subject.is_resource() && predicate.is_resource())
+        .filter(|&triple| is_fact(triple))
         .map(|[subject, predicate, object]| Entry::new(predicate, subject, object))
 }
 
@@ -219,7 +219,7 @@ fn anchor(rule: &Rule) -> usize {
     let merit = |&atom: &usize| {
         let mut reached = vec![rule.body[atom]];
         let follows = |reached: &[Atom], other: &Atom| {
-            !reached.contains(other) && reached.as_flattened().contains(&other[0])
+            !reached.contains(other) && reached.iter().any(|atom| atom.slots.contains(&other.slots[0]))
         };
         while let Some(&next) = rule.body.iter().find(|other| follows(&reached, other)) {
             reached.push(next);

@@ -7,8 +7,73 @@ use tessera_store::Id;
 
 use crate::{Pattern, Triple};
 
-/// Three positions in a rule's [`Values`].
-pub(crate) type Atom = [usize; 3];
+/// A pattern in a rule.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Atom {
+    /// Three positions in the rule's [`Values`].
+    pub slots: [usize; 3],
+    relation: Relation,
+}
+
+/// What an atom ranges over, and what its middle slot holds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Relation {
+    /// The predicate.
+    Closure,
+    /// The [`Id::helper`], as a constant.
+    BinaryHelper,
+    /// The argument.
+    TernaryHelper(u32),
+}
+
+/// A predicate that no entry has, for an atom with a literal in its middle slot.
+const NO_PREDICATE: Id = Id::MAX;
+
+impl Atom {
+    fn predicate(self, middle: Id) -> Id {
+        match self.relation {
+            Relation::BinaryHelper => middle,
+            _ if !middle.is_resource() => NO_PREDICATE,
+            Relation::Closure => middle,
+            Relation::TernaryHelper(relation) => Id::helper_of(relation, middle),
+        }
+    }
+
+    /// The inverse of [`Atom::predicate`], if the atom can match entries with that predicate.
+    fn middle(self, predicate: Id) -> Option<Id> {
+        match self.relation {
+            Relation::Closure => predicate.is_resource().then_some(predicate),
+            Relation::BinaryHelper => Some(predicate),
+            Relation::TernaryHelper(wanted) => predicate
+                .helper_argument()
+                .and_then(|(relation, argument)| (relation == wanted).then_some(argument)),
+        }
+    }
+}
+
+/// Whether a rule that concludes `triple` derives anything.
+pub(crate) fn is_fact([subject, predicate, _]: Triple) -> bool {
+    subject.is_resource() && predicate != NO_PREDICATE
+}
+
+/// The term in a predicate: itself, or the argument of a ternary helper relation.
+pub(crate) fn term_in(predicate: Id) -> Option<Id> {
+    if predicate.is_resource() {
+        Some(predicate)
+    } else {
+        predicate.helper_argument().map(|(_, argument)| argument)
+    }
+}
+
+/// `triple` with each of its terms renamed, the argument of a helper relation included.
+pub(crate) fn rename([subject, predicate, object]: Triple, rename: impl Fn(Id) -> Id) -> Triple {
+    let predicate = match predicate.helper_argument() {
+        Some((relation, argument)) => Id::helper_of(relation, rename(argument)),
+        None if predicate.is_resource() => rename(predicate),
+        None => predicate,
+    };
+    [rename(subject), predicate, rename(object)]
+}
 
 /// What a rule's variables stand for so far, followed by its constants.
 #[derive(Clone, Default)]
@@ -26,7 +91,7 @@ impl Values {
 
     /// [`Values::load`] for the slots of `atom` alone.
     pub fn reload(&mut self, atom: Atom, slots: &[Option<Id>]) {
-        atom.into_iter().for_each(|slot| self.0[slot] = slots[slot]);
+        atom.slots.into_iter().for_each(|slot| self.0[slot] = slots[slot]);
     }
 
     /// Becomes the union of two sets of values, and says whether they agree.
@@ -39,16 +104,34 @@ impl Values {
 
     /// Binds `atom` to `triple`, and says whether it is that now.
     pub fn bind_all(&mut self, atom: Atom, triple: Triple) -> bool {
-        (0..3).all(|at| self.bind(atom[at], triple[at]))
+        self.bind_predicate(atom, triple[1])
+            && self.bind(atom.slots[0], triple[0])
+            && self.bind(atom.slots[2], triple[2])
+    }
+
+    /// The same for the predicate alone.
+    pub fn bind_predicate(&mut self, atom: Atom, predicate: Id) -> bool {
+        atom.middle(predicate).is_some_and(|middle| self.bind(atom.slots[1], middle))
+    }
+
+    /// Whether the atom's [`Values::pattern`] finds its matches. That of a ternary helper relation needs the argument.
+    pub fn can_look_up(&self, atom: Atom) -> bool {
+        !matches!(atom.relation, Relation::TernaryHelper(_)) || self.0[atom.slots[1]].is_some()
     }
 
     pub fn pattern(&self, atom: Atom) -> Pattern {
-        atom.map(|slot| self.0[slot])
+        Self::pattern_in(&self.0, atom)
+    }
+
+    /// [`Values::pattern`] for the values whose [`Values::slots`] these are.
+    pub fn pattern_in(slots: &[Option<Id>], atom: Atom) -> Pattern {
+        let [subject, middle, object] = atom.slots.map(|slot| slots[slot]);
+        [subject, middle.map(|middle| atom.predicate(middle)), object]
     }
 
     /// The triple for an atom whose variables all have values.
     pub fn triple(&self, atom: Atom) -> Triple {
-        atom.map(|slot| self.get(slot))
+        self.pattern(atom).map(|term| term.expect("the body binds every variable"))
     }
 
     fn get(&self, slot: usize) -> Id {
@@ -76,15 +159,15 @@ impl Values {
     }
 
     /// Gives `slot` the value `term` unless it has one, and says whether that is its value now.
-    pub fn bind(&mut self, slot: usize, term: Id) -> bool {
+    fn bind(&mut self, slot: usize, term: Id) -> bool {
         *self.0[slot].get_or_insert(term) == term
     }
 
     /// Gives the atom's variables that have no value yet the terms of `triple`.
     pub fn fill(&mut self, atom: Atom, triple: Triple) {
-        for (slot, term) in atom.into_iter().zip(triple) {
-            self.bind(slot, term);
-        }
+        self.bind(atom.slots[0], triple[0]);
+        self.bind_predicate(atom, triple[1]);
+        self.bind(atom.slots[2], triple[2]);
     }
 
     /// These values extended so that `atom` is `triple`, if they can be.
@@ -94,8 +177,10 @@ impl Values {
         values.bind_all(atom, triple).then_some(values)
     }
 
+    /// Renames the resources, which are all that can be equal to another term.
     pub fn map(&self, rename: impl Fn(Id) -> Id) -> Self {
-        Self(self.0.iter().map(|value| value.map(&rename)).collect())
+        let rename = |value: Id| if value.is_resource() { rename(value) } else { value };
+        Self(self.0.iter().map(|value| value.map(rename)).collect())
     }
 }
 
@@ -159,15 +244,25 @@ impl Rules {
 
 fn number(rule: &tessera_rules::Rule, ids: &HashMap<&[u8], Id>) -> Option<Rule> {
     let mut values = vec![None; rule.variables.len()];
-    let mut position = |slot: &Slot| match slot {
-        Slot::Variable(variable) => Some(*variable),
-        Slot::Helper { .. } => None,
-        Slot::Constant(text) => {
-            values.push(Some(*ids.get(text.as_bytes())?));
-            Some(values.len() - 1)
-        }
+    let mut position = |slot: &Slot| {
+        let constant = match slot {
+            Slot::Variable(variable) | Slot::Helper { argument: Some(variable), .. } => {
+                return Some(*variable);
+            }
+            Slot::Helper { relation, argument: None } => Id::helper(*relation),
+            Slot::Constant(text) => *ids.get(text.as_bytes())?,
+        };
+        values.push(Some(constant));
+        Some(values.len() - 1)
     };
-    let mut atom = |[s, p, o]: &[Slot; 3]| Some([position(s)?, position(p)?, position(o)?]);
+    let mut atom = |[s, p, o]: &[Slot; 3]| {
+        let relation = match *p {
+            Slot::Helper { relation, argument: Some(_) } => Relation::TernaryHelper(relation),
+            Slot::Helper { argument: None, .. } => Relation::BinaryHelper,
+            _ => Relation::Closure,
+        };
+        Some(Atom { slots: [position(s)?, position(p)?, position(o)?], relation })
+    };
     let body = rule.body.iter().map(&mut atom).collect::<Option<_>>()?;
     let head = rule.head.iter().map(atom).collect::<Option<_>>()?;
     Some(Rule { name: rule.name.clone(), values: Values(values), body, tests: rule.tests.clone(), head })

@@ -2,12 +2,15 @@
 //!
 //! Two terms are shown to be equal by the path between them in the forest of links. It is the only path, so it
 //! was there already when a rule relied on it, and no step comes to rest on itself.
+//!
+//! Helper facts are then left out: a premise that is one gives way to the ordinary facts that it rests on.
 
 use hashbrown::{HashMap, HashSet};
 use tessera_query::{Closure, Error, View};
 use tessera_store::Id;
 
 use crate::forward::Forward;
+use crate::rules::term_in;
 use crate::{Proof, Reason, Step, Triple};
 
 const REPLACEMENTS: [&str; 3] = ["eq-rep-s", "eq-rep-p", "eq-rep-o"];
@@ -34,7 +37,8 @@ impl<'a> Steps<'a> {
     }
 
     /// The steps that the goal needs, premises first, and in text.
-    pub fn into_proof(self, closure: &Closure) -> Result<Proof, Error> {
+    pub fn into_proof(mut self, closure: &Closure) -> Result<Proof, Error> {
+        self.leave_out_helpers();
         let (mut numbers, mut order, mut waiting) = (HashMap::new(), Vec::new(), vec![self.goal]);
         while let Some(&triple) = waiting.last() {
             let mut premises = self.shown[&triple].iter().flat_map(|(_, premises)| premises);
@@ -54,6 +58,23 @@ impl<'a> Steps<'a> {
             }),
         };
         Ok(Proof { steps: order.iter().map(step).collect() })
+    }
+
+    fn leave_out_helpers(&mut self) {
+        let is_helper = |triple: &Triple| triple[1].is_helper();
+        let helpers: Shown = self.shown.extract_if(|triple, _| is_helper(triple)).collect();
+        for (_, premises) in
+            self.shown.values_mut().flatten().filter(|(_, premises)| premises.iter().any(is_helper))
+        {
+            let (mut seen, mut waiting) = (HashSet::new(), Vec::from_iter(premises.drain(..).rev()));
+            while let Some(premise) = waiting.pop() {
+                match helpers.get(&premise) {
+                    _ if !seen.insert(premise) => {}
+                    Some(reason) => waiting.extend(reason.iter().flat_map(|(_, premises)| premises).rev()),
+                    None => premises.push(premise),
+                }
+            }
+        }
     }
 }
 
@@ -92,7 +113,8 @@ impl<'a> Writer<'a, '_> {
         }
         let mut triple = record.triple;
         for position in (0..3).filter(|&position| record.triple[position] != wanted[position]) {
-            let premises = vec![self.show_path(&self.path(triple[position], wanted[position])), triple];
+            let [from, to] = [triple, wanted].map(|triple| term_in(triple[position]).expect("a resource"));
+            let premises = vec![self.show_path(&self.path(from, to)), triple];
             triple[position] = wanted[position];
             self.step(triple, REPLACEMENTS[position], premises);
         }

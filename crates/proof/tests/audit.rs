@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use tessera_conformance::engine::{Checkpoint, Setting};
-use tessera_conformance::{Case, ENGINE_TESTS_VALUES, check_random_cases, chunk};
+use tessera_conformance::{
+    Case, ENGINE_TESTS_VALUES, check_cases, check_random_cases, chunk, naive, turtle_lines,
+};
 use tessera_proof::audit::{Audit, Findings, Tables};
 use tessera_proof::sources::{Summary, Wanted};
 use tessera_query::{Closure, Error, LocalShards, Reply, Request, Shards, View};
 use tessera_reference::Form;
-use tessera_rules::{Rule, RuleSet};
+use tessera_rules::{Rule, RuleSet, Slot};
 use tessera_store::Order;
 
 /// Where nearly every triple follows from every other, proving all of them takes minutes.
@@ -36,15 +38,18 @@ fn audit(case: &Case, rules: &RuleSet, closure: &Closure) -> Findings {
 
 #[test]
 fn a_right_closure_passes() {
-    check_random_cases(0..300, |case| {
-        if is_large(case, &case.rule_set()) {
-            return Ok(());
-        }
-        let findings = audit(case, &case.rule_set(), &close(case, &case.rule_set()).closure());
-        assert_eq!((findings.fingerprint, findings.undecided), (case.closure().fingerprint(), 0));
-        assert!(findings.leaves.iter().all(|leaf| case.triples().contains(leaf)));
-        findings.problems.first().cloned().map_or(Ok(()), Err)
-    });
+    check_random_cases(0..300, check_passes);
+    check_cases(Case::random_owl, 0..100, check_passes);
+}
+
+fn check_passes(case: &Case) -> Result<(), String> {
+    if is_large(case, &case.rule_set()) {
+        return Ok(());
+    }
+    let findings = audit(case, &case.rule_set(), &close(case, &case.rule_set()).closure());
+    assert_eq!((findings.fingerprint, findings.undecided), (case.closure().fingerprint(), 0));
+    assert!(findings.leaves.iter().all(|leaf| case.triples().contains(leaf)));
+    findings.problems.first().cloned().map_or(Ok(()), Err)
 }
 
 #[test]
@@ -59,6 +64,37 @@ fn a_closure_fails_exactly_if_a_rule_that_tests_values_is_missing_or_extra() {
     if ENGINE_TESTS_VALUES {
         check_random_cases(0..150, |case| check_without_one_rule(&case.with_value_tests(), <[_]>::last_mut));
     }
+}
+
+#[test]
+fn a_missing_helper_fact_is_noticed() {
+    let text = ":p owl:propertyChainAxiom (:q :r :s) . :b :r :c . :c :s :d";
+    let triples = turtle_lines(text).iter().map(|line| naive::terms(line).map(String::from)).collect();
+    let case = Case { seed: 1, rules: vec!["owl-rl".into()], increments: vec![triples] };
+    let mut less = case.rule_set();
+    less.rules.retain(|rule| !matches!(rule.head[0][1], Slot::Helper { argument: Some(_), .. }));
+    let problems = audit(&case, &case.rule_set(), &close(&case, &less).closure()).problems;
+    assert!(
+        matches!(&problems[..], [only] if only.starts_with("prp-spo2 gives a fact that is missing")),
+        "{problems:?}"
+    );
+}
+
+#[test]
+fn a_closure_fails_exactly_if_a_rule_on_lists_is_missing_or_extra() {
+    check_cases(Case::random_owl, 100..300, |case| {
+        // To refute a fact takes trying every way to it, and where lists loop and merge there are very many.
+        if case.closure().count(Form::Expanded) > 100 {
+            return Ok(());
+        }
+        check_without_one_rule(case, |rules| {
+            let is_last_step = |rule: &&mut Rule| {
+                !matches!(rule.head[0][1], Slot::Helper { .. })
+                    && rule.body.iter().any(|atom| matches!(atom[1], Slot::Helper { .. }))
+            };
+            fastrand::Rng::with_seed(!case.seed).choice(Vec::from_iter(rules.iter_mut().filter(is_last_step)))
+        })
+    });
 }
 
 /// The engine is given one rule more or fewer than the audit is.

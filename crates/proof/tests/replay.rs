@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use tessera_conformance::engine::{Checkpoint, Setting};
-use tessera_conformance::{Case, ENGINE_TESTS_VALUES, check_random_cases, chunk, naive};
+use tessera_conformance::{Case, ENGINE_TESTS_VALUES, check_random_cases, chunk, naive, turtle};
 use tessera_generate::{Graph, Part};
 use tessera_proof::{Fact, Proof, Prover, Reason, Verdict};
 use tessera_query::Form;
@@ -28,6 +28,28 @@ fn facts_from_tests_on_values_have_proofs() {
     if ENGINE_TESTS_VALUES {
         check_proofs(0..150, Case::with_value_tests);
     }
+}
+
+#[test]
+fn facts_from_lists_have_proofs() {
+    check_proofs(0..200, |case| Case::random_owl(case.seed));
+}
+
+#[test]
+fn facts_from_helper_relations_have_proofs() {
+    check_proofs(0..100, |case| if case.triples().len() < 12 { case.with_helpers() } else { case.clone() });
+}
+
+#[test]
+fn a_proof_names_the_axiom_and_the_rule_of_the_standard() {
+    let graph = turtle(":p owl:propertyChainAxiom (:q :r :s) . :a :q :b . :b :r :c . :c :s :d");
+    let rules = RuleSet::parse(&RuleFile::resolve("owl-rl").unwrap()).unwrap();
+    let closure = Setting::usual(1).finish(&rules, &Checkpoint::empty(1), &[vec![graph]]).unwrap().closure();
+    let verdict = Prover::new(&closure, &rules).unwrap().prove(&fact("<x:a> <x:p> <x:d> .")).unwrap();
+    let Verdict::Proved(Proof { steps }) = verdict else { panic!("{verdict:?}") };
+    // The axiom, two triples for each cell, and the three links.
+    assert_eq!(steps[10].reason, Reason::Rule { name: "prp-spo2".into(), premises: (0..10).collect() });
+    assert!(steps[0].fact[1].ends_with("#propertyChainAxiom>"));
 }
 
 fn check_proofs(seeds: std::ops::Range<u64>, vary: fn(&Case) -> Case) {
@@ -165,7 +187,14 @@ impl<'a> Judge<'a> {
                 Reason::Rule { name, premises } => {
                     let premises: Vec<_> =
                         premises.iter().map(|&step| &proof.steps[..number][step].fact).collect();
-                    self.rules.iter().any(|rule| rule.name == *name && concludes(rule, &premises, &step.fact))
+                    let mut named = self.rules.iter().filter(|rule| rule.name == *name);
+                    named.any(|rule| {
+                        if rule.body.iter().any(is_helper) {
+                            self.concludes_with_helpers(rule, &premises, &step.fact)
+                        } else {
+                            concludes(rule, &premises, &step.fact)
+                        }
+                    })
                 }
             };
             if !holds {
@@ -174,6 +203,32 @@ impl<'a> Judge<'a> {
         }
         Ok(proof)
     }
+
+    /// Whether it follows by `rule`, equality and the rules that derive helper facts.
+    fn concludes_with_helpers(&self, rule: &Rule, premises: &[&Fact], conclusion: &Fact) -> bool {
+        let helps = |other: &&Rule| *other == rule || other.head.iter().any(is_helper);
+        let equality = self.rules.ends_with(&Rule::equality());
+        let premises = chunk(&Vec::from_iter(premises.iter().copied().cloned()));
+        // A conclusion with a blank predicate is not among the lines, so a last rule shows it.
+        let [subject, predicate, object] = conclusion.clone().map(Slot::Constant);
+        let shown = ["<x:it>", "<x:does>", "<x:follow>"];
+        let head = vec![shown.map(|term| Slot::Constant(term.into()))];
+        let show = Rule {
+            body: vec![[subject, predicate, object]],
+            head,
+            tests: vec![],
+            variables: vec![],
+            name: String::new(),
+        };
+        let rules =
+            RuleSet { rules: self.rules.iter().filter(helps).cloned().chain([show]).collect(), equality };
+        let closure = tessera_reference::Closure::of(&rules, [&premises]);
+        closure.sorted_lines(tessera_reference::Form::Expanded).contains(&(shown.join(" ") + " ."))
+    }
+}
+
+fn is_helper(atom: &[Slot; 3]) -> bool {
+    matches!(atom[1], Slot::Helper { .. })
 }
 
 fn concludes(rule: &Rule, premises: &[&Fact], conclusion: &Fact) -> bool {
@@ -187,7 +242,7 @@ fn concludes(rule: &Rule, premises: &[&Fact], conclusion: &Fact) -> bool {
         atom.each_ref().map(|slot| match slot {
             Slot::Variable(variable) => values[*variable].to_owned(),
             Slot::Constant(text) => text.clone(),
-            Slot::Helper { .. } => panic!("a proof shows a helper fact"),
+            Slot::Helper { .. } => String::new(),
         })
     };
     let holds = |test: &Test| match *test {

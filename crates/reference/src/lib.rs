@@ -1,12 +1,13 @@
 //! The reference reasoner: one thread, everything in memory, and short enough to check by eye.
 //!
 //! It is what "exact" is measured against, so it shares no planning, join or equality code with the engine,
-//! and knows no rule by name or shape. Start with [`Reasoner::close`].
+//! and knows no rule by name or shape but those that read lists. Start with [`Reasoner::close`].
 
 mod cliques;
 mod closure;
 mod facts;
 mod join;
+mod lists;
 mod reasoner;
 
 pub use closure::{Closure, Form};

@@ -8,28 +8,43 @@
 
 use std::mem::take;
 
-use hashbrown::HashSet;
+use hashbrown::{HashMap, HashSet};
 use tessera_rdf::{Chunk, Interner, Kind};
-use tessera_rules::{Rule, RuleSet, Slot, TERNARY_HELPERS_MAX};
+use tessera_rules::{Rule, RuleError, RuleFile, RuleSet, Slot, TERNARY_HELPERS_MAX};
 
 use crate::cliques::Cliques;
 use crate::facts::Facts;
 use crate::join::NumberedRule;
+use crate::lists::ListRules;
 use crate::{CLOSURE, Closure, Fact, Relation, SAME_AS, Term};
 
 /// Takes triples, then computes their closure.
 pub struct Reasoner {
     rules: Vec<NumberedRule>,
+    lists: Vec<ListRules>,
+    /// The terms that `lists` name.
+    vocabulary: HashMap<&'static str, Term>,
     known: Known,
 }
 
 impl Reasoner {
-    /// A reasoner for `rules`, with no triples yet.
+    /// A reasoner for the rules of `files`, with no triples yet. In place of the built-in files on lists, it has code of
+    /// its own.
+    pub fn for_files(files: &[RuleFile]) -> Result<Self, RuleError> {
+        let others = Vec::from_iter(files.iter().filter(|file| ListRules::of(file).is_none()).cloned());
+        let mut reasoner = Self::new(&RuleSet::parse(&others)?);
+        reasoner.lists = files.iter().filter_map(ListRules::of).collect();
+        reasoner.vocabulary =
+            ListRules::vocabulary().map(|(name, text)| (name, reasoner.number(text.as_bytes()))).collect();
+        Ok(reasoner)
+    }
+
+    /// A reasoner for `rules` just as they are written, with no triples yet.
     pub fn new(rules: &RuleSet) -> Self {
         let atoms = rules.rules.iter().flat_map(|rule| rule.body.iter().chain(&rule.head));
         let new = vec![Vec::new(); atoms.map(relation).max().unwrap_or(CLOSURE) + 1];
         let known = Known { equality: rules.equality, new, ..Known::default() };
-        let mut reasoner = Self { rules: Vec::new(), known };
+        let mut reasoner = Self { rules: Vec::new(), lists: Vec::new(), vocabulary: HashMap::new(), known };
         assert_eq!(reasoner.number(tessera_rules::SAME_AS.as_bytes()), SAME_AS);
         reasoner.rules = rules.rules.iter().map(|rule| reasoner.number_rule(rule)).collect();
         reasoner
@@ -45,7 +60,7 @@ impl Reasoner {
 
     /// Applies the rules until nothing is new. Tells `on_round` how many new facts each round starts from.
     pub fn close(self, mut on_round: impl FnMut(usize)) -> Closure {
-        let Self { mut rules, mut known } = self;
+        let Self { mut rules, lists, mut vocabulary, mut known } = self;
         let mut all: Vec<Facts> = known.new.iter().map(|_| Facts::default()).collect();
         loop {
             on_round(known.new[CLOSURE].len());
@@ -54,6 +69,15 @@ impl Reasoner {
             for rule in &rules {
                 rule.apply(&delta, &all, &mut known);
             }
+            // These start from all the facts each time, so they wait until the others have nothing new.
+            let is_settled = known.new.iter().all(Vec::is_empty) && !known.merged;
+            if is_settled {
+                vocabulary.values_mut().for_each(|term| *term = known.cliques.representative(*term));
+                let concluded = lists.iter().flat_map(|rules| rules.apply(&all[CLOSURE], &vocabulary));
+                concluded.for_each(|fact| known.add(CLOSURE, fact));
+            }
+
+            let is_done = is_settled && known.new.iter().all(Vec::is_empty) && !known.merged;
 
             // Rewriting can merge again, by turning a predicate into owl:sameAs.
             while take(&mut known.merged) {
@@ -77,7 +101,7 @@ impl Reasoner {
                 }
             }
 
-            if known.new.iter().all(Vec::is_empty) {
+            if is_done {
                 return Closure::new(
                     known.terms.into_terms(),
                     take(&mut all[CLOSURE]).into_vec(),

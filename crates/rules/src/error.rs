@@ -4,7 +4,9 @@
 #[derive(Debug, thiserror::Error)]
 pub enum RuleError {
     /// The argument names neither a built-in set nor a readable file.
-    #[error("{name}: {cause}; give rdfs, equality, owl-horst or the path of a Notation3 file")]
+    #[error(
+        "{name}: {cause}; give rdfs, equality, owl-horst, owl-rl, owl-rl-restrictions, consistency or the path of a Notation3 file"
+    )]
     Unreadable {
         /// What the user asked for.
         name: String,

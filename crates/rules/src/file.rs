@@ -8,6 +8,11 @@ use crate::{Rule, RuleError, n3};
 const RDFS: (&str, &str) = ("rdfs", include_str!("../sets/rdfs.n3"));
 const EQUALITY: (&str, &str) = ("equality", include_str!("../sets/equality.n3"));
 const OWL_HORST: (&str, &str) = ("owl-horst", include_str!("../sets/owl-horst.n3"));
+const OWL_RL: (&str, &str) = ("owl-rl", include_str!("../sets/owl-rl.n3"));
+const OWL_RL_LISTS: (&str, &str) = ("owl-rl-lists", include_str!("../sets/owl-rl-lists.n3"));
+const RESTRICTIONS: (&str, &str) = ("owl-rl-restrictions", include_str!("../sets/owl-rl-restrictions.n3"));
+const CONSISTENCY: (&str, &str) = ("consistency", include_str!("../sets/consistency.n3"));
+const CONSISTENCY_LISTS: (&str, &str) = ("consistency-lists", include_str!("../sets/consistency-lists.n3"));
 
 /// Rules in Notation3.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,7 +24,7 @@ pub struct RuleFile {
 }
 
 impl RuleFile {
-    /// The files that one `--rules` argument stands for: `rdfs`, `equality`, `owl-horst` or a path.
+    /// The files that one `--rules` argument stands for: the name of a built-in set, or a path.
     pub fn resolve(argument: &str) -> Result<Vec<Self>, RuleError> {
         if let Some(files) = Self::built_in_set(argument) {
             return Ok(files);
@@ -35,6 +40,9 @@ impl RuleFile {
             "rdfs" => &[RDFS][..],
             "equality" => &[EQUALITY],
             "owl-horst" => &[RDFS, EQUALITY, OWL_HORST],
+            "owl-rl" => &[RDFS, EQUALITY, OWL_HORST, OWL_RL, OWL_RL_LISTS, CONSISTENCY, CONSISTENCY_LISTS],
+            "owl-rl-restrictions" => &[RESTRICTIONS],
+            "consistency" => &[CONSISTENCY, CONSISTENCY_LISTS],
             _ => return None,
         };
         Some(files.iter().copied().map(Self::built_in).collect())
@@ -69,6 +77,16 @@ impl RuleFile {
             line,
             refusal,
         })
+    }
+
+    /// The rules of `owl-rl` that read lists, but for contradictions.
+    pub fn owl_rl_lists() -> Self {
+        Self::built_in(OWL_RL_LISTS)
+    }
+
+    /// The rules of `consistency` that read lists.
+    pub fn consistency_lists() -> Self {
+        Self::built_in(CONSISTENCY_LISTS)
     }
 
     pub(crate) fn equality() -> Self {

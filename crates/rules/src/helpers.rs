@@ -43,9 +43,14 @@ impl Helpers {
 }
 
 impl Rule {
-    /// A variable that is a helper relation's argument, but is in no ordinary atom of the body.
+    /// A variable that is a helper relation's argument, but is not bound by any other kind of atom in the body.
     pub(crate) fn unbound_argument(&self) -> Option<usize> {
-        let ordinary = || self.body.iter().filter(|atom| !matches!(atom[1], Slot::Helper { .. })).flatten();
+        let ordinary = || {
+            self.body
+                .iter()
+                .filter(|atom| !matches!(atom[1], Slot::Helper { argument: Some(_), .. }))
+                .flatten()
+        };
         let argument = |slot: &Slot| if let Slot::Helper { argument, .. } = slot { *argument } else { None };
         let mut arguments = self.body.iter().chain(&self.head).filter_map(|atom| argument(&atom[1]));
         arguments.find(|&argument| !ordinary().any(|slot| *slot == Slot::Variable(argument)))

@@ -18,7 +18,7 @@ pub enum Slot {
         /// Counted from 0 across the rule set: the binary relations apart from the ternary ones.
         relation: u32,
         /// For a ternary relation, the variable in its third place. That holds only resources, and the variable is
-        /// also in an ordinary atom of the body.
+        /// also in an atom of the body that is not of a ternary relation.
         argument: Option<usize>,
     },
 }

@@ -110,7 +110,7 @@ fn refusals_give_file_line_and_reason() {
         ("{ ?a :p ?b } => { ?a (helper:h :c) ?b } .", 2, "is a predicate"),
         ("{ ?a :p ?b } => { ?a (helper:h ?a ?b) ?b } .", 2, "is a predicate"),
         ("{ ?a (helper:h ?c) ?b } => { ?a :q ?b } .", 2, "nothing gives ?c"),
-        ("{ ?a helper:g ?b } => { ?a (helper:h ?b) ?b } .", 2, "nothing gives ?b"),
+        ("{ ?a :p ?c . ?a (helper:g ?c) ?b } => { ?a (helper:h ?b) ?b } .", 2, "nothing gives ?b"),
         (
             "{ ?a :p ?b } => { ?a (helper:h ?a) 1; (helper:i ?a) 1; (helper:j ?a) 1; (helper:k ?a) 1 } .",
             2,

@@ -15,7 +15,7 @@ pub struct Problem {
     /// Where to write the closure, as N-Triples
     #[arg(short, long, value_name = "FILE", default_value = "-")]
     pub output: PathBuf,
-    /// rdfs, equality, owl-horst or an .n3 file; may be repeated
+    /// rdfs, equality, owl-horst, owl-rl, owl-rl-restrictions, consistency or an .n3 file; may be repeated
     #[arg(long, value_name = "RULES", default_value = "owl-horst")]
     rules: Vec<String>,
     /// Write each clique of equal terms as one member, not as all of them
@@ -35,7 +35,11 @@ pub struct Problem {
 
 impl Problem {
     pub fn rules(&self) -> anyhow::Result<RuleSet> {
-        RuleFile::resolve_all(&self.rules).and_then(|files| RuleSet::parse(&files)).map_err(bad_input)
+        RuleSet::parse(&self.rule_files()?).map_err(bad_input)
+    }
+
+    pub fn rule_files(&self) -> anyhow::Result<Vec<RuleFile>> {
+        RuleFile::resolve_all(&self.rules).map_err(bad_input)
     }
 
     pub fn source(&self) -> anyhow::Result<Source> {

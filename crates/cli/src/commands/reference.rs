@@ -5,6 +5,7 @@ use std::io::Write;
 use tessera_reference::{Closure, Form, Reasoner};
 
 use super::problem::Problem;
+use crate::exit::bad_input;
 use crate::output::Output;
 use crate::progress::Progress;
 use crate::units::count;
@@ -36,7 +37,8 @@ pub fn run(Args { problem }: Args) -> anyhow::Result<()> {
 }
 
 fn close(problem: &Problem) -> anyhow::Result<Closure> {
-    let (mut reasoner, source) = (Reasoner::new(&problem.rules()?), problem.source()?);
+    let (mut reasoner, source) =
+        (Reasoner::for_files(&problem.rule_files()?).map_err(bad_input)?, problem.source()?);
     let progress = Progress::start();
     let mut triples = 0;
     while let Some(chunk) = source.next_chunk()? {

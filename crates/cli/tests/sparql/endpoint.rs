@@ -143,13 +143,12 @@ fn clients_that_stop_reading_give_way_to_other_heavy_queries() {
 fn lubm_gives_its_known_answers() {
     let Some(lubm) = shared("data/lubm") else { return };
     let file = |name: &str| lubm.join(name).to_str().unwrap().to_owned();
-    let intersection = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/intersection-of.n3");
     let answers = std::fs::read_to_string(file("answers.tsv")).unwrap();
     let table: Vec<Vec<&str>> = answers.lines().map(|line| line.split('\t').collect()).collect();
-    for (column, rules) in [("horst", &[][..]), ("published", &["--rules", intersection])] {
+    for (column, rules) in [("horst", "owl-horst"), ("published", "owl-rl")] {
         let mut cluster = Cluster::stopped(BINARY, 3);
         cluster.start_all();
-        cluster.tessera(&[&["init", "--nodes", "3", "--rules", "owl-horst"], rules].concat());
+        cluster.tessera(&["init", "--nodes", "3", "--rules", rules]);
         cluster.tessera(&["ingest", &file("univ-bench.nt"), &file("lubm1.nt.gz")]);
         cluster.tessera(&["run"]);
         let position = table[0].iter().position(|heading| *heading == column).unwrap();

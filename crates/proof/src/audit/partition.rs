@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::tables::{self, LineWriter};
 use super::{Audit, Findings, PROBLEMS_MAX};
 use crate::reapply::Reapplication;
-use crate::rules::Rules;
+use crate::rules::{Rules, term_in};
 use crate::sources::line_hash;
 use crate::{Fact, Prover, Triple, Verdict};
 
@@ -32,7 +32,7 @@ impl Audit<'_> {
         closure.scan(partition, Order::BySubject, Span::ALL, |entries| {
             check_rewritten(closure, &entries, &mut findings)?;
             let triples = check_filed(closure, partition, Order::BySubject, entries, &mut findings)?;
-            for &triple in &triples {
+            for &triple in triples.iter().filter(|triple| !triple[1].is_helper()) {
                 seen += 1;
                 if chosen.len() < sample {
                     chosen.push(triple);
@@ -108,10 +108,10 @@ fn check_filed(
     entries.retain(|entry| entry.is_live());
     let mut terms = Vec::new();
     for alike in entries.chunk_by(|one, other| one.predicate() == other.predicate()) {
-        let predicate = Some(alike[0].predicate()).filter(|&predicate| predicate != Id::ALIAS_OF);
-        if predicate.is_some() || order == Order::ByObject {
+        let predicate = alike[0].predicate();
+        if predicate != Id::ALIAS_OF || order == Order::ByObject {
             terms.extend(
-                predicate
+                term_in(predicate)
                     .into_iter()
                     .chain(alike.iter().map(|entry| entry.key()).filter(|key| key.is_resource())),
             );
@@ -122,7 +122,12 @@ fn check_filed(
     if let Some((alias, _)) =
         terms.iter().zip(closure.representatives(&terms)?).find(|(term, stored)| *term != stored)
     {
-        report(closure, UNMERGED, triples.iter().copied().find(|triple| triple.contains(alias)), findings)?;
+        report(
+            closure,
+            UNMERGED,
+            triples.iter().copied().find(|&[s, p, o]| [Some(s), term_in(p), Some(o)].contains(&Some(*alias))),
+            findings,
+        )?;
     }
 
     let hash = |&[s, p, o]: &Triple| xxh3_64(&Entry::new(p, s, o).bits().to_le_bytes());
@@ -189,10 +194,14 @@ fn prove_all(mut prover: Prover, facts: Vec<Fact>, findings: &mut Findings) -> R
 
 /// Stored triples in text, with the record of a clique's member as the `owl:sameAs` that it stands for.
 fn facts(closure: &Closure, triples: &[Triple]) -> Result<Vec<Fact>, Error> {
-    let names = closure
-        .names(View::Stored, triples.concat().into_iter().filter(|&id| id != Id::ALIAS_OF).collect())?;
-    let text = |id| {
-        if id == Id::ALIAS_OF { SAME_AS.into() } else { String::from_utf8_lossy(names.one(id)).into_owned() }
+    let terms = triples.iter().flat_map(|&[s, p, o]| [Some(s), term_in(p), Some(o)]).flatten();
+    let names = closure.names(View::Stored, terms.collect())?;
+    let text = |term| String::from_utf8_lossy(names.one(term)).into_owned();
+    let predicate = |predicate: Id| match predicate.helper_argument() {
+        Some((_, argument)) => format!("(helper {})", text(argument)),
+        None if predicate.is_helper() => "helper".into(),
+        None if predicate == Id::ALIAS_OF => SAME_AS.into(),
+        None => text(predicate),
     };
-    Ok(triples.iter().map(|triple| triple.map(text)).collect())
+    Ok(triples.iter().map(|&[s, p, o]| [text(s), predicate(p), text(o)]).collect())
 }
