@@ -62,6 +62,20 @@ paths:
         "200": { $ref: "#/components/responses/Withdrawal" }
         "404": { $ref: "#/components/responses/Problem", description: It has not. }
         default: { $ref: "#/components/responses/Problem" }
+  /graphs:
+    get:
+      summary: A page of the graphs that hold any triple
+      parameters:
+        - $ref: "#/components/parameters/PinnedVersion"
+        - { name: from, in: query, schema: { type: integer, default: 0 }, description: The `next` of the page before. }
+        - { name: limit, in: query, schema: { type: integer, default: 10000, maximum: 10000 } }
+      responses:
+        "200":
+          description: The page.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Graphs" } } }
+        "404": { $ref: "#/components/responses/Unpublished" }
+        "410": { $ref: "#/components/responses/Dropped" }
+        default: { $ref: "#/components/responses/Problem" }
 
   /runs:
     post:
@@ -493,6 +507,23 @@ components:
         triples: { type: integer, description: Repeats and deletions included. }
         version: { type: integer, description: The first version that holds it. }
         sequence: { type: integer, description: Rises in the order in which batches take effect. }
+    Graphs:
+      type: object
+      required: [version, graphs, next]
+      properties:
+        version: { type: integer }
+        next: { type: [integer, "null"], description: "If there are more, the `from` of the next page of this version." }
+        graphs:
+          type: array
+          items:
+            type: object
+            required: [graph, triples, last_batch]
+            properties:
+              graph: { type: [string, "null"], description: Its IRI. Null is the unnamed graph. }
+              triples: { type: integer }
+              last_batch:
+                description: The last batch whose request named the graph.
+                oneOf: [$ref: "#/components/schemas/ListedBatch", type: "null"]
     Source:
       type: object
       description: How a batch was sent.

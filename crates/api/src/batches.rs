@@ -63,3 +63,25 @@ pub struct Withdrawal {
     /// The first version that leaves the batch out.
     pub version: u64,
 }
+
+/// The answer to `GET /graphs`: a page of the graphs that hold any triple.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Graphs {
+    /// The version that they are of.
+    pub version: u64,
+    /// In no order that means anything.
+    pub graphs: Vec<ListedGraph>,
+    /// If there are more: what to send as `from`, with this `version`.
+    pub next: Option<u64>,
+}
+
+/// One of the [`Graphs`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedGraph {
+    /// Its IRI, unless it is the unnamed graph.
+    pub graph: Option<String>,
+    /// How many triples it holds.
+    pub triples: u64,
+    /// The version's last batch whose request named the graph. Quads that name it themselves do not count.
+    pub last_batch: Option<ListedBatch>,
+}

@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tessera_api::{BatchKind, Source};
+use tessera_api::{BatchKind, ListedBatch, Source};
 
 use crate::{Catalog, Content, FileId, JobId, NewFile, Outcome, Refusal, Rules};
 
@@ -98,6 +98,18 @@ impl Catalog {
     /// The batches that the next version must hold.
     pub fn live_batches(&self) -> impl Iterator<Item = &String> {
         self.batches.iter().filter(|(_, batch)| batch.withdrawn.is_none()).map(|(id, _)| id)
+    }
+
+    /// All that a client may know about a batch.
+    pub fn listed(&self, id: &str, batch: &Batch) -> ListedBatch {
+        let bytes =
+            batch.chunks.iter().filter_map(|chunk| self.files.get(&chunk.file)).map(|file| file.bytes).sum();
+        ListedBatch {
+            batch: batch.acknowledgement(id),
+            source: batch.source.clone(),
+            bytes,
+            withdrawn: batch.withdrawn,
+        }
     }
 
     /// `batches` in the order in which they take effect.

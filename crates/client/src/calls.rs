@@ -9,7 +9,8 @@ use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessera_api::{
-    Batch, History, Init, ListedBatch, Restore, Run, RunStarted, RunState, Status, Version, Withdrawal,
+    Batch, Graphs, History, Init, ListedBatch, Restore, Run, RunStarted, RunState, Status, Version,
+    Withdrawal,
 };
 
 use crate::retry::Failure;
@@ -66,6 +67,13 @@ impl Client {
     /// The batches that were saved or withdrawn last, the latest first.
     pub fn batches(&self, limit: usize) -> Result<Vec<ListedBatch>, Error> {
         self.call(Method::GET, &["batches"], |request| request.query(&[("limit", limit)]))
+    }
+
+    /// A page of the graphs of `version`, or of the latest. The first is `from` 0.
+    pub fn graphs(&self, version: Option<u64>, from: u64) -> Result<Graphs, Error> {
+        self.call(Method::GET, &["graphs"], |request| {
+            request.query(&[("version", version), ("from", Some(from))])
+        })
     }
 
     /// The withdrawal of the batch `id`, if there has been one.

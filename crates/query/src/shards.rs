@@ -7,6 +7,7 @@ use tessera_store::{Entry, Id, Layout, Order, Partition, Span};
 use crate::{
     Error, View, answer,
     changes::Survey,
+    graph_sizes::GraphSizes,
     names::Texts,
     recent::{Glances, Glimpse},
     search::{Page, PageRequest},
@@ -48,6 +49,8 @@ pub enum Request {
     Lacking(#[serde(with = "serde_bytes")] Vec<u8>),
     /// A page of the terms from a sequence number on.
     Terms(u32),
+    /// The sizes of some graphs, among a page of the quads from this triple on.
+    GraphSizes(GraphSizes, Entry),
     /// How many live triples there are.
     Census,
     /// How many triples each predicate has, and which cliques are largest.
@@ -83,6 +86,8 @@ pub enum Reply {
     Lacking(Vec<Entry>),
     /// None after the last.
     Terms(Terms),
+    /// The counts, and where to go on if there is more.
+    GraphSizes(GraphSizes, Option<Entry>),
     /// Counts for the subjects of this partition.
     Census {
         /// The triples whose predicate is an IRI.
@@ -112,6 +117,7 @@ impl Reply {
             Self::Sift(items) => items.len(),
             Self::Scan(items, _) | Self::Lacking(items) => items.len(),
             Self::Values(counts, values) => counts.len() + values.len(),
+            Self::GraphSizes(counted, _) => counted.sizes.values().sum::<u64>() as usize,
             Self::Terms(terms) => terms.len(),
             Self::Census { .. } | Self::Estimate(_) => 1,
             Self::Survey(survey) => survey.triples.len() + survey.aliases.len(),

@@ -10,6 +10,7 @@ mod demo;
 mod explain;
 mod export;
 mod generate;
+mod graphs;
 mod ingest;
 mod init;
 mod node;
@@ -46,6 +47,8 @@ pub enum Command {
     Ingest(ingest::Args),
     /// List the batches in the order in which they take effect, with sizes, dates and senders
     Batches(batches::Args),
+    /// List the graphs of a version, with their sizes and the batches that last named them
+    Graphs(graphs::Args),
     /// Publish the next version, with every saved batch, and wait for it
     Run(run::Args),
     /// Show what a run changed: by rule, by predicate, and which cliques are large, grew suddenly or split
@@ -96,6 +99,7 @@ impl Command {
             Self::Init(args) => init::run(args),
             Self::Ingest(args) => ingest::run(args),
             Self::Batches(args) => batches::run(args),
+            Self::Graphs(args) => graphs::run(args),
             Self::Run(args) => run::run(args),
             Self::Report(args) => report::run(args),
             Self::Status(args) => status::run(args),

@@ -1,5 +1,6 @@
 //! Batches that name graphs, replace them and patch them.
 
+use std::collections::BTreeMap;
 use std::fs;
 
 use serde_json::Value;
@@ -40,6 +41,21 @@ impl Site {
             &String::from_iter(lines),
         );
         assert_eq!(answer.json()["sequence"], number + 1, "{answer:?}");
+    }
+
+    /// The size of each graph, asked for in small pages.
+    fn graph_sizes(&self) -> BTreeMap<Option<String>, u64> {
+        let (mut sizes, mut next) = (BTreeMap::new(), Some(0));
+        while let Some(from) = next {
+            let page: tessera_api::Graphs =
+                serde_json::from_value(self.ask("GET", &format!("/graphs?limit=2&from={from}"), &[]))
+                    .unwrap();
+            sizes.extend(
+                page.graphs.into_iter().map(|it| (it.graph.map(|iri| format!("<{iri}>")), it.triples)),
+            );
+            next = page.next;
+        }
+        sizes
     }
 
     fn lines(&self) -> Vec<String> {
@@ -90,6 +106,9 @@ fn thirty_nights_come_out_as_their_replay() {
             assert!(night == 0 || is_withdrawal || report.rebuild == is_lost, "night {night}: {report:?}");
             rebuilds.push(report.rebuild);
         }
+        let mut sizes = BTreeMap::new();
+        history.replay().into_iter().for_each(|(graph, _)| *sizes.entry(graph).or_default() += 1);
+        assert_eq!(site.graph_sizes(), sizes, "night {night}");
         let input = chunk(&Vec::from_iter(union(&history.replay())));
         let expected = tessera_reference::Closure::of(&case.rule_set(), [&input]);
         assert_eq!(site.lines(), expected.sorted_lines(tessera_reference::Form::Expanded), "night {night}");
@@ -140,6 +159,10 @@ fn the_graph_and_the_kind_are_part_of_a_batch_and_its_labels_can_be_patched() {
     let asserted_by =
         || site.ask("GET", "/explain?s=%3Ce:s%3E&p=%3Ce:p%3E&o=%3Ce:o%3E", &[])["batch"].clone();
     assert_eq!(asserted_by(), "b");
+    let graphs = site.tessera(&["graphs"]);
+    let rows =
+        Vec::from_iter(graphs.lines().skip(2).map(|row| Vec::from_iter(row.split_whitespace().take(3))));
+    assert_eq!(rows, [["(unnamed)", "1", "-"], ["e:g", "1", "b"], ["e:other", "1", "-"]]);
 
     // Neither a label of the file's own nor the wrong graph names the triple. The other stays in its second graph.
     site.put("d", PATCH, &format!("D <e:s> <e:p> _:x <e:g> .\nD {blank}\nD {quad}"));

@@ -68,6 +68,7 @@ const EXCHANGES: &[(&str, &str, &str, u16)] = &[
     ("delete /batches/genes", "", "", 202),
     ("get /batches/genes/withdrawal", "", "", 200),
     ("get /batches", "", "", 200),
+    ("get /graphs?version=1&from=0&limit=5", "", "", 200),
     ("get /admin/backup", "", "", 200),
     ("get /admin/backup/batches/genes/9", "", "", 404),
     ("get /status", "", "", 200),

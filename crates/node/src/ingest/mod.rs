@@ -200,18 +200,10 @@ async fn list(
     let catalog = node.catalog().await?;
     let mut batches = Vec::from_iter(&catalog.batches);
     batches.sort_by_key(|(_, batch)| Reverse((batch.withdrawn.unwrap_or(batch.version), batch.sequence)));
-    let listed =
-        batches.into_iter().take(limit.unwrap_or(LISTED_BY_DEFAULT)).map(|(id, batch)| ListedBatch {
-            batch: batch.acknowledgement(id),
-            source: batch.source.clone(),
-            bytes: batch
-                .chunks
-                .iter()
-                .filter_map(|chunk| catalog.files.get(&chunk.file))
-                .map(|it| it.bytes)
-                .sum(),
-            withdrawn: batch.withdrawn,
-        });
+    let listed = batches
+        .into_iter()
+        .take(limit.unwrap_or(LISTED_BY_DEFAULT))
+        .map(|(id, batch)| catalog.listed(id, batch));
     Ok(Json(listed.collect()))
 }
 

@@ -90,12 +90,20 @@ pub(super) async fn batches(
         .collect())
 }
 
-/// The files of the batches in `version`, each with its batch, in the order in which they take effect.
-pub(super) fn chunks(catalog: &Catalog, version: u64) -> Vec<(&String, FileId)> {
+/// The batches in `version`, in the order in which they take effect.
+pub(super) fn batches_in(catalog: &Catalog, version: u64) -> Vec<(&String, &Arc<Batch>)> {
     let is_held = |batch: &Batch| (batch.version..batch.withdrawn.unwrap_or(u64::MAX)).contains(&version);
     let mut held = Vec::from_iter(catalog.batches.iter().filter(|(_, batch)| is_held(batch)));
     held.sort_by_key(|(_, batch)| batch.sequence);
-    held.into_iter().flat_map(|(id, batch)| batch.chunks.iter().map(move |chunk| (id, chunk.file))).collect()
+    held
+}
+
+/// Their files in that order, each with its batch.
+pub(super) fn chunks(catalog: &Catalog, version: u64) -> Vec<(&String, FileId)> {
+    batches_in(catalog, version)
+        .into_iter()
+        .flat_map(|(id, batch)| batch.chunks.iter().map(move |chunk| (id, chunk.file)))
+        .collect()
 }
 
 pub(super) fn holders_up(catalog: &Catalog, file: FileId) -> impl Iterator<Item = NodeId> {

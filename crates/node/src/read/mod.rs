@@ -8,6 +8,7 @@ mod admission;
 mod changes;
 mod explain;
 mod export;
+mod graph_list;
 mod leaves;
 mod negotiate;
 mod owner;
@@ -189,6 +190,7 @@ async fn keep_warm(node: Arc<Node>) {
 pub(crate) fn routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/sparql", get(sparql::endpoint).post(sparql::endpoint))
+        .route("/graphs", get(graph_list::endpoint))
         .route("/versions/{version}/triples", get(export::triples))
         .route("/versions/{version}/changes", get(export::changes))
         .route("/versions/{version}/verify", post(verify::endpoint))

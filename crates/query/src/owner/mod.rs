@@ -93,6 +93,7 @@ pub fn answer(
             });
             Reply::Terms(terms)
         }
+        Request::GraphSizes(sizes, start) => sizes.clone().count(partition, *start),
         Request::Census => {
             let mut reader = partition.reader(Order::BySubject);
             let visible = reader.count(visible());
