@@ -4,6 +4,7 @@ tests:
   - interval: 1m
     input_series:
       - { series: tessera_ready, values: 1x30 0x30 }
+      - { series: tessera_lost_history, values: 0x30 2x30 }
       - { series: tessera_under_replicated_files, values: 0x30 3x30 }
       - { series: tessera_catalog_repairs_total, values: 0x30 1x30 }
       - { series: tessera_disk_room_bytes, values: 20e9x30 1e9x30 }
@@ -19,6 +20,7 @@ tests:
         expr: count by (alertname) (ALERTS{alertstate="firing"})
         exp_samples:
           - { labels: '{alertname="TesseraNodeNotReady"}', value: 1 }
+          - { labels: '{alertname="TesseraHistoryLost"}', value: 1 }
           - { labels: '{alertname="TesseraFilesShortOfCopies"}', value: 1 }
           - { labels: '{alertname="TesseraCatalogDamaged"}', value: 1 }
           - { labels: '{alertname="TesseraDiskFillingUp"}', value: 1 }

@@ -5,6 +5,8 @@ groups:
       - alert: TesseraNodeNotReady
         expr: tessera_ready == 0 or up{job="tessera"} == 0
         for: 2m
+      - alert: TesseraHistoryLost
+        expr: max(tessera_lost_history) > 0
       - alert: TesseraFilesShortOfCopies
         expr: max(tessera_under_replicated_files) > 0
         for: 10m

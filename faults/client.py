@@ -5,6 +5,7 @@ An event's `status` is None if no whole answer came: the request may or may not 
 
 import http.client
 import json
+import re
 import socket
 from urllib.parse import urlencode
 
@@ -109,6 +110,17 @@ class Client:
 
     def ready(self, node):
         return self._request("ready", node, "GET", "/readyz", {})["status"] == 200
+
+    def metric(self, node, name):
+        """None if the node does not tell it."""
+
+        def line(text):
+            found.extend(re.findall(rb"^tessera_%b (\d+)$" % name.encode(), text, re.MULTILINE))
+            return b"\n".join(found)
+
+        found = []
+        self._request("metric", node, "GET", "/metrics", dict(name=name), lines=line)
+        return int(found[0]) if found else None
 
     def _request(self, kind, node, method, path, fields, body=None, headers=None, lines=None, meanwhile=None):
         start = self.history.now()

@@ -18,7 +18,12 @@ from pathlib import Path
 
 from .network import PORT, Network, host, shell
 
-SETTINGS = {"TESSERA_GONE_AFTER": "8s", "TESSERA_SCRUB_EVERY": "3s", "TESSERA_COLLECT_AFTER": "3s"}
+SETTINGS = {
+    "TESSERA_WAIT_FOR_VOTERS": "15s",
+    "TESSERA_GONE_AFTER": "8s",
+    "TESSERA_SCRUB_EVERY": "3s",
+    "TESSERA_COLLECT_AFTER": "3s",
+}
 
 
 def make_token(binary, secret, role="admin", expires_in="3650d"):

@@ -25,7 +25,7 @@ argument is at the top of `recovery/mod.rs`. `init` and the operator's override 
 
 It rests on **at most one stale disk** among the voters. An empty or unreadable disk is known to be stale, so only one such is
 counted. Two disks rolled back unnoticed, and then a loss of quorum, can lose a commit; the model shows that too. A cluster of one
-cannot notice a rollback at all.
+cannot notice a rollback at all. [History files](history-files.md) later narrowed that gap.
 
 Nodes without a seat are not Raft learners. Committed entries go to every node's memory, from the leader or [a relay](many-nodes.md#relays), so a join or restart of one
 of 200 changes no membership and costs no fsync, and the pushes double as heartbeats: four a second for each node, and two back.

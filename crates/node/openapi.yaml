@@ -397,7 +397,7 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
   /admin/restore:
     put:
-      summary: Begin to restore a backup into an empty cluster
+      summary: Begin to restore a backup into an empty cluster, or into one that has lost history
       security: [token: [admin]]
       requestBody:
         required: true
@@ -410,11 +410,12 @@ paths:
                 backup: { type: string, description: "Its name, by which a repeated request is recognised." }
                 last_seen: { type: integer, description: The last version that clients of the old cluster may have seen. }
                 history: { $ref: "#/components/schemas/History" }
+                accept_data_loss: { type: boolean, description: "Lets a cluster that has lost history go on, even if the backup does not have all of it." }
       responses:
         "200":
           description: The batches that the cluster still awaits.
           content: { application/json: { schema: { $ref: "#/components/schemas/Names" } } }
-        "409": { $ref: "#/components/responses/Problem", description: "The cluster is not empty, or another restore has begun." }
+        "409": { $ref: "#/components/responses/Problem", description: "The cluster is not empty, another restore has begun, or the backup lacks some of the lost history." }
         default: { $ref: "#/components/responses/Problem" }
   /admin/restore/batches/{id}:
     parameters: [$ref: "#/components/parameters/Batch"]

@@ -7,10 +7,12 @@ from ..check import Record
 from .processes import storm
 
 
-def back_up_and_restore(size):
+def back_up_and_restore(size, make_backup=None):
+    """`make_backup` takes the place of `back_up`."""
+
     def ending(t):
         folder = t.cluster.scratch / "backup"
-        began = back_up(t, folder)
+        began = (make_backup or back_up)(t, folder)
         t.conclude()
         t.read_records()
         old = Record(list(t.history.events))

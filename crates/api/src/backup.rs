@@ -58,4 +58,7 @@ pub struct Restore {
     pub last_seen: u64,
     /// What was backed up.
     pub history: History,
+    /// Lets a cluster that has lost history go on, even if the backup does not have all of it.
+    #[serde(default)]
+    pub accept_data_loss: bool,
 }

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Checkpoint, Copies, FileId, Guard, Health, History, Holder, JobId, LayoutId, NewFile, NodeId, Placement,
-    Profile, Purpose, Rules, Upload,
+    Checkpoint, Copies, Event, FileId, Guard, Health, History, Holder, JobId, LayoutId, NewFile, NodeId,
+    Placement, Profile, Purpose, Rules, Upload,
 };
 
 /// A request to change the catalog. Each yields [`Outcome::Done`] unless it says otherwise.
@@ -16,6 +16,11 @@ pub enum Command {
     Create { nodes: Vec<Profile>, rules: Rules },
     /// A leader has begun its term, which ends the attempt of the one before.
     Elected { term: u64 },
+    /// A new group of voters has taken over. It skips so many job ids, drawn at random, so that no file is named like one
+    /// from a part of the history that was lost.
+    Recovered { jobs_skipped: u64 },
+    /// The node at `address` knows of these events. If the catalog lacks any, it waits for a `Restore`.
+    ReportLost { address: String, events: Vec<Event>, at_ms: u64 },
     /// An operator has made the cluster go on from a state that may be older than the last.
     Overridden,
     /// A process has started. Its node is down until it has checked its files. Yields [`Outcome::Node`].
@@ -35,7 +40,8 @@ pub enum Command {
     /// Changes the rules from the next version on, which is the [`Outcome::Version`]. Waits for a seal or guard.
     SetRules { rules: Rules },
     /// Makes an empty cluster go on from a backup, above version `last_seen`. Its batches are then awaited.
-    Restore { backup: String, last_seen: u64, history: History },
+    /// A cluster that has lost history takes from the backup what it lacks, which must be all unless `accept_loss`.
+    Restore { backup: String, last_seen: u64, history: History, accept_loss: bool },
 
     /// Yields [`Outcome::Job`].
     Open { owner: Holder, purpose: Purpose },

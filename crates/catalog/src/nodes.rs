@@ -152,10 +152,8 @@ impl Catalog {
         Ok(())
     }
 
-    /// Files may have been made and deleted in the history that was lost, so every node checks its own
-    /// again, and new ones get names far from any that were used.
+    /// Files may have been made and deleted in the history that was lost, so every node checks its own again.
     pub(crate) fn overridden(&mut self) -> Result<(), Refusal> {
-        self.next_job += 1 << 32;
         for node in Vec::from_iter(self.nodes.keys().copied()) {
             self.abandon_work_of(node, "was overridden");
             self.node_mut(node)?.health = Health::Down;

@@ -46,6 +46,16 @@ pub enum Refusal {
     NotEmpty,
     #[error("this cluster's restore is of backup {backup}, with version {last_seen} as the last seen")]
     OtherRestore { backup: String, last_seen: u64 },
+    #[error(
+        "the cluster has lost {lost}, which is on the disk of {nodes}; take it back with `tessera salvage` and `tessera restore`"
+    )]
+    LostHistory { lost: String, nodes: String },
+    #[error("the cluster would still lack {0}; salvage from more disks, or say --accept-data-loss")]
+    StillLost(String),
+    #[error(
+        "the disk of {0} has a cluster's batches; get them out with `tessera salvage`, and then empty it"
+    )]
+    HasBatches(String),
     #[error("no run is in progress")]
     NoRun,
     #[error("no report of run {0}")]
@@ -85,6 +95,8 @@ impl Refusal {
                 | Self::VersionDropped(_)
                 | Self::NotEmpty
                 | Self::OtherRestore { .. }
+                | Self::StillLost(_)
+                | Self::HasBatches(_)
                 | Self::Invalid(_)
         )
     }

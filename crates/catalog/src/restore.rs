@@ -22,7 +22,7 @@ pub struct History {
     pub batches: Vec<(String, Batch)>,
 }
 
-/// The restore that a cluster began with. It stays on record, so that repeating it changes nothing.
+/// A restore. It stays on record, so that repeating it changes nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Restore {
     /// The name of the backup.
@@ -54,7 +54,12 @@ impl Catalog {
         backup: &str,
         last_seen: u64,
         old: &History,
+        accept_loss: bool,
     ) -> Result<(), Refusal> {
+        require(last_seen < 1 << 53, "a version number that JSON can carry")?;
+        if self.has_lost_history() {
+            return self.restore_lost(backup, last_seen, old, accept_loss);
+        }
         if let Some(begun) = &self.restore {
             let is_repeat = begun.backup == backup && begun.last_seen == last_seen;
             let other = || Refusal::OtherRestore { backup: begun.backup.clone(), last_seen: begun.last_seen };
@@ -67,7 +72,6 @@ impl Catalog {
         require(self.versions.contains_key(&0), "the record of version 0")?;
         let backed_up = self.latest().version;
         require(backed_up <= last_seen, &format!("the last version seen to be at least {backed_up}"))?;
-        require(last_seen < 1 << 53, "a version number that JSON can carry")?;
 
         let mut awaited = OrdMap::new();
         let mut batches = old.batches.clone();

@@ -7,8 +7,8 @@ use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{
-    Batch, Closure, Command, Copies, File, FileId, Job, JobId, LayoutId, Node, NodeId, Outcome, Placement,
-    Refusal, Report, Restore, Rules, Run, Version,
+    Batch, Closure, Command, Copies, File, FileId, Job, JobId, LayoutId, LostHistory, Node, NodeId, Outcome,
+    Placement, Refusal, Report, Restore, Rules, Run, Version,
 };
 
 /// All that the cluster has agreed on. Cheap to clone.
@@ -48,8 +48,10 @@ pub struct Catalog {
     /// The reports of recent runs, the one in progress included.
     #[serde(deserialize_with = "read_map")]
     pub reports: OrdMap<u64, Arc<Report>>,
-    /// The restore that the cluster began with, if any.
+    /// The latest restore, if any.
     pub restore: Option<Restore>,
+    /// History that nodes have shown the catalog to lack.
+    pub lost: Arc<LostHistory>,
     /// What `copies` grows to as machines join.
     pub(crate) copies_wanted: Copies,
     pub(crate) removed_disks: OrdSet<u64>,
@@ -79,6 +81,13 @@ impl Catalog {
             C::Create { nodes, rules } => self.create(nodes, rules)?,
             C::Elected { term } => self.elected(*term),
             _ if !self.is_created() => return Err(Refusal::NotCreated),
+            C::SaveBatch { .. } | C::Withdraw { .. } | C::SetRules { .. } | C::StartRun { .. }
+                if self.has_lost_history() =>
+            {
+                self.check_serving()?
+            }
+            C::Recovered { jobs_skipped } => self.next_job += jobs_skipped,
+            C::ReportLost { address, events, at_ms } => self.report_lost(address, events, *at_ms),
             C::Join { profile } => return self.join(profile).map(Outcome::Node),
             C::Ready { holder, missing } => self.ready(*holder, missing)?,
             C::Overridden => self.overridden()?,
@@ -88,7 +97,9 @@ impl Catalog {
             C::SetCopies { copies } => self.set_copies(*copies)?,
             C::KeepVersions { count } => self.keep_versions(*count)?,
             C::SetRules { rules } => return self.set_rules(rules).map(Outcome::Version),
-            C::Restore { backup, last_seen, history } => self.begin_restore(backup, *last_seen, history)?,
+            C::Restore { backup, last_seen, history, accept_loss } => {
+                self.begin_restore(backup, *last_seen, history, *accept_loss)?
+            }
             C::Open { owner, purpose } => return self.open(*owner, purpose).map(Outcome::Job),
             C::Close { job } => self.close(*job),
             C::SaveBatch { job, batch, upload } => return self.save_batch(*job, batch, upload),

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use tessera_catalog::Command::{self, *};
 use tessera_catalog::coordinator::{Coordinator, Sight, Step};
 use tessera_catalog::{
-    Batch, Catalog, Change, FileId, Guard, Health, History, Holder, JobId, Label, NewChunk, NewFile, NodeId,
-    Outcome, Placement, Profile, Purpose, Refusal, Rules, Upload, Version,
+    Batch, Catalog, Change, Event, FileId, Guard, Health, History, Holder, JobId, Label, NewChunk, NewFile,
+    NodeId, Outcome, Placement, Profile, Purpose, Refusal, Rules, Upload, Version,
 };
 use tessera_rules::RuleFile;
 
@@ -185,7 +185,7 @@ fn a_restore_takes_only_the_batches_of_its_backup_and_runs_only_with_all() {
     let versions = [0, 1].map(|version| Version { version, ..Version::default() }).into();
     let batches = vec![("a".into(), batch(0, 1)), ("b".into(), batch(1, 2))];
     let history = History { rules: Rules::default(), versions, batches };
-    let restore = Restore { backup: "first".into(), last_seen: 5, history };
+    let restore = Restore { backup: "first".into(), last_seen: 5, history, accept_loss: false };
     assert_eq!(running().apply(&restore), Err(Refusal::NotEmpty));
 
     let (open, run) =
@@ -210,6 +210,44 @@ fn a_restore_takes_only_the_batches_of_its_backup_and_runs_only_with_all() {
     ] {
         assert_eq!(catalog.apply(&command), outcome, "{command:?}");
     }
+}
+
+#[test]
+fn lost_history_stops_publication_and_collection_until_a_restore_has_brought_it_back() {
+    let batch = |job| Batch { content_hash: [job; 32], sequence: 1, version: 1, ..Batch::default() };
+    let report = |id: &str, job| ReportLost {
+        address: "node-1".into(),
+        events: Event::of_batch(id, &batch(job)),
+        at_ms: 0,
+    };
+    let restore = |ids: &[(&str, u8)], accept_loss| {
+        let batches = ids.iter().map(|(id, job)| (id.to_string(), batch(*job))).collect();
+        let history = History { rules: Rules::default(), versions: Vec::new(), batches };
+        Restore { backup: "salvaged".into(), last_seen: 3, history, accept_loss }
+    };
+    let mut catalog = running();
+    catalog.apply(&Close { job: JobId(2) }).unwrap();
+    let collects = |catalog: &Catalog| catalog.is_garbage(file(2), NodeId(1));
+    catalog.apply(&report("a", 0)).unwrap();
+    assert!(catalog.check_serving().is_ok() && collects(&catalog), "the reporter was only behind");
+
+    // The second is another content under an id that is in use.
+    let reports = [report("b", 1), report("a", 9)];
+    reports.iter().for_each(|report| drop(catalog.apply(report).unwrap()));
+    assert!(catalog.run.is_none() && !collects(&catalog));
+    for command in
+        [save(1, "b", &[0, 1, 2]), Withdraw { batch: "a".into() }, StartRun { rebuild: false, at_ms: 0 }]
+    {
+        assert!(matches!(catalog.apply(&command), Err(Refusal::LostHistory { .. })), "{command:?}");
+    }
+    let both = [("a", 9), ("b", 1)];
+    assert_eq!(catalog.apply(&restore(&both, false)), Err(Refusal::StillLost("batch a".into())));
+    catalog.apply(&restore(&both, true)).unwrap();
+    reports.iter().for_each(|report| drop(catalog.apply(report).unwrap()));
+    assert!(catalog.check_serving().is_ok() && catalog.awaits("b") && !collects(&catalog));
+    catalog.apply(&save(1, "b", &[0, 1, 2])).unwrap();
+    assert!(collects(&catalog) && catalog.batches.values().all(|batch| batch.version == 4));
+    assert_eq!(catalog.batches["b"].sequence, 2);
 }
 
 #[test]

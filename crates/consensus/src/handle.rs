@@ -13,11 +13,12 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::calls::Request;
+use crate::history::{self, Confirm, HistoryFile};
 use crate::identity::Identity;
 use crate::leader::{self, Propose, ReadIndex};
 use crate::member::{Leader, Ping, Pulse, Push};
 use crate::read::{Committed, SharedRead, readable_version};
-use crate::recovery::Probe;
+use crate::recovery::{Probe, Rank};
 use crate::relay::Relay;
 use crate::replica::{Applied, Position, Proposal, Replica};
 use crate::scrub::{Scrub, ScrubReport};
@@ -46,6 +47,11 @@ pub(crate) struct Shared {
     pub saving_identity: tokio::sync::Mutex<()>,
     /// Who has probed this node, and whether as a member of a cluster.
     pub callers: Mutex<BTreeMap<String, bool>>,
+    /// The latest committed entry that any of them has told of, since this node last had a leader.
+    pub callers_committed: Mutex<Option<Rank>>,
+
+    pub history: Arc<Mutex<HistoryFile>>,
+    pub history_progress: watch::Sender<history::Progress>,
 
     pub keeper: tokio::sync::Mutex<Keeper>,
     pub scrub_report: Mutex<ScrubReport>,
@@ -90,9 +96,15 @@ pub struct Status {
 impl Consensus {
     /// Starts taking part, and returns without waiting for any other node.
     pub async fn start(config: Config, network: Network) -> Result<Self, Error> {
-        let dir = config.dir.clone();
-        let load = move || Ok::<_, Error>((Identity::load_or_create(&dir)?, Keeper::load(&dir)?));
-        let (identity, keeper) = blocking(load).await??;
+        let (dir, history) = (config.dir.clone(), config.history.clone());
+        let load = move || {
+            Ok::<_, Error>((
+                Identity::load_or_create(&dir)?,
+                Keeper::load(&dir)?,
+                HistoryFile::load(history)?,
+            ))
+        };
+        let (identity, keeper, history) = blocking(load).await??;
         let profile = Profile {
             address: config.address.clone(),
             machine: config.machine.clone(),
@@ -107,6 +119,9 @@ impl Consensus {
             identity: identity.into(),
             saving_identity: Default::default(),
             callers: Default::default(),
+            callers_committed: Default::default(),
+            history_progress: watch::Sender::new(history::Progress::of(&history)),
+            history: Arc::new(history.into()),
             keeper: keeper.into(),
             scrub_report: Default::default(),
             seat: Default::default(),
@@ -139,6 +154,7 @@ impl Consensus {
         tasks.spawn(node.clone().measure_link());
         tasks.spawn(node.clone().take_part());
         tasks.spawn(node.clone().keep_house());
+        tasks.spawn(node.clone().keep_history());
         tasks.spawn(node.clone().keep_scrubbing());
         tasks.spawn(node.clone().close_dropped_jobs());
         tasks.spawn(node.clone().lead_when_elected());
@@ -159,6 +175,7 @@ impl Consensus {
         self.serve::<Fence>();
         self.serve::<Found>();
         self.serve::<Scrub>();
+        self.serve::<Confirm>();
         seat::serve(self);
     }
 
@@ -172,8 +189,18 @@ impl Consensus {
     }
 
     /// Has a command applied, at most once, and returns when this node's copy shows it. A command that
-    /// a seal or guard holds back waits until that is lifted.
+    /// a seal or guard holds back waits until that is lifted. A client's change is then [confirmed](Self::confirm_history) too.
     pub async fn propose(&self, command: Command) -> Result<Outcome, Error> {
+        let outcome = self.commit(&command).await?;
+        match &command {
+            Command::SaveBatch { batch, .. } => self.confirm_history(Some(batch)).await?,
+            Command::Withdraw { .. } | Command::SetRules { .. } => self.confirm_history(None).await?,
+            _ => {}
+        }
+        Ok(outcome)
+    }
+
+    async fn commit(&self, command: &Command) -> Result<Outcome, Error> {
         loop {
             self.check_in_touch()?;
             match self.propose_after(self.position(), command.clone()).await {
@@ -207,14 +234,20 @@ impl Consensus {
     }
 
     async fn read_after(&self, wait: impl Future<Output = Result<(), Error>>) -> Result<Arc<Catalog>, Error> {
-        if !(planted("stale-read") && self.local().is_created()) {
-            tokio::select! {
-                biased;
-                () = self.until_lost() => return Err(self.waiting()),
-                waited = wait => waited?,
-            }
+        if planted("stale-read") && self.local().is_created() {
+            return Ok(self.local());
         }
-        Ok(self.local())
+        let read = async {
+            wait.await?;
+            let compared = timeout(PATIENCE, self.until_compared()).await;
+            compared
+                .map_err(|_| Error::unavailable("this node has yet to compare its history with the catalog"))
+        };
+        tokio::select! {
+            biased;
+            () = self.until_lost() => Err(self.waiting()),
+            read = read => read,
+        }
     }
 
     /// This node's copy of the catalog, which may lag. Until the node has heard from a leader it is not

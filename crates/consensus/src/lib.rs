@@ -7,10 +7,12 @@
 //! Raft is safe only if a voter never forgets, and any restart may be a rollback of the disk. So **a seat
 //! lasts no longer than its process**. A node that restarts is given a new seat, as a learner under a new
 //! id. When too few seats are left for that, [`recovery`] founds a new group from the old seats' logs.
+//! In case those are lost or too old, every node also keeps a [`history`] file.
 
 mod calls;
 mod checked;
 mod handle;
+pub mod history;
 mod identity;
 mod jobs;
 mod leader;
@@ -40,6 +42,8 @@ pub use scrub::{Damage, ScrubReport};
 pub struct Config {
     /// A directory for this crate alone.
     pub dir: PathBuf,
+    /// The [`history`] file. It lies outside `dir`, so that it outlasts the loss of that.
+    pub history: PathBuf,
     /// The advertised `HOST:PORT`.
     pub address: String,
     /// Where to look for the cluster.
@@ -50,6 +54,8 @@ pub struct Config {
     pub workers: u32,
     /// After how long a silence a node's copies and seat are given to others.
     pub gone_after: Duration,
+    /// How long recovery waits for the last voters, once it could do without them.
+    pub wait_for_voters: Duration,
     /// Whether the node's disk has that very file. May block.
     pub holds: Arc<dyn Fn(Label) -> bool + Send + Sync>,
 }

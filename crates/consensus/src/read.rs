@@ -20,9 +20,9 @@ pub struct Committed {
     pub version: Option<u64>,
 }
 
-/// The latest version, unless the cluster is not yet created or restored.
+/// The latest version, unless the cluster is not yet created or restored, or has lost history.
 pub fn readable_version(catalog: &Catalog) -> Option<u64> {
-    (catalog.is_created() && !catalog.is_restoring()).then(|| catalog.latest().version)
+    (catalog.check_serving().is_ok() && !catalog.is_restoring()).then(|| catalog.latest().version)
 }
 
 pub struct SharedRead(Vec<Lane>);

@@ -8,7 +8,7 @@ use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Catalog, Command, Outcome, Refusal};
 
-use crate::recovery::Epoch;
+use crate::recovery::{Epoch, Rank};
 use crate::seat::{Entry, LogId, Seating};
 
 /// For how many entries of the log a proposal is remembered, and may be repeated.
@@ -64,6 +64,10 @@ pub struct Replica {
 impl Replica {
     pub fn position(&self) -> Position {
         Position { epoch: self.epoch, index: self.applied.map_or(0, |applied| applied.index) }
+    }
+
+    pub fn rank(&self) -> Rank {
+        (self.epoch, self.applied.map_or((0, 0), |last| (last.leader_id.term, last.index)))
     }
 
     pub fn apply(&mut self, entry: &Entry) -> Verdict {

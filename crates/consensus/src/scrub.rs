@@ -83,6 +83,7 @@ impl Consensus {
     async fn scrub_here(&self) -> Vec<Damage> {
         let mut found = self.scrub_logs().await;
         found.extend(self.scrub_identity().await);
+        found.extend(self.scrub_history().await);
         found.iter().for_each(|damage| tracing::error!("{damage}"));
         let (repaired, unrepaired): (Vec<_>, _) =
             found.iter().cloned().partition(|damage| damage.unrepaired.is_none());

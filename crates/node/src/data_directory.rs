@@ -15,6 +15,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// Raised whenever anything under the data directory changes its encoding.
 const FORMAT: &str = "tessera data format 8";
 
+/// The file in which a node keeps the records of batches and versions, apart from the catalog.
+pub(crate) const HISTORY: &str = "history";
+
 /// Creates the directory if need be, and locks it for as long as the returned file is open.
 pub(crate) fn claim(directory: &Path) -> anyhow::Result<File> {
     fs::create_dir_all(directory)?;

@@ -16,6 +16,7 @@ mod node;
 mod priority;
 pub mod read;
 mod run;
+pub mod salvage;
 
 pub use config::{Config, TlsFiles};
 pub use life::run_until;

@@ -64,11 +64,13 @@ async fn assemble(config: Config, network: Network) -> anyhow::Result<Arc<Node>>
     let disk = store.clone();
     let membership = tessera_consensus::Config {
         dir: config.data.join("catalog"),
+        history: config.data.join(data_directory::HISTORY),
         address: config.advertise.clone(),
         seeds: config.seeds.clone(),
         machine: config.machine.clone(),
         workers: config.workers.try_into()?,
         gone_after: config.gone_after,
+        wait_for_voters: config.wait_for_voters,
         holds: Arc::new(move |label| disk.holds(label)),
     };
     let consensus = Consensus::start(membership, network.clone()).await?;

@@ -4,7 +4,7 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use tessera_catalog::{Catalog, Command, NodeId, Outcome, Refusal};
+use tessera_catalog::{Catalog, Command, NodeId, Outcome};
 use tessera_consensus::Consensus;
 use tessera_peer::Network;
 use tokio_util::sync::CancellationToken;
@@ -46,7 +46,8 @@ impl Node {
     /// The catalog, with everything that was agreed anywhere before this call.
     pub async fn catalog(&self) -> Result<Arc<Catalog>, Problem> {
         let catalog = self.consensus.read().await?;
-        if catalog.is_created() { Ok(catalog) } else { Err(Refusal::NotCreated.into()) }
+        catalog.check_serving()?;
+        Ok(catalog)
     }
 
     /// Changes the catalog.

@@ -178,7 +178,7 @@ impl Coordinator {
     /// What to do when no run is in progress.
     fn chore(&mut self, catalog: &Catalog, sight: &Sight) -> Option<Command> {
         let (idle, at_ms) = (sight.now - self.idle_since, sight.at_ms);
-        if !catalog.is_created() {
+        if !catalog.is_created() || catalog.is_incomplete() {
             return None;
         }
         let is_scheduled = self.run_every.is_some_and(|every| idle >= every) && catalog.has_news();

@@ -71,8 +71,10 @@ pub enum Command {
     Withdraw(withdraw::Args),
     /// Copy the batches and the catalog to a directory or to S3, adding only what is new
     Backup(backup::Args),
-    /// Fill an empty cluster, of any size, from a backup
+    /// Fill an empty cluster, of any size, from a backup; or give a cluster back the batches that it has lost
     Restore(backup::restore::Args),
+    /// Make a backup from the data directories of nodes, even if the catalog is lost
+    Salvage(backup::salvage::Args),
     /// Make a token for a cluster that has a secret
     Token(token::Args),
     /// Drain or remove a node, or change the rules, the numbers of copies or how many versions are kept
@@ -112,6 +114,7 @@ impl Command {
             Self::Withdraw(args) => withdraw::run(args),
             Self::Backup(args) => backup::run(args),
             Self::Restore(args) => backup::restore::run(args),
+            Self::Salvage(args) => backup::salvage::run(args),
             Self::Token(args) => token::run(args),
             Self::Admin(args) => admin::run(args),
             Self::Bench(args) => bench::run(args),

@@ -71,6 +71,9 @@ pub struct Args {
     /// How long a node may be silent before its copies are made anew elsewhere
     #[arg(long, env = "TESSERA_GONE_AFTER", value_name = "TIME", default_value = "15s", value_parser = parse_duration)]
     gone_after: Duration,
+    /// After a stop of the whole cluster, how long to wait for the last voter once the others could do without it
+    #[arg(long, env = "TESSERA_WAIT_FOR_VOTERS", value_name = "TIME", default_value = "30s", value_parser = parse_duration)]
+    wait_for_voters: Duration,
     /// How long a file stays after it has ceased to be needed
     #[arg(long, env = "TESSERA_COLLECT_AFTER", value_name = "TIME", default_value = "10s", value_parser = parse_duration)]
     collect_after: Duration,
@@ -177,6 +180,7 @@ impl Args {
             tls,
             disk_reserve_bytes: self.disk_reserve,
             gone_after: self.gone_after,
+            wait_for_voters: self.wait_for_voters,
             collect_after: self.collect_after,
             scrub_every: self.scrub_every,
             run_every: self.run_every,

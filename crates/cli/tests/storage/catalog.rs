@@ -3,10 +3,12 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
 
+use serde_json::json;
 use tessera_testkit::cluster::{Cluster, retried, wait_until};
 
-use crate::{TESSERA, save_batches};
+use crate::{TESSERA, lines, save_batches};
 
 fn metric(cluster: &Cluster, node: usize, name: &str) -> u64 {
     let metrics = cluster.get(node, "/metrics").text;
@@ -48,6 +50,8 @@ fn rot_in_every_copy_of_the_catalog_is_repaired_while_the_nodes_run() {
     wait_until("the logs are repaired", || repaired(1));
     (0..3).for_each(|node| flip_a_bit(&cluster.data(node).join("catalog/identity.copy")));
     wait_until("the identities are repaired", || repaired(2));
+    (0..3).for_each(|node| flip_a_bit(&cluster.data(node).join("history")));
+    wait_until("the history files are repaired", || repaired(3));
     save_batches(&cluster, "late", 1);
 
     // A node that waits for the others has no live log, but the one that recovery will need.
@@ -80,4 +84,193 @@ fn damage_that_cannot_be_repaired_shows_in_verify_and_readiness() {
     fs::remove_dir(obstacle).unwrap();
     cluster.wait_ready();
     cluster.tessera(&["verify"]);
+}
+
+/// Runs `tessera salvage` on the nodes' directories, into the cluster's folder `salvaged`.
+fn salvage(cluster: &Cluster, nodes: &[usize], options: &[&str]) -> Output {
+    let mut command = cluster.command(&["salvage", "--to", &salvaged(cluster)]);
+    command.args(nodes.iter().map(|node| cluster.data(*node))).args(options).output().unwrap()
+}
+
+fn salvaged(cluster: &Cluster) -> String {
+    cluster.directory().join("salvaged").display().to_string()
+}
+
+#[track_caller]
+fn assert_says(output: Output, succeeds: bool, expected: &str) {
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() == succeeds && said.contains(expected), "{}: {said}", output.status);
+}
+
+fn asserted(cluster: &Cluster) -> usize {
+    let query = "/sparql?query=SELECT%20*%7B?s%20%3Chttp://example.org/p%3E%20?o%7D";
+    retried(|| cluster.get(0, query)).json()["results"]["bindings"].as_array().unwrap().len()
+}
+
+#[test]
+fn every_acknowledged_batch_is_salvaged_with_no_catalog_and_two_disks_gone() {
+    let mut old = Cluster::start(TESSERA, 5);
+    save_batches(&old, "early", 4);
+    old.tessera(&["admin", "rules", "rdfs"]);
+    old.tessera(&["run"]);
+    let first = old.get(0, "/versions/1").json();
+    old.kill(4);
+    old.start_node(4, &[("TESSERA_FAILPOINTS", "upload-before-save=crash")]);
+    old.wait_ready();
+    assert_eq!(old.put_batch(4, "broken-off", lines(900..901)).status, 0);
+    old.wait_for_exit(4);
+    old.tessera(&["withdraw", "early-1"]);
+    let last = retried(|| old.put_batch(0, "last", lines(100..103)));
+    stop_all(&mut old);
+    (0..5).for_each(|node| fs::remove_dir_all(old.data(node).join("catalog")).unwrap());
+    flip_a_bit(&old.data(2).join("history"));
+
+    // A new cluster on these disks would collect the batches.
+    old.start_all();
+    let init = retried(|| old.send(0, "POST", "/admin/init", "application/json", r#"{"nodes": 5}"#));
+    assert!(init.status == 409 && init.text.contains("tessera salvage"), "{init:?}");
+    stop_all(&mut old);
+
+    fs::remove_dir_all(old.data(0).join("files")).unwrap();
+    assert_says(salvage(&old, &[0], &[]), false, "batch early-0 has a chunk with no good copy");
+    assert_says(salvage(&old, &[2, 3, 4], &[]), true, "salvaged 5 of 5 batches");
+    let new = Cluster::start(TESSERA, 1);
+    new.tessera(&["restore", &salvaged(&old), "--last-seen", "1"]);
+    assert_eq!(new.get(0, "/versions/1").json(), first);
+    let second = json!({"version": 2, "batches": ["last"], "withdrawn": ["early-1"], "rules": ["rdfs"], "triples": 33});
+    assert_eq!(new.get(0, "/versions/2").json(), second);
+    assert_eq!((asserted(&new), new.get(0, "/batches/broken-off").status), (33, 404));
+    let repeated = new.put_batch(0, "last", lines(100..103));
+    assert_eq!((repeated.status, repeated.json()), (200, last.json()));
+}
+
+fn copy_folder(from: &Path, to: &Path) {
+    _ = fs::remove_dir_all(to);
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+/// Only three voters see the batch `late`, a withdrawal and version 2. Then all nodes stop, and two of the three are
+/// rolled back. Returns the third.
+fn roll_back_two_of_five_voters(cluster: &mut Cluster) -> usize {
+    cluster.environment.push(("TESSERA_GONE_AFTER".into(), "1h".into()));
+    cluster.start_all();
+    cluster.init();
+    save_batches(cluster, "early", 2);
+    cluster.tessera(&["run"]);
+    let disks = [0, 1].map(|node| (cluster.data(node), cluster.data(node).with_extension("old")));
+    for (node, (disk, old)) in disks.iter().enumerate() {
+        cluster.kill(node);
+        copy_folder(disk, old);
+        cluster.start_all();
+        cluster.wait_ready();
+    }
+    (3..5).for_each(|node| cluster.kill(node));
+    assert_eq!(retried(|| cluster.put_batch(0, "late", lines(100..103))).json()["version"], 2);
+    cluster.tessera(&["withdraw", "early-1"]);
+    assert!(cluster.tessera(&["run"]).contains("version 2"));
+    // A withdrawal is acknowledged only once all before it is in the history files.
+    cluster.tessera(&["withdraw", "early-1"]);
+    stop_all(cluster);
+    disks.iter().for_each(|(disk, old)| copy_folder(old, disk));
+    2
+}
+
+fn start_all_but(cluster: &mut Cluster, nodes: usize, away: usize) {
+    (0..nodes).rev().filter(|node| *node != away).for_each(|node| cluster.start_node(node, &[]));
+}
+
+/// Until node 0 says that it waits for `what`, it must not serve.
+fn await_waiting_for(cluster: &Cluster, what: &str) {
+    wait_until(what, || {
+        let answer = cluster.get(0, "/readyz");
+        assert_ne!(answer.status, 200, "the cluster goes on from old disks");
+        answer.text.contains(what)
+    });
+}
+
+#[test]
+fn two_old_disks_of_five_lose_nothing_if_the_last_voter_comes_in_time() {
+    let mut cluster = Cluster::stopped(TESSERA, 5);
+    let knowing = roll_back_two_of_five_voters(&mut cluster);
+    cluster.environment.push(("TESSERA_WAIT_FOR_VOTERS".into(), "1h".into()));
+    start_all_but(&mut cluster, 5, knowing);
+    await_waiting_for(&cluster, "the last voter");
+    cluster.start_all();
+    assert_eq!(
+        (cluster.status(0)["version"].as_u64(), cluster.get(0, "/batches/late").status),
+        (Some(2), 200)
+    );
+}
+
+#[test]
+fn a_node_that_never_voted_keeps_the_others_from_going_on_from_old_disks() {
+    let mut cluster = Cluster::stopped(TESSERA, 6);
+    let knowing = roll_back_two_of_five_voters(&mut cluster);
+    start_all_but(&mut cluster, 6, knowing);
+    await_waiting_for(&cluster, "those that answer have old disks");
+    cluster.start_all();
+    assert_eq!(
+        (cluster.status(0)["version"].as_u64(), cluster.get(0, "/batches/late").status),
+        (Some(2), 200)
+    );
+}
+
+/// The cluster goes on without the only node that knows better, and publishes a version 2 of its own.
+fn forked() -> (Cluster, usize) {
+    let mut cluster = Cluster::stopped(TESSERA, 5);
+    let knowing = roll_back_two_of_five_voters(&mut cluster);
+    start_all_but(&mut cluster, 5, knowing);
+    assert_eq!(retried(|| cluster.put_batch(0, "other", lines(200..205))).json()["version"], 2);
+    assert!(cluster.tessera(&["run"]).contains("version 2"));
+    assert_eq!(retried(|| cluster.put_batch(0, "pending", lines(300..307))).json()["version"], 3);
+    cluster.start_all();
+    wait_until("every node raises the alarm", || {
+        assert_ne!(cluster.get(knowing, "/batches/late").status, 404, "a node denies what is on its disk");
+        (0..5).all(|node| metric(&cluster, node, "lost_history") == 3)
+    });
+    (cluster, knowing)
+}
+
+#[test]
+fn history_that_turns_up_too_late_stops_the_cluster_until_it_is_taken_back() {
+    let (mut cluster, knowing) = forked();
+    // The alarm and the data outlast a restart.
+    stop_all(&mut cluster);
+    cluster.start_all();
+    wait_until("it says why", || cluster.get(0, "/readyz").text.contains("has lost batch late"));
+    for path in
+        ["/batches/late", "/versions/latest", "/versions/2/triples", "/sparql?query=ASK%7B%7D", "/status"]
+    {
+        assert_eq!(cluster.get(1, path).status, 503, "{path}");
+    }
+    assert_eq!(cluster.put_batch(1, "more", lines(0..1)).status, 503);
+    assert_eq!(cluster.send(1, "POST", "/runs", "text/plain", "").status, 503);
+
+    let restore = |last_seen| {
+        cluster.command(&["restore", &salvaged(&cluster), "--last-seen", last_seen]).output().unwrap()
+    };
+    assert_says(salvage(&cluster, &[0, 1, 3, 4], &[]), true, "salvaged 4 of 4");
+    assert_says(restore("2"), false, "would still lack batch late, the withdrawal of early-1");
+    assert_says(salvage(&cluster, &[0, 1, knowing, 3, 4], &[]), true, "--last-seen of at least 2");
+    assert_says(restore("1"), false, "at least 2");
+    assert_says(restore("4"), true, "sending 1 of 5 batches");
+
+    let record = cluster.get(0, "/versions/latest").json();
+    let listed = json!([record["version"], record["batches"], record["withdrawn"]]);
+    assert_eq!(listed, json!([5, ["pending", "late"], ["early-1"]]));
+    stop_all(&mut cluster);
+    cluster.start_all();
+    cluster.wait_ready();
+    assert_eq!((asserted(&cluster), metric(&cluster, knowing, "lost_history")), (10 + 3 + 5 + 7, 0));
+}
+
+#[test]
+fn an_operator_may_go_on_without_the_lost_history() {
+    let (mut cluster, _) = forked();
+    assert_says(salvage(&cluster, &[0], &["--partial"]), true, "of 4 batches");
+    cluster.tessera(&["restore", &salvaged(&cluster), "--last-seen", "2", "--accept-data-loss"]);
+    stop_all(&mut cluster);
+    cluster.start_all();
+    cluster.wait_ready();
+    assert_eq!((asserted(&cluster), cluster.get(0, "/batches/late").status), (20 + 5 + 7, 404));
 }

@@ -18,6 +18,9 @@ pub struct Epoch {
     pub cluster: u64,
 }
 
+/// Orders the entries of all groups: the epoch, then the term and the index.
+pub type Rank = (Epoch, (u64, u64));
+
 /// Who has a seat.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Sitter {
@@ -43,7 +46,7 @@ pub struct Standing {
 
 impl Standing {
     /// Of two logs, the one of higher rank holds every committed entry of the other.
-    pub fn rank(&self) -> (Epoch, (u64, u64)) {
+    pub fn rank(&self) -> Rank {
         (self.epoch, self.last)
     }
 }
@@ -61,6 +64,8 @@ pub struct Witness {
     pub seat: Option<(Epoch, SeatId)>,
     /// Its best log.
     pub standing: Option<Standing>,
+    /// The latest entry that it knows to have been committed, which a node that never voted may know too.
+    pub committed: Option<Rank>,
 }
 
 /// How a new group would be founded, given what some processes say.
@@ -74,6 +79,10 @@ pub struct Charter {
     pub voters: Voters,
     /// How many more voters must answer before it is safe.
     pub missing: usize,
+    /// How many voters have not answered. Each that does allows for more stale disks.
+    pub absent: usize,
+    /// The latest entry that any of them knows to have been committed.
+    pub committed: Option<Rank>,
     /// Whether enough of the old seats are live to elect a leader, so that no new group is needed.
     pub has_live_quorum: bool,
 }
@@ -93,7 +102,7 @@ impl Charter {
     pub fn new(witnesses: &[Witness], needed: fn(usize) -> usize) -> Option<Self> {
         let best = witnesses.iter().filter_map(|it| it.standing.as_ref()).max_by_key(|it| it.rank())?.clone();
         let (mut founders, mut voters) = (BTreeSet::new(), Voters::new());
-        let (mut missing, mut has_live_quorum) = (0, true);
+        let (mut missing, mut absent, mut has_live_quorum) = (0, 0, true);
         for old in &best.voters {
             let (mut new, mut intact, mut emptied, mut live) = (BTreeMap::new(), 0, 0, 0);
             let stand_ins = stand_ins(old, witnesses);
@@ -112,11 +121,24 @@ impl Charter {
             }
             // An emptied disk is known to be stale, and only one stale disk is allowed for.
             missing = missing.max(needed(old.len()).saturating_sub(intact + usize::min(emptied, 1)));
+            absent = absent.max(old.len() - stand_ins.len());
             has_live_quorum &= live >= majority(old.len());
             voters.push(new);
         }
         voters.dedup();
-        Some(Self { best, founders: Vec::from_iter(founders), voters, missing, has_live_quorum })
+        let committed = witnesses.iter().filter_map(|witness| witness.committed).max();
+        let founders = Vec::from_iter(founders);
+        Some(Self { best, founders, voters, missing, absent, committed, has_live_quorum })
+    }
+
+    /// Whether the best log lacks a committed entry, which shows that too many disks are stale.
+    pub fn is_behind(&self) -> bool {
+        Some(self.best.rank()) < self.committed
+    }
+
+    /// Whether the group may be founded without an operator.
+    pub fn is_safe(&self) -> bool {
+        self.missing == 0 && !self.is_behind()
     }
 
     /// An epoch above all that the founders know of.
@@ -129,6 +151,8 @@ impl Charter {
     /// If the voters have changed since the survey, one may have a seat that it took after its fence.
     pub fn is_confirmed_by(&self, fenced: &Self) -> bool {
         fenced.missing == 0
+            && fenced.absent <= self.absent
+            && Some(fenced.best.rank()) >= self.committed
             && (fenced.best.epoch, &fenced.best.voters) == (self.best.epoch, &self.best.voters)
     }
 }

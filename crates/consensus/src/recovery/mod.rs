@@ -15,6 +15,9 @@
 //!    from then on 2 holds for it. Promises are durable, so a founder who comes later has a greater epoch.
 //!
 //! With fewer witnesses the cluster answers nothing until they return, or an operator accepts the loss.
+//!
+//! More stale disks are survived where the evidence allows. A founder waits a while for every voter, and for good if
+//! any node knows of a committed entry that the best log lacks. If that evidence turns up too late, see [`crate::history`].
 
 mod decide;
 mod survey;
@@ -27,7 +30,7 @@ use openraft::Membership;
 use tessera_catalog::{Command, Refusal, Rules, policy};
 use tokio::time::{Instant, sleep};
 
-pub use decide::{Charter, Epoch, SeatId, Sitter, Standing, Voters, Witness, witnesses_needed};
+pub use decide::{Charter, Epoch, Rank, SeatId, Sitter, Standing, Voters, Witness, witnesses_needed};
 pub(crate) use survey::Probe;
 use survey::Sighting;
 
@@ -73,6 +76,8 @@ impl Consensus {
             let sightings = self.survey(Vec::new(), true).await;
             if sightings.iter().any(|sighting| sighting.cluster.is_some()) {
                 return Err(Refusal::AlreadyCreated.into());
+            } else if let Some(orphan) = sightings.iter().find(|sighting| sighting.is_orphan) {
+                return Err(Refusal::HasBatches(orphan.profile.address.clone()).into());
             } else if sightings.len() >= nodes {
                 break sightings;
             } else if started.elapsed() > INIT_PATIENCE {
@@ -112,7 +117,8 @@ impl Consensus {
             return Ok(());
         }
         let witnesses = witnesses(sightings);
-        let no_log = || Error::unavailable("no node that answers has a log of the catalog");
+        let no_log =
+            || Error::unavailable("no node that answers has a log of the catalog; see `tessera salvage`");
         let mut charter = Charter::new(&witnesses, witnesses_needed).ok_or_else(no_log)?;
         // The best log may be that of a node that no longer votes.
         let has_best = witnesses.into_iter().find(|witness| witness.standing.as_ref() == Some(&charter.best));
@@ -121,6 +127,7 @@ impl Consensus {
         epoch.count += FORCED_EPOCHS;
         let (founders, best) = self.fence(&charter.founders, epoch).await;
         let mut replica = best.ok_or_else(no_log)?;
+        replica.command(&recovered())?;
         replica.command(&Command::Overridden)?;
         tracing::warn!(voters = founders.len(), "recovering by force");
         self.found(replica, epoch, &vec![seats_of(&founders)], &founders).await?;
@@ -130,10 +137,16 @@ impl Consensus {
     /// Whenever no leader is heard from: looks for one, and founds a new group if none can be elected.
     pub(crate) async fn seek_leader(self) {
         let (mut lost_at, mut possible_since) = (Instant::now(), None);
+        let mut safe_since = None;
         for turn in 0.. {
             if self.recent_leader().is_some() {
-                (lost_at, possible_since) = (Instant::now(), None);
+                (lost_at, possible_since, safe_since) = (Instant::now(), None, None);
+                *self.0.callers_committed.lock() = None;
             } else if let Some(charter) = self.look_around(turn).await
+                // A live majority has forgotten nothing, so then there is nobody to wait for.
+                && (charter.absent == 0
+                    || charter.has_live_quorum
+                    || safe_since.get_or_insert_with(Instant::now).elapsed() >= self.0.config.wait_for_voters)
                 && (!charter.has_live_quorum || lost_at.elapsed() > ELECTION_PATIENCE)
                 && let Some(place) =
                     charter.founders.iter().position(|it| it.sitter.disk == self.0.profile.disk)
@@ -162,16 +175,23 @@ impl Consensus {
             self.follow(leader).await.ok();
             return None;
         }
+        let has_orphans = sightings.iter().any(|sighting| sighting.is_orphan);
         let charter = Charter::new(&witnesses(sightings), witnesses_needed);
         self.wait_for(match &charter {
+            None if has_orphans => "a node that has the catalog; if none has, see `tessera salvage`".into(),
             None if !is_created => "`tessera init`, or a seed that is part of a cluster".into(),
-            None => "a voter".into(),
-            Some(charter) if charter.missing > 0 && !charter.has_live_quorum => {
+            None => "a voter with a log of the catalog; if none has one, see `tessera salvage`".into(),
+            Some(charter) if charter.has_live_quorum => "an election".into(),
+            Some(charter) if charter.missing > 0 => {
                 format!("{} more of the voters with their disks, or an operator's override", charter.missing)
             }
+            Some(charter) if charter.is_behind() => {
+                "a voter with all that was committed, as those that answer have old disks; or an operator's override".into()
+            }
+            Some(charter) if charter.absent > 0 => "the last voter, for a while".into(),
             Some(_) => "an election".into(),
         });
-        charter.filter(|charter| charter.missing == 0)
+        charter.filter(Charter::is_safe)
     }
 
     async fn recover(&self, charter: &Charter) -> Result<(), Error> {
@@ -184,8 +204,9 @@ impl Consensus {
         let (fenced, best) = self.fence(&charter.founders, epoch).await;
         let confirmed =
             Charter::new(&fenced, witnesses_needed).filter(|fenced| charter.is_confirmed_by(fenced));
-        let (charter, replica) =
+        let (charter, mut replica) =
             confirmed.zip(best).ok_or(Error::unavailable("the voters changed meanwhile"))?;
+        replica.command(&recovered())?;
         self.found(replica, epoch, &charter.voters, &charter.founders).await
     }
 
@@ -223,6 +244,10 @@ impl Consensus {
         }
         results.into_iter().collect()
     }
+}
+
+fn recovered() -> Command {
+    Command::Recovered { jobs_skipped: (1 << 24) + random() % (1 << 32) }
 }
 
 fn witnesses(sightings: Vec<Sighting>) -> Vec<Witness> {

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::Profile;
 
-use super::{Sitter, Witness};
+use super::{Rank, Sitter, Witness};
 use crate::calls::Request;
 use crate::member::Leader;
 use crate::{Consensus, Error};
@@ -20,6 +20,8 @@ const CALLERS_MAX: usize = 10_000;
 pub struct Probe {
     from: String,
     is_member: bool,
+    /// What the caller's history file shows to be committed. No survey may reach a node that does not vote, so it tells.
+    committed: Option<Rank>,
     /// Whether to name everyone who has called, which only `init` needs.
     everyone: bool,
 }
@@ -31,6 +33,8 @@ pub struct Sighting {
     pub witness: Witness,
     /// The leader, if it has been heard from just now.
     pub leader: Option<Leader>,
+    /// It belongs to no cluster, yet its disk has the batches of one.
+    pub is_orphan: bool,
     /// Who else is worth asking.
     others: Vec<String>,
 }
@@ -57,22 +61,46 @@ impl Request for Probe {
                 others.extend(members.take(MEMBERS_NAMED).map(|(address, _)| address.clone()));
             }
         }
+        let committed = {
+            let is_ours = |entry: &Rank| Some(entry.0.cluster) == identity.cluster;
+            let mut heard = node.0.callers_committed.lock();
+            *heard = heard.max(self.committed.filter(is_ours));
+            heard.max(node.committed_here().filter(is_ours))
+        };
+        let is_orphan = identity.cluster.is_none() && node.with_history(|file| file.has_batches()).await?;
         let witness = Witness {
             sitter: Sitter { disk: profile.disk, address: profile.address.clone() },
             incarnation: profile.incarnation,
             promised: identity.promised,
             seat: node.seat().map(|seat| (seat.epoch, seat.id)),
             standing,
+            committed,
         };
-        Ok(Sighting { profile, cluster: identity.cluster, witness, leader: node.recent_leader(), others })
+        Ok(Sighting {
+            profile,
+            cluster: identity.cluster,
+            witness,
+            leader: node.recent_leader(),
+            is_orphan,
+            others,
+        })
     }
 }
 
 impl Consensus {
+    fn committed_here(&self) -> Option<Rank> {
+        self.0.history_progress.borrow().committed
+    }
+
     /// Asks this node, `first`, and whoever their answers lead to. Nodes of other clusters are left out.
     pub(super) async fn survey(&self, first: Vec<String>, everyone: bool) -> Vec<Sighting> {
         let mut cluster = self.identity().cluster;
-        let probe = Probe { from: self.0.profile.address.clone(), is_member: cluster.is_some(), everyone };
+        let probe = Probe {
+            from: self.0.profile.address.clone(),
+            is_member: cluster.is_some(),
+            committed: self.committed_here(),
+            everyone,
+        };
         let mut next: BTreeSet<_> = first.into_iter().chain([probe.from.clone()]).collect();
         let (mut asked, mut sightings) = (BTreeSet::new(), BTreeMap::new());
         while !next.is_empty() {

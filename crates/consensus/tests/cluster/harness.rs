@@ -104,11 +104,13 @@ impl Cluster {
         for index in nodes {
             let config = Config {
                 dir: self.disk(index),
+                history: self.disk(index).join("history"),
                 address: self.address(index),
                 seeds: vec![self.address(0)],
                 machine: format!("machine-{index}"),
                 workers: 1,
                 gone_after: Duration::from_secs(3),
+                wait_for_voters: Duration::from_secs(1),
                 holds: Arc::new(|_| true),
             };
             let network = Network::new(None);

@@ -1,5 +1,6 @@
 //! The real decisions of recovery, among modelled nodes that crash, change voters and found groups at once,
-//! one of them on a stale disk. Nothing that was committed may ever be contradicted.
+//! one of them on a stale disk. Nothing that was committed may ever be contradicted. With two stale disks
+//! that still holds if the founders hear all five voters; and if not, they keep whatever any node that they hear knows.
 //!
 //! `TESSERA_SEEDS=FROM..TO` chooses the seeds.
 
@@ -9,7 +10,7 @@ use std::rc::Rc;
 
 use fastrand::Rng;
 use raft::{Log, Seat};
-use tessera_consensus::recovery::{Charter, Epoch, Sitter, Witness, witnesses_needed};
+use tessera_consensus::recovery::{Charter, Epoch, Rank, Sitter, Witness, witnesses_needed};
 
 const STEPS: usize = 3000;
 
@@ -22,6 +23,19 @@ enum Bug {
     EarlierLogDeletedAtOnce,
     SurveyedLogIsUsed,
     SecondStaleDisk,
+    LastVoterNotAwaited,
+    HistoryFilesIgnored,
+}
+
+/// What goes wrong, and so what is promised.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Case {
+    /// Nothing committed is lost.
+    OneStaleDisk,
+    /// Nor is it if there are five voters, and founders wait until all answer.
+    TwoStaleDisksAndAllAnswer,
+    /// No group is founded on a log that lacks what a surveyed node knows to be committed in that group or a later one.
+    TwoStaleDisks,
 }
 
 #[derive(Clone, Default)]
@@ -30,6 +44,8 @@ struct Disk {
     promised: Epoch,
     earlier: Option<Log>,
     seat: Option<Seat>,
+    /// Where its history file ends.
+    committed: Option<Rank>,
 }
 
 #[derive(Default)]
@@ -64,29 +80,43 @@ impl Node {
 /// One founder's progress. It deals with one node at a time, and anything may happen in between.
 enum Founder {
     Surveying { seen: Vec<Witness>, logs: Vec<Log> },
-    Fencing { charter: Charter, epoch: Epoch, fenced: Vec<Witness>, logs: Vec<Log> },
+    Fencing { charter: Charter, known: Option<Rank>, epoch: Epoch, fenced: Vec<Witness>, logs: Vec<Log> },
     Founding { charter: Charter, log: Log },
 }
 
 struct Model {
     random: Rng,
+    case: Case,
     bug: Option<Bug>,
     nodes: Vec<Node>,
     founders: Vec<(Founder, Vec<usize>)>,
     stale_disks_left: usize,
     committed: Vec<(u64, u64)>,
     groups: u64,
+    has_ignored_a_witness: bool,
 }
 
 impl Model {
-    fn new(seed: u64, bug: Option<Bug>) -> Self {
+    fn new(seed: u64, case: Case, bug: Option<Bug>) -> Self {
         let mut random = Rng::with_seed(seed);
         let voters = [2, 3, 3, 3, 4, 5, 5][random.usize(..7)];
+        let voters = if case == Case::TwoStaleDisksAndAllAnswer { 5 } else { voters };
         let node = |id| Node { disk: Disk { id, ..Disk::default() }, incarnation: id, ..Node::default() };
         let nodes = (0..voters + random.u64(..2)).map(node).collect();
-        let stale_disks_left = 1 + usize::from(bug == Some(Bug::SecondStaleDisk));
-        let (founders, committed) = Default::default();
-        let mut model = Self { random, bug, nodes, founders, stale_disks_left, committed, groups: 0 };
+        let stale_disks_left =
+            1 + usize::from(case != Case::OneStaleDisk || bug == Some(Bug::SecondStaleDisk));
+        let (founders, committed, groups, has_ignored_a_witness) = Default::default();
+        let mut model = Self {
+            random,
+            case,
+            bug,
+            nodes,
+            founders,
+            stale_disks_left,
+            committed,
+            groups,
+            has_ignored_a_witness,
+        };
         let seats = (0..voters).map(|id| (id, model.witness(id as usize).sitter)).collect();
         let log = Log {
             epoch: Epoch::default(),
@@ -109,6 +139,7 @@ impl Model {
             promised: node.disk.promised,
             seat: node.disk.seat.as_ref().map(|seat| (seat.epoch, seat.id)),
             standing: node.best_log().as_ref().map(Log::standing),
+            committed: node.disk.committed,
         }
     }
 
@@ -133,10 +164,18 @@ impl Model {
                 }
                 _ => self.advance_a_founder(),
             }
-            if let Some(entries) = self.nodes[node].disk.seat.as_mut().and_then(|seat| seat.count(value)) {
+            if self.has_ignored_a_witness {
+                return Err(step);
+            }
+            let disk = &mut self.nodes[node].disk;
+            if let Some(seat) = &mut disk.seat
+                && let (epoch, Some(entries)) = (seat.epoch, seat.count(value))
+            {
                 if entries.iter().zip(&self.committed).any(|(new, old)| new != old) {
-                    return Err(step);
+                    return if self.case == Case::TwoStaleDisks { Ok(()) } else { Err(step) };
                 }
+                let last = entries.last().map(|(term, _)| (epoch, (*term, entries.len() as u64)));
+                disk.committed = disk.committed.max(last);
                 self.committed.extend(entries.iter().skip(self.committed.len()));
             }
         }
@@ -144,6 +183,7 @@ impl Model {
     }
 
     fn send(&mut self, from: usize, to: usize) {
+        self.nodes[to].disk.committed = self.nodes[to].disk.committed.max(self.nodes[from].disk.committed);
         if let Ok([from, to]) = self.nodes.get_disjoint_mut([from, to])
             && let (Some(from), Some(to)) = (&mut from.disk.seat, &mut to.disk.seat)
         {
@@ -219,7 +259,7 @@ impl Model {
                 logs.extend(node.best_log());
                 seen.push(witness);
             }
-            Founder::Fencing { charter, epoch, fenced, logs }
+            Founder::Fencing { charter, epoch, fenced, logs, .. }
                 if is_in(charter) && node.latest_epoch().max(Some(node.disk.promised)) < Some(*epoch) =>
             {
                 (node.disk.promised, node.fenced_for) = (*epoch, Some(*epoch));
@@ -240,22 +280,37 @@ impl Model {
         let is_careless = self.bug == Some(Bug::MajorityOfWitnesses);
         let needed = if is_careless { |voters| voters / 2 + 1 } else { witnesses_needed };
         match founder {
-            Founder::Surveying { seen, mut logs } => {
-                let charter = Charter::new(&seen, needed).filter(|charter| charter.missing == 0)?;
+            Founder::Surveying { mut seen, mut logs } => {
+                let known = seen.iter().filter_map(|witness| witness.committed).max();
+                // The other cases must hold without them, since a node writes its file some time after the commit.
+                if self.case != Case::TwoStaleDisks || self.bug == Some(Bug::HistoryFilesIgnored) {
+                    seen.iter_mut().for_each(|witness| witness.committed = None);
+                }
+                let charter = Charter::new(&seen, needed).filter(Charter::is_safe)?;
+                let waits = self.case == Case::TwoStaleDisksAndAllAnswer
+                    && self.bug != Some(Bug::LastVoterNotAwaited);
+                (charter.absent == 0 || !waits).then_some(())?;
                 // A real founder goes ahead despite a live quorum only when it has lost patience.
                 (!charter.has_live_quorum || self.random.usize(..4) == 0).then_some(())?;
                 logs.retain(|_| self.bug == Some(Bug::SurveyedLogIsUsed));
                 Some(Founder::Fencing {
                     epoch: charter.epoch(self.random.u64(..)),
                     charter,
+                    known,
                     fenced: Vec::new(),
                     logs,
                 })
             }
-            Founder::Fencing { charter, epoch, fenced, logs } => {
+            Founder::Fencing { charter, known, epoch, fenced, logs } => {
                 let charter =
                     Charter::new(&fenced, needed).filter(|fenced| charter.is_confirmed_by(fenced))?;
                 let best = logs.into_iter().max_by_key(Log::rank)?;
+                if let Some((known_epoch, (_, length))) = known
+                    && known_epoch >= best.epoch
+                {
+                    self.has_ignored_a_witness |=
+                        !best.entries.starts_with(&self.committed[..length as usize]);
+                }
                 self.groups += 1;
                 Some(Founder::Founding {
                     log: Log { epoch, voters: Rc::new(charter.voters.clone()), ..best },
@@ -269,15 +324,29 @@ impl Model {
 
 #[test]
 fn nothing_committed_is_ever_lost() {
+    explore(Case::OneStaleDisk);
+}
+
+#[test]
+fn two_stale_disks_of_five_lose_nothing_if_all_answer() {
+    explore(Case::TwoStaleDisksAndAllAnswer);
+}
+
+#[test]
+fn two_stale_disks_lose_nothing_that_a_surveyed_node_knows() {
+    explore(Case::TwoStaleDisks);
+}
+
+fn explore(case: Case) {
     let seeds = std::env::var("TESSERA_SEEDS").unwrap_or("0..10000".into());
     let (from, to) = seeds.split_once("..").expect("TESSERA_SEEDS is FROM..TO");
     let (mut entries, mut groups) = (0, 0);
     for seed in from.parse().unwrap()..to.parse().unwrap() {
-        let mut model = Model::new(seed, None);
+        let mut model = Model::new(seed, case, None);
         model.run().unwrap_or_else(|step| panic!("seed {seed} contradicts a committed entry in step {step}"));
         (entries, groups) = (entries + model.committed.len(), groups + model.groups);
     }
-    println!("{entries} entries were committed, and {groups} groups founded");
+    println!("{case:?}: {entries} entries were committed, and {groups} groups founded");
 }
 
 #[test]
@@ -291,8 +360,15 @@ fn each_precaution_is_needed() {
         SurveyedLogIsUsed,
         SecondStaleDisk,
         PromiseNotDurable,
+        LastVoterNotAwaited,
+        HistoryFilesIgnored,
     ] {
-        let caught = (0..200_000).find(|seed| Model::new(*seed, Some(bug)).run().is_err());
+        let case = match bug {
+            LastVoterNotAwaited => Case::TwoStaleDisksAndAllAnswer,
+            HistoryFilesIgnored => Case::TwoStaleDisks,
+            _ => Case::OneStaleDisk,
+        };
+        let caught = (0..200_000).find(|seed| Model::new(*seed, case, Some(bug)).run().is_err());
         println!("{bug:?}: caught with seed {caught:?}");
         assert!(caught.is_some(), "{bug:?} went unnoticed");
     }

@@ -28,7 +28,7 @@ pub(super) async fn keep_collecting(node: Arc<Node>) {
         tokio::time::sleep(LOOK_EVERY).await;
         let me = node.consensus.ready().await.node;
         let _collecting = node.files.collecting.lock().await;
-        let (catalog, delay) = (node.consensus.local(), node.config.collect_after);
+        let (Some(catalog), delay) = (node.consensus.compared(), node.config.collect_after) else { continue };
         let collected = node.files.on_disk(move |store| collect(store, &catalog, me, &condemned, delay));
         condemned = collected.await.unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot collect files");

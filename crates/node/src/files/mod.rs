@@ -23,6 +23,7 @@ use tessera_peer::{Network, PeerError};
 use tokio::sync::watch;
 
 pub(crate) use self::store::EIO;
+pub(crate) use self::store::FOLDERS_WITH_COPIES;
 pub use self::store::FileStore;
 pub use self::stored::label_of;
 use crate::Node;

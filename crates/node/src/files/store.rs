@@ -30,6 +30,8 @@ const INCOMING: &str = "incoming";
 const STAGING: &str = "staging";
 /// Corrupt files wait here for a good copy: if there is none, they are all that an operator has.
 const DAMAGED: &str = "damaged";
+/// Where a good copy of a chunk may lie.
+pub(crate) const FOLDERS_WITH_COPIES: [&str; 2] = [FILES, DAMAGED];
 
 /// Files are synced side by side, so that the file system can commit them together.
 const SYNC_THREADS_MAX: usize = 16;

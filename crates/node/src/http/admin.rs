@@ -70,7 +70,7 @@ pub(super) async fn remove(State(node): State<Arc<Node>>, Path(id): Path<u32>) -
 pub(super) async fn recover(State(node): State<Arc<Node>>) -> Answer {
     tracing::warn!("an operator is forcing recovery");
     node.consensus.force_recovery().await?;
-    super::status::cluster(State(node)).await
+    Ok(Json(describe(&node, &node.consensus.local())))
 }
 
 async fn change(node: &Node, command: Command) -> Answer {

@@ -73,6 +73,11 @@ fn of_cluster(node: &Node, catalog: &Catalog) -> Vec<Metric> {
         ("run_in_progress", "Whether a run is in progress.", status.run.is_some().into()),
         ("run_round", "The last round of that run that has a checkpoint.", round.into()),
         ("under_replicated_files", "Files that are short of copies.", status.under_replicated),
+        (
+            "lost_history",
+            "Batches, withdrawals and versions that only nodes know.",
+            catalog.lost.events.len() as u64,
+        ),
         ("nodes", "Members of the cluster.", status.nodes.len() as u64),
         ("nodes_up", "Members that are up.", status.nodes.iter().filter(|node| node.live).count() as u64),
     ]

@@ -39,13 +39,23 @@ async fn history(State(node): State<Arc<Node>>) -> Result<Json<api::History>, Pr
     if catalog.is_restoring() {
         return Err(Refusal::Restoring.into());
     }
+    let batches = catalog.batches.iter().map(|(id, batch)| (id, &**batch));
+    Ok(Json(describe_history(&catalog.rules, catalog.versions.values().map(Arc::as_ref), batches)))
+}
+
+/// The catalog's records as a backup has them.
+pub(crate) fn describe_history<'a>(
+    rules: &Rules,
+    versions: impl Iterator<Item = &'a Version>,
+    batches: impl Iterator<Item = (&'a String, &'a Batch)>,
+) -> api::History {
     let mut rules_before = None;
-    let versions = catalog.versions.values().map(|record| {
+    let versions = versions.map(|record| {
         let has_changed = rules_before.replace(&record.rules) != Some(&record.rules);
         let rules = has_changed.then(|| rule_sets(&record.rules));
         api::PastVersion { version: record.version, rules, triples: record.triples }
     });
-    let batches = catalog.batches.iter().map(|(id, batch)| api::PastBatch {
+    let batches = batches.map(|(id, batch)| api::PastBatch {
         batch: id.clone(),
         content_hash: batch.content_hash,
         chunks: batch.chunks.len(),
@@ -54,8 +64,7 @@ async fn history(State(node): State<Arc<Node>>) -> Result<Json<api::History>, Pr
         version: batch.version,
         withdrawn: batch.withdrawn,
     });
-    let rules = rule_sets(&catalog.rules);
-    Ok(Json(api::History { rules, versions: versions.collect(), batches: batches.collect() }))
+    api::History { rules: rule_sets(rules), versions: versions.collect(), batches: batches.collect() }
 }
 
 async fn chunk(
@@ -70,7 +79,7 @@ async fn chunk(
 
 async fn begin_restore(
     State(node): State<Arc<Node>>,
-    Json(api::Restore { backup, last_seen, history }): Json<api::Restore>,
+    Json(api::Restore { backup, last_seen, history, accept_data_loss }): Json<api::Restore>,
 ) -> Result<Json<Vec<String>>, Problem> {
     let mut rules = Rules::default();
     let versions = history.versions.into_iter().map(|past| {
@@ -86,7 +95,7 @@ async fn begin_restore(
     let batches = batches.collect::<Result<_, Problem>>()?;
     let history = History { rules: rule_files(history.rules), versions: versions.collect(), batches };
     tessera_rules::RuleSet::parse(&history.rules).map_err(Problem::bad_request)?;
-    node.propose(Command::Restore { backup, last_seen, history }).await?;
+    node.propose(Command::Restore { backup, last_seen, history, accept_loss: accept_data_loss }).await?;
     Ok(Json(node.consensus.local().restore.iter().flat_map(|it| it.awaited.keys().cloned()).collect()))
 }
 

@@ -29,6 +29,7 @@ use tessera_catalog::{Command, Outcome};
 use tessera_rdf::{Budget, Chunk, Compression, Format, Piece, Pieces, Scope};
 use tokio::sync::Semaphore;
 
+pub(crate) use self::backup::describe_history;
 use self::copies::Laggards;
 use crate::Node;
 use crate::http::{Problem, Visit};

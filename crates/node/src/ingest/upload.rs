@@ -66,7 +66,7 @@ impl Intake {
         let (_turn, job, underway) = self.begin(&id, content).await?;
         if job.is_none() {
             let (sent, _) = self.digest_all(pieces, &underway, AS_IT_IS).await?;
-            return self.repeat(&id, ContentHash::new(&source).followed_by(sent).to_bytes());
+            return self.repeat(&id, ContentHash::new(&source).followed_by(sent).to_bytes()).await;
         }
 
         let opening = self.pieces_of(underway.content.opening().into_iter().map(Ok));
@@ -125,12 +125,14 @@ impl Intake {
     }
 
     /// The outcome for a batch that was saved before.
-    fn repeat(&self, id: &str, content_hash: [u8; 32]) -> Result<(bool, Batch), Problem> {
+    async fn repeat(&self, id: &str, content_hash: [u8; 32]) -> Result<(bool, Batch), Problem> {
         let catalog = self.node.consensus.local();
         let saved = catalog.batch(id)?;
         if content_hash != saved.content_hash {
             return Err(Refusal::Conflict(id.to_owned()).into());
         }
+        // The first try may have ended between the catalog's yes and this.
+        self.node.consensus.confirm_history(Some(id)).await?;
         Ok((false, saved.acknowledgement(id)))
     }
 
@@ -203,7 +205,7 @@ impl Intake {
         id: String,
         mut upload: Upload,
     ) -> Result<(bool, Batch), Problem> {
-        let Some(job) = job else { return self.repeat(&id, upload.content_hash) };
+        let Some(job) = job else { return self.repeat(&id, upload.content_hash).await };
         failpoint("upload-before-save");
         let (started, mut may_be_saved) = (Instant::now(), false);
         loop {

@@ -25,7 +25,7 @@ use axum::{
     routing::{get, post},
 };
 use parking_lot::Mutex;
-use tessera_catalog::{Catalog, Refusal};
+use tessera_catalog::Catalog;
 use tessera_query::{CliqueCache, Closure, Error, LocalShards, Reply};
 use tessera_store::{Layout, Partition};
 
@@ -133,9 +133,7 @@ pub async fn open(node: &Arc<Node>, version: Option<u64>) -> Result<Reading, Pro
         Some(_) => node.consensus.read().await?,
         None => node.consensus.read_latest_version().await?,
     };
-    if !catalog.is_created() {
-        return Err(Refusal::NotCreated.into());
-    }
+    catalog.check_serving()?;
     Reading::new(node, &catalog, version)
 }
 

@@ -2,6 +2,7 @@
 
 mod archive;
 pub mod restore;
+pub mod salvage;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Mutex;

@@ -1,4 +1,5 @@
 //! `tessera restore`: gives an empty cluster a backup's history, then the batches it awaits, and runs.
+//! A cluster that has lost history awaits only the batches that it lacks.
 //! The cluster remembers how far that has come, so the same command goes on after any interruption.
 
 use std::io;
@@ -27,6 +28,9 @@ pub struct Args {
     /// The name that `tessera backup` printed [default: the last backup]
     #[arg(long, value_name = "NAME")]
     backup: Option<String>,
+    /// In a cluster that has lost history: go on without whatever this backup does not bring back
+    #[arg(long)]
+    accept_data_loss: bool,
     #[command(flatten)]
     connection: Connection,
 }
@@ -46,7 +50,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     })?;
 
     let Manifest { history, chunks } = manifest;
-    let awaited = client.begin_restore(&Restore { backup: backup.clone(), last_seen, history })?;
+    let restore =
+        Restore { backup: backup.clone(), last_seen, history, accept_data_loss: args.accept_data_loss };
+    let awaited = client.begin_restore(&restore)?;
     let (progress, done) = (Progress::start(), AtomicUsize::new(0));
     progress.line(format!("sending {} of {} batches", awaited.len(), chunks.len()));
     in_parallel(&awaited, TRANSFERS_AT_ONCE, |batch| {

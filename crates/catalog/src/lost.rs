@@ -1,0 +1,182 @@
+//! History that a node has on its disk and the catalog lacks, as when the cluster went on from several old disks.
+//!
+//! Invariant: from the first report of such history until an operator's restore has dealt with it, no client is
+//! answered, nothing is published, and no file is collected.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::refusal::require;
+use crate::{Batch, Catalog, History, Refusal, Restore, RunState, Version};
+
+const EXAMPLES_MAX: usize = 5;
+
+/// Something that a client may have been told.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are those of `Batch` and `Version`")]
+pub enum Event {
+    /// A batch was saved.
+    Saved { batch: String, content_hash: [u8; 32] },
+    /// A batch was withdrawn.
+    Withdrawn { batch: String },
+    /// A version was published.
+    Published { version: u64, batches: Vec<String>, withdrawn: Vec<String>, triples: u64 },
+}
+
+/// What nodes have reported.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostHistory {
+    /// What the catalog lacks.
+    pub events: BTreeSet<Event>,
+    /// The addresses of the nodes that know of it.
+    pub known_to: BTreeSet<String>,
+    /// What an operator has chosen to go on without.
+    given_up: BTreeSet<Event>,
+}
+
+impl Event {
+    /// What the record of a batch tells of.
+    pub fn of_batch(id: &str, batch: &Batch) -> Vec<Self> {
+        let saved = Self::Saved { batch: id.to_owned(), content_hash: batch.content_hash };
+        [saved].into_iter().chain(batch.withdrawn.map(|_| Self::Withdrawn { batch: id.to_owned() })).collect()
+    }
+
+    /// What the record of a version tells of.
+    pub fn of_version(record: &Version) -> Self {
+        let Version { version, batches, withdrawn, triples, .. } = record.clone();
+        Self::Published { version, batches, withdrawn, triples }
+    }
+}
+
+impl fmt::Display for Event {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Saved { batch, .. } => write!(formatter, "batch {batch}"),
+            Self::Withdrawn { batch } => write!(formatter, "the withdrawal of {batch}"),
+            Self::Published { version, .. } => write!(formatter, "version {version}"),
+        }
+    }
+}
+
+impl Catalog {
+    /// Whether clients may be answered from this catalog.
+    pub fn check_serving(&self) -> Result<(), Refusal> {
+        if !self.is_created() {
+            Err(Refusal::NotCreated)
+        } else if self.has_lost_history() {
+            let nodes = summary(self.lost.known_to.iter());
+            Err(Refusal::LostHistory { lost: summary(self.lost.events.iter()), nodes })
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Whether the catalog neither knows of the event, nor has been told by an operator to go on without it.
+    pub fn lacks(&self, event: &Event) -> bool {
+        let is_known = match event {
+            Event::Saved { batch, content_hash } => {
+                self.saved_or_awaited(batch).is_some_and(|it| it.content_hash == *content_hash)
+            }
+            Event::Withdrawn { batch } => {
+                self.saved_or_awaited(batch).is_some_and(|it| it.withdrawn.is_some())
+            }
+            Event::Published { version, .. } => {
+                self.restore.as_ref().is_some_and(|restore| *version <= restore.last_seen)
+                    || self.version(*version).is_some_and(|record| Event::of_version(record) == *event)
+            }
+        };
+        !is_known && !self.lost.given_up.contains(event)
+    }
+
+    /// Whether a disk may hold the last copy of a batch that the catalog has no files for.
+    pub fn is_incomplete(&self) -> bool {
+        self.has_lost_history() || self.awaits_any()
+    }
+
+    pub(crate) fn has_lost_history(&self) -> bool {
+        !self.lost.events.is_empty()
+    }
+
+    /// The reporter's copy of the catalog may have been behind, so each event is checked again here.
+    pub(crate) fn report_lost(&mut self, address: &str, events: &[Event], at_ms: u64) {
+        let lacking = Vec::from_iter(events.iter().filter(|event| self.lacks(event)).cloned());
+        if lacking.is_empty() {
+            return;
+        }
+        let lost = Arc::make_mut(&mut self.lost);
+        lost.events.extend(lacking);
+        lost.known_to.insert(address.to_owned());
+        if self.run.is_some() {
+            let reason = format!("{address} has history that the cluster lacks");
+            self.end_run(&reason, RunState::Failed(reason.clone()), at_ms);
+        }
+    }
+
+    /// Restores into a cluster that has lost history. What only the backup has takes effect in the first version
+    /// above `last_seen`, in its own order, after all of the cluster's. The cluster keeps its rules and its records.
+    pub(crate) fn restore_lost(
+        &mut self,
+        backup: &str,
+        last_seen: u64,
+        old: &History,
+        accept_loss: bool,
+    ) -> Result<(), Refusal> {
+        let pending = self.next_version();
+        let reported = self.lost.events.iter().filter_map(|event| match event {
+            Event::Published { version, .. } => Some(*version),
+            _ => None,
+        });
+        let seen = reported.fold(pending - 1, u64::max);
+        require(seen <= last_seen, &format!("the last version seen to be at least {seen}"))?;
+
+        let next = last_seen + 1;
+        let postponed = |batch: &Batch| {
+            let postpone = |version| if version == pending { next } else { version };
+            Batch {
+                version: postpone(batch.version),
+                withdrawn: batch.withdrawn.map(postpone),
+                ..batch.clone()
+            }
+        };
+        self.batches = self.batches.iter().map(|(id, it)| (id.clone(), Arc::new(postponed(it)))).collect();
+        let awaited = self.restore.iter().flat_map(|restore| &restore.awaited);
+        let awaited = awaited.map(|(id, batch)| (id.clone(), postponed(batch))).collect();
+        let mut restore = Restore { backup: backup.to_owned(), last_seen, awaited };
+        let mut batches = Vec::from_iter(&old.batches);
+        batches.sort_by_key(|(_, batch)| batch.sequence);
+        for (id, theirs) in batches {
+            let ours = match self.batches.get_mut(id) {
+                Some(saved) => Arc::make_mut(saved),
+                None => restore.awaited.entry(id.clone()).or_insert_with(|| {
+                    self.last_sequence += 1;
+                    Batch { sequence: self.last_sequence, version: next, withdrawn: None, ..theirs.clone() }
+                }),
+            };
+            if ours.content_hash == theirs.content_hash && theirs.withdrawn.is_some() {
+                ours.withdrawn.get_or_insert(next);
+            }
+        }
+        self.restore = Some(restore);
+
+        let left = Vec::from_iter(self.lost.events.iter().filter(|event| self.lacks(event)).cloned());
+        if !left.is_empty() && !accept_loss {
+            return Err(Refusal::StillLost(summary(left.iter())));
+        }
+        let given_up = self.lost.given_up.iter().cloned().chain(left).collect();
+        self.lost = Arc::new(LostHistory { given_up, ..LostHistory::default() });
+        Ok(())
+    }
+
+    fn saved_or_awaited(&self, id: &str) -> Option<&Batch> {
+        self.batches.get(id).map(Arc::as_ref).or_else(|| self.restore.as_ref()?.awaited.get(id))
+    }
+}
+
+fn summary(items: impl ExactSizeIterator<Item = impl ToString>) -> String {
+    let more = items.len().saturating_sub(EXAMPLES_MAX);
+    let examples = Vec::from_iter(items.take(EXAMPLES_MAX).map(|item| item.to_string())).join(", ");
+    if more == 0 { examples } else { format!("{examples} and {more} more") }
+}

@@ -1,0 +1,61 @@
+//! `tessera salvage`: makes an ordinary backup from data directories, with no cluster and no catalog.
+
+use std::path::PathBuf;
+use std::sync::Mutex;
+
+use tessera_node::salvage::Disks;
+
+use super::archive::{Archive, Manifest};
+use super::{Chunks, TRANSFERS_AT_ONCE};
+use crate::exit::bad_input;
+use crate::output::print;
+use crate::parallel::in_parallel;
+use crate::progress::Progress;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The data directories of one cluster's nodes, or copies of them. They are only read
+    #[arg(required = true, value_name = "DIR")]
+    directories: Vec<PathBuf>,
+    /// A directory, or s3://BUCKET/PREFIX with the usual AWS_ variables
+    #[arg(long, value_name = "PLACE")]
+    to: String,
+    /// Leave out the batches that these directories do not hold whole, instead of failing
+    #[arg(long)]
+    partial: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let disks = Disks::read(&args.directories).map_err(bad_input)?;
+    let (archive, progress) = (Archive::open(&args.to, true)?, Progress::start());
+    disks.unread.iter().for_each(|why| progress.line(format!("cannot read {why}")));
+
+    let (batches, copied) = (disks.batches(), Mutex::new(Chunks::new()));
+    in_parallel(&batches, TRANSFERS_AT_ONCE, |batch| {
+        let chunks = disks.copy_batch(batch, |bytes| archive.add_chunk(bytes))?;
+        let mut copied = copied.lock().expect("no panic while noting");
+        match chunks {
+            Some(chunks) => drop(copied.insert(batch.clone(), chunks)),
+            None => {
+                progress.line(format!("batch {batch} has a chunk with no good copy in these directories"))
+            }
+        }
+        progress.show("copying batches", Some(copied.len() as f64 / batches.len() as f64));
+        Ok(())
+    })?;
+    let chunks = copied.into_inner()?;
+    for (batch, directory) in &disks.conflicts {
+        let directory = directory.display();
+        progress.line(format!("{directory} knows another batch {batch}; to get that one, name it first"));
+    }
+    anyhow::ensure!(
+        args.partial || (chunks.len() == batches.len() && disks.conflicts.is_empty()),
+        "not every batch can be salvaged; name more directories, or say --partial to go without those above"
+    );
+
+    let counts = chunks.iter().map(|(batch, chunks)| (batch.clone(), chunks.len())).collect();
+    let name = archive.add_manifest(&Manifest { history: disks.history(&counts)?, chunks })?;
+    progress.line(format!("salvaged {} of {} batches", counts.len(), batches.len()));
+    progress.line(format!("restore them with a --last-seen of at least {}", disks.last_version()));
+    print(name)
+}

@@ -1,0 +1,154 @@
+//! The history file, and what its node remembers of it. Every method blocks.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use imbl::ordmap::DiffItem;
+use serde::{Deserialize, Serialize};
+use tessera_catalog::{Batch, Catalog, Event, Label, Rules, Version};
+
+use crate::record_file::{self, RecordFile};
+use crate::recovery::Rank;
+use crate::replica::Replica;
+
+/// A part of the catalog that cannot be recomputed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Item {
+    /// A batch under its id, with the labels of its chunks. It is written again whenever it changes.
+    Batch(String, Arc<Batch>, Vec<Label>),
+    /// A published version.
+    Version(Arc<Version>),
+    /// The rules of the next version.
+    Rules(Rules),
+}
+
+/// What a history file consists of.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Record {
+    /// A committed entry of the log, after which the catalog had the item. Its epoch names the cluster.
+    pub at: Rank,
+    /// What the catalog had.
+    pub item: Item,
+}
+
+/// The records of a history file that pass their checksums.
+pub fn read(path: &Path) -> io::Result<Vec<Record>> {
+    Ok(record_file::read(path)?.into_iter().flatten().collect())
+}
+
+/// The file holds `earlier`, and then the items of `catalog`.
+pub struct HistoryFile {
+    path: PathBuf,
+    /// `None` while the file has to be written anew.
+    file: Option<RecordFile>,
+    is_damaged: bool,
+    /// Records from before a restart or a recovery, which stay until the cluster is known to lack none of them.
+    earlier: Vec<Record>,
+    catalog: Arc<Catalog>,
+    /// When an item last changed.
+    pub at: Option<Rank>,
+}
+
+impl HistoryFile {
+    pub fn load(path: PathBuf) -> io::Result<Self> {
+        let earlier = match read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => return Err(error),
+            read => read.unwrap_or_default(),
+        };
+        let at = earlier.last().map(|record| record.at);
+        Ok(Self { path, file: None, is_damaged: false, earlier, catalog: Arc::default(), at })
+    }
+
+    pub fn has_batches(&self) -> bool {
+        self.records().iter().any(|record| matches!(record.item, Item::Batch(..)))
+    }
+
+    /// What this file tells of and `replica` does not. From here on the file follows that replica's group.
+    pub fn compare(&mut self, replica: &Replica) -> Vec<Event> {
+        let mut earlier = self.records();
+        earlier.retain(|it| it.at.0.cluster == replica.epoch.cluster && !it.item.is_in(&replica.catalog));
+        let events = earlier.iter().flat_map(|record| record.item.events());
+        let lacking = events.filter(|event| replica.catalog.lacks(event)).collect();
+        (self.earlier, self.catalog, self.at) = (earlier, replica.catalog.clone(), Some(replica.rank()));
+        self.file = None;
+        lacking
+    }
+
+    /// Makes the items of `replica` durable. It must hold the report of whatever `compare` has found lacking.
+    pub fn record(&mut self, replica: &Replica) -> io::Result<()> {
+        let changes = records(replica.rank(), &self.catalog, &replica.catalog);
+        self.at = changes.last().map(|record| record.at).or(self.at);
+        self.catalog = replica.catalog.clone();
+        if !self.earlier.is_empty() && !self.catalog.is_incomplete() {
+            (self.earlier, self.file) = (Vec::new(), None);
+        }
+        match &mut self.file {
+            Some(_) if changes.is_empty() => Ok(()),
+            Some(file) => file.append(&changes).inspect_err(|_| self.file = None),
+            None => self.rewrite(),
+        }
+    }
+
+    /// If the file is damaged, writes it again and says how that went.
+    pub fn scrub(&mut self) -> Option<io::Result<()>> {
+        self.is_damaged |= self.file.take_if(|file| !file.is_intact()).is_some();
+        if self.file.is_some() || self.at.is_none() {
+            return None;
+        }
+        let (was_damaged, rewritten) = (self.is_damaged, self.rewrite());
+        was_damaged.then_some(rewritten)
+    }
+
+    fn rewrite(&mut self) -> io::Result<()> {
+        (self.file, self.is_damaged) = (Some(RecordFile::create(&self.path, &self.records())?), false);
+        Ok(())
+    }
+
+    fn records(&self) -> Vec<Record> {
+        let current = self.at.into_iter().flat_map(|at| records(at, &Catalog::default(), &self.catalog));
+        self.earlier.iter().cloned().chain(current).collect()
+    }
+}
+
+impl Item {
+    fn is_in(&self, catalog: &Catalog) -> bool {
+        match self {
+            Self::Batch(id, batch, _) => catalog.batches.get(id) == Some(batch),
+            Self::Version(record) => catalog.versions.get(&record.version) == Some(record),
+            Self::Rules(rules) => catalog.rules == *rules,
+        }
+    }
+
+    fn events(&self) -> Vec<Event> {
+        match self {
+            Self::Batch(id, batch, _) => Event::of_batch(id, batch),
+            Self::Version(record) => vec![Event::of_version(record)],
+            Self::Rules(_) => Vec::new(),
+        }
+    }
+}
+
+/// The items of `now` that differ from those `before`.
+fn records(at: Rank, before: &Catalog, now: &Catalog) -> Vec<Record> {
+    let batches = changed(&before.batches, &now.batches).map(|(id, batch)| {
+        let labels = batch.chunks.iter().map(|chunk| now.files[&chunk.file].label(chunk.file));
+        Item::Batch(id.clone(), batch.clone(), labels.collect())
+    });
+    let versions = changed(&before.versions, &now.versions).map(|(_, it)| Item::Version(it.clone()));
+    let rules = (before.rules != now.rules || before.is_created() != now.is_created())
+        .then(|| Item::Rules(now.rules.clone()));
+    batches.chain(versions).chain(rules).map(|item| Record { at, item }).collect()
+}
+
+/// Skips what the two maps share, so it costs little if little has changed.
+fn changed<'a, K: Ord, V: PartialEq>(
+    before: &'a OrdMap<K, V>,
+    now: &'a OrdMap<K, V>,
+) -> impl Iterator<Item = (&'a K, &'a V)> {
+    before.diff(now).filter_map(|difference| match difference {
+        DiffItem::Add(key, value) | DiffItem::Update { new: (key, value), .. } => Some((key, value)),
+        DiffItem::Remove(..) => None,
+    })
+}

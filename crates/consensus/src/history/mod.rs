@@ -1,0 +1,181 @@
+//! Every node, voter or not, appends to a file of its own what the catalog has committed and could not recompute:
+//! the records of batches and versions, and the rules. That is all that a backup knows, apart from the triples.
+//!
+//! - A client is told of a change only once several machines have it in that file, so `tessera salvage` needs no catalog.
+//! - Recovery does not go on from a log that ends before what some node's file has seen committed.
+//! - After each restart and each recovery a node compares its file with the catalog, and reports what that lacks.
+//!   Until then it answers no read and collects no file.
+
+mod file;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+use tessera_catalog::{Catalog, Command, NodeId};
+use tokio::time::{sleep, timeout};
+
+pub(crate) use self::file::HistoryFile;
+pub use self::file::{Item, Record, read};
+use crate::calls::Request;
+use crate::recovery::{Epoch, Rank};
+use crate::replica::{Position, Replica};
+use crate::{Consensus, Damage, Error, blocking};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// While too few nodes have confirmed a record, one more is asked this often.
+const STAND_IN_EVERY: Duration = Duration::from_millis(200);
+const CONFIRM_TIME_MAX: Duration = Duration::from_secs(10);
+
+/// How far this node's history file has come.
+#[derive(Clone, Default)]
+pub(crate) struct Progress {
+    /// The group with whose catalog it has been compared, all that was lacking being on record there.
+    pub compared_with: Option<Epoch>,
+    /// The latest entry that it shows to have been committed.
+    pub committed: Option<Rank>,
+    durable: Position,
+    /// Why it cannot be written just now.
+    failure: Option<Error>,
+}
+
+impl Progress {
+    pub fn of(file: &HistoryFile) -> Self {
+        Self { committed: file.at, ..Self::default() }
+    }
+}
+
+/// Answered once the node's history file has all up to this position.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Confirm(Position);
+
+impl Request for Confirm {
+    const NAME: &'static str = "history.confirm";
+    type Reply = ();
+
+    async fn answer(self, node: Consensus) -> Result<(), Error> {
+        node.check_cluster(self.0.epoch.cluster)?;
+        let mut progress = node.0.history_progress.subscribe();
+        let settled = progress.wait_for(|progress| progress.durable >= self.0 || progress.failure.is_some());
+        match timeout(CONFIRM_TIME_MAX, settled).await {
+            Ok(Ok(progress)) => progress.failure.clone().map_or(Ok(()), Err),
+            _ => Err(Error::unavailable("the node's history file is behind")),
+        }
+    }
+}
+
+impl Consensus {
+    /// Waits until all that this node has seen committed is in the history files of as many machines as a batch has
+    /// copies, if so many are up; or of most of them if no more can write it. The holders of `batch` are asked first: with the record,
+    /// they keep its chunks even if the catalog forgets them.
+    pub async fn confirm_history(&self, batch: Option<&str>) -> Result<(), Error> {
+        let (position, catalog, slow) = (self.position(), self.local(), self.slow_nodes());
+        let chunks = batch.and_then(|id| catalog.batches.get(id)).into_iter().flat_map(|it| &it.chunks);
+        let holders: BTreeSet<_> = chunks.flat_map(|chunk| &catalog.files[&chunk.file].holders).collect();
+        let mut nodes = Vec::from_iter(catalog.nodes.keys().copied().filter(|node| catalog.is_up(*node)));
+        nodes.sort_by_key(|node| (slow.contains(node), !holders.contains(node)));
+
+        let (catalog, wanted) = (&catalog, catalog.copies.batch.min(catalog.machines(nodes.iter().copied())));
+        let confirm = async |(place, node): (usize, NodeId)| {
+            if place >= wanted {
+                sleep(STAND_IN_EVERY * (1 + place - wanted) as u32).await;
+            }
+            let mut watched = self.watch();
+            let call = self.call(&catalog.nodes[&node].profile.address, Confirm(position), CONFIRM_TIME_MAX);
+            tokio::select! {
+                answer = call => answer.is_ok().then_some(node),
+                () = async { drop(watched.wait_for(|now| !now.is_up(node)).await) } => None,
+            }
+        };
+        let mut answers: FuturesUnordered<_> = nodes.into_iter().enumerate().map(confirm).collect();
+        let mut machines = BTreeSet::new();
+        while machines.len() < wanted
+            && let Some(answer) = answers.next().await
+        {
+            machines.extend(answer.map(|node| catalog.machine(node)));
+        }
+        let too_few = || Error::unavailable("too few machines can write the change to their history files");
+        (2 * machines.len() > wanted).then_some(()).ok_or_else(too_few)
+    }
+
+    /// This node's copy of the catalog, unless the node may know of history that the copy lacks and does not say so.
+    pub fn compared(&self) -> Option<Arc<Catalog>> {
+        // In this order, or the copy could be from before the report.
+        let compared_with = self.0.history_progress.borrow().compared_with;
+        let replica = &self.0.copy.borrow().replica;
+        (compared_with == Some(replica.epoch)).then(|| replica.catalog.clone())
+    }
+
+    pub(crate) async fn until_compared(&self) -> Arc<Catalog> {
+        let mut progress = self.0.history_progress.subscribe();
+        loop {
+            match self.compared() {
+                Some(catalog) => return catalog,
+                None => progress.changed().await.expect("the sender lives as long as the node"),
+            }
+        }
+    }
+
+    pub(crate) async fn keep_history(self) {
+        let mut copy = self.0.copy.subscribe();
+        loop {
+            let replica = copy.borrow_and_update().replica.clone();
+            let is_compared = self.0.history_progress.borrow().compared_with == Some(replica.epoch);
+            let step = match replica.catalog.is_created() {
+                true if is_compared => self.record_history(replica).await,
+                true => self.compare_history(replica).await.map(|()| copy.mark_changed()),
+                false => Ok(()),
+            };
+            match step {
+                Ok(()) => copy.changed().await.expect("the sender lives as long as the node"),
+                Err(error) => {
+                    tracing::warn!(%error, "the history file is behind");
+                    sleep(RETRY_PAUSE).await;
+                }
+            }
+        }
+    }
+
+    async fn compare_history(&self, replica: Replica) -> Result<(), Error> {
+        let epoch = replica.epoch;
+        let events = self.with_history(move |file| file.compare(&replica)).await?;
+        if !events.is_empty() {
+            let at_ms = SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |it| it.as_millis() as u64);
+            let report = Command::ReportLost { address: self.0.profile.address.clone(), events, at_ms };
+            self.propose_after(self.position(), report).await?;
+            if let Err(refusal) = self.local().check_serving() {
+                tracing::error!("{refusal}");
+            }
+        }
+        self.0.history_progress.send_modify(|progress| progress.compared_with = Some(epoch));
+        Ok(())
+    }
+
+    async fn record_history(&self, replica: Replica) -> Result<(), Error> {
+        let position = replica.position();
+        let (written, committed) = self.with_history(move |file| (file.record(&replica), file.at)).await?;
+        let written = written.map_err(Error::from);
+        self.0.history_progress.send_modify(|progress| {
+            (progress.committed, progress.failure) = (committed, written.clone().err());
+            if written.is_ok() {
+                progress.durable = position;
+            }
+        });
+        written
+    }
+
+    pub(crate) async fn scrub_history(&self) -> Option<Damage> {
+        Some(Damage::new("the history file", self.with_history(HistoryFile::scrub).await.ok()??))
+    }
+
+    pub(crate) async fn with_history<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut HistoryFile) -> T + Send + 'static,
+    ) -> std::io::Result<T> {
+        let file = self.0.history.clone();
+        blocking(move || work(&mut file.lock())).await
+    }
+}

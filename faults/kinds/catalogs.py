@@ -1,0 +1,149 @@
+"""The catalog rots, is lost altogether, or goes back in time."""
+
+import shutil
+import signal
+import time
+
+from .. import data
+from ..check import Record
+from . import backups
+from .disks import spoil
+
+
+def kill_all(t):
+    for node in t.nodes:
+        node.signal(signal.SIGSTOP)
+    for node in t.nodes:
+        node.kill()
+
+
+def rot_in_every_catalog(t):
+    """Only a restart reads these files, and then one damaged log is the most that is allowed for."""
+    t.ranked()
+    t.strike("rot in every catalog", *t.nodes)
+    rng = t.side_rng()
+    for node in t.nodes:
+
+        def repairs():
+            return t.client.metric(node.address, "catalog_repairs_total") or 0
+
+        # One at a time, and the history file last: a log may be rewritten in the ordinary course of things.
+        for path in [*sorted((node.data / "catalog").iterdir()), node.data / "history"]:
+            before = repairs()
+            spoil(rng, path, truncate=rng.random() < 0.3)
+        t.progress.demand("the rot is found", [node.address], lambda _: repairs() > before)
+    # Longer than the pause between two scrubs.
+    time.sleep(11)
+    kill_all(t)
+    for node in t.nodes:
+        node.start()
+    t.carry_on()
+
+
+def salvage_without_catalog(t, folder):
+    """From the disks as they are at one instant under load, less two of them and less every catalog."""
+    t.carry_on()
+    kept = t.rng.sample(t.ranked(), len(t.nodes) - 2)
+    t.strike("loss of every catalog and two disks", *t.nodes)
+    began = t.history.now()
+    with t.paused(*t.nodes):
+        time.sleep(0.1)
+        no_catalog = shutil.ignore_patterns("catalog")
+        copies = [shutil.copytree(node.data, node.disk.with_suffix(".left"), ignore=no_catalog) for node in kept]
+    done = t.cluster.command(t.others()[0], "salvage", *copies, "--to", folder)
+    t.require("saved", "the batches can be salvaged", done)
+    # So that there are versions and batches of which those disks know nothing.
+    t.carry_on()
+    t.carry_on()
+    return began
+
+
+def outrun_two_disks(t):
+    """Three voters go on without the other two. Returns one of the three, and what stops all and rolls the rest back."""
+    knowing, *others = t.rng.sample(t.ranked()[:5], 5)
+    forgetful, away = others[:2], others[2:]
+    t.strike("two old disks", *forgetful)
+    roll_backs = [node.back_up() for node in forgetful]
+    for node in away:
+        node.kill()
+    t.carry_on(*away)
+
+    def stop_and_roll_back():
+        kill_all(t)
+        for roll_back in roll_backs:
+            roll_back()
+        for node in t.nodes:
+            if node is not knowing:
+                node.start()
+
+    return knowing, t.others(*away), stop_and_roll_back
+
+
+def two_old_disks(late_by):
+    def fault(t):
+        knowing, _, stop_and_roll_back = outrun_two_disks(t)
+        stop_and_roll_back()
+        time.sleep(late_by)
+        knowing.start()
+        t.carry_on()
+
+    return fault
+
+
+def lose_history_and_take_it_back(t):
+    """The only node that knows better stays away until the others have gone on. That breaks promises, as the README
+    says it does, so from there on the answers go into a history of their own."""
+    t.carry_on()
+    knowing, up, stop_and_roll_back = outrun_two_disks(t)
+    lost = t.progress.save(up)["batch"]
+    t.workload.stop()
+    t.progress.conclude(up)
+    t.progress.read_records(up)
+    began, t.cluster.replaced = t.history.now(), True
+
+    stop_and_roll_back()
+    new, text = t.aside("forked"), data.deep("forked", lanes=1)
+    t.history.keep_sent(text)
+    saved = new.save(t.others(knowing), "forked", text)
+    new.publish(t.others(knowing), saved["body"]["version"])
+    both = Record([*t.history.events, saved | {"start": began - 2, "end": began - 1}])
+    last_seen = max(both.known - 1, new.latest(t.others(knowing)))
+    knowing.start()
+    is_stopped(t, new, knowing, lost)
+
+    folder = t.cluster.scratch / "salvaged"
+    backups.succeed(t, "salvage", knowing.data, "--partial", "--to", folder)
+    backups.succeed(t, "restore", folder, f"--last-seen={last_seen}")
+    t.require("rising", "the next version is above both histories", new.latest(t.others()) == last_seen + 1)
+    told = [
+        new.answer("a record is told", t.others(), lambda node: new.client.version(node, n), (200, 410))
+        for n in range(last_seen + 2)
+    ]
+    records = [event["body"] for event in told if event["status"] == 200]
+    held = {batch for it in records for batch in it["batches"]} - {batch for it in records for batch in it["withdrawn"]}
+    backups.nothing_earlier_is_lost(t, both, began, held)
+    backups.is_exact(t, new, both, last_seen + 1, held)
+    new.healthy(t.others())
+    backups.verified(t, new, last_seen + 1)
+
+
+def is_stopped(t, new, knowing, lost):
+    def alarm(node):
+        told = new.client.batch(knowing.address, lost)
+        t.require("saved", "a node does not deny a batch that it has", told["status"] != 404, told=told)
+        return new.client.metric(node, "lost_history")
+
+    for node in t.others():
+        new.demand("the alarm is raised", [node], alarm)
+    # Long enough for the lost batches' files to be collected.
+    time.sleep(8)
+    for node in t.others():
+        told = [
+            new.client.batch(node, lost),
+            new.client.version(node),
+            new.client.query(node, "size"),
+            new.client.start_run(node),
+            new.client.put(node, "refused", data.deep("refused", lanes=1)),
+        ]
+        stopped = all(event["status"] in (None, 503) for event in told) and not new.client.ready(node)
+        t.require("saved", "a cluster that has lost history answers 503", stopped, told=told)

@@ -1,0 +1,56 @@
+# History files: when the catalog rots, is lost, or goes back in time
+
+**The problem.** Three failures of 0.1 (adaa883), each shown on real processes, had one root: only the voters' logs said which batches
+exist, and only a restart read those logs.
+
+- A bit flipped in each `catalog/*.seat` of a running cluster went unseen. At the next restart every batch was out of reach, though all
+  its chunks were on the disks.
+- With two of five voters rolled back and the only one that knew better five seconds late, the other four recovered at once. An
+  acknowledged batch became a 404, its chunk was collected, and version 2 was published a second time.
+- A sixth node without a vote had seen all of it, in memory only.
+
+## Scrubbing the log
+The log was in redb. A running database cannot be checked from outside: its cache answers reads, its free pages may hold anything, and
+each commit changes the file. Loading a copy of it would have found only the damage that already matters. That was reasoned, not built.
+
+The log is always read from memory, so it needs no database. It is now an append-only file of checksummed records
+(`consensus/record_file`), whose writer keeps a hash of all it wrote. The scrub drops the page cache, reads the file and compares, which
+finds any flipped bit; the repair is the same rewrite that a snapshot does. A torn last record cannot be told from one that rotted while
+the node was down. It counts as the one stale disk that recovery allows for.
+
+## Where the record of a batch goes
+Only the last was built.
+
+1. **In the chunks**: the id and a number in each. A chunk is written before the batch is committed, so it cannot know its version, nor
+   whether the upload succeeded, nor that it was withdrawn.
+2. **A manifest beside the chunks, written before the commit.** It shows that the upload was whole, but not whether it lost a race for
+   its id, nor its place in the order. Withdrawals and rules would need files of their own.
+3. **Every node appends the catalog's own records to a history file after the commit**, and the client's answer waits until three
+   machines have. Nothing uncommitted is ever in it, and a field that is added to `Batch` is in it without further work. It costs one
+   more round of fsyncs for each batch or withdrawal, side by side, and a file that grows with the number of batches on every node.
+
+The third also gave the other two things that were needed. The file says how far its node saw the log committed, so recovery waits when
+the best log ends before that. And a node can compare the file with the catalog.
+
+## Noticing a fork
+The first design compared positions in the log, for which the catalog would have listed where each group of voters ended. That would
+stop a cluster over a lost entry that only opened a job, and needs a second record of which forks an operator has dealt with. Comparing
+*contents* needs neither: a node reports the batches, withdrawals and versions that the catalog lacks, and the catalog checks the report
+again as it applies it, so a node that was merely behind stops nothing. The price is that a lost change of rules alone goes unnoticed.
+
+The whole cluster stops, and not only the node that knows. The others would go on saying 404 to an acknowledged batch, knowingly.
+
+Taking the batches back is a restore. A restore already awaits batches, answers 503 meanwhile, and numbers versions from above the last
+one seen; it only had to accept a cluster that is not empty. Each recovery also skips a random number of job ids, or both sides of a
+fork would have a file `17-0`, and one would replace the other.
+
+The wait for the last voter is 30 seconds, which is a guess at how far apart machines boot. It is paid at each restart of the whole
+cluster while a voter is dead.
+
+## What the checks found
+- The model has two new cases with two stale disks: five voters that all answer, and any voters with history files. Over 10,000 seeds
+  each, 19,165 and 44,849 groups were founded and nothing was lost that should have been kept. Not waiting for the last voter is caught
+  at seed 818, and ignoring the history files at seed 14.
+- Wrong guess: that an acknowledgement could always wait for two history files. After `admin recover` on the last of three machines no
+  withdrawal was answered, which `only_an_operator_goes_on_without_the_voters` showed. Only machines that are up count now.
+- All seven tests in `cli/tests/storage/catalog.rs` fail at 0.1, as do the five new scenarios of the fault suite.
