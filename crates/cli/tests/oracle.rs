@@ -1,5 +1,6 @@
 //! `tessera reason`, `tessera reference` and an outside Datalog engine agree, in both forms.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -66,6 +67,22 @@ fn lubm_has_its_known_size_and_answers() {
             assert_eq!(closure.lines().filter(|line| line.ends_with(&ending)).count(), instances);
         }
     }
+}
+
+#[test]
+fn owl_el_gives_the_answers_of_elk_and_relation_graph_on_the_gene_ontology() {
+    let Some(folder) = shared("data/go") else { return };
+    let between_iris = |file: &str, rules: &str| {
+        let closure = tessera(&["reason", "--workers", "2", "--rules", rules], &[folder.join(file)]);
+        BTreeSet::from_iter(closure.lines().filter(|line| !line.contains("_:")).map(str::to_owned))
+    };
+    // The files have no owl:sameAs, so this only reads them.
+    let [asserted, pairs, edges] = ["logical", "expected-elk", "expected-relation-graph"]
+        .map(|name| between_iris(&format!("go-2013-{name}.nt.gz"), "equality"));
+    assert_eq!((pairs.len(), edges.len()), (479_236, 534_277));
+    let found = between_iris("go-2013-logical.nt.gz", "owl-el");
+    let expected = BTreeSet::from_iter([asserted, pairs, edges].into_iter().flatten());
+    assert_eq!(Vec::from_iter(found.symmetric_difference(&expected).take(5)), [""; 0]);
 }
 
 /// This needs nothing from outside.

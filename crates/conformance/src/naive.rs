@@ -75,6 +75,8 @@ fn apply<'a>(
     let Some(atom) = rule.body.get(next) else {
         let holds = |test: &Test| match *test {
             Test::Resource(x) => !values[x].is_some_and(is_literal),
+            Test::Iri(x) => values[x].is_some_and(|term| term.starts_with('<')),
+            Test::Blank(x) => values[x].is_some_and(|term| term.starts_with('_')),
             Test::Different(x, y) => values[x] != values[y],
             Test::Values(ref test) => test.holds_for(|x| values[x].expect("a safe rule").as_bytes()),
         };

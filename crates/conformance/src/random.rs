@@ -49,11 +49,7 @@ impl Draft {
         let test = |test: &Test| match *test {
             Test::Resource(x) => [variable(x), TYPE.into(), RESOURCE.into()],
             Test::Different(x, y) => [variable(x), NOT_EQUAL_TO.into(), variable(y)],
-            Test::Values(ref test) => atom(&[
-                test.left.clone(),
-                Slot::Constant(format!("<{}>", test.operator.iri())),
-                test.right.clone(),
-            ]),
+            _ => unreachable!("no rule that cases start from has such a test"),
         };
         let body = rule.body.iter().map(atom).chain(rule.tests.iter().map(test)).collect();
         Self { body, head: rule.head.iter().map(atom).collect() }

@@ -2,6 +2,7 @@
 
 use hashbrown::HashMap;
 use tessera_query::{Closure, Error, Names, View};
+use tessera_rdf::Kind;
 use tessera_rules::{RuleSet, SAME_AS, Slot, Test, ValueTest};
 use tessera_store::Id;
 
@@ -142,6 +143,8 @@ impl Values {
     pub fn passes(&self, test: &Test, literals: &Names) -> bool {
         match *test {
             Test::Resource(x) => self.get(x).is_resource(),
+            Test::Iri(x) => self.get(x).kind() == Kind::Iri,
+            Test::Blank(x) => self.get(x).kind() == Kind::Blank,
             Test::Different(x, y) => self.get(x) != self.get(y),
             Test::Values(ref test) => {
                 test.variables().all(|x| !self.get(x).is_resource())

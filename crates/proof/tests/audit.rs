@@ -97,6 +97,19 @@ fn a_closure_fails_exactly_if_a_rule_on_lists_is_missing_or_extra() {
     });
 }
 
+#[test]
+fn a_classification_fails_exactly_if_a_rule_is_missing_or_extra() {
+    let text = ":A rdfs:subClassOf :B, [ owl:onProperty :p ; owl:someValuesFrom :C ] . \
+        :C rdfs:subClassOf [ owl:onProperty :q ; owl:someValuesFrom :D ] . :r owl:propertyChainAxiom (:p :q) . \
+        :E owl:equivalentClass [ owl:intersectionOf (:B [ owl:onProperty :r ; owl:someValuesFrom :D ]) ]";
+    let triples = turtle_lines(text).iter().map(|line| naive::terms(line).map(String::from)).collect();
+    let case = Case { seed: 1, rules: vec!["owl-el".into()], increments: vec![triples] };
+    check_passes(&case).unwrap();
+    for name in ["el-subclass", "el-edge", "el-intersection"] {
+        check_without_one_rule(&case, |rules| rules.iter_mut().find(|rule| rule.name == name)).unwrap();
+    }
+}
+
 /// The engine is given one rule more or fewer than the audit is.
 fn check_without_one_rule(
     case: &Case,

@@ -52,6 +52,24 @@ fn a_proof_names_the_axiom_and_the_rule_of_the_standard() {
     assert!(steps[0].fact[1].ends_with("#propertyChainAxiom>"));
 }
 
+#[test]
+fn pairs_and_edges_between_classes_have_proofs() {
+    let Some(path) = tessera_testkit::shared("data/real/go-nucleus.nt.gz") else { return };
+    let source = tessera_rdf::Source::open(&[path], tessera_rdf::BadLines::Refuse).unwrap();
+    let chunks = Vec::from_iter(std::iter::from_fn(|| source.next_chunk().unwrap()));
+    let as_fact = |triple: [&[u8]; 3]| triple.map(|term| String::from_utf8_lossy(term).into_owned());
+    let triples = Vec::from_iter(chunks.iter().flat_map(|chunk| chunk.iter()).map(as_fact));
+    let rules = RuleSet::parse(&RuleFile::resolve("owl-el").unwrap()).unwrap();
+    let closure = Setting::usual(2).finish(&rules, &Checkpoint::empty(3), &[chunks]).unwrap();
+    let mut judge = Judge::new(&closure, &rules, &triples);
+    let mut derived = Vec::from_iter(closure.sorted_lines(Form::Expanded).iter().map(|line| fact(line)));
+    derived.retain(|fact| !judge.asserted.contains(fact));
+    assert!(derived.len() > 1000);
+    for fact in derived.iter().step_by(derived.len() / 100) {
+        judge.prove(fact).unwrap_or_else(|reason| panic!("{fact:?}: {reason}"));
+    }
+}
+
 fn check_proofs(seeds: std::ops::Range<u64>, vary: fn(&Case) -> Case) {
     check_random_cases(seeds, |case| {
         let case = &vary(case);
@@ -247,6 +265,8 @@ fn concludes(rule: &Rule, premises: &[&Fact], conclusion: &Fact) -> bool {
     };
     let holds = |test: &Test| match *test {
         Test::Resource(x) => !values[x].starts_with('"'),
+        Test::Iri(x) => values[x].starts_with('<'),
+        Test::Blank(x) => values[x].starts_with('_'),
         Test::Different(x, y) => values[x] != values[y],
         Test::Values(ref test) => test.holds_for(|x| values[x].as_bytes()),
     };

@@ -1,5 +1,6 @@
 //! Applies one rule by backtracking. There is no plan: each step takes the atom with the fewest matches.
 
+use tessera_rdf::Kind;
 use tessera_rules::Test;
 
 use crate::facts::{Facts, Pattern};
@@ -62,6 +63,8 @@ impl NumberedRule {
         let value = |slot: usize| values[slot].expect("the body binds every variable");
         let holds = |test: &Test| match *test {
             Test::Resource(variable) => known.is_resource(value(variable)),
+            Test::Iri(variable) => Kind::of(known.text(value(variable))) == Kind::Iri,
+            Test::Blank(variable) => Kind::of(known.text(value(variable))) == Kind::Blank,
             // Two members of a clique count as one term here. That loses nothing: all that such a rule
             // may conclude is that they are equal.
             Test::Different(a, b) => value(a) != value(b),

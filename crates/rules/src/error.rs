@@ -5,7 +5,8 @@
 pub enum RuleError {
     /// The argument names neither a built-in set nor a readable file.
     #[error(
-        "{name}: {cause}; give rdfs, equality, owl-horst, owl-rl, owl-rl-restrictions, consistency or the path of a Notation3 file"
+        "{name}: {cause}; give rdfs, equality, owl-horst, owl-rl, owl-rl-restrictions, consistency, owl-el or the path \
+         of a Notation3 file"
     )]
     Unreadable {
         /// What the user asked for.
@@ -23,6 +24,18 @@ pub enum RuleError {
         /// What is wrong there.
         refusal: Refusal,
     },
+    /// `owl-el` was named together with another built-in set.
+    #[error(
+        "owl-el cannot be used with another built-in set, which would take its edges between classes for facts \
+         about individuals; run them apart"
+    )]
+    MixedWithEl,
+    /// This rule tells terms apart, and others make terms equal.
+    #[error(
+        "{0}: tessera:IRI, tessera:BlankNode and tessera:notSameTerm would tell equal terms apart; use them only \
+         without the rules of equality"
+    )]
+    TellsEqualTermsApart(String),
 }
 
 /// What is wrong with a statement, and what to do about it.
@@ -43,8 +56,8 @@ pub enum Refusal {
          log:notEqualTo and `?x a tessera:Resource`"
     )]
     BuiltIn(String),
-    #[error("{0} is a test, which nothing can conclude; put it in the body")]
-    MisplacedValueTest(String),
+    #[error("{0} is a test; put it in the body, and apply it to variables")]
+    MisplacedTest(String),
     #[error("the regular expression of string:matches cannot be used: {0}")]
     BadPattern(String),
     #[error(
@@ -52,8 +65,6 @@ pub enum Refusal {
          whose whole head is owl:sameAs between those two; math:notEqualTo compares literals"
     )]
     MisplacedDifferent,
-    #[error("`a tessera:Resource` is a test; put it in the body, after a variable")]
-    MisplacedResource,
     #[error("a helper relation is a predicate: write `?u helper:name ?v` or `?u (helper:name ?argument) ?v`")]
     MisplacedHelper,
     #[error("the rule files together may have {0} helper relations with an argument; do with fewer")]

@@ -13,6 +13,7 @@ const OWL_RL_LISTS: (&str, &str) = ("owl-rl-lists", include_str!("../sets/owl-rl
 const RESTRICTIONS: (&str, &str) = ("owl-rl-restrictions", include_str!("../sets/owl-rl-restrictions.n3"));
 const CONSISTENCY: (&str, &str) = ("consistency", include_str!("../sets/consistency.n3"));
 const CONSISTENCY_LISTS: (&str, &str) = ("consistency-lists", include_str!("../sets/consistency-lists.n3"));
+const OWL_EL: (&str, &str) = ("owl-el", include_str!("../sets/owl-el.n3"));
 
 /// Rules in Notation3.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +44,7 @@ impl RuleFile {
             "owl-rl" => &[RDFS, EQUALITY, OWL_HORST, OWL_RL, OWL_RL_LISTS, CONSISTENCY, CONSISTENCY_LISTS],
             "owl-rl-restrictions" => &[RESTRICTIONS],
             "consistency" => &[CONSISTENCY, CONSISTENCY_LISTS],
+            "owl-el" => &[OWL_EL],
             _ => return None,
         };
         Some(files.iter().copied().map(Self::built_in).collect())
@@ -87,6 +89,17 @@ impl RuleFile {
     /// The rules of `consistency` that read lists.
     pub fn consistency_lists() -> Self {
         Self::built_in(CONSISTENCY_LISTS)
+    }
+
+    /// The other built-in sets would misread the edges that `owl-el` shows. A user's rules may well want them.
+    pub(crate) fn check_el_is_alone(files: &[Self]) -> Result<(), RuleError> {
+        let is_el = |file: &Self| file.name == OWL_EL.0;
+        let is_other_set = |file: &Self| !is_el(file) && Self::built_in_set(&file.name).is_some();
+        if files.iter().any(is_el) && files.iter().any(is_other_set) {
+            Err(RuleError::MixedWithEl)
+        } else {
+            Ok(())
+        }
     }
 
     pub(crate) fn equality() -> Self {

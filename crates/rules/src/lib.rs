@@ -32,6 +32,7 @@ const RENAMINGS_MAX: usize = 2_000_000;
 impl RuleSet {
     /// The rules of all `files`, each once, with the four rules of equality replaced by the flag.
     pub fn parse(files: &[RuleFile]) -> Result<Self, RuleError> {
+        RuleFile::check_el_is_alone(files)?;
         let mut rules: Vec<Rule> = Vec::new();
         let mut by_constants = HashMap::<_, Vec<usize>>::new();
         let mut renamings = 0;
@@ -50,6 +51,9 @@ impl RuleSet {
         let equality = four.iter().all(|wanted| rules.iter().any(|rule| rule.same_shape(wanted)));
         if equality {
             rules.retain(|rule| !four.iter().any(|implied| implied.same_shape(rule)));
+            if let Some(rule) = rules.iter().find(|rule| rule.tells_terms_apart()) {
+                return Err(RuleError::TellsEqualTermsApart(rule.name.clone()));
+            }
         }
         Ok(Self { rules, equality })
     }

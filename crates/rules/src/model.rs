@@ -31,7 +31,11 @@ pub type Atom = [Slot; 3];
 pub enum Test {
     /// The variable is not a literal.
     Resource(usize),
-    /// The variables are two different terms. Allowed only where the head equates just these two.
+    /// The variable is an IRI. Never with [`RuleSet::equality`].
+    Iri(usize),
+    /// The variable is a blank node. Never with [`RuleSet::equality`].
+    Blank(usize),
+    /// The variables are two different terms. With [`RuleSet::equality`], only where the head equates just these two.
     Different(usize, usize),
     /// Two literals have values that compare in a given way.
     Values(ValueTest),
@@ -50,6 +54,23 @@ pub struct Rule {
     pub tests: Vec<Test>,
     /// The conclusions. One with a literal as subject or predicate derives nothing.
     pub head: Vec<Atom>,
+}
+
+impl Rule {
+    /// Whether all that it concludes is `owl:sameAs` between these two variables.
+    pub(crate) fn equates(&self, a: usize, b: usize) -> bool {
+        let same = |a, b| [[Slot::Variable(a), Slot::Constant(SAME_AS.to_owned()), Slot::Variable(b)]];
+        self.head == same(a, b) || self.head == same(b, a)
+    }
+
+    /// Whether it could conclude something of one term and not of an equal one.
+    pub(crate) fn tells_terms_apart(&self) -> bool {
+        self.tests.iter().any(|test| match *test {
+            Test::Iri(_) | Test::Blank(_) => true,
+            Test::Different(a, b) => !self.equates(a, b),
+            Test::Resource(_) | Test::Values(_) => false,
+        })
+    }
 }
 
 /// Rules that run together.

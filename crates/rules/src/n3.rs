@@ -12,12 +12,18 @@ use oxttl::n3::{N3Parser, N3Term};
 
 use crate::cost::Allowance;
 use crate::helpers::{self, Helpers};
-use crate::{Atom, Operator, Refusal, Rule, SAME_AS, Slot, Test, ValueTest};
+use crate::{Atom, Operator, Refusal, Rule, Slot, Test, ValueTest};
 
 const IMPLIES: &str = "http://www.w3.org/2000/10/swap/log#implies";
 const IMPLIED_BY: &str = "http://www.w3.org/2000/10/swap/log#isImpliedBy";
 const NOT_EQUAL_TO: &str = "http://www.w3.org/2000/10/swap/log#notEqualTo";
-const RESOURCE: &str = "urn:tessera:Resource";
+const NOT_SAME_TERM: &str = "urn:tessera:notSameTerm";
+/// The classes that `?x a` tests for, each with its test.
+const KINDS: [(&str, KindTest); 3] = [
+    ("urn:tessera:Resource", Test::Resource),
+    ("urn:tessera:IRI", Test::Iri),
+    ("urn:tessera:BlankNode", Test::Blank),
+];
 const TRUE: &str = "\"true\"^^<http://www.w3.org/2001/XMLSchema#boolean>";
 /// Where other Notation3 reasoners keep the predicates that they compute.
 const BUILT_IN_NAMESPACES: [&str; 2] =
@@ -27,6 +33,8 @@ const NEGATIONS: [&str; 2] = ["#notIncludes", "#onNegativeSurface"];
 /// Checking and planning a rule take time with the square of its length, or more.
 const BODY_ATOMS_MAX: usize = 64;
 const HEAD_ATOMS_MAX: usize = 1024;
+
+type KindTest = fn(usize) -> Test;
 
 /// A result whose refusal comes with its line.
 type Located<T> = Result<T, (u64, Refusal)>;
@@ -192,7 +200,8 @@ impl Document {
             return Err((body[0].line, Refusal::Unsafe(variables[argument].to_string())));
         }
         for statement in tests {
-            push_new(&mut rule.tests, test(&variables, &statement.terms, &rule.head), statement.line)?;
+            let test = test(&variables, &statement.terms, &rule);
+            push_new(&mut rule.tests, test, statement.line)?;
         }
         // The parser labels anonymous nodes at random, and every node must read the same rule.
         let name = |(position, variable): (usize, &&N3Term)| match variable {
@@ -228,10 +237,10 @@ impl Document {
             Err(Refusal::InventsTerm)
         } else if is(&terms[1], NOT_EQUAL_TO) {
             Err(Refusal::MisplacedDifferent)
-        } else if operator(&terms[1]).is_some() {
-            Err(Refusal::MisplacedValueTest(terms[1].to_string()))
+        } else if kind_test(terms).is_some() {
+            Err(Refusal::MisplacedTest(terms[2].to_string()))
         } else if is_test(terms) {
-            Err(Refusal::MisplacedResource)
+            Err(Refusal::MisplacedTest(terms[1].to_string()))
         } else {
             Ok(())
         }
@@ -297,10 +306,16 @@ fn take_ternary_helpers(statements: &mut Vec<Statement>) -> Vec<(N3Term, [N3Term
     found
 }
 
-fn is_test([_, predicate, object]: &[N3Term; 3]) -> bool {
-    is(predicate, NOT_EQUAL_TO)
-        || is(predicate, rdf::TYPE.as_str()) && is(object, RESOURCE)
-        || operator(predicate).is_some()
+fn is_test(terms: &[N3Term; 3]) -> bool {
+    is(&terms[1], NOT_EQUAL_TO)
+        || is(&terms[1], NOT_SAME_TERM)
+        || kind_test(terms).is_some()
+        || operator(&terms[1]).is_some()
+}
+
+fn kind_test([_, predicate, object]: &[N3Term; 3]) -> Option<KindTest> {
+    let (_, test) = KINDS.into_iter().find(|(class, _)| is(object, class))?;
+    is(predicate, rdf::TYPE.as_str()).then_some(test)
 }
 
 fn operator(predicate: &N3Term) -> Option<Operator> {
@@ -327,18 +342,18 @@ fn atom(variables: &[&N3Term], [subject, predicate, object]: &[N3Term; 3]) -> Re
     Ok([slot(variables, subject)?, slot(variables, predicate)?, slot(variables, object)?])
 }
 
-fn test(variables: &[&N3Term], terms: &[N3Term; 3], head: &[Atom]) -> Result<Test, Refusal> {
+fn test(variables: &[&N3Term], terms: &[N3Term; 3], rule: &Rule) -> Result<Test, Refusal> {
+    let [left, _, right] = atom(variables, terms)?;
     if let Some(operator) = operator(&terms[1]) {
-        let [left, _, right] = atom(variables, terms)?;
         return ValueTest::new(left, operator, right).map(Test::Values);
     }
-    let equates = |a, b| head == [[Slot::Variable(a), Slot::Constant(SAME_AS.to_owned()), Slot::Variable(b)]];
-    match (is(&terms[1], NOT_EQUAL_TO), atom(variables, terms)?) {
-        (true, [Slot::Variable(a), _, Slot::Variable(b)]) if equates(a, b) || equates(b, a) => {
+    match (left, kind_test(terms), right) {
+        (Slot::Variable(variable), Some(test), _) => Ok(test(variable)),
+        (_, Some(_), _) => Err(Refusal::MisplacedTest(terms[2].to_string())),
+        (Slot::Variable(a), _, Slot::Variable(b)) if is(&terms[1], NOT_SAME_TERM) || rule.equates(a, b) => {
             Ok(Test::Different(a, b))
         }
-        (true, _) => Err(Refusal::MisplacedDifferent),
-        (false, [Slot::Variable(variable), ..]) => Ok(Test::Resource(variable)),
-        (false, _) => Err(Refusal::MisplacedResource),
+        _ if is(&terms[1], NOT_SAME_TERM) => Err(Refusal::MisplacedTest(terms[1].to_string())),
+        _ => Err(Refusal::MisplacedDifferent),
     }
 }

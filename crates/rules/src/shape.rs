@@ -60,6 +60,8 @@ impl Rule {
                 (!self.body.iter().any(rules_out_literal) && !self.head.iter().all(rules_out_literal))
                     .then(|| Test::Resource(rename(variable)))
             }
+            Test::Iri(variable) => Some(Test::Iri(rename(variable))),
+            Test::Blank(variable) => Some(Test::Blank(rename(variable))),
             Test::Different(a, b) => {
                 Some(Test::Different(rename(a).min(rename(b)), rename(a).max(rename(b))))
             }

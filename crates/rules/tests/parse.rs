@@ -116,6 +116,7 @@ fn refusals_give_file_line_and_reason() {
             2,
             "3 helper",
         ),
+        ("{ ?a :p ?b . ?a t:notSameTerm :c } => { ?a :q ?b } .", 2, "apply it to variables"),
         ("{ ?a :q ?b } <= { ?a :p ?b } .", 2, "backward"),
         ("{ ?a :p ?b } => false .", 2, "`false`"),
         ("{ ?a :p ?b } => { { ?a :q ?c } => { ?a :r ?c } } .", 2, "formula"),
@@ -129,6 +130,29 @@ fn refusals_give_file_line_and_reason() {
         assert!(message.contains(reason), "{text}: {message}");
     }
     assert!(matches!(RuleFile::resolve("owl-hurst"), Err(RuleError::Unreadable { .. })));
+}
+
+#[test]
+fn owl_el_goes_only_with_a_users_rules() {
+    let with = |other: Vec<RuleFile>| RuleSet::parse(&[other, RuleFile::resolve("owl-el").unwrap()].concat());
+    for set in ["rdfs", "equality", "owl-horst", "owl-rl", "owl-rl-restrictions", "consistency"] {
+        assert!(matches!(with(RuleFile::resolve(set).unwrap()), Err(RuleError::MixedWithEl)), "{set}");
+    }
+    let own = |text: &str| vec![RuleFile { name: "my.n3".into(), text: text.into() }];
+    assert!(with(own("{ ?a <x:p> ?b } => { ?b <x:q> ?a } .")).is_ok());
+    let equality = own(&RuleFile::resolve("equality").unwrap()[0].text);
+    assert!(matches!(with(equality), Err(RuleError::TellsEqualTermsApart(_))));
+}
+
+#[test]
+fn tests_on_terms_are_refused_with_equality() {
+    let equality = &RuleFile::resolve("equality").unwrap()[0].text;
+    for test in ["?a a t:IRI", "?b a t:BlankNode", "?a t:notSameTerm ?b"] {
+        let rule = format!("{{ ?a :p ?b . {test} }} => {{ ?a :q ?b }} .\n");
+        assert_eq!(parse(&rule).unwrap().rules[0].tests.len(), 1);
+        let message = parse(&(rule + equality)).unwrap_err().to_string();
+        assert!(message.starts_with("my.n3:2: ") && message.contains("equal terms apart"), "{message}");
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 //! Triggers come sorted by the key that the next atom is looked up by, so the look-ups only move forward
 //! and amount to a merge join.
 
+use tessera_rdf::Kind;
 use tessera_rules::Test;
 use tessera_store::{Entry, Flags, Id};
 
@@ -239,6 +240,8 @@ impl<'a> Search<'a> {
         let registers = &self.registers;
         let holds = |test: &Test| match *test {
             Test::Resource(variable) => registers[variable].is_resource(),
+            Test::Iri(variable) => registers[variable].kind() == Kind::Iri,
+            Test::Blank(variable) => registers[variable].kind() == Kind::Blank,
             Test::Different(left, right) => registers[left] != registers[right],
             Test::Values(_) => unreachable!("refused by `run`"),
         };

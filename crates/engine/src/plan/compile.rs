@@ -350,7 +350,7 @@ impl<'a> Instance<'a> {
 
     fn is_tested(&self, register: Register) -> bool {
         let tested = |test: &Test| match *test {
-            Test::Resource(variable) => variable == register,
+            Test::Resource(variable) | Test::Iri(variable) | Test::Blank(variable) => variable == register,
             Test::Different(left, right) => left == register || right == register,
             Test::Values(_) => unreachable!("refused by `run`"),
         };

@@ -210,7 +210,7 @@ impl Form {
         let plain_test = |test: &Test| match *test {
             Test::Resource(variable) => variable == v || variable == w,
             Test::Different(..) => true,
-            Test::Values(_) => false,
+            Test::Iri(_) | Test::Blank(_) | Test::Values(_) => false,
         };
         (fits
             && merges

@@ -1,0 +1,142 @@
+//! What an ontology entails, read off its canonical model. That is built by making one axiom after another true, until
+//! all are. It has no index and no normal form, so it shares none of the rules' shortcuts.
+
+use std::collections::BTreeSet;
+
+use crate::ontology::{Axiom, CLASSES, Class, Property};
+
+/// A typical member of a class, perhaps as the successor by a property.
+type Element = (Option<Property>, Class);
+
+#[derive(Clone, Default, PartialEq)]
+struct Model {
+    elements: Vec<Element>,
+    /// For named classes, `Nothing`, complements and `HasSelf`. An edge from an element to itself does not make it
+    /// `HasSelf`, since the element stands for many individuals.
+    memberships: BTreeSet<(usize, Class)>,
+    edges: BTreeSet<(usize, Property, usize)>,
+}
+
+/// The unsatisfiable classes, and the subclass pairs and edges of the others, as `subject predicate object`.
+pub fn entailments(axioms: &[Axiom]) -> (Vec<&'static str>, BTreeSet<String>) {
+    let mut model = Model::default();
+    for name in CLASSES {
+        model.element((None, Class::Named(name)));
+    }
+    loop {
+        let before = model.clone();
+        axioms.iter().for_each(|axiom| model.satisfy(axiom));
+        model.find_empty_elements();
+        if model == before {
+            break;
+        }
+    }
+    let (mut unsatisfiable, mut entailed) = (Vec::new(), BTreeSet::new());
+    for (x, c) in CLASSES.into_iter().enumerate() {
+        if model.is(x, &Class::Nothing) {
+            unsatisfiable.push(c);
+            continue;
+        }
+        let model = &model;
+        let classes_of = |y| CLASSES.into_iter().filter(move |d| model.is(y, &Class::Named(d)));
+        entailed.extend(classes_of(x).filter(|&d| d != c).map(|d| format!("{c} subClassOf {d}")));
+        for &(_, p, y) in model.edges.iter().filter(|edge| edge.0 == x) {
+            entailed.extend(classes_of(y).map(|d| format!("{c} {p} {d}")));
+        }
+    }
+    (unsatisfiable, entailed)
+}
+
+impl Model {
+    fn element(&mut self, element: Element) -> usize {
+        self.elements.iter().position(|known| *known == element).unwrap_or_else(|| {
+            let x = self.elements.len();
+            self.elements.push(element.clone());
+            self.make(x, &element.1);
+            x
+        })
+    }
+
+    fn successors(&self, x: usize, p: Property) -> impl Iterator<Item = usize> {
+        self.edges.range((x, p, 0)..(x, p, usize::MAX)).map(|edge| edge.2)
+    }
+
+    fn is(&self, x: usize, class: &Class) -> bool {
+        match class {
+            Class::Thing => true,
+            Class::And(members) => members.iter().all(|member| self.is(x, member)),
+            Class::Or(members) => members.iter().any(|member| self.is(x, member)),
+            Class::Some(p, filler) => self.successors(x, p).any(|y| self.is(y, filler)),
+            _ => self.memberships.contains(&(x, class.clone())),
+        }
+    }
+
+    fn make(&mut self, x: usize, class: &Class) {
+        match class {
+            Class::And(members) => members.iter().for_each(|member| self.make(x, member)),
+            Class::Some(p, filler) => {
+                let y = self.element((Some(p), (**filler).clone()));
+                self.edges.insert((x, p, y));
+            }
+            Class::HasSelf(p) => drop(self.edges.insert((x, p, x))),
+            _ => {}
+        }
+        self.memberships.insert((x, class.clone()));
+    }
+
+    fn include(&mut self, narrower: &Class, wider: &Class) {
+        for x in 0..self.elements.len() {
+            if self.is(x, narrower) {
+                self.make(x, wider);
+            }
+        }
+    }
+
+    fn include_chain(&mut self, chain: &[Property], p: Property) {
+        for x in 0..self.elements.len() {
+            let step = |ends: BTreeSet<usize>, q: &Property| {
+                ends.iter().flat_map(|&y| self.successors(y, q)).collect()
+            };
+            let ends = chain.iter().fold(BTreeSet::from([x]), step);
+            self.edges.extend(ends.into_iter().map(|y| (x, p, y)));
+        }
+        if let [q] = chain {
+            self.include(&Class::HasSelf(q), &Class::HasSelf(p));
+        }
+    }
+
+    fn satisfy(&mut self, axiom: &Axiom) {
+        match axiom {
+            Axiom::SubClass(c, d) => self.include(c, d),
+            Axiom::Equivalent(c, d) => [(c, d), (d, c)].into_iter().for_each(|(c, d)| self.include(c, d)),
+            Axiom::Disjoint(all) => {
+                for (position, c) in all.iter().enumerate() {
+                    all[..position].iter().for_each(|d| self.include(c, &Class::Not(d.clone().into())));
+                }
+            }
+            Axiom::Domain(p, c) => self.include(&Class::Some(p, Class::Thing.into()), c),
+            Axiom::Range(p, c) => {
+                self.edges
+                    .clone()
+                    .into_iter()
+                    .filter(|edge| edge.1 == *p)
+                    .for_each(|edge| self.make(edge.2, c));
+            }
+            Axiom::SubProperty(p, q) => self.include_chain(&[p], q),
+            Axiom::EquivalentProperty(p, q) => {
+                [(p, q), (q, p)].into_iter().for_each(|(p, q)| self.include_chain(&[p], q))
+            }
+            Axiom::Transitive(p) => self.include_chain(&[p, p], p),
+            Axiom::Reflexive(p) => self.include(&Class::Thing, &Class::HasSelf(p)),
+            Axiom::Chain(chain, p) => self.include_chain(chain, p),
+        }
+    }
+
+    fn find_empty_elements(&mut self) {
+        let contradicts =
+            |(x, class): &&(usize, Class)| matches!(class, Class::Not(class) if self.is(*x, class));
+        let mut empty = Vec::from_iter(self.memberships.iter().filter(contradicts).map(|&(x, _)| x));
+        empty.extend(self.edges.iter().filter(|edge| self.is(edge.2, &Class::Nothing)).map(|edge| edge.0));
+        empty.into_iter().for_each(|x| self.make(x, &Class::Nothing));
+    }
+}

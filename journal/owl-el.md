@@ -1,0 +1,40 @@
+# `owl-el` as a rule file
+
+## The problem
+OBO users expect ELK's subclass pairs and relation-graph's edges. Both have a calculus written in code. Ours had to be a file for the
+ordinary engine, so that nights, `explain` and `verify` come for nothing. Rules cannot invent a term or negate, and in RDF every occurrence
+of an expression is another blank node, where ELK shares equal ones.
+
+## Choices
+- **ELK's calculus, in helper relations.** Only contexts are classified, and only expressions on the left of an axiom are built from their
+  parts. Told expressions are taken apart once, in the index, and not once for each context. On the Gene Ontology the engine derives
+  7.6 million facts for 1.01 million pairs and edges.
+- **A waste that stays.** A rule cannot tell an asserted `rdfs:subClassOf` from one that it showed, so it reads its own output as axioms.
+  That is most of the 3.7 million derivations of `el-told`.
+- **Edges are never read back.** Links are a helper relation, so an asserted `C p D`, or a fact about individuals, is not taken for an axiom.
+- **Ranges without new terms.** The successor of `p some D` with a range `R` is in `D and R`, which has no node. The restriction's own blank
+  node stands in for it. Doing that for every restriction would be simpler, but the Gene Ontology would gain 23,811 contexts that repeat named
+  ones. So a named filler is always its own context, and the blank node is one as well only where there is a range.
+- **Three more tests in rules**: `tessera:IRI`, `tessera:BlankNode` and `tessera:notSameTerm`. Without them the output would have
+  `C subClassOf C` and every blank expression above a class. They would tell equal terms apart, so they are refused together with equality.
+- **No declarations needed.** Asking for `owl:ObjectProperty` would keep data restrictions from giving edges, but a small ontology written
+  by hand would silently give none at all. None of the seven files below has such an edge.
+
+## What the comparison found
+The Gene Ontology came out exactly at the first try, which says little: it has no domains or ranges. RO did not. It lacked 145 of 187 edges,
+all from `owl:hasSelf`, which I had taken for a curiosity and which RO uses to turn classes into properties. With it, all agree.
+
+The subclass pairs equal ELK's on both releases of RO, PATO and OBIB. For OBIB's edges (2023-04-05) I also asked ELK, by naming `p some D` for
+every property and class, and then removed kinds of axiom until the answers met:
+
+| axioms removed | `owl-el` | ELK | relation-graph |
+|---|---|---|---|
+| none | 10,499 | 10,237, all among ours | 10,146, of which 78 are not among ours |
+| the 62 with `only`, a cardinality or an inverse | 10,237 | the same | |
+| the 48 with a union | 10,222 | | 9,909, all among ours |
+| both kinds, and ranges | 9,909 | | the same |
+
+HermiT finds each of our 431 further edges entailed, and each of relation-graph's 78.
+
+In the repository, 2,000 random ontologies are held against a canonical model that is built without any index, and each rule of the file is
+needed by at least one case.
