@@ -662,7 +662,7 @@ components:
     Changes:
       type: object
       description: Appears a moment after publication. Triples are counted in the canonical form.
-      required: [since, removed, removed_is_estimate, predicates_changed, predicates, largest_cliques, grown_cliques, split_cliques]
+      required: [since, removed, removed_is_estimate, predicates_changed, predicates, largest_cliques, grown_cliques, split_cliques, ignored_constructs]
       properties:
         since: { type: integer, description: The version that it is compared with. }
         removed: { type: integer, description: The triples of that version that are gone. }
@@ -678,6 +678,16 @@ components:
         largest_cliques: { type: array, items: { $ref: "#/components/schemas/Clique" } }
         grown_cliques: { type: array, items: { $ref: "#/components/schemas/Clique" }, description: Those that grew suddenly. }
         split_cliques: { type: array, items: { $ref: "#/components/schemas/Clique" }, description: "Those that split, each with the members of its largest part." }
+        ignored_constructs:
+          type: array
+          description: The OWL constructs that the version has and its rules ignore, the most frequent first.
+          items:
+            type: object
+            required: [construct, triples, used_by]
+            properties:
+              construct: { type: string, description: "Such as owl:intersectionOf." }
+              triples: { type: integer, description: How many of its triples no rule reads. }
+              used_by: { $ref: "#/components/schemas/Names", description: The built-in rule sets that would read some of those. }
     Clique:
       type: object
       required: [member, members, members_before]

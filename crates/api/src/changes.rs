@@ -22,6 +22,19 @@ pub struct Changes {
     pub grown_cliques: Vec<Clique>,
     /// The earlier cliques that split, those that lost most first. The `members` of each are its largest part's.
     pub split_cliques: Vec<Clique>,
+    /// The OWL constructs that the later version has and its rules ignore, the most frequent first.
+    pub ignored_constructs: Vec<IgnoredConstruct>,
+}
+
+/// A kind of axiom or expression from which the rules conclude nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IgnoredConstruct {
+    /// Such as `owl:intersectionOf`.
+    pub construct: String,
+    /// How many of its triples no rule reads.
+    pub triples: u64,
+    /// The built-in rule sets that would read some of those.
+    pub used_by: Vec<String>,
 }
 
 /// The triples of one predicate.

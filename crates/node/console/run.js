@@ -27,6 +27,7 @@ export async function runPage(status, number) {
       card("Added by rule", table(["rule", "#added, estimated", "#derived"], rules)),
     ),
     columns(cliques(run.changes), card("Attempts", attempts(run))),
+    ...ignored(run.changes),
   ];
 }
 
@@ -62,6 +63,12 @@ function predicates({ changes, state }) {
     table(["predicate", "#added", "#triples"], rows, "Nothing."),
     changes.removed > 0 && note(`${changes.removed_is_estimate ? "About " : ""}${count(changes.removed)} triples were removed.`),
     others > 0 && note(`And ${count(others)} more.`));
+}
+
+function ignored(changes) {
+  const rows = (changes?.ignored_constructs ?? []).map(({ construct, triples, used_by }) =>
+    [construct, count(triples), used_by.join(", ") || "no built-in set"]);
+  return rows.length ? [card("Ignored by these rules", table(["construct", "#triples", "would be used by"], rows))] : [];
 }
 
 /** Those that grew suddenly first, since they are how a wrong link shows. */

@@ -90,7 +90,7 @@ impl Sizes {
 }
 
 impl Comparison<'_> {
-    /// What a run's report says of the difference.
+    /// What a run's report says of the difference, but for [`Closure::ignored_constructs`], which needs the rules.
     pub fn changes(self) -> Result<Changes> {
         let ((since, earlier), (_, later)) = (self.from, self.to);
         let (now, before) = (later.survey()?, earlier.survey()?);
@@ -119,6 +119,7 @@ impl Comparison<'_> {
             largest_cliques: later.name_cliques(&largest)?,
             grown_cliques: later.name_cliques(&grown)?,
             split_cliques: earlier.name_cliques(&split)?.into_iter().map(backwards).collect(),
+            ignored_constructs: Vec::new(),
         })
     }
 }

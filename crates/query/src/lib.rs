@@ -12,6 +12,7 @@ mod diff;
 mod error;
 mod export;
 mod graph_sizes;
+mod ignored;
 mod names;
 mod owner;
 mod recent;

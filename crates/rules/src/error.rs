@@ -4,10 +4,7 @@
 #[derive(Debug, thiserror::Error)]
 pub enum RuleError {
     /// The argument names neither a built-in set nor a readable file.
-    #[error(
-        "{name}: {cause}; give rdfs, equality, owl-horst, owl-rl, owl-rl-restrictions, consistency, owl-el or the path \
-         of a Notation3 file"
-    )]
+    #[error("{name}: {cause}; give {} or the path of a Notation3 file", crate::RuleFile::BUILT_IN_SETS.join(", "))]
     Unreadable {
         /// What the user asked for.
         name: String,

@@ -25,6 +25,10 @@ pub struct RuleFile {
 }
 
 impl RuleFile {
+    /// The names of the built-in sets.
+    pub const BUILT_IN_SETS: [&str; 7] =
+        ["rdfs", "equality", "owl-horst", "owl-rl", "owl-rl-restrictions", "consistency", "owl-el"];
+
     /// The files that one `--rules` argument stands for: the name of a built-in set, or a path.
     pub fn resolve(argument: &str) -> Result<Vec<Self>, RuleError> {
         if let Some(files) = Self::built_in_set(argument) {

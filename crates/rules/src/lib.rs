@@ -8,6 +8,7 @@
 //! # Ok::<(), tessera_rules::RuleError>(())
 //! ```
 
+mod constructs;
 mod cost;
 mod error;
 mod file;
@@ -20,6 +21,7 @@ mod value_test;
 
 use std::collections::HashMap;
 
+pub use constructs::{Construct, Reading};
 pub use error::{Refusal, RuleError};
 pub use file::RuleFile;
 pub use helpers::TERNARY_HELPERS_MAX;

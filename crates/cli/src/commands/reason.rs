@@ -7,10 +7,11 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::anyhow;
-use tessera_api::{Attempt, Derivations, Load, Phase, Round, Run, RunState};
+use tessera_api::{Attempt, Changes, Derivations, Load, Phase, Round, Run, RunState};
 use tessera_engine::{Closure, Error, Figures, Tuning};
 use tessera_query::{Comparison, Form};
 use tessera_rdf::Source;
+use tessera_rules::RuleSet;
 use tessera_store::{Layout, PARTITIONS_MAX, Partition};
 
 use super::problem::Problem;
@@ -52,8 +53,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut output = Output::create(&problem.output)?;
     let report_file = args.report.as_deref().map(Output::create).transpose()?;
 
-    let (Closure { header, partitions }, mut report) = close(problem, workers, args.memory)?;
+    let rules = problem.rules()?;
+    let (Closure { header, partitions }, mut report) = close(problem, &rules, workers, args.memory)?;
     let closure = tessera_query::Closure::local(header.layout, partitions);
+    let ignored_constructs = closure.ignored_constructs(&rules)?;
+    if let Some(table) = super::report::ignored_table(&ignored_constructs) {
+        Progress::start().line(table);
+    }
     let form = if problem.canonical { Form::Canonical } else { Form::Expanded };
     if problem.count {
         writeln!(output, "{}", closure.count(form, workers)?)?;
@@ -68,8 +74,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if let Some(mut file) = report_file {
         let nothing =
             tessera_query::Closure::local(Layout::new(1), vec![Partition { index: 0, segments: vec![] }]);
-        report.changes =
-            Some(Comparison { from: (0, &nothing), to: (1, &closure), same_ids: false }.changes()?);
+        let changes = Comparison { from: (0, &nothing), to: (1, &closure), same_ids: false }.changes()?;
+        report.changes = Some(Changes { ignored_constructs, ..changes });
         writeln!(file, "{}", serde_json::to_string_pretty(&report)?)?;
         file.finish()?;
     }
@@ -78,8 +84,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn close(problem: &Problem, workers: usize, memory_bytes: Option<u64>) -> anyhow::Result<(Closure, Run)> {
-    let (rules, source, progress) = (problem.rules()?, problem.source()?, Progress::start());
+fn close(
+    problem: &Problem,
+    rules: &RuleSet,
+    workers: usize,
+    memory_bytes: Option<u64>,
+) -> anyhow::Result<(Closure, Run)> {
+    let (source, progress) = (problem.source()?, Progress::start());
     let partitions = if memory_bytes.is_some() { PARTITIONS_WITHIN_BUDGET } else { PARTITIONS };
     let partitions = partitions.next_multiple_of(workers).min(PARTITIONS_MAX);
     let piece_bytes =
@@ -93,7 +104,7 @@ fn close(problem: &Problem, workers: usize, memory_bytes: Option<u64>) -> anyhow
 
     let (started, mut report, mut work) = (Instant::now(), Run::default(), vec![0; workers]);
     let mut by_rule = BTreeMap::<String, (u64, u64)>::new();
-    let outcome = Closure::empty(partitions).extend(&rules, workers, tuning, input, |round, by_worker, _| {
+    let outcome = Closure::empty(partitions).extend(rules, workers, tuning, input, |round, by_worker, _| {
         let mut figures = Figures::default();
         for (worker, work) in by_worker.iter().zip(&mut work) {
             figures.add(worker);

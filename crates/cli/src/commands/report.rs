@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Context;
-use tessera_api::{Changes, Clique, Run, RunState};
+use tessera_api::{Changes, Clique, IgnoredConstruct, Run, RunState};
 use tessera_client::Client;
 
 use crate::connection::Connection;
@@ -79,7 +79,18 @@ fn show_changes(changes: &Changes) -> anyhow::Result<()> {
     let row = |it: &Clique| vec![it.member.clone(), count(it.members), count(it.members_before)];
     section(&["largest cliques", "members", "before"], changes.largest_cliques.iter().map(row))?;
     section(&["cliques that grew suddenly", "members", "before"], changes.grown_cliques.iter().map(row))?;
-    section(&["cliques that split", "largest part", "before"], changes.split_cliques.iter().map(row))
+    section(&["cliques that split", "largest part", "before"], changes.split_cliques.iter().map(row))?;
+    ignored_table(&changes.ignored_constructs).map_or(Ok(()), print)
+}
+
+/// All the constructs that the rules ignore, after an empty line, unless there are none.
+pub fn ignored_table(constructs: &[IgnoredConstruct]) -> Option<String> {
+    let row = |it: &IgnoredConstruct| {
+        let sets = if it.used_by.is_empty() { "no built-in set".to_owned() } else { it.used_by.join(", ") };
+        vec![it.construct.clone(), count(it.triples), sets]
+    };
+    let headings = ["ignored by these rules", "triples", "would be used by"];
+    (!constructs.is_empty()).then(|| format!("\n{}", table(&headings, constructs.iter().map(row))))
 }
 
 fn section(headings: &[&str], rows: impl ExactSizeIterator<Item = Vec<String>>) -> anyhow::Result<()> {

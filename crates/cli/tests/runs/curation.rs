@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::process::Command;
 
 use serde_json::{Value, json};
 use tessera_api::{Changes, Run};
@@ -25,6 +26,30 @@ impl Site {
 
     fn record(&self, version: u64) -> Value {
         self.ask("GET", &format!("/versions/{version}"), &[])
+    }
+}
+
+#[test]
+fn a_run_and_reason_say_which_constructs_the_rules_ignore() {
+    let site = Site::start(1);
+    let axiom = "<urn:A> <http://www.w3.org/2002/07/owl#disjointWith> <urn:B> .\n";
+    site.save("ontology", axiom.as_bytes());
+    let folder = tempfile::tempdir().unwrap();
+    let [input, report] = ["in.nt", "report.json"].map(|name| folder.path().join(name));
+    fs::write(&input, axiom).unwrap();
+    let mut reason = Command::new(env!("CARGO_BIN_EXE_tessera"));
+    let reason = reason.arg("reason").arg(input).arg("--report").arg(&report).output().unwrap();
+    let report: Run = serde_json::from_slice(&fs::read(report).unwrap()).unwrap();
+
+    let expected = json!([
+        {"construct": "owl:disjointWith", "triples": 1, "used_by": ["owl-rl", "consistency", "owl-el"]}
+    ]);
+    for changes in [site.run_for_changes().1, report.changes.unwrap()] {
+        assert_eq!(json!(changes.ignored_constructs), expected);
+    }
+    for text in [site.tessera(&["report"]), String::from_utf8(reason.stderr).unwrap()] {
+        let row = text.lines().find(|line| line.starts_with("owl:disjointWith"));
+        assert!(row.is_some_and(|row| row.trim_end().ends_with("1  owl-rl, consistency, owl-el")), "{text}");
     }
 }
 

@@ -5,8 +5,10 @@
 
 use std::{sync::Arc, time::Duration};
 
+use tessera_api::Changes;
 use tessera_catalog::{Catalog, Command, RunState};
 use tessera_query::{Closure, Comparison};
+use tessera_rules::RuleSet;
 
 use super::open;
 use crate::{Node, http::Problem};
@@ -45,9 +47,11 @@ async fn note(node: &Arc<Node>, catalog: &Catalog, run: u64, version: u64) -> Re
     let same_ids = catalog.have_same_ids(since, version);
     let _stop = earlier.replicas.cancelled.clone().drop_guard();
     let names_bytes = node.config.memory().export_names().min(NAMES_BYTES_MAX) as usize;
+    let rules = RuleSet::parse(&catalog.versions[&version].rules).map_err(Problem::internal)?;
     let compare = move |later: &Closure| {
         let [earlier, later] = [&earlier.closure, later].map(|closure| closure.naming_within(names_bytes));
-        Comparison { from: (since, &earlier), to: (version, &later), same_ids }.changes()
+        let changes = Comparison { from: (since, &earlier), to: (version, &later), same_ids }.changes()?;
+        Ok(Changes { ignored_constructs: later.ignored_constructs(&rules)?, ..changes })
     };
     let changes = later.run(compare).await?;
     let changes = serde_json::to_string(&changes).expect("changes are JSON");

@@ -5,6 +5,7 @@ mod cost;
 mod diff;
 mod fixture;
 mod hostile;
+mod ignored;
 mod random;
 mod random_query;
 mod value_tests;

@@ -1,0 +1,70 @@
+//! Counts the OWL constructs in a closure that its rules do not read, so that nothing is left out in silence.
+//!
+//! Segments count a range without reading it, so the cost does not grow with the closure.
+
+use std::cmp::Reverse;
+use std::sync::LazyLock;
+
+use tessera_api::IgnoredConstruct;
+use tessera_rules::{Construct, Reading, RuleFile, RuleSet};
+use tessera_store::Id;
+
+use crate::{Closure, Reply, Request, View, error::Result, search::route, shards::expect_reply};
+
+static BUILT_IN_SETS: LazyLock<[(&str, RuleSet); RuleFile::BUILT_IN_SETS.len()]> = LazyLock::new(|| {
+    let parse = |name| RuleSet::parse(&RuleFile::resolve(name)?);
+    RuleFile::BUILT_IN_SETS.map(|name| (name, parse(name).expect("the built-in rules are valid")))
+});
+
+impl Closure {
+    /// The constructs that the closure has and `rules` ignore, the most frequent first.
+    pub fn ignored_constructs(&self, rules: &RuleSet) -> Result<Vec<IgnoredConstruct>> {
+        let (constructs, mut ignored) = (Construct::all(), Vec::new());
+        // Most are not even terms of the closure, and one round trip shows that.
+        let terms = constructs.iter().map(|it| it.object.as_ref().unwrap_or(&it.predicate).as_bytes());
+        let keys = self.keys(View::Stored, &Vec::from_iter(terms))?;
+        for (construct, _) in constructs.into_iter().zip(keys).filter(|(_, key)| key.is_some()) {
+            let Reading::Only(read) = rules.reading(&construct) else { continue };
+            let all = self.count_with(&construct.predicate, construct.object.as_ref())?;
+            if all == 0 {
+                continue;
+            }
+            let count_of = |objects: &mut dyn Iterator<Item = &String>| -> Result<u64> {
+                objects.map(|object| self.count_with(&construct.predicate, Some(object))).sum()
+            };
+            // Two objects may be equal terms, and so be counted twice.
+            let triples = all.saturating_sub(count_of(&mut read.iter())?);
+            if triples == 0 {
+                continue;
+            }
+            let mut used_by = Vec::new();
+            for (name, set) in BUILT_IN_SETS.iter() {
+                let reads_more = match set.reading(&construct) {
+                    Reading::All => true,
+                    Reading::Only(objects) => count_of(&mut objects.difference(&read))? > 0,
+                };
+                used_by.extend(reads_more.then(|| (*name).to_owned()));
+            }
+            ignored.push(IgnoredConstruct { construct: construct.name, triples, used_by });
+        }
+        ignored.sort_by_key(|construct| Reverse(construct.triples));
+        Ok(ignored)
+    }
+
+    /// How many stored triples have `predicate`, and `object` if that is given.
+    fn count_with(&self, predicate: &str, object: Option<&String>) -> Result<u64> {
+        let terms = [predicate].into_iter().chain(object.map(String::as_str));
+        let keys = self.keys(View::Stored, &Vec::from_iter(terms.map(str::as_bytes)))?;
+        let Some(keys) = Option::<Vec<Id>>::from_iter(keys) else { return Ok(0) };
+        let pattern = [None, Some(keys[0]), keys.get(1).copied()];
+        let owners =
+            route(self.layout(), pattern).0.map_or_else(|| self.all_partitions(), |owner| vec![owner]);
+        let replies =
+            self.ask(owners.into_iter().map(|owner| (owner, Request::Estimate(pattern))).collect())?;
+        // For one partition, the number of triples is exact.
+        Ok(replies
+            .into_iter()
+            .map(|reply| expect_reply!(reply, Reply::Estimate(part) => part.triples as u64))
+            .sum())
+    }
+}

@@ -1,0 +1,51 @@
+//! Which constructs of a closure its rules are said to ignore.
+
+use tessera_rules::{RuleFile, RuleSet};
+
+use crate::fixture::{Metered, chunk};
+
+const ONTOLOGY: &str = ":A owl:intersectionOf (:B :C), (:D :E) . :p a owl:TransitiveProperty ; owl:propertyChainAxiom (:p :q) . \
+    :q a owl:ObjectProperty ; :isA owl:TransitiveProperty . :R owl:minCardinality 1 . \
+    :S owl:maxCardinality 1 . :T owl:maxCardinality 2 . :U owl:maxCardinality 2 .";
+const ALIAS: &str = ":isA owl:sameAs <http://www.w3.org/1999/02/22-rdf-syntax-ns#type> .";
+
+#[test]
+fn each_is_counted_and_has_the_sets_that_would_use_it() {
+    let own = RuleFile {
+        name: "own.n3".into(),
+        text: "@prefix owl: <http://www.w3.org/2002/07/owl#> . \
+            { ?c owl:intersectionOf ?l ; owl:maxCardinality 2 ; a ?any } => { ?c owl:minCardinality 1 } ."
+            .into(),
+    };
+    let set = |name| RuleFile::resolve(name).unwrap();
+    let cases: [(_, &[&str]); 3] = [
+        (set("owl-rl"), &["2 owl:maxCardinality:", "1 owl:minCardinality:"]),
+        (
+            set("owl-horst"),
+            &[
+                "3 owl:maxCardinality: owl-rl",
+                "2 owl:intersectionOf: owl-rl owl-el",
+                "1 owl:minCardinality:",
+                "1 owl:propertyChainAxiom: owl-rl owl-el",
+            ],
+        ),
+        (
+            [set("equality"), vec![own]].concat(),
+            &[
+                "2 owl:TransitiveProperty: owl-horst owl-rl owl-el",
+                "1 owl:minCardinality:",
+                "1 owl:maxCardinality: owl-rl",
+                "1 owl:propertyChainAxiom: owl-rl owl-el",
+            ],
+        ),
+    ];
+    for hub_entries_min in [usize::MAX, 1] {
+        let closure = Metered::build(&[chunk(ONTOLOGY), chunk(ALIAS)], 3, hub_entries_min).reader();
+        for (files, expected) in &cases {
+            let ignored = closure.ignored_constructs(&RuleSet::parse(files).unwrap()).unwrap();
+            let lines =
+                ignored.iter().map(|it| format!("{} {}: {}", it.triples, it.construct, it.used_by.join(" ")));
+            assert_eq!(Vec::from_iter(lines.map(|line| line.trim_end().to_owned())), *expected);
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! The constructs of RDFS and OWL that carry meaning, and how much of each a rule set reads.
+//!
+//! That is read off the rules' bodies, so it is true of a user's rules too, and stays true when a set changes.
+
+use std::collections::BTreeSet;
+
+use crate::{Atom, RuleSet, SAME_AS, Slot};
+
+const TYPE: &str = "<http://www.w3.org/1999/02/22-rdf-syntax-ns#type>";
+
+/// For each namespace: its prefix, its IRI, and its names. One with a capital is a class, and any other a predicate.
+/// Parts of a construct, such as `owl:onProperty`, are left out, and so are declarations and annotations.
+const VOCABULARIES: [(&str, &str, &str); 3] = [
+    ("rdfs", "http://www.w3.org/2000/01/rdf-schema#", "subClassOf subPropertyOf domain range"),
+    (
+        "owl",
+        "http://www.w3.org/2002/07/owl#",
+        "equivalentClass disjointWith disjointUnionOf AllDisjointClasses hasKey \
+         intersectionOf unionOf complementOf oneOf someValuesFrom allValuesFrom hasValue hasSelf \
+         cardinality minCardinality maxCardinality qualifiedCardinality minQualifiedCardinality maxQualifiedCardinality \
+         equivalentProperty inverseOf propertyChainAxiom propertyDisjointWith AllDisjointProperties \
+         FunctionalProperty InverseFunctionalProperty TransitiveProperty SymmetricProperty AsymmetricProperty \
+         ReflexiveProperty IrreflexiveProperty sameAs differentFrom AllDifferent sourceIndividual \
+         withRestrictions datatypeComplementOf imports",
+    ),
+    ("swrl", "http://www.w3.org/2003/11/swrl#", "Imp"),
+];
+
+/// A kind of axiom or expression, each use of which is one triple.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Construct {
+    /// Such as `owl:intersectionOf`.
+    pub name: String,
+    /// The predicate of those triples, in canonical text.
+    pub predicate: String,
+    /// Their object, if it is always the same.
+    pub object: Option<String>,
+}
+
+/// Which of a construct's triples some rules read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Reading {
+    /// Every one.
+    All,
+    /// Those with these objects, as when a cardinality must be 0 or 1. There may be none.
+    Only(BTreeSet<String>),
+}
+
+impl Construct {
+    /// Every construct.
+    pub fn all() -> Vec<Self> {
+        let of = |(prefix, namespace, names): (&'static str, &'static str, &'static str)| {
+            names.split(' ').map(move |name| {
+                let (iri, is_class) = (format!("<{namespace}{name}>"), name.starts_with(char::is_uppercase));
+                let (predicate, object) = if is_class { (TYPE.to_owned(), Some(iri)) } else { (iri, None) };
+                Self { name: format!("{prefix}:{name}"), predicate, object }
+            })
+        };
+        VOCABULARIES.into_iter().flat_map(of).collect()
+    }
+}
+
+impl RuleSet {
+    /// How much of `construct` these rules read by its name. A variable that merely could match it does not count.
+    pub fn reading(&self, construct: &Construct) -> Reading {
+        if self.equality && construct.predicate == SAME_AS {
+            return Reading::All;
+        }
+        let mut objects = BTreeSet::new();
+        for rule in &self.rules {
+            for [_, _, object] in
+                rule.body.iter().filter(|atom| constant(&atom[1]) == Some(&construct.predicate))
+            {
+                match (&construct.object, constant(object)) {
+                    (Some(class), Some(named)) if class == named => return Reading::All,
+                    (Some(_), _) => {}
+                    (None, Some(named)) => objects.extend([named.clone()]),
+                    (None, None) => {
+                        let mut limits = rule.body.iter().filter(|atom| atom[2] == *object);
+                        let Some(listed) = limits.find_map(|atom| self.listed_objects(atom)) else {
+                            return Reading::All;
+                        };
+                        objects.extend(listed);
+                    }
+                }
+            }
+        }
+        Reading::Only(objects)
+    }
+
+    /// The objects that `atom` can have, if it is of a helper relation for which the rules list them all.
+    fn listed_objects(&self, atom: &Atom) -> Option<Vec<String>> {
+        let heads = self.rules.iter().flat_map(|rule| &rule.head).filter(|head| head[1] == atom[1]);
+        let is_helper = matches!(atom[1], Slot::Helper { argument: None, .. });
+        is_helper.then(|| heads.map(|head| constant(&head[2]).cloned()).collect())?
+    }
+}
+
+fn constant(slot: &Slot) -> Option<&String> {
+    if let Slot::Constant(text) = slot { Some(text) } else { None }
+}
