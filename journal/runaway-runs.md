@@ -26,6 +26,9 @@ round 16 and the 40,000 pairs in round 1, each in its first attempt, with 6 and 
 
 Such a run is not tried again unasked, unlike one that failed: it would fill the disks again, and be sealed just when the curator withdraws.
 
+At first its files waited for the collector's usual delay of 10 s, which left a disk of 400 MiB 95% full just when the curator would start the
+next run. The tests had missed that, as they shorten the delay. It is there for readers, which such files never had, so they now go at once.
+
 ## Naming the cause
 The engine tells its host of every 16,384 triples that a plan derives, with the predicate of the last (26a722f). That is a sample, and it
 counts duplicates, but it is there in the middle of a round. The predicate's text is read from the run's checkpoint before that is dropped.

@@ -1,6 +1,6 @@
-//! What people are told about runs. No decision depends on it, and its size is bounded.
+//! What people are told about runs. No promise depends on it, and its size is bounded.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use imbl::Vector;
@@ -110,6 +110,13 @@ impl Report {
 }
 
 impl Catalog {
+    /// The attempts of recent runs that ended without a version. No reader has known of their files.
+    pub fn abandoned_attempts(&self) -> BTreeSet<JobId> {
+        let is_abandoned = |state: &RunState| !matches!(state, RunState::Running | RunState::Published);
+        let reports = self.reports.values().filter(|report| is_abandoned(&report.state));
+        reports.flat_map(|report| &report.attempts).map(|attempt| attempt.id).collect()
+    }
+
     /// Opens the report of a new run, and returns the run's number.
     pub(crate) fn add_report(&mut self, report: Report) -> u64 {
         let run = self.reports.get_max().map_or(1, |(last, _)| last + 1);

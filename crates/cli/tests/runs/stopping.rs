@@ -81,6 +81,7 @@ fn a_runaway_stops_by_itself_and_names_its_cause() {
             Option::<Vec<_>>::from_iter((0..3).map(|node| SmallDisk::mount(&cluster.data(node), "128m")));
         let Some(_disks) = disks else { return };
         cluster.environment.push(("TESSERA_MEMORY".into(), "512MiB".into()));
+        cluster.environment.push(("TESSERA_COLLECT_AFTER".into(), "1h".into()));
         cluster.start_all();
         let site = Site::of(cluster);
         let rules = site.directory().join("pairs.n3");
@@ -89,7 +90,8 @@ fn a_runaway_stops_by_itself_and_names_its_cause() {
         site.save_night(0);
         site.save("exploding", exploding.as_bytes());
 
-        let run = site.start_run(false);
+        let files = || (0..3).map(|node| site.files(node).len()).sum::<usize>();
+        let (before, run) = (files(), site.start_run(false));
         wait_until("the run has ended", || site.report(run).state != RunState::Running);
         let report = site.report(run);
         let error = report.error.unwrap_or_default();
@@ -97,6 +99,7 @@ fn a_runaway_stops_by_itself_and_names_its_cause() {
         let cause = error.split("Growing most: ").nth(1).and_then(|causes| causes.split(';').next());
         assert!(cause.is_some_and(|cause| cause.contains(rule) && cause.contains(predicate)), "{error}");
 
+        wait_until("its files are gone", || files() == before);
         site.tessera(&["withdraw", "exploding"]);
         site.run(false);
         site.assert_exact(1, 1);

@@ -51,10 +51,11 @@ fn collect(
             catalog.machines_up(file.holders.iter().copied()) < catalog.copies_needed(file)
         })
     };
-    let mut condemned = Condemned::new();
+    // A run that was stopped may have left the disk too full for the next.
+    let (mut condemned, abandoned) = (Condemned::new(), catalog.abandoned_attempts());
     for id in store.list()?.into_iter().filter(|id| catalog.is_garbage(*id, me)) {
         let since = before.get(&id).copied().unwrap_or_else(Instant::now);
-        if since.elapsed() >= delay {
+        if since.elapsed() >= delay || abandoned.contains(&id.job) {
             store.remove(id)?;
         } else {
             condemned.insert(id, since);
