@@ -45,9 +45,9 @@ class Node:
         shell(f"mkdir {self.disk}; mount -t tmpfs -o size=512m none {self.disk}")
         self.set_clock(0)
 
-    def start(self, failpoints=None):
+    def start(self, failpoints=None, **settings):
         cluster = self.cluster
-        environment = os.environ | SETTINGS | ({"TESSERA_FAILPOINTS": failpoints} if failpoints else {})
+        environment = os.environ | SETTINGS | settings | ({"TESSERA_FAILPOINTS": failpoints} if failpoints else {})
         if cluster.false_clocks:
             (library,) = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
             environment |= {

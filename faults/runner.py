@@ -38,7 +38,7 @@ def play(binary, folder, name, seed):
 
     threading.excepthook = client_broke
     with suppress(Unmet):
-        trial.begin()
+        scenario.beginning(trial)
         if scenario.load:
             trial.workload.start()
         if scenario.inquiries:

@@ -9,6 +9,7 @@ from .kinds import (
     disks,
     failpoints,
     hindrances,
+    integrity,
     moments,
     operations,
     partitions,
@@ -26,6 +27,7 @@ class Scenario:
     load: bool = True
     inquiries: bool = False
     look_ups: bool = False
+    beginning: object = Trial.begin
     ending: object = Trial.conclude
     triples: int = 4000
 
@@ -94,6 +96,18 @@ SUITE = {
     "disks": Scenario(5, DISKS * 2),
     "vanished-disk": Scenario(5, [disks.vanished_disk] * 3),
     "corruption": Scenario(5, CORRUPTION * 2),
+    "damage-in-passing": Scenario(
+        5, [integrity.flips_in_a_run, integrity.flips_in_a_merge, integrity.flips_in_transfers]
+    ),
+    "wrong-files": Scenario(5, [integrity.swapped_names, integrity.pipes_for_files]),
+    "foreign-files": Scenario(
+        5,
+        [integrity.foreign_files, integrity.foreign_disk, integrity.no_good_copy],
+        load=False,
+        beginning=integrity.after_an_earlier_cluster,
+    ),
+    "hanging-disk": Scenario(5, [integrity.hanging_disk(coordinator) for coordinator in (False, True)]),
+    "hanging-disk-in-a-run": Scenario(5, [integrity.hanging_disk_in_a_run], load=False),
     "membership": Scenario(6, MEMBERSHIP),
     "three-nodes": Scenario(
         3,

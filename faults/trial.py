@@ -126,11 +126,11 @@ class Trial:
         what = f"`admin {arguments[0]}` succeeds"
         self.progress.demand(what, self.others(without), lambda node: self.cluster.command(node, "admin", *arguments))
 
-    def notice(self, victim):
+    def notice(self, victim, what="notice a failure"):
         def is_down(status):
             return not any(node["live"] for node in status["nodes"] if node["address"] == victim.address)
 
-        with self.timing("notice a failure"):
+        with self.timing(what):
             self.progress.status("the failure is noticed", self.others(victim), is_down)
 
     def carry_on(self, *victims):

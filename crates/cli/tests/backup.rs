@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use serde_json::{Value, json};
 use tessera_generate::{Graph, Part};
 use tessera_testkit::cluster::{Cluster, request, retried, wait_until};
@@ -210,4 +211,23 @@ fn a_backup_made_by_the_first_release_restores() {
     let acknowledgement = json!({"batch": "second-by-name", "triples": 2, "version": 1, "sequence": 1});
     assert_eq!(save(&cluster, "second-by-name", FACTS), (200, acknowledgement));
     assert_eq!(save(&cluster, "next", FACTS).1["sequence"], 3);
+}
+
+#[test]
+fn a_chunk_that_is_damaged_as_it_is_written_completes_no_backup() {
+    let cluster = Cluster::start(TESSERA, 1);
+    save(&cluster, "a", FACTS);
+    let (folder, log) = (cluster.directory().join("backup"), cluster.directory().join("backup.log"));
+    let mut command = cluster.command(&["backup", folder.to_str().unwrap()]);
+    command.env("TESSERA_FAILPOINTS", "backup-before-manifest=stop").stderr(fs::File::create(&log).unwrap());
+    let mut backup = command.spawn().unwrap();
+    let stopped = waitpid(Some(Pid::from_child(&backup)), WaitOptions::UNTRACED).unwrap();
+    assert!(stopped.is_some_and(|(_, status)| status.stopped()));
+    let chunk = files(folder.join("chunks")).remove(0);
+    fs::write(&chunk, Vec::from_iter(fs::read(&chunk).unwrap().into_iter().rev())).unwrap();
+    kill_process(Pid::from_child(&backup), Signal::CONT).unwrap();
+
+    assert!(!backup.wait().unwrap().success() && !folder.join("manifests").exists());
+    assert!(fs::read_to_string(log).unwrap().contains("fails its checksum"));
+    assert!(back_up(&cluster, &[folder.to_str().unwrap()]).contains("copied 1 of 1 batches"));
 }

@@ -49,6 +49,8 @@ pub struct Pulse {
     pub seat: Option<SeatId>,
     /// It can be called by the leader, but cannot call it.
     pub is_mute: bool,
+    /// Its disk hangs, so it is to be taken for dead.
+    pub disk_hangs: bool,
     /// It gets the log from another node.
     pub is_relayed: bool,
     pub fitness: Fitness,
@@ -72,6 +74,7 @@ impl Request for Push {
             position: node.position(),
             seat,
             is_mute,
+            disk_hangs: *node.0.disk_hangs.lock(),
             is_relayed: node.is_relayed(),
             fitness: *node.0.fitness.lock(),
         })
@@ -185,6 +188,16 @@ impl Consensus {
         self.check_cluster(cluster)
     }
 
+    /// While its disk hangs this node is not ready, and the leader calls it down, and in time gone.
+    pub fn set_disk_hangs(&self, hangs: bool) {
+        if !std::mem::replace(&mut *self.0.disk_hangs.lock(), hangs) && hangs {
+            tracing::error!("the disk hangs; the others will do without this node");
+        }
+        if hangs {
+            self.wait_for("its disk, which hangs".into());
+        }
+    }
+
     /// Says what stands between the node and being ready.
     pub(crate) fn wait_for(&self, what: String) {
         let mut waiting_for = self.0.waiting_for.lock();
@@ -201,6 +214,7 @@ impl Consensus {
             copy.mark_unchanged();
             let ready = self.holder().filter(|holder| {
                 self.local().is_up(holder.node)
+                    && !*self.0.disk_hangs.lock()
                     && self.was_pushed_within(LEADER_LOST)
                     && (was_ready || self.has_due_seat(holder.node))
             });
@@ -226,6 +240,7 @@ impl Consensus {
 
     async fn report_in(&self) -> Result<(), Error> {
         match self.holder() {
+            _ if *self.0.disk_hangs.lock() => Ok(()),
             None if self.0.leader.borrow().is_some() => self.join().await,
             Some(holder) if !self.local().is_up(holder.node) && self.recent_leader().is_some() => {
                 self.check_files(holder).await

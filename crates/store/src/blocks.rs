@@ -15,7 +15,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Error;
+use crate::{Error, disk};
 
 /// An open file that knows its name.
 #[derive(Debug)]
@@ -27,21 +27,17 @@ pub(crate) struct Source {
 impl Source {
     fn nameless(directory: &Path) -> Result<Arc<Self>, Error> {
         let path = directory.to_owned();
-        match tempfile::tempfile_in(directory) {
+        match disk::watched(|| tempfile::tempfile_in(directory)) {
             Ok(file) => Ok(Arc::new(Self { file, path })),
             Err(source) => Err(Error::Io { path, source }),
         }
     }
 
     pub fn read(&self, offset: u64, bytes: usize) -> Result<Vec<u8>, Error> {
-        let mut buffer = vec![0; bytes];
-        match self.file.read_exact_at(&mut buffer, offset) {
-            Ok(()) => Ok(buffer),
-            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
-                Err(self.corrupt("it is cut short"))
-            }
-            Err(error) => Err(self.failed(error)),
-        }
+        disk::read(&self.file, offset, bytes).map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof => self.corrupt("it is cut short"),
+            _ => self.failed(error),
+        })
     }
 
     fn failed(&self, source: io::Error) -> Error {
@@ -93,7 +89,8 @@ impl Blocks {
         match &mut self.place {
             Place::Memory(bytes) => bytes.extend_from_slice(block),
             Place::File { source, offset } => {
-                source.file.write_all_at(block, *offset + start).unwrap_or_else(|e| source.failed(e).raise())
+                disk::watched(|| source.file.write_all_at(block, *offset + start))
+                    .unwrap_or_else(|e| source.failed(e).raise())
             }
         }
         self.ends.push((start + block.len() as u64, xxh3_64(block) as u32));
@@ -183,7 +180,7 @@ impl Blocks {
     pub fn spill(&mut self, directory: &Path) -> Result<(), Error> {
         if self.memory_bytes() > 0 {
             let source = Source::nameless(directory)?;
-            self.write_to(&mut &source.file).map_err(|error| source.failed(error))?;
+            self.write_to(&mut disk::Watched(&source.file)).map_err(|error| source.failed(error))?;
             self.attach(source, 0);
         }
         Ok(())

@@ -9,6 +9,7 @@
 
 mod blocks;
 mod dictionary;
+pub mod disk;
 mod entry;
 mod error;
 mod id;

@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::thread;
 
-use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::fs::{CWD, Mode, RenameFlags, mkfifoat, renameat_with};
 use tessera_testkit::cluster::{Cluster, retried, wait_until};
 
 use crate::{Site, TESSERA, sorted_lines};
@@ -148,4 +148,45 @@ fn a_run_is_not_misled_by_segments_that_have_swapped_names() {
     }
     assert!(!site.run(false).rebuild);
     site.assert_exact(2, 2);
+}
+
+#[test]
+fn segments_with_no_good_copy_show_in_the_status_and_are_recomputed_unasked() {
+    let (mut earlier, mut site) = (without_scrub(2), without_scrub(2));
+    publish_own_triples(&earlier, "old");
+    publish_own_triples(&site, "new");
+    for node in 0..2 {
+        earlier.kill(node);
+        site.kill(node);
+    }
+    site.remove_bundles();
+    // Both nodes hold every segment, so each gets the other cluster's in their place.
+    for (node, path) in (0..2).flat_map(|node| earlier.segments(node).into_iter().map(move |it| (node, it))) {
+        fs::copy(&path, site.data(node).join("files").join(path.file_name().unwrap())).unwrap();
+    }
+    (0..2)
+        .for_each(|node| site.start_node(node, &[("TESSERA_FAILPOINTS", "before-publication=sleep:600000")]));
+    site.wait_ready();
+    assert_ne!(site.ask("GET", "/status", &[])["under_replicated"], 0);
+
+    site.restart(|_| Vec::new());
+    wait_until("there is a new version", || site.ask("GET", "/versions/latest", &[])["version"] == 2);
+    assert_mended(&site, 2);
+}
+
+#[test]
+fn pipes_in_place_of_files_hold_up_no_run() {
+    let site = without_scrub(3);
+    site.save_night(0);
+    site.run(false);
+    site.save_night(1);
+    let pipe = site.directory().join("pipe");
+    for path in site.files(0) {
+        mkfifoat(CWD, &pipe, Mode::RWXU).unwrap();
+        fs::rename(&pipe, path).unwrap();
+    }
+    for (version, rebuild) in [(2, false), (3, true)] {
+        site.run(rebuild);
+        site.assert_exact(version, 2);
+    }
 }

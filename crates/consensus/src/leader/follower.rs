@@ -58,7 +58,8 @@ impl Reign {
             let answer = self.node.deliver(&member.profile.address, push, limit).await;
             let is_dead = match &answer {
                 Ok(Ok(pulse)) => {
-                    pulse.incarnation != member.profile.incarnation && member.health == Health::Up
+                    pulse.disk_hangs
+                        || (pulse.incarnation != member.profile.incarnation && member.health == Health::Up)
                 }
                 Err(PeerError::Unreachable(error)) => error.kind() == io::ErrorKind::ConnectionRefused,
                 _ => false,
@@ -67,10 +68,10 @@ impl Reign {
             position = pulse.map(|pulse| pulse.position);
             let pulse = pulse.filter(|pulse| pulse.incarnation == member.profile.incarnation);
             self.set_pulse(node, pulse);
-            if pulse.is_some_and(|pulse| !pulse.is_mute) {
+            if pulse.is_some_and(|pulse| !pulse.is_mute && !pulse.disk_hangs) {
                 silence.store(0, Relaxed);
             } else if is_dead {
-                // A closed port or another process is no sign of mere slowness, so there is no need to wait.
+                // A closed port, another process or a hung disk is no sign of mere slowness, so there is no need to wait.
                 silence.fetch_max(TICKS_UNTIL_DOWN, Relaxed);
             }
             let keeps_up = pulse.is_some_and(|pulse| pulse.is_relayed && pulse.position >= due);

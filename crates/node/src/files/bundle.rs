@@ -14,8 +14,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tessera_catalog::FileId;
+use tessera_store::disk;
 
-use super::store::{BUNDLES, EIO, FILES, leave_unsynced, remove_if_present, side_by_side, sync_file};
+use super::store::{BUNDLES, FILES, is_damage, leave_unsynced, remove_if_present, side_by_side, sync_file};
 use super::stored::{Part, has_content, label_of, read_label};
 use super::{FileError, FileStore};
 use crate::Node;
@@ -68,12 +69,13 @@ impl FileStore {
         if !bundles.is_empty() {
             self.sync_names()?;
         }
-        Ok(bundles.iter().try_for_each(fs::remove_file)?)
+        bundles.iter().for_each(|it| _ = succeeds(it, fs::remove_file(it).map_err(FileError::from)));
+        Ok(())
     }
 
     fn settle(&self, bundle: &Path) -> Result<(), FileError> {
         let Contents { files, is_whole } = Contents::of(bundle)?;
-        side_by_side(&files, |part| match File::open(self.path(FILES, part.label.id)) {
+        side_by_side(&files, |part| match disk::open(&self.path(FILES, part.label.id)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             // A sync that has failed once may pass the next time without writing anything.
             Ok(file) if self.is_sound(part.label.id) && sync_file(&file).is_ok() => Ok(()),
@@ -116,7 +118,7 @@ impl FileStore {
     /// Whether a file matches its own trailer. If so it is never written over, as the bundle may be another cluster's.
     fn is_sound(&self, id: FileId) -> bool {
         let check = |file| read_label(id, &file)?.map_or(Ok(false), |label| has_content(&file, label));
-        File::open(self.path(FILES, id)).and_then(check).unwrap_or(false)
+        disk::open(&self.path(FILES, id)).and_then(check).unwrap_or(false)
     }
 
     fn sync_bundle(&self, path: &Path) -> io::Result<()> {
@@ -146,8 +148,9 @@ struct Contents {
 
 impl Contents {
     fn of(bundle: &Path) -> io::Result<Self> {
-        let bytes = match fs::read(bundle) {
-            Err(error) if error.raw_os_error() == Some(EIO) => Vec::new(),
+        let read_all = |file: File| disk::read(&file, 0, file.metadata()?.len() as usize);
+        let bytes = match disk::open(bundle).and_then(read_all) {
+            Err(error) if is_damage(&error) => Vec::new(),
             read => read?,
         };
         let Ok((parts, rest)) = postcard::take_from_bytes::<Vec<Part>>(&bytes) else {

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::StreamExt;
 use parking_lot::Mutex;
-use tessera_catalog::{Catalog, Command, FileId, Holder, Purpose, policy};
+use tessera_catalog::{Catalog, Command, FileId, Holder, Label, NodeId, Purpose, policy};
 use tessera_consensus::Error;
 use tokio::sync::Semaphore;
 
@@ -151,13 +151,29 @@ impl Node {
             // Whoever named the file may be ahead of this node.
             catalog = self.consensus.read().await.map_err(|error| FileError::Peer(error.to_string()))?;
         }
-        let address = |node| catalog.nodes[&node].profile.address.clone();
-        let sources = Vec::from_iter(self.sources(&catalog, id).into_iter().map(address));
-        self.files.get(catalog.label(id).ok_or(FileError::Missing(id))?, &sources).await
+        let label = catalog.label(id).ok_or(FileError::Missing(id))?;
+        self.read_from(&catalog, label, self.sources(&catalog, id)).await
+    }
+
+    /// A file's checked content: the local copy, or else one of the `holders`', which is not kept.
+    pub async fn read_from(
+        &self,
+        catalog: &Catalog,
+        label: Label,
+        holders: Vec<NodeId>,
+    ) -> Result<Bytes, FileError> {
+        let mut outcome = self.files.on_disk(move |store| store.read(label)).await;
+        for holder in holders {
+            let address = &catalog.nodes[&holder].profile.address;
+            if outcome.is_err() && *address != self.config.advertise {
+                outcome = self.while_up(holder, self.files.get(address, label)).await.flatten();
+            }
+        }
+        outcome
     }
 
     /// The file's holders that are up, in random order.
-    fn sources(&self, catalog: &Catalog, id: FileId) -> Vec<tessera_catalog::NodeId> {
+    fn sources(&self, catalog: &Catalog, id: FileId) -> Vec<NodeId> {
         let mut holders = catalog.files.get(&id).map(|file| file.holders.clone()).unwrap_or_default();
         holders.retain(|node| catalog.is_up(*node));
         fastrand::shuffle(&mut holders);

@@ -16,7 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tessera_catalog::{FileId, Label};
-use tessera_store::Segment;
+use tessera_store::{Segment, disk};
 
 use super::FileError;
 use super::bundle::BUNDLED_BYTES_MAX;
@@ -68,7 +68,7 @@ impl FileStore {
         write: impl FnOnce(&mut dyn Write) -> io::Result<()>,
     ) -> Result<Label, FileError> {
         self.check_room(bytes)?;
-        let file = Labelling::new(id, File::create(self.path(STAGING, id))?);
+        let file = Labelling::new(id, disk::Watched(disk::watched(|| File::create(self.path(STAGING, id)))?));
         let mut out = BufWriter::with_capacity(bytes.clamp(4 << 10, 1 << 20) as usize, file);
         write(&mut out)?;
         out.flush()?;
@@ -107,8 +107,8 @@ impl FileStore {
     /// A file's content, checked. A corrupt or foreign file is discarded.
     pub fn read(&self, label: Label) -> Result<Bytes, FileError> {
         let (file, id) = (self.open_file(label)?, label.id);
-        let mut content = vec![0; label.bytes as usize];
-        file.read_exact_at(&mut content, 0).map_err(|error| self.unreadable(id, error))?;
+        let content =
+            disk::read(&file, 0, label.bytes as usize).map_err(|error| self.unreadable(id, error))?;
         if label_of(id, &content) != label {
             return Err(self.discard_corrupt(id));
         }
@@ -192,8 +192,8 @@ impl FileStore {
     /// The part of a file that starts at `offset`, unchecked.
     pub(super) fn read_part(&self, id: FileId, offset: u64, transfer: u64) -> Result<Part, FileError> {
         let (file, label) = self.open_by_name(id)?;
-        let mut bytes = vec![0; label.bytes.saturating_sub(offset).min(PART_BYTES_MAX) as usize];
-        file.read_exact_at(&mut bytes, offset).map_err(|error| self.unreadable(id, error))?;
+        let length = label.bytes.saturating_sub(offset).min(PART_BYTES_MAX);
+        let bytes = disk::read(&file, offset, length as usize).map_err(|error| self.unreadable(id, error))?;
         Ok(Part { label, transfer, offset, bytes: bytes.into() })
     }
 
@@ -223,7 +223,7 @@ impl FileStore {
     /// Syncs whatever is in `files/`. A file that the disk cannot write is discarded.
     pub(super) fn sync_every_file(&self) -> Result<(), FileError> {
         side_by_side(&Vec::from_iter(self.list()?), |&id| {
-            let synced = File::open(self.path(FILES, id)).and_then(|file| sync_file(&file));
+            let synced = disk::watched(|| File::open(self.path(FILES, id))).and_then(|file| sync_file(&file));
             match synced.map_err(|error| self.unreadable(id, error)) {
                 Err(FileError::Missing(_) | FileError::Corrupt(_)) => Ok(()),
                 outcome => outcome,
@@ -257,16 +257,15 @@ impl FileStore {
     }
 
     fn open_by_name(&self, id: FileId) -> Result<(File, Label), FileError> {
-        let file = File::open(self.path(FILES, id)).map_err(|error| self.unreadable(id, error))?;
+        let file = disk::open(&self.path(FILES, id)).map_err(|error| self.unreadable(id, error))?;
         let label = read_label(id, &file).map_err(|error| self.unreadable(id, error))?;
         Ok((file, label.ok_or_else(|| self.discard_corrupt(id))?))
     }
 
-    /// A bad sector is as bad as a wrong checksum. Running out of descriptors is not.
     fn unreadable(&self, id: FileId, error: io::Error) -> FileError {
         match error.kind() {
             io::ErrorKind::NotFound => FileError::Missing(id),
-            _ if error.raw_os_error() == Some(EIO) => self.discard_corrupt(id),
+            _ if is_damage(&error) => self.discard_corrupt(id),
             _ => error.into(),
         }
     }
@@ -282,8 +281,9 @@ impl FileStore {
 
     fn list_folder(&self, folder: &str) -> io::Result<HashSet<FileId>> {
         let mut ids = HashSet::new();
-        for entry in fs::read_dir(self.root.join(folder))? {
-            ids.extend(entry?.file_name().to_str().and_then(|name| name.parse::<FileId>().ok()));
+        let mut entries = disk::watched(|| fs::read_dir(self.folder(folder)))?;
+        while let Some(entry) = disk::watched(|| entries.next().transpose())? {
+            ids.extend(entry.file_name().to_str().and_then(|name| name.parse::<FileId>().ok()));
         }
         Ok(ids)
     }
@@ -299,6 +299,12 @@ impl FileStore {
     fn incoming_path(&self, part: &Part) -> PathBuf {
         self.root.join(format!("{INCOMING}/{}.{:x}", part.label.id, part.transfer))
     }
+}
+
+/// A bad sector, or a file that is cut short or is none, is as bad as a wrong checksum. Running out of descriptors is not.
+pub(super) fn is_damage(error: &io::Error) -> bool {
+    error.raw_os_error() == Some(EIO)
+        || matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
 }
 
 type Syncing = fn(&File) -> io::Result<()>;

@@ -11,11 +11,13 @@ use std::os::unix::fs::FileExt;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Checksums, FileId, Label};
+use tessera_store::disk;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 /// The most of a file that is in memory, or in one call, at a time.
 pub(super) const PART_BYTES_MAX: u64 = 8 << 20;
 
+const CHECKED_AT_ONCE_BYTES: usize = 1 << 20;
 const TRAILER_BYTES: u64 = 16;
 /// How much of the content [`Checksums::tail`] covers. A segment's footer must fit.
 const TAIL_BYTES: usize = 256;
@@ -79,21 +81,19 @@ pub fn label_of(id: FileId, content: &[u8]) -> Label {
 /// Whether `file` begins with the content that `label` describes. Reads all of that.
 pub(super) fn has_content(file: &File, label: Label) -> io::Result<bool> {
     let mut labelling = Labelling::new(label.id, io::sink());
-    let mut buffer = vec![0; label.bytes.clamp(1, 1 << 20) as usize];
-    for offset in (0..label.bytes).step_by(buffer.len()) {
-        let length = buffer.len().min((label.bytes - offset) as usize);
-        file.read_exact_at(&mut buffer[..length], offset)?;
-        labelling.add(&buffer[..length]);
+    for offset in (0..label.bytes).step_by(CHECKED_AT_ONCE_BYTES) {
+        labelling.add(&disk::read(file, offset, CHECKED_AT_ONCE_BYTES.min((label.bytes - offset) as usize))?);
     }
     Ok(labelling.label() == label)
 }
 
 /// The label that a file claims, going by its tail and trailer. `None` if it is not as long as the trailer says.
 pub(super) fn read_label(id: FileId, file: &File) -> io::Result<Option<Label>> {
-    let Some(bytes) = file.metadata()?.len().checked_sub(TRAILER_BYTES) else { return Ok(None) };
+    let Some(bytes) = disk::watched(|| file.metadata())?.len().checked_sub(TRAILER_BYTES) else {
+        return Ok(None);
+    };
     let tail_bytes = bytes.min(TAIL_BYTES as u64);
-    let mut end = vec![0; (tail_bytes + TRAILER_BYTES) as usize];
-    file.read_exact_at(&mut end, bytes - tail_bytes)?;
+    let end = disk::read(file, bytes - tail_bytes, (tail_bytes + TRAILER_BYTES) as usize)?;
     let (tail, trailer) = end.split_at(tail_bytes as usize);
     let word = |at: usize| u64::from_le_bytes(trailer[at..at + 8].try_into().expect("eight bytes"));
     let checksums = Checksums { whole: word(8), tail: xxh3_64(tail) };

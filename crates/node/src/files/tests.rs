@@ -73,7 +73,7 @@ async fn files_of_any_size_arrive_whole_by_every_way() {
     a.store.adopt(&labels).unwrap();
     a.copy(&b.address, labels).await.unwrap();
     for (label, content) in files {
-        assert!(c.get(label, std::slice::from_ref(&b.address)).await.unwrap() == content);
+        assert!(c.get(&b.address, label).await.unwrap() == content);
         assert!(!c.store.has(label.id));
         c.fetch(&b.address, label).await.unwrap();
         c.put(&d.address, label, content.clone()).await.unwrap();
@@ -89,7 +89,7 @@ async fn assert_refused(way: &str, label: Label, holder: &Files, other: &Files) 
     let outcome = match way {
         "read" => holder.store.read(label).map(drop),
         "verify" => other.verify(&holder.address, label.id).await.map(drop),
-        "get" => other.get(label, std::slice::from_ref(&holder.address)).await.map(drop),
+        "get" => other.get(&holder.address, label).await.map(drop),
         "fetch" => other.fetch(&holder.address, label).await,
         _ => holder.copy(&other.address, vec![label]).await,
     };

@@ -85,16 +85,9 @@ impl Files {
         Ok(())
     }
 
-    /// A file's checked content: the local copy, or else one from `sources`, which is not kept.
-    pub async fn get(&self, label: Label, sources: &[String]) -> Result<Bytes, FileError> {
-        let mut outcome = self.on_disk(move |store| store.read(label)).await;
-        for source in sources.iter().filter(|source| **source != self.address) {
-            if outcome.is_ok() {
-                break;
-            }
-            outcome = self.blaming(source, self.get_from(source, label)).await;
-        }
-        outcome
+    /// The checked content of the copy at `source`, which is not kept.
+    pub(super) async fn get(&self, source: &str, label: Label) -> Result<Bytes, FileError> {
+        self.blaming(source, self.get_from(source, label)).await
     }
 
     /// Has the node at `address` check its whole copy, and returns the size.

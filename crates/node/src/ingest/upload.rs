@@ -239,10 +239,8 @@ impl Intake {
         let short = files.filter(|file| counted(catalog, file).len() < catalog.copies.batch);
         let replacements: Vec<_> = short
             .map(|file| async move {
-                let up = file.holders.iter().filter(|holder| catalog.is_up(holder.node));
-                let sources: Vec<_> =
-                    up.map(|holder| catalog.nodes[&holder.node].profile.address.clone()).collect();
-                let content = self.node.files.get(file.label, &sources).await?;
+                let up = file.holders.iter().map(|holder| holder.node).filter(|node| catalog.is_up(*node));
+                let content = self.node.read_from(catalog, file.label, up.collect()).await?;
                 self.complete_copies(file, content).await
             })
             .collect();

@@ -120,6 +120,7 @@ fn write_merged(config: &Config, store: &FileStore, parts: &[Label], id: FileId)
     let merged = guarded(|| Segment::merge(&parts, config.memory().merge(), &config.data))
         .map_err(|error| file_error(store, &error))?;
     let label = stage(store, id, &merged)?;
+    failpoint("merge-before-sync");
     store.adopt(&[label])?;
     Ok(label)
 }

@@ -1,7 +1,7 @@
 //! Backups as they lie in a directory or a bucket.
 //!
 //! `chunks/` holds each chunk once, named by its checksum. `manifests/` holds one file for each backup,
-//! whose name ends in its checksum too. A manifest is written after all its chunks are durable, and every
+//! whose name ends in its checksum too. A manifest is written after all its chunks are durable and read back, and every
 //! write is whole or absent, so a backup exists exactly when it is complete. Nothing is ever deleted.
 
 use std::collections::{BTreeMap, HashMap};
@@ -92,6 +92,7 @@ impl Archive {
         let number = self.backups()?.last().and_then(|name| number(name)).unwrap_or(0) + 1;
         let name = format!("{number:06}-version-{}-{}", manifest.version(), checksum(&bytes));
         self.put(&format!("manifests/{name}.json"), bytes.into())?;
+        self.manifest(&name)?;
         Ok(name)
     }
 

@@ -51,9 +51,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     forget_damaged(&mut chunks, &archive, args.verify, &progress)?;
     let copied = copy_missing(&history, &chunks, &client, &archive, &progress)?;
     let (new_batches, new_bytes) = (copied.len(), copied.values().flatten().map(|it| it.bytes).sum());
-    chunks.extend(copied);
 
     tessera_faults::failpoint("backup-before-manifest");
+    // A chunk counts only once it has been read back.
+    in_parallel(&Vec::from_iter(copied.values().flatten()), TRANSFERS_AT_ONCE, |chunk| {
+        progress.show("checking the new chunks", None);
+        archive.chunk(chunk).map(drop)
+    })?;
+    chunks.extend(copied);
     let batches = chunks.len();
     let name = archive.add_manifest(&Manifest { history, chunks })?;
     progress.line(format!("copied {new_batches} of {batches} batches, {}", size(new_bytes)));

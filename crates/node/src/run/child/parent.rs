@@ -5,15 +5,14 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::time::Duration;
 use std::{process, thread};
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
+use tessera_store::disk;
 
+use crate::run::calls::Fault;
 use crate::run::pipe::{self, Briefing, Event, Order};
-
-const ALIVE_EVERY: Duration = Duration::from_millis(500);
 
 /// The node, as any thread may talk to it.
 #[derive(Clone)]
@@ -38,7 +37,7 @@ struct Heard {
 }
 
 impl Parent {
-    /// Reads the briefing, and starts listening and showing signs of life.
+    /// Reads the briefing, and starts listening and showing signs of life, for as long as the disk does.
     pub fn connect() -> io::Result<(Briefing, Self)> {
         let briefing: Briefing = pipe::read(&mut io::stdin())?;
         let parent = Self(Arc::new(Shared {
@@ -50,11 +49,13 @@ impl Parent {
         }));
         let (listener, beater) = (parent.clone(), parent.clone());
         thread::spawn(move || listener.listen());
+        let member = briefing.member();
         thread::spawn(move || {
-            loop {
+            while !disk::hangs() {
                 beater.tell(&Event::Alive);
-                thread::sleep(ALIVE_EVERY);
+                thread::sleep(disk::LOOK_EVERY);
             }
+            beater.tell(&Event::Failed(Fault::Disk(member, "it hangs".into())));
         });
         parent.tell(&Event::TurnWanted);
         Ok((briefing, parent))

@@ -1,0 +1,91 @@
+//! Notices a disk that hangs.
+//!
+//! A call to the disk cannot be given a timeout. So each thread shows when it is in one, and another thread counts
+//! how often it finds it still there. Looks are counted, not seconds, so a process that was paused blames no disk.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    os::unix::fs::FileExt,
+    path::Path,
+    sync::{
+        Arc, Mutex, PoisonError, Weak,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+/// How often to call [`hangs`], from one place in each process.
+pub const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// 18 seconds, which leaves two of the documented 20 for acting on it.
+const LOOKS_MAX: u32 = 36;
+/// Reads and writes are cut to this size, so that a large one is not taken for one that hangs.
+const CALL_BYTES_MAX: usize = 1 << 20;
+
+/// The [`LOOKS`] of every thread that has used the disk.
+static THREADS: Mutex<Vec<Weak<AtomicU32>>> = Mutex::new(Vec::new());
+
+thread_local! {
+    /// 0 outside a call. Within one it starts at 1, and each look adds 1.
+    static LOOKS: Arc<AtomicU32> = {
+        let (looks, mut threads) = (Arc::default(), THREADS.lock().unwrap_or_else(PoisonError::into_inner));
+        threads.retain(|thread| thread.strong_count() > 0);
+        threads.push(Arc::downgrade(&looks));
+        looks
+    };
+}
+
+/// Looks once more, and says whether some thread of this process has been in one call for too long.
+pub fn hangs() -> bool {
+    let look =
+        |looks: Arc<AtomicU32>| looks.fetch_update(Relaxed, Relaxed, |it| (it > 0).then(|| it + 1)).ok();
+    let threads = THREADS.lock().unwrap_or_else(PoisonError::into_inner);
+    threads.iter().filter_map(Weak::upgrade).filter_map(look).max().is_some_and(|looks| looks > LOOKS_MAX)
+}
+
+/// Makes a call that a sound disk finishes quickly, where [`hangs`] can see it.
+pub fn watched<T>(call: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+    LOOKS.with(|looks| {
+        looks.store(1, Relaxed);
+        let outcome = call();
+        looks.store(0, Relaxed);
+        outcome
+    })
+}
+
+/// Opens a file for reading. Anything else under its name, such as a pipe, is [`io::ErrorKind::InvalidData`].
+pub fn open(path: &Path) -> io::Result<File> {
+    watched(|| match fs::metadata(path)?.is_file() {
+        true => File::open(path),
+        false => Err(io::Error::new(io::ErrorKind::InvalidData, "it is not a regular file")),
+    })
+}
+
+/// Reads exactly `bytes` from `offset` on.
+pub fn read(file: &File, offset: u64, bytes: usize) -> io::Result<Vec<u8>> {
+    let mut buffer = vec![0; bytes];
+    for (piece, offset) in buffer.chunks_mut(CALL_BYTES_MAX).zip((offset..).step_by(CALL_BYTES_MAX)) {
+        watched(|| file.read_exact_at(piece, offset))?;
+    }
+    Ok(buffer)
+}
+
+/// A file whose writes are [`watched`].
+pub struct Watched<W>(pub W);
+
+impl<W: Write> Write for Watched<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        watched(|| self.0.write(&bytes[..bytes.len().min(CALL_BYTES_MAX)]))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
+}
+
+#[test]
+fn only_one_long_call_is_a_hang() {
+    let look_during_a_call = |looks| watched(|| Ok((0..looks).filter(|_| hangs()).count())).unwrap();
+    assert_eq!([LOOKS_MAX, LOOKS_MAX, LOOKS_MAX + 2].map(look_during_a_call), [0, 0, 2]);
+    assert!(!hangs(), "it is over once the call returns");
+}
