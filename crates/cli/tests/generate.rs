@@ -11,9 +11,9 @@ fn generate(options: &str) -> Output {
 #[test]
 fn options_choose_the_triples() {
     let mut expected = Vec::new();
-    let graph = Graph::new(50_000, 7).with_hard_night(2, Hard::Merge);
+    let graph = Graph::new(50_000, 7).with_hard_night(2, Hard::Merge).with_owl_rl();
     graph.write(2, "0/3".parse().unwrap(), &mut expected).unwrap();
-    assert!(generate("--triples 50k --seed 7 --night 2 --part 0/3 --hard merge").stdout == expected);
+    assert!(generate("--triples 50k --seed 7 --night 2 --part 0/3 --hard merge --owl-rl").stdout == expected);
 }
 
 #[test]

@@ -24,6 +24,9 @@ impl Graph {
             line(&format!("  in {:?} records", shape.kind), records(shape.kind) * shape.triples)?;
         }
         line("  in cascades", cascades.triples())?;
+        if let Some(samples) = self.samples {
+            line("  in samples, for owl-rl", samples.triples(night))?;
+        }
         for (kind, _) in GIANT_CLASSES {
             line(&format!("asserted instances of {kind:?}"), records(kind))?;
         }

@@ -1,5 +1,6 @@
 //! SPARQL queries whose answers follow from how the graph is built, for sizes that no reference
-//! reasoner reaches. They hold for the expanded `owl-horst` closure.
+//! reasoner reaches. They hold for the expanded `owl-horst` closure, and for that of `owl-rl`,
+//! which is needed if the graph has samples.
 //!
 //! Nothing here applies a rule. Each query is one pattern or a selective join, so it stays cheap.
 
@@ -13,6 +14,7 @@ use crate::hard::{self, GIANT_CLASSES, Hard};
 use crate::kind::Kind;
 use crate::ontology;
 use crate::record::Record;
+use crate::samples::{Samples, donor, sample};
 use crate::term::{SAME_AS, SUB_CLASS_OF, TYPE, Term};
 
 /// A query and the answer that a correct closure gives.
@@ -43,6 +45,9 @@ impl Graph {
         list.giant_classes();
         list.giant_cliques();
         list.ontology_changes();
+        if let Some(samples) = self.samples {
+            list.samples(samples);
+        }
         for night in BTreeSet::from([0, night]) {
             list.late_rounds(night);
             list.deep_hierarchy(night);
@@ -175,6 +180,41 @@ impl List<'_> {
         let pattern = (self.graph.name(Kind::PanelEntry, entries.start), iri!(v:assays), "?x");
         let size = first_panel(entries.end - entries.start);
         self.count(format!("night {night}: variants on the largest panel"), pattern, size);
+    }
+
+    fn samples(&mut self, samples: Samples) {
+        let (graph, total) = (self.graph, samples.of(self.last_night).end);
+        self.count("samples by a chain of two".into(), ("?x", iri!(v:collectedAt), "?y"), total);
+        self.count("samples by a chain of three".into(), ("?x", iri!(v:sharedWith), "?y"), total);
+        let gene = ("?x . ?x a", " ", iri!(v:Gene));
+        self.ask(
+            "the last sample reaches a gene".into(),
+            (sample(graph, total - 1), iri!(v:informsOn), gene),
+            true,
+        );
+        self.count(
+            "samples in an intersection of two".into(),
+            ("?x", TYPE, iri!(v:FrozenSample)),
+            total.div_ceil(2),
+        );
+        self.count(
+            "samples in an intersection of three".into(),
+            ("?x", TYPE, iri!(v:UsableSample)),
+            total.div_ceil(6),
+        );
+
+        let last_repeated = total / 20 * 20 - 1;
+        self.count(
+            "registrations of one donor, by a key".into(),
+            (donor(graph, last_repeated), SAME_AS, "?x"),
+            3,
+        );
+        self.ask("half a key is not enough".into(), (donor(graph, 1), SAME_AS, "?x"), false);
+
+        let violating = |rule| ("?x", "<urn:tessera:violates>", ("<urn:tessera:", rule, ">"));
+        let contradictory = (0..=self.last_night).flat_map(|night| samples.contradictory(night)).count();
+        self.count("samples in two disjoint classes".into(), violating("cax-adc"), contradictory as u64);
+        self.count("registrations that are both the same and different".into(), violating("eq-diff1"), 3);
     }
 
     fn total(&self, kind: Kind) -> u64 {

@@ -10,11 +10,12 @@ use crate::kind::{self, Kind, SHAPES};
 use crate::ontology::{self, Levels};
 use crate::part::Part;
 use crate::record::Record;
+use crate::samples::{self, Samples};
 use crate::term::{Lines, Name};
 use crate::{clique, schema};
 
 /// A night is 1.25% of the base.
-const NIGHTS_PER_BASE: u64 = 80;
+pub(crate) const NIGHTS_PER_BASE: u64 = 80;
 const WRITE_BYTES: usize = 1 << 16;
 
 /// A base (night 0) and an endless series of nights on top of it.
@@ -23,6 +24,7 @@ pub struct Graph {
     pub(crate) seed: u64,
     pub(crate) levels: Levels,
     pub(crate) hard_nights: BTreeSet<(u32, Hard)>,
+    pub(crate) samples: Option<Samples>,
     base: Budget,
     nightly: Budget,
 }
@@ -67,7 +69,7 @@ impl Graph {
         let nightly = Budget { cascades, records };
 
         let levels = Levels::new(base.records[Kind::OntologyTerm as usize]);
-        Self { seed, levels, hard_nights: BTreeSet::new(), base, nightly }
+        Self { seed, levels, hard_nights: BTreeSet::new(), samples: None, base, nightly }
     }
 
     /// Adds a hard change to the ordinary triples of `night`. No other night changes.
@@ -77,13 +79,22 @@ impl Graph {
         self
     }
 
+    /// Adds about 4.5% to every night, in triples for the rule set `owl-rl`: chains, intersections, a key and a few
+    /// contradictions. The others stay as they are.
+    #[must_use]
+    pub fn with_owl_rl(mut self) -> Self {
+        self.samples = self.samples.or(Some(Samples::for_base(self.triples(0))));
+        self
+    }
+
     /// The number of triples in all parts of `night` together.
     pub fn triples(&self, night: u32) -> u64 {
         let budget = self.budget(night);
         let records = SHAPES.iter().zip(budget.records).map(|(shape, n)| n * shape.triples);
         let hard = self.hard_changes(night).map(Hard::triples);
         let schema = if night == 0 { schema::triples() } else { 0 };
-        schema + budget.cascades.triples() + records.chain(hard).sum::<u64>()
+        let samples = self.samples.map_or(0, |samples| samples.triples(night));
+        schema + samples + budget.cascades.triples() + records.chain(hard).sum::<u64>()
     }
 
     /// Writes one part of one night as N-Triples, in large pieces that end with a line.
@@ -111,6 +122,15 @@ impl Graph {
         for index in part.of(0..self.cascades(night).steps()) {
             cascade::write_step(self, night, index, &mut lines);
             drain(&mut lines, WRITE_BYTES)?;
+        }
+        if let Some(samples) = self.samples {
+            if part.is_first() && night == 0 {
+                samples::write_schema(self, &mut lines);
+            }
+            for index in part.of(samples.of(night)) {
+                samples::write(self, samples, night, index, &mut lines);
+                drain(&mut lines, WRITE_BYTES)?;
+            }
         }
         drain(&mut lines, 0)?;
         out.flush()

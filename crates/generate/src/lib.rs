@@ -30,6 +30,7 @@ mod ontology;
 mod part;
 mod probe;
 mod record;
+mod samples;
 mod schema;
 mod text;
 mod university;

@@ -26,6 +26,9 @@ pub struct Args {
     /// With --expect, name the earlier hard nights too, as in `--hard 3:merge`
     #[arg(long, value_name = "[NIGHT:]KIND", value_parser = parse_hard)]
     hard: Vec<(Option<u32>, Hard)>,
+    /// Add 4.5% for the rule set `owl-rl`: property chains, intersections, a key and a few contradictions
+    #[arg(long)]
+    owl_rl: bool,
     /// Instead of the triples, print which hard cases they contain
     #[arg(long)]
     describe: bool,
@@ -36,6 +39,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let mut graph = Graph::new(args.triples, args.seed);
+    if args.owl_rl {
+        graph = graph.with_owl_rl();
+    }
     for (night, hard) in args.hard {
         match night.unwrap_or(args.night) {
             0 => return Err(bad_input("night 0 is the base and cannot be hard: choose a later --night")),

@@ -83,16 +83,29 @@ fn expected_answers_are_those_of_the_closure() {
     for (seed, (triples, night, hard)) in (20..).zip(cases) {
         let graph = Graph::new(triples, seed);
         let graph = hard.iter().fold(graph, |graph, &(night, hard)| graph.with_hard_night(night, hard));
-        let lines = close(&graph, night, &owl_horst()).0.sorted_lines(Form::Expanded).join("\n");
-        let facts = NTriplesParser::new().for_slice(&lines);
-        let dataset: Dataset = facts.map(|fact| fact.unwrap().in_graph(GraphName::DefaultGraph)).collect();
-        let mut names = HashSet::new();
-        for expected in graph.expectations(night) {
-            assert_eq!(evaluate(&dataset, &expected.query), expected.answer, "{triples}: {expected:?}");
-            assert!(names.insert(expected.name));
+        check_expectations(&graph, night, &owl_horst());
+        if triples <= 20_000 {
+            let rules = RuleSet::parse(&RuleFile::resolve("owl-rl").unwrap()).unwrap();
+            check_expectations(&graph.with_owl_rl(), night, &rules);
         }
-        assert!(names.len() > 25);
     }
+}
+
+fn check_expectations(graph: &Graph, night: u32, rules: &RuleSet) {
+    let lines = close(graph, night, rules).0.sorted_lines(Form::Expanded).join("\n");
+    let facts = NTriplesParser::new().for_slice(&lines);
+    let dataset: Dataset = facts.map(|fact| fact.unwrap().in_graph(GraphName::DefaultGraph)).collect();
+    let mut names = HashSet::new();
+    for expected in graph.expectations(night) {
+        assert_eq!(
+            evaluate(&dataset, &expected.query),
+            expected.answer,
+            "{}: {expected:?}",
+            graph.triples(0)
+        );
+        assert!(names.insert(expected.name));
+    }
+    assert!(names.len() > 25);
 }
 
 fn evaluate(dataset: &Dataset, query: &str) -> Answer {

@@ -27,6 +27,23 @@ fn any_size_gives_valid_distinct_triples_and_as_many_as_were_asked_for() {
 }
 
 #[test]
+fn the_triples_for_owl_rl_come_on_top_of_the_others() {
+    let plain = Graph::new(50_000, 5);
+    let graph = plain.clone().with_owl_rl();
+    for night in [0, 3] {
+        let mut lines = HashSet::new();
+        for part in Part::all(3) {
+            for_each_triple(&graph, night, part, |triple| assert!(lines.insert(triple.map(String::from))));
+        }
+        assert_eq!(lines.len() as u64, graph.triples(night));
+        for_each_triple(&plain, night, Part::WHOLE, |triple| {
+            assert!(lines.remove(&triple.map(String::from)))
+        });
+        assert_between("what is added", lines.len(), plain.triples(night) as usize, 0.04, 0.05);
+    }
+}
+
+#[test]
 fn the_seed_alone_chooses_the_graph() {
     let [first, again, other] = [1, 1, 2].map(|seed| text(&Graph::new(20_000, seed), 0..=1));
     assert!(first == again && first != other);
