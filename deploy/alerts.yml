@@ -15,6 +15,8 @@ groups:
       - alert: TesseraDiskFillingUp
         expr: tessera_disk_room_bytes < 10e9
         for: 5m
+      - alert: TesseraNewContradictions
+        expr: max(tessera_new_contradictions) > 0
       - alert: TesseraRunStalled
         expr: max(min_over_time(tessera_run_in_progress[20m])) == 1 and max(changes(tessera_run_round[20m])) == 0
       - alert: TesseraVersionOld

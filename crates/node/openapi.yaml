@@ -662,7 +662,7 @@ components:
     Changes:
       type: object
       description: Appears a moment after publication. Triples are counted in the canonical form.
-      required: [since, removed, removed_is_estimate, predicates_changed, predicates, largest_cliques, grown_cliques, split_cliques, ignored_constructs]
+      required: [since, removed, removed_is_estimate, predicates_changed, predicates, largest_cliques, grown_cliques, split_cliques, ignored_constructs, contradictions]
       properties:
         since: { type: integer, description: The version that it is compared with. }
         removed: { type: integer, description: The triples of that version that are gone. }
@@ -688,6 +688,18 @@ components:
               construct: { type: string, description: "Such as owl:intersectionOf." }
               triples: { type: integer, description: How many of its triples no rule reads. }
               used_by: { $ref: "#/components/schemas/Names", description: The built-in rule sets that would read some of those. }
+        contradictions: { $ref: "#/components/schemas/Contradictions" }
+    Contradictions:
+      type: array
+      description: One item for each rule that is violated, those with most new contradictions first.
+      items:
+        type: object
+        required: [rule, count, new, examples]
+        properties:
+          rule: { type: string, description: Such as cax-dw. }
+          count: { type: integer, description: How many things violate it. A clique counts once. }
+          new: { type: integer, description: "How many of them did not in the version before. If count is over 50,000, there may be more." }
+          examples: { type: array, items: { $ref: "#/components/schemas/Term" }, description: A few of the new ones. }
     Clique:
       type: object
       required: [member, members, members_before]
@@ -701,6 +713,8 @@ components:
       properties:
         version: { type: integer }
         triples: { type: integer }
+        contradictions: { $ref: "#/components/schemas/Contradictions" }
+        contradictions_version: { type: integer, description: The version that they were counted in. It is the latest a moment after its publication. }
         rules: { $ref: "#/components/schemas/Names", description: Those of the next run. }
         batches: { type: integer }
         pending_batches: { type: integer, description: Those that no version holds yet. }

@@ -24,6 +24,21 @@ pub struct Changes {
     pub split_cliques: Vec<Clique>,
     /// The OWL constructs that the later version has and its rules ignore, the most frequent first.
     pub ignored_constructs: Vec<IgnoredConstruct>,
+    /// The rules that the later version violates, those with most new contradictions first.
+    pub contradictions: Vec<Contradictions>,
+}
+
+/// The facts `x <urn:tessera:violates> <urn:tessera:RULE>` of one rule.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contradictions {
+    /// Such as `cax-dw`.
+    pub rule: String,
+    /// How many things violate it. A clique counts once.
+    pub count: u64,
+    /// How many of them did not in the earlier version. If `count` is over 50,000, there may be more.
+    pub new: u64,
+    /// A few of the new ones, as N-Triples writes them.
+    pub examples: Vec<String>,
 }
 
 /// A kind of axiom or expression from which the rules conclude nothing.

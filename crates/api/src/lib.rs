@@ -10,7 +10,7 @@ mod status;
 
 pub use backup::{History, PastBatch, PastVersion, Restore};
 pub use batches::{Batch, BatchKind, Graphs, ListedBatch, ListedGraph, Source, Withdrawal};
-pub use changes::{Changes, Clique, IgnoredConstruct, PredicateChange};
+pub use changes::{Changes, Clique, Contradictions, IgnoredConstruct, PredicateChange};
 pub use run::{Attempt, Derivations, Load, Phase, Round, Run, RunStarted, RunState};
 use serde::{Deserialize, Serialize};
 pub use status::{NodeStatus, Status};

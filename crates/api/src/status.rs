@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Contradictions;
+
 /// The answer to `GET /status`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -10,6 +12,10 @@ pub struct Status {
     pub version: u64,
     /// The number of lines of its canonical form.
     pub triples: u64,
+    /// The contradictions of the version `contradictions_version`.
+    pub contradictions: Vec<Contradictions>,
+    /// The latest version whose contradictions have been counted, which happens a moment after it is published.
+    pub contradictions_version: u64,
     /// The names of the rule sets of the next run.
     pub rules: Vec<String>,
     /// The number of saved batches.

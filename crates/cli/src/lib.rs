@@ -4,6 +4,7 @@
 
 pub mod commands;
 pub mod connection;
+mod contradictions;
 pub mod exit;
 pub mod host;
 pub mod output;

@@ -18,6 +18,7 @@ export async function runPage(status, number) {
     heading(run, status.last_run),
     run.error && failure({ message: run.error }),
     figures(run),
+    ...contradictions(run.changes),
     columns(
       card("Triples by round", run.rounds.length ? roundsChart(run.rounds) : waiting),
       card("Load by worker", run.load.length ? loadChart(run.load) : waiting.cloneNode(true)),
@@ -69,6 +70,13 @@ function ignored(changes) {
   const rows = (changes?.ignored_constructs ?? []).map(({ construct, triples, used_by }) =>
     [construct, count(triples), used_by.join(", ") || "no built-in set"]);
   return rows.length ? [card("Ignored by these rules", table(["construct", "#triples", "would be used by"], rows))] : [];
+}
+
+/** A card if there are any, and else nothing. */
+function contradictions(changes) {
+  const rows = (changes?.contradictions ?? []).map((it) =>
+    [it.rule, count(it.count), count(it.new), it.examples.flatMap((example) => [term(example), " "])]);
+  return rows.length ? [card("Contradictions", table(["rule", "#in all", "#new", "some of the new"], rows))] : [];
 }
 
 /** Those that grew suddenly first, since they are how a wrong link shows. */

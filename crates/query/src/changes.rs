@@ -118,6 +118,7 @@ impl Comparison<'_> {
             predicates,
             largest_cliques: later.name_cliques(&largest)?,
             grown_cliques: later.name_cliques(&grown)?,
+            contradictions: later.contradictions(Some(earlier))?,
             split_cliques: earlier.name_cliques(&split)?.into_iter().map(backwards).collect(),
             ignored_constructs: Vec::new(),
         })
@@ -223,7 +224,7 @@ fn compare(before: &BTreeMap<String, u64>, now: &BTreeMap<String, u64>) -> Vec<P
     changes
 }
 
-fn abridged(term: &str) -> String {
+pub(crate) fn abridged(term: &str) -> String {
     let kept = &term[..term.floor_char_boundary(NAME_BYTES_MAX)];
     if kept.len() < term.len() { format!("{kept}…>") } else { term.to_owned() }
 }

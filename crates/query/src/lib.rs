@@ -8,6 +8,7 @@ mod bulk;
 mod changes;
 mod cliques;
 mod closure;
+mod contradictions;
 mod diff;
 mod error;
 mod export;

@@ -55,6 +55,8 @@ pub enum Request {
     Census,
     /// How many triples each predicate has, and which cliques are largest.
     Survey,
+    /// How many triples the first few objects of a predicate have.
+    CountByObject(Id),
     /// About how many triples match a pattern.
     Estimate([Option<Id>; 3]),
     /// A page of matches for some triple patterns.
@@ -97,6 +99,8 @@ pub enum Reply {
     },
     /// The part of this partition.
     Survey(Survey),
+    /// In this partition.
+    CountByObject(Vec<(Id, u64)>),
     /// Counts for this partition alone.
     Estimate(Estimate),
     /// The matches, and where to go on.
@@ -112,7 +116,7 @@ impl Reply {
             }
             Self::Representatives(items) | Self::Predicates(items) => items.len(),
             Self::Sizes(items) => items.len(),
-            Self::HubAliases(items) => items.len(),
+            Self::HubAliases(items) | Self::CountByObject(items) => items.len(),
             Self::Texts((_, items)) => items.len(),
             Self::Sift(items) => items.len(),
             Self::Scan(items, _) | Self::Lacking(items) => items.len(),

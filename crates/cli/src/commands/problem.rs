@@ -17,7 +17,7 @@ pub struct Problem {
     pub output: PathBuf,
     /// rdfs, equality, owl-horst, owl-rl, owl-rl-restrictions, consistency, owl-el or an .n3 file; may be repeated
     #[arg(long, value_name = "RULES", default_value = "owl-horst")]
-    rules: Vec<String>,
+    pub rules: Vec<String>,
     /// Write each clique of equal terms as one member, not as all of them
     #[arg(long)]
     pub canonical: bool,

@@ -6,7 +6,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Instant;
 
-use anyhow::anyhow;
+use anyhow::{anyhow, ensure};
 use tessera_api::{Attempt, Changes, Derivations, Load, Phase, Round, Run, RunState};
 use tessera_engine::{Closure, Error, Figures, Tuning};
 use tessera_query::{Comparison, Form};
@@ -15,6 +15,7 @@ use tessera_rules::RuleSet;
 use tessera_store::{Layout, PARTITIONS_MAX, Partition};
 
 use super::problem::Problem;
+use crate::contradictions;
 use crate::host;
 use crate::output::Output;
 use crate::progress::Progress;
@@ -40,12 +41,16 @@ pub struct Args {
     /// Write the figures of the run as JSON
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
+    /// Add the rule set `consistency`, and exit with 1 if the closure has a contradiction
+    #[arg(long)]
+    fail_on_contradiction: bool,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run(mut args: Args) -> anyhow::Result<()> {
     host::fit_allocator(args.memory)?;
     // Each part of a segment that does not fit the memory is an open file.
     rlimit::increase_nofile_limit(u64::MAX)?;
+    args.problem.rules.extend(args.fail_on_contradiction.then(|| "consistency".to_owned()));
     let problem = &args.problem;
     let cores = host::cores();
     let affordable = args.memory.map_or(cores, |bytes| (bytes / WORKER_BYTES_MIN).max(1) as usize);
@@ -79,8 +84,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         writeln!(file, "{}", serde_json::to_string_pretty(&report)?)?;
         file.finish()?;
     }
+    let found = closure.contradictions(None)?;
+    if let Some(table) = contradictions::by_rule(&found) {
+        writeln!(std::io::stderr(), "{table}")?;
+    }
     // The process is about to end, which frees the closure faster than dropping it would.
     std::mem::forget(closure);
+    ensure!(found.is_empty() || !args.fail_on_contradiction, "the closure has contradictions");
     Ok(())
 }
 

@@ -7,6 +7,7 @@ use tessera_api::{Changes, Clique, IgnoredConstruct, Run, RunState};
 use tessera_client::Client;
 
 use crate::connection::Connection;
+use crate::contradictions;
 use crate::output::print;
 use crate::table::table;
 use crate::units::count;
@@ -80,7 +81,8 @@ fn show_changes(changes: &Changes) -> anyhow::Result<()> {
     section(&["largest cliques", "members", "before"], changes.largest_cliques.iter().map(row))?;
     section(&["cliques that grew suddenly", "members", "before"], changes.grown_cliques.iter().map(row))?;
     section(&["cliques that split", "largest part", "before"], changes.split_cliques.iter().map(row))?;
-    ignored_table(&changes.ignored_constructs).map_or(Ok(()), print)
+    ignored_table(&changes.ignored_constructs).map_or(Ok(()), print)?;
+    contradictions::by_rule(&changes.contradictions).map_or(Ok(()), |table| print(format!("\n{table}")))
 }
 
 /// All the constructs that the rules ignore, after an empty line, unless there are none.

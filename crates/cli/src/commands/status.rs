@@ -3,6 +3,7 @@
 use tessera_api::{NodeStatus, Status};
 
 use crate::connection::Connection;
+use crate::contradictions;
 use crate::output::print;
 use crate::table::table;
 use crate::units::{count, size};
@@ -47,7 +48,10 @@ pub fn describe(status: &Status) -> String {
         String::new(),
         table(&["node", "address", "machine", "workers", "stored", "state"], status.nodes.iter().map(row)),
     ];
-    lines.join("\n")
+    let contradictions = contradictions::by_rule(&status.contradictions);
+    let contradictions =
+        contradictions.map(|table| format!("\n\nIn version {}:\n{table}", status.contradictions_version));
+    lines.join("\n") + &contradictions.unwrap_or_default()
 }
 
 fn row(node: &NodeStatus) -> Vec<String> {

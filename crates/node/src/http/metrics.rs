@@ -62,6 +62,12 @@ fn of_cluster(node: &Node, catalog: &Catalog) -> Vec<Metric> {
         ("version", "The latest published version.", status.version),
         ("version_published_timestamp_seconds", "When it was published.", published_ms / 1000),
         ("version_triples", "The lines of its canonical form.", status.triples),
+        ("contradictions", "Its contradictions.", status.contradictions.iter().map(|it| it.count).sum()),
+        (
+            "new_contradictions",
+            "Those that the version before did not have.",
+            status.contradictions.iter().map(|it| it.new).sum(),
+        ),
         ("batches", "Saved batches.", status.batches),
         ("pending_batches", "Saved batches that no version holds yet.", status.pending_batches),
         ("pending_withdrawals", "Withdrawals that no version shows yet.", status.pending_withdrawals),

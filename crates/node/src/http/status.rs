@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, State};
-use tessera_api::{NodeStatus, Status, Version};
+use tessera_api::{Changes, NodeStatus, Status, Version};
 use tessera_catalog::{Catalog, Health, NodeId, Refusal, Rules};
 
 use super::Problem;
@@ -46,9 +46,16 @@ pub(super) fn describe(node: &Node, catalog: &Catalog) -> Status {
         draining: member.draining,
         stored_bytes: stored_bytes.get(id).copied().unwrap_or(0),
     });
+    let noted = catalog.reports.values().rev().find_map(|report| {
+        let changes: Changes = serde_json::from_str(report.changes.as_ref()?).ok()?;
+        Some((report.version, changes.contradictions))
+    });
+    let (contradictions_version, contradictions) = noted.unwrap_or_default();
     Status {
         version: latest.version,
         triples: latest.triples,
+        contradictions,
+        contradictions_version,
         rules: names(&catalog.rules),
         batches: catalog.batches.len() as u64,
         pending_batches: catalog.batches.values().filter(|batch| batch.version > latest.version).count()

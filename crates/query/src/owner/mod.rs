@@ -7,8 +7,8 @@ use tessera_rdf::{Kind, Terms};
 use tessera_store::{Entry, Id, Layout, Order, Partition, Reader, Run, Span, guarded};
 
 use crate::{
-    Reply, Request, View, bulk::span, changes::Survey, diff::compare, names::Texts, search::route,
-    statistics::Estimate,
+    Reply, Request, View, bulk::span, changes::Survey, contradictions::count_by_object, diff::compare,
+    names::Texts, search::route, statistics::Estimate,
 };
 
 /// Large, so that an export unpacks each block of text for many terms at once.
@@ -100,6 +100,7 @@ pub fn answer(
             Reply::Census { visible, aliases: reader.count(Span::predicate(Id::ALIAS_OF)) }
         }
         Request::Survey => Reply::Survey(Survey::of(layout, partition)),
+        Request::CountByObject(predicate) => Reply::CountByObject(count_by_object(partition, *predicate)),
         Request::Estimate(pattern) => Reply::Estimate(Estimate::within(partition, *pattern)),
         Request::Search(request) => Reply::Search(matching::page(layout, partition, request)),
     })

@@ -46,6 +46,20 @@ fn only_cliques_that_grew_suddenly_are_named_as_such() {
 }
 
 #[test]
+fn contradictions_are_counted_by_rule_and_a_clique_counts_once() {
+    let violate = |name: &str, count, rule| -> String {
+        (0..count).map(|n| format!(":{name}{n} <urn:tessera:violates> <urn:tessera:{rule}> . ")).collect()
+    };
+    let base = violate("a", 1500, "one") + &violate("b", 3, "two") + ":b0 owl:sameAs :b1 .";
+    let night = violate("a", 1507, "one") + &violate("a", 1, "three");
+    for found in changes(&base, &night) {
+        let figures = found.contradictions.iter().map(|it| (&*it.rule, it.count, it.new, it.examples.len()));
+        assert_eq!(Vec::from_iter(figures), [("one", 1507, 7, 5), ("three", 1, 1, 1), ("two", 2, 0, 0)]);
+        assert!(found.contradictions[0].examples.iter().all(|example| example.contains("a150")));
+    }
+}
+
+#[test]
 fn cliques_that_split_are_named_with_their_largest_part() {
     let parts = [clique("a", 300), clique("b", 40), clique("c", 12)].concat();
     let links = ":a7 owl:sameAs :b7 . :x owl:sameAs :y . :c1 :p 1 .";
