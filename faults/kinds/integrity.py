@@ -75,7 +75,7 @@ def after_an_earlier_cluster(t):
     t.begin()
 
 
-def restart_with_earlier(t, folders, loses_catalog):
+def restart_with_earlier(t, whole_disk):
     def names(disk):
         return {path.name for path in disk.glob("files/*")}
 
@@ -83,13 +83,11 @@ def restart_with_earlier(t, folders, loses_catalog):
     victim, earlier = max(pairs, key=lambda pair: len(names(pair[0].data) & names(pair[1])))
     victim.kill()
     namesakes = names(victim.data) & names(earlier)
-    t.strike("another cluster's files", victim, folders=folders, namesakes=len(namesakes))
+    t.strike("another cluster's files", victim, whole_disk=whole_disk, namesakes=len(namesakes))
     t.require("the test itself", "names repeat between clusters", namesakes)
-    if loses_catalog:
-        victim.wipe()
-    for folder in folders:
-        shutil.rmtree(victim.data / folder, ignore_errors=True)
-        shutil.copytree(earlier / folder, victim.data / folder)
+    folder = "" if whole_disk else "files"
+    shutil.rmtree(victim.data / folder)
+    shutil.copytree(earlier / folder, victim.data / folder, ignore=shutil.ignore_patterns("catalog"))
     foreign = {path: path.read_bytes() for path in victim.files() if path.name in namesakes}
     victim.start()
     for node in t.others():
@@ -99,11 +97,12 @@ def restart_with_earlier(t, folders, loses_catalog):
 
 
 def foreign_files(t):
-    restart_with_earlier(t, ["files"], loses_catalog=False)
+    restart_with_earlier(t, whole_disk=False)
 
 
 def foreign_disk(t):
-    restart_with_earlier(t, ["files", "bundles", "staging"], loses_catalog=True)
+    """All of it but the catalog, by which the node would know that it belongs elsewhere."""
+    restart_with_earlier(t, whole_disk=True)
 
 
 def no_good_copy(t):

@@ -73,13 +73,12 @@ fn publish_own_triples(site: &Site, cluster: &str) {
     site.run(false);
 }
 
-/// Starts node 0 again, with `folders` taken from the data directory `donor`.
-fn restart_with(site: &mut Site, donor: &Path, folders: &[&str]) {
+/// Restarts node 0 with a `folder` of the stopped node 0 of the `earlier` cluster.
+fn restart_with(site: &mut Site, earlier: &Site, folder: &str) {
+    site.kill(0);
     site.remove_bundles();
-    for folder in folders {
-        fs::remove_dir_all(site.data(0).join(folder)).unwrap();
-        fs::rename(donor.join(folder), site.data(0).join(folder)).unwrap();
-    }
+    fs::remove_dir_all(site.data(0).join(folder)).unwrap();
+    fs::rename(earlier.data(0).join(folder), site.data(0).join(folder)).unwrap();
     site.start_all();
     site.wait_ready();
 }
@@ -106,16 +105,14 @@ fn assert_mended(site: &Site, version: u64) {
 
 #[test]
 fn another_clusters_files_pass_for_none_of_this_ones() {
-    for (folders, loses_its_catalog) in [(&["files"][..], false), (&["files", "bundles", "staging"], true)] {
+    // Its files, or its whole disk less the catalog.
+    for folder in ["files", ""] {
         let (mut earlier, mut site) = (without_scrub(3), without_scrub(3));
         publish_own_triples(&earlier, "old");
         earlier.kill(0);
+        fs::remove_dir_all(earlier.data(0).join("catalog")).unwrap();
         publish_own_triples(&site, "new");
-        site.kill(0);
-        if loses_its_catalog {
-            fs::remove_dir_all(site.data(0).join("catalog")).unwrap();
-        }
-        restart_with(&mut site, &earlier.data(0), folders);
+        restart_with(&mut site, &earlier, folder);
         assert_mended(&site, 1);
     }
 }
@@ -130,8 +127,7 @@ fn the_files_of_a_lost_cluster_pass_for_none_of_the_restored_ones() {
     source.tessera(&["backup", &backup]);
     site.tessera(&["restore", &backup, "--last-seen", "1"]);
     fs::copy(source.copy_of("only"), site.copy_of("only")).unwrap();
-    site.kill(0);
-    restart_with(&mut site, &earlier.data(0), &["files"]);
+    restart_with(&mut site, &earlier, "files");
     assert_mended(&site, 2);
 }
 
