@@ -12,7 +12,7 @@ from .folder import DEFAULT_SEED, Folder, make
 from .measure import Failed, Limits
 from .workloads import WORKLOADS
 
-COLUMNS = "{:22} {:14} {:>8} {:>8} {:>8} {:>7} {:>11}  {}"
+COLUMNS = "{:20} {:18} {:>8} {:>8} {:>8} {:>7} {:>11}  {}"
 
 
 def arguments():
@@ -96,7 +96,8 @@ def main():
             if "counts" in row:
                 expected = expected or row["counts"][0]
             row |= {"expected": expected, "load_average": os.getloadavg()[0]}
-            passed &= row["counts"] == [expected] if "counts" in row else name in peers
+            excused = name in peers and (folder.count is not None or "failure" in row)
+            passed &= excused or row.get("counts") == [expected]
             print(table_row(row), flush=True)
             if options.json:
                 with open(options.json, "a") as lines:

@@ -71,6 +71,16 @@ def to_n3(rules, reverse):
     return "\n".join(lines) + "\n"
 
 
+def able_to_fire(rules, given):
+    """Leaves out the rules that need a relation which is neither given nor derived."""
+    needs = [{atom.relation for atom in atoms(rule.body)} for rule in rules]
+    filled, size = set(given), None
+    while len(filled) != size:
+        size = len(filled)
+        filled.update(rule.head.relation for rule, needed in zip(rules, needs) if needed <= filled)
+    return [rule for rule, needed in zip(rules, needs) if needed <= filled]
+
+
 def without_brackets(rules):
     flat = []
 
@@ -153,8 +163,8 @@ def delta_first_plan(rule, readers):
     return f"\n.plan {', '.join(orders)}" if orders else ""
 
 
-def to_souffle(rules, inputs, tuned):
-    """`inputs` maps relations to their files. Tuning adds plans and `eqrel`, which usually help, but not always."""
+def to_souffle(rules, inputs, tuned=False, brie=False):
+    """`inputs` maps relations to their files. Tuning adds plans and `eqrel`; `brie` stores tries in place of B-trees."""
     sizes, rules = counted(rules), without_brackets(rules)
     columns = arities(rules)
     equivalences = having(rules, SYMMETRY) & having(rules, TRANSITIVITY) if tuned else set()
@@ -164,8 +174,9 @@ def to_souffle(rules, inputs, tuned):
     for head, body in rules:
         for atom in body:
             readers[atom.relation].add(head.relation)
+    storage = defaultdict(lambda: " brie" if brie else "", dict.fromkeys(equivalences, " eqrel"))
     return [
-        *(declaration(r, n, "symbol") + " eqrel" * (r in equivalences) for r, n in (columns | arities(rules)).items()),
+        *(declaration(r, arity, "symbol") + storage[r] for r, arity in (columns | arities(rules)).items()),
         *(f'.input r_{relation}(filename="{file}")' for relation, file in inputs.items()),
         *(spell(rule) + (delta_first_plan(rule, readers) if tuned else "") for rule in rules),
         *(f".printsize r_{relation}" for relation in sizes),

@@ -3,6 +3,7 @@ import hashlib
 import re
 import subprocess
 import tempfile
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -72,24 +73,22 @@ def closure_size(folder, sizes):
 
 
 class Souffle(Peer):
-    tuned = True
+    def __init__(self, binary, cache, **form):
+        super().__init__(binary, cache)
+        self.form = form
 
     def prepare(self, folder):
-        source = self.save(datalog.to_souffle(folder.rules, folder.inputs, self.tuned), ".dl")
+        source = self.save(datalog.to_souffle(folder.rules, folder.inputs, **self.form), ".dl")
         if len(folder.rules) > COMPILED_RULES_MAX:
             return [self.binary, "--no-warn", source]
         return [self.compile(source, "--no-warn", "--jobs=auto")]
 
     def run(self, folder, limits):
         flags, facts = ["-j", limits.cores], folder.path / "facts"
-        only_inputs = self.save(datalog.to_souffle(datalog.only_loading(folder.rules, folder.inputs), folder.inputs, False), ".dl")
-        loading = measure([self.binary, "--no-warn", only_inputs, *flags], limits, facts)
+        only_loading = datalog.to_souffle(datalog.only_loading(folder.rules, folder.inputs), folder.inputs)
+        loading = measure([self.binary, "--no-warn", self.save(only_loading, ".dl"), *flags], limits, facts)
         run = measure([*self.prepare(folder), *flags], limits, facts)
         return Result(run, loading.seconds, closure_size(folder, re.findall(r"^r_\w+\t(\d+)$", run.output, re.MULTILINE)))
-
-
-class PlainSouffle(Souffle):
-    tuned = False
 
 
 class FlowLog(Peer):
@@ -118,15 +117,22 @@ class Nemo(Peer):
         return run._replace(seconds=run.seconds - export, cpu_seconds=run.cpu_seconds - export), sizes
 
     def run(self, folder, limits):
-        loading, _ = self.derive(datalog.only_loading(folder.rules, folder.inputs), folder, limits)
+        # Nemo skips the columns that no rule uses, so each input is joined with an empty relation.
+        only_loading = [
+            datalog.Rule(head, [atom, atom._replace(relation=f"none{len(atom.terms)}")])
+            for head, [atom] in datalog.only_loading(folder.rules, folder.inputs)
+        ]
+        loading, _ = self.derive(only_loading, folder, limits)
         run, sizes = self.derive(folder.rules, folder, limits)
         return Result(run, loading.seconds, closure_size(folder, sizes))
 
 
-# Each peer's program, as it is called on the PATH.
+# Each peer, and the name of its binary. No one form of Soufflé's programs is the fastest on all workloads.
 PEERS = {
-    "souffle": (Souffle, "souffle"),
-    "souffle-plain": (PlainSouffle, "souffle"),
+    "souffle": (partial(Souffle, tuned=True), "souffle"),
+    "souffle-brie": (partial(Souffle, tuned=True, brie=True), "souffle"),
+    "souffle-plain": (Souffle, "souffle"),
+    "souffle-plain-brie": (partial(Souffle, brie=True), "souffle"),
     "flowlog": (FlowLog, "flowlog-compiler"),
     "nemo": (Nemo, "nmo"),
 }

@@ -61,9 +61,9 @@ class Folder:
         self.rule_sets = about.get("builtin", []) + n3 or ["owl-horst"]
         self.triples = about.get("triples")
         self.count = int(self.read("count") or 0) or None
-        self.rules = datalog.parse(self.read("rules.dl"))
-        files = {relation: f"{relation}.tsv" for relation in datalog.arities(self.rules)}
-        self.inputs = {relation: file for relation, file in files.items() if (path / "facts" / file).exists()}
+        given = {file.stem: file.name for file in path.glob("facts/*.tsv")}
+        self.rules = datalog.able_to_fire(datalog.parse(self.read("rules.dl")), given)
+        self.inputs = {relation: given[relation] for relation in datalog.arities(self.rules) if relation in given}
 
     def read(self, name):
         return (self.path / name).read_text() if (self.path / name).exists() else ""
