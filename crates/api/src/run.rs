@@ -1,7 +1,6 @@
 //! The report of a run.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
@@ -111,8 +110,8 @@ impl Load {
     }
 }
 
-/// How often a rule fired, and what that added.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// How often a rule fired, what that added, and what it cost.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Derivations {
     /// The rule's name.
     pub rule: String,
@@ -120,18 +119,17 @@ pub struct Derivations {
     pub derived: u64,
     /// The new triples credited to it: exact in small rounds, and estimated from a sample in large ones.
     pub new: u64,
+    /// The entries read, look-ups made and partial matches taken up for it. This does not depend on the machine.
+    pub work: u64,
+    /// The time spent joining it, summed over the workers.
+    pub seconds: f64,
 }
 
 impl Derivations {
-    /// Lists the rules with their `derived` and `new`, those that added most first.
-    pub fn ranked(counts: &BTreeMap<String, (u64, u64)>) -> Vec<Self> {
+    /// Lists the `rules`, those that added most first.
+    pub fn ranked(rules: impl Iterator<Item = Self>) -> Vec<Self> {
         // An estimate can exceed what is possible.
-        let row = |(rule, &(derived, new)): (&String, &(u64, u64))| Self {
-            rule: rule.clone(),
-            derived,
-            new: new.min(derived),
-        };
-        let mut ranked: Vec<_> = counts.iter().map(row).collect();
+        let mut ranked: Vec<_> = rules.map(|rule| Self { new: rule.new.min(rule.derived), ..rule }).collect();
         ranked.sort_by_key(|rule| Reverse((rule.new, rule.derived)));
         ranked
     }

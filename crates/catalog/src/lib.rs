@@ -36,7 +36,7 @@ pub use jobs::{Job, Purpose};
 pub use lost::{Event, LostHistory};
 pub use nodes::{Copies, Health, Node, Profile};
 pub use refusal::Refusal;
-pub use report::{AttemptReport, Report, Round, RunState};
+pub use report::{AttemptReport, Report, Round, RuleCounts, RunState};
 pub use restore::{History, Restore};
 pub use runs::{Attempt, Change, Checkpoint, Guard, Patch, Run};
 pub use state::{Catalog, read_map};

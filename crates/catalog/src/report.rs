@@ -31,8 +31,8 @@ pub struct Report {
     pub attempts: Vector<AttemptReport>,
     /// Further figures, as the JSON that came with the publication.
     pub details: String,
-    /// What each rule derived in the rounds up to its checkpoint, duplicates included, and how much of it was new.
-    pub by_rule: BTreeMap<String, (u64, u64)>,
+    /// What each rule did in the rounds up to its checkpoint.
+    pub by_rule: BTreeMap<String, RuleCounts>,
     /// What it changed, as JSON, once that has been worked out.
     pub changes: Option<String>,
 }
@@ -70,6 +70,19 @@ pub struct Round {
     pub micros: u64,
 }
 
+/// What one rule did, summed over all workers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RuleCounts {
+    /// Triples derived, duplicates included.
+    pub derived: u64,
+    /// Those that were new.
+    pub new: u64,
+    /// Entries read, look-ups made and partial matches taken up.
+    pub work: u64,
+    /// Time spent joining.
+    pub micros: u64,
+}
+
 /// The story of one attempt.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AttemptReport {
@@ -98,9 +111,12 @@ impl Report {
     }
 
     pub(crate) fn add_checkpoint(&mut self, checkpoint: &Checkpoint) {
-        for (rule, derived, new) in &checkpoint.by_rule {
+        for (rule, more) in &checkpoint.by_rule {
             let sums = self.by_rule.entry(rule.clone()).or_default();
-            *sums = (sums.0 + derived, sums.1 + new);
+            sums.derived += more.derived;
+            sums.new += more.new;
+            sums.work += more.work;
+            sums.micros += more.micros;
         }
         self.rounds.extend(checkpoint.rounds.iter().cloned());
         while self.rounds.len() > ROUNDS_MAX {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::refusal::require;
 use crate::{
     AttemptReport, Catalog, Closure, Content, FileId, JobId, Label, LayoutId, NodeId, Placement, Refusal,
-    Report, Round, RunState, planted,
+    Report, Round, RuleCounts, RunState, planted,
 };
 
 /// The log is sealed with an attempt's third feed, so a steady stream of batches cannot keep it going.
@@ -79,7 +79,7 @@ pub struct Checkpoint {
     /// The figures of the rounds since the checkpoint before.
     pub rounds: Vec<Round>,
     /// What each rule derived in those rounds, duplicates included, and how much of it was new.
-    pub by_rule: Vec<(String, u64, u64)>,
+    pub by_rule: Vec<(String, RuleCounts)>,
 }
 
 /// New bytes: the first `keep` of the old ones, then `tail`.

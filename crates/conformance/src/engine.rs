@@ -1,10 +1,13 @@
-//! Runs the engine in this process, keeping every checkpoint.
+//! Runs the engine in this process, keeping every checkpoint. Its workers may be split into groups that share nothing but
+//! sockets, as the processes of a cluster do.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, Mutex, mpsc};
+use std::thread;
 
 use fastrand::Rng;
-use tessera_engine::{Figures, Header, Host, HostError, Job, RoundEnd, Tuning};
+use tessera_engine::{Header, Host, HostError, Job, Peers, RoundEnd, Statistics, Tuning};
 use tessera_query::{Closure, Form};
 use tessera_rdf::Chunk;
 use tessera_rules::{RuleSet, SAME_AS};
@@ -22,7 +25,7 @@ pub struct Checkpoint {
     /// How many of its job's feeds it holds.
     pub feeds: usize,
     /// What the round that it ends did.
-    pub figures: Figures,
+    pub statistics: Statistics,
 }
 
 impl Checkpoint {
@@ -32,7 +35,7 @@ impl Checkpoint {
             header: Header::empty(partitions),
             partitions: (0..partitions).map(|index| Partition { index, segments: Vec::new() }).collect(),
             feeds: 0,
-            figures: Figures::default(),
+            statistics: Statistics::default(),
         }
     }
 
@@ -54,6 +57,8 @@ impl Checkpoint {
 pub struct Setting {
     /// How many threads.
     pub workers: usize,
+    /// How many groups they are in. It must divide `workers`.
+    pub processes: usize,
     /// What the assignment of partitions to workers is drawn from.
     pub placement: u64,
     /// The engine's limits.
@@ -63,7 +68,7 @@ pub struct Setting {
 impl Setting {
     /// The limits that users get.
     pub fn usual(workers: usize) -> Self {
-        Self { workers, placement: 0, tuning: Tuning::default() }
+        Self { workers, processes: 1, placement: 0, tuning: Tuning::default() }
     }
 
     /// Limits so low that a few dozen triples take the paths that otherwise need millions.
@@ -77,13 +82,27 @@ impl Setting {
             shared_links_max: [0, 1, 4, usual.shared_links_max][rng.usize(..4)],
             merge_fan_in: [2, 3, usual.merge_fan_in][rng.usize(..3)],
             set_members_min: [1, 2, usual.set_members_min][rng.usize(..3)],
-            steps_before_leaping: rng.u64(..4),
+            rounds_before_doubling: rng.u64(..4),
             round_cost_triples: [0, usual.round_cost_triples][rng.usize(..2)],
             hub_subject_entries_min: [1, 1, 2, 3, 8, usual.hub_subject_entries_min][rng.usize(..6)],
             common_members_max: [1, 4, usual.common_members_max][rng.usize(..3)],
             ..usual
         };
-        Self { workers, placement: rng.u64(..), tuning }
+        let placement = rng.u64(..);
+        let tuning = Tuning {
+            rounds_before_running_ahead: [0, 2, tuning.rounds_before_running_ahead][rng.usize(..3)],
+            join_rows_min: [1, 16, tuning.join_rows_min][rng.usize(..3)],
+            matches_max: [1, tuning.matches_max][rng.usize(..2)],
+            plain_matches_max: [0.0, 0.0, tuning.plain_matches_max][rng.usize(..3)],
+            ..tuning
+        };
+        let processes = rng.usize(1..=8);
+        Self {
+            workers,
+            processes: if workers.is_multiple_of(processes) { processes } else { 1 },
+            placement,
+            tuning,
+        }
     }
 
     /// Extends `start` by each of `feeds` in turn. Returns the start, then the checkpoint of each round.
@@ -98,24 +117,57 @@ impl Setting {
             rules: rules.clone(),
             start: start.header.clone(),
             first_round: 1,
-            workers: self.workers,
+            workers: self.workers / self.processes,
             owners: start.partitions.iter().map(|_| rng.usize(..self.workers)).collect(),
             tuning: self.tuning.clone(),
         };
-        let host = Recorder { start, feeds, record: Mutex::default() };
-        tessera_engine::run_alone(&job, &host).map_err(|error| format!("{self:?}: {error}"))?;
+        let rounds = self.run_processes(job, start, feeds).map_err(|error| format!("{self:?}: {error}"))?;
 
         let mut checkpoints = vec![Checkpoint { feeds: 0, ..start.clone() }];
-        for ends in host.record.into_inner().expect("no panic").rounds.into_values() {
+        for ends in rounds.into_values() {
             let (first, feeds) = &ends[0];
             assert!(ends.len() == self.workers && ends.iter().all(|(end, _)| end.header == first.header));
             let mut partitions: Vec<_> = ends.iter().flat_map(|(end, _)| end.partitions.clone()).collect();
             partitions.sort_by_key(|partition| partition.index);
-            let mut figures = Figures::default();
-            ends.iter().for_each(|(end, _)| figures.add(&end.figures));
-            checkpoints.push(Checkpoint { header: first.header.clone(), partitions, feeds: *feeds, figures });
+            let mut statistics = Statistics::default();
+            ends.iter().for_each(|(end, _)| statistics.add(&end.statistics));
+            checkpoints.push(Checkpoint {
+                header: first.header.clone(),
+                partitions,
+                feeds: *feeds,
+                statistics,
+            });
         }
         Ok(checkpoints)
+    }
+
+    /// A process that fails leaves the others waiting, so their threads are not joined.
+    fn run_processes(
+        &self,
+        job: Job,
+        start: &Checkpoint,
+        feeds: &[Vec<Chunk>],
+    ) -> Result<Rounds, tessera_engine::Error> {
+        let (sender, outcomes) = mpsc::channel();
+        for (process, sockets) in connect(self.processes).into_iter().enumerate() {
+            let share =
+                |chunks: &Vec<Chunk>| chunks.iter().skip(process).step_by(self.processes).cloned().collect();
+            let host = Recorder {
+                start: start.clone(),
+                feeds: feeds.iter().map(share).collect(),
+                record: Mutex::default(),
+            };
+            let (job, sender) = (job.clone(), sender.clone());
+            thread::spawn(move || {
+                let outcome = tessera_engine::run(&job, &host, Peers { process, sockets });
+                let _ = sender.send(outcome.map(|()| host.record.into_inner().expect("no panic").rounds));
+            });
+        }
+        let mut rounds = Rounds::new();
+        for outcome in outcomes.iter().take(self.processes) {
+            outcome?.into_iter().for_each(|(round, ends)| rounds.entry(round).or_default().extend(ends));
+        }
+        Ok(rounds)
     }
 
     /// Like [`Setting::run`], but returns only the finished closure.
@@ -143,9 +195,25 @@ pub fn with_least_labels(canonical: &[String]) -> Vec<String> {
     lines(facts().map(|fact| fact.map(|term| *swaps.get(term).unwrap_or(&term))))
 }
 
-struct Recorder<'a> {
-    start: &'a Checkpoint,
-    feeds: &'a [Vec<Chunk>],
+/// For each process, its connection to each other.
+fn connect(processes: usize) -> Vec<Vec<Option<TcpStream>>> {
+    let mut sockets: Vec<Vec<_>> = (0..processes).map(|_| (0..processes).map(|_| None).collect()).collect();
+    for (a, b) in (0..processes).flat_map(|a| (0..a).map(move |b| (a, b))) {
+        let listener = TcpListener::bind("127.0.0.1:0").expect("a free port");
+        let near = TcpStream::connect(listener.local_addr().expect("it is bound")).expect("a connection");
+        let (far, _) = listener.accept().expect("that connection");
+        [&near, &far].iter().for_each(|end| end.set_nodelay(true).expect("an open socket"));
+        (sockets[a][b], sockets[b][a]) = (Some(near), Some(far));
+    }
+    sockets
+}
+
+/// Each worker's end of each round, with the number of feeds opened by then.
+type Rounds = BTreeMap<u32, Vec<(RoundEnd, usize)>>;
+
+struct Recorder {
+    start: Checkpoint,
+    feeds: Vec<Vec<Chunk>>,
     record: Mutex<Record>,
 }
 
@@ -153,11 +221,10 @@ struct Recorder<'a> {
 struct Record {
     feeds_opened: usize,
     unread: Vec<Chunk>,
-    /// Each worker's end of each round, with the number of feeds opened by then.
-    rounds: BTreeMap<u32, Vec<(RoundEnd, usize)>>,
+    rounds: Rounds,
 }
 
-impl Host for Recorder<'_> {
+impl Host for Recorder {
     fn segments(&self, partition: usize) -> Result<Vec<Arc<Segment>>, HostError> {
         Ok(self.start.partitions[partition].segments.clone())
     }

@@ -15,7 +15,6 @@ use tessera_rules::RuleSet;
 
 pub use case::{Case, Triple, check_cases, check_random_cases, chunk, compare};
 use engine::{Checkpoint, Setting};
-pub use values::ENGINE_TESTS_VALUES;
 
 /// The expanded closure of `chunk`, as sorted lines.
 ///

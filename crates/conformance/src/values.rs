@@ -5,9 +5,6 @@ use tessera_rules::{Operator, SAME_AS};
 
 use crate::Case;
 
-/// Whether the engine evaluates tests on values. Until it does, the suites check only that it refuses them.
-pub const ENGINE_TESTS_VALUES: bool = false;
-
 const XSD: &str = "http://www.w3.org/2001/XMLSchema#";
 const STRINGS: [&str; 6] = ["\"a\"", "\"ab\"", "\"b\"", "\"a\"@en", "\"^a\"", "\"1\""];
 const TYPED: [(&str, &str); 8] = [

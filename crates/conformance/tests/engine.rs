@@ -5,9 +5,7 @@ use std::ops::Range;
 
 use fastrand::Rng;
 use tessera_conformance::engine::{Checkpoint, Setting, with_least_labels};
-use tessera_conformance::{
-    Case, ENGINE_TESTS_VALUES, check_cases, check_random_cases, chunk, compare, naive,
-};
+use tessera_conformance::{Case, check_cases, check_random_cases, chunk, compare, naive};
 use tessera_query::{Form, View};
 use tessera_rdf::Chunk;
 use tessera_rules::{RuleFile, SAME_AS};
@@ -51,10 +49,6 @@ fn with_helper_relations() {
 
 #[test]
 fn with_tests_on_values() {
-    if !ENGINE_TESTS_VALUES {
-        let refusal = check_in_increments(&Case::random(0).with_value_tests()).unwrap_err();
-        return assert!(refusal.contains("cannot test values"), "{refusal}");
-    }
     check_random_cases(5000..5100, |case| check_in_increments(&case.with_value_tests()));
     check_random_cases(5100..5150, |case| check_resumed(&case.with_value_tests()));
 }
@@ -145,7 +139,7 @@ fn check_resumed(case: &Case) -> Result<(), String> {
     let unsettled = (0..rules.rules.len()).collect();
     let header = tessera_engine::Header { fixpoint: false, unsettled, ..closure.header.clone() };
     let doubted = Checkpoint { header, ..closure };
-    match setting.run(&rules, &doubted, &[])?[1..].iter().map(|round| round.figures.new).sum() {
+    match setting.run(&rules, &doubted, &[])?[1..].iter().map(|round| round.statistics.new).sum() {
         0 => Ok(()),
         new => Err(format!("{setting:?}: applying the rules once more gave {new} new triples")),
     }

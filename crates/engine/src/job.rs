@@ -7,7 +7,7 @@ use tessera_rdf::Chunk;
 use tessera_rules::RuleSet;
 use tessera_store::{Entry, Id, Layout, Partition, Segment};
 
-use crate::Figures;
+use crate::statistics::Statistics;
 
 /// Extend a closure until nothing is new. Apart from `tuning`'s memory, the same in every process.
 #[derive(Clone, Debug)]
@@ -36,8 +36,8 @@ pub(crate) struct Budget {
     pub segment_bytes: u64,
     /// How many candidates are sorted at a time.
     pub sorted_entries: usize,
-    /// How many of the hubs' triples all workers together may have mirrored.
-    pub mirrored_entries: usize,
+    /// How many triples all workers together may broadcast to spare look-ups a message.
+    pub broadcast_entries: usize,
     /// The same for the schema.
     pub schema_entries: usize,
     /// How many links are merged at a time.
@@ -48,11 +48,11 @@ pub(crate) struct Budget {
 
 /// What a worker needs whatever the data: for a chunk being parsed, for waves in flight, and for its caches.
 const WORKING_BYTES: u64 = 192 << 20;
-/// In a message, in a tree, and packed.
-const MIRRORED_ENTRY_BYTES: u64 = 64;
-/// Every worker packs its mirror anew when it changes, so memory is not the only limit.
-const MIRRORED_ENTRIES_MAX: u64 = 2 << 20;
-/// In the mirror, and in the tables and indexes that are made of it.
+/// In a message, and in a hash table.
+const BROADCAST_ENTRY_BYTES: u64 = 64;
+/// Every worker takes in every broadcast triple, so memory is not the only limit.
+const BROADCAST_ENTRIES_MAX: u64 = 2 << 20;
+/// In a broadcast table, and in the tables and indexes that are made of it.
 const SCHEMA_ENTRY_BYTES: u64 = 256;
 /// With its two terms, in the search for cliques and in the election.
 const LINK_BYTES: u64 = 256;
@@ -71,15 +71,15 @@ impl Job {
         let waves_ahead = (inbox_bytes / 4 / wave_bytes).clamp(3, 16) as u64;
         // The last third is for them, and a vector that grows may take twice its length.
         let sorted_entries = (inbox_bytes / 2).max(wave_bytes) / size_of::<Entry>();
-        let mirrored_entries = (share / 16 / MIRRORED_ENTRY_BYTES).min(MIRRORED_ENTRIES_MAX) as usize;
+        let broadcast_entries = (share / 16 / BROADCAST_ENTRY_BYTES).min(BROADCAST_ENTRIES_MAX) as usize;
         Budget {
             wave_bytes,
             waves_ahead,
             inbox_bytes,
             segment_bytes,
             sorted_entries,
-            mirrored_entries,
-            schema_entries: (share / 4 / SCHEMA_ENTRY_BYTES) as usize,
+            broadcast_entries,
+            schema_entries: (share / 4 / SCHEMA_ENTRY_BYTES).min(2 * BROADCAST_ENTRIES_MAX) as usize,
             links: (share / 4 / LINK_BYTES).max(4) as usize,
             portion_bytes: (inbox_bytes / 2).max(wave_bytes),
         }
@@ -97,12 +97,15 @@ pub struct Header {
     pub fixpoint: bool,
     /// The rules that must next run over all triples, because their schema or their constants have changed.
     pub unsettled: Vec<usize>,
+    /// The symmetric and transitive predicates that have all their pairs, the delta's included.
+    pub equivalences: Vec<Id>,
 }
 
 impl Header {
     /// The header of a closure that has no triples and no segments yet.
     pub fn empty(partitions: usize) -> Self {
-        Self { layout: Layout::new(partitions), generation: 0, fixpoint: true, unsettled: Vec::new() }
+        let (unsettled, equivalences) = Default::default();
+        Self { layout: Layout::new(partitions), generation: 0, fixpoint: true, unsettled, equivalences }
     }
 }
 
@@ -131,10 +134,20 @@ pub struct Tuning {
     pub set_members_min: usize,
     /// How many members the sets that all workers know may have together.
     pub common_members_max: usize,
-    /// How many joins new input gets before transitive chains may leap.
-    pub steps_before_leaping: u64,
-    /// How many triples a worker could derive in the time that an empty round takes. Leaps may waste as many.
+    /// How many joins new input gets before transitive rules may double their paths.
+    pub rounds_before_doubling: u64,
+    /// How many triples a worker could derive in the time that an empty round takes. Doubling may waste as many.
     pub round_cost_triples: u64,
+    /// How many nearly empty rounds new input gets before workers run ahead of the rounds.
+    pub rounds_before_running_ahead: u64,
+    /// How many partial matches the workers of a process may ship before the join pauses, however small the closure.
+    pub join_rows_min: usize,
+    /// How many matches of one look-up are held at a time.
+    pub matches_max: usize,
+    /// A cyclic body is joined by intersection unless a key is expected to have no more matches than this.
+    pub plain_matches_max: f64,
+    /// Whether [`Statistics::plans`] describes each new plan.
+    pub describe_plans: bool,
 }
 
 impl Default for Tuning {
@@ -149,7 +162,12 @@ impl Default for Tuning {
             hub_subject_entries_min: 32_768,
             shared_links_max: 30_000,
             merge_fan_in: 6,
-            steps_before_leaping: 4,
+            rounds_before_doubling: 4,
+            rounds_before_running_ahead: 64,
+            join_rows_min: 1 << 20,
+            matches_max: 1 << 16,
+            plain_matches_max: 4.0,
+            describe_plans: false,
             round_cost_triples: 32_000,
             set_members_min: 4,
             common_members_max: 1 << 18,
@@ -195,7 +213,7 @@ pub struct RoundEnd {
     /// started with is ever merged away, but those that it made may be.
     pub partitions: Vec<Partition>,
     /// What the worker did.
-    pub figures: Figures,
+    pub statistics: Statistics,
 }
 
 /// Why a job stopped short. Nothing after its last checkpoint may be used.

@@ -11,13 +11,16 @@ use std::{
 
 use timely::communication::{
     Hooks,
-    allocator::{Allocator, ProcessBuilder, zero_copy::initialize::initialize_networking_from_sockets},
+    allocator::{
+        Allocator, ProcessBuilder,
+        zero_copy::{initialize::initialize_networking_from_sockets, stream::Stream},
+    },
 };
 
 use crate::{
-    Error, Host, Job, Stream,
-    mesh::{Abandoned, Mesh, carry},
-    worker::{Feeds, Worker},
+    exchange::{Abandoned, Exchange, route},
+    job::{Error, Host, Job},
+    worker::{Shared, Worker},
 };
 
 /// A process's connections to the others that run the same job.
@@ -45,37 +48,32 @@ pub fn run<S: Stream + 'static>(job: &Job, host: &dyn Host, peers: Peers<S>) -> 
         "each owner is a worker"
     );
 
-    let tests_values = |test: &tessera_rules::Test| matches!(test, tessera_rules::Test::Values(_));
-    if let Some(rule) = job.rules.rules.iter().find(|rule| rule.tests.iter().any(tests_values)) {
-        return Err(Error::Stopped(format!("{}: the engine cannot test values yet", rule.name)));
-    }
-
     let mut hooks = Hooks::default();
     hooks.refill.limit = Some(1);
     let allocators = |threads| ProcessBuilder::new_typed_vector(threads, hooks.refill.clone(), None);
     let (process, processes) = (peers.process, peers.sockets.len());
-    // The workers and the courier share one timely computation, and the couriers of all processes another.
-    // A process that is alone needs no courier.
+    // The workers and the router share one timely computation, and the routers of all processes another.
+    // A process that is alone needs no router.
     let mut local = allocators(job.workers + usize::from(processes > 1));
-    let couriers = local.split_off(job.workers);
+    let routers = local.split_off(job.workers);
     let (global, connections) =
         initialize_networking_from_sockets(allocators(1), peers.sockets, process, 1, hooks)
             .map_err(|error| Error::Stopped(error.to_string()))?;
 
-    let (abandoned, feeds) = (&AtomicBool::new(false), &Feeds::default());
+    let (abandoned, shared) = (&AtomicBool::new(false), &Shared::default());
     let failure = thread::scope(|scope| {
-        let mut threads = Vec::from_iter(couriers.into_iter().zip(global).map(|(courier, global)| {
-            spawn(scope, "courier", abandoned, || {
-                let [local, global] = [Allocator::Process(courier.build()), Allocator::Tcp(global.build())];
-                carry(timely_worker(local), timely_worker(global), job, abandoned);
+        let mut threads = Vec::from_iter(routers.into_iter().zip(global).map(|(router, global)| {
+            spawn(scope, "router", abandoned, || {
+                let [local, global] = [Allocator::Process(router.build()), Allocator::Tcp(global.build())];
+                route(timely_worker(local), timely_worker(global), job, abandoned);
                 Ok(())
             })
         }));
         threads.extend(local.into_iter().map(|builder| {
             spawn(scope, "worker", abandoned, move || {
                 let timely = timely_worker(Allocator::Process(builder.build()));
-                let mesh = Mesh::new(timely, process, processes, job, abandoned);
-                Worker::start(mesh, job, host)?.run(feeds)
+                let exchange = Exchange::new(timely, process, processes, job, abandoned);
+                Worker::start(exchange, host, shared)?.run()
             })
         }));
         threads

@@ -1,35 +1,46 @@
 //! Distributed semi-naive evaluation: extends a closure with new triples until nothing more follows.
 //!
-//! Every worker runs the loop in `worker`, over the partitions that it owns, and meets the others in the
-//! `mesh`. A round takes its candidates from `load` or from `join`, has `absorb` keep the new ones, and lets
-//! `equality` merge what they equate. Then `plan` catches up with the schema in the `mirror`.
+//! Every worker runs the loop in `worker` over the partitions in its `store`, and trades messages with the others through
+//! the `exchange`. A round has these steps:
+//!
+//! 1. `plan` turns the rules that the delta can trigger into joins, with the help of `cardinalities`, `degrees` and the
+//!    `broadcast` tables, and `join` carries those out. In the first round of a feed, `load` reads the input instead.
+//! 2. Either way the outcome is `candidates`, of which `insert` keeps the new ones as the next delta.
+//! 3. `equality` merges the terms that the delta makes equal, and `equivalence` closes the predicates that are symmetric
+//!    and transitive. Both find connected `components`, and both hand further candidates to `insert`.
 //!
 //! The engine knows nothing of catalogs, copies or clients. Its [`Host`] gives it input and gets checkpoints.
 
-mod absorb;
+mod broadcast;
 mod candidates;
-mod credit;
+mod cardinalities;
+mod components;
+mod degrees;
 mod equality;
-mod figures;
+mod equivalence;
+mod exchange;
+#[cfg(feature = "fuzzing")]
+mod fuzzing;
 mod graphs;
 mod hubs;
+mod insert;
 mod job;
 mod join;
 mod launch;
 mod leapfrog;
 mod load;
-mod mesh;
-mod mirror;
+mod numbering;
 mod plan;
 mod solo;
 mod sort;
-mod stack;
+mod statistics;
+mod store;
 mod worker;
 
-pub use figures::{Figures, Phases};
+#[cfg(feature = "fuzzing")]
+pub use fuzzing::Envelopes;
 pub use job::{Error, Header, Host, HostError, Job, RoundEnd, Tuning};
 pub use launch::{Peers, run, run_alone};
-#[cfg(feature = "fuzzing")]
-pub use mesh::fuzzing::Envelopes;
 pub use solo::Closure;
+pub use statistics::{Phases, RuleStatistics, Statistics};
 pub use timely::communication::allocator::zero_copy::stream::Stream;

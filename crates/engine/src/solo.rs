@@ -9,7 +9,11 @@ use tessera_rdf::Chunk;
 use tessera_rules::RuleSet;
 use tessera_store::{Partition, Segment};
 
-use crate::{Error, Figures, Header, Host, HostError, Job, RoundEnd, Tuning, run_alone};
+use crate::{
+    job::{Error, Header, Host, HostError, Job, RoundEnd, Tuning},
+    launch::run_alone,
+    statistics::Statistics,
+};
 
 /// All the partitions of a closure, complete or at a checkpoint. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -28,14 +32,14 @@ impl Closure {
     }
 
     /// Completes this closure, and extends it with the chunks that `input` gives, to all workers at once.
-    /// After each round, `report` gets its number, each worker's figures, and the checkpoint.
+    /// After each round, `report` gets its number, each worker's statistics, and the checkpoint.
     pub fn extend(
         self,
         rules: &RuleSet,
         workers: usize,
         tuning: Tuning,
         input: impl Fn() -> Result<Option<Chunk>, HostError> + Sync,
-        report: impl FnMut(u32, &[Figures], &Self) + Send,
+        report: impl FnMut(u32, &[Statistics], &Self) + Send,
     ) -> Result<Self, Error> {
         let owners = (0..self.partitions.len()).map(|partition| partition % workers).collect();
         let job =
@@ -63,7 +67,7 @@ struct State<R> {
 impl<I, R> Host for Solo<I, R>
 where
     I: Fn() -> Result<Option<Chunk>, HostError> + Sync,
-    R: FnMut(u32, &[Figures], &Closure) + Send,
+    R: FnMut(u32, &[Statistics], &Closure) + Send,
 {
     fn segments(&self, partition: usize) -> Result<Vec<Arc<Segment>>, HostError> {
         Ok(self.state.lock().expect("no worker panicked").closure.partitions[partition].segments.clone())
@@ -82,15 +86,15 @@ where
         let round = end.round;
         unfinished.entry(round).or_default().push(end);
         if unfinished[&round].len() == self.workers {
-            let mut figures = vec![Figures::default(); self.workers];
+            let mut statistics = vec![Statistics::default(); self.workers];
             for end in unfinished.remove(&round).into_iter().flatten() {
-                (figures[end.worker], closure.header) = (end.figures, end.header);
+                (statistics[end.worker], closure.header) = (end.statistics, end.header);
                 for partition in end.partitions {
                     let index = partition.index;
                     closure.partitions[index] = partition;
                 }
             }
-            report(round, &figures, closure);
+            report(round, &statistics, closure);
         }
         Ok(())
     }

@@ -2,8 +2,8 @@
 
 use tessera_store::Entry;
 
-/// Beyond this many entries, duplicates are folded while a partition's parcels are still being opened.
-pub(crate) const UNFOLDED_ENTRIES_MAX: usize = 8 << 20;
+/// Beyond this many entries, duplicates are dropped while a partition's messages are still being opened.
+pub(crate) const UNCONSOLIDATED_ENTRIES_MAX: usize = 8 << 20;
 
 /// Sorts `entries` and leaves one for each triple, with the flags of all.
 pub(crate) fn consolidate(entries: &mut Vec<Entry>) {

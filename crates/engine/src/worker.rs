@@ -3,32 +3,41 @@
 //! Between rounds no message is in flight and no work is deferred. Every stored live triple uses only
 //! representatives, and every settled rule has been applied to all triples but the delta. So the segments
 //! and the header are the whole state, and a round that changes nothing and leaves no rule unsettled is the
-//! fixpoint. All decisions here come from summed votes, so all workers take them alike.
+//! fixpoint. All decisions here come from what every worker knows alike, so all take them alike.
 
-use std::{mem, sync::Mutex, time::Instant};
+use std::{collections::BTreeSet, mem, rc::Rc, sync::Mutex, time::Instant};
 
-use hashbrown::HashSet;
-use tessera_store::{Id, Order, Partition, Span};
+use tessera_store::{Id, Span};
 
 use crate::{
-    Error, Figures, Header, Host, Job, Phases, RoundEnd,
-    candidates::CommonSets,
-    equality::Predicates,
-    join::SentFilter,
-    mesh::{Inbox, Mesh},
-    mirror::Mirror,
-    plan::{Pace, Program},
-    stack::Owned,
+    broadcast::{Broadcast, Purpose},
+    candidates::{Candidates, CommonSets, Derivations, SentFilter},
+    cardinalities::Cardinalities,
+    degrees::Degrees,
+    equality, equivalence,
+    exchange::Exchange,
+    insert::{Inserted, Replicated, insert},
+    job::{Error, Header, Host, Job, RoundEnd},
+    join::{Doubling, Neighbours, RunAhead, join},
+    load::load,
+    numbering::number,
+    plan::{Plan, Planner, Program, questions_for},
+    statistics::{Phases, Statistics},
+    store::Store,
 };
 
-/// A *feed* is the input that joins a closure at one fixpoint. These are the host's answers to whether there is
-/// another, so that it is asked once for all the workers of a process.
+/// What the workers of one process have in common.
 #[derive(Debug, Default)]
-pub(crate) struct Feeds(Mutex<Vec<bool>>);
+pub(crate) struct Shared {
+    /// A feed is the input that joins a closure at one fixpoint. These are the host's answers to whether there is
+    /// another, so that it is asked once for all the workers.
+    feeds: Mutex<Vec<bool>>,
+    neighbours: Neighbours,
+}
 
-impl Feeds {
-    fn open(&self, feed: usize, host: &dyn Host) -> Result<bool, Error> {
-        let mut answers = self.0.lock().expect("no worker panicked");
+impl Shared {
+    fn open_feed(&self, feed: usize, host: &dyn Host) -> Result<bool, Error> {
+        let mut answers = self.feeds.lock().expect("no worker panicked");
         if feed == answers.len() && answers.last() != Some(&false) {
             answers.push(host.open_feed(feed as u32).map_err(Error::Host)?);
         }
@@ -36,153 +45,270 @@ impl Feeds {
     }
 }
 
-/// One reasoning thread. The steps of a round are in the modules of their names.
+/// One reasoning thread. It owns the state, and lends each step of a round the parts that the step needs.
 pub(crate) struct Worker<'a> {
-    pub job: &'a Job,
-    pub host: &'a dyn Host,
-    pub mesh: Mesh<'a>,
-    pub header: Header,
-    /// The layout's hub objects, for asking quickly, and those that this worker has just declared.
-    pub hub_objects: HashSet<Id>,
-    pub partitions: Vec<Owned>,
-    pub predicates: Predicates,
-    pub mirror: Mirror,
-    pub program: Program<'a>,
-    pub pace: Pace,
-    pub sent: SentFilter,
-    pub common_sets: CommonSets,
-    pub figures: Figures,
-    /// How much more of its segments this worker may hold in memory.
-    pub room_bytes: u64,
+    job: &'a Job,
+    host: &'a dyn Host,
+    shared: &'a Shared,
+    exchange: Exchange<'a>,
+    store: Store<'a>,
+    replicated: Replicated,
+    program: Program<'a>,
+    planner: Planner<'a>,
+    degrees: Degrees,
+    doubling: Doubling,
+    run_ahead: RunAhead,
+    sent: SentFilter,
+    statistics: Statistics,
 }
 
 impl<'a> Worker<'a> {
-    pub fn start(mesh: Mesh<'a>, job: &'a Job, host: &'a dyn Host) -> Result<Self, Error> {
-        let (mut partitions, mut predicates) = (Vec::new(), Predicates::default());
-        for index in (0..job.owners.len()).filter(|&index| job.owners[index] == mesh.index()) {
-            let segments = host.segments(index).map_err(Error::Host)?;
-            let stored = Partition { index, segments };
-            let used = stored.reader(Order::BySubject).predicates(Span::FACTS_AND_HELPERS);
-            used.into_iter().for_each(|predicate| predicates.note_use(predicate));
-            partitions.push(Owned::new(stored));
-        }
+    pub fn start(mut exchange: Exchange<'a>, host: &'a dyn Host, shared: &'a Shared) -> Result<Self, Error> {
+        let job = exchange.job;
+        let (store, program) = (Store::open(job, exchange.index(), host)?, Program::new(&job.rules));
+        let is_new = store.generation == 0;
+        let cardinalities =
+            if is_new { Cardinalities::default() } else { Cardinalities::of(&store, &mut exchange) };
+        let replicated =
+            Replicated { cardinalities, broadcast: Broadcast::new(job), common_sets: CommonSets::new(job) };
+        let (degrees, doubling, run_ahead, sent, statistics) = Default::default();
+        let planner = Planner::new(job, &program);
         let mut worker = Self {
             job,
             host,
-            mesh,
-            header: job.start.clone(),
-            hub_objects: job.start.layout.hubs.keys().copied().collect(),
-            partitions,
-            predicates,
-            mirror: Mirror::default(),
-            program: Program::new(&job.rules),
-            pace: Pace::default(),
-            sent: SentFilter::default(),
-            common_sets: CommonSets::new(job),
-            figures: Figures::default(),
-            room_bytes: job.budget().segment_bytes,
+            shared,
+            exchange,
+            store,
+            replicated,
+            program,
+            planner,
+            degrees,
+            doubling,
+            run_ahead,
+            sent,
+            statistics,
         };
-        if worker.header.generation > 0 {
-            worker.load(false)?;
-            let knows_all = worker.partitions.iter().all(|owned| owned.new_terms.sequences().is_empty());
+        if !is_new {
+            let Self { program, store, exchange, statistics, .. } = &mut worker;
+            drop(number(&mut program.constants, || Ok(None), store, exchange, &mut statistics.work)?);
+            let knows_all = store.partitions.iter().all(|owned| owned.new_terms.sequences().is_empty());
             assert!(knows_all, "the closure was begun with other rules");
-            worker.refresh_mirror();
-            worker.program.resume(&worker.mirror, &job.start.unsettled);
-            worker.refresh_mirror();
+            worker.update_program();
+            worker.program.settle(&job.start.unsettled);
+            worker.program.set_closed(job.start.equivalences.clone());
         }
         Ok(worker)
     }
 
     /// Runs rounds until there is a fixpoint and no more input.
-    pub fn run(mut self, feeds: &Feeds) -> Result<(), Error> {
-        let mut feed = 0;
-        for round in self.job.first_round.. {
-            let started;
-            let candidates = if self.header.fixpoint {
-                let has_input = feeds.open(feed, self.host)?;
-                // Even with no input, a new closure needs a first round: rules may have empty bodies.
-                if !has_input && self.header.generation > 0 {
-                    break;
-                }
-                feed += 1;
-                self.pace = Pace::default();
-                started = Instant::now();
-                match self.timed(|phases| &mut phases.load, |worker| worker.load(has_input)) {
-                    Err(Error::NeedsRebuild) => {
-                        self.mesh.finish();
-                        return Err(Error::NeedsRebuild);
-                    }
-                    loaded => loaded?,
-                }
-            } else {
-                started = Instant::now();
-                self.timed(|phases| &mut phases.join, Self::join)
-            };
-            let changed = self.store(candidates);
-            self.timed(|phases| &mut phases.upkeep, Self::prepare_next_round);
-            self.header.fixpoint = !changed && self.header.unsettled.is_empty();
-            // A job with more memory would take the schema triples in this delta for rows that are settled.
-            self.header.unsettled.extend(self.program.unmirrored().filter(|_| changed));
-            self.report(round, started)?;
+    pub fn run(mut self) -> Result<(), Error> {
+        let outcome = self.run_rounds();
+        // All workers learn of the need for a rebuild at once, and can leave in order.
+        if matches!(outcome, Ok(()) | Err(Error::NeedsRebuild)) {
+            self.exchange.finish();
         }
-        self.mesh.finish();
+        outcome
+    }
+
+    fn run_rounds(&mut self) -> Result<(), Error> {
+        let (mut feed, mut is_fixpoint) = (0, self.job.start.fixpoint);
+        for round in self.job.first_round.. {
+            let has_input = is_fixpoint && self.shared.open_feed(feed, self.host)?;
+            // Even with no input, a new closure needs a first round: rules may have empty bodies.
+            if is_fixpoint && !has_input && self.store.generation > 0 {
+                break;
+            }
+            let started = Instant::now();
+            let candidates = if is_fixpoint {
+                feed += 1;
+                self.timed(|phases| &mut phases.load, |worker| worker.load(has_input))?
+            } else {
+                let (plans, runs_ahead) = self.timed(|phases| &mut phases.upkeep, Self::plan);
+                self.timed(|phases| &mut phases.join, |worker| worker.join(&plans, runs_ahead))
+            };
+            self.store.generation += 1;
+            self.replicated.cardinalities.begin_round();
+            let inserted = self.timed(|phases| &mut phases.absorb, |worker| worker.insert(candidates));
+            let changed = inserted.changed
+                | self.timed(|phases| &mut phases.equality, |worker| worker.equate(inserted));
+            self.timed(|phases| &mut phases.upkeep, |worker| worker.store.merge_segments());
+            self.doubling.advance(self.statistics.new, &self.job.tuning);
+
+            let header = self.header(changed);
+            is_fixpoint = header.fixpoint;
+            self.report(round, header, started)?;
+        }
         Ok(())
     }
 
-    /// Makes the next delta of the candidates that are new. Returns whether any worker changed anything.
-    fn store(&mut self, candidates: Inbox) -> bool {
-        self.header.generation += 1;
-        let (mut links, changed) =
-            self.timed(|phases| &mut phases.absorb, |worker| worker.absorb(candidates));
-        let new_before_merges = self.figures.new;
-        while !links.is_empty() {
-            links = self.timed(
-                |phases| &mut phases.equality,
-                |worker| {
-                    let some_were_left = links.some_were_left;
-                    let rewritten = worker.merge_cliques(links);
-                    let (links, _) = worker.absorb(rewritten);
-                    // Those that have just been found are in the delta too.
-                    if some_were_left { worker.links_in_delta() } else { links }
-                },
+    fn load(&mut self, has_input: bool) -> Result<Candidates, Error> {
+        (self.doubling, self.run_ahead) = Default::default();
+        let input = || if has_input { self.host.next_chunk().map_err(Error::Host) } else { Ok(None) };
+        load(input, &mut self.program.constants, &mut self.store, &mut self.exchange, &mut self.statistics)
+    }
+
+    /// The plans for the round, with the broadcast tables that they want, and whether to run ahead of them.
+    fn plan(&mut self) -> (Vec<Rc<Plan>>, bool) {
+        let Self { job, store, exchange, planner, degrees, statistics, .. } = self;
+        let Replicated { cardinalities, broadcast, .. } = &mut self.replicated;
+        planner.update(&mut self.program);
+        let tasks = planner.tasks(cardinalities, self.doubling.is_due(&job.tuning));
+        degrees.measure(questions_for(&tasks, cardinalities), cardinalities, store, exchange);
+        let descriptions =
+            (job.tuning.describe_plans && exchange.index() == 0).then_some(&mut statistics.plans);
+        let plans = planner.plans(tasks, (cardinalities, degrees), descriptions);
+
+        let runs_ahead = self.run_ahead.advance(cardinalities, &job.tuning);
+        let mut wanted: BTreeSet<_> = plans.iter().flat_map(|plan| plan.wanted.iter().copied()).collect();
+        if runs_ahead && exchange.is_distributed() {
+            wanted.extend(RunAhead::wanted_tables(&plans, cardinalities));
+        }
+        // A rule without its schema looks up each triple's predicate, which makes hubs of the frequent ones.
+        let all =
+            self.program.without_schema().next().into_iter().flat_map(|_| cardinalities.within(Span::FACTS));
+        let frequent = all.filter(|(_, count)| count.all() >= job.tuning.hub_entries_min as u64);
+        let frequent: Vec<Id> = frequent.map(|(predicate, _)| predicate).collect();
+        statistics.work +=
+            broadcast.fetch(wanted, Purpose::Lookups, &frequent, (store, cardinalities), exchange) as u64;
+        (plans, runs_ahead)
+    }
+
+    fn join(&mut self, plans: &[Rc<Plan>], runs_ahead: bool) -> Candidates {
+        self.replicated.common_sets.make_room();
+        let Self { store, replicated, exchange, shared, .. } = self;
+        let mut derivations =
+            Derivations::new(store, &replicated.common_sets, &mut self.sent, self.host, exchange);
+        if runs_ahead {
+            let plans_for =
+                |predicate| self.planner.plans_ahead(predicate, &replicated.cardinalities, &self.degrees);
+            self.run_ahead.run(
+                plans_for,
+                (store, replicated),
+                &shared.neighbours,
+                &mut derivations,
+                exchange,
             );
         }
-        self.figures.new_by_merges = self.figures.new - new_before_merges;
+        let plans: Vec<&Plan> = plans.iter().map(Rc::as_ref).collect();
+        let candidates = join(
+            &plans,
+            (store, replicated),
+            derivations,
+            &mut self.doubling,
+            exchange,
+            &mut self.statistics,
+        );
+        if runs_ahead {
+            shared.neighbours.withdraw(store);
+        }
+        self.program.settle(&[]);
+        candidates
+    }
+
+    fn insert(&mut self, candidates: Candidates) -> Inserted {
+        let same_as = self.program.constants.same_as();
+        insert(
+            candidates,
+            same_as,
+            &mut self.store,
+            &mut self.replicated,
+            &mut self.exchange,
+            &mut self.statistics,
+        )
+    }
+
+    /// Merges the terms that the delta makes equal, and then closes the symmetric and transitive predicates.
+    /// Returns whether the closing added anything.
+    fn equate(&mut self, Inserted { mut links, .. }: Inserted) -> bool {
+        let new_before_merges = self.statistics.new;
+        while !links.is_empty() {
+            let Self { program, store, replicated, exchange, statistics, .. } = self;
+            let some_were_dropped = links.some_were_dropped;
+            let rewritten = equality::merge(
+                links,
+                &mut program.constants,
+                (store, &replicated.cardinalities),
+                exchange,
+                statistics,
+            );
+            links = self.insert(rewritten).links;
+            if let Some(same_as) = self.program.constants.same_as().filter(|_| some_were_dropped) {
+                links = equality::links_in_delta(same_as, &self.store, &mut self.exchange);
+            }
+        }
+        self.statistics.new_by_merges = self.statistics.new - new_before_merges;
+        self.update_program();
+
+        let mut equivalences = self.program.equivalences();
+        self.program.set_closed(equivalences.iter().map(|equivalence| equivalence.predicate).collect());
+        equivalences.retain(|it| {
+            let count = self.replicated.cardinalities.get(it.predicate);
+            (if it.was_closed { count.delta } else { count.all() }) > 0
+        });
+        if equivalences.is_empty() {
+            return false;
+        }
+        let Self { store, replicated, exchange, statistics, .. } = self;
+        let mut derivations =
+            Derivations::new(store, &replicated.common_sets, &mut self.sent, self.host, exchange);
+        let pairs =
+            equivalence::close(&equivalences, store, &mut derivations, exchange, &mut statistics.work);
+        derivations.report(statistics);
+        let changed = self.insert(pairs).changed;
+        self.update_program();
         changed
     }
 
-    fn prepare_next_round(&mut self) {
-        // The schema decides the plans, and the plans decide which of the hubs' triples are mirrored.
-        self.refresh_mirror();
-        let leaps = self.pace.advance(self.figures.new, &self.job.tuning);
-        self.header.unsettled = self.program.replan(&self.mirror, leaps);
-        if self.program.unmirrored().next().is_some() {
-            self.find_hub_predicates();
+    /// Lets the rules catch up with the schema and with their constants' representatives.
+    fn update_program(&mut self) {
+        let Replicated { cardinalities, broadcast, .. } = &mut self.replicated;
+        let schema = self.program.schema();
+        if !schema.is_empty() {
+            self.statistics.work += broadcast.fetch(
+                schema,
+                Purpose::Schema,
+                &[],
+                (&self.store, cardinalities),
+                &mut self.exchange,
+            ) as u64;
         }
-        self.refresh_mirror();
-        (0..self.partitions.len()).for_each(|partition| self.merge_segments(partition));
+        self.program.update(broadcast);
+    }
+
+    fn header(&self, changed: bool) -> Header {
+        let mut unsettled = self.program.unsettled();
+        let fixpoint = !changed && unsettled.is_empty();
+        // A job with more memory would take the schema triples in this delta for rows that are settled.
+        unsettled.extend(self.program.without_schema().filter(|_| changed));
+        let (layout, generation) = (self.store.layout.clone(), self.store.generation);
+        Header {
+            layout,
+            generation,
+            fixpoint,
+            unsettled: Vec::from_iter(unsettled),
+            equivalences: self.program.closed().to_vec(),
+        }
     }
 
     fn timed<T>(&mut self, phase: fn(&mut Phases) -> &mut f64, step: impl FnOnce(&mut Self) -> T) -> T {
         let started = Instant::now();
         let outcome = step(self);
-        *phase(&mut self.figures.phases) += started.elapsed().as_secs_f64();
+        *phase(&mut self.statistics.phases) += started.elapsed().as_secs_f64();
         outcome
     }
 
-    fn report(&mut self, round: u32, started: Instant) -> Result<(), Error> {
-        let (traffic, elapsed) = (mem::take(&mut self.mesh.traffic), started.elapsed());
-        let figures = Figures {
-            work: self.figures.work + self.figures.derived,
+    fn report(&mut self, round: u32, header: Header, started: Instant) -> Result<(), Error> {
+        let (traffic, elapsed) = (mem::take(&mut self.exchange.traffic), started.elapsed());
+        let statistics = Statistics {
+            work: self.statistics.work + self.statistics.derived,
             bytes_shipped: traffic.bytes_shipped,
             exchanges: traffic.exchanges,
             seconds: elapsed.as_secs_f64(),
             busy_seconds: elapsed.saturating_sub(traffic.waited).as_secs_f64(),
-            ..mem::take(&mut self.figures)
+            ..mem::take(&mut self.statistics)
         };
-        let partitions = self.partitions.iter().map(|owned| owned.stored.clone()).collect();
-        let end =
-            RoundEnd { worker: self.mesh.index(), round, header: self.header.clone(), partitions, figures };
+        let partitions = self.store.stored().cloned().collect();
+        let end = RoundEnd { worker: self.exchange.index(), round, header, partitions, statistics };
         self.host.round_ended(end).map_err(Error::Host)
     }
 }

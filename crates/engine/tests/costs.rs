@@ -5,21 +5,21 @@ mod common;
 use std::sync::Mutex;
 
 use common::{assert_exact, owl_horst, turtle};
-use tessera_engine::{Closure, Figures, Tuning};
+use tessera_engine::{Closure, Statistics, Tuning};
 use tessera_rdf::Chunk;
 use tessera_rules::{RuleFile, RuleSet};
 
 const MEMBERS: u64 = 50_000;
 
-/// Extends `closure`, and returns it with the figures of each round.
-fn extend(closure: Closure, chunk: &Chunk, tuning: Tuning) -> (Closure, Vec<Figures>) {
+/// Extends `closure`, and returns it with the statistics of each round.
+fn extend(closure: Closure, chunk: &Chunk, tuning: Tuning) -> (Closure, Vec<Statistics>) {
     extend_by(&owl_horst(), closure, chunk, tuning)
 }
 
-fn extend_by(rules: &RuleSet, closure: Closure, chunk: &Chunk, tuning: Tuning) -> (Closure, Vec<Figures>) {
+fn extend_by(rules: &RuleSet, closure: Closure, chunk: &Chunk, tuning: Tuning) -> (Closure, Vec<Statistics>) {
     let (input, mut rounds) = (Mutex::new(Some(chunk.clone())), Vec::new());
-    let report = |_, workers: &[Figures], _: &Closure| {
-        let mut round = Figures::default();
+    let report = |_, workers: &[Statistics], _: &Closure| {
+        let mut round = Statistics::default();
         workers.iter().for_each(|worker| round.add(worker));
         rounds.push(round);
     };
@@ -32,7 +32,7 @@ fn entries_by_partition(closure: &Closure) -> Vec<u64> {
     closure.partitions.iter().map(|partition| partition.segments.iter().map(entries).sum()).collect()
 }
 
-fn sum(rounds: &[Figures], figure: fn(&Figures) -> u64) -> u64 {
+fn sum(rounds: &[Statistics], figure: fn(&Statistics) -> u64) -> u64 {
     rounds.iter().map(figure).sum()
 }
 
@@ -104,7 +104,7 @@ fn a_merge_moves_the_smaller_side() {
 fn a_hierarchy_is_not_applied_to_its_own_output() {
     let classes = (0..30).map(|class| format!(":c{class} rdfs:subClassOf :c{} .\n", class + 1));
     let chunk = turtle(classes.chain((0..500).map(|instance| format!(":i{instance} a :c0 .\n"))));
-    let in_steps = Tuning { steps_before_leaping: u64::MAX, ..Tuning::default() };
+    let in_steps = Tuning { rounds_before_doubling: u64::MAX, ..Tuning::default() };
     let (closure, rounds) = extend(Closure::empty(16), &chunk, in_steps);
     assert_exact(&closure, std::slice::from_ref(&chunk), "a deep hierarchy");
     assert_eq!(sum(&rounds, |round| round.derived), sum(&rounds, |round| round.new));
@@ -122,16 +122,19 @@ fn new_triples_are_credited_to_their_rules() {
     // Each member gets one triple by the inverse, five classes at once, and the domain twice. Half know the domain.
     let member = |n| format!(":hub :has :m{n} . :m{n} a :A ; :p 1, 2 . :m{} a :D .\n", n / 2 * 2);
     let schema = ":has owl:inverseOf :in . :p rdfs:domain :D . :A rdfs:subClassOf :B, :C, :E, :F, :G .";
-    for (members, error_max) in [(20, 0), (MEMBERS, MEMBERS / 10)] {
+    for (members, percent_off_max) in [(20, 0), (MEMBERS, 10)] {
         let chunk = turtle((0..members).map(member).chain([schema.to_owned()]));
         let (_, rounds) = extend(Closure::empty(16), &chunk, Tuning::default());
-        let mut run = Figures::default();
+        let mut run = Statistics::default();
         rounds.iter().for_each(|round| run.add(round));
-        let by_rule = run.by_rule(rules.rules.iter().map(|rule| &rule.name));
-        let mut new: Vec<u64> = by_rule.iter().map(|rule| rule.2).filter(|&new| new > 0).collect();
+        let by_rule = Vec::from_iter(run.by_rule(|rule| &rules.rules[rule].name));
+        let mut new: Vec<u64> = by_rule.iter().map(|rule| rule.1.new).filter(|&new| new > 0).collect();
         new.sort_unstable();
         let expected = [members / 2, members, 5 * members];
-        let are_close = new.iter().zip(expected).all(|(new, expected)| new.abs_diff(expected) <= error_max);
+        let are_close = new
+            .iter()
+            .zip(expected)
+            .all(|(new, expected)| 100 * new.abs_diff(expected) <= percent_off_max * expected);
         assert!(new.len() == expected.len() && are_close, "{members} members: {by_rule:?}");
     }
 }
@@ -169,7 +172,7 @@ fn a_giant_subject_is_spread_over_all_partitions() {
         let mut closure = Closure::empty(64);
         for night in nights {
             let (input, mut work) = (Mutex::new(Some(night.clone())), [0; 16]);
-            let report = |_, workers: &[Figures], _: &Closure| {
+            let report = |_, workers: &[Statistics], _: &Closure| {
                 work.iter_mut().zip(workers).for_each(|(sum, worker)| *sum += worker.work - worker.derived);
             };
             let input = || Ok(input.lock().unwrap().take());
@@ -188,7 +191,7 @@ fn a_giant_subject_is_spread_over_all_partitions() {
 }
 
 #[test]
-fn a_budget_bounds_what_is_sorted_at_once_and_what_is_mirrored() {
+fn a_budget_bounds_what_is_sorted_at_once_and_what_is_broadcast() {
     const NODES: u64 = 200_000;
     let schema = ":next a owl:TransitiveProperty .".to_owned();
     let chunk = turtle((0..NODES).map(|n| format!(":hub :next :n{n} .\n")).chain([schema]));
@@ -197,10 +200,10 @@ fn a_budget_bounds_what_is_sorted_at_once_and_what_is_mirrored() {
             Tuning { memory_bytes, hub_subject_entries_min: 1000, wave_bytes: 1 << 16, ..Tuning::default() };
         let (closure, rounds) = extend(Closure::empty(4), &chunk, tuning);
         assert_exact(&closure, std::slice::from_ref(&chunk), "a tight budget");
-        rounds.into_iter().next().unwrap()
+        (rounds[0].exchanges, sum(&rounds, |round| round.work))
     });
-    assert!(tight.exchanges > free.exchanges + 10, "too few passes: {tight:?}");
-    assert!(tight.work + 3 * NODES < free.work, "all four workers have mirrored the hub: {tight:?}");
+    assert!(tight.0 > free.0 + 10, "too few passes: {tight:?}");
+    assert!(tight.1 + 3 * NODES < free.1, "all four workers hold the hub's triples: {tight:?}");
 }
 
 #[test]

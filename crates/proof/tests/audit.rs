@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use tessera_conformance::engine::{Checkpoint, Setting};
-use tessera_conformance::{
-    Case, ENGINE_TESTS_VALUES, check_cases, check_random_cases, chunk, naive, turtle_lines,
-};
+use tessera_conformance::{Case, check_cases, check_random_cases, chunk, naive, turtle_lines};
 use tessera_proof::audit::{Audit, Findings, Tables};
 use tessera_proof::sources::{Summary, Wanted};
 use tessera_query::{Closure, Error, LocalShards, Reply, Request, Shards, View};
@@ -61,9 +59,7 @@ fn a_closure_fails_exactly_if_a_fact_is_missing_or_extra() {
 
 #[test]
 fn a_closure_fails_exactly_if_a_rule_that_tests_values_is_missing_or_extra() {
-    if ENGINE_TESTS_VALUES {
-        check_random_cases(0..150, |case| check_without_one_rule(&case.with_value_tests(), <[_]>::last_mut));
-    }
+    check_random_cases(0..150, |case| check_without_one_rule(&case.with_value_tests(), <[_]>::last_mut));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use tessera_conformance::engine::{Checkpoint, Setting};
-use tessera_conformance::{Case, ENGINE_TESTS_VALUES, check_random_cases, chunk, naive, turtle};
+use tessera_conformance::{Case, check_random_cases, chunk, naive, turtle};
 use tessera_generate::{Graph, Part};
 use tessera_proof::{Fact, Proof, Prover, Reason, Verdict};
 use tessera_query::Form;
@@ -25,9 +25,7 @@ fn no_link_rests_on_itself() {
 
 #[test]
 fn facts_from_tests_on_values_have_proofs() {
-    if ENGINE_TESTS_VALUES {
-        check_proofs(0..150, Case::with_value_tests);
-    }
+    check_proofs(0..150, Case::with_value_tests);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::Id;
 
 /// The two ways in which a triple is filed. Both sort by predicate first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Order {
     /// The key is the subject, in the subject's partition unless it is a hub.
     BySubject,

@@ -8,13 +8,14 @@ use std::time::Instant;
 
 use anyhow::{anyhow, ensure};
 use tessera_api::{Attempt, Changes, Derivations, Load, Phase, Round, Run, RunState};
-use tessera_engine::{Closure, Error, Figures, Tuning};
+use tessera_engine::{Closure, Error, RuleStatistics, Statistics, Tuning};
 use tessera_query::{Comparison, Form};
 use tessera_rdf::Source;
 use tessera_rules::RuleSet;
 use tessera_store::{Layout, PARTITIONS_MAX, Partition};
 
 use super::problem::Problem;
+use super::report::rule_table;
 use crate::contradictions;
 use crate::host;
 use crate::output::Output;
@@ -38,12 +39,15 @@ pub struct Args {
     /// Keep within about this much memory, such as 4GiB, by using files in TMPDIR
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     memory: Option<u64>,
-    /// Write the figures of the run as JSON
+    /// Write the statistics of the run as JSON
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
     /// Add the rule set `consistency`, and exit with 1 if the closure has a contradiction
     #[arg(long)]
     fail_on_contradiction: bool,
+    /// Show how each rule is joined whenever that is decided, and at the end what each has cost
+    #[arg(long)]
+    plan: bool,
 }
 
 pub fn run(mut args: Args) -> anyhow::Result<()> {
@@ -59,7 +63,7 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     let report_file = args.report.as_deref().map(Output::create).transpose()?;
 
     let rules = problem.rules()?;
-    let (Closure { header, partitions }, mut report) = close(problem, &rules, workers, args.memory)?;
+    let (Closure { header, partitions }, mut report) = close(&args, &rules, workers)?;
     let closure = tessera_query::Closure::local(header.layout, partitions);
     let ignored_constructs = closure.ignored_constructs(&rules)?;
     if let Some(table) = super::report::ignored_table(&ignored_constructs) {
@@ -94,37 +98,39 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn close(
-    problem: &Problem,
-    rules: &RuleSet,
-    workers: usize,
-    memory_bytes: Option<u64>,
-) -> anyhow::Result<(Closure, Run)> {
+fn close(args: &Args, rules: &RuleSet, workers: usize) -> anyhow::Result<(Closure, Run)> {
+    let (problem, memory_bytes, describe_plans) = (&args.problem, args.memory, args.plan);
     let (source, progress) = (problem.source()?, Progress::start());
     let partitions = if memory_bytes.is_some() { PARTITIONS_WITHIN_BUDGET } else { PARTITIONS };
     let partitions = partitions.next_multiple_of(workers).min(PARTITIONS_MAX);
     let piece_bytes =
         memory_bytes.map(|bytes| (bytes / workers as u64 / 16).clamp(1 << 20, 32 << 20) as usize);
     let source = piece_bytes.into_iter().fold(source, Source::with_piece_bytes);
-    let tuning = Tuning { memory_bytes, compress_terms: false, keep_graphs: false, ..Tuning::default() };
+    let tuning = Tuning {
+        memory_bytes,
+        compress_terms: false,
+        keep_graphs: false,
+        describe_plans,
+        ..Tuning::default()
+    };
     let input = || {
         progress.show("reading", source.fraction_read());
         Ok(source.next_chunk()?)
     };
 
     let (started, mut report, mut work) = (Instant::now(), Run::default(), vec![0; workers]);
-    let mut by_rule = BTreeMap::<String, (u64, u64)>::new();
+    let mut by_rule = BTreeMap::<&str, RuleStatistics>::new();
     let outcome = Closure::empty(partitions).extend(rules, workers, tuning, input, |round, by_worker, _| {
-        let mut figures = Figures::default();
+        let mut statistics = Statistics::default();
         for (worker, work) in by_worker.iter().zip(&mut work) {
-            figures.add(worker);
+            statistics.add(worker);
             *work += worker.work;
         }
-        for (rule, derived, new) in figures.by_rule(rules.rules.iter().map(|rule| &rule.name)) {
-            let sums = by_rule.entry(rule).or_default();
-            *sums = (sums.0 + derived, sums.1 + new);
+        for (rule, more) in statistics.by_rule(|rule| &rules.rules[rule].name) {
+            by_rule.entry(rule).or_default().add(&more);
         }
-        let Round { derived, new, seconds, .. } = record(&mut report, round.into(), &figures);
+        statistics.plans.iter().for_each(|plan| progress.line(plan));
+        let Round { derived, new, seconds, .. } = record(&mut report, round.into(), &statistics);
         progress.line(format!(
             "round {round}: {} derived, {} new, {seconds:.2} s",
             count(derived),
@@ -151,20 +157,29 @@ fn close(
         attempts: vec![Attempt { last_round: report.round, ..Attempt::default() }],
         work_max_over_mean: Load::max_over_mean(&load),
         load,
-        derived_by_rule: Derivations::ranked(&by_rule),
+        derived_by_rule: Derivations::ranked(by_rule.into_iter().map(derivations)),
         peak_memory_bytes: tessera_node::peak_memory_bytes(),
         closure_bytes: segments.map(|segment| segment.bytes()).sum(),
         ..report
     };
+    if describe_plans {
+        progress.line(rule_table(&report.derived_by_rule));
+    }
     Ok((closure, report))
 }
 
-fn record(report: &mut Run, round: u64, figures: &Figures) -> Round {
-    let &Figures { derived, rewritten, shipped, new, seconds, bytes_shipped, .. } = figures;
+fn derivations(
+    (rule, RuleStatistics { derived, new, work, seconds }): (&str, RuleStatistics),
+) -> Derivations {
+    Derivations { rule: rule.to_owned(), derived, new, work, seconds }
+}
+
+fn record(report: &mut Run, round: u64, statistics: &Statistics) -> Round {
+    let &Statistics { derived, rewritten, shipped, new, seconds, bytes_shipped, .. } = statistics;
     report.round = round;
     let recorded = Round { round, derived: derived + rewritten, shipped, new, seconds, bytes_shipped };
     report.rounds.push(recorded.clone());
-    let phases = figures.phases.named();
+    let phases = statistics.phases.named();
     report.phases.resize(phases.len(), Phase::default());
     for (sum, (name, seconds)) in report.phases.iter_mut().zip(phases) {
         *sum = Phase { phase: name.to_owned(), seconds: sum.seconds + seconds };

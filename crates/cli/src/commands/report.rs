@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Context;
-use tessera_api::{Changes, Clique, IgnoredConstruct, Run, RunState};
+use tessera_api::{Changes, Clique, Derivations, IgnoredConstruct, Run, RunState};
 use tessera_client::Client;
 
 use crate::connection::Connection;
@@ -54,15 +54,25 @@ pub fn show(client: &Client, report: &Run, json: bool) -> anyhow::Result<()> {
     }
     let triples = count(client.version(Some(*version))?.triples);
     print(format!("published version {version} in {seconds:.2} s: {triples} triples in canonical form"))?;
-    let rules = report
-        .derived_by_rule
-        .iter()
-        .map(|rule| vec![rule.rule.clone(), count(rule.new), count(rule.derived)]);
-    section(&["rule", "added, estimated", "derived, duplicates included"], rules)?;
+    if !report.derived_by_rule.is_empty() {
+        print(format!("\n{}", rule_table(&report.derived_by_rule)))?;
+    }
     match &report.changes {
         Some(changes) => show_changes(changes),
         None => print(format!("\nWhat it changed has not been worked out; try `tessera report {run}`.")),
     }
+}
+
+/// The rules that added most, and any others that are among the slowest.
+pub fn rule_table(rules: &[Derivations]) -> String {
+    let mut seconds = Vec::from_iter(rules.iter().map(|rule| rule.seconds));
+    seconds.sort_by(|a, b| b.total_cmp(a));
+    let is_slow = |rule: &Derivations| seconds.get(ROWS_MAX).is_some_and(|&usual| rule.seconds > usual);
+    let shown = rules.iter().enumerate().filter(|(rank, rule)| *rank < ROWS_MAX || is_slow(rule));
+    let row = |(_, it): (_, &Derivations)| {
+        vec![it.rule.clone(), count(it.new), count(it.derived), count(it.work), format!("{:.2}", it.seconds)]
+    };
+    table(&["rule", "added, estimated", "derived, duplicates included", "work", "seconds"], shown.map(row))
 }
 
 fn show_changes(changes: &Changes) -> anyhow::Result<()> {

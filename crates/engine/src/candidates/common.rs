@@ -1,24 +1,29 @@
-//! Sets that every worker knows by the same number, so that records can name them without a definition.
+//! Sets that every worker knows by the same number, so that a message can name them without listing their members.
 //!
-//! Each set has a *steward*, the partition that it hashes to. What arrives there is a sample of what arrives anywhere.
-//! So if other workers define a set to its steward twice in one round, its definitions have cost more than it does to
-//! tell everyone, and the steward *announces* it. All workers hear the same announcements and number them alike.
+//! Each set is owned by the partition that it hashes to. What arrives there is a sample of what arrives anywhere. So if
+//! other workers send a set to its owner twice in one round, sending it around has cost more than it does to tell
+//! everyone, and the owner announces it. All workers hear the same announcements and number them alike.
 //!
 //! This is only a cache: a job starts without it, and it is emptied when it is full.
 
-use tessera_store::{Entry, Id};
-use xxhash_rust::xxh3::Xxh3Default;
-
-use super::sets::{Sets, definition};
+use super::sets::{Set, Sets};
 use crate::{
-    Job,
-    mesh::{Address, Channel, Inbox},
+    exchange::{Address, Channel, Delivery, Inbox, Payload},
+    job::Job,
 };
 
-/// How often a steward must have been told a set.
-const DEFINITIONS_MIN: usize = 2;
+/// How often an owner must have been sent a set.
+const ARRIVALS_MIN: usize = 2;
 /// Larger sets are never announced.
 const SET_MEMBERS_MAX: usize = 512;
+
+pub(crate) const ANNOUNCED_SETS: Channel<Vec<Set>> = Channel::new("common sets");
+
+impl Payload for Vec<Set> {
+    fn bytes(&self) -> usize {
+        self.iter().map(|set| size_of::<Set>() + size_of_val(&*set.members)).sum()
+    }
+}
 
 #[derive(Debug)]
 pub(crate) struct CommonSets {
@@ -37,7 +42,7 @@ impl CommonSets {
         }
     }
 
-    /// Starts afresh if there is no room. No record may be on its way.
+    /// Starts afresh if there is no room. No candidate may be on its way.
     pub fn make_room(&mut self) {
         if self.is_full() {
             self.sets = Sets::default();
@@ -45,40 +50,36 @@ impl CommonSets {
     }
 
     /// Takes in the announcements of an exchange. Earlier sets keep their numbers.
-    pub fn learn(&mut self, inbox: &mut Inbox) {
-        self.sets.define(&inbox.take_entries(Channel::Sets, Address::Everyone), |_, _| ());
+    pub fn receive(&mut self, inbox: &mut Inbox) {
+        for set in inbox.take(ANNOUNCED_SETS, Address::Everyone).into_iter().flat_map(Delivery::open) {
+            self.sets.number(set);
+        }
     }
 
-    /// What a partition should announce, given the sets that others have defined to it, and how often.
+    /// What a partition should announce, given the sets that others have sent it, and how often.
     pub(super) fn announcements<'a>(
         &self,
         partition: usize,
-        defined: impl Iterator<Item = (&'a [Id], usize)>,
-    ) -> Vec<Entry> {
-        let is_due = |&(set, definitions): &(&[Id], usize)| {
-            definitions >= DEFINITIONS_MIN
-                && set.len() <= SET_MEMBERS_MAX
-                && self.steward(set) == partition
-                && self.sets.find(set).is_none()
+        arrived: impl Iterator<Item = (&'a Set, usize)>,
+    ) -> Vec<Set> {
+        let is_due = |&(set, arrivals): &(&Set, usize)| {
+            arrivals >= ARRIVALS_MIN
+                && set.members.len() <= SET_MEMBERS_MAX
+                && (set.hash % self.partitions as u64) as usize == partition
+                && self.sets.find(set.hash, &set.members).is_none()
         };
-        let mut entries = Vec::new();
-        for (set, _) in defined.filter(is_due) {
-            if self.is_full() || entries.len() > self.members_max / self.partitions {
+        let (mut announced, mut members) = (Vec::new(), 0);
+        for (set, _) in arrived.filter(is_due) {
+            if self.is_full() || members > self.members_max / self.partitions {
                 break;
             }
-            let name = Id::from_bits((entries.len() * self.partitions + partition) as u64);
-            entries.extend(definition(name, set));
+            members += set.members.len();
+            announced.push(set.clone());
         }
-        entries
-    }
-
-    fn steward(&self, set: &[Id]) -> usize {
-        let mut hasher = Xxh3Default::new();
-        set.iter().for_each(|member| hasher.update(&member.bits().to_le_bytes()));
-        (hasher.digest() % self.partitions as u64) as usize
+        announced
     }
 
     fn is_full(&self) -> bool {
-        self.sets.member_count() >= self.members_max
+        self.sets.member_count >= self.members_max
     }
 }

@@ -1,106 +1,145 @@
-//! Sends *candidates*, triples that may be new, to the partitions that decide on them. They go one by one, or
-//! many at once as [`records`].
+//! Candidates: triples that were loaded or derived, and may be new.
 //!
-//! A subject's first flood comes before anyone knows that it is a hub. So a sender gives no partition much more than
-//! the others, and *withholds* the rest until `absorb` has made one pass. By then the subject's owner has seen
-//! enough to declare it. None of this bears on exactness: an owner passes on whatever it should not have got.
+//! They go to the partitions that decide on them, [one by one](outbox) or many at once as [`products`], and wait
+//! there, unopened, until `insert` takes them.
 
 mod common;
-mod records;
+mod derivations;
+mod outbox;
+mod products;
+mod sample;
 mod sets;
 
 use std::mem;
 
-use tessera_store::{Entry, Id, Layout};
+use tessera_store::{Entry, Partition};
 
 pub(crate) use self::{
-    common::CommonSets,
-    records::{RecordOutbox, Records},
+    common::{ANNOUNCED_SETS, CommonSets},
+    derivations::{Derivations, SentFilter},
+    outbox::{CANDIDATES, CandidateOutbox},
+    products::PRODUCTS,
+};
+use self::{
+    products::{ProductInbox, Products},
+    sample::Notes,
+    sets::Set,
 };
 use crate::{
-    Job,
-    mesh::{Address, Body, Channel, Mesh, Outbox, Parcel},
+    exchange::{Address, Delivery, Exchange, Inbox},
+    sort::UNCONSOLIDATED_ENTRIES_MAX,
+    statistics::Statistics,
+    store::Store,
 };
 
-/// A sender gives a partition at most this many times the mean, beyond a first allowance.
-const SHARE_MAX: i64 = 2;
-/// The first allowances of this many senders are together enough to get a subject declared a hub.
-const SENDERS_TO_DECLARE: usize = 8;
-
-/// Candidates on their way out. It must be flushed before the workers meet.
+/// All the candidates that wait at one worker.
 pub(crate) struct Candidates {
-    layout: Layout,
-    /// Whether a partition owns a hub subject.
-    owns_hub: Vec<bool>,
-    /// How many each partition has been sent beyond its first allowance.
-    sent: Vec<i64>,
-    total: i64,
-    outbox: Outbox,
-    withheld: Vec<Entry>,
-    withheld_max: usize,
+    /// In the order of the worker's partitions.
+    pub by_partition: Vec<Waiting>,
+    /// Those that it has not sent yet.
+    pub withheld: Waiting,
+    notes: Notes,
+}
+
+#[derive(Default)]
+pub(crate) struct Waiting {
+    triples: Vec<Delivery<Vec<Entry>>>,
+    products: Vec<Delivery<Products>>,
+}
+
+/// Some candidates, sorted, with one entry for each triple.
+pub(crate) struct Portion {
+    pub entries: Vec<Entry>,
+    /// Sets that all workers should know.
+    pub announcements: Vec<Set>,
+    /// How many entries and records were sorted for it.
+    pub work: u64,
 }
 
 impl Candidates {
-    pub fn new(job: &Job, layout: &Layout, mesh: &Mesh) -> Self {
-        let mut owns_hub = vec![false; layout.partitions];
-        layout.hub_subjects.keys().for_each(|subject| owns_hub[subject.partition()] = true);
-        // Most of what a join derives is about its own subjects, and would wait here in any case.
-        let allowance = |&owner: &usize| {
-            if owner == mesh.index() {
-                usize::MAX
+    /// Those that one exchange brought.
+    pub fn from_inbox(mut inbox: Inbox, store: &Store) -> Self {
+        let by_partition = store.stored().map(|_| Waiting::default()).collect();
+        let mut candidates = Self { by_partition, withheld: Waiting::default(), notes: Notes::default() };
+        candidates.receive(&mut inbox, store);
+        candidates
+    }
+
+    pub fn receive(&mut self, inbox: &mut Inbox, store: &Store) {
+        self.notes.receive(inbox, store);
+        if inbox.has(CANDIDATES) || inbox.has(PRODUCTS) {
+            for (waiting, stored) in self.by_partition.iter_mut().zip(store.stored()) {
+                waiting.triples.extend(inbox.take(CANDIDATES, Address::Partition(stored.index)));
+                waiting.products.extend(inbox.take(PRODUCTS, Address::Partition(stored.index)));
+            }
+            self.withheld.triples.extend(inbox.take(CANDIDATES, Address::Everyone));
+        }
+    }
+
+    /// Says how many new triples each rule has derived.
+    pub fn report(&mut self, statistics: &mut Statistics) {
+        mem::take(&mut self.notes).report(statistics);
+    }
+
+    /// Drops the duplicates and the known triples among derived candidates, so that what waits is no more than what
+    /// is new. Returns how many are left.
+    pub fn reduce(
+        &mut self,
+        store: &Store,
+        common: &CommonSets,
+        exchange: &mut Exchange,
+        work: &mut u64,
+    ) -> usize {
+        let lists = self.by_partition.iter_mut().zip(store.stored().map(Some));
+        let mut left = 0;
+        for (waiting, stored) in lists.chain([(&mut self.withheld, None)]) {
+            let mut unreduced = mem::take(waiting);
+            while !unreduced.is_empty() {
+                let mut portion =
+                    unreduced.take_portion(stored.map_or(0, |stored| stored.index), common, exchange);
+                if let Some(mut find) = stored.map(Partition::finder) {
+                    portion.entries.retain(|&candidate| find(candidate).is_none());
+                }
+                portion.entries.shrink_to_fit();
+                (left, *work) = (left + portion.entries.len(), *work + portion.work);
+                waiting.triples.push(exchange.keep(portion.entries));
+            }
+        }
+        left
+    }
+}
+
+impl Waiting {
+    pub fn is_empty(&self) -> bool {
+        self.triples.is_empty() && self.products.is_empty()
+    }
+
+    /// Opens as many messages as the budget allows.
+    pub fn take_portion(&mut self, partition: usize, common: &CommonSets, exchange: &Exchange) -> Portion {
+        let (mut products, room) =
+            (ProductInbox::new(exchange.index(), common), exchange.budget.sorted_entries);
+        let expected = self.triples.iter().map(|delivery| delivery.items).sum::<usize>();
+        let entries = Vec::with_capacity(expected.min(UNCONSOLIDATED_ENTRIES_MAX).min(room));
+        let (mut portion, mut distinct) = (Portion { entries, announcements: Vec::new(), work: 0 }, 0);
+        while distinct <= room / 2 {
+            if let Some(delivery) = self.triples.pop() {
+                let entries = delivery.open();
+                portion.work += entries.len() as u64;
+                portion.entries.extend(entries);
+            } else if let Some(delivery) = self.products.pop() {
+                portion.work += products.open(delivery) as u64;
             } else {
-                job.tuning.hub_subject_entries_min / SENDERS_TO_DECLARE
+                break;
             }
-        };
-        Self {
-            layout: layout.clone(),
-            owns_hub,
-            sent: job.owners.iter().map(|owner| -(allowance(owner).min(1 << 48) as i64)).collect(),
-            total: 0,
-            outbox: Outbox::new(Channel::Candidates, mesh),
-            withheld: Vec::new(),
-            withheld_max: job.budget().wave_bytes / size_of::<Entry>(),
-        }
-    }
-
-    #[inline]
-    pub fn push(&mut self, mesh: &mut Mesh, candidate: Entry) {
-        let owner = candidate.key().partition();
-        let partition = if self.owns_hub[owner] { self.layout.decider(candidate) } else { owner };
-        self.total += 1;
-        if self.sent[partition] * self.layout.partitions as i64 <= SHARE_MAX * self.total {
-            self.sent[partition] += 1;
-            self.outbox.push_to(mesh, partition, candidate);
-        } else {
-            self.withheld.push(candidate);
-            if self.withheld.len() >= self.withheld_max {
-                self.put_aside(mesh);
+            if portion.entries.len() + products.triples
+                > UNCONSOLIDATED_ENTRIES_MAX.max(2 * distinct).min(room)
+            {
+                portion.announcements.extend(products.expand_into(&mut portion.entries, partition));
+                distinct = portion.entries.len();
             }
         }
-    }
-
-    /// Whether giving `subjects` these `objects` may flood an owner, so that the triples should go one by one.
-    /// It may if a subject is a hub, or if the objects are this partition's part of a hub's and will make it one.
-    pub fn may_flood(&self, subjects: &[Id], objects: &[Id]) -> bool {
-        let is_hub =
-            |&subject: &Id| self.owns_hub[subject.partition()] && self.layout.is_hub_subject(subject);
-        let lie_together = || objects.iter().all(|object| object.partition() == objects[0].partition());
-        !self.layout.hub_subjects.is_empty() && (subjects.iter().any(is_hub) || lie_together())
-    }
-
-    pub fn flush(&mut self, mesh: &mut Mesh) {
-        self.outbox.flush(mesh);
-        if !self.withheld.is_empty() {
-            self.put_aside(mesh);
-        }
-    }
-
-    #[cold]
-    fn put_aside(&mut self, mesh: &mut Mesh) {
-        let body = Body::Entries(mem::take(&mut self.withheld));
-        mesh.post(
-            mesh.index(),
-            Parcel { channel: Channel::Withheld, address: Address::Everyone, tag: 0, body },
-        );
+        portion.announcements.extend(products.expand_into(&mut portion.entries, partition));
+        portion.work += portion.entries.len() as u64;
+        portion
     }
 }

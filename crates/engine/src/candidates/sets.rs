@@ -1,69 +1,82 @@
-//! Distinct sets of terms, numbered from 0.
+//! Sets of terms that are shared rather than copied, and numbered so that equal ones get the same number.
 
-use std::{hash::BuildHasher, ops::Range};
+use std::sync::Arc;
 
-use hashbrown::{DefaultHashBuilder, HashTable};
-use tessera_store::{Entry, Id};
+use hashbrown::HashTable;
+use serde::{Deserialize, Serialize};
+use tessera_store::Id;
 
-/// The predicate of `name MEMBER object`, which defines a set. No rule derives it.
-pub(super) const MEMBER: Id = Id::ALIAS_OF;
-
-pub(super) fn definition(name: Id, set: &[Id]) -> impl Iterator<Item = Entry> {
-    set.iter().map(move |&object| Entry::new(MEMBER, name, object))
+/// It travels between processes as the gaps between its members.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "Vec<u64>", into = "Vec<u64>")]
+pub(crate) struct Set {
+    /// The same on every worker.
+    pub(super) hash: u64,
+    /// Sorted.
+    pub(super) members: Arc<[Id]>,
 }
 
+impl From<Vec<u64>> for Set {
+    fn from(gaps: Vec<u64>) -> Self {
+        let mut sum = 0_u64;
+        let member = |gap| {
+            sum = sum.wrapping_add(gap);
+            Id::from_bits(sum)
+        };
+        let members: Arc<[Id]> = gaps.into_iter().map(member).collect();
+        Self { hash: hash(&members), members }
+    }
+}
+
+impl From<Set> for Vec<u64> {
+    fn from(set: Set) -> Self {
+        let before = std::iter::once(&Id::MIN).chain(set.members.iter());
+        set.members
+            .iter()
+            .zip(before)
+            .map(|(member, before)| member.bits().wrapping_sub(before.bits()))
+            .collect()
+    }
+}
+
+/// A sum, so that the members are hashed side by side.
+pub(super) fn hash(members: &[Id]) -> u64 {
+    let mixed = |member: &Id| {
+        let product = u128::from(member.bits() ^ 0x243f_6a88_85a3_08d3) * 0x9e37_79b9_7f4a_7c15;
+        product as u64 ^ (product >> 64) as u64
+    };
+    members.iter().map(mixed).fold(0, u64::wrapping_add)
+}
+
+/// Distinct sets, numbered from 0.
 #[derive(Debug, Default)]
 pub(super) struct Sets {
-    /// The members of all, one set after another.
-    members: Vec<Id>,
-    /// Where each set lies among them.
-    places: Vec<Range<usize>>,
-    /// Each set's hash and number.
-    numbers: HashTable<(u64, usize)>,
-    hasher: DefaultHashBuilder,
+    sets: Vec<Set>,
+    numbers: HashTable<usize>,
+    /// Of all sets together.
+    pub member_count: usize,
 }
 
 impl Sets {
+    pub fn find(&self, hash: u64, members: &[Id]) -> Option<usize> {
+        let same = |&number: &usize| {
+            let set = &self.sets[number];
+            set.hash == hash && (std::ptr::eq(&*set.members, members) || *set.members == *members)
+        };
+        self.numbers.find(hash, same).copied()
+    }
+
     /// The number of `set`, which is the next one if it is new.
-    pub fn number(&mut self, set: &[Id]) -> usize {
-        let hash = self.hasher.hash_one(set);
-        if let Some(number) = self.find_hashed(set, hash) {
-            return number;
-        }
-        self.numbers.insert_unique(hash, (hash, self.places.len()), |&(hash, _)| hash);
-        self.places.push(self.members.len()..self.members.len() + set.len());
-        self.members.extend(set);
-        self.places.len() - 1
+    pub fn number(&mut self, set: Set) -> usize {
+        self.find(set.hash, &set.members).unwrap_or_else(|| {
+            self.numbers.insert_unique(set.hash, self.sets.len(), |&number| self.sets[number].hash);
+            self.member_count += set.members.len();
+            self.sets.push(set);
+            self.sets.len() - 1
+        })
     }
 
-    pub fn find(&self, set: &[Id]) -> Option<usize> {
-        self.find_hashed(set, self.hasher.hash_one(set))
-    }
-
-    fn find_hashed(&self, set: &[Id], hash: u64) -> Option<usize> {
-        let same = |&(other, number): &(u64, usize)| other == hash && self.get(number) == set;
-        self.numbers.find(hash, same).map(|&(_, number)| number)
-    }
-
-    /// Takes in sorted `definitions`, and tells `numbered` the name and the number of each set.
-    pub fn define(&mut self, definitions: &[Entry], mut numbered: impl FnMut(Id, usize)) {
-        let mut members = Vec::new();
-        for definition in definitions.chunk_by(|a, b| a.key() == b.key()) {
-            members.clear();
-            members.extend(definition.iter().map(|entry| entry.value()));
-            numbered(definition[0].key(), self.number(&members));
-        }
-    }
-
-    pub fn count(&self) -> usize {
-        self.places.len()
-    }
-
-    pub fn member_count(&self) -> usize {
-        self.members.len()
-    }
-
-    pub fn get(&self, number: usize) -> &[Id] {
-        &self.members[self.places[number].clone()]
+    pub fn all(&self) -> &[Set] {
+        &self.sets
     }
 }

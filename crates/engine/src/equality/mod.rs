@@ -5,17 +5,23 @@
 //! itself triples, with the predicate [`Id::ALIAS_OF`], which makes it partitioned, checkpointed and rewritten
 //! like any others.
 
-mod components;
 mod election;
-mod links;
 mod rewrite;
 
 use hashbrown::HashMap;
 use tessera_store::{Id, Order, Span};
 
-use self::links::Known;
-pub(crate) use self::links::{Link, Links, Predicates, keep, link};
-use crate::{mesh::Inbox, worker::Worker};
+use self::election::Election;
+use crate::{
+    candidates::Candidates,
+    cardinalities::Cardinalities,
+    components::{Known, Links},
+    exchange::Exchange,
+    insert::link,
+    plan::Constants,
+    statistics::Statistics,
+    store::{Age, Store},
+};
 
 /// Each term that stops being a representative, and the one that replaces it.
 type Replacements = HashMap<Id, Id>;
@@ -25,22 +31,37 @@ fn mentioning(order: Order) -> Span {
     if order == Order::BySubject { Span::FACTS_AND_HELPERS } else { Span::ALL }
 }
 
-impl Worker<'_> {
-    /// Returns the candidates that retire and replace the triples concerned.
-    pub fn merge_cliques(&mut self, links: Links) -> Inbox {
-        let (replacements, are_all) = match links.sort_out(self.job, &mut self.mesh) {
-            Known::All(links) => (self.elect_alike(&links), true),
-            Known::Around(around) => (self.elect_apart(around), false),
-        };
-        self.figures.merged += replacements.keys().filter(|&&term| self.owns(term)).count() as u64;
-        for constant in &mut self.program.constants.ids {
-            *constant = replacements.get(constant).copied().unwrap_or(*constant);
-        }
-        self.mirror.forget(replacements.keys().copied());
-        self.rewrite(&replacements, are_all)
-    }
+/// Elects a representative for each clique that `links` make, and puts it in place of the others among the rules'
+/// `constants`. Returns the candidates that retire and replace the triples concerned.
+pub(crate) fn merge(
+    links: Links<Id>,
+    constants: &mut Constants,
+    (store, cardinalities): (&Store, &Cardinalities),
+    exchange: &mut Exchange,
+    statistics: &mut Statistics,
+) -> Candidates {
+    let links = links.into_known(exchange);
+    let mut election = Election { store, cardinalities, constants, exchange, work: &mut statistics.work };
+    let (replacements, are_all) = match links {
+        Known::All(links) => (election.among_few(links), true),
+        Known::Around(around) => (election.among_many(around), false),
+    };
+    statistics.merged +=
+        replacements.keys().filter(|term| store.partition(term.partition()).is_some()).count() as u64;
+    constants.replace(|constant| replacements.get(&constant).copied().unwrap_or(constant));
+    rewrite::rewrite(&replacements, are_all, store, exchange, statistics)
+}
 
-    fn owns(&self, term: Id) -> bool {
-        self.job.owners[term.partition()] == self.mesh.index()
+/// The links that are yet to be merged, or as many as fit. Merging retires a link or restates it in the new terms, so
+/// those that had to be dropped can always be read from the delta. Takes an exchange.
+pub(crate) fn links_in_delta(same_as: Id, store: &Store, exchange: &mut Exchange) -> Links<Id> {
+    let (mut found, mut entries) = (Links::default().find_more(exchange), Vec::new());
+    for stored in store.stored() {
+        let (mut reader, mut span) =
+            (store.reader(stored, Order::BySubject, Age::Delta), Span::predicate(same_as));
+        while !found.has_dropped_any() && reader.read(&mut span, &mut entries) {
+            entries.iter().filter_map(|&entry| link(entry)).for_each(|link| found.push(link));
+        }
     }
+    Links::exchange(found, exchange).0
 }

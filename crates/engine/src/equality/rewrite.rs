@@ -3,83 +3,84 @@
 //! The holders of by-object entries replace the objects. Unless they know all the replacements, they tell the
 //! holders of the by-subject entries, who then replace subjects and predicates.
 
-use std::collections::BTreeMap;
-
 use tessera_store::{Entry, Flags, Id, Order, Partition, Span};
 
 use super::{Replacements, mentioning};
 use crate::{
-    candidates::Candidates,
+    candidates::{CandidateOutbox, Candidates},
+    exchange::{Address, Channel, Exchange, Inbox, Outbox},
     leapfrog::for_each_key,
-    mesh::{Address, Channel, Inbox, Mesh, Outbox, Votes},
-    worker::Worker,
+    statistics::Statistics,
+    store::Store,
 };
 
-impl Worker<'_> {
-    /// Returns the candidates that do so. If `replacements` are all there are, they are so on every worker.
-    pub(super) fn rewrite(&mut self, replacements: &Replacements, are_all: bool) -> Inbox {
-        let mut replaced = vec![Vec::new(); self.job.owners.len()];
-        replacements.keys().for_each(|term| replaced[term.partition()].push(*term));
-        let layout = &self.header.layout;
-        // The replaced terms that may be keys in a partition: its own, and the hubs.
-        let keys = |partition: usize, hubs: &BTreeMap<Id, usize>| {
-            let mut keys = replaced[partition].clone();
-            keys.extend(hubs.keys().filter(|&hub| replacements.contains_key(hub)));
-            keys.sort_unstable();
-            keys.dedup();
-            keys
-        };
+/// Stored triples whose object is no longer a representative.
+const RETIRED: Channel<Vec<Entry>> = Channel::new("retired by object");
+/// The same triples with the new object.
+const MOVED: Channel<Vec<Entry>> = Channel::new("moved by object");
 
-        let [mut retired, mut moved] =
-            [Channel::Retired, Channel::Moved].map(|channel| Outbox::new(channel, &self.mesh));
-        let mut rewriter = Rewriter {
-            replacements,
-            work: 0,
-            candidates: Candidates::new(self.job, layout, &self.mesh),
-            mesh: &mut self.mesh,
-            rewritten: &mut self.figures.rewritten,
-        };
-        for stored in self.partitions.iter().map(|owned| &owned.stored) {
-            for_each_live(stored, Order::ByObject, &keys(stored.index, &layout.hubs), |entry| {
-                let (predicate, subject, object) = (entry.predicate(), entry.value(), entry.key());
-                let old = Entry::new(predicate, subject, object);
-                let new = Entry::new(predicate, subject, replacements[&object]).with(directness(entry));
-                if are_all {
-                    rewriter.retire(old);
-                    return rewriter.propose(new);
-                }
-                let holder = if entry.flags().has(Flags::KEPT) { stored.index } else { subject.partition() };
-                retired.push_to(rewriter.mesh, holder, old);
-                moved.push_to(rewriter.mesh, holder, new);
-            });
-        }
-        retired.flush(rewriter.mesh);
-        moved.flush(rewriter.mesh);
-        let mut inbox = if are_all { Inbox::default() } else { rewriter.mesh.meet(Votes::default()).0 };
+/// Returns the candidates that do so. If `replacements` `are_all` there are, they are so on every worker.
+pub(super) fn rewrite(
+    replacements: &Replacements,
+    are_all: bool,
+    store: &Store,
+    exchange: &mut Exchange,
+    statistics: &mut Statistics,
+) -> Candidates {
+    let layout = &store.layout;
+    let mut replaced = vec![Vec::new(); layout.partitions];
+    replacements.keys().for_each(|term| replaced[term.partition()].push(*term));
+    let [hub_objects, hub_subjects] = [&layout.hubs, &layout.hub_subjects]
+        .map(|hubs| Vec::from_iter(hubs.keys().copied().filter(|hub| replacements.contains_key(hub))));
+    // The replaced terms that may be keys in a partition: its own, and the hubs.
+    let keys = |partition: usize, hubs: &[Id]| {
+        let mut keys = [&replaced[partition], hubs].concat();
+        keys.sort_unstable();
+        keys.dedup();
+        keys
+    };
 
-        for stored in self.partitions.iter().map(|owned| &owned.stored) {
-            rewriter.rewrite_partition(stored, &keys(stored.index, &layout.hub_subjects), &mut inbox);
-        }
-        self.figures.work += rewriter.work;
-        rewriter.candidates.flush(rewriter.mesh);
-        rewriter.mesh.meet(Votes::default()).0
+    let [mut retired, mut moved] = [RETIRED, MOVED].map(|channel| Outbox::new(channel, exchange));
+    let candidates = CandidateOutbox::new(layout, exchange);
+    let mut rewriter = Rewriter { replacements, candidates, exchange, statistics };
+    for stored in store.stored() {
+        for_each_live(stored, Order::ByObject, &keys(stored.index, &hub_objects), |entry| {
+            let (predicate, subject, object) = (entry.predicate(), entry.value(), entry.key());
+            let old = Entry::new(predicate, subject, object);
+            let new = Entry::new(predicate, subject, replacements[&object]).with(directness(entry));
+            if are_all {
+                rewriter.retire(old);
+                return rewriter.propose(new);
+            }
+            let holder = if entry.flags().has(Flags::KEPT) { stored.index } else { subject.partition() };
+            retired.push(rewriter.exchange, holder, old);
+            moved.push(rewriter.exchange, holder, new);
+        });
     }
+    retired.flush(rewriter.exchange);
+    moved.flush(rewriter.exchange);
+    let mut inbox = if are_all { Inbox::default() } else { rewriter.exchange.receive_all() };
+
+    for stored in store.stored() {
+        rewriter.rewrite_partition(stored, &keys(stored.index, &hub_subjects), &mut inbox);
+    }
+    rewriter.candidates.flush(rewriter.exchange);
+    Candidates::from_inbox(exchange.receive_all(), store)
 }
 
-struct Rewriter<'a, 'm> {
+struct Rewriter<'a, 'e> {
     replacements: &'a Replacements,
-    work: u64,
-    candidates: Candidates,
-    mesh: &'a mut Mesh<'m>,
-    rewritten: &'a mut u64,
+    candidates: CandidateOutbox<'a>,
+    exchange: &'a mut Exchange<'e>,
+    statistics: &'a mut Statistics,
 }
 
 impl Rewriter<'_, '_> {
     fn rewrite_partition(&mut self, stored: &Partition, subjects: &[Id], inbox: &mut Inbox) {
         let address = Address::Partition(stored.index);
-        let by_object = inbox.take_entries(Channel::Retired, address);
+        let by_object = inbox.take_entries(RETIRED, address);
         by_object.iter().for_each(|&triple| self.retire(triple));
-        inbox.take_entries(Channel::Moved, address).into_iter().for_each(|entry| self.propose(entry));
+        inbox.take_entries(MOVED, address).into_iter().for_each(|entry| self.propose(entry));
 
         let replacements = self.replacements;
         let mut replace = |entry: Entry| {
@@ -102,26 +103,26 @@ impl Rewriter<'_, '_> {
             });
         }
         for subject in subjects.iter().filter(|subject| subject.partition() == stored.index) {
-            self.candidates.push(self.mesh, Entry::new(Id::ALIAS_OF, *subject, replacements[subject]));
+            self.candidates.push(self.exchange, Entry::new(Id::ALIAS_OF, *subject, replacements[subject]));
         }
     }
 
     fn retire(&mut self, entry: Entry) {
-        *self.rewritten += u64::from(entry.predicate().is_resource());
-        self.work += 1;
-        self.candidates.push(self.mesh, entry.bare().with(Flags::RETIRED));
+        self.statistics.rewritten += u64::from(entry.predicate().is_resource());
+        self.statistics.work += 1;
+        self.candidates.push(self.exchange, entry.bare().with(Flags::RETIRED));
     }
 
     /// Proposes a triple whose object is a representative, with its subject and predicate replaced.
     fn propose(&mut self, entry: Entry) {
-        self.work += 1;
+        self.statistics.work += 1;
         let predicate = replace_predicate(entry.predicate(), self.replacements);
         let subject = self.replacements.get(&entry.key()).copied().unwrap_or(entry.key());
         // Under another predicate, the chain that the triple came from may not apply.
         let flags = if predicate == entry.predicate() { directness(entry) } else { Flags::DIRECT };
         // It insists, since it may meet a triple that was carried along a chain from this very one.
         self.candidates
-            .push(self.mesh, Entry::new(predicate, subject, entry.value()).with(flags | Flags::AMENDS));
+            .push(self.exchange, Entry::new(predicate, subject, entry.value()).with(flags | Flags::AMENDS));
     }
 }
 

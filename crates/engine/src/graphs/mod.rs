@@ -4,6 +4,7 @@
 //! hash of the whole triple picks, so hubs do not matter. There the changes are sorted, and the last one to each
 //! triple and graph is compared with what is stored. That takes one exchange, whatever the feed does.
 
+mod messages;
 mod net;
 mod outbox;
 mod received;

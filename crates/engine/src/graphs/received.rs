@@ -2,14 +2,18 @@
 
 use std::{mem, path::Path, sync::Arc};
 
-use tessera_store::{Id, Partition, Quad, QuadReader, QuadRun, Run, Segment, Span, Stamp, segments_to_merge};
+use tessera_store::{Partition, Quad, QuadReader, QuadRun, Run, Segment, Span, Stamp, segments_to_merge};
 
-use super::{Clearings, Netted, net::net};
+use super::{
+    Clearings, Netted,
+    messages::{ALIASES, CHANGES, CLEARINGS, Changes},
+    net::net,
+};
 use crate::{
-    Job,
-    mesh::{Address, Channel, Delivery, Inbox},
+    exchange::{Address, Delivery, Inbox},
+    job::Job,
     sort::consolidate,
-    stack::SPILLED_BYTES_MIN,
+    store::SPILLED_BYTES_MIN,
 };
 
 /// How many sorted portions of like size are merged, which keeps the number of open files low.
@@ -26,19 +30,16 @@ pub(crate) struct Received<'a> {
 
 impl<'a> Received<'a> {
     pub fn new(job: &'a Job, mut inbox: Inbox) -> Self {
-        let parcels = inbox.take(Channel::Clearings, Address::Everyone);
-        let words: Vec<u64> = parcels.into_iter().flat_map(|parcel| parcel.open().into_words()).collect();
-        let mut clearings = words.as_chunks::<2>().0.to_vec();
+        let mut clearings = inbox.take_items(CLEARINGS, Address::Everyone);
         // Of several for one graph, the map keeps the last.
         clearings.sort_unstable();
-        let clearings = clearings.into_iter().map(|[graph, time]| (Id::from_bits(graph), time)).collect();
-        Self { job, inbox, clearings }
+        Self { job, inbox, clearings: clearings.into_iter().collect() }
     }
 
     /// What the changes to one of the worker's partitions come to.
     pub fn net(&mut self, stored: &Partition) -> Netted {
-        let parcels = self.inbox.take(Channel::Changes, Address::Partition(stored.index));
-        let mut changes = self.sort(parcels);
+        let messages = self.inbox.take(CHANGES, Address::Partition(stored.index));
+        let mut changes = self.sort(messages);
         changes.push(self.cleared(stored));
         let scratch = self.scratch_for(changes.iter().map(QuadRun::bytes).sum());
         net(QuadReader::new(&changes), stored.quads(), scratch)
@@ -46,14 +47,14 @@ impl<'a> Received<'a> {
 
     /// The representatives of the terms in the changes to a partition, as [`Partition::representatives`] reads them.
     pub fn aliases(&mut self, index: usize) -> Partition {
-        let mut parcels = self.inbox.take(Channel::Aliases, Address::Partition(index)).into_iter();
+        let mut messages = self.inbox.take(ALIASES, Address::Partition(index)).into_iter();
         let (mut segments, mut aliases) = (Vec::new(), Vec::new());
-        while let Some(parcel) = parcels.next() {
-            parcel.open().append_entries_to(&mut aliases);
-            if parcels.len() == 0 || aliases.len() >= self.portion_quads() {
+        while let Some(message) = messages.next() {
+            aliases.extend(message.open());
+            if messages.len() == 0 || aliases.len() >= self.portion_quads() {
                 consolidate(&mut aliases);
                 let mut by_subject = Run::of_sorted(&mem::take(&mut aliases));
-                if parcels.len() > 0 && by_subject.memory_bytes() > SPILLED_BYTES_MIN {
+                if messages.len() > 0 && by_subject.memory_bytes() > SPILLED_BYTES_MIN {
                     by_subject.spill(&self.job.tuning.scratch).unwrap_or_else(|error| error.raise());
                 }
                 segments.push(Arc::new(Segment { by_subject, ..Segment::default() }));
@@ -63,15 +64,15 @@ impl<'a> Received<'a> {
     }
 
     /// Runs of changes, each with only the last to a triple and graph, and none that a later clearing undoes.
-    fn sort(&self, parcels: Vec<Delivery>) -> Vec<QuadRun> {
-        let count = parcels.iter().map(|parcel| parcel.tag).sum::<u64>();
+    fn sort(&self, messages: Vec<Delivery<Changes>>) -> Vec<QuadRun> {
+        let count = messages.iter().map(|message| message.items as u64).sum::<u64>();
         // A packed change takes less than half as much as one that is being sorted.
         let scratch = self.scratch_for(count * size_of::<Quad>() as u64 / 2);
         let mut portion = Vec::with_capacity(self.portion_quads().min(count as usize));
-        let (mut parcels, mut runs) = (parcels.into_iter().peekable(), Vec::new());
-        while let Some(parcel) = parcels.next() {
-            Quad::unpack(&parcel.open().into_bytes(), &mut portion).expect("changes as they were packed");
-            if parcels.peek().is_some_and(|next| portion.len() + next.tag as usize <= self.portion_quads()) {
+        let (mut messages, mut runs) = (messages.into_iter().peekable(), Vec::new());
+        while let Some(message) = messages.next() {
+            Quad::unpack(&message.open().packed, &mut portion).expect("changes as they were packed");
+            if messages.peek().is_some_and(|next| portion.len() + next.items <= self.portion_quads()) {
                 continue;
             }
             portion.retain(|change| {

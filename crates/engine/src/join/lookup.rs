@@ -1,88 +1,56 @@
 //! Finds the entries that match one atom, or says which partitions have them.
 
-use std::{cell::Cell, ops::Range};
+use std::cell::Cell;
 
-use hashbrown::HashSet;
-use tessera_store::{Entry, Flags, Id, Layout, Order, Reader, Span};
+use hashbrown::HashMap;
+use tessera_store::{Entry, Flags, Id, Order, Partition, Reader, Span};
 
 use crate::{
+    broadcast::Broadcast,
+    exchange::Address,
     leapfrog::for_each_key,
-    mirror::Mirror,
-    plan::{Age, Probe},
-    stack::Owned,
+    plan::{Group, Probe},
+    store::{Age, Store},
 };
 
 /// All that can be looked up without a message.
 pub(super) struct Site<'a> {
-    pub owned: &'a Owned,
-    /// The generation of the delta.
-    pub generation: u64,
-    pub layout: &'a Layout,
-    pub hub_objects: &'a HashSet<Id>,
-    pub mirror: &'a Mirror,
+    pub partition: &'a Partition,
+    pub store: &'a Store<'a>,
+    pub broadcast: &'a Broadcast,
     /// Entries read, look-ups made and rows taken up.
-    pub work: Cell<u64>,
+    pub work: &'a Cell<u64>,
 }
 
 impl<'a> Site<'a> {
+    #[inline]
     pub fn count(&self, work: usize) {
         self.work.update(|sum| sum + work as u64);
     }
 
     pub fn reader(&self, order: Order, age: Age) -> Reader<'a> {
-        let (old, delta) = self.owned.split_at(self.generation);
-        let [old, delta] =
-            [old, delta].map(|segments| segments.iter().map(move |segment| segment.run(order)));
-        match age {
-            Age::Delta => Reader::new(delta),
-            Age::Old => Reader::new(old).amended_by(delta),
-            Age::All => Reader::new(old.chain(delta)),
-        }
-    }
-
-    pub fn route(&self, probe: &Probe, [predicate, key, value]: Wanted) -> Route {
-        let Some(key) = key else { return Route::Away(None) };
-        let is_mirrored =
-            || predicate.is_some_and(|predicate| self.mirror.holds(probe.order, predicate, key));
-        match probe.order {
-            Order::ByObject if is_mirrored() => Route::Mirror,
-            Order::ByObject if self.hub_objects.contains(&key) => Route::Away(None),
-            Order::BySubject if self.layout.is_hub_subject(key) => match value {
-                _ if is_mirrored() => Route::Mirror,
-                Some(value) if value.partition() != key.partition() => {
-                    Route::Ends([key, value].map(Id::partition))
-                }
-                Some(_) => Route::Away(Some(key.partition())),
-                None => Route::Away(None),
-            },
-            Order::BySubject if !key.is_resource() => Route::Here,
-            // Without a predicate, keys are only affordable in bulk, which is how shipped rows come.
-            _ if key.partition() == self.owned.stored.index && predicate.is_some() => Route::Here,
-            Order::BySubject if is_mirrored() => Route::Mirror,
-            _ => Route::Away(Some(key.partition())),
-        }
+        self.store.reader(self.partition, order, age)
     }
 }
 
-/// Predicate, key and value, as far as they are known.
-pub(super) type Wanted = [Option<Id>; 3];
+/// Predicate, key and value, with [`ANY`] for those that are not known.
+pub(super) type Wanted = [Id; 3];
+const ANY: Id = Id::MAX;
 
-#[inline]
-pub(super) fn wanted(probe: &Probe, registers: &[Id]) -> Wanted {
-    let column = |column: usize| probe.given[column].then(|| registers[probe.registers[column]]);
-    // No entry has this predicate.
-    let predicate = column(0).map(|first| probe.predicate.stored(first).unwrap_or(Id::MAX));
-    [predicate, column(1), column(2)]
+/// `None` if nothing can match.
+#[inline(always)]
+pub(super) fn wanted(probe: &Probe, registers: &[Id]) -> Option<Wanted> {
+    let column = |column: usize| if probe.given[column] { registers[probe.registers[column]] } else { ANY };
+    Some([if probe.given[0] { probe.kind.stored(column(0))? } else { ANY }, column(1), column(2)])
 }
 
 /// Where the entries for a look-up lie.
 #[derive(Clone, Copy, Default)]
-pub(super) enum Route {
+pub(super) enum Route<'a> {
     #[default]
     Here,
-    Mirror,
-    /// In one other partition, or in all.
-    Away(Option<usize>),
+    Broadcast(&'a [Entry]),
+    Away(Address),
     /// With the subject or with the object.
     Ends([usize; 2]),
 }
@@ -91,48 +59,132 @@ pub(super) enum Route {
 #[derive(Default)]
 pub(super) struct Lookup<'a> {
     pub wanted: Option<Wanted>,
-    pub route: Route,
-    pub matches: Vec<Entry>,
-    /// In place of `matches`, if the step consults a table.
-    pub rows: Range<usize>,
-    stored: Option<Reader<'a>>,
-    mirrored: Option<Reader<'a>>,
+    pub route: Route<'a>,
+    /// The latest rows of the rule's table.
+    pub group: Group,
+    matches: Vec<Entry>,
+    /// The matches that there was no room for.
+    rest: Option<Span>,
+    /// The predicate of the last look-up, its reader, and its broadcast tables. Readers are quickest if they only move
+    /// forward, so each predicate has its own.
+    current: Option<(Id, Option<Reader<'a>>, &'a [usize])>,
+    readers: HashMap<Id, Option<Reader<'a>>>,
+    /// Flags that entries need beyond the probe's.
+    flags: Flags,
     /// If the atom has a key but no predicate: the entries for all shipped rows, by key and value.
     prefetched: Vec<Entry>,
     buffer: Vec<Entry>,
 }
 
 impl<'a> Lookup<'a> {
-    pub fn fetch(&mut self, site: &Site<'a>, probe: &Probe, wanted: Wanted, route: Route) {
-        (self.wanted, self.route) = (Some(wanted), route);
-        self.matches.clear();
-        let reader = match route {
-            Route::Here => {
-                self.stored.get_or_insert_with(|| site.reader(probe.order, probe.age).requiring(probe.flags))
-            }
-            Route::Mirror => self.mirrored.get_or_insert_with(|| site.mirror.reader(probe.order)),
-            Route::Away(_) | Route::Ends(_) => return,
+    /// Works out the route. For a row that `has_arrived`, what this partition has is all that is asked for.
+    #[inline]
+    pub fn aim(&mut self, site: &Site<'a>, probe: &Probe, wanted: Wanted, has_arrived: bool) {
+        let [predicate, key, value] = wanted;
+        if self.current.as_ref().is_none_or(|current| current.0 != predicate) {
+            self.switch_to(predicate, site, probe);
+        }
+        let tables = self.current.as_ref().map_or(&[][..], |current| current.2);
+        let (is_spread, owner) = (key == ANY || site.store.is_spread(probe.order, key), key.partition());
+        self.wanted = Some(wanted);
+        // Without a predicate, keys are only affordable in bulk, which is how shipped rows come.
+        self.route = if !is_spread && owner == site.partition.index && predicate != ANY {
+            Route::Here
+        } else if probe.order == Order::BySubject && key != ANY && !key.is_resource() {
+            Route::Broadcast(&[])
+        } else if let Some(entries) = site.broadcast.get(tables, probe.order, key) {
+            let place = (value != ANY).then(|| entries.binary_search_by_key(&value, |entry| entry.value()));
+            site.count(1);
+            Route::Broadcast(
+                place.map_or(entries, |place| place.map_or(&[], |place| &entries[place..=place])),
+            )
+        } else if has_arrived {
+            Route::Here
+        } else if !is_spread || (value != ANY && value.partition() == owner) {
+            Route::Away(Address::Partition(owner))
+        } else if value != ANY {
+            Route::Ends([owner, value.partition()])
+        } else {
+            Route::Away(Address::Everyone)
         };
-        let mut span = match wanted {
-            [Some(predicate), Some(key), Some(value)] => Span::triple(Entry::new(predicate, key, value)),
-            [Some(predicate), Some(key), None] => Span::key(predicate, key),
-            [Some(predicate), None, _] => Span::predicate(predicate),
-            [None, None, _] => probe.predicate.span(),
-            [None, Some(key), value] => {
-                let [start, end] = [(key, value.unwrap_or(Id::MIN)), (key, value.unwrap_or(Id::MAX))];
+    }
+
+    #[cold]
+    fn switch_to(&mut self, predicate: Id, site: &Site<'a>, probe: &Probe) {
+        // A broadcast table does not say which of its triples are new.
+        let is_broadcast = probe.age != Age::Delta && probe.given[1];
+        let tables = if is_broadcast { site.broadcast.tables_of(predicate) } else { &[] };
+        let reader = self.readers.remove(&predicate).flatten();
+        if let Some((predicate, reader, _)) = self.current.replace((predicate, reader, tables)) {
+            self.readers.insert(predicate, reader);
+        }
+    }
+
+    /// Reads the first matches, if the route is [`Route::Here`].
+    #[inline]
+    pub fn fetch(&mut self, site: &Site<'a>, probe: &Probe) {
+        self.matches.clear();
+        self.rest = None;
+        let (Route::Here, Some([predicate, key, value])) = (self.route, self.wanted) else { return };
+        self.rest = Some(match probe.given {
+            [true, true, true] => {
+                let found = self.reader(site, probe).get(Entry::new(predicate, key, value));
+                site.count(1);
+                return self.matches.extend(found.filter(|entry| entry.is_live()));
+            }
+            [true, true, false] => Span::key(predicate, key),
+            [true, false, _] => Span::predicate(predicate),
+            [false, false, _] => probe.kind.span(),
+            [false, true, _] => {
+                let [start, end] = [(key, if value == ANY { Id::MIN } else { value }), (key, value)];
                 let from = &self.prefetched[self.prefetched.partition_point(|entry| ends(entry) < start)..];
                 return self.matches.extend(from.iter().take_while(|entry| ends(entry) <= end));
             }
-        };
-        while reader.read(&mut span, &mut self.buffer) {
-            self.matches.extend(self.buffer.iter().filter(|entry| entry.is_live()));
+        });
+        self.read_on(site, probe);
+    }
+
+    #[inline]
+    pub fn matches(&self) -> &[Entry] {
+        if let Route::Broadcast(entries) = self.route { entries } else { &self.matches }
+    }
+
+    pub fn has_more(&self) -> bool {
+        self.rest.is_some()
+    }
+
+    /// Replaces the matches with the next ones. The first are then gone, so the look-up has to be made anew for the next row.
+    pub fn fetch_more(&mut self, site: &Site<'a>, probe: &Probe) {
+        self.matches.clear();
+        self.wanted = None;
+        self.read_on(site, probe);
+    }
+
+    #[inline]
+    fn read_on(&mut self, site: &Site<'a>, probe: &Probe) {
+        let Some(mut span) = self.rest.take() else { return };
+        let (mut matches, mut buffer) = (std::mem::take(&mut self.matches), std::mem::take(&mut self.buffer));
+        let (reader, matches_max) = (self.reader(site, probe), site.store.job.tuning.matches_max);
+        if reader.read(&mut span, &mut matches) {
+            matches.retain(|entry| entry.is_live());
+            while matches.len() < matches_max && reader.read(&mut span, &mut buffer) {
+                matches.extend(buffer.iter().filter(|entry| entry.is_live()));
+            }
         }
-        site.count(1 + self.matches.len());
+        site.count(1 + matches.len());
+        (self.matches, self.buffer, self.rest) = (matches, buffer, (!span.is_empty()).then_some(span));
+    }
+
+    #[inline]
+    fn reader(&mut self, site: &Site<'a>, probe: &Probe) -> &mut Reader<'a> {
+        let (_, reader, _) = self.current.as_mut().expect("a look-up is aimed first");
+        reader.get_or_insert_with(|| site.reader(probe.order, probe.age).requiring(probe.flags | self.flags))
     }
 
     /// From now on, finds only the stored entries that have `flags`.
-    pub fn require(&mut self, flags: Flags, site: &Site<'a>, probe: &Probe) {
-        self.stored = Some(site.reader(probe.order, probe.age).requiring(flags));
+    pub fn require(&mut self, flags: Flags) {
+        (self.flags, self.current, self.wanted) = (flags, None, None);
+        self.readers.clear();
     }
 
     /// Reads what the sorted `keys` have under any predicate.
@@ -141,7 +193,7 @@ impl<'a> Lookup<'a> {
         self.prefetched.clear();
         for_each_key(
             &mut site.reader(probe.order, probe.age),
-            probe.predicate.span(),
+            probe.kind.span(),
             &keys,
             |reader, _, mut span| {
                 while reader.read(&mut span, &mut self.buffer) {

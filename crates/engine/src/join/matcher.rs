@@ -1,18 +1,25 @@
 //! Runs one plan at one partition, depth first.
 //!
-//! Triggers come sorted by the key that the next atom is looked up by, so the look-ups only move forward
+//! Triggers and shipped rows come sorted by the key that the next atom is looked up by, so the look-ups only move forward
 //! and amount to a merge join.
 
-use tessera_rdf::Kind;
-use tessera_rules::Test;
-use tessera_store::{Entry, Flags, Id};
+use tessera_store::{Entry, Flags, Id, Reader, Span};
 
 use super::{
-    lookup::{Lookup, Route, Site, Wanted, wanted},
-    output::{Output, Stage},
+    lookup::{Lookup, Route, Site, wanted},
     product::Product,
+    sink::{Sink, Stage},
 };
-use crate::plan::{Plan, Probe, Step};
+use crate::{
+    exchange::Address,
+    plan::{Action, Grouping, Plan, Probe, Side, Step},
+    store::Age,
+};
+
+/// The register of an intersection holds a number of matches, followed by this many bits for the branch that has them.
+const BRANCH_BITS: u32 = 8;
+/// The number of matches that a hub is supposed to have.
+const MANY: u64 = 1 << 32;
 
 /// Fills in the atom's variables from `entry`, if it agrees with those that are set.
 #[inline(always)]
@@ -28,20 +35,20 @@ fn bind(probe: &Probe, entry: Entry, registers: &mut [Id]) -> bool {
     true
 }
 
-/// Whether other trigger entries with the same key could still match.
+/// Whether anything else with the trigger's present key could still match.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Key {
     Open,
     Exhausted,
 }
 
-/// One plan at one partition.
 pub(super) struct Matcher<'a> {
     search: Search<'a>,
     /// One for each step.
     lookups: Vec<Lookup<'a>>,
-    /// A key that needs no more trigger entries, which may go on in the next stretch.
-    finished_key: Option<Id>,
+    /// The trigger's entries before this one need not be looked at.
+    pub done_before: Entry,
+    old_triggers: Option<Reader<'a>>,
 }
 
 /// The match being built. It is apart from the look-ups, so that each step can borrow its own.
@@ -50,234 +57,326 @@ struct Search<'a> {
     plan: &'a Plan,
     site: &'a Site<'a>,
     registers: Vec<Id>,
-    /// Present if the plan has a factor.
+    /// If the trigger's values are taken as a set: the register that stands for them, and those of the present key.
+    set_register: Option<usize>,
+    set: Vec<Id>,
     product: Option<Product>,
 }
 
 impl<'a> Matcher<'a> {
-    pub fn new(number: usize, plan: &'a Plan, site: &'a Site<'a>) -> Self {
-        let lookups = plan.steps.iter().map(|_| Lookup::default()).collect();
+    /// A matcher takes either triggers, if it is made `for_triggers`, or rows.
+    pub fn new(number: usize, plan: &'a Plan, site: &'a Site<'a>, for_triggers: bool) -> Self {
+        let set = plan.trigger.as_ref().filter(|_| for_triggers).and_then(|trigger| match trigger.grouping {
+            Grouping::SetPerKey(side) => Some((trigger.probe.registers[2], side)),
+            _ => None,
+        });
+        let product = plan.factor.or(set.map(|(_, side)| side)).map(|side| Product::new(plan, side));
+        let (registers, set_register) = (plan.registers.clone(), set.map(|(register, _)| register));
         Self {
-            search: Search {
-                number,
-                plan,
-                site,
-                registers: plan.registers.clone(),
-                product: Product::of(number, plan),
-            },
-            lookups,
-            finished_key: None,
+            search: Search { number, plan, site, registers, set_register, set: Vec::new(), product },
+            lookups: plan.steps.iter().map(|_| Lookup::default()).collect(),
+            done_before: Entry::default(),
+            old_triggers: None,
         }
     }
 
     /// For a rule with an empty body.
-    pub fn conclude_unconditionally(&mut self, output: &mut Output) {
-        self.search.conclude(output);
+    pub fn run_once(&mut self, sink: &mut impl Sink) {
+        self.search.extend(0, &mut self.lookups, sink);
     }
 
-    /// Starts from the next of one predicate's live entries.
-    pub fn trigger(&mut self, entries: &[Entry], output: &mut Output) {
+    /// Starts from some of one predicate's live entries, which are sorted.
+    pub fn trigger(&mut self, mut entries: &[Entry], sink: &mut impl Sink) {
         let plan = self.search.plan;
         let trigger = plan.trigger.as_ref().expect("only plans with a trigger are triggered");
-        for entries in entries.chunk_by(|a, b| trigger.factor.is_some() && a.key() == b.key()) {
-            let entry = entries[0];
-            if let Some(product) = self.search.product.as_mut().filter(|_| trigger.factor.is_some()) {
-                product.multiply(output);
-                product.restart(entries);
+        self.search.site.count(entries.len());
+        let has_flags = |entry: &&Entry| entry.flags().has(trigger.probe.flags);
+        while let Some(&entry) = entries.first() {
+            let (key, mut taken) = (Span::key(entry.predicate(), entry.key()), 1);
+            if entry < self.done_before {
+                taken = entries.iter().take_while(|&&entry| entry < self.done_before).count();
+            } else if has_flags(&&entry) && bind(&trigger.probe, entry, &mut self.search.registers) {
+                match trigger.grouping {
+                    Grouping::Each => {}
+                    Grouping::OncePerKey | Grouping::OncePerNewKey => self.done_before = key.end,
+                    Grouping::Once => self.done_before = Span::predicate(entry.predicate()).end,
+                    Grouping::SetPerKey(_) => {
+                        taken = entries.iter().take_while(|&&entry| entry < key.end).count();
+                        self.search.set.clear();
+                        self.search
+                            .set
+                            .extend(entries[..taken].iter().filter(has_flags).map(|entry| entry.value()));
+                        if let Some(product) = self.search.product.as_mut().filter(|_| plan.factor.is_none())
+                        {
+                            product.restart(&entries[..taken], sink);
+                        }
+                    }
+                }
+                if (trigger.grouping != Grouping::OncePerNewKey || !self.was_triggered(&trigger.probe, key))
+                    && self.search.extend(0, &mut self.lookups, sink) == Key::Exhausted
+                {
+                    self.done_before = self.done_before.max(key.end);
+                }
             }
-            if Some(entry.key()) != self.finished_key
-                && entry.flags().has(trigger.flags)
-                && bind(trigger, entry, &mut self.search.registers)
-                && (self.search.extend(&mut self.lookups, output) == Key::Exhausted || plan.once_per_key)
-            {
-                self.finished_key = Some(entry.key());
-            }
+            entries = &entries[taken..];
         }
-        self.search.multiply(output);
+        self.finish(sink);
     }
 
-    /// Goes on with rows that were shipped here for `step`.
-    pub fn resume(&mut self, step: usize, rows: &[&[Id]], output: &mut Output) {
-        let Step::Data(probe) = &self.search.plan.steps[step].0 else { unreachable!("only probes defer") };
-        let (lookup, later) = self.lookups[step..].split_first_mut().expect("a look-up for each step");
-        if self.search.trigger_factor().is_some() {
-            self.search.product = None;
+    /// Whether this partition had a triple under `key` before the delta.
+    fn was_triggered(&mut self, probe: &Probe, key: Span) -> bool {
+        let old = self.old_triggers.get_or_insert_with(|| self.search.site.reader(probe.order, Age::Old));
+        let first = old.first_from(key.start).filter(|&first| first < key.end);
+        first.and_then(|first| old.get(first)).is_some_and(Entry::is_live)
+    }
+
+    /// Tells the look-up of `step` which keys the next rows will have, in order. It needs that if it has no predicate.
+    pub fn expect_keys(&mut self, step: usize, keys: impl FnOnce() -> Vec<Id>) {
+        if let Action::Lookup(probe @ Probe { given: [false, true, _], .. }) =
+            &self.search.plan.steps[step].action
+        {
+            let [_, key, _] = probe.registers;
+            let keys = match self.search.plan.steps[step].row.first() {
+                Some(&first) if first == key => keys(),
+                _ => vec![self.search.registers[key]],
+            };
+            self.lookups[step].wanted = None;
+            self.lookups[step].prefetch(self.search.site, probe, keys);
         }
-        if let [false, true, _] = probe.given {
-            lookup.prefetch(
-                self.search.site,
-                probe,
-                rows.iter().map(|row| row[probe.registers[1]]).collect(),
-            );
-        }
-        self.search.site.count(rows.len());
-        for row in rows {
-            self.search.registers.copy_from_slice(row);
-            let wanted = wanted(probe, row);
-            if lookup.wanted != Some(wanted) {
-                self.search.look_up(lookup, probe, wanted, Route::Here, output);
-            }
-            if !lookup.matches.is_empty() {
-                self.search.try_each(probe, &lookup.matches, later, output);
-            }
-        }
-        self.search.multiply(output);
+    }
+
+    /// Goes on with a row that was shipped here for `position`. If that is a comparison, it has been found to hold.
+    #[inline]
+    pub fn resume(&mut self, position: usize, fill: impl FnOnce(&mut [Id]), sink: &mut impl Sink) {
+        fill(&mut self.search.registers);
+        self.search.step(position, &mut self.lookups[position..], true, sink);
+    }
+
+    /// Derives what is still held back.
+    pub fn finish(&mut self, sink: &mut impl Sink) {
+        self.search.product.iter_mut().for_each(|product| product.multiply(sink));
     }
 }
 
 impl<'a> Search<'a> {
-    /// Carries out the remaining steps, which are those that `lookups` belong to.
-    #[inline]
-    fn extend(&mut self, lookups: &mut [Lookup<'a>], output: &mut Output) -> Key {
+    /// Carries out the steps from `position` on, which are those that `lookups` belong to.
+    #[inline(always)]
+    fn extend(&mut self, position: usize, lookups: &mut [Lookup<'a>], sink: &mut impl Sink) -> Key {
         if lookups.is_empty() {
-            self.conclude(output);
+            self.conclude(sink);
             return Key::Open;
         }
-        self.step(lookups, output)
+        self.step(position, lookups, false, sink)
     }
 
-    fn step(&mut self, lookups: &mut [Lookup<'a>], output: &mut Output) -> Key {
-        let position = self.plan.steps.len() - lookups.len();
-        let (lookup, later) = lookups.split_first_mut().expect("a step is left");
-        let (step, keyed) = &self.plan.steps[position];
-        let nothing = if *keyed { Key::Exhausted } else { Key::Open };
-        match step {
-            Step::Schema(index) => {
-                lookup.rows = index.find(&self.registers, lookup.rows.clone());
-                let mut key = if lookup.rows.is_empty() { nothing } else { Key::Open };
-                for row in lookup.rows.clone() {
-                    index.fill(row, &mut self.registers);
-                    key = self.extend(later, output);
-                }
-                key
-            }
-            Step::Data(probe) => {
-                let wanted = wanted(probe, &self.registers);
-                if lookup.wanted != Some(wanted) {
-                    self.look_up(lookup, probe, wanted, self.site.route(probe, wanted), output);
-                }
-                let stage = Stage { plan: self.number, step: position };
-                match lookup.route {
-                    Route::Away(partition) => {
-                        self.defer(stage, partition, output);
-                        Key::Open
-                    }
-                    Route::Ends(ends) => {
-                        ends.into_iter().for_each(|end| self.defer(stage, Some(end), output));
-                        Key::Open
-                    }
-                    _ if lookup.matches.is_empty() => nothing,
-                    _ => self.try_each(probe, &lookup.matches, later, output),
-                }
-            }
-        }
-    }
-
-    /// The register that stands for all values of the trigger's key, if one does.
-    fn trigger_factor(&self) -> Option<usize> {
-        self.plan
-            .trigger
-            .as_ref()
-            .filter(|trigger| trigger.factor.is_some())
-            .map(|trigger| trigger.registers[2])
-    }
-
-    /// A shipped row stands only for itself, so there may have to be one for each value of the trigger's key.
-    fn defer(&mut self, stage: Stage, partition: Option<usize>, output: &mut Output) {
-        let Some((register, product)) = self.trigger_factor().zip(self.product.as_ref()) else {
-            return output.defer(stage, partition, &self.registers);
-        };
-        for &value in &product.found {
-            self.registers[register] = value;
-            output.defer(stage, partition, &self.registers);
-        }
-    }
-
-    /// Fetches the matches. If they are a factor, the product so far is derived first, and a new one begun.
-    fn look_up(
+    fn step(
         &mut self,
-        lookup: &mut Lookup<'a>,
-        probe: &Probe,
-        wanted: Wanted,
-        route: Route,
-        output: &mut Output,
-    ) {
-        let Some(product) = self.product.as_mut().filter(|_| probe.factor.is_some()) else {
-            return lookup.fetch(self.site, probe, wanted, route);
-        };
-        product.multiply(output);
-        if product.leaps && output.leap_credit <= 0 {
-            product.leaps = false;
-            lookup.require(Flags::DIRECT, self.site, probe);
-        }
-        lookup.fetch(self.site, probe, wanted, route);
-        product.restart(&lookup.matches);
-    }
-
-    fn multiply(&mut self, output: &mut Output) {
-        self.product.iter_mut().for_each(|product| product.multiply(output));
-    }
-
-    /// Goes on with each of `matches`, of which there are some.
-    #[inline]
-    fn try_each(
-        &mut self,
-        probe: &Probe,
-        matches: &[Entry],
-        later: &mut [Lookup<'a>],
-        output: &mut Output,
+        position: usize,
+        lookups: &mut [Lookup<'a>],
+        has_arrived: bool,
+        sink: &mut impl Sink,
     ) -> Key {
-        for &entry in if probe.once || probe.factor.is_some() { &matches[..1] } else { matches } {
-            if bind(probe, entry, &mut self.registers) {
-                self.extend(later, output);
+        let step = &self.plan.steps[position];
+        let (lookup, later) = lookups.split_first_mut().expect("a step is left");
+        let nothing = if step.is_per_key { Key::Exhausted } else { Key::Open };
+        match &step.action {
+            Action::Lookup(probe) => {
+                if !self.prepare(position, probe, lookup, has_arrived, sink) {
+                    return Key::Open;
+                }
+                let later = &mut later[step.next - position - 1..];
+                if lookup.matches().is_empty() {
+                    nothing
+                } else {
+                    self.try_all(step, probe, lookup, later, sink)
+                }
             }
+            Action::Table(index) => {
+                index.find(&self.registers, &mut lookup.group);
+                for row in lookup.group.rows.clone() {
+                    let outputs = index.outputs.iter().zip(index.cells(row..row + 1));
+                    outputs.for_each(|(&register, &id)| self.registers[register] = id);
+                    if self.extend(step.next, later, sink) == Key::Exhausted {
+                        return Key::Exhausted;
+                    }
+                }
+                if lookup.group.rows.is_empty() { nothing } else { Key::Open }
+            }
+            Action::Test(condition) if condition.holds(&self.registers) => {
+                self.extend(step.next, later, sink)
+            }
+            Action::Test(_) => nothing,
+            Action::Count { probe, branch, fewest } => {
+                let Some(matches) = self.count(position, probe, lookup, has_arrived, sink) else {
+                    return Key::Open;
+                };
+                let noted = Id::from_bits(matches << BRANCH_BITS | *branch as u64);
+                self.registers[*fewest] =
+                    if *branch == 0 { noted } else { noted.min(self.registers[*fewest]) };
+                if matches == 0 { nothing } else { self.extend(step.next, later, sink) }
+            }
+            Action::Branch { fewest, steps } => {
+                let next = steps[self.registers[*fewest].bits() as usize % (1 << BRANCH_BITS)];
+                self.extend(next, &mut later[next - position - 1..], sink)
+            }
+            Action::Visit(_) | Action::Compare(_) if has_arrived => self.extend(step.next, later, sink),
+            Action::Visit(register) => self.ship_to_literal(position, *register, sink),
+            Action::Compare(comparison) => {
+                let last = comparison.sides[1].or(comparison.sides[0]).expect("a comparison has a variable");
+                self.ship_to_literal(position, last, sink)
+            }
+        }
+    }
+
+    /// Makes `lookup` hold the first matches and returns true, or else ships the row to where they are.
+    #[inline(always)]
+    fn prepare(
+        &mut self,
+        position: usize,
+        probe: &Probe,
+        lookup: &mut Lookup<'a>,
+        has_arrived: bool,
+        sink: &mut impl Sink,
+    ) -> bool {
+        let Some(wanted) = wanted(probe, &self.registers) else { return false };
+        if lookup.wanted != Some(wanted) {
+            let mut product = self.product.as_mut().filter(|_| probe.is_factor);
+            if let Some(product) = product.as_mut().filter(|product| product.doubles) {
+                product.multiply(sink);
+                if *sink.doubling_credit() <= 0 {
+                    product.doubles = false;
+                    lookup.require(Flags::DIRECT);
+                }
+            }
+            lookup.aim(self.site, probe, wanted, has_arrived);
+            if self.plan.steps[position].gathers
+                && !has_arrived
+                && matches!(lookup.route, Route::Here | Route::Broadcast(_))
+            {
+                lookup.route = Route::Away(Address::Partition(self.site.partition.index));
+            }
+            lookup.fetch(self.site, probe);
+            product.into_iter().for_each(|product| product.restart(lookup.matches(), sink));
+        }
+        match lookup.route {
+            Route::Here | Route::Broadcast(_) => return true,
+            Route::Away(address) => self.ship(position, address, sink),
+            Route::Ends(ends) => {
+                ends.into_iter().for_each(|end| self.ship(position, Address::Partition(end), sink))
+            }
+        }
+        false
+    }
+
+    /// The number of matches, unless the row had to be shipped. Those of a hub are not worth a visit to every partition.
+    fn count(
+        &mut self,
+        position: usize,
+        probe: &Probe,
+        lookup: &mut Lookup<'a>,
+        has_arrived: bool,
+        sink: &mut impl Sink,
+    ) -> Option<u64> {
+        let wanted = wanted(probe, &self.registers)?;
+        if lookup.wanted != Some(wanted) {
+            lookup.aim(self.site, probe, wanted, has_arrived);
+            lookup.fetch(self.site, probe);
+        }
+        match lookup.route {
+            Route::Away(Address::Everyone) => Some(MANY),
+            Route::Away(address) => {
+                self.ship(position, address, sink);
+                None
+            }
+            _ => Some(lookup.matches().len() as u64),
+        }
+    }
+
+    /// Goes on with each of the matches of `lookup`, of which there are some.
+    #[inline(always)]
+    fn try_all(
+        &mut self,
+        step: &Step,
+        probe: &Probe,
+        lookup: &mut Lookup<'a>,
+        later: &mut [Lookup<'a>],
+        sink: &mut impl Sink,
+    ) -> Key {
+        let allowed = probe.allowed.as_ref().map(|index| {
+            index.find(&self.registers, &mut lookup.group);
+            index.cells(lookup.group.rows.clone())
+        });
+        loop {
+            let mut go_on = |entry: &Entry| {
+                let outcome =
+                    bind(probe, *entry, &mut self.registers).then(|| self.extend(step.next, later, sink))?;
+                (probe.once || outcome == Key::Exhausted).then_some(outcome)
+            };
+            let matches = lookup.matches();
+            let end = match allowed {
+                None if probe.is_factor => matches.first().and_then(go_on),
+                None => matches.iter().find_map(go_on),
+                Some(values) if values.len() < matches.len() => values.iter().find_map(|value| {
+                    go_on(&matches[matches.binary_search_by_key(value, |entry| entry.value()).ok()?])
+                }),
+                Some(values) => {
+                    matches.iter().filter(|it| values.binary_search(&it.value()).is_ok()).find_map(go_on)
+                }
+            };
+            if end.is_some() || !lookup.has_more() {
+                return end.unwrap_or(Key::Open);
+            }
+            lookup.fetch_more(self.site, probe);
+            self.product
+                .iter_mut()
+                .filter(|_| probe.is_factor)
+                .for_each(|it| it.restart(lookup.matches(), sink));
+        }
+    }
+
+    fn ship_to_literal(&mut self, position: usize, register: usize, sink: &mut impl Sink) -> Key {
+        let term = self.registers[register];
+        if !term.is_resource() {
+            self.ship(position, Address::Partition(term.partition()), sink);
         }
         Key::Open
     }
 
+    /// A shipped row stands only for itself, so there may have to be one for each value of the trigger's set.
     #[inline]
-    fn conclude(&mut self, output: &mut Output) {
-        let registers = &self.registers;
-        let holds = |test: &Test| match *test {
-            Test::Resource(variable) => registers[variable].is_resource(),
-            Test::Iri(variable) => registers[variable].kind() == Kind::Iri,
-            Test::Blank(variable) => registers[variable].kind() == Kind::Blank,
-            Test::Different(left, right) => registers[left] != registers[right],
-            Test::Values(_) => unreachable!("refused by `run`"),
-        };
-        if self.plan.tests.iter().all(holds) {
-            for (atom, predicate) in self.plan.head.iter().zip(&self.plan.head_predicates) {
-                let Some(predicate) = predicate.stored(registers[atom[1]]) else { continue };
-                let (subject, object) = (registers[atom[0]], registers[atom[2]]);
-                if let Some(product) = &mut self.product {
-                    product.add(subject, predicate, object, output);
-                } else if subject.is_resource() {
-                    output.derive(
-                        self.number,
-                        Entry::new(predicate, subject, object).with(self.plan.head_flags),
+    fn ship(&mut self, step: usize, to: Address, sink: &mut impl Sink) {
+        let stage = Stage { plan: self.number, step };
+        let Some(register) = self.set_register else { return sink.ship(stage, to, &self.registers) };
+        for &value in &self.set {
+            self.registers[register] = value;
+            sink.ship(stage, to, &self.registers);
+        }
+    }
+
+    #[inline(always)]
+    fn conclude(&mut self, sink: &mut impl Sink) {
+        let (plan, registers) = (self.plan, &self.registers);
+        let rule = registers[plan.rule].bits() as usize;
+        for atom in &plan.head {
+            let Some(predicate) = atom.kind.stored(registers[atom.predicate]) else { continue };
+            let (subject, object) = (registers[atom.subject], registers[atom.object]);
+            match &mut self.product {
+                Some(product) if plan.factor.is_some() && self.set_register.is_some() => {
+                    product.add(rule, predicate, &self.set, sink);
+                }
+                Some(product) => {
+                    product.add(
+                        rule,
+                        predicate,
+                        &[if product.side == Side::Subject { object } else { subject }],
+                        sink,
                     );
                 }
+                None if subject.is_resource() => {
+                    sink.derive(rule, Entry::new(predicate, subject, object).with(plan.head_flags))
+                }
+                None => {}
             }
         }
     }
-}
-
-/// Cuts `cells` into rows, and sorts them by what they look up at `step`.
-///
-/// Of the rows for a shared key only the least is kept. It is the same at every partition, so it links
-/// all their matches together.
-pub(super) fn in_probe_order<'c>(plan: &Plan, step: usize, cells: &'c [Id]) -> Vec<&'c [Id]> {
-    let Step::Data(probe) = &plan.steps[step].0 else { unreachable!("only probes defer") };
-    let keyed = |row: &'c [Id]| {
-        let [predicate, key, value] = wanted(probe, row);
-        (Entry::new(predicate.unwrap_or_default(), key.unwrap_or_default(), value.unwrap_or_default()), row)
-    };
-    let mut rows: Vec<_> = cells.chunks_exact(plan.registers.len()).map(keyed).collect();
-    if plan.shared_key {
-        rows.sort_unstable();
-        rows.dedup_by_key(|(key, _)| *key);
-    } else {
-        rows.sort_unstable_by_key(|(key, _)| *key);
-    }
-    rows.into_iter().map(|(_, row)| row).collect()
 }

@@ -1,159 +1,281 @@
 //! Carries out a round's plans over each partition, and ships what they derive as candidates.
 //!
-//! A match that needs an atom from elsewhere is shipped there as a *row* and carried on after an exchange.
-//! The join is over when an exchange ends in which no worker shipped a row.
+//! A match that needs an atom from elsewhere is shipped there as a row, and carried on after a barrier. The join is over
+//! when a barrier finds that no worker has shipped a row, and none has more to do.
+//!
+//! Memory follows the closure, however many matches there are. A worker that has sent its quota of rows or candidates
+//! *pauses*: it goes to the barrier in the middle of its work. All workers then carry on the rows that have come, which may
+//! pause in turn, and drop the duplicates among their candidates. Only then does the paused work go on. So no more than one
+//! quota waits for each step of a plan.
 
+mod ahead;
+mod compare;
+mod doubling;
 mod lookup;
 mod matcher;
-mod output;
 mod product;
+mod rows;
+mod sink;
+mod triggers;
 
-use std::cell::Cell;
+use std::{cell::Cell, mem, time::Instant};
 
-use hashbrown::HashMap;
-use tessera_store::{Id, Order, Span};
+use tessera_store::{Entry, Id};
 
-pub(crate) use self::output::SentFilter;
+pub(crate) use self::{
+    ahead::{Neighbours, RunAhead},
+    doubling::Doubling,
+    rows::ROWS,
+};
 use self::{
     lookup::Site,
     matcher::Matcher,
-    output::{Output, Stage},
+    rows::{RowOutbox, Rows},
+    sink::{Sink, Stage},
+    triggers::{Accounting, Triggers},
 };
 use crate::{
-    mesh::{Address, Channel, Delivery, Inbox},
-    plan::{Age, Plan},
-    worker::Worker,
+    candidates::{Candidates, Derivations},
+    exchange::{Address, Delivery, Exchange, Inbox, Votes},
+    insert::Replicated,
+    plan::{Action, Plan},
+    statistics::Statistics,
+    store::Store,
 };
 
 /// How many cells of shipped rows are sorted and matched at a time.
 const ROW_CELLS_MAX: usize = 1 << 21;
 
-impl Worker<'_> {
-    /// Returns the candidates for this worker's partitions.
-    pub fn join(&mut self) -> Inbox {
-        self.common_sets.make_room();
-        let (rules, plans): (Vec<usize>, Vec<&Plan>) = self.program.plans().unzip();
-        let site = |owned| Site {
-            owned,
-            generation: self.header.generation,
-            layout: &self.header.layout,
-            hub_objects: &self.hub_objects,
-            mirror: &self.mirror,
-            work: Cell::new(0),
-        };
-        let sites: Vec<Site> = self.partitions.iter().map(site).collect();
-        let tell_derived =
-            |plan: usize, predicate, triples| self.host.derived(rules[plan], predicate, triples);
-        let mut output = Output::new(
-            self.job,
-            &self.header.layout,
-            &mut self.mesh,
-            &mut self.sent,
-            &self.common_sets,
-            plans.len(),
-            &tell_derived,
-        );
-        output.leap_credit = self.pace.credit;
-
-        let triggers = Triggers::new(&plans);
-        sites.iter().for_each(|site| triggers.fire(site, &mut output));
-        let mut inbox = Inbox::default();
-        while output.meet(&mut inbox) {
-            for site in &sites {
-                let rows = inbox.take(Channel::Rows, Address::Partition(site.owned.stored.index));
-                carry_on(rows, &plans, std::slice::from_ref(site), &mut output);
-            }
-            carry_on(inbox.take(Channel::Rows, Address::Everyone), &plans, &sites, &mut output);
-        }
-        self.pace.credit = output.leap_credit;
-
-        self.figures.derived_by_rule = vec![0; self.job.rules.rules.len()];
-        for (&rule, derived) in rules.iter().zip(&output.derived_by_plan) {
-            self.figures.derived_by_rule[rule] += derived;
-            self.figures.derived += derived;
-        }
-        self.figures.work += sites.iter().map(|site| site.work.get()).sum::<u64>();
-        self.figures.shipped += output.shipped;
-        self.credit(&rules, &mut inbox);
-        inbox
-    }
+/// Returns the candidates for this worker's partitions, those already in `derivations` included.
+pub(crate) fn join(
+    plans: &[&Plan],
+    (store, replicated): (&Store, &Replicated),
+    derivations: Derivations,
+    doubling: &mut Doubling,
+    exchange: &mut Exchange,
+    statistics: &mut Statistics,
+) -> Candidates {
+    let (work, broadcast) = (&Cell::new(0), &replicated.broadcast);
+    let sites: Vec<Site> =
+        store.stored().map(|partition| Site { partition, store, broadcast, work }).collect();
+    let (job, budget) = (exchange.job, exchange.budget);
+    // A barrier between machines is dear, so there the quota is at least a wave.
+    let floor = job.tuning.join_rows_min / if exchange.is_distributed() { 1 } else { job.workers };
+    let share = replicated.cardinalities.total.all() as usize / job.owning_workers();
+    let quota = floor.max(share).min(budget.sorted_entries / 4).max(1);
+    let mut join = Join {
+        plans,
+        sites: &sites,
+        store,
+        replicated,
+        rows: RowOutbox::default(),
+        quota,
+        rows_sent: 0,
+        derivations,
+        pause_at_size: 2 * quota,
+        candidates: Candidates::from_inbox(Inbox::default(), store),
+        doubling,
+        costs: vec![(0, 0.0); plans.len()],
+        working_on: None,
+        work,
+        exchange,
+        statistics,
+    };
+    let triggers = Triggers::new(plans);
+    sites.iter().for_each(|site| triggers.fire(site, &mut join));
+    while join.barrier(false) {}
+    join.report()
 }
 
-type Triggered = (Option<Id>, usize);
-
-/// The plans by what sets them off, so that each stretch of entries is unpacked once for all of them.
-struct Triggers<'a> {
+struct Join<'a, 'd, 'e> {
     plans: &'a [&'a Plan],
-    /// By whether they read all triples or only the delta, and by order: each plan's number after each predicate
-    /// that it names, or after `None` if any will do. Sorted, so that it is read once beside a partition.
-    index: HashMap<(bool, Order), Vec<Triggered>>,
+    sites: &'a [Site<'a>],
+    store: &'a Store<'a>,
+    replicated: &'a Replicated,
+    rows: RowOutbox<'a>,
+    /// How many cells of rows may be sent between two barriers.
+    quota: usize,
+    rows_sent: u64,
+    derivations: Derivations<'d>,
+    /// The [size](Derivations::size) at which the candidates have used up their quota.
+    pause_at_size: usize,
+    candidates: Candidates,
+    doubling: &'a mut Doubling,
+    /// Each plan's work and seconds.
+    costs: Vec<(u64, f64)>,
+    working_on: Option<(usize, Instant)>,
+    work: &'a Cell<u64>,
+    exchange: &'a mut Exchange<'e>,
+    statistics: &'a mut Statistics,
 }
 
-impl<'a> Triggers<'a> {
-    fn new(plans: &'a [&'a Plan]) -> Self {
-        let mut index = HashMap::<_, Vec<_>>::new();
-        for (number, plan) in plans.iter().enumerate() {
-            let Some(trigger) = &plan.trigger else { continue };
-            let index = index.entry((trigger.age == Age::All, trigger.order)).or_default();
-            match &plan.predicates {
-                Some(named) => index.extend(named.iter().map(|&predicate| (Some(predicate), number))),
-                None => index.push((None, number)),
-            }
+impl Join<'_, '_, '_> {
+    /// Waits for all workers, and finishes all the rows that they have shipped. Returns whether any worker `is_paused`.
+    fn barrier(&mut self, is_paused: bool) -> bool {
+        let interrupted = self.working_on.map(|(plan, _)| plan);
+        self.working_on(None);
+        self.derivations.flush(self.exchange);
+        let texts = |stage: Stage, cells: &[u128]| {
+            compare::texts_to_send(self.plans[stage.plan], stage.step, cells, self.store)
+        };
+        let sent = self.rows.flush(self.exchange, texts);
+        self.rows_sent += sent;
+        let is_flooding = self.derivations.size() >= self.pause_at_size;
+        let votes = Votes {
+            deferred: sent,
+            paused: is_paused.into(),
+            floods: is_flooding.into(),
+            ..Votes::default()
+        };
+        let (mut inbox, votes) = self.exchange.barrier(votes);
+
+        self.candidates.receive(&mut inbox, self.store);
+        if votes.floods > 0 {
+            let (common_sets, work) = (&self.replicated.common_sets, &mut self.statistics.work);
+            let left = self.candidates.reduce(self.store, common_sets, self.exchange, work);
+            self.pause_at_size = self.derivations.size() + 2 * (self.quota + left);
         }
-        index.values_mut().for_each(|index| index.sort());
-        Self { plans, index }
+        if votes.deferred > 0 {
+            let sites = self.sites;
+            for site in sites {
+                self.carry_on(
+                    inbox.take(ROWS, Address::Partition(site.partition.index)),
+                    std::slice::from_ref(site),
+                );
+            }
+            self.carry_on(inbox.take(ROWS, Address::Everyone), sites);
+            while self.barrier(false) {}
+        }
+        self.working_on(interrupted);
+        votes.paused > 0
     }
 
-    fn fire(&self, site: &Site, output: &mut Output) {
-        if site.owned.stored.index == 0 {
-            for (number, plan) in self.plans.iter().enumerate().filter(|(_, plan)| plan.trigger.is_none()) {
-                Matcher::new(number, plan, site).conclude_unconditionally(output);
+    /// Matches shipped rows at `sites`. Workers that get the same messages cut them into the same portions.
+    fn carry_on(&mut self, deliveries: Vec<Delivery<Rows>>, sites: &[Site]) {
+        let mut deliveries = deliveries.into_iter().peekable();
+        while deliveries.peek().is_some() {
+            let (mut portion, mut cells) = (Vec::new(), 0);
+            while let Some(delivery) = deliveries.next_if(|_| cells < ROW_CELLS_MAX) {
+                cells += portion.push_mut(delivery.open()).cells.len();
+            }
+            portion.sort_by_key(|rows| rows.stage);
+            for messages in portion.chunk_by_mut(|a, b| a.stage == b.stage) {
+                self.working_on(Some(messages[0].stage.plan));
+                self.match_rows(messages, sites);
             }
         }
-        let mut entries = Vec::new();
-        for (age, order) in [Age::Delta, Age::All]
-            .into_iter()
-            .flat_map(|age| [(age, Order::BySubject), (age, Order::ByObject)])
-        {
-            let Some(index) = self.index.get(&(age == Age::All, order)) else { continue };
-            let (for_any, named) =
-                index.split_at(index.partition_point(|(predicate, _)| predicate.is_none()));
-            let (mut reader, mut named) = (site.reader(order, age), named.iter().peekable());
-            for predicate in site.reader(order, age).predicates(Span::FACTS_AND_HELPERS) {
-                while named.next_if(|(other, _)| *other < Some(predicate)).is_some() {}
-                let fits = |&&(_, number): &&Triggered| {
-                    let span = self.plans[number].trigger.as_ref().map(|trigger| trigger.predicate.span());
-                    span.is_some_and(|span| {
-                        (span.start..span.end).contains(&Span::predicate(predicate).start)
-                    })
-                };
-                let for_any = for_any.iter().filter(fits);
-                let triggered =
-                    named.clone().take_while(|(other, _)| *other == Some(predicate)).chain(for_any);
-                let mut matchers: Vec<_> =
-                    triggered.map(|&(_, number)| Matcher::new(number, self.plans[number], site)).collect();
-                let mut span = Span::predicate(predicate);
-                while !matchers.is_empty() && reader.read(&mut span, &mut entries) {
-                    site.count(entries.len());
-                    entries.retain(|entry| entry.is_live());
-                    matchers.iter_mut().for_each(|matcher| matcher.trigger(&entries, output));
-                }
+        self.working_on(None);
+    }
+
+    fn match_rows(&mut self, messages: &mut [Rows], sites: &[Site]) {
+        let Stage { plan: number, step: position } = messages[0].stage;
+        let (plan, mut cells, mut texts) =
+            (self.plans[number], mem::take(&mut messages[0].cells), Vec::new());
+        cells.reserve_exact(messages.iter().map(|rows| rows.cells.len()).sum());
+        for rows in messages {
+            cells.extend(mem::take(&mut rows.cells));
+            texts.append(&mut rows.texts);
+        }
+        let (step, width) = (&plan.steps[position], rows::width(&plan.steps[position]));
+        rows::sort(&mut cells, width);
+        compare::filter(plan, position, &mut cells, texts, self.store);
+        if let (true, Action::Lookup(probe)) = (plan.shared_key, &step.action) {
+            // The least row for a key is the same at every partition, so it links all their matches together.
+            let columns =
+                step.row.iter().take_while(|register| probe.registers[..2].contains(register)).count();
+            let key =
+                |row: &[u128]| [0, 1].map(|column| (column < columns).then(|| rows::column(row, column)));
+            let mut least = Vec::from_iter(cells.chunks_exact(width));
+            least.dedup_by_key(|row| key(row));
+            cells = least.concat();
+        }
+        for site in sites {
+            let mut matcher = Matcher::new(number, plan, site, false);
+            matcher.expect_keys(position, || {
+                cells.chunks_exact(width).map(|row| rows::column(row, 0)).collect()
+            });
+            site.count(cells.len() / width);
+            for row in cells.chunks_exact(width) {
+                matcher.resume(position, |registers| rows::unpack(step, row, registers), self);
+            }
+            matcher.finish(self);
+        }
+    }
+
+    #[inline]
+    fn pause_if_flooding(&mut self) {
+        if self.derivations.size() >= self.pause_at_size {
+            self.barrier(true);
+        }
+    }
+
+    #[cold]
+    fn pause_unless_rows_repeat(&mut self) {
+        self.rows.deduplicate();
+        if self.rows.held > self.quota / 2 {
+            self.barrier(true);
+        }
+    }
+
+    fn report(self) -> Candidates {
+        self.derivations.report(self.statistics);
+        self.statistics.rows_shipped += self.rows_sent;
+        for (plan, (work, seconds)) in self.plans.iter().zip(self.costs).filter(|(_, (work, _))| *work > 0) {
+            self.statistics.work += work;
+            let derived = |rule: &usize| self.statistics.rules.get(rule).map_or(0, |rule| rule.derived);
+            let mut shares: Vec<_> =
+                plan.rules.iter().map(|rule| (*rule, derived(rule))).filter(|it| it.1 > 0).collect();
+            shares.extend(shares.is_empty().then_some((plan.rules[0], 1)));
+            let total = shares.iter().map(|share| share.1).sum::<u64>() as f64;
+            for (rule, share) in shares {
+                let rule = self.statistics.rules.entry(rule).or_default();
+                rule.work += (work as f64 * share as f64 / total) as u64;
+                rule.seconds += seconds * share as f64 / total;
             }
         }
+        self.candidates
     }
 }
 
-/// Matches shipped rows at `sites`. Workers that get the same parcels cut them into the same portions.
-fn carry_on(mut parcels: Vec<Delivery>, plans: &[&Plan], sites: &[Site], output: &mut Output) {
-    parcels.sort_by_key(|parcel| parcel.tag);
-    let mut parcels = parcels.into_iter().peekable();
-    while let Some(tag) = parcels.peek().map(|parcel| parcel.tag) {
-        let mut cells = Vec::new();
-        while let Some(parcel) = parcels.next_if(|parcel| parcel.tag == tag && cells.len() < ROW_CELLS_MAX) {
-            cells.extend(parcel.open().into_words().into_iter().map(Id::from_bits));
+impl Sink for Join<'_, '_, '_> {
+    #[inline]
+    fn derive(&mut self, rule: usize, triple: Entry) {
+        self.derivations.derive(self.exchange, rule, triple);
+        self.pause_if_flooding();
+    }
+
+    #[inline]
+    fn derive_all(&mut self, rule: usize, like: Entry, subjects: &[Id], objects: &[Id]) {
+        // In portions, in case the triples have to go one by one.
+        for subjects in subjects.chunks((4 * self.quota / objects.len().max(1)).max(1)) {
+            self.derivations.derive_all(self.exchange, rule, like, subjects, objects);
+            self.pause_if_flooding();
         }
-        let Stage { plan: number, step } = Stage::from_tag(tag);
-        let rows = matcher::in_probe_order(plans[number], step, &cells);
-        sites.iter().for_each(|site| Matcher::new(number, plans[number], site).resume(step, &rows, output));
+    }
+
+    #[inline]
+    fn ship(&mut self, stage: Stage, to: Address, registers: &[Id]) {
+        let step = &self.plans[stage.plan].steps[stage.step];
+        self.rows.push(stage, step, to, registers, self.store.layout.partitions);
+        if self.rows.held >= self.quota {
+            self.pause_unless_rows_repeat();
+        }
+    }
+
+    fn doubling_credit(&mut self) -> &mut i64 {
+        &mut self.doubling.credit
+    }
+}
+
+impl Accounting for Join<'_, '_, '_> {
+    fn working_on(&mut self, plan: Option<usize>) {
+        if plan.is_none() && self.working_on.is_none() {
+            return;
+        }
+        let now = Instant::now();
+        if let Some((before, since)) = mem::replace(&mut self.working_on, plan.map(|plan| (plan, now))) {
+            self.costs[before].0 += self.work.take();
+            self.costs[before].1 += (now - since).as_secs_f64();
+        }
     }
 }

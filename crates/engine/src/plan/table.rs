@@ -1,64 +1,118 @@
-//! The matches of a rule's schema atoms, and indexes on them.
+//! The table of a form, which holds its rules' constants and the matches of its schema atoms, and indexes on it.
 
 use std::{collections::BTreeSet, ops::Range, rc::Rc};
 
-use hashbrown::HashTable;
-use tessera_store::{Entry, Id};
+use hashbrown::{HashMap, HashTable};
+use tessera_store::{Entry, Id, Order};
 
-use super::shape::{Form, Register, Shape};
-use crate::mirror::Mirror;
+use super::form::{Atom, Form, Register};
+use crate::broadcast::{Broadcast, Keys, Selection};
 
-/// Each row is a rule's registers with its constants and schema variables filled in.
-/// A rule without schema atoms has one row.
-pub(super) type Table = BTreeSet<Rc<[Id]>>;
+/// A rule's registers, with all that the table gives filled in.
+pub(super) type Row = Rc<[Id]>;
+pub(super) type Table = BTreeSet<Row>;
 
-/// How many more rows than the mirror has triples a table may have. A chain gets plans for each row, so it has only these.
-const SPARE_ROWS: usize = 1 << 14;
-
-/// Joins a rule's schema atoms, one after the other. `None` if the mirror lacks some of their triples, or if they
-/// multiply to too many rows.
-pub(super) fn evaluate(form: &Form, registers: &[Id], mirror: &Mirror) -> Option<Table> {
-    if form.topics(registers).any(|topic| mirror.lacks(topic)) {
-        return None;
-    }
-    let rows_max = SPARE_ROWS + if matches!(form.shape, Shape::Chain { .. }) { 0 } else { mirror.len() };
-    let mut rows = vec![Rc::<[Id]>::from(registers)];
-    let mut bound: BTreeSet<Register> =
-        (0..registers.len()).filter(|&register| form.is_constant(register)).collect();
-    for &[subject, predicate, object] in &form.schema {
-        let known = |register, id| bound.contains(&register).then_some(id);
-        let ends = |entry: &Entry| (known(subject, entry.key()), known(object, entry.value()));
-        let mut triples: Vec<Entry> = mirror.with_predicate(registers[predicate]).collect();
-        triples.retain(|entry| subject != object || entry.key() == entry.value());
-        triples.sort_unstable_by_key(ends);
-        let mut extended = Vec::new();
-        for row in rows {
-            let (wanted, mut row) =
-                ((known(subject, row[subject]), known(object, row[object])), row.to_vec());
-            let first = triples.partition_point(|entry| ends(entry) < wanted);
-            for entry in triples[first..].iter().take_while(|entry| ends(entry) == wanted) {
-                (row[subject], row[object]) = (entry.key(), entry.value());
-                extended.push(Rc::from(row.as_slice()));
-            }
-            if extended.len() > rows_max {
-                return None;
-            }
-        }
-        rows = extended;
-        bound.extend([subject, object]);
-    }
-    Some(rows.into_iter().collect())
+/// The broadcast table that a schema atom reads, given the rule's constants.
+pub(super) fn selection(form: &Form, atom: Atom, constants: &[Id]) -> Selection {
+    let (order, keys) = match atom.object < form.variables {
+        true => (Order::BySubject, Keys::All),
+        false => (Order::ByObject, Keys::One(constants[atom.object])),
+    };
+    Selection { predicate: constants[atom.predicate], order, keys }
 }
 
-/// Given some of a table's variables, finds the distinct values of some others.
+/// Joins a form's schema atoms, always going on with the smallest that is connected, and counts the rows made as `work`.
+/// `None` if one of their broadcast tables has been dropped, or if they multiply by far more than their size.
+pub(super) fn evaluate(
+    form: &Form,
+    constants: Vec<Id>,
+    broadcast: &Broadcast,
+    spare_rows: usize,
+    work: &mut usize,
+) -> Option<Table> {
+    let mut atoms = Vec::new();
+    for &atom in &form.schema {
+        let selection = selection(form, atom, &constants);
+        let entries = broadcast.table(selection)?;
+        atoms.push((entries.values().map(Vec::len).sum::<usize>(), atom, selection.order, entries));
+    }
+    let rows_max = spare_rows + 4 * atoms.iter().map(|atom| atom.0).sum::<usize>();
+    let mut bound: Vec<bool> = (0..constants.len()).map(|register| register >= form.variables).collect();
+    let mut rows = vec![constants];
+    while !rows.is_empty() {
+        let is_joined = |register: Register| register < form.variables && bound[register];
+        let promise = |&(size, atom, ..): &(usize, Atom, _, _)| {
+            let is_check = bound[atom.subject] && bound[atom.object];
+            (size > 0, !is_check, !is_joined(atom.subject) && !is_joined(atom.object), size)
+        };
+        let Some(next) = (0..atoms.len()).min_by_key(|&place| promise(&atoms[place])) else { break };
+        let (size, atom, order, entries) = atoms.remove(next);
+        let [key, value] = atom.ends(order);
+        rows = if bound[value] && !bound[key] {
+            let mut by_value = HashMap::<Id, Vec<Entry>>::new();
+            entries
+                .values()
+                .flatten()
+                .for_each(|entry| by_value.entry(entry.value()).or_default().push(entry.flipped()));
+            *work += size;
+            extend(rows, [value, key], &bound, &by_value, rows_max)?
+        } else {
+            extend(rows, [key, value], &bound, entries, rows_max)?
+        };
+        (bound[key], bound[value]) = (true, true);
+        *work += rows.len();
+    }
+    Some(rows.into_iter().map(Row::from).collect())
+}
+
+fn extend(
+    rows: Vec<Vec<Id>>,
+    [key, value]: [Register; 2],
+    bound: &[bool],
+    entries: &HashMap<Id, Vec<Entry>>,
+    rows_max: usize,
+) -> Option<Vec<Vec<Id>>> {
+    let mut extended = Vec::new();
+    for mut row in rows {
+        let all = (!bound[key]).then(|| entries.values()).into_iter().flatten();
+        for mut entries in
+            entries.get(&row[key]).filter(|_| bound[key]).into_iter().chain(all).map(Vec::as_slice)
+        {
+            if bound[value] {
+                let place = entries.binary_search_by_key(&row[value], |entry| entry.value());
+                entries = place.map_or(&[], |place| &entries[place..=place]);
+            }
+            for entry in entries.iter().filter(|entry| key != value || entry.key() == entry.value()) {
+                (row[key], row[value]) = (entry.key(), entry.value());
+                extended.push(row.clone());
+            }
+        }
+        if extended.len() > rows_max {
+            return None;
+        }
+    }
+    Some(extended)
+}
+
+/// Given some of a table's columns, finds the distinct values of some others.
 #[derive(Debug)]
 pub(crate) struct Index {
     pub inputs: Vec<Register>,
     pub outputs: Vec<Register>,
-    /// Sorted rows of the inputs followed by the outputs, end to end.
+    /// The distinct values of the inputs, end to end.
+    keys: Vec<Id>,
+    /// For each of those in turn, the sorted values of the outputs, end to end.
     cells: Vec<Id>,
-    /// The rows that have the same inputs.
-    groups: HashTable<Range<usize>>,
+    groups: HashTable<Group>,
+    /// The number of distinct rows of inputs and outputs together.
+    pub(super) rows: usize,
+}
+
+/// The rows that have the same inputs.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Group {
+    key: usize,
+    pub rows: Range<usize>,
 }
 
 #[inline]
@@ -70,43 +124,38 @@ fn hash(ids: impl Iterator<Item = Id>) -> u64 {
 }
 
 impl Index {
-    pub(super) fn new(table: &Table, inputs: Vec<Register>, outputs: Vec<Register>) -> Self {
+    /// There must be at least one input or output.
+    pub(super) fn new(table: &[Row], inputs: Vec<Register>, outputs: Vec<Register>) -> Self {
         let columns = || inputs.iter().chain(&outputs);
         let all: Vec<Id> = table.iter().flat_map(|row| columns().map(|&register| row[register])).collect();
         let mut rows: Vec<&[Id]> = all.chunks_exact(columns().count()).collect();
         rows.sort_unstable();
         rows.dedup();
-        let (mut start, mut groups, key) = (0, HashTable::new(), inputs.len());
-        for group in rows.chunk_by(|a, b| a[..key] == b[..key]) {
-            let group = start..start + group.len();
-            start = group.end;
-            let hash_of = |group: &Range<usize>| hash(rows[group.start][..key].iter().copied());
+        let (mut start, mut keys, mut groups, width) = (0, Vec::new(), HashTable::new(), inputs.len());
+        for same in rows.chunk_by(|a, b| a[..width] == b[..width]) {
+            let group = Group { key: keys.len(), rows: start..start + same.len() };
+            keys.extend_from_slice(&same[0][..width]);
+            start = group.rows.end;
+            let hash_of = |group: &Group| hash(keys[group.key..][..width].iter().copied());
             groups.insert_unique(hash_of(&group), group, hash_of);
         }
-        Self { inputs, outputs, cells: rows.concat(), groups }
+        let cells = rows.iter().flat_map(|row| &row[width..]).copied().collect();
+        Self { rows: rows.len(), inputs, outputs, keys, cells, groups }
     }
 
-    /// The rows that agree with `registers` on the inputs. They are usually the `last` that were found.
+    /// Makes `group` the rows that agree with `registers` on the inputs. Often it already is.
     #[inline]
-    pub fn find(&self, registers: &[Id], last: Range<usize>) -> Range<usize> {
+    pub fn find(&self, registers: &[Id], group: &mut Group) {
         let key = || self.inputs.iter().map(|&register| registers[register]);
-        let same =
-            |group: &Range<usize>| key().zip(self.cells_from(group.start)).all(|(id, &cell)| id == cell);
-        if !last.is_empty() && same(&last) {
-            return last;
+        let same = |group: &Group| key().zip(&self.keys[group.key..]).all(|(id, &cell)| id == cell);
+        if group.rows.is_empty() || !same(group) {
+            *group = self.groups.find(hash(key()), same).cloned().unwrap_or_default();
         }
-        self.groups.find(hash(key()), same).cloned().unwrap_or_default()
     }
 
-    /// Puts the outputs of `row` in their registers.
+    /// The outputs of `rows`, end to end.
     #[inline]
-    pub fn fill(&self, row: usize, registers: &mut [Id]) {
-        let outputs = &self.cells_from(row)[self.inputs.len()..];
-        self.outputs.iter().zip(outputs).for_each(|(&register, &id)| registers[register] = id);
-    }
-
-    #[inline]
-    fn cells_from(&self, row: usize) -> &[Id] {
-        &self.cells[row * (self.inputs.len() + self.outputs.len())..]
+    pub fn cells(&self, rows: Range<usize>) -> &[Id] {
+        &self.cells[rows.start * self.outputs.len()..rows.end * self.outputs.len()]
     }
 }

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 pub use tessera_catalog::coordinator::{DiskUse, Fault, Saved, Share};
 use tessera_catalog::{JobId, NodeId, Patch};
-use tessera_engine::Figures;
+use tessera_engine::Statistics;
 use tessera_peer::Call;
 use tessera_store::Id;
 
@@ -33,7 +33,7 @@ pub struct RoundState {
 pub struct Costs {
     /// The counts of all its workers, and the times of its first. Workers are a little out of step, so
     /// the longest time of each round would add up to more than the run took.
-    pub figures: Figures,
+    pub statistics: Statistics,
     /// For each of its workers, the time not spent waiting.
     pub busy_seconds: Vec<f64>,
     /// For each of its workers, how much it had to do.

@@ -141,7 +141,15 @@ fn describe(run: u64, report: &Report, mut details: api::Run) -> api::Run {
             .map_or(round, |it| it.round.into()),
         rounds: rounds.collect(),
         attempts: attempts.collect(),
-        derived_by_rule: api::Derivations::ranked(&report.by_rule),
+        derived_by_rule: api::Derivations::ranked(report.by_rule.iter().map(|(rule, counts)| {
+            api::Derivations {
+                rule: rule.clone(),
+                derived: counts.derived,
+                new: counts.new,
+                work: counts.work,
+                seconds: counts.micros as f64 / 1e6,
+            }
+        })),
         changes: report.changes.as_ref().and_then(|json| serde_json::from_str(json).ok()),
         ..details
     }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Change, JobId, Label, NodeId, Rules};
-use tessera_engine::{Figures, Header};
+use tessera_engine::{Header, Statistics};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use super::calls::{Derived, Fault, RoundState};
@@ -96,7 +96,7 @@ pub struct Written {
     /// Each new segment, with its partition.
     pub new: Vec<(u32, Label)>,
     pub lines: u64,
-    pub figures: Figures,
+    pub statistics: Statistics,
     pub held_seconds: f64,
     pub write_seconds: f64,
     pub peak_memory_bytes: u64,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use self::block::{Block, Header};
 pub(crate) use self::cursor::Cursor;
 pub use self::writer::RunWriter;
-use crate::{Entry, Error, blocks::Blocks};
+use crate::{Entry, Error, Id, blocks::Blocks};
 
 /// Entries in rising order, one at most for each triple.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -68,6 +68,30 @@ impl Run {
     /// Appends all the entries to `all`.
     pub fn unpack_into(&self, all: &mut Vec<Entry>) {
         (0..self.headers.len()).for_each(|index| Block::open(self, index).unpack_into(0, all));
+    }
+
+    /// The predicate of each block and its number of entries, live or not. Reads no block.
+    pub fn block_sizes(&self) -> impl Iterator<Item = (Id, u64)> {
+        self.firsts
+            .iter()
+            .zip(&self.headers)
+            .map(|(first, header)| (first.predicate(), header.entries.into()))
+    }
+
+    /// Passes over `skip` entries of `predicate`, and then appends every `stride`th to `sample`. Leaves in `skip`
+    /// how many to pass over in the next run.
+    pub fn sample(&self, predicate: Id, stride: u64, skip: &mut u64, sample: &mut Vec<Entry>) {
+        let start = self.firsts.partition_point(|first| first.predicate() < predicate);
+        for index in
+            (start..self.firsts.len()).take_while(|&index| self.firsts[index].predicate() == predicate)
+        {
+            let entries = u64::from(self.headers[index].entries);
+            while *skip < entries {
+                sample.push(Block::open(self, index).entry(*skip as usize));
+                *skip += stride;
+            }
+            *skip -= entries;
+        }
     }
 
     pub(crate) fn amends_any(&self) -> bool {

@@ -111,7 +111,7 @@ impl Writer {
             state: RoundState { header: patch, fixpoint: end.header.fixpoint, feeds_taken },
             changes,
             new: new.into_iter().map(|(partition, file)| (partition, file.label)).collect(),
-            figures: end.figures,
+            statistics: end.statistics,
             held_seconds,
             write_seconds: started.elapsed().as_secs_f64(),
             peak_memory_bytes: crate::peak_memory_bytes(),

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use tessera_api::{Load, Phase};
-use tessera_catalog::{Catalog, Checkpoint, NodeId, Round};
-use tessera_engine::Figures;
+use tessera_catalog::{Catalog, Checkpoint, NodeId, Round, RuleCounts};
+use tessera_engine::{RuleStatistics, Statistics};
 use tessera_rules::RuleSet;
 
 use crate::run::calls::{Costs, Derived};
@@ -25,7 +25,7 @@ pub struct Ledger {
     rules: Vec<String>,
     waiting: BTreeMap<u32, BTreeMap<NodeId, Costs>>,
     /// The last round that was accounted for, whose checkpoint may have to be proposed again.
-    last: Option<(u32, Figures)>,
+    last: Option<(u32, Statistics)>,
     /// The work of each member's workers.
     work: BTreeMap<NodeId, Vec<u64>>,
     /// For each member the sum, over rounds, of the time of its slowest part: workers, or disk and network.
@@ -57,21 +57,25 @@ impl Ledger {
         self.waiting.entry(round).or_default().insert(member, costs);
     }
 
-    /// Gives a checkpoint the figures of its round.
+    /// Gives a checkpoint the statistics of its round.
     pub fn fill_in(&mut self, checkpoint: &mut Checkpoint) {
         let round = checkpoint.round;
-        let figures = match &self.last {
-            Some((last, figures)) if *last == round => figures.clone(),
+        let statistics = match &self.last {
+            Some((last, statistics)) if *last == round => statistics.clone(),
             _ => {
                 let reports = self.waiting.remove(&round).expect("the round has been reported");
                 self.account(&reports)
             }
         };
-        let Figures { derived, rewritten, shipped, new, bytes_shipped: shipped_bytes, seconds, .. } = figures;
+        let Statistics { derived, rewritten, shipped, new, bytes_shipped: shipped_bytes, seconds, .. } =
+            statistics;
         let (derived, micros) = (derived + rewritten, (seconds * 1e6) as u64);
         checkpoint.rounds = vec![Round { round, derived, shipped, new, shipped_bytes, micros }];
-        checkpoint.by_rule = figures.by_rule(self.rules.iter());
-        (self.last, self.straggler) = (Some((round, figures)), self.find_straggler());
+        let counts = |(rule, RuleStatistics { derived, new, work, seconds }): (&str, _)| {
+            (rule.to_owned(), RuleCounts { derived, new, work, micros: (seconds * 1e6) as u64 })
+        };
+        checkpoint.by_rule = statistics.by_rule(|rule| &self.rules[rule]).map(counts).collect();
+        (self.last, self.straggler) = (Some((round, statistics)), self.find_straggler());
     }
 
     fn find_straggler(&self) -> Option<NodeId> {
@@ -101,11 +105,11 @@ impl Ledger {
         serde_json::to_string(&details).expect("a report is JSON")
     }
 
-    /// Takes in what a round cost, and returns its figures.
-    fn account(&mut self, reports: &BTreeMap<NodeId, Costs>) -> Figures {
-        let (mut figures, mut saves) = (Figures::default(), BTreeMap::<NodeId, Vec<f64>>::new());
+    /// Takes in what a round cost, and returns its statistics.
+    fn account(&mut self, reports: &BTreeMap<NodeId, Costs>) -> Statistics {
+        let (mut statistics, mut saves) = (Statistics::default(), BTreeMap::<NodeId, Vec<f64>>::new());
         for (member, costs) in reports {
-            figures.add(&costs.figures);
+            statistics.add(&costs.statistics);
             self.written_bytes += costs.written_bytes;
             self.peak_memory_bytes = self.peak_memory_bytes.max(costs.peak_memory_bytes);
             let work = self.work.entry(*member).or_insert_with(|| vec![0; costs.work.len()]);
@@ -125,13 +129,13 @@ impl Ledger {
         let part = 1.0 / reports.len() as f64;
         for costs in reports.values() {
             self.spend("start", if self.last.is_none() { costs.start_seconds * part } else { 0.0 });
-            for (phase, seconds) in costs.figures.phases.named() {
+            for (phase, seconds) in costs.statistics.phases.named() {
                 self.spend(phase, seconds * part);
             }
             self.spend("await checkpoints", costs.held_seconds * part);
         }
-        figures.seconds = reports.values().map(|costs| costs.figures.seconds * part).sum();
-        figures
+        statistics.seconds = reports.values().map(|costs| costs.statistics.seconds * part).sum();
+        statistics
     }
 
     fn spend(&mut self, phase: &'static str, seconds: f64) {

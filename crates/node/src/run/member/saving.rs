@@ -102,15 +102,16 @@ impl Member {
         let mut costs =
             Costs { save_seconds, start_seconds: self.pace.lock().start_seconds, ..Costs::default() };
         for part in parts {
-            costs.figures.add(&part.figures);
+            costs.statistics.add(&part.statistics);
             costs.written_bytes += part.new.iter().map(|(_, label)| label.bytes).sum::<u64>();
             costs.peak_memory_bytes = costs.peak_memory_bytes.max(part.peak_memory_bytes);
         }
-        (costs.figures.seconds, costs.figures.phases) = (parts[0].figures.seconds, parts[0].figures.phases);
+        (costs.statistics.seconds, costs.statistics.phases) =
+            (parts[0].statistics.seconds, parts[0].statistics.phases);
         costs.held_seconds = parts[0].held_seconds;
         let own_workers = parts.iter().take(self.node.config.workers);
-        costs.work = own_workers.clone().map(|part| part.figures.work).collect();
-        costs.busy_seconds = own_workers.map(|part| part.figures.busy_seconds).collect();
+        costs.work = own_workers.clone().map(|part| part.statistics.work).collect();
+        costs.busy_seconds = own_workers.map(|part| part.statistics.busy_seconds).collect();
         costs
     }
 

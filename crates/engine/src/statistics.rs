@@ -1,21 +1,23 @@
-//! What a round did and what it cost.
+//! What a round did and what it cost. Nothing here bears on the closure.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-/// One worker's account of one round, or several workers' [added](Figures::add) together.
+/// One worker's account of one round, or several workers' [added](Statistics::add) together.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Figures {
+pub struct Statistics {
     /// Triples that rules produced or that were loaded, duplicates included.
     pub derived: u64,
-    /// The part of `derived` that came from each of the job's rules.
-    pub derived_by_rule: Vec<u64>,
     /// What went to owners for `derived`: the triples that passed the sender's filter, the records that stand
     /// for a set of triples each, and the members of those sets.
     pub shipped: u64,
+    /// Partial matches that were shipped to where their next atom lies.
+    pub rows_shipped: u64,
     /// Triples that were not known before.
     pub new: u64,
-    /// The part of `new` that each rule added: exact in a small round, and else estimated from a sample.
-    pub new_by_rule: Vec<u64>,
+    /// The rules that did anything, by their position in the job's rule set.
+    pub rules: BTreeMap<usize, RuleStatistics>,
     /// The part of `new` that was `rewritten`.
     pub new_by_merges: u64,
     /// Terms that stopped being the representative of their clique.
@@ -23,11 +25,11 @@ pub struct Figures {
     /// Triples that were put in other terms because of that. They are not part of `derived`.
     pub rewritten: u64,
     /// A measure of load that does not depend on the machine: terms numbered, entries read, look-ups made,
-    /// triples derived or rewritten, candidates sorted, entries filed or mirrored, and links followed.
+    /// triples derived or rewritten, candidates sorted, entries filed or broadcast, and links followed.
     pub work: u64,
     /// Bytes of messages to other processes.
     pub bytes_shipped: u64,
-    /// The number of times that all workers had to meet.
+    /// The number of barriers.
     pub exchanges: u64,
     /// The round's length.
     pub seconds: f64,
@@ -35,6 +37,31 @@ pub struct Figures {
     pub busy_seconds: f64,
     /// `seconds` by phase.
     pub phases: Phases,
+    /// The plans that were made for this round, as text, if the job asks for them.
+    pub plans: Vec<String>,
+}
+
+/// What one rule did. Rules that share a plan share its cost in proportion to what they derived.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RuleStatistics {
+    /// Triples that it produced, duplicates included.
+    pub derived: u64,
+    /// Triples that it added: exact in a small round, and else estimated from a sample.
+    pub new: u64,
+    /// Entries read, look-ups made and partial matches taken up.
+    pub work: u64,
+    /// Time spent joining, summed over the workers.
+    pub seconds: f64,
+}
+
+impl RuleStatistics {
+    /// Takes in another worker's account, or another round's.
+    pub fn add(&mut self, other: &Self) {
+        self.derived += other.derived;
+        self.new += other.new;
+        self.work += other.work;
+        self.seconds += other.seconds;
+    }
 }
 
 /// Seconds spent in each phase of a round, waiting included.
@@ -46,9 +73,9 @@ pub struct Phases {
     pub join: f64,
     /// Dropping duplicates and filing the rest in both orders.
     pub absorb: f64,
-    /// Merging cliques and rewriting their triples.
+    /// Merging cliques and rewriting their triples, and closing symmetric and transitive predicates.
     pub equality: f64,
-    /// Keeping the plans and the stacks of segments in shape.
+    /// Planning, and keeping the stacks of segments short.
     pub upkeep: f64,
 }
 
@@ -60,26 +87,25 @@ impl Phases {
     }
 }
 
-impl Figures {
-    /// What each rule derived and what it added, given their `names` in the job's order. Rewriting is `equality`.
-    pub fn by_rule<'a>(&self, names: impl Iterator<Item = &'a String>) -> Vec<(String, u64, u64)> {
-        let counts = names.map(String::as_str).zip(self.derived_by_rule.iter().zip(&self.new_by_rule));
-        let counts = counts.chain([("equality", (&self.rewritten, &self.new_by_merges))]);
-        let named = counts.map(|(name, (&derived, &new))| (name.to_owned(), derived, new));
-        named.filter(|(_, derived, new)| derived + new > 0).collect()
+impl Statistics {
+    /// What each rule did, given the `name` of each position in the job's rule set. Rewriting counts as `equality`.
+    pub fn by_rule<'a>(
+        &self,
+        name: impl Fn(usize) -> &'a str,
+    ) -> impl Iterator<Item = (&'a str, RuleStatistics)> {
+        let equality =
+            RuleStatistics { derived: self.rewritten, new: self.new_by_merges, ..Default::default() };
+        let named = self.rules.iter().map(move |(&rule, &statistics)| (name(rule), statistics));
+        named.chain((equality.derived + equality.new > 0).then_some(("equality", equality)))
     }
 
     /// Takes in another worker's account of the same round: counts add up, and the longer time stands.
     pub fn add(&mut self, other: &Self) {
         self.derived += other.derived;
-        for (sums, more) in
-            [(&mut self.derived_by_rule, &other.derived_by_rule), (&mut self.new_by_rule, &other.new_by_rule)]
-        {
-            sums.resize(sums.len().max(more.len()), 0);
-            sums.iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
-        }
+        other.rules.iter().for_each(|(&rule, more)| self.rules.entry(rule).or_default().add(more));
         self.new_by_merges += other.new_by_merges;
         self.shipped += other.shipped;
+        self.rows_shipped += other.rows_shipped;
         self.new += other.new;
         self.merged += other.merged;
         self.rewritten += other.rewritten;
@@ -87,6 +113,7 @@ impl Figures {
         self.bytes_shipped += other.bytes_shipped;
         self.exchanges = other.exchanges;
         self.busy_seconds += other.busy_seconds;
+        self.plans.extend_from_slice(&other.plans);
         if other.seconds > self.seconds {
             (self.seconds, self.phases) = (other.seconds, other.phases);
         }

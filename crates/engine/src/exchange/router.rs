@@ -1,9 +1,9 @@
 //! Carries the envelopes of all a process's workers, so that two processes trade one message and not one for
 //! each pair of their workers.
 //!
-//! An envelope takes three lanes: out to its courier, across to the recipient's courier, and in to the recipient.
-//! A courier's time on each lane follows the frontier of the lane before, and only after it has passed on all
-//! that came by that. So when a worker's frontier has passed a time, nothing older is on any lane for it.
+//! An envelope takes three hops: out to its router, across to the recipient's router, and in to the recipient.
+//! A router's time on each hop follows the frontier of the hop before, and only after it has passed on all
+//! that came by that. So when a worker's frontier has passed a time, nothing older is on its way to it.
 
 use std::{
     mem::{self, ManuallyDrop},
@@ -15,25 +15,25 @@ use timely::worker::Worker;
 
 use super::{
     ABANDON_CHECK,
-    lane::{END, Envelope, Lane},
+    transport::{END, Envelope, Transport},
     unwind_if,
 };
-use crate::Job;
+use crate::job::Job;
 
-/// The lanes out and in. Within a process the courier is the timely worker after those that reason.
-pub(super) fn local_lanes(timely: &mut Worker) -> (Lane, Lane) {
-    let courier = timely.peers() - 1;
-    let [workers, courier] = [0..courier, courier..courier + 1];
-    (Lane::new(timely, workers.clone(), courier.clone()), Lane::new(timely, courier, workers))
+/// The transports out and in. Within a process the router is the timely worker after those that reason.
+pub(super) fn local_transports(timely: &mut Worker) -> (Transport, Transport) {
+    let router = timely.peers() - 1;
+    let [workers, router] = [0..router, router..router + 1];
+    (Transport::new(timely, workers.clone(), router.clone()), Transport::new(timely, router, workers))
 }
 
-/// Works among this process's workers as `local`, and among the couriers as `global`, until all have finished.
-pub(crate) fn carry(mut local: Worker, global: Worker, job: &Job, abandoned: &AtomicBool) {
+/// Works among this process's workers as `local`, and among the routers as `global`, until all have finished.
+pub(crate) fn route(mut local: Worker, global: Worker, job: &Job, abandoned: &AtomicBool) {
     // Dropped while unwinding, these would make the transport panic, and that would hide the failure's cause.
     let mut global = ManuallyDrop::new(global);
-    let (mut outward, mut inward) = local_lanes(&mut local);
-    let couriers = 0..global.peers();
-    let mut across = ManuallyDrop::new(Lane::new(&mut global, couriers.clone(), couriers));
+    let (mut outward, mut inward) = local_transports(&mut local);
+    let routers = 0..global.peers();
+    let mut across = ManuallyDrop::new(Transport::new(&mut global, routers.clone(), routers));
     let mut held = Vec::new();
     while local.has_dataflows() || global.has_dataflows() {
         // Both wake the same thread, so it is enough to park in one of them.

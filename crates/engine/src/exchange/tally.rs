@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Parcel;
+use super::message::Message;
 
 /// What a worker knows that all must know. Summed over the workers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,20 +19,24 @@ pub(crate) struct Votes {
     pub links_left: u64,
     /// Work that was handed on or put off, and needs a further exchange.
     pub deferred: u64,
+    /// Workers that have paused in the middle of a join.
+    pub paused: u64,
+    /// Workers that have sent their quota of candidates.
+    pub floods: u64,
     /// Triples that have lost their last graph.
     pub lost: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Count {
-    parcels: u64,
+    messages: u64,
     bytes: u64,
 }
 
 impl Count {
-    fn add(&mut self, parcels: &[Parcel]) {
-        self.parcels += parcels.len() as u64;
-        self.bytes += parcels.iter().map(|parcel| parcel.body.bytes() as u64).sum::<u64>();
+    fn add(&mut self, messages: &[Message]) {
+        self.messages += messages.len() as u64;
+        self.bytes += messages.iter().map(|message| message.body.bytes() as u64).sum::<u64>();
     }
 }
 
@@ -57,14 +61,14 @@ impl Tally {
         Self { sent: nothing.clone(), received: nothing, closings: vec![None; workers] }
     }
 
-    /// With `votes`, these are the last parcels, and the closing that goes with them is returned.
-    pub fn count_sent(&mut self, to: usize, parcels: &[Parcel], votes: Option<Votes>) -> Option<Closing> {
-        self.sent[to].add(parcels);
+    /// With `votes`, these are the last messages, and the closing that goes with them is returned.
+    pub fn count_sent(&mut self, to: usize, messages: &[Message], votes: Option<Votes>) -> Option<Closing> {
+        self.sent[to].add(messages);
         votes.map(|votes| Closing { sent: self.sent[to], votes })
     }
 
-    pub fn count_received(&mut self, from: usize, parcels: &[Parcel], closing: Option<Closing>) {
-        self.received[from].add(parcels);
+    pub fn count_received(&mut self, from: usize, messages: &[Message], closing: Option<Closing>) {
+        self.received[from].add(messages);
         self.closings[from] = self.closings[from].or(closing);
     }
 
@@ -84,6 +88,8 @@ impl Tally {
             sum.links += votes.links;
             sum.links_left += votes.links_left;
             sum.deferred += votes.deferred;
+            sum.paused += votes.paused;
+            sum.floods += votes.floods;
             sum.lost += votes.lost;
         }
         Ok(sum)
@@ -93,28 +99,24 @@ impl Tally {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::mesh::{Address, Body, Channel};
+    use crate::exchange::message::{Address, Body};
 
     #[test]
     fn an_exchange_closes_only_when_all_that_was_sent_has_arrived() {
-        let parcel = [Parcel {
-            channel: Channel::Rows,
-            address: Address::Everyone,
-            tag: 0,
-            body: Body::Bytes(vec![1]),
-        }];
+        let message =
+            [Message { channel: 0, address: Address::Everyone, items: 1, body: Body::Encoded(vec![1]) }];
         let votes = Votes { changed: 3, ..Votes::default() };
-        // (case, copies of the parcel that arrive, whether the closing does, the outcome)
+        // (case, copies of the message that arrive, whether the closing does, the outcome)
         let cases = [
             ("all there", 1, true, Some(votes)),
-            ("parcel in flight", 0, true, None),
-            ("parcel repeated", 2, true, None),
+            ("message in flight", 0, true, None),
+            ("message repeated", 2, true, None),
             ("a silent worker", 0, false, None),
         ];
         for (case, copies, closed, expected) in cases {
             let mut tally = Tally::new(1);
-            let closing = tally.count_sent(0, &parcel, Some(votes));
-            (0..copies).for_each(|_| tally.count_received(0, &parcel, None));
+            let closing = tally.count_sent(0, &message, Some(votes));
+            (0..copies).for_each(|_| tally.count_received(0, &message, None));
             tally.count_received(0, &[], closing.filter(|_| closed));
             assert_eq!(tally.close().ok(), expected, "{case}");
         }

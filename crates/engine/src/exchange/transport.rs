@@ -18,35 +18,42 @@ use timely::{
     worker::Worker,
 };
 
-use super::{Parcel, tally::Closing};
+use super::{message::Message, tally::Closing};
 
 /// The time after all others.
 pub(super) const END: u64 = u64::MAX;
 
 /// What one worker has for another in one wave. Both are numbered among the workers of all processes.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Envelope {
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Envelope {
     pub from: usize,
     pub to: usize,
     pub exchange: u64,
-    pub parcels: Vec<Parcel>,
+    pub(super) messages: Vec<Message>,
     /// Present on the last envelope of an exchange.
-    pub closing: Option<Closing>,
+    pub(super) closing: Option<Closing>,
+}
+
+#[cfg(feature = "fuzzing")]
+impl Envelope {
+    pub fn into_encoded(self) -> impl Iterator<Item = (u32, Vec<u8>)> {
+        self.messages.into_iter().map(|message| (message.channel, message.body.into_encoded()))
+    }
 }
 
 /// The envelopes that go the same way at the same time.
-type Sack = Bincode<Vec<Envelope>>;
+type Envelopes = Bincode<Vec<Envelope>>;
 
-/// One timely worker's end of a lane. All the workers of an allocator must make their lanes in the same order.
-pub(super) struct Lane {
-    receivers: Vec<Box<dyn Push<Sack>>>,
-    arrivals: Box<dyn Pull<Sack>>,
+/// One timely worker's end of the channel. All the workers of an allocator must make theirs in the same order.
+pub(super) struct Transport {
+    receivers: Vec<Box<dyn Push<Envelopes>>>,
+    arrivals: Box<dyn Pull<Envelopes>>,
     /// Held by each sender until the [`END`].
     clock: Option<InputHandleVec<u64, ()>>,
     probe: ProbeHandle<u64>,
 }
 
-impl Lane {
+impl Transport {
     pub fn new(worker: &mut Worker, senders: Range<usize>, receivers: Range<usize>) -> Self {
         let (mut clock, probe) = (InputHandleVec::new(), ProbeHandle::new());
         let (mut everyone, arrivals) = worker.dataflow(|scope| {
@@ -66,7 +73,7 @@ impl Lane {
 
     /// Sends each envelope to the receiver that `route` counts off, and moves on to the time `next`.
     pub fn send(&mut self, envelopes: Vec<Envelope>, route: impl Fn(&Envelope) -> usize, next: u64) {
-        let mut shares = vec![Vec::new(); self.receivers.len()];
+        let mut shares: Vec<_> = self.receivers.iter().map(|_| Vec::new()).collect();
         envelopes.into_iter().for_each(|envelope| shares[route(&envelope)].push(envelope));
         for (receiver, share) in self.receivers.iter_mut().zip(shares).filter(|(_, share)| !share.is_empty())
         {
@@ -80,6 +87,9 @@ impl Lane {
     /// What has arrived, and the time before which nothing more can.
     pub fn receive(&mut self) -> (Vec<Envelope>, u64) {
         let frontier = self.probe.with_frontier(|frontier| frontier.first().copied().unwrap_or(END));
-        (std::iter::from_fn(|| self.arrivals.recv()).flat_map(|sack| sack.payload).collect(), frontier)
+        (
+            std::iter::from_fn(|| self.arrivals.recv()).flat_map(|envelopes| envelopes.payload).collect(),
+            frontier,
+        )
     }
 }

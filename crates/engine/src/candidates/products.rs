@@ -1,0 +1,278 @@
+//! Candidates in factorised form: "this subject gets every object of that set".
+//!
+//! Joins often give many subjects the same objects: all superclasses of a class, or all that a pointer points to. One
+//! [`Record`] then stands for all of a subject's triples. It is shipped, sorted and folded with its duplicates as one
+//! item, and only the subject's owner expands it, by taking the union of the subject's sets.
+//!
+//! A message brings its sets along, except for the [common](super::common) ones.
+
+use std::mem;
+
+use serde::{Deserialize, Serialize};
+use tessera_store::{Entry, Id};
+
+use super::{
+    common::CommonSets,
+    sets::{Set, Sets, hash},
+};
+use crate::{
+    exchange::{Address, Channel, Delivery, Exchange, Item, Payload, decode, encode},
+    sort::consolidate,
+};
+
+/// The largest table for taking a union, which still fits a core's own cache.
+const UNION_SLOTS_MAX: usize = 1 << 16;
+
+pub(crate) const PRODUCTS: Channel<Products> = Channel::new("candidate products");
+
+/// A predicate, a subject, a set and flags. It is packed like an entry, whose sorting and encoding it uses.
+type Record = Entry;
+
+#[derive(Clone, Copy)]
+enum SetName {
+    Common(usize),
+    /// A position among the sets of the outbox, the message or the owner, whichever has the record.
+    Own(usize),
+}
+
+impl SetName {
+    fn of(record: Record) -> Self {
+        let bits = record.value().bits() as usize;
+        if bits.is_multiple_of(2) { Self::Common(bits / 2) } else { Self::Own(bits / 2) }
+    }
+
+    fn record(self, like: Record, subject: Id) -> Record {
+        let bits = match self {
+            Self::Common(number) => 2 * number,
+            Self::Own(number) => 2 * number + 1,
+        };
+        Entry::new(like.predicate(), subject, Id::from_bits(bits as u64)).with(like.flags())
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Products {
+    records: Vec<Record>,
+    sets: Vec<Set>,
+}
+
+impl Payload for Products {
+    fn bytes(&self) -> usize {
+        self.records.bytes() + self.sets.bytes()
+    }
+
+    fn encode(&mut self) -> Vec<u8> {
+        encode(&(serde_bytes::ByteBuf::from(Entry::encode(&mut self.records)), &self.sets))
+    }
+
+    fn decode(bytes: &[u8]) -> Self {
+        let (records, sets): (serde_bytes::ByteBuf, _) = decode(bytes);
+        Self { records: Entry::decode(&records), sets }
+    }
+}
+
+/// Records on their way out. It must be flushed before the next barrier.
+pub(super) struct ProductOutbox<'a> {
+    common: &'a Sets,
+    sets: Sets,
+    /// The records, and how many triples they stand for.
+    by_partition: Vec<(Vec<Record>, usize)>,
+    held: usize,
+    /// The limit on what is held here, and on what one message expands to.
+    entries_max: usize,
+    /// Records sent, and the members of each copy of a set.
+    pub shipped: u64,
+    /// How many entries would fill as much memory as all that was pushed, in which a set counts once.
+    pub size: usize,
+}
+
+impl<'a> ProductOutbox<'a> {
+    pub fn new(exchange: &Exchange, common: &'a CommonSets) -> Self {
+        Self {
+            common: &common.sets,
+            sets: Sets::default(),
+            by_partition: vec![Default::default(); exchange.job.owners.len()],
+            held: 0,
+            entries_max: exchange.budget.wave_bytes / size_of::<Entry>(),
+            shipped: 0,
+            size: 0,
+        }
+    }
+
+    /// Gives each of `subjects` the sorted `objects`, with the predicate and the flags of `like`.
+    pub fn push(&mut self, exchange: &mut Exchange, like: Entry, mut subjects: &[Id], objects: &[Id]) {
+        self.size += 2 * subjects.len();
+        while !subjects.is_empty() {
+            let name = self.name(objects);
+            while let Some(&subject) = subjects.split_off_first() {
+                let (records, triples) = &mut self.by_partition[subject.partition()];
+                records.push(name.record(like, subject));
+                *triples += objects.len();
+                self.held += 1;
+                if (*triples).max(self.held + self.sets.member_count) >= self.entries_max {
+                    self.flush(exchange);
+                    break;
+                }
+            }
+        }
+    }
+
+    fn name(&mut self, members: &[Id]) -> SetName {
+        let hash = hash(members);
+        if let Some(number) = self.common.find(hash, members) {
+            return SetName::Common(number);
+        }
+        SetName::Own(self.sets.find(hash, members).unwrap_or_else(|| {
+            self.size += members.len() / 2 + 1;
+            self.sets.number(Set { hash, members: members.into() })
+        }))
+    }
+
+    #[cold]
+    pub fn flush(&mut self, exchange: &mut Exchange) {
+        if mem::take(&mut self.held) == 0 {
+            return;
+        }
+        let all_sets = mem::take(&mut self.sets);
+        // For each set, the last partition whose message has it, and its position there.
+        let mut places = vec![(usize::MAX, 0); all_sets.all().len()];
+        for (partition, (mut records, _)) in self.by_partition.iter_mut().map(mem::take).enumerate() {
+            let mut sets = Vec::new();
+            for record in &mut records {
+                let SetName::Own(number) = SetName::of(*record) else { continue };
+                if places[number].0 != partition {
+                    places[number] = (partition, sets.len());
+                    sets.push(all_sets.all()[number].clone());
+                }
+                *record = SetName::Own(places[number].1).record(*record, record.key());
+            }
+            if !records.is_empty() {
+                self.shipped +=
+                    (records.len() + sets.iter().map(|set| set.members.len()).sum::<usize>()) as u64;
+                exchange.send(PRODUCTS, Address::Partition(partition), Products { records, sets });
+            }
+        }
+    }
+}
+
+/// Records that have arrived at a partition. Equal sets get the same number here, whoever sent them.
+#[derive(Debug)]
+pub(super) struct ProductInbox<'a> {
+    worker: usize,
+    common: &'a CommonSets,
+    sets: Sets,
+    /// How often other workers have sent each of `sets`.
+    arrivals: Vec<usize>,
+    records: Vec<Record>,
+    /// How many triples they stand for, duplicates included.
+    pub triples: usize,
+}
+
+impl<'a> ProductInbox<'a> {
+    pub fn new(worker: usize, common: &'a CommonSets) -> Self {
+        let (sets, arrivals, records) = Default::default();
+        Self { worker, common, sets, arrivals, records, triples: 0 }
+    }
+
+    /// Returns the number of records in the message.
+    pub fn open(&mut self, delivery: Delivery<Products>) -> usize {
+        let is_foreign = delivery.from != self.worker;
+        let Products { records, sets } = delivery.open();
+        let numbers: Vec<usize> = sets.into_iter().map(|set| self.sets.number(set)).collect();
+        self.arrivals.resize(self.sets.all().len(), 0);
+        numbers.iter().for_each(|&number| self.arrivals[number] += usize::from(is_foreign));
+        for &record in &records {
+            let record = match SetName::of(record) {
+                SetName::Common(_) => record,
+                SetName::Own(position) => SetName::Own(numbers[position]).record(record, record.key()),
+            };
+            self.triples += self.objects(record).len();
+            self.records.push(record);
+        }
+        records.len()
+    }
+
+    #[inline]
+    fn objects(&self, record: Record) -> &[Id] {
+        match SetName::of(record) {
+            SetName::Common(number) => &self.common.sets.all()[number].members,
+            SetName::Own(number) => &self.sets.all()[number].members,
+        }
+    }
+
+    /// Expands the records into `triples`, and leaves those sorted, one entry for each. Returns the sets that
+    /// `partition` should announce to everyone.
+    pub fn expand_into(&mut self, triples: &mut Vec<Entry>, partition: usize) -> Vec<Set> {
+        consolidate(triples);
+        if mem::take(&mut self.triples) == 0 {
+            return Vec::new();
+        }
+        consolidate(&mut self.records);
+        let (had_triples, mut union) = (!triples.is_empty(), Union::default());
+        for records in self.records.chunk_by(|a, b| (a.predicate(), a.key()) == (b.predicate(), b.key())) {
+            let triple = |object| Entry::new(records[0].predicate(), records[0].key(), object);
+            if let &[record] = records {
+                triples
+                    .extend(self.objects(record).iter().map(|&object| triple(object).with(record.flags())));
+                continue;
+            }
+            union.begin(records.iter().map(|&record| self.objects(record).len()).sum());
+            records.iter().for_each(|&record| union.add(self.objects(record), record));
+            union.finish(triple(Id::MIN), triples);
+        }
+        self.records.clear();
+        if had_triples {
+            // The stable sort merges the two sorted stretches in one pass.
+            triples.sort();
+            consolidate(triples);
+        }
+        let (sets, arrivals) = (mem::take(&mut self.sets), mem::take(&mut self.arrivals));
+        self.common.announcements(partition, sets.all().iter().zip(arrivals))
+    }
+}
+
+/// The union of one subject's sets. Most duplicates are caught by a small cache, and sorting finds the rest.
+#[derive(Default)]
+struct Union {
+    /// What passed last through each slot.
+    slots: Vec<u64>,
+    /// Objects with their flags, as the low bits of an entry, and room for more.
+    passed: Vec<u64>,
+    count: usize,
+}
+
+impl Union {
+    fn begin(&mut self, members: usize) {
+        self.slots.clear();
+        self.slots.resize((members / 2).next_power_of_two().clamp(16, UNION_SLOTS_MAX), u64::MAX);
+        self.count = 0;
+    }
+
+    #[inline]
+    fn add(&mut self, objects: &[Id], like: Record) {
+        if self.passed.len() < self.count + objects.len() {
+            self.passed.resize(2 * (self.count + objects.len()), 0);
+        }
+        let (slots, passed, mut count) = (&mut self.slots[..], &mut self.passed[..], self.count);
+        let shift = u64::BITS - slots.len().ilog2();
+        for &object in objects {
+            let bits = Entry::new(Id::MIN, Id::MIN, object).with(like.flags()).bits() as u64;
+            let slot = &mut slots[(object.bits().wrapping_mul(0x9e37_79b9_7f4a_7c15) >> shift) as usize];
+            passed[count] = bits;
+            count += usize::from(mem::replace(slot, bits) != bits);
+        }
+        self.count = count;
+    }
+
+    /// Appends a triple with the predicate and subject of `like` for each object, in order.
+    fn finish(&mut self, like: Entry, triples: &mut Vec<Entry>) {
+        let passed = &mut self.passed[..self.count];
+        passed.sort_unstable();
+        for entry in passed.iter().map(|&bits| Entry::from_bits(like.bits() | u128::from(bits))) {
+            match triples.last_mut().filter(|last| last.bare() == entry.bare()) {
+                Some(last) => *last = last.with(entry.flags()),
+                None => triples.push(entry),
+            }
+        }
+    }
+}

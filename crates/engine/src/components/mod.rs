@@ -1,0 +1,153 @@
+//! Connected components of links that are spread over all workers, in a logarithmic number of exchanges.
+//!
+//! Each vertex hooks onto its least neighbour, pointer jumping flattens the trees that result, and the links
+//! between different trees are the next, smaller problem. Once that is small, each worker finishes it.
+
+mod links;
+
+use hashbrown::{HashMap, HashSet};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::links::{FoundLinks, Known, Link, Links, Vertex, channel};
+use crate::exchange::{Address, Channel, Exchange, Item, Votes};
+
+type Parents<V> = HashMap<V, V>;
+
+/// Asks a vertex's owner for its parent.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Question<V> {
+    vertex: V,
+    worker: usize,
+}
+
+impl<V: Item> Item for Question<V> {}
+
+/// Pairs each vertex that has links with the one that stands for its component. A worker gets at least its own vertices.
+pub(crate) fn roots<V: Vertex>(links: Known<V>, exchange: &mut Exchange, work: &mut u64) -> Vec<(V, V)> {
+    let (Known::All(links) | Known::Around(links), is_all) = (&links, matches!(links, Known::All(_)));
+    *work += links.len() as u64;
+    if is_all {
+        return union_find(links.iter().copied());
+    }
+    let least =
+        |around: &[Link<V>]| around.iter().flat_map(|&(a, b)| [a, b]).min_by_key(|&end| scrambled(end));
+    let mut parents: Parents<V> =
+        links.chunk_by(|a, b| a.0 == b.0).filter_map(|around| Some((around[0].0, least(around)?))).collect();
+    flatten(&mut parents, exchange, work);
+
+    let halfway = links.iter().filter(|(a, b)| a < b).map(|(a, b)| (b.partition(), (*b, parents[a])));
+    exchange.send_each(channel(), halfway);
+    let halfway: Vec<Link<V>> = exchange.receive_all().take_all(channel());
+    *work += halfway.len() as u64;
+    let mut between: Vec<Link<V>> =
+        halfway.into_iter().map(|(b, a)| (a, parents[&b])).filter(|(a, b)| a != b).collect();
+    between.sort_unstable();
+    between.dedup();
+
+    let smaller = Links::exchange(between.into(), exchange).0.into_known(exchange);
+    let is_known_to_all = matches!(smaller, Known::All(_));
+    let mut above: Parents<V> = roots(smaller, exchange, work).into_iter().collect();
+    if !is_known_to_all {
+        above = ask(parents.values().copied().collect(), &above, exchange, work).unwrap_or_default();
+    }
+    parents
+        .into_iter()
+        .map(|(vertex, parent)| (vertex, above.get(&parent).copied().unwrap_or(parent)))
+        .collect()
+}
+
+/// An order that has nothing to do with how the links were written, so that trees are shallow.
+fn scrambled(vertex: impl Vertex) -> u64 {
+    let mixed = vertex.term().bits().wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    (mixed ^ mixed >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93)
+}
+
+/// Replaces each parent by its own parent until all are roots.
+fn flatten<V: Vertex>(parents: &mut Parents<V>, exchange: &mut Exchange, work: &mut u64) {
+    let mut climbing: Vec<V> =
+        parents.iter().filter(|(own, parent)| own != parent).map(|(own, _)| *own).collect();
+    while let Some(above) = ask(climbing.iter().map(|own| parents[own]).collect(), parents, exchange, work) {
+        climbing.retain(|own| {
+            above.get(&parents[own]).map(|&grandparent| parents.insert(*own, grandparent)).is_some()
+        });
+    }
+}
+
+/// Asks the owners of `vertices` for their parents, of which only those that differ from the vertex come back.
+/// `None` if no worker had anything to ask.
+fn ask<V: Vertex>(
+    vertices: HashSet<V>,
+    own: &Parents<V>,
+    exchange: &mut Exchange,
+    work: &mut u64,
+) -> Option<Parents<V>> {
+    let (questions, worker) =
+        (const { Channel::<Vec<Question<V>>>::new("parents wanted") }, exchange.index());
+    let votes = Votes { deferred: vertices.len() as u64, ..Votes::default() };
+    exchange.send_each(
+        questions,
+        vertices.into_iter().map(|vertex| (vertex.partition(), Question { vertex, worker })),
+    );
+    let (mut inbox, votes) = exchange.barrier(votes);
+    if votes.deferred == 0 {
+        return None;
+    }
+    let mut answers = HashMap::<usize, Vec<Link<V>>>::new();
+    for Question { vertex, worker } in inbox.take_all(questions) {
+        *work += 1;
+        let parent = own.get(&vertex).filter(|&&parent| parent != vertex);
+        parent.into_iter().for_each(|&parent| answers.entry(worker).or_default().push((vertex, parent)));
+    }
+    for (worker, answers) in answers {
+        exchange.send_to_worker(worker, channel(), Address::Everyone, answers);
+    }
+    Some(exchange.receive_all().take_all(channel()).into_iter().collect())
+}
+
+/// Each vertex of `links` with its component's root.
+pub(crate) fn union_find<V: Vertex>(links: impl IntoIterator<Item = Link<V>>) -> Vec<(V, V)> {
+    let mut forest = Forest::default();
+    links.into_iter().for_each(|link| forest.join(link));
+    forest.into_roots()
+}
+
+/// The components of some links, in memory that follows the vertices.
+pub(crate) struct Forest<V> {
+    numbers: HashMap<V, usize>,
+    vertices: Vec<V>,
+    parents: Vec<usize>,
+}
+
+impl<V> Default for Forest<V> {
+    fn default() -> Self {
+        Self { numbers: HashMap::new(), vertices: Vec::new(), parents: Vec::new() }
+    }
+}
+
+impl<V: Vertex> Forest<V> {
+    pub fn join(&mut self, (a, b): Link<V>) {
+        let [a, b] = [a, b].map(|vertex| {
+            let number = *self.numbers.entry(vertex).or_insert(self.vertices.len());
+            if number == self.vertices.len() {
+                self.vertices.push(vertex);
+                self.parents.push(number);
+            }
+            self.root(number)
+        });
+        self.parents[a] = b;
+    }
+
+    /// Each vertex with its component's root.
+    pub fn into_roots(mut self) -> Vec<(V, V)> {
+        let roots: Vec<usize> = (0..self.vertices.len()).map(|number| self.root(number)).collect();
+        self.vertices.iter().zip(roots).map(|(&vertex, root)| (vertex, self.vertices[root])).collect()
+    }
+
+    fn root(&mut self, mut number: usize) -> usize {
+        while self.parents[number] != number {
+            self.parents[number] = self.parents[self.parents[number]];
+            number = self.parents[number];
+        }
+        number
+    }
+}

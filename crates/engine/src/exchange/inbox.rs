@@ -1,0 +1,161 @@
+//! Messages that have arrived and wait to be worked on: in memory up to a budget, and in a file beyond it.
+
+use std::{
+    cell::Cell,
+    collections::BTreeMap,
+    fs::File,
+    io::{self, Write},
+    marker::PhantomData,
+    path::{Path, PathBuf},
+    rc::{Rc, Weak},
+};
+
+use tessera_store::{Entry, Error, disk};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::message::{Address, Body, Channel, Item, Message, Payload};
+use crate::sort::{UNCONSOLIDATED_ENTRIES_MAX, consolidate};
+
+/// A nameless file that goes when the last message in it has been opened.
+struct SpillFile {
+    file: File,
+    directory: PathBuf,
+    bytes: Cell<u64>,
+}
+
+/// Decides where a worker keeps each message.
+pub(super) struct SpillBuffer<'a> {
+    directory: &'a Path,
+    memory_bytes_max: usize,
+    memory_bytes: Rc<Cell<usize>>,
+    file: Weak<SpillFile>,
+}
+
+fn raise(directory: &Path, source: io::Error) -> ! {
+    Error::Io { path: directory.to_owned(), source }.raise()
+}
+
+impl<'a> SpillBuffer<'a> {
+    pub fn new(directory: &'a Path, memory_bytes_max: usize) -> Self {
+        Self { directory, memory_bytes_max, memory_bytes: Rc::default(), file: Weak::new() }
+    }
+
+    pub fn keep<T>(&mut self, from: usize, items: usize, body: Body) -> Delivery<T> {
+        Delivery { from, items, place: self.place(body), payload: PhantomData }
+    }
+
+    fn place(&mut self, body: Body) -> Place {
+        let bytes = body.bytes();
+        if self.memory_bytes.get() + bytes <= self.memory_bytes_max {
+            self.memory_bytes.update(|held| held + bytes);
+            return Place::Memory { body, _share: Share { bytes, memory_bytes: self.memory_bytes.clone() } };
+        }
+        let file = self.file.upgrade().unwrap_or_else(|| {
+            let file =
+                tempfile::tempfile_in(self.directory).unwrap_or_else(|error| raise(self.directory, error));
+            Rc::new(SpillFile { file, directory: self.directory.to_owned(), bytes: Cell::new(0) })
+        });
+        self.file = Rc::downgrade(&file);
+        let encoded = body.into_encoded();
+        let offset = file.bytes.replace(file.bytes.get() + encoded.len() as u64);
+        disk::Watched(&file.file).write_all(&encoded).unwrap_or_else(|error| raise(self.directory, error));
+        Place::File { file, offset, bytes: encoded.len(), checksum: xxh3_64(&encoded) }
+    }
+}
+
+/// A share of the memory budget, given back when dropped.
+struct Share {
+    bytes: usize,
+    memory_bytes: Rc<Cell<usize>>,
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        self.memory_bytes.update(|held| held - self.bytes);
+    }
+}
+
+enum Place {
+    Memory { body: Body, _share: Share },
+    File { file: Rc<SpillFile>, offset: u64, bytes: usize, checksum: u64 },
+}
+
+/// A message that has not been opened yet.
+pub(crate) struct Delivery<T> {
+    pub from: usize,
+    /// What [`Payload::items`] said before it was encoded.
+    pub items: usize,
+    place: Place,
+    payload: PhantomData<T>,
+}
+
+impl<T: Payload> Delivery<T> {
+    pub fn open(self) -> T {
+        match self.place {
+            Place::Memory { body, .. } => body.open(),
+            Place::File { file, offset, bytes, checksum } => {
+                let SpillFile { file, directory, .. } = &*file;
+                let encoded = disk::read(file, offset, bytes).unwrap_or_else(|error| raise(directory, error));
+                if xxh3_64(&encoded) != checksum {
+                    raise(directory, io::Error::other("a scratch file fails its checksum"));
+                }
+                T::decode(&encoded)
+            }
+        }
+    }
+}
+
+/// What one worker was sent.
+#[derive(Default)]
+pub(crate) struct Inbox(BTreeMap<(u32, Address), Vec<Delivery<()>>>);
+
+impl Inbox {
+    pub(super) fn insert(&mut self, from: usize, message: Message, buffer: &mut SpillBuffer) {
+        self.0.entry((message.channel, message.address)).or_default().push(buffer.keep(
+            from,
+            message.items,
+            message.body,
+        ));
+    }
+
+    /// Takes out messages by sender, and each sender's in the order in which they were sent.
+    pub fn take<T>(&mut self, channel: Channel<T>, address: Address) -> Vec<Delivery<T>> {
+        let mut deliveries = self.0.remove(&(channel.id, address)).unwrap_or_default();
+        deliveries.sort_by_key(|delivery| delivery.from);
+        let typed =
+            |Delivery { from, items, place, .. }| Delivery { from, items, place, payload: PhantomData };
+        deliveries.into_iter().map(typed).collect()
+    }
+
+    /// Takes out the items for one address, in the order of [`Inbox::take`].
+    pub fn take_items<T: Item>(&mut self, channel: Channel<Vec<T>>, address: Address) -> Vec<T> {
+        self.take(channel, address).into_iter().flat_map(Delivery::open).collect()
+    }
+
+    /// Takes out the items for all addresses.
+    pub fn take_all<T: Item>(&mut self, channel: Channel<Vec<T>>) -> Vec<T> {
+        let addresses: Vec<_> = self.0.keys().filter(|key| key.0 == channel.id).map(|key| key.1).collect();
+        addresses.into_iter().flat_map(|address| self.take_items(channel, address)).collect()
+    }
+
+    /// Takes out entries: sorted, and one for each triple, with the flags of all its copies.
+    pub fn take_entries(&mut self, channel: Channel<Vec<Entry>>, address: Address) -> Vec<Entry> {
+        let deliveries = self.take(channel, address);
+        let expected = deliveries.iter().map(|delivery| delivery.items).sum::<usize>();
+        let (mut entries, mut distinct) = (Vec::with_capacity(expected.min(UNCONSOLIDATED_ENTRIES_MAX)), 0);
+        for delivery in deliveries {
+            entries.extend(delivery.open());
+            if entries.len() > UNCONSOLIDATED_ENTRIES_MAX.max(2 * distinct) {
+                consolidate(&mut entries);
+                distinct = entries.len();
+            }
+        }
+        consolidate(&mut entries);
+        entries
+    }
+
+    /// Whether a message waits on `channel` for any address.
+    pub fn has<T>(&self, channel: Channel<T>) -> bool {
+        self.0.keys().any(|key| key.0 == channel.id)
+    }
+}

@@ -1,0 +1,249 @@
+//! Moves messages between workers, and decides when an exchange is over.
+//!
+//! All workers go through the same sequence of exchanges. In each they send what they like and then call
+//! [`Exchange::barrier`], which returns once timely's frontier has passed the exchange. The frontier cannot overtake a
+//! message, so silence proves nothing and no clock is involved. The [`Tally`] then confirms it independently.
+//!
+//! All the messages that one worker has for another at a time travel in one [`Envelope`]. Between processes a
+//! [`router`] carries it. A message then waits in an [`Inbox`] until it is opened.
+//!
+//! Timely has no back-pressure, so messages leave in waves, each with its own timestamp, and a worker waits
+//! when it is more waves ahead of the slowest than its budget allows.
+
+mod inbox;
+mod message;
+mod outbox;
+mod router;
+mod tally;
+mod transport;
+
+use std::{
+    mem, panic,
+    sync::atomic::{AtomicBool, Ordering},
+    time::{Duration, Instant},
+};
+
+use tessera_faults::planted;
+
+use self::{
+    inbox::SpillBuffer,
+    message::{Body, Message},
+    tally::Tally,
+    transport::{END, Transport},
+};
+pub(crate) use self::{
+    inbox::{Delivery, Inbox},
+    message::{Address, Channel, Item, Payload, decode, encode},
+    outbox::{Outbox, hand_over},
+    router::route,
+    tally::Votes,
+    transport::Envelope,
+};
+use crate::job::{Budget, Job};
+
+/// A timestamp is the exchange, followed by this many bits for the wave.
+const WAVE_BITS: u32 = 28;
+/// How often a waiting worker looks whether another of its process has failed.
+const ABANDON_CHECK: Duration = Duration::from_millis(50);
+
+/// What a worker unwinds with when another of its process has failed.
+pub(crate) struct Abandoned;
+
+fn unwind_if(abandoned: &AtomicBool) {
+    if abandoned.load(Ordering::Relaxed) {
+        panic::resume_unwind(Box::new(Abandoned));
+    }
+}
+
+/// What the exchanges have cost since this was last taken.
+#[derive(Debug, Default)]
+pub(crate) struct Traffic {
+    pub bytes_shipped: u64,
+    pub exchanges: u64,
+    pub waited: Duration,
+}
+
+/// One worker's end of the dataflow.
+pub(crate) struct Exchange<'a> {
+    pub job: &'a Job,
+    pub budget: Budget,
+    abandoned: &'a AtomicBool,
+    index: usize,
+    timely: timely::worker::Worker,
+    outward: Transport,
+    /// From the router. A process that is alone has none, and its workers send straight to each other.
+    inward: Option<Transport>,
+    number: u64,
+    /// The next wave, by recipient.
+    wave: Vec<Vec<Message>>,
+    wave_bytes: usize,
+    buffer: SpillBuffer<'a>,
+    /// This exchange and the next, which a faster worker may already have begun.
+    open: [(Inbox, Tally); 2],
+    pub traffic: Traffic,
+}
+
+impl<'a> Exchange<'a> {
+    /// For a worker of `process`, one of `processes`, whose `timely` joins it to the others there and any router.
+    pub fn new(
+        mut timely: timely::worker::Worker,
+        process: usize,
+        processes: usize,
+        job: &'a Job,
+        abandoned: &'a AtomicBool,
+    ) -> Self {
+        let (workers, budget) = (processes * job.workers, job.budget());
+        let (outward, inward) = if processes == 1 {
+            (Transport::new(&mut timely, 0..workers, 0..workers), None)
+        } else {
+            let (outward, inward) = router::local_transports(&mut timely);
+            (outward, Some(inward))
+        };
+        Self {
+            job,
+            budget,
+            abandoned,
+            index: process * job.workers + timely.index(),
+            timely,
+            outward,
+            inward,
+            number: 0,
+            wave: (0..workers).map(|_| Vec::new()).collect(),
+            wave_bytes: 0,
+            buffer: SpillBuffer::new(&job.tuning.scratch, budget.inbox_bytes),
+            open: [(); 2].map(|()| (Inbox::default(), Tally::new(workers))),
+            traffic: Traffic::default(),
+        }
+    }
+
+    /// This worker's number among all.
+    pub fn index(&self) -> usize {
+        self.index
+    }
+
+    /// Whether there are workers in other processes.
+    pub fn is_distributed(&self) -> bool {
+        self.inward.is_some()
+    }
+
+    /// Sends `payload` to whoever is at `address`. May wait for slower workers.
+    pub fn send<T: Payload>(&mut self, channel: Channel<T>, address: Address, payload: T) {
+        let Address::Partition(partition) = address else {
+            let encoded = if self.is_distributed() { payload.clone().encode() } else { Vec::new() };
+            for to in 0..self.wave.len() {
+                let body = if self.is_local(to) {
+                    Body::plain(payload.clone())
+                } else {
+                    Body::Encoded(encoded.clone())
+                };
+                self.enqueue(to, Message { channel: channel.id, address, items: payload.items(), body });
+            }
+            return;
+        };
+        self.send_to_worker(self.job.owners[partition], channel, address, payload);
+    }
+
+    /// Sends `payload` to a worker, whoever owns the `address` under which it will wait there.
+    pub fn send_to_worker<T: Payload>(
+        &mut self,
+        to: usize,
+        channel: Channel<T>,
+        address: Address,
+        mut payload: T,
+    ) {
+        let items = payload.items();
+        let body = if self.is_local(to) { Body::plain(payload) } else { Body::Encoded(payload.encode()) };
+        self.enqueue(to, Message { channel: channel.id, address, items, body });
+    }
+
+    /// Keeps `payload` for later, in a file if the memory for messages is used up.
+    pub fn keep<T: Payload>(&mut self, payload: T) -> Delivery<T> {
+        self.buffer.keep(self.index, payload.items(), Body::plain(payload))
+    }
+
+    /// Ends this exchange. Returns all that was sent here in it, and the sum of all workers' votes.
+    pub fn barrier(&mut self, votes: Votes) -> (Inbox, Votes) {
+        let next = (self.number + 1) << WAVE_BITS;
+        self.ship(Some(votes), next);
+        self.wait_for(next);
+
+        self.number += 1;
+        self.traffic.exchanges += 1;
+        self.open.swap(0, 1);
+        let (inbox, tally) = mem::replace(&mut self.open[1], (Inbox::default(), Tally::new(self.wave.len())));
+        (inbox, tally.close().unwrap_or_else(|mismatch| panic!("the frontier passed, but {mismatch}")))
+    }
+
+    /// A [barrier](Self::barrier) without votes.
+    pub fn receive_all(&mut self) -> Inbox {
+        self.barrier(Votes::default()).0
+    }
+
+    /// Leaves the dataflow, once every worker does.
+    pub fn finish(mut self) {
+        self.ship(None, END);
+        while self.timely.step_or_park(Some(ABANDON_CHECK)) {
+            unwind_if(self.abandoned);
+        }
+    }
+
+    fn is_local(&self, worker: usize) -> bool {
+        worker / self.job.workers == self.index / self.job.workers
+    }
+
+    fn enqueue(&mut self, to: usize, message: Message) {
+        if !self.is_local(to) {
+            self.traffic.bytes_shipped += message.body.bytes() as u64;
+        }
+        self.wave_bytes += message.body.bytes();
+        self.wave[to].push(message);
+        if self.wave_bytes >= self.budget.wave_bytes {
+            let next = self.outward.time() + 1;
+            assert_eq!(next >> WAVE_BITS, self.number, "too many waves in one exchange");
+            self.ship(None, next);
+            self.wait_for(next.saturating_sub(self.budget.waves_ahead));
+        }
+    }
+
+    /// Sends the wave, and moves on to the time `next`.
+    fn ship(&mut self, votes: Option<Votes>, next: u64) {
+        let mut envelopes = Vec::new();
+        for (to, messages) in self.wave.iter_mut().map(mem::take).enumerate() {
+            let closing = self.open[0].1.count_sent(to, &messages, votes);
+            if closing.is_some() || !messages.is_empty() {
+                envelopes.push(Envelope { from: self.index, to, exchange: self.number, messages, closing });
+            }
+        }
+        self.outward.send(envelopes, |envelope| if self.inward.is_some() { 0 } else { envelope.to }, next);
+        self.wave_bytes = 0;
+    }
+
+    /// Takes in what arrives until nothing before `time` can.
+    fn wait_for(&mut self, time: u64) {
+        let mut patience = Duration::ZERO;
+        loop {
+            let started = Instant::now();
+            self.timely.step_or_park(Some(patience));
+            self.traffic.waited += started.elapsed();
+            let (arrived, frontier) = self.inward.as_mut().unwrap_or(&mut self.outward).receive();
+            arrived.into_iter().for_each(|envelope| self.receive(envelope));
+            unwind_if(self.abandoned);
+            if frontier >= time {
+                return;
+            }
+            patience = ABANDON_CHECK;
+        }
+    }
+
+    fn receive(&mut self, Envelope { from, exchange, mut messages, closing, .. }: Envelope) {
+        let ahead = exchange.checked_sub(self.number).expect("nothing arrives behind the frontier");
+        let (inbox, tally) = &mut self.open[ahead as usize];
+        tally.count_received(from, &messages, closing);
+        if planted("message-in-flight") && self.number > 12 && tally.is_complete() {
+            // As if the round had been ended without waiting for its last envelope.
+            let lost = [Channel::<()>::new("candidates").id, Channel::<()>::new("candidate products").id];
+            messages.retain(|message| !lost.contains(&message.channel));
+        }
+        messages.into_iter().for_each(|message| inbox.insert(from, message, &mut self.buffer));
+    }
+}

@@ -1,0 +1,246 @@
+//! Drops the candidates that are known, and files the rest in both orders as a new segment.
+//!
+//! One partition alone decides whether a triple is new: its subject's owner or, for a hub subject, its object's (see
+//! [`Layout`](tessera_store::Layout)). It files both entries if one end is a hub, and else sends one to the other end.
+//!
+//! This usually takes one pass, which ends in an exchange. It takes more, each with its own segment, if the
+//! candidates are too many to be sorted at once, were withheld, or must be passed on because a subject has just
+//! become a hub.
+
+use std::{mem, sync::Arc};
+
+use tessera_store::{Entry, Flags, Id, Partition, Run, Segment};
+
+use crate::{
+    broadcast::{Broadcast, UPDATES, Update},
+    candidates::{ANNOUNCED_SETS, CANDIDATES, Candidates, CommonSets, Waiting},
+    cardinalities::Cardinalities,
+    components::{FoundLinks, Links},
+    exchange::{Address, Channel, Exchange, Inbox, Outbox, Payload, Votes},
+    hubs::{self, HUBS, Hub},
+    statistics::Statistics,
+    store::Store,
+};
+
+/// New entries for the by-object order.
+const BY_OBJECT: Channel<Vec<Entry>> = Channel::new("entries by object");
+/// Amendments to the by-subject order, from the partitions of a hub subject's objects.
+const BY_SUBJECT: Channel<Vec<Entry>> = Channel::new("entries by subject");
+
+/// What every worker knows alike. Each pass keeps it up to date.
+pub(crate) struct Replicated {
+    pub cardinalities: Cardinalities,
+    pub broadcast: Broadcast,
+    pub common_sets: CommonSets,
+}
+
+pub(crate) struct Inserted {
+    /// Whether any worker changed anything.
+    pub changed: bool,
+    /// The new triples that make two terms equal.
+    pub links: Links<Id>,
+}
+
+/// Adds the new `candidates` to the delta. The triples of `same_as` come back as links.
+pub(crate) fn insert(
+    mut candidates: Candidates,
+    same_as: Option<Id>,
+    store: &mut Store,
+    replicated: &mut Replicated,
+    exchange: &mut Exchange,
+    statistics: &mut Statistics,
+) -> Inserted {
+    candidates.report(statistics);
+    // What was withheld is released in the second pass, when the first has declared its hub subjects.
+    let mut released = Waiting::default();
+    let mut inserted = Inserted { changed: false, links: Links::default() };
+    loop {
+        let mut pass = Pass {
+            by_object: Outbox::new(BY_OBJECT, exchange),
+            by_subject: Outbox::new(BY_SUBJECT, exchange),
+            passed_on: Outbox::new(CANDIDATES, exchange),
+            updates: Outbox::new(UPDATES, exchange),
+            hubs: Vec::new(),
+            links: inserted.links.find_more(exchange),
+            votes: Votes::default(),
+            same_as,
+            store,
+            replicated,
+            exchange,
+            statistics,
+        };
+        pass.release(released);
+        released = mem::take(&mut candidates.withheld);
+        let lists = candidates.by_partition.iter_mut().enumerate();
+        let by_subject: Vec<Run> = lists.map(|(place, waiting)| pass.decide(waiting, place)).collect();
+        let any_left = candidates.by_partition.iter().chain([&released]).any(|waiting| !waiting.is_empty());
+        pass.votes.deferred += u64::from(any_left);
+
+        let (mut inbox, votes) = pass.finish(&mut inserted.links);
+        file(by_subject, &mut inbox, store, statistics);
+        candidates.receive(&mut inbox, store);
+        inserted.changed |= votes.changed > 0;
+        if votes.deferred == 0 {
+            return inserted;
+        }
+    }
+}
+
+struct Pass<'p, 's, 'e> {
+    by_object: Outbox<Entry>,
+    by_subject: Outbox<Entry>,
+    passed_on: Outbox<Entry>,
+    updates: Outbox<Update>,
+    hubs: Vec<Hub>,
+    links: FoundLinks<Id>,
+    votes: Votes,
+    same_as: Option<Id>,
+    store: &'p mut Store<'s>,
+    replicated: &'p mut Replicated,
+    exchange: &'p mut Exchange<'e>,
+    statistics: &'p mut Statistics,
+}
+
+impl Pass<'_, '_, '_> {
+    /// Sends the candidates that this worker withheld.
+    fn release(&mut self, mut withheld: Waiting) {
+        while !withheld.is_empty() {
+            let portion = withheld.take_portion(0, &self.replicated.common_sets, self.exchange);
+            self.statistics.work += portion.entries.len() as u64;
+            self.votes.deferred += 1;
+            for candidate in portion.entries {
+                self.passed_on.push(self.exchange, self.store.layout.decider(candidate), candidate);
+            }
+        }
+    }
+
+    /// Returns the entries that a portion of the `waiting` candidates adds, by subject, to the partition at `place`.
+    fn decide(&mut self, waiting: &mut Waiting, place: usize) -> Run {
+        if waiting.is_empty() {
+            return Run::default();
+        }
+        let index = self.store.partitions[place].stored.index;
+        let portion = waiting.take_portion(index, &self.replicated.common_sets, self.exchange);
+        self.statistics.work += portion.work;
+        if !portion.announcements.is_empty() {
+            let members = portion.announcements.bytes() / size_of::<Id>();
+            self.statistics.shipped += (members * self.store.job.owning_workers()) as u64;
+            self.exchange.send(ANNOUNCED_SETS, Address::Everyone, portion.announcements);
+        }
+
+        let mut entries = portion.entries;
+        hubs::declare_subjects(&entries, self.store, &mut self.hubs);
+        let layout = &self.store.layout;
+        if layout.hub_subjects.keys().any(|subject| subject.partition() == index) {
+            for entry in entries.extract_if(.., |entry| layout.decider(*entry) != index) {
+                self.passed_on.push(self.exchange, layout.decider(entry), entry);
+                self.votes.deferred += 1;
+            }
+        }
+        self.statistics.new += keep_changes(&mut entries, &self.store.partitions[place].stored);
+        self.votes.changed += entries.len() as u64;
+        hubs::declare_objects(&entries, self.store, &mut self.hubs);
+        for entries in entries.chunk_by(|a, b| a.predicate() == b.predicate()) {
+            self.replicated.cardinalities.count(entries[0].predicate(), entries.len());
+            self.replicated.broadcast.send_changes(entries, &mut self.updates, self.exchange);
+            if Some(entries[0].predicate()) == self.same_as {
+                entries.iter().filter_map(|&entry| link(entry)).for_each(|link| self.links.push(link));
+            }
+        }
+        self.send_twins(&mut entries, index);
+        self.statistics.work += entries.len() as u64;
+        self.store.pack(&entries)
+    }
+
+    /// Sends each entry's twin in the other order to its place, and leaves the entries that belong `here`.
+    fn send_twins(&mut self, entries: &mut Vec<Entry>, here: usize) {
+        entries.retain_mut(|entry| {
+            let (subject, object) = (entry.key(), entry.value());
+            // An amendment must follow the entry that it amends, even if one end is a hub by now.
+            if !entry.flags().has(Flags::AMENDS)
+                && (subject.partition() != here || self.store.hub_objects.contains(&object))
+            {
+                *entry = entry.with(Flags::KEPT);
+            }
+            let place = |term: Id| if entry.flags().has(Flags::KEPT) { here } else { term.partition() };
+            self.by_object.push(self.exchange, place(object), entry.flipped());
+            if place(subject) != here {
+                self.by_subject.push(self.exchange, place(subject), *entry);
+            }
+            place(subject) == here
+        });
+    }
+
+    /// Ends the exchange, and takes in all that it brought but entries and candidates.
+    fn finish(mut self, links: &mut Links<Id>) -> (Inbox, Votes) {
+        for outbox in [&mut self.by_object, &mut self.by_subject, &mut self.passed_on] {
+            outbox.flush(self.exchange);
+        }
+        self.updates.flush(self.exchange);
+        self.exchange.broadcast(HUBS, self.hubs);
+        self.replicated.cardinalities.send(self.exchange, &mut self.votes);
+        links.send(self.links, self.exchange, &mut self.votes);
+
+        let (mut inbox, votes) = self.exchange.barrier(self.votes);
+        hubs::receive(&mut inbox, self.store);
+        self.replicated.cardinalities.receive(&mut inbox);
+        self.statistics.work += self.replicated.broadcast.receive(&mut inbox) as u64;
+        self.replicated.common_sets.receive(&mut inbox);
+        links.receive(&mut inbox, votes);
+        (inbox, votes)
+    }
+}
+
+/// The two terms that a `sameAs` triple makes equal, if it does.
+pub(crate) fn link(entry: Entry) -> Option<(Id, Id)> {
+    let (subject, object) = (entry.key(), entry.value());
+    (entry.is_live() && object.is_resource() && subject != object).then_some((subject, object))
+}
+
+/// Makes segments of a pass's entries.
+fn file(by_subject: Vec<Run>, inbox: &mut Inbox, store: &mut Store, statistics: &mut Statistics) {
+    let generation = store.generation;
+    for (place, by_subject) in by_subject.into_iter().enumerate() {
+        let address = Address::Partition(store.partitions[place].stored.index);
+        let [by_object, amended] = [BY_OBJECT, BY_SUBJECT].map(|channel| {
+            let entries = inbox.take_entries(channel, address);
+            statistics.work += entries.len() as u64;
+            store.pack(&entries)
+        });
+        let owned = &mut store.partitions[place];
+        let (dictionary, quads) = (mem::take(&mut owned.new_terms), mem::take(&mut owned.new_quads));
+        let segments = [
+            Segment { by_subject, by_object, dictionary, quads, generation },
+            Segment { by_subject: amended, generation, ..Segment::default() },
+        ];
+        owned
+            .stored
+            .segments
+            .extend(segments.into_iter().filter(|segment| segment.bytes() > 0).map(Arc::new));
+    }
+}
+
+/// Turns sorted candidates into the entries that they add to `stored`. Returns how many are new triples.
+///
+/// Deriving a known triple again changes nothing. A candidate amends it only by being asserted or retired,
+/// or by carrying [`Flags::AMENDS`] itself, which insists on its other flags.
+fn keep_changes(candidates: &mut Vec<Entry>, stored: &Partition) -> u64 {
+    let (mut find, mut new) = (stored.finder(), 0);
+    candidates.retain_mut(|candidate| {
+        let flags = candidate.flags().without(Flags::AMENDS);
+        let Some(known) = find(*candidate) else {
+            *candidate = candidate.bare().with(flags);
+            new += u64::from(candidate.is_live() && candidate.predicate().is_resource());
+            return true;
+        };
+        let insists = candidate.flags().without(Flags::DIRECT) != Flags::NONE;
+        if !insists || known.flags().has(flags) {
+            return false;
+        }
+        assert!(known.is_live() || flags.has(Flags::RETIRED), "a retired triple never comes back");
+        let amends = if known.is_live() { Flags::AMENDS } else { Flags::NONE };
+        *candidate = known.bare().with(known.flags().without(Flags::AMENDS) | flags | amends);
+        true
+    });
+    new
+}

@@ -1,0 +1,158 @@
+//! Rows: partial matches on their way to the partition that has their next atom.
+//!
+//! A row holds only the registers that later steps need, three to a cell, with the key to be looked up first. So sorting
+//! the cells both brings duplicates together and puts the look-ups in order.
+
+use std::mem;
+
+use hashbrown::HashMap;
+use serde::{Deserialize, Serialize};
+use tessera_store::Id;
+
+use super::sink::Stage;
+use crate::{
+    exchange::{Address, Channel, Exchange, Payload},
+    plan::Step,
+};
+
+const IDS_PER_CELL: usize = 3;
+
+pub(crate) const ROWS: Channel<Rows> = Channel::new("rows");
+
+/// Rows for one stage.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Rows {
+    pub(super) stage: Stage,
+    pub(super) cells: Vec<u128>,
+    /// For a comparison of two variables, the texts of the first one's values.
+    pub(super) texts: Vec<(Id, Vec<u8>)>,
+}
+
+impl Payload for Rows {
+    fn bytes(&self) -> usize {
+        size_of_val(&self.cells[..])
+            + self.texts.iter().map(|text| size_of_val(text) + text.1.len()).sum::<usize>()
+    }
+}
+
+/// How many cells a row for `step` takes.
+pub(super) fn width(step: &Step) -> usize {
+    step.row.len().div_ceil(IDS_PER_CELL).max(1)
+}
+
+#[inline(always)]
+fn shift(column: usize) -> u32 {
+    (IDS_PER_CELL - 1 - column % IDS_PER_CELL) as u32 * Id::BITS
+}
+
+#[inline(always)]
+fn pack(step: &Step, registers: &[Id], cells: &mut Vec<u128>) {
+    let id = |register: usize, column| u128::from(registers[register].bits()) << shift(column);
+    match step.row[..] {
+        [] => cells.push(0),
+        [a, b] => cells.push(id(a, 0) | id(b, 1)),
+        [a, b, c] => cells.push(id(a, 0) | id(b, 1) | id(c, 2)),
+        _ => cells.extend(
+            step.row
+                .chunks(IDS_PER_CELL)
+                .map(|cell| cell.iter().zip(0..).map(|(&it, n)| id(it, n)).sum::<u128>()),
+        ),
+    }
+}
+
+#[inline(always)]
+pub(super) fn column(row: &[u128], column: usize) -> Id {
+    Id::from_bits((row[column / IDS_PER_CELL] >> shift(column)) as u64)
+}
+
+#[inline(always)]
+pub(super) fn unpack(step: &Step, row: &[u128], registers: &mut [Id]) {
+    let id = |column| Id::from_bits((row[0] >> shift(column)) as u64);
+    match step.row[..] {
+        [a, b] => (registers[a], registers[b]) = (id(0), id(1)),
+        [a, b, c] => (registers[a], registers[b], registers[c]) = (id(0), id(1), id(2)),
+        _ => step
+            .row
+            .iter()
+            .enumerate()
+            .for_each(|(place, &register)| registers[register] = column(row, place)),
+    }
+}
+
+/// Sorts rows of `width` cells, and leaves one of each.
+pub(super) fn sort(cells: &mut Vec<u128>, width: usize) {
+    match width {
+        1 => {
+            cells.sort_unstable();
+            cells.dedup();
+        }
+        2 => {
+            let mut rows = cells.as_chunks::<2>().0.to_vec();
+            rows.sort_unstable();
+            rows.dedup();
+            *cells = rows.into_flattened();
+        }
+        _ => {
+            let mut rows: Vec<&[u128]> = cells.chunks_exact(width).collect();
+            rows.sort_unstable();
+            rows.dedup();
+            *cells = rows.concat();
+        }
+    }
+}
+
+/// Rows on their way out. It must be flushed before the next barrier.
+#[derive(Default)]
+pub(super) struct RowOutbox<'a> {
+    /// For each stage that has rows: its step, and its cells by partition and then for everyone.
+    stages: Vec<(Stage, &'a Step, Vec<Vec<u128>>)>,
+    places: HashMap<(usize, usize), usize>,
+    latest: usize,
+    /// The number of cells here.
+    pub held: usize,
+}
+
+impl<'a> RowOutbox<'a> {
+    #[inline]
+    pub fn push(&mut self, stage: Stage, step: &'a Step, to: Address, registers: &[Id], partitions: usize) {
+        if self.stages.get(self.latest).is_none_or(|latest| latest.0 != stage) {
+            self.latest = *self.places.entry((stage.plan, stage.step)).or_insert_with(|| {
+                self.stages.push((stage, step, vec![Vec::new(); partitions + 1]));
+                self.stages.len() - 1
+            });
+        }
+        let list = if let Address::Partition(partition) = to { partition } else { partitions };
+        pack(step, registers, &mut self.stages[self.latest].2[list]);
+        self.held += width(step);
+    }
+
+    /// Drops the duplicates among the rows that may have some.
+    pub fn deduplicate(&mut self) {
+        for (_, step, lists) in self.stages.iter_mut().filter(|(_, step, _)| step.may_repeat) {
+            for cells in lists {
+                self.held -= cells.len();
+                sort(cells, width(step));
+                self.held += cells.len();
+            }
+        }
+    }
+
+    /// Sends the rows, with the texts that `texts_for` says they need. Returns their number.
+    pub fn flush(
+        &mut self,
+        exchange: &mut Exchange,
+        texts_for: impl Fn(Stage, &[u128]) -> Vec<(Id, Vec<u8>)>,
+    ) -> u64 {
+        let mut sent = 0;
+        for (stage, step, lists) in mem::take(self).stages {
+            let addresses = (0..lists.len() - 1).map(Address::Partition).chain([Address::Everyone]);
+            for (address, mut cells) in addresses.zip(lists).filter(|(_, cells)| !cells.is_empty()) {
+                cells.shrink_to_fit();
+                sent += (cells.len() / width(step)) as u64;
+                let texts = texts_for(stage, &cells);
+                exchange.send(ROWS, address, Rows { stage, cells, texts });
+            }
+        }
+        sent
+    }
+}

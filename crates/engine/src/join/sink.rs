@@ -1,0 +1,25 @@
+//! Where a matcher puts what it finds.
+
+use tessera_store::{Entry, Id};
+
+use crate::exchange::Address;
+
+/// The step at which a row goes on, and the position of its plan among those of the join.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+pub(super) struct Stage {
+    pub plan: usize,
+    pub step: usize,
+}
+
+pub(super) trait Sink {
+    fn derive(&mut self, rule: usize, triple: Entry);
+
+    /// Derives each of `subjects` with each of the sorted `objects`, and the predicate and flags of `like`.
+    fn derive_all(&mut self, rule: usize, like: Entry, subjects: &[Id], objects: &[Id]);
+
+    /// Has the match in `registers` carried on elsewhere.
+    fn ship(&mut self, stage: Stage, to: Address, registers: &[Id]);
+
+    /// How many more triples may be derived by [doubling paths](super::Doubling).
+    fn doubling_credit(&mut self) -> &mut i64;
+}

@@ -1,0 +1,245 @@
+//! Gives the terms of chunks their ids, by having each term's owner number it.
+//!
+//! An owner answers each message of terms with a message of ids in the same order, so a worker only has to
+//! remember to which partition each term went. The owner also knows the term's representative, which is why
+//! input, like everything derived, reaches the store in canonical terms.
+
+use std::{mem, sync::Arc, vec};
+
+use serde::{Deserialize, Serialize};
+use tessera_rdf::{Chunk, Interner, Kind, Operation, Terms};
+use tessera_store::{Dictionary, Id, Layout, Segment};
+
+use crate::{
+    exchange::{Address, Channel, Delivery, Exchange, Item, Payload, hand_over},
+    job::Error,
+    plan::Constants,
+    store::{Owned, Store},
+};
+
+/// Marks an id that is followed by that of its representative.
+const ALIASED: u64 = 1 << 63;
+/// What numbering a term takes beside its text.
+const TERM_BYTES: usize = 64;
+
+/// Terms that need ids, one to a line.
+pub(crate) const TERMS: Channel<Vec<u8>> = Channel::new("terms");
+const IDS: Channel<Vec<u64>> = Channel::new("ids");
+
+impl Item for u64 {
+    fn encode(words: &mut Vec<Self>) -> Vec<u8> {
+        u8::encode(&mut words.iter().flat_map(|word| word.to_le_bytes()).collect())
+    }
+
+    fn decode(bytes: &[u8]) -> Vec<Self> {
+        u8::decode(bytes).as_chunks().0.iter().map(|&word| Self::from_le_bytes(word)).collect()
+    }
+}
+
+/// A term's own id, and its representative's.
+pub(crate) type Numbered = (Id, Id);
+
+/// A chunk whose terms are `ids`, and no longer text.
+pub(crate) struct NumberedChunk {
+    pub ids: Vec<Numbered>,
+    pub chunk: Chunk,
+}
+
+/// A chunk that waits for its ids.
+#[derive(Clone, Serialize, Deserialize)]
+struct Waiting {
+    /// The partition that each term went to.
+    owners: Vec<u16>,
+    /// The triples' positions among the terms, each as narrow as it can be. Fresh memory is among the dearest parts of loading.
+    #[serde(with = "serde_bytes")]
+    triples: Vec<u8>,
+    operations: Vec<Operation>,
+    position: u32,
+}
+
+impl Payload for Waiting {
+    fn bytes(&self) -> usize {
+        size_of_val(&self.owners[..]) + self.triples.len() + size_of_val(&self.operations[..])
+    }
+}
+
+/// Numbers the rules' `constants`, and returns the chunks of the `input` with their ids. Takes two exchanges.
+pub(crate) fn number<I: Fn() -> Result<Option<Chunk>, Error>>(
+    constants: &mut Constants,
+    input: I,
+    store: &mut Store,
+    exchange: &mut Exchange,
+    work: &mut u64,
+) -> Result<impl Iterator<Item = NumberedChunk> + use<I>, Error> {
+    let mut requests = Requests { by_partition: vec![Vec::new(); store.layout.partitions], bytes: 0 };
+    let of_rules =
+        requests.push(Chunk { terms: constants.terms(), ..Chunk::default() }, &store.layout, exchange);
+    let mut waiting = Vec::new();
+    while let Some(chunk) = input()? {
+        waiting.push(requests.push(chunk, &store.layout, exchange));
+    }
+    requests.flush(exchange);
+    drop(requests);
+
+    let (mut inbox, mut distinct) = (exchange.receive_all(), Interner::default());
+    for place in 0..store.partitions.len() {
+        let mut requests =
+            inbox.take(TERMS, Address::Partition(store.partitions[place].stored.index)).into_iter();
+        // In portions, since one partition's terms may be more than fit.
+        while requests.len() > 0 {
+            *work += answer_some(place, &mut requests, &mut distinct, store, exchange) as u64;
+            distinct.clear();
+        }
+    }
+
+    let mut inbox = exchange.receive_all();
+    let answers = |partition| Answers::new(inbox.take(IDS, Address::Partition(partition)));
+    let mut answers: Vec<_> = (0..store.layout.partitions).map(answers).collect();
+    let ids = of_rules.open().with_ids(&mut answers).ids;
+    constants.set(ids.into_iter().map(|(_, representative)| representative).collect());
+    Ok(waiting.into_iter().map(move |chunk| chunk.open().with_ids(&mut answers)))
+}
+
+/// Terms that are about to go to their owners.
+struct Requests {
+    by_partition: Vec<Vec<u8>>,
+    bytes: usize,
+}
+
+impl Requests {
+    /// Sends the chunk's terms to their owners, and keeps the rest within the worker's budget.
+    fn push(&mut self, chunk: Chunk, layout: &Layout, exchange: &mut Exchange) -> Delivery<Waiting> {
+        let request = |term: &[u8]| {
+            let partition = layout.partition_of(term);
+            self.by_partition[partition].extend_from_slice(term);
+            self.by_partition[partition].push(b'\n');
+            partition as u16
+        };
+        let owners = chunk.terms.iter().map(request).collect();
+        // Each position is written and read as four bytes, of which the next overlaps those that are not needed.
+        let (positions, width) = (chunk.triples.as_flattened(), position_bytes(chunk.terms.len()));
+        let mut triples = vec![0; width * positions.len() + 4];
+        for (index, position) in positions.iter().enumerate() {
+            triples[width * index..][..4].copy_from_slice(&position.to_le_bytes());
+        }
+        self.bytes += chunk.terms.text_bytes();
+        if self.bytes >= exchange.budget.wave_bytes {
+            self.flush(exchange);
+        }
+        exchange.keep(Waiting { owners, triples, operations: chunk.operations, position: chunk.position })
+    }
+
+    fn flush(&mut self, exchange: &mut Exchange) {
+        let share = exchange.budget.wave_bytes / self.by_partition.len();
+        for (partition, lines) in
+            self.by_partition.iter_mut().enumerate().filter(|(_, lines)| !lines.is_empty())
+        {
+            exchange.send(TERMS, Address::Partition(partition), hand_over(lines, share));
+        }
+        self.bytes = 0;
+    }
+}
+
+/// Answers as many requests to the partition at `place` as fit the budget. Returns how many terms they had.
+fn answer_some(
+    place: usize,
+    waiting: &mut vec::IntoIter<Delivery<Vec<u8>>>,
+    distinct: &mut Interner,
+    store: &mut Store,
+    exchange: &mut Exchange,
+) -> usize {
+    let (mut requests, mut asked) = (Vec::new(), 0);
+    let held_bytes =
+        |terms: &Terms, asked| terms.text_bytes() + terms.len() * TERM_BYTES + asked * size_of::<u32>();
+    while held_bytes(distinct.terms(), asked) < exchange.budget.portion_bytes
+        && let Some(request) = waiting.next()
+    {
+        let (from, lines, mut start) = (request.from, request.open(), 0);
+        let positions = memchr::memchr_iter(b'\n', &lines)
+            .map(|end| distinct.intern(&lines[mem::replace(&mut start, end + 1)..end]));
+        let positions: Vec<u32> = positions.collect();
+        asked += positions.len();
+        requests.push((from, positions));
+    }
+    let numbered = number_terms(place, distinct.terms(), store);
+    for (from, positions) in requests {
+        let mut words = Vec::with_capacity(positions.len());
+        for position in positions {
+            match numbered[position as usize] {
+                (id, representative) if id == representative => words.push(id.bits()),
+                (id, representative) => words.extend([id.bits() | ALIASED, representative.bits()]),
+            }
+        }
+        exchange.send_to_worker(from, IDS, Address::Partition(store.partitions[place].stored.index), words);
+    }
+    asked
+}
+
+/// Looks up distinct terms, and gives those that are new the next sequence numbers.
+fn number_terms(place: usize, terms: &Terms, store: &mut Store) -> Vec<Numbered> {
+    let Owned { stored, new_terms: earlier_portion, .. } = &mut store.partitions[place];
+    if !earlier_portion.sequences().is_empty() {
+        let (dictionary, generation) = (mem::take(earlier_portion), store.generation + 1);
+        stored.segments.push(Arc::new(Segment { dictionary, generation, ..Segment::default() }));
+    }
+    let known = stored.ids(terms);
+    let mut representatives =
+        stored.representatives(&known.iter().flatten().copied().collect::<Vec<_>>()).into_iter();
+    let (first_sequence, mut new_terms) = (stored.term_count(), Vec::new());
+    let number = |(term, known): (_, Option<Id>)| match known {
+        Some(id) => (id, representatives.next().expect("one for each known term")),
+        None => {
+            let id = Id::new(Kind::of(term), stored.index, first_sequence + new_terms.len() as u32);
+            new_terms.push(term);
+            (id, id)
+        }
+    };
+    let numbered = terms.iter().zip(known).map(number).collect();
+    let mut dictionary = Dictionary::new(first_sequence, &new_terms, store.job.tuning.compress_terms);
+    store.fit(dictionary.memory_bytes(), |scratch| dictionary.spill(scratch));
+    store.partitions[place].new_terms = dictionary;
+    numbered
+}
+
+/// The ids that one partition sent back, opened a message at a time.
+struct Answers {
+    messages: vec::IntoIter<Delivery<Vec<u64>>>,
+    words: vec::IntoIter<u64>,
+}
+
+impl Answers {
+    fn new(messages: Vec<Delivery<Vec<u64>>>) -> Self {
+        Self { messages: messages.into_iter(), words: vec::IntoIter::default() }
+    }
+
+    #[inline]
+    fn next(&mut self) -> Numbered {
+        if self.words.len() == 0 {
+            self.words = self.messages.next().expect("an answer to each request").open().into_iter();
+        }
+        let id = self.words.next().expect("an id for each term");
+        let representative =
+            if id & ALIASED == 0 { id } else { self.words.next().expect("a representative") };
+        (Id::from_bits(id), Id::from_bits(representative))
+    }
+}
+
+impl Waiting {
+    fn with_ids(self, answers: &mut [Answers]) -> NumberedChunk {
+        let Self { owners, triples, operations, position } = self;
+        let width = position_bytes(owners.len());
+        let at = |index: usize| {
+            let word = u32::from_le_bytes(*triples[width * index..].first_chunk().expect("four bytes"));
+            word & u32::MAX >> (32 - 8 * width)
+        };
+        let triples =
+            (0..(triples.len() - 4) / width / 3).map(|n| [at(3 * n), at(3 * n + 1), at(3 * n + 2)]).collect();
+        let ids = owners.into_iter().map(|owner| answers[usize::from(owner)].next()).collect();
+        NumberedChunk { ids, chunk: Chunk { terms: Terms::default(), triples, operations, position } }
+    }
+}
+
+/// How wide a position among so many terms is while it waits.
+fn position_bytes(term_count: usize) -> usize {
+    (term_count | 1).ilog2() as usize / 8 + 1
+}

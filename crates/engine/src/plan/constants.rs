@@ -1,0 +1,65 @@
+//! The terms that the rules mention, and their ids. Equality may rename them.
+
+use hashbrown::{HashMap, HashSet};
+use tessera_rdf::Terms;
+use tessera_rules::SAME_AS;
+use tessera_store::Id;
+
+#[derive(Debug)]
+pub(crate) struct Constants<'a> {
+    texts: Vec<&'a str>,
+    positions: HashMap<&'a str, usize>,
+    /// The representative of each.
+    ids: Vec<Id>,
+    distinct_ids: HashSet<Id>,
+    equality: bool,
+    /// Whether an id has changed since this was last taken.
+    pub(super) renamed: bool,
+}
+
+impl<'a> Constants<'a> {
+    pub(super) fn new(equality: bool) -> Self {
+        let (texts, positions, ids, distinct_ids) = Default::default();
+        let mut constants = Self { texts, positions, ids, distinct_ids, equality, renamed: false };
+        constants.position(SAME_AS);
+        constants
+    }
+
+    pub(super) fn position(&mut self, text: &'a str) -> usize {
+        *self.positions.entry(text).or_insert_with(|| {
+            self.texts.push(text);
+            self.texts.len() - 1
+        })
+    }
+
+    pub(super) fn id(&self, position: usize) -> Id {
+        self.ids[position]
+    }
+
+    pub fn terms(&self) -> Terms {
+        let mut terms = Terms::default();
+        self.texts.iter().for_each(|text| terms.push(text.as_bytes()));
+        terms
+    }
+
+    /// Takes the representatives of [`Constants::terms`].
+    pub fn set(&mut self, ids: Vec<Id>) {
+        if ids != self.ids {
+            (self.distinct_ids, self.renamed) = (ids.iter().copied().collect(), true);
+            self.ids = ids;
+        }
+    }
+
+    pub fn replace(&mut self, replacement: impl Fn(Id) -> Id) {
+        self.set(self.ids.iter().copied().map(replacement).collect());
+    }
+
+    pub fn contains(&self, term: Id) -> bool {
+        self.distinct_ids.contains(&term)
+    }
+
+    /// The predicate that merges cliques, if any does.
+    pub fn same_as(&self) -> Option<Id> {
+        self.equality.then(|| self.ids[0])
+    }
+}

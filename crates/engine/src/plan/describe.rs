@@ -1,0 +1,71 @@
+//! A join order in words, for `tessera reason --plan`.
+
+use std::fmt::Write;
+
+use tessera_rules::RuleSet;
+use tessera_store::Order;
+
+use super::{
+    form::{Atom, Predicate},
+    instance::{Instance, Strategy, Variant},
+    order::{Access, JoinOrder, Operation},
+};
+use crate::store::Age;
+
+pub(super) fn describe(rules: &RuleSet, instance: &Instance, variant: &Variant, order: &JoinOrder) -> String {
+    let form = &instance.form;
+    let written = |atom: Atom| {
+        let [subject, predicate, object] = atom.registers().map(|register| &form.labels[register]);
+        match atom.kind {
+            Predicate::Argument(relation) => format!("{subject} (helper{relation} {predicate}) {object}"),
+            _ => format!("{subject} {predicate} {object}"),
+        }
+    };
+    let access = |&(atom, order): &Access| {
+        let age = match variant.ages[atom] {
+            Age::Delta => "new",
+            Age::Old => "old",
+            Age::All => "all",
+        };
+        let key = if order == Order::BySubject { "subject" } else { "object" };
+        format!("{} by {key} ({age}: {})", written(form.data[atom]), variant.sizes[atom])
+    };
+
+    let mut text = rules.rules[instance.rules[0]].name.clone();
+    let mut add = |part: String| text.write_str(&part).expect("a string takes anything");
+    match instance.rules.len() - 1 {
+        0 => {}
+        others => add(format!(" and {others} more of its form")),
+    }
+    match instance.strategy {
+        _ if variant.doubles => add(", doubling paths".into()),
+        Strategy::Plain => {}
+        Strategy::Linear | Strategy::Transitive => add(", not applied to its own output".into()),
+    }
+    if !form.schema.is_empty() {
+        let atoms: Vec<String> = form.schema.iter().copied().map(written).collect();
+        add(format!("\n  table     {} ({} rows)", atoms.join(" . "), instance.rows.len()));
+    }
+    add(format!(
+        "\n  scan      {}{}",
+        access(&order.start),
+        if order.defers_values { ", keys only" } else { "" }
+    ));
+    for stage in &order.stages {
+        let (verb, what) = match &stage.operation {
+            Operation::Lookup(one) => ("look up", access(one)),
+            Operation::Intersect(group) => {
+                ("intersect", Vec::from_iter(group.iter().map(access)).join(" with "))
+            }
+            Operation::Compare(comparison) => {
+                let sides = form.comparisons[*comparison]
+                    .sides
+                    .map(|side| side.map_or("a constant", |it| &form.labels[it]));
+                ("compare", sides.join(" with "))
+            }
+        };
+        let rows = if stage.is_local && !stage.gathers { "in place" } else { "shipped" };
+        add(format!("\n  {verb:9} {what}, for about {:.0} rows {rows}", stage.rows));
+    }
+    text
+}

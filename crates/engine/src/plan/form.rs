@@ -1,0 +1,369 @@
+//! The logical form of rules: what can be told about them before any data is seen.
+//!
+//! A body splits into *schema atoms*, whose matches every worker works out for itself as a table, and *data atoms*, which
+//! are joined where they lie. A rule's constants are a table too, of one row. So rules that differ only in their
+//! constants, such as a thousand of the kind `?x a :A => ?x a :B`, share one form with a thousand rows, and cost no more
+//! to try than one.
+
+use hashbrown::HashMap;
+use tessera_rdf::Kind;
+use tessera_rules::{Rule, RuleSet, SAME_AS, Slot, Test, ValueTest};
+use tessera_store::{Id, Order, Span};
+
+use super::constants::Constants;
+
+/// Where a value is kept while a rule is matched: first its variables, then its constants, then the rule's number.
+pub(crate) type Register = usize;
+
+/// What an atom's predicate register holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Predicate {
+    Term,
+    /// The id of a binary helper relation.
+    Helper,
+    /// The argument of this ternary helper relation.
+    Argument(u32),
+}
+
+impl Predicate {
+    /// The predicate that is stored for the register's `value`, if there can be one.
+    #[inline]
+    pub fn stored(self, value: Id) -> Option<Id> {
+        match self {
+            Self::Helper => Some(value),
+            _ if !value.is_resource() => None,
+            Self::Term => Some(value),
+            Self::Argument(relation) => Some(Id::helper_of(relation, value)),
+        }
+    }
+
+    /// What the atom ranges over while the register has no value.
+    pub fn span(self) -> Span {
+        if let Self::Argument(relation) = self { Span::helper(relation) } else { Span::FACTS }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Atom {
+    pub subject: Register,
+    pub predicate: Register,
+    pub object: Register,
+    pub kind: Predicate,
+}
+
+impl Atom {
+    pub fn registers(self) -> [Register; 3] {
+        [self.subject, self.predicate, self.object]
+    }
+
+    /// The key and the value of its entries in `order`.
+    pub fn ends(self, order: Order) -> [Register; 2] {
+        if order == Order::BySubject { [self.subject, self.object] } else { [self.object, self.subject] }
+    }
+}
+
+/// A test that needs only ids.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Condition {
+    Resource(Register),
+    Kind(Register, Kind),
+    Different(Register, Register),
+}
+
+impl Condition {
+    pub fn registers(self) -> [Register; 2] {
+        match self {
+            Self::Resource(only) | Self::Kind(only, _) => [only; 2],
+            Self::Different(left, right) => [left, right],
+        }
+    }
+
+    #[inline]
+    pub fn holds(self, registers: &[Id]) -> bool {
+        match self {
+            Self::Resource(register) => registers[register].is_resource(),
+            Self::Kind(register, kind) => registers[register].kind() == kind,
+            Self::Different(left, right) => registers[left] != registers[right],
+        }
+    }
+}
+
+/// A test that needs the text of one or two variables' values.
+#[derive(Clone, Debug)]
+pub(crate) struct Comparison {
+    pub test: ValueTest,
+    /// The registers of the two sides. A constant has none.
+    pub sides: [Option<Register>; 2],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Constant {
+    /// A position among the [`Constants`].
+    Term(usize),
+    Helper(u32),
+}
+
+/// Rules that have a better algorithm than the plain join.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Shape {
+    Plain,
+    /// `x carried y . y along z => x carried z`, with the data atoms in that order. Transitivity is the case
+    /// in which the two are the same.
+    Chain {
+        carried: Register,
+        along: Register,
+    },
+    /// `x predicate y => y predicate x`.
+    Symmetry {
+        predicate: Register,
+    },
+    /// Terms that share a key are equal. Linking one of them to the others is enough, where linking all
+    /// pairs would be quadratic. The first data atom binds that one.
+    SharedKey,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Form {
+    pub variables: usize,
+    /// Each rule of this form: its position in the rule set, and its constants.
+    pub rules: Vec<(usize, Vec<Constant>)>,
+    /// How the first rule writes each variable and constant.
+    pub labels: Vec<String>,
+    pub schema: Vec<Atom>,
+    pub data: Vec<Atom>,
+    pub conditions: Vec<Condition>,
+    pub comparisons: Vec<Comparison>,
+    pub head: Vec<Atom>,
+    pub shape: Shape,
+}
+
+/// The forms of all `rules`.
+pub(super) fn forms<'a>(rules: &'a RuleSet, constants: &mut Constants<'a>) -> Vec<Form> {
+    let (mut forms, mut alike) = (Vec::<Form>::new(), HashMap::new());
+    for (number, rule) in rules.rules.iter().enumerate() {
+        let Some(mut form) = Form::of(number, rule, constants) else { continue };
+        form.separate_schema();
+        form.recognise_shape(
+            rules.equality && matches!(&rule.head[..], [[_, Slot::Constant(p), _]] if p == SAME_AS),
+        );
+        if form.shape != Shape::Plain || !form.schema.is_empty() || !form.comparisons.is_empty() {
+            forms.push(form);
+            continue;
+        }
+        // Join orders depend on the body's predicates, so those must be the same too.
+        let predicates: Vec<_> = form.data.iter().map(|atom| form.constant(atom.predicate)).collect();
+        let likeness = (predicates, form.data.clone(), form.conditions.clone(), form.head.clone());
+        let position = *alike.entry(likeness).or_insert(forms.len());
+        match forms.get_mut(position) {
+            Some(first) => first.rules.append(&mut form.rules),
+            None => forms.push(form),
+        }
+    }
+    forms
+}
+
+impl Form {
+    /// `None` if a test between constants fails. How the rule orders its body or names its variables leaves no trace.
+    fn of<'a>(number: usize, rule: &'a Rule, all_constants: &mut Constants<'a>) -> Option<Self> {
+        let mut body: Vec<_> = rule.body.iter().collect();
+        body.sort_by_key(|atom| match &atom[1] {
+            Slot::Constant(text) => {
+                (text.as_str(), 0, atom.each_ref().map(|slot| matches!(slot, Slot::Constant(_))))
+            }
+            Slot::Helper { relation, .. } => ("", *relation + 1, [false; 3]),
+            Slot::Variable(_) => ("", 0, [false; 3]),
+        });
+        let (mut variables, mut constants, mut labels) = (Vec::new(), Vec::new(), Vec::new());
+        let mut register = |slot: &'a Slot| {
+            let (constant, label) = match slot {
+                Slot::Variable(variable) | Slot::Helper { argument: Some(variable), .. } => {
+                    let known = variables.iter().position(|known| known == variable);
+                    variables.extend(known.is_none().then_some(*variable));
+                    return known.unwrap_or(variables.len() - 1);
+                }
+                Slot::Constant(text) => (Constant::Term(all_constants.position(text)), text.clone()),
+                Slot::Helper { relation, argument: None } => {
+                    (Constant::Helper(*relation), format!("helper{relation}"))
+                }
+            };
+            constants.push(constant);
+            labels.push(label);
+            rule.variables.len() + constants.len() - 1
+        };
+        let mut atom = |slots: &'a [Slot; 3]| {
+            let [subject, predicate, object] = slots.each_ref().map(&mut register);
+            let kind = match slots[1] {
+                Slot::Helper { relation, argument: Some(_) } => Predicate::Argument(relation),
+                Slot::Helper { argument: None, .. } => Predicate::Helper,
+                _ => Predicate::Term,
+            };
+            Atom { subject, predicate, object, kind }
+        };
+        let (data, head) =
+            (body.into_iter().map(&mut atom).collect(), rule.head.iter().map(&mut atom).collect());
+
+        let variable =
+            |variable: &usize| variables.iter().position(|known| known == variable).expect("a safe rule");
+        let (mut conditions, mut comparisons) = (Vec::new(), Vec::new());
+        for test in &rule.tests {
+            match test {
+                Test::Resource(only) => conditions.push(Condition::Resource(variable(only))),
+                Test::Iri(only) => conditions.push(Condition::Kind(variable(only), Kind::Iri)),
+                Test::Blank(only) => conditions.push(Condition::Kind(variable(only), Kind::Blank)),
+                Test::Different(left, right) => {
+                    conditions.push(Condition::Different(variable(left), variable(right)))
+                }
+                Test::Values(test) if test.variables().next().is_none() => {
+                    test.holds_for(|_| &[]).then_some(())?
+                }
+                Test::Values(test) => {
+                    let side =
+                        |slot: &Slot| if let Slot::Variable(it) = slot { Some(variable(it)) } else { None };
+                    comparisons.push(Comparison {
+                        sides: [side(&test.left), side(&test.right)],
+                        test: test.clone(),
+                    });
+                }
+            }
+        }
+        labels.splice(..0, variables.iter().map(|&variable| format!("?{}", rule.variables[variable])));
+        let (variables, rules) = (rule.variables.len(), vec![(number, constants)]);
+        let (schema, shape) = (Vec::new(), Shape::Plain);
+        Some(Self { variables, rules, labels, schema, data, conditions, comparisons, head, shape })
+    }
+
+    /// The register that holds the rule's position in the rule set. It is the last.
+    pub fn rule_register(&self) -> Register {
+        self.labels.len()
+    }
+
+    fn constant(&self, register: Register) -> Option<Constant> {
+        Some(self.rules[0].1[register.checked_sub(self.variables)?])
+    }
+
+    /// Whether the table gives `register` its values.
+    pub fn is_in_table(&self, register: Register) -> bool {
+        register >= self.variables || self.schema.iter().any(|atom| atom.registers().contains(&register))
+    }
+
+    /// For each rule, the registers with all but the variables filled in.
+    pub fn constant_rows(&self, constants: &Constants) -> impl Iterator<Item = Vec<Id>> {
+        self.rules.iter().map(|(number, own)| {
+            let ids = own.iter().map(|&constant| match constant {
+                Constant::Term(position) => constants.id(position),
+                Constant::Helper(relation) => Id::helper(relation),
+            });
+            std::iter::repeat_n(Id::MIN, self.variables)
+                .chain(ids)
+                .chain([Id::from_bits(*number as u64)])
+                .collect()
+        })
+    }
+
+    /// The same rule with its schema atoms joined where they lie, like any others.
+    pub fn without_schema(&self) -> Self {
+        let data = [&self.data[..], &self.schema].concat();
+        Self { data, schema: Vec::new(), shape: Shape::Plain, ..self.clone() }
+    }
+
+    /// Schema atoms say which predicates a rule is about. There are few predicates, so they seldom have many matches.
+    /// They are an atom that binds a predicate variable and all that are connected to it, but for those about the
+    /// subjects and objects of that predicate. Only one such group is taken: unrelated ones would multiply.
+    fn separate_schema(&mut self) {
+        let is_variable = |register: &Register| *register < self.variables;
+        let open: Vec<Atom> =
+            self.data.iter().chain(&self.head).copied().filter(|it| is_variable(&it.predicate)).collect();
+        let is_instance = |register| {
+            is_variable(&register) && open.iter().any(|it| [it.subject, it.object].contains(&register))
+        };
+        let may_be_schema = |atom: &&Atom| !is_variable(&atom.predicate) && !is_instance(atom.subject);
+        let binds_predicate =
+            |atom: &&Atom| open.iter().any(|open| atom.registers().contains(&open.predicate));
+        let connected = |first: &Atom| {
+            let mut group = vec![*first];
+            let touches = |group: &[Atom], atom: &Atom| {
+                let mut shared =
+                    atom.registers().into_iter().filter(|it| is_variable(it) && !is_instance(*it));
+                !group.contains(atom)
+                    && shared.any(|it| group.iter().any(|other| other.registers().contains(&it)))
+            };
+            while let Some(next) = self.data.iter().filter(may_be_schema).find(|atom| touches(&group, atom)) {
+                group.push(*next);
+            }
+            group
+        };
+        let groups = self.data.iter().filter(may_be_schema).filter(binds_predicate).map(connected);
+        self.schema =
+            groups.filter(|group| group.len() < self.data.len()).max_by_key(Vec::len).unwrap_or_default();
+        self.data.retain(|atom| !self.schema.contains(atom));
+    }
+
+    /// The rule `equates` if all it concludes is that two terms are the same.
+    fn recognise_shape(&mut self, equates: bool) {
+        let is_ternary = |atom: &Atom| matches!(atom.kind, Predicate::Argument(_));
+        if !self.comparisons.is_empty()
+            || self.data.len() > 2
+            || self.data.iter().chain(&self.head).any(is_ternary)
+        {
+            return;
+        }
+        for _ in 0..2 {
+            let shape =
+                self.chain().or_else(|| self.symmetry()).or_else(|| self.shared_key().filter(|_| equates));
+            if let Some(shape) = shape {
+                self.shape = shape;
+                return;
+            }
+            self.data.reverse();
+        }
+    }
+
+    /// Whether these are distinct variables that the schema does not constrain.
+    fn are_free(&self, registers: &[Register]) -> bool {
+        let is_free =
+            |(place, register)| !self.is_in_table(register) && !registers[..place].contains(&register);
+        registers.iter().copied().enumerate().all(is_free)
+    }
+
+    /// Whether two atoms have one predicate, which the table gives.
+    fn share_predicate(&self, a: Atom, b: Atom) -> bool {
+        let is_same_constant =
+            self.constant(a.predicate).is_some_and(|it| Some(it) == self.constant(b.predicate));
+        self.is_in_table(a.predicate) && (a.predicate == b.predicate || is_same_constant)
+    }
+
+    fn chain(&self) -> Option<Shape> {
+        let (&[first, second], &[head], []) = (&self.data[..], &self.head[..], &self.conditions[..]) else {
+            return None;
+        };
+        let fits =
+            first.object == second.subject && [head.subject, head.object] == [first.subject, second.object];
+        let is_known = self.share_predicate(first, head) && self.is_in_table(second.predicate);
+        (fits && is_known && self.are_free(&[first.subject, first.object, second.object]))
+            .then_some(Shape::Chain { carried: first.predicate, along: second.predicate })
+    }
+
+    fn symmetry(&self) -> Option<Shape> {
+        let (&[atom], &[head], []) = (&self.data[..], &self.head[..], &self.conditions[..]) else {
+            return None;
+        };
+        let fits = [head.subject, head.object] == [atom.object, atom.subject];
+        (fits && self.share_predicate(atom, head) && self.are_free(&[atom.subject, atom.object]))
+            .then_some(Shape::Symmetry { predicate: atom.predicate })
+    }
+
+    fn shared_key(&self) -> Option<Shape> {
+        let (&[first, second], &[head]) = (&self.data[..], &self.head[..]) else { return None };
+        let order = if first.subject == second.subject { Order::BySubject } else { Order::ByObject };
+        let ([key, v], [other_key, w]) = (first.ends(order), second.ends(order));
+        let fits = key == other_key && [head.subject, head.object] == [v, w];
+        // `v sameAs "text"` merges nothing, so a rule that can derive it needs all its pairs.
+        let merges = order == Order::ByObject || self.conditions.contains(&Condition::Resource(w));
+        let is_harmless = |condition: &Condition| {
+            !matches!(condition, Condition::Kind(..))
+                && condition.registers().iter().all(|it| [v, w].contains(it))
+        };
+        let is_plain = self.are_free(&[key, v, w]) && self.conditions.iter().all(is_harmless);
+        (fits && merges && is_plain && self.share_predicate(first, second)).then_some(Shape::SharedKey)
+    }
+}

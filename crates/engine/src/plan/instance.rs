@@ -1,0 +1,157 @@
+//! A form together with the rows of its table that are planned for as one.
+
+use std::{cell::RefCell, rc::Rc};
+
+use hashbrown::HashMap;
+use tessera_store::Id;
+
+use super::{
+    form::{Form, Register},
+    table::{Index, Row},
+};
+use crate::{
+    cardinalities::{Cardinalities, Count},
+    store::Age,
+};
+
+/// Where a register gets its value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Source {
+    /// All rows have the same.
+    Fixed,
+    /// From the table or from the data, and the two must agree.
+    Column,
+    Data,
+}
+
+/// How a chain treats its own output.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Strategy {
+    Plain,
+    /// The first atom needs only [`DIRECT`](tessera_store::Flags::DIRECT) triples, and the head's are not.
+    Linear,
+    /// The same for transitivity, which may also [double its paths](crate::join::Doubling).
+    Transitive,
+}
+
+#[derive(Debug)]
+pub(super) struct Instance {
+    pub form: Rc<Form>,
+    pub rows: Vec<Row>,
+    pub sources: Vec<Source>,
+    pub strategy: Strategy,
+    /// The positions in the rule set of the rules that the rows come from.
+    pub rules: Rc<[usize]>,
+    /// For each data atom, the predicates that the rows allow, unless any will do. Sorted.
+    pub predicates: Vec<Option<Rc<[Id]>>>,
+    indexes: RefCell<HashMap<[Vec<Register>; 2], Rc<Index>>>,
+}
+
+/// One of the joins that an instance needs in a round.
+///
+/// Rows that are settled have one for each data atom with a delta. The atoms before that one see only older triples, so
+/// that no combination is found twice. Fresh rows have one join over everything.
+#[derive(Clone, Debug)]
+pub(super) struct Variant {
+    /// The atom whose delta it is for.
+    pub delta: Option<usize>,
+    /// For each data atom, which triples it ranges over and how many those are.
+    pub ages: Vec<Age>,
+    pub sizes: Vec<u64>,
+    /// Whether the plan has to start with the delta.
+    pub starts_with_delta: bool,
+    pub doubles: bool,
+}
+
+impl Variant {
+    /// Whether the two differ only in the triples that there are.
+    pub fn is_same_join(&self, other: &Self) -> bool {
+        (self.delta, self.doubles) == (other.delta, other.doubles)
+    }
+}
+
+impl Instance {
+    /// There must be some `rows`.
+    pub fn new(form: Rc<Form>, rows: Vec<Row>, strategy: Strategy) -> Self {
+        let source = |register: Register| match form.is_in_table(register) {
+            true if rows.iter().all(|row| row[register] == rows[0][register]) => Source::Fixed,
+            true => Source::Column,
+            false => Source::Data,
+        };
+        let sources: Vec<Source> = (0..=form.rule_register()).map(source).collect();
+        let predicates = form.data.iter().map(|atom| {
+            let stored =
+                values(&rows, atom.predicate).into_iter().filter_map(|value| atom.kind.stored(value));
+            (sources[atom.predicate] != Source::Data).then(|| stored.collect())
+        });
+        let rules = values(&rows, form.rule_register()).iter().map(|rule| rule.bits() as usize).collect();
+        Self {
+            predicates: predicates.collect(),
+            sources,
+            rules,
+            form,
+            rows,
+            strategy,
+            indexes: RefCell::default(),
+        }
+    }
+
+    pub fn is_fixed(&self, register: Register) -> bool {
+        self.sources[register] == Source::Fixed
+    }
+
+    pub fn is_column(&self, register: Register) -> bool {
+        self.sources[register] == Source::Column
+    }
+
+    /// The distinct values of a register that the table gives. Sorted.
+    pub fn values(&self, register: Register) -> Vec<Id> {
+        values(&self.rows, register)
+    }
+
+    pub fn index(&self, inputs: Vec<Register>, outputs: Vec<Register>) -> Rc<Index> {
+        let new = |[inputs, outputs]: &[Vec<Register>; 2]| {
+            Rc::new(Index::new(&self.rows, inputs.clone(), outputs.clone()))
+        };
+        self.indexes.borrow_mut().entry([inputs, outputs]).or_insert_with_key(new).clone()
+    }
+
+    /// How many distinct rows the table has if only the sorted `columns` count.
+    pub fn distinct(&self, columns: Vec<Register>) -> f64 {
+        if columns.is_empty() { 1.0 } else { self.index(columns, Vec::new()).rows as f64 }
+    }
+
+    /// The predicates of a data atom that have triples.
+    pub fn counts(&self, atom: usize, cardinalities: &Cardinalities) -> impl Iterator<Item = (Id, Count)> {
+        let listed = self.predicates[atom].iter().flat_map(|listed| listed.iter());
+        let any =
+            self.predicates[atom].is_none().then(|| cardinalities.within(self.form.data[atom].kind.span()));
+        let listed = listed.map(|&predicate| (predicate, cardinalities.get(predicate)));
+        listed.filter(|(_, count)| count.all() > 0).chain(any.into_iter().flatten())
+    }
+
+    /// The join for the `delta` of one atom, or for fresh rows. `None` if an atom has no triples to range over.
+    pub fn variant(&self, delta: Option<usize>, cardinalities: &Cardinalities) -> Option<Variant> {
+        let (mut ages, mut sizes) = (Vec::new(), Vec::new());
+        for atom in 0..self.form.data.len() {
+            let mut count = Count::default();
+            self.counts(atom, cardinalities).for_each(|(_, more)| count.add(more));
+            let (age, size) = match delta {
+                Some(delta) if atom < delta && count.delta > 0 => (Age::Old, count.old),
+                Some(delta) if atom == delta && count.old > 0 => (Age::Delta, count.delta),
+                _ => (Age::All, count.all()),
+            };
+            (size > 0).then_some(())?;
+            ages.push(age);
+            sizes.push(size);
+        }
+        Some(Variant { delta, ages, sizes, starts_with_delta: false, doubles: false })
+    }
+}
+
+fn values(rows: &[Row], register: Register) -> Vec<Id> {
+    let mut values: Vec<Id> = rows.iter().map(|row| row[register]).collect();
+    values.sort_unstable();
+    values.dedup();
+    values
+}

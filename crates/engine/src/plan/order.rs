@@ -1,0 +1,430 @@
+//! Chooses the order in which a variant joins its atoms, by estimated cost.
+//!
+//! From each possible start it goes on greedily with the atom that leaves the fewest rows, and the cheapest outcome
+//! wins. Three things shape the cost:
+//! - A look-up by the term whose partition the row is in needs no message. Any other is several times dearer.
+//! - A variable that nothing later uses is projected away, and rows that then look alike become one.
+//! - If several atoms constrain the next variable, the body has a cycle. Then each row takes its values from the atom that
+//!   has the fewest for it, and the others check them, which keeps the work within the worst-case size of the result.
+//!
+//! The arithmetic is exactly rounded, so all workers come to the same order.
+
+use tessera_store::Order;
+
+use super::{
+    estimate::Estimate,
+    form::{Atom, Register, Shape},
+    instance::{Instance, Source, Variant},
+};
+use crate::store::Age;
+
+/// Costs, in units of one look-up that needs no message.
+const SCAN: f64 = 0.3;
+const SHIP: f64 = 5.0;
+const DERIVE: f64 = 3.0;
+/// For a triple that is derived as part of a set.
+const DERIVE_IN_SET: f64 = 0.2;
+/// The share of rows that a test on values is supposed to let through.
+const COMPARISON_SELECTIVITY: f64 = 0.3;
+/// How many times cheaper a plan must seem in order to start from something other than the delta, whose cost is
+/// known best: with and without measured degrees.
+const MARGINS: [f64; 2] = [1.5, 16.0];
+/// The atoms that are tried as a start: the delta, and this many of the smallest.
+const STARTS_MAX: usize = 8;
+
+/// An atom, and the order in which it is read.
+pub(super) type Access = (usize, Order);
+
+#[derive(Clone, Debug)]
+pub(super) enum Operation {
+    Lookup(Access),
+    /// Atoms that each have one end bound, and the same variable at the other.
+    Intersect(Vec<Access>),
+    /// The comparison at this position.
+    Compare(usize),
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Stage {
+    pub operation: Operation,
+    /// How many rows are expected to come to it.
+    pub rows: f64,
+    pub is_local: bool,
+    /// Whether a variable has been projected away since rows were last shipped.
+    pub may_repeat: bool,
+    /// Whether so many rows are expected to be alike that they should be gathered even if the look-up is local.
+    pub gathers: bool,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct JoinOrder {
+    pub start: Access,
+    /// Whether the start yields only its keys, and its values are looked up last. Rows then need not carry them.
+    pub defers_values: bool,
+    pub stages: Vec<Stage>,
+    cost: f64,
+}
+
+/// `None` if there is no data atom. A cycle is joined like any other body if a key has at most `plain_matches_max`.
+pub(super) fn choose(
+    instance: &Instance,
+    variant: &Variant,
+    estimates: &[Estimate],
+    plain_matches_max: f64,
+) -> Option<JoinOrder> {
+    let (form, mut starts) = (&instance.form, Vec::from_iter(0..estimates.len()));
+    let matches =
+        |atom: &usize| estimates[*atom].ends.iter().fold(estimates[*atom].triples, |n, end| n * end.share);
+    starts.sort_by(|a, b| {
+        (Some(*a) != variant.delta).cmp(&(Some(*b) != variant.delta)).then(matches(a).total_cmp(&matches(b)))
+    });
+    starts.truncate(1 + STARTS_MAX);
+    if variant.starts_with_delta || form.shape != Shape::Plain {
+        starts.retain(|&atom| atom == variant.delta.unwrap_or(0));
+    }
+    let is_all_new = variant.delta.is_none_or(|delta| variant.ages[delta] == Age::All);
+    let mut best: Option<JoinOrder> = None;
+    for atom in starts {
+        let margin = if is_all_new || Some(atom) == variant.delta {
+            1.0
+        } else {
+            MARGINS[usize::from(estimates.len() <= 2)]
+        };
+        for order in start_orders(instance, form.data[atom]) {
+            for defers_values in [false, true] {
+                let search =
+                    Search::start(instance, estimates, plain_matches_max, (atom, order), defers_values);
+                let Some(mut found) = search.map(Search::finish) else { continue };
+                found.cost *= margin;
+                best = best.filter(|best| best.cost <= found.cost).or(Some(found));
+            }
+        }
+    }
+    best
+}
+
+/// An atom is read under its constants if it has any, so that it costs only its matches. The exception is a schema's
+/// table of objects in a join: such rules are few, and so can afford to scan in order to stay where the subjects are.
+fn start_orders(instance: &Instance, atom: Atom) -> Vec<Order> {
+    let form = &instance.form;
+    let is_listed =
+        |register| instance.is_column(register) && (form.schema.is_empty() || form.data.len() == 1);
+    match () {
+        () if instance.is_fixed(atom.subject) => vec![Order::BySubject],
+        () if instance.is_fixed(atom.object) => vec![Order::ByObject],
+        () if is_listed(atom.subject) => vec![Order::BySubject],
+        () if is_listed(atom.object) => vec![Order::ByObject],
+        () => vec![Order::BySubject, Order::ByObject],
+    }
+}
+
+/// What is expected of a bound variable.
+#[derive(Clone, Copy)]
+struct Values {
+    /// How many terms it was drawn from.
+    domain: f64,
+    /// How many of those the rows have.
+    distinct: f64,
+}
+
+/// A join order that is being built.
+#[derive(Clone)]
+struct Search<'a> {
+    instance: &'a Instance,
+    estimates: &'a [Estimate],
+    plain_matches_max: f64,
+    order: JoinOrder,
+    atoms_left: Vec<usize>,
+    comparisons_left: Vec<usize>,
+    /// The start atom, if it is to be looked up again at the end.
+    deferred: Option<usize>,
+    bound: Vec<Option<Values>>,
+    /// The variables that rows carry.
+    carried: Vec<Register>,
+    may_repeat: bool,
+    /// The variable in whose partition the rows are.
+    here: Option<Register>,
+    rows: f64,
+    /// Whether the last look-up gives a set of subjects or objects for the head.
+    ends_in_set: bool,
+}
+
+impl<'a> Search<'a> {
+    fn start(
+        instance: &'a Instance,
+        estimates: &'a [Estimate],
+        plain_matches_max: f64,
+        start: Access,
+        defers_values: bool,
+    ) -> Option<Self> {
+        let ((atom, order), form) = (start, &instance.form);
+        let [key, value] = form.data[atom].ends(order);
+        let mut search = Self {
+            instance,
+            estimates,
+            plain_matches_max,
+            order: JoinOrder { start, defers_values, stages: Vec::new(), cost: 0.0 },
+            atoms_left: (0..form.data.len()).filter(|&other| other != atom).collect(),
+            comparisons_left: (0..form.comparisons.len()).collect(),
+            deferred: None,
+            bound: vec![None; instance.sources.len()],
+            carried: Vec::new(),
+            may_repeat: false,
+            here: Some(key),
+            rows: 1.0,
+            ends_in_set: false,
+        };
+        let (estimate, is_only_for_head) = (&estimates[atom], search.is_only_for_head(atom, value));
+        if defers_values
+            && !(is_only_for_head && form.data.len() > 2 && instance.sources[key] == Source::Data)
+        {
+            return None;
+        }
+        search.deferred = defers_values.then_some(atom);
+        search.rows = search.matches(atom);
+        let is_keyed = instance.sources[key] != Source::Data;
+        search.order.cost = SCAN * if is_keyed { search.rows } else { estimate.triples };
+        if defers_values || !search.is_needed(value) && instance.sources[value] == Source::Data {
+            search.rows = search.rows.min(estimate.ends[order as usize].keys);
+        }
+        search.order.cost += search.rows;
+        search.bind(atom, |register| !defers_values || register != value);
+        Some(search)
+    }
+
+    fn finish(mut self) -> JoinOrder {
+        loop {
+            let lookups = self.atoms_left.iter().map(|&atom| self.operation(atom));
+            let is_ready = |&&it: &&usize| {
+                self.instance.form.comparisons[it].sides.iter().flatten().all(|&side| self.is_known(side))
+            };
+            let comparisons = self.comparisons_left.iter().filter(is_ready).map(|&it| Operation::Compare(it));
+            let outcomes = lookups.chain(comparisons).map(|operation| self.clone().then(operation));
+            let outlook = |search: &Self| search.order.cost + SHIP * search.rows.min(search.distinct_rows());
+            match outcomes.min_by(|a, b| outlook(a).total_cmp(&outlook(b))) {
+                Some(best) => self = best,
+                None => break,
+            }
+        }
+        if let Some(atom) = self.deferred.take() {
+            let access = (atom, self.order.start.1);
+            self = self.then(Operation::Lookup(access));
+        }
+        let is_at_subject =
+            self.instance.form.head.first().is_some_and(|head| Some(head.subject) == self.here);
+        let each =
+            if self.ends_in_set { DERIVE_IN_SET } else { DERIVE } * if is_at_subject { 0.9 } else { 1.0 };
+        JoinOrder { cost: self.order.cost + each * self.rows, ..self.order }
+    }
+
+    fn is_joined(&self, register: Register) -> bool {
+        self.bound[register].is_some()
+    }
+
+    /// Whether a look-up can have the register's value, if need be from the table.
+    fn is_known(&self, register: Register) -> bool {
+        self.is_joined(register) || self.instance.sources[register] != Source::Data
+    }
+
+    fn is_needed_by_body(&self, register: Register) -> bool {
+        let form = &self.instance.form;
+        let is_undecided =
+            |registers: [Register; 2]| registers.iter().any(|&it| it != register && !self.is_known(it));
+        self.atoms_left
+            .iter()
+            .chain(&self.deferred)
+            .any(|&atom| form.data[atom].registers().contains(&register))
+            || self.comparisons_left.iter().any(|&it| form.comparisons[it].sides.contains(&Some(register)))
+            || form
+                .conditions
+                .iter()
+                .any(|it| it.registers().contains(&register) && is_undecided(it.registers()))
+    }
+
+    fn is_needed(&self, register: Register) -> bool {
+        self.is_needed_by_body(register)
+            || self.instance.is_column(register)
+            || self.instance.form.head.iter().any(|atom| atom.registers().contains(&register))
+    }
+
+    /// Whether one end of `atom` gives values that only the head uses.
+    fn is_only_for_head(&self, atom: usize, value: Register) -> bool {
+        let form = &self.instance.form;
+        let uses = |atom: &Atom| atom.registers().iter().filter(|&&register| register == value).count();
+        !self.is_known(value)
+            && !self.is_needed_by_body(value)
+            && uses(&form.data[atom]) == 1
+            && form.conditions.iter().all(|condition| !condition.registers().contains(&value))
+            && matches!(&form.head[..], [head] if uses(head) == 1 && head.predicate != value)
+    }
+
+    /// Better by a variable than by a constant, which all rows would share, and better here than elsewhere.
+    fn access(&self, atom: usize) -> Access {
+        let Atom { subject, object, .. } = self.instance.form.data[atom];
+        let merit =
+            |key| (self.is_joined(key), Some(key) == self.here && self.is_joined(key), self.is_known(key));
+        (atom, if merit(object) > merit(subject) { Order::ByObject } else { Order::BySubject })
+    }
+
+    /// How many matches `atom` is expected to have for one row.
+    fn matches(&self, atom: usize) -> f64 {
+        let (estimate, data) = (&self.estimates[atom], self.instance.form.data[atom]);
+        let mut matches =
+            estimate.triples / if self.is_joined(data.predicate) { estimate.predicates } else { 1.0 };
+        let mut columns: Vec<Register> =
+            self.carried.iter().copied().filter(|&it| self.instance.is_column(it)).collect();
+        let (rows_before, mut combinations) = (self.instance.distinct(columns.clone()), 1.0);
+        let mut enter = |register, terms: f64| {
+            if self.instance.is_column(register) && !columns.contains(&register) {
+                columns.push(register);
+                combinations *= terms.max(self.instance.distinct(vec![register]));
+            }
+        };
+        enter(data.predicate, 1.0);
+        for (end, [this, other]) in
+            estimate.ends.iter().zip([Order::BySubject, Order::ByObject].map(|it| data.ends(it)))
+        {
+            matches *= end.share;
+            match self.bound[this] {
+                Some(values) if self.is_known(other) => matches /= end.keys.max(values.domain),
+                // Frequent terms are often frequent on both sides of a join.
+                Some(values) => matches *= end.skew.sqrt() / end.keys.max(values.domain),
+                None => enter(this, if end.is_measured { end.keys } else { 1.0 }),
+            }
+        }
+        columns.sort_unstable();
+        matches *= (self.instance.distinct(columns) / rows_before / combinations).min(1.0);
+        // Two terms that one path connects are far more likely to be connected by another.
+        if self.is_joined(data.subject) && self.is_joined(data.object) { matches.sqrt() } else { matches }
+    }
+
+    /// The look-up of `atom`, or the intersection that it is part of.
+    fn operation(&self, atom: usize) -> Operation {
+        let data = &self.instance.form.data;
+        let proposes = |(atom, order): Access| {
+            let ([key, value], predicate) = (data[atom].ends(order), data[atom].predicate);
+            let has_predicate = self.is_joined(predicate) || self.instance.is_fixed(predicate);
+            (self.is_joined(key) && has_predicate && !self.is_known(value)).then_some(value)
+        };
+        let own = self.access(atom);
+        let others = self.atoms_left.iter().map(|&other| self.access(other));
+        let mut group: Vec<Access> =
+            others.filter(|&other| proposes(own).is_some() && proposes(other) == proposes(own)).collect();
+        let key = |&(atom, order): &Access| data[atom].ends(order)[0];
+        let has_long_lists = |&(atom, order): &Access| {
+            let (estimate, end) = (&self.estimates[atom], self.estimates[atom].ends[order as usize]);
+            estimate.triples / end.keys * end.skew > self.plain_matches_max
+        };
+        if group.iter().all(|access| key(access) == key(&own)) || !group.iter().all(has_long_lists) {
+            return Operation::Lookup(own);
+        }
+        group.sort_by_key(|access| (Some(key(access)) != self.here, key(access)));
+        Operation::Intersect(group)
+    }
+
+    fn distinct_rows(&self) -> f64 {
+        self.carried
+            .iter()
+            .filter_map(|&register| self.bound[register])
+            .map(|values| values.distinct)
+            .product()
+    }
+
+    fn then(mut self, operation: Operation) -> Self {
+        let data = &self.instance.form.data;
+        let key = match &operation {
+            Operation::Lookup((atom, order)) => {
+                self.is_known(data[*atom].predicate).then(|| data[*atom].ends(*order)[0])
+            }
+            Operation::Intersect(_) | Operation::Compare(_) => None,
+        };
+        let is_local = key.is_some() && key == self.here;
+        let gathers = self.may_repeat && 4.0 * self.distinct_rows() < self.rows;
+        self.order.stages.push(Stage {
+            operation: operation.clone(),
+            rows: self.rows,
+            is_local,
+            may_repeat: self.may_repeat,
+            gathers,
+        });
+        self.order.cost += self.rows * if is_local && !gathers { 1.0 } else { SHIP };
+        if gathers || !is_local {
+            self.rows = if self.may_repeat { self.rows.min(self.distinct_rows()) } else { self.rows };
+            self.may_repeat = false;
+        }
+        self.ends_in_set = false;
+        match operation {
+            Operation::Lookup(access) => self.look_up(access),
+            Operation::Intersect(group) => self.intersect(&group),
+            Operation::Compare(comparison) => {
+                self.comparisons_left.retain(|&other| other != comparison);
+                (self.rows, self.here) = (self.rows * COMPARISON_SELECTIVITY, None);
+                self.project();
+            }
+        }
+        self
+    }
+
+    fn look_up(&mut self, (atom, order): Access) {
+        let data = self.instance.form.data[atom];
+        let ([key, value], matches) = (data.ends(order), self.matches(atom));
+        self.atoms_left.retain(|&other| other != atom);
+        let is_open = |register| !self.is_joined(register) && !self.instance.is_fixed(register);
+        let multiplies =
+            data.registers().iter().any(|&register| is_open(register) && self.is_needed(register));
+        if !self.is_known(key) {
+            self.order.cost += self.estimates[atom].triples * SCAN;
+        }
+        self.ends_in_set =
+            self.atoms_left.is_empty() && self.is_known(key) && self.is_only_for_head(atom, value);
+        self.rows *= if multiplies { matches } else { matches.min(1.0) };
+        self.order.cost += if self.ends_in_set { 0.0 } else { self.rows };
+        self.here = Some(key);
+        self.bind(atom, |_| true);
+    }
+
+    fn intersect(&mut self, group: &[Access]) {
+        let mean = |&(atom, order): &Access| {
+            self.matches(atom) / self.estimates[atom].ends[order as usize].skew.sqrt()
+        };
+        let fewest = group.iter().min_by(|a, b| mean(a).total_cmp(&mean(b))).expect("two atoms or more");
+        let proposals = self.rows * mean(fewest);
+        self.order.cost += SHIP * (self.rows * (group.len() - 1) as f64 + proposals);
+        self.rows = proposals;
+        self.bind(fewest.0, |_| true);
+        for &(atom, _) in group.iter().filter(|&access| access != fewest) {
+            self.rows *= self.matches(atom).min(1.0);
+        }
+        self.atoms_left.retain(|atom| group.iter().all(|access| access.0 != *atom));
+        self.here = None;
+        self.project();
+    }
+
+    /// Takes the registers of `atom` that are `wanted` as bound.
+    fn bind(&mut self, atom: usize, wanted: impl Fn(Register) -> bool) {
+        let (estimate, data) = (&self.estimates[atom], self.instance.form.data[atom]);
+        let domains = [estimate.ends[0].keys, estimate.predicates, estimate.ends[1].keys];
+        self.project();
+        for (register, domain) in data.registers().into_iter().zip(domains) {
+            if !self.instance.is_fixed(register) && wanted(register) {
+                let distinct = domain.min(estimate.triples);
+                let is_new = !self.is_joined(register);
+                let values = self.bound[register].get_or_insert(Values { domain, distinct });
+                values.distinct = values.distinct.min(distinct);
+                self.carried.extend((is_new && self.is_needed(register)).then_some(register));
+            }
+        }
+        self.carried.sort_unstable();
+        // A start's key that nothing uses is still read term by term.
+        self.may_repeat |= self.order.stages.is_empty()
+            && self.here.is_some_and(|key| !self.instance.is_fixed(key) && !self.is_needed(key));
+        let rows = self.rows.max(1.0);
+        self.bound.iter_mut().flatten().for_each(|values| values.distinct = values.distinct.min(rows));
+    }
+
+    fn project(&mut self) {
+        let carried = std::mem::take(&mut self.carried);
+        self.carried = carried.iter().copied().filter(|&register| self.is_needed(register)).collect();
+        self.may_repeat |= self.carried.len() < carried.len();
+    }
+}

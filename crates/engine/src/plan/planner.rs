@@ -1,0 +1,260 @@
+//! Picks the joins that a round needs, and plans them. It looks only at the rules that the delta's predicates can trigger,
+//! and keeps a plan until the sizes that it was made for have shifted.
+
+use std::{
+    cell::{OnceCell, RefCell},
+    collections::BTreeSet,
+    rc::Rc,
+};
+
+use hashbrown::HashMap;
+use tessera_store::{Id, Order};
+
+use super::{
+    compile::compile,
+    describe::describe,
+    estimate::{estimates, questions},
+    form::Shape,
+    instance::{Instance, Strategy, Variant},
+    order::{JoinOrder, Operation, choose},
+    program::Program,
+    steps::Plan,
+};
+use crate::{
+    broadcast::{Keys, Selection},
+    cardinalities::Cardinalities,
+    degrees::{Degrees, Question},
+    job::Job,
+    store::Age,
+};
+
+/// A plan is made anew when an atom has this many times more triples, or fewer.
+const SIZE_SHIFT: u64 = 2;
+/// A predicate with more triples than this is not broadcast whole, nor searched for hub objects.
+const BROADCAST_TRIPLES_MAX: f64 = (1 << 20) as f64;
+/// A look-up that may be under more predicates than this wants no broadcast tables.
+const BROADCAST_PREDICATES_MAX: usize = 16;
+
+/// An instance and the plans that have been made for it.
+struct Planned {
+    instance: Instance,
+    /// The latest for each atom's delta, with and without doubling.
+    plans: RefCell<Vec<(Variant, Rc<Plan>)>>,
+    /// For each atom, the plan for running ahead from it.
+    plans_ahead: Vec<OnceCell<Option<Plan>>>,
+}
+
+/// A form, one of its settled instances, and one of that's data atoms.
+type AtomAddress = (usize, usize, usize);
+
+/// One of the joins that a round needs.
+pub(crate) struct Task<'p>(&'p Planned, Variant);
+
+pub(crate) struct Planner<'a> {
+    job: &'a Job,
+    /// By form.
+    settled: Vec<Vec<Planned>>,
+    fresh: Vec<Planned>,
+    /// The atoms that a predicate's delta can match, and those that any can.
+    by_predicate: HashMap<Id, Vec<AtomAddress>>,
+    for_any_predicate: Vec<AtomAddress>,
+}
+
+impl<'a> Planner<'a> {
+    pub fn new(job: &'a Job, program: &Program) -> Self {
+        let settled = (0..program.form_count()).map(|_| Vec::new()).collect();
+        Self { job, settled, fresh: Vec::new(), by_predicate: HashMap::new(), for_any_predicate: Vec::new() }
+    }
+
+    /// Catches up with `program`, whose fresh rows must be settled before this is called again.
+    pub fn update(&mut self, program: &mut Program) {
+        let planned = |instance: Instance| {
+            let plans_ahead = instance.form.data.iter().map(|_| OnceCell::new()).collect();
+            Planned { instance, plans: RefCell::default(), plans_ahead }
+        };
+        self.fresh.clear();
+        let stale = program.take_stale();
+        for &form in &stale {
+            let [settled, fresh] = program.instances(form);
+            self.settled[form] = settled.into_iter().map(planned).collect();
+            self.fresh.extend(fresh.into_iter().map(planned));
+        }
+        if stale.is_empty() {
+            return;
+        }
+        (self.by_predicate, self.for_any_predicate) = Default::default();
+        for (form, instances) in self.settled.iter().enumerate() {
+            for (number, Planned { instance, .. }) in instances.iter().enumerate() {
+                let atoms =
+                    if instance.form.shape == Shape::SharedKey { 1 } else { instance.form.data.len() };
+                for (atom, predicates) in instance.predicates[..atoms].iter().enumerate() {
+                    let address = (form, number, atom);
+                    match predicates {
+                        Some(listed) => listed
+                            .iter()
+                            .for_each(|&it| self.by_predicate.entry(it).or_default().push(address)),
+                        None => self.for_any_predicate.push(address),
+                    }
+                }
+            }
+        }
+    }
+
+    fn triggered_by(&self, predicate: Id) -> impl Iterator<Item = AtomAddress> {
+        let may_match = move |&&(form, number, atom): &&AtomAddress| {
+            let span = self.settled[form][number].instance.form.data[atom].kind.span();
+            (span.start.predicate()..span.end.predicate()).contains(&predicate)
+        };
+        self.by_predicate
+            .get(&predicate)
+            .into_iter()
+            .flatten()
+            .chain(self.for_any_predicate.iter().filter(may_match))
+            .copied()
+    }
+
+    /// The joins of the next round. If it is one for `doubling`, transitive rules double their paths.
+    pub fn tasks(&self, cardinalities: &Cardinalities, doubling: bool) -> Vec<Task<'_>> {
+        let mut triggered: Vec<_> =
+            cardinalities.in_delta().iter().flat_map(|&it| self.triggered_by(it)).collect();
+        triggered.sort_unstable();
+        triggered.dedup();
+        let for_delta =
+            triggered.into_iter().map(|(form, number, atom)| (&self.settled[form][number], Some(atom)));
+        let task = |(planned, delta): (&'_ Planned, Option<usize>)| {
+            let doubles = doubling && delta == Some(1) && planned.instance.strategy == Strategy::Transitive;
+            Some(Variant { doubles, ..planned.instance.variant(delta, cardinalities)? })
+        };
+        let all = for_delta.chain(self.fresh.iter().map(|planned| (planned, None)));
+        all.filter_map(|(planned, delta)| Some(Task(planned, task((planned, delta))?))).collect()
+    }
+
+    /// The plan for each of `tasks`. New ones are described in `descriptions`, if that is given.
+    pub fn plans(
+        &self,
+        tasks: Vec<Task>,
+        (cardinalities, degrees): (&Cardinalities, &Degrees),
+        mut descriptions: Option<&mut Vec<String>>,
+    ) -> Vec<Rc<Plan>> {
+        let plan = |Task(planned, variant): Task| {
+            planned.plan_for(&variant).unwrap_or_else(|| {
+                let instance = &planned.instance;
+                let order = self.order(instance, &variant, cardinalities, degrees);
+                let mut plan = compile(instance, &variant, order.as_ref());
+                if let Some(order) = &order {
+                    plan.wanted = self.wanted_tables(instance, &variant, order, cardinalities);
+                    descriptions
+                        .iter_mut()
+                        .for_each(|all| all.push(describe(&self.job.rules, instance, &variant, order)));
+                }
+                let plan = Rc::new(plan);
+                let mut plans = planned.plans.borrow_mut();
+                plans.retain(|(before, _)| !before.is_same_join(&variant));
+                plans.push((variant, plan.clone()));
+                plan
+            })
+        };
+        tasks.into_iter().map(plan).collect()
+    }
+
+    /// The plans that take one triple with `predicate` and join it with all that is stored. Each worker makes its own.
+    /// Linear chains are left out, because their flags are only right for triples that are stored.
+    pub fn plans_ahead(&self, predicate: Id, cardinalities: &Cardinalities, degrees: &Degrees) -> Vec<&Plan> {
+        let plan = |(form, number, atom): AtomAddress| {
+            let Planned { instance, plans_ahead, .. } = &self.settled[form][number];
+            let all =
+                instance.variant(None, cardinalities).filter(|_| instance.strategy == Strategy::Plain)?;
+            let new = || {
+                let mut variant = Variant { delta: Some(atom), starts_with_delta: true, ..all };
+                variant.sizes[atom] = 1;
+                let order =
+                    self.order(instance, &variant, cardinalities, degrees).filter(|it| !it.defers_values)?;
+                Some(compile(instance, &variant, Some(&order)))
+            };
+            plans_ahead[atom].get_or_init(new).as_ref()
+        };
+        self.triggered_by(predicate).filter_map(plan).collect()
+    }
+
+    fn order(
+        &self,
+        instance: &Instance,
+        variant: &Variant,
+        cardinalities: &Cardinalities,
+        degrees: &Degrees,
+    ) -> Option<JoinOrder> {
+        choose(
+            instance,
+            variant,
+            &estimates(instance, variant, cardinalities, degrees),
+            self.job.tuning.plain_matches_max,
+        )
+    }
+
+    /// A predicate is worth broadcasting if that moves less than shipping the rows to it would.
+    fn wanted_tables(
+        &self,
+        instance: &Instance,
+        variant: &Variant,
+        order: &JoinOrder,
+        cardinalities: &Cardinalities,
+    ) -> Vec<Selection> {
+        let (workers, partitions) = (self.job.owning_workers() as f64, self.job.owners.len() as f64);
+        let mut wanted = Vec::new();
+        for stage in &order.stages {
+            let accesses = match &stage.operation {
+                Operation::Lookup(access) => std::slice::from_ref(access),
+                Operation::Intersect(group) => group,
+                Operation::Compare(_) => continue,
+            };
+            for &(atom, order) in accesses.iter().filter(|&&(atom, _)| variant.ages[atom] != Age::Delta) {
+                let listed =
+                    instance.predicates[atom].as_deref().filter(|it| it.len() <= BROADCAST_PREDICATES_MAX);
+                let triples = variant.sizes[atom] as f64;
+                let is_small = triples <= BROADCAST_TRIPLES_MAX;
+                let is_cheap =
+                    triples * workers <= BROADCAST_TRIPLES_MAX.max(cardinalities.total.all() as f64 / 2.0);
+                let keys = match order {
+                    _ if !stage.is_local
+                        && !stage.gathers
+                        && is_small
+                        && is_cheap
+                        && stage.rows > 4.0 * triples * workers =>
+                    {
+                        Keys::All
+                    }
+                    Order::BySubject => Keys::Hubs,
+                    // A row for a hub object would go to every partition.
+                    Order::ByObject if is_small && stage.rows * partitions > 8.0 * triples * workers => {
+                        Keys::Hubs
+                    }
+                    Order::ByObject => Keys::HubSubjects,
+                };
+                wanted.extend(listed.into_iter().flatten().map(|&predicate| Selection {
+                    predicate,
+                    order,
+                    keys,
+                }));
+            }
+        }
+        wanted
+    }
+}
+
+impl Planned {
+    fn plan_for(&self, variant: &Variant) -> Option<Rc<Plan>> {
+        let plans = self.plans.borrow();
+        let (before, plan) = plans.iter().find(|(before, _)| before.is_same_join(variant))?;
+        let is_close = |(a, b): (&u64, &u64)| *a.max(b) <= SIZE_SHIFT * a.min(b);
+        let has_choice = variant.sizes.len() > 1;
+        let fits = before.ages == variant.ages
+            && (!has_choice || before.sizes.iter().zip(&variant.sizes).all(is_close));
+        fits.then(|| plan.clone())
+    }
+}
+
+/// What should be measured before `tasks` are planned.
+pub(crate) fn questions_for(tasks: &[Task], cardinalities: &Cardinalities) -> BTreeSet<Question> {
+    let unplanned = tasks.iter().filter(|Task(planned, variant)| planned.plan_for(variant).is_none());
+    unplanned.flat_map(|Task(planned, _)| questions(&planned.instance, cardinalities)).collect()
+}

@@ -1,0 +1,278 @@
+//! Keeps the tables of all forms in step with the schema and with equality. Does no I/O.
+//!
+//! A row of a table is *settled* once it has met all triples: from then on it only needs to meet each delta. A row that
+//! is new, or in which a constant was renamed, is *fresh*, and gets one join over everything. If a form's schema is too
+//! large to broadcast or too dear to keep up, all its atoms become data atoms for the rest of the job.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    rc::Rc,
+};
+
+use tessera_rules::RuleSet;
+use tessera_store::Id;
+
+use super::{
+    constants::Constants,
+    form::{Form, Shape, forms},
+    instance::{Instance, Strategy},
+    table::{self, Row, Table},
+};
+use crate::{
+    broadcast::{Broadcast, Selection},
+    equivalence::Equivalence,
+};
+
+/// How many rows a table may have beyond a few for each of its schema's triples.
+const SPARE_ROWS: usize = 1 << 14;
+/// How many rows may be made in a job to keep one table up to date.
+const TABLE_WORK_MAX: usize = 1 << 22;
+
+struct Entry {
+    form: Rc<Form>,
+    table: Table,
+    /// The rows of `table` that are not settled.
+    fresh: Table,
+    work: usize,
+    /// The shape that the form had, if it has given up its schema.
+    former_shape: Option<Shape>,
+}
+
+pub(crate) struct Program<'a> {
+    pub constants: Constants<'a>,
+    entries: Vec<Entry>,
+    /// Positions among `entries`: those that were written with a schema, and those that have a shape.
+    with_schema: Vec<usize>,
+    with_shape: Vec<usize>,
+    with_fresh_rows: BTreeSet<usize>,
+    /// Those whose instances are out of date.
+    stale: BTreeSet<usize>,
+    /// For each predicate, those along which some chain carries it.
+    chains: BTreeMap<Id, BTreeSet<Id>>,
+    /// The predicates whose symmetry and transitivity need no plans, because they have been closed.
+    closed: Vec<Id>,
+}
+
+impl<'a> Program<'a> {
+    pub fn new(rules: &'a RuleSet) -> Self {
+        let mut constants = Constants::new(rules.equality);
+        let forms = forms(rules, &mut constants);
+        let those = |have: fn(&Form) -> bool| Vec::from_iter((0..forms.len()).filter(|&it| have(&forms[it])));
+        let (with_schema, with_shape) =
+            (those(|form| !form.schema.is_empty()), those(|form| form.shape != Shape::Plain));
+        let entry = |form| Entry {
+            form: Rc::new(form),
+            table: Table::new(),
+            fresh: Table::new(),
+            work: 0,
+            former_shape: None,
+        };
+        let (with_fresh_rows, stale, chains, closed) = Default::default();
+        let entries = forms.into_iter().map(entry).collect();
+        Self { constants, entries, with_schema, with_shape, with_fresh_rows, stale, chains, closed }
+    }
+
+    /// The broadcast tables that [`Program::update`] needs, beyond those that it has had before.
+    pub fn schema(&self) -> BTreeSet<Selection> {
+        let forms =
+            self.with_schema.iter().filter(|_| self.constants.renamed).map(|&it| &*self.entries[it].form);
+        forms.flat_map(|form| self.selections(form)).collect()
+    }
+
+    fn selections(&self, form: &Form) -> Vec<Selection> {
+        let constants = form.constant_rows(&self.constants).next().expect("a form has a rule");
+        form.schema.iter().map(|&atom| table::selection(form, atom, &constants)).collect()
+    }
+
+    /// Brings the tables up to date.
+    pub fn update(&mut self, broadcast: &mut Broadcast) {
+        let changed = mem::take(&mut broadcast.changed);
+        let is_changed = |&it: &usize| {
+            self.selections(&self.entries[it].form).iter().any(|it| changed.contains(&it.predicate))
+        };
+        let due: Vec<usize> = match self.constants.renamed {
+            true => (0..self.entries.len()).collect(),
+            false if changed.is_empty() => return,
+            false => self.with_schema.iter().copied().filter(is_changed).collect(),
+        };
+        self.constants.renamed = false;
+        let mut shapes_changed = false;
+        for position in due {
+            let entry = &mut self.entries[position];
+            let has_shape = entry.form.shape != Shape::Plain;
+            if entry.update(&self.constants, broadcast) {
+                self.stale.insert(position);
+                self.with_fresh_rows.insert(position);
+                shapes_changed |= has_shape;
+            }
+        }
+        self.with_fresh_rows.retain(|&position| !self.entries[position].fresh.is_empty());
+        if shapes_changed {
+            // How one chain is best run depends on the others.
+            self.chains = self.find_chains();
+            self.stale.extend(&self.with_shape);
+        }
+    }
+
+    /// Takes all rows as having met all triples, except those of the `unsettled` rules.
+    pub fn settle(&mut self, unsettled: &[usize]) {
+        let unsettled = BTreeSet::from_iter(unsettled);
+        let Self { with_fresh_rows, entries, stale, .. } = self;
+        with_fresh_rows.retain(|&position| {
+            let Entry { form, fresh, .. } = &mut entries[position];
+            fresh.retain(|row| unsettled.contains(&(row[form.rule_register()].bits() as usize)));
+            stale.insert(position);
+            !fresh.is_empty()
+        });
+    }
+
+    /// The rules that have fresh rows.
+    pub fn unsettled(&self) -> BTreeSet<usize> {
+        let entries = self.with_fresh_rows.iter().map(|&position| &self.entries[position]);
+        entries
+            .flat_map(|it| it.fresh.iter().map(|row| row[it.form.rule_register()].bits() as usize))
+            .collect()
+    }
+
+    /// The rules that have given up their schema.
+    pub fn without_schema(&self) -> impl Iterator<Item = usize> {
+        let entries = self.with_schema.iter().map(|&position| &self.entries[position]);
+        entries.filter(|entry| entry.former_shape.is_some()).map(|entry| entry.form.rules[0].0)
+    }
+
+    /// The predicates that are both symmetric and transitive, but for `sameAs`, whose cliques are stored once.
+    pub fn equivalences(&self) -> Vec<Equivalence> {
+        let (mut symmetric, mut transitive) = (BTreeSet::new(), BTreeMap::new());
+        for Entry { form, table, .. } in self.with_shape.iter().map(|&position| &self.entries[position]) {
+            match form.shape {
+                Shape::Symmetry { predicate } => symmetric.extend(table.iter().map(|row| row[predicate])),
+                Shape::Chain { carried, along } => {
+                    let rows = table.iter().filter(|row| row[carried] == row[along]);
+                    transitive.extend(rows.map(|row| (row[carried], form.rules[0].0)));
+                }
+                _ => {}
+            }
+        }
+        let is_both =
+            |predicate: &Id| symmetric.contains(predicate) && Some(*predicate) != self.constants.same_as();
+        let both =
+            transitive.into_iter().filter(|(predicate, _)| is_both(predicate) && predicate.is_resource());
+        both.map(|(predicate, rule)| Equivalence {
+            predicate,
+            rule,
+            was_closed: self.closed.contains(&predicate),
+        })
+        .collect()
+    }
+
+    pub fn closed(&self) -> &[Id] {
+        &self.closed
+    }
+
+    /// These symmetric and transitive predicates, and no others, now have all their pairs.
+    pub fn set_closed(&mut self, closed: Vec<Id>) {
+        if closed != self.closed {
+            self.closed = closed;
+            self.stale.extend(&self.with_shape);
+        }
+    }
+
+    pub(super) fn form_count(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// The forms whose instances have changed since this was last called.
+    pub(super) fn take_stale(&mut self) -> BTreeSet<usize> {
+        mem::take(&mut self.stale)
+    }
+
+    /// The instances for the settled rows of a form, and those for its fresh rows.
+    pub(super) fn instances(&self, position: usize) -> [Vec<Instance>; 2] {
+        let Entry { form, table, fresh, .. } = &self.entries[position];
+        [Vec::from_iter(table.difference(fresh).cloned()), Vec::from_iter(fresh.iter().cloned())].map(
+            |mut rows| {
+                rows.retain(|row| !self.is_closed(form.shape, row));
+                let Shape::Chain { carried, along } = form.shape else {
+                    return Vec::from_iter(
+                        (!rows.is_empty()).then(|| Instance::new(form.clone(), rows, Strategy::Plain)),
+                    );
+                };
+                // Each pair of predicates gets plans of its own, since only some pairs can be run linearly.
+                let instance = |row: Row| {
+                    Instance::new(form.clone(), vec![row.clone()], self.strategy(row[carried], row[along]))
+                };
+                rows.into_iter().map(instance).collect()
+            },
+        )
+    }
+
+    fn is_closed(&self, shape: Shape, row: &[Id]) -> bool {
+        match shape {
+            Shape::Symmetry { predicate } => self.closed.contains(&row[predicate]),
+            Shape::Chain { carried, along } => {
+                row[carried] == row[along] && self.closed.contains(&row[carried])
+            }
+            _ => false,
+        }
+    }
+
+    fn find_chains(&self) -> BTreeMap<Id, BTreeSet<Id>> {
+        let mut chains = BTreeMap::<Id, BTreeSet<Id>>::new();
+        for entry in self.with_shape.iter().map(|&position| &self.entries[position]) {
+            match (entry.form.shape, entry.former_shape) {
+                // Nobody knows what that one carries, so none counts as linear.
+                (_, Some(Shape::Chain { .. })) => return BTreeMap::new(),
+                (Shape::Chain { carried, along }, _) => {
+                    entry
+                        .table
+                        .iter()
+                        .for_each(|row| _ = chains.entry(row[carried]).or_default().insert(row[along]));
+                }
+                _ => {}
+            }
+        }
+        chains
+    }
+
+    /// A chain may ignore its own output if `along` is transitive: whatever a triple that was carried from `y` to `z`
+    /// could reach, the triple at `y` reaches too. One flag tells such triples apart, so there must be no second chain
+    /// that could be meant. Chains are only ever added or renamed, so a flag never changes its meaning.
+    fn strategy(&self, carried: Id, along: Id) -> Strategy {
+        let is_linear = self.chains.get(&carried).is_some_and(|others| others.len() == 1)
+            && self.chains.get(&along).is_some_and(|others| others.contains(&along));
+        match is_linear {
+            true if carried == along => Strategy::Transitive,
+            true => Strategy::Linear,
+            false => Strategy::Plain,
+        }
+    }
+}
+
+impl Entry {
+    /// Returns whether the table has changed.
+    fn update(&mut self, constants: &Constants, broadcast: &Broadcast) -> bool {
+        let rows = Vec::from_iter(self.form.constant_rows(constants));
+        // A chain gets plans for each row.
+        let rows_max = if matches!(self.form.shape, Shape::Chain { .. }) { SPARE_ROWS } else { usize::MAX };
+        let evaluated = (!self.form.schema.is_empty()).then(|| {
+            let table = table::evaluate(&self.form, rows[0].clone(), broadcast, SPARE_ROWS, &mut self.work);
+            table.filter(|table| self.work <= TABLE_WORK_MAX && table.len() <= rows_max)
+        });
+        if evaluated == Some(None) {
+            (self.former_shape, self.form) = (Some(self.form.shape), Rc::new(self.form.without_schema()));
+            self.table.clear();
+        }
+        let table = evaluated.flatten().unwrap_or_else(|| rows.into_iter().map(Row::from).collect());
+        if table == self.table {
+            return false;
+        }
+        self.fresh = table
+            .iter()
+            .filter(|row| self.fresh.contains(*row) || !self.table.contains(*row))
+            .cloned()
+            .collect();
+        self.table = table;
+        true
+    }
+}

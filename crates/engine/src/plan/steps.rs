@@ -1,0 +1,127 @@
+//! A plan: one way to find a rule's matches, in the form in which `join` carries it out.
+//!
+//! A plan starts from a *trigger*, one atom that is read in order. Each step then narrows or extends the match so far,
+//! which is held in registers. If a step needs triples from another partition, the match is shipped there as a *row*.
+
+use std::rc::Rc;
+
+use tessera_store::{Flags, Id, Order};
+
+use super::{
+    form::{Atom, Comparison, Condition, Predicate, Register},
+    table::Index,
+};
+use crate::{broadcast::Selection, store::Age};
+
+/// One end of the head.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Side {
+    Subject,
+    Object,
+}
+
+/// A data atom, as one order sees it.
+#[derive(Debug)]
+pub(crate) struct Probe {
+    pub order: Order,
+    pub age: Age,
+    pub kind: Predicate,
+    /// Predicate, key and value.
+    pub registers: [Register; 3],
+    /// Which of them are known beforehand.
+    pub given: [bool; 3],
+    /// Which of them an entry must agree with: those given, and the repeats of a variable.
+    pub checked: [bool; 3],
+    /// The flags that an entry needs.
+    pub flags: Flags,
+    /// The values that the rule's table allows.
+    pub allowed: Option<Rc<Index>>,
+    /// Whether nothing uses what it binds, so that one entry does for all.
+    pub once: bool,
+    /// Whether its values go only to the plan's [factor](Plan::factor), so that they are taken as one set.
+    pub is_factor: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Trigger {
+    pub probe: Probe,
+    /// The predicates and the keys to read, if not all. Sorted.
+    pub predicates: Option<Rc<[Id]>>,
+    pub keys: Option<Vec<Id>>,
+    pub grouping: Grouping,
+}
+
+/// How many of a trigger's entries the steps are carried out for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Grouping {
+    Each,
+    /// The first of each key, since nothing uses the values.
+    OncePerKey,
+    /// The same, leaving out the keys that had a triple before the delta.
+    OncePerNewKey,
+    /// The first of each predicate.
+    Once,
+    /// The first of each key, which stands for all. Their values go only to this side of the head.
+    SetPerKey(Side),
+}
+
+#[derive(Debug)]
+pub(crate) enum Action {
+    /// Checks registers against the rule's table, and takes others from it.
+    Table(Rc<Index>),
+    Test(Condition),
+    Lookup(Probe),
+    /// Notes in `fewest` the number of matches and the `branch`, unless an earlier branch has fewer.
+    Count {
+        probe: Probe,
+        branch: usize,
+        fewest: Register,
+    },
+    /// Goes on with the step for the branch that `fewest` names.
+    Branch {
+        fewest: Register,
+        steps: Vec<usize>,
+    },
+    /// Goes to the owner of a literal, from where its text can go along to the next step.
+    Visit(Register),
+    /// Goes to the owner of the last variable that is compared, and compares there.
+    Compare(Comparison),
+}
+
+#[derive(Debug)]
+pub(crate) struct Step {
+    pub action: Action,
+    /// A later step. After the last one comes the head.
+    pub next: usize,
+    /// Whether it depends only on the trigger's predicate and key, so that if it finds nothing, it will find nothing for
+    /// the rest of that key.
+    pub is_per_key: bool,
+    /// The registers that a row shipped to this step holds, in the order in which rows are sorted.
+    pub row: Vec<Register>,
+    /// Whether the rows may well have duplicates.
+    pub may_repeat: bool,
+    /// Whether rows are shipped even if the triples are at hand, so that duplicates meet.
+    pub gathers: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Plan {
+    /// The registers to start with.
+    pub registers: Vec<Id>,
+    /// Absent if the body is empty.
+    pub trigger: Option<Trigger>,
+    pub steps: Vec<Step>,
+    pub head: Vec<Atom>,
+    pub head_flags: Flags,
+    /// The side of the head that takes the values of the last look-up as a set, if one does.
+    pub factor: Option<Side>,
+    /// The rules that it serves, and the register that says which one has matched.
+    pub rules: Rc<[usize]>,
+    pub rule: Register,
+    /// Whether shipped rows that look up the same thing are interchangeable.
+    pub shared_key: bool,
+    /// Whether it [doubles paths](crate::join::Doubling).
+    pub doubles: bool,
+    /// The broadcast tables that would save it messages.
+    pub wanted: Vec<Selection>,
+}

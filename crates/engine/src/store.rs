@@ -1,0 +1,158 @@
+//! One worker's part of the closure: its partitions, and the layout that says where everything else lies.
+//!
+//! It keeps the stacks of segments short, and within the worker's memory. Only segments that this job made are merged,
+//! and never the delta's. What does not fit in memory goes to scratch files.
+
+use std::{path::Path, sync::Arc};
+
+use hashbrown::HashSet;
+use tessera_store::{
+    Dictionary, Entry, Id, Layout, Order, Partition, QuadRun, Reader, Run, Segment, segments_to_merge,
+};
+
+use crate::job::{Error, Host, Job};
+
+/// Smaller parts of segments stay in memory whatever the budget, since each file costs a descriptor.
+pub(crate) const SPILLED_BYTES_MIN: u64 = 64 << 10;
+
+/// Which triples a reader or an atom ranges over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Age {
+    /// Those that the last round added.
+    Delta,
+    /// Those from before.
+    Old,
+    All,
+}
+
+/// A partition that this worker owns.
+pub(crate) struct Owned {
+    pub stored: Partition,
+    /// How many of its segments the job started with.
+    inherited: usize,
+    /// Terms that were just numbered, and go into the next segment.
+    pub new_terms: Dictionary,
+    /// Changes to graphs that were just loaded, and go there too.
+    pub new_quads: QuadRun,
+}
+
+pub(crate) struct Store<'a> {
+    pub job: &'a Job,
+    pub layout: Layout,
+    /// The segments of this generation are the delta.
+    pub generation: u64,
+    /// The layout's hub objects, for asking quickly, and those that this worker has just declared.
+    pub hub_objects: HashSet<Id>,
+    /// In the order of their indexes.
+    pub partitions: Vec<Owned>,
+    /// How much more of its segments this worker may hold in memory.
+    room_bytes: u64,
+}
+
+impl<'a> Store<'a> {
+    /// The partitions of `worker`, as the job starts with them.
+    pub fn open(job: &'a Job, worker: usize, host: &dyn Host) -> Result<Self, Error> {
+        let mut partitions = Vec::new();
+        for index in (0..job.owners.len()).filter(|&index| job.owners[index] == worker) {
+            let segments = host.segments(index).map_err(Error::Host)?;
+            let (inherited, (new_terms, new_quads)) = (segments.len(), Default::default());
+            partitions.push(Owned { stored: Partition { index, segments }, inherited, new_terms, new_quads });
+        }
+        let layout = job.start.layout.clone();
+        Ok(Self {
+            job,
+            generation: job.start.generation,
+            hub_objects: layout.hubs.keys().copied().collect(),
+            layout,
+            partitions,
+            room_bytes: job.budget().segment_bytes,
+        })
+    }
+
+    pub fn stored(&self) -> impl Iterator<Item = &Partition> + Clone {
+        self.partitions.iter().map(|owned| &owned.stored)
+    }
+
+    /// The partition with this `index`, if this worker owns it.
+    pub fn partition(&self, index: usize) -> Option<&Partition> {
+        let place = self.partitions.binary_search_by_key(&index, |owned| owned.stored.index).ok()?;
+        Some(&self.partitions[place].stored)
+    }
+
+    /// Whether the entries under `key` in `order` may lie in any partition.
+    #[inline]
+    pub fn is_spread(&self, order: Order, key: Id) -> bool {
+        match order {
+            Order::BySubject => self.layout.is_hub_subject(key),
+            Order::ByObject => self.hub_objects.contains(&key),
+        }
+    }
+
+    /// The segments of `partition` before the delta, and those of it.
+    pub fn split<'p>(&self, partition: &'p Partition) -> (&'p [Arc<Segment>], &'p [Arc<Segment>]) {
+        let in_delta = partition.segments.iter().rev().take_while(|new| new.generation >= self.generation);
+        partition.segments.split_at(partition.segments.len() - in_delta.count())
+    }
+
+    pub fn reader<'p>(&self, partition: &'p Partition, order: Order, age: Age) -> Reader<'p> {
+        let (old, delta) = self.split(partition);
+        let [old, delta] =
+            [old, delta].map(|segments| segments.iter().map(move |segment| segment.run(order)));
+        match age {
+            Age::Delta => Reader::new(delta),
+            Age::Old => Reader::new(old).amended_by(delta),
+            Age::All => Reader::new(old.chain(delta)),
+        }
+    }
+
+    /// Makes a run of sorted `entries`, in memory if there is room.
+    pub fn pack(&mut self, entries: &[Entry]) -> Run {
+        if entries.is_empty() {
+            return Run::default();
+        }
+        let mut run = Run::of_sorted(entries);
+        self.fit(run.memory_bytes(), |scratch| run.spill(scratch));
+        run
+    }
+
+    /// Finds room in memory for a part of a segment, or has it spill.
+    pub fn fit(&mut self, bytes: u64, spill: impl FnOnce(&Path) -> Result<(), tessera_store::Error>) {
+        if bytes <= self.room_bytes.max(SPILLED_BYTES_MIN) {
+            self.room_bytes = self.room_bytes.saturating_sub(bytes);
+        } else {
+            spill(&self.job.tuning.scratch).unwrap_or_else(|error| error.raise());
+        }
+    }
+
+    /// Each segment costs every look-up a step, so merging pays only for those that are small beside the
+    /// delta. The rest is left for after the job, unless the stack grows tall.
+    pub fn merge_segments(&mut self) {
+        for place in 0..self.partitions.len() {
+            let owned = &self.partitions[place];
+            let (older, delta) = self.split(&owned.stored);
+            if delta.is_empty() {
+                continue;
+            }
+            let bytes: Vec<u64> = older[owned.inherited..].iter().map(|segment| segment.bytes()).collect();
+            let fan_in = self.job.tuning.merge_fan_in;
+            let small = SPILLED_BYTES_MIN.max(4 * delta.iter().map(|segment| segment.bytes()).sum::<u64>());
+            let large = bytes.iter().rposition(|&bytes| bytes > small).map_or(0, |last| last + 1);
+            let spared = if bytes.len() > 4 * fan_in { 0 } else { large };
+            if let Some(range) = segments_to_merge(&bytes[spared..], fan_in) {
+                self.merge(place, owned.inherited + spared + range.start..older.len());
+            }
+        }
+    }
+
+    fn merge(&mut self, place: usize, range: std::ops::Range<usize>) {
+        let parts = &self.partitions[place].stored.segments[range.clone()];
+        self.room_bytes += parts.iter().map(|segment| segment.memory_bytes()).sum::<u64>();
+        let memory_bytes = SPILLED_BYTES_MIN.max(self.job.budget().portion_bytes as u64);
+        let mut merged = Segment::merge(parts, memory_bytes, &self.job.tuning.scratch);
+        self.fit(merged.by_subject.memory_bytes(), |scratch| merged.by_subject.spill(scratch));
+        self.fit(merged.by_object.memory_bytes(), |scratch| merged.by_object.spill(scratch));
+        self.fit(merged.dictionary.memory_bytes(), |scratch| merged.dictionary.spill(scratch));
+        self.fit(merged.quads.memory_bytes(), |scratch| merged.quads.spill(scratch));
+        self.partitions[place].stored.segments.splice(range, [Arc::new(merged)]);
+    }
+}
