@@ -18,7 +18,7 @@ of an expression is another blank node, where ELK shares equal ones.
 - **Three more tests in rules**: `tessera:IRI`, `tessera:BlankNode` and `tessera:notSameTerm`. Without them the output would have
   `C subClassOf C` and every blank expression above a class. They would tell equal terms apart, so they are refused together with equality.
 - **No declarations needed.** Asking for `owl:ObjectProperty` would keep data restrictions from giving edges, but a small ontology written
-  by hand would silently give none at all. None of the seven files below has such an edge.
+  by hand would silently give none at all. GO, RO, PATO and OBIB have no such edge.
 
 ## What the comparison found
 The Gene Ontology came out exactly at the first try, which says little: it has no domains or ranges. RO did not. It lacked 145 of 187 edges,
@@ -36,5 +36,21 @@ every property and class, and then removed kinds of axiom until the answers met:
 
 HermiT finds each of our 431 further edges entailed, and each of relation-graph's 78.
 
+Two more ontologies each showed a fault in d1f38b8:
+- **SIO: wrong facts.** It puts `owl:Thing` below a class and has data restrictions, so it got `xsd:string rdfs:subClassOf sio:entity`. Every context
+  had started below `owl:Thing`. Now that takes a sign of being a class, and the 10,458 pairs equal ELK's.
+- **Wine: 136 of ELK's 531 pairs missing**, for want of `owl:hasValue`. With it 23 are, which need facts such as `Alsace locatedIn France`. Those are
+  not read: if a class and an individual share a name, an edge could not be told from such a fact.
+
+Without their axioms beyond OWL 2 EL, on data, and between individuals, both now give exactly ELK's pairs and edges.
+
 In the repository, 2,000 random ontologies are held against a canonical model that is built without any index, and each rule of the file is
 needed by at least one case.
+
+## Time on the Gene Ontology
+From N-Triples to a written answer, three runs each on the same four cores of a machine whose load was about 45, so the CPU times say more.
+
+| | seconds | CPU seconds | memory |
+|---|---|---|---|
+| ELK 0.6.0, pairs only | 13.7 to 20.8, of which 7 to 10 to load | 31 to 39 | 1.4 GB |
+| relation-graph 2.3.2, edges only | 49 to 66, of which 8 to load | 88 to 113 | 4.4 GB |

@@ -14,7 +14,7 @@ use tessera_rules::{RuleFile, RuleSet};
 
 /// (ontology, the subclass pairs and edges of its closure), for what the random ontologies do not have.
 #[rustfmt::skip]
-const CASES: [(&str, &str); 10] = [
+const CASES: [(&str, &str); 14] = [
     // An asserted edge is not read as an axiom.
     (":A :p :B . :B rdfs:subClassOf :C . :p a owl:TransitiveProperty ; rdfs:domain :D", "A p B, B subClassOf C"),
     // Only the declaration makes :A a class.
@@ -29,6 +29,17 @@ const CASES: [(&str, &str); 10] = [
     (":A owl:onProperty :p ; owl:someValuesFrom :B", "A p B"),
     (":A owl:disjointUnionOf (:B :C) . :D rdfs:subClassOf :B, :C",
         "B subClassOf A, C subClassOf A, D subClassOf A, D subClassOf B, D subClassOf C, D subClassOf Nothing"),
+    (":A rdfs:subClassOf [ owl:onProperty :p ; owl:hasValue :x ] . :x a :C, owl:NamedIndividual . :C a owl:Class . \
+        :B owl:equivalentClass [ owl:onProperty :q ; owl:hasValue :x ] . :p rdfs:subPropertyOf :q ; rdfs:range :D . \
+        :E owl:equivalentClass [ owl:onProperty :q ; owl:hasValue :y ]",
+        "A p C, A p D, A q C, A q D, A subClassOf B, B q C"),
+    // A datatype is not below owl:Thing.
+    (":A rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom xsd:int ] . owl:Thing rdfs:subClassOf :B",
+        "A p int, A subClassOf B, Thing subClassOf B"),
+    // Nothing needs to be declared.
+    (":A rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom :B ] . \
+        :C owl:equivalentClass [ owl:onProperty :p ; owl:someValuesFrom owl:Thing ]", "A p B, A subClassOf C"),
+    (":A owl:equivalentClass :B . :B rdfs:subClassOf :C", "A subClassOf B, A subClassOf C, B subClassOf A, B subClassOf C"),
     // The part of an axiom that is beyond OWL 2 EL is left out, and the rest is used.
     (":A owl:equivalentClass [ owl:intersectionOf (:B [ owl:onProperty :p ; owl:allValuesFrom :C ]) ]", "A subClassOf B"),
 ];
@@ -57,7 +68,8 @@ fn by_reference(rules: &RuleSet, ontology: &Chunk) -> Vec<String> {
 
 fn random_ontology(seed: u64) -> (Vec<ontology::Axiom>, String) {
     let axioms = ontology::random(&mut Rng::with_seed(seed));
-    let declarations = ontology::CLASSES.iter().map(|class| format!(":{class} a owl:Class"));
+    let classes = ontology::CLASSES.iter().map(|class| format!(":{class} a owl:Class"));
+    let declarations = classes.chain(ontology::PROPERTIES.map(|p| format!(":{p} a owl:ObjectProperty")));
     let text = Vec::from_iter(declarations.chain(axioms.iter().map(ToString::to_string))).join(" .\n");
     (axioms, text)
 }

@@ -5,7 +5,7 @@ use std::fmt;
 use fastrand::Rng;
 
 pub const CLASSES: [&str; 6] = ["A", "B", "C", "D", "E", "F"];
-const PROPERTIES: [&str; 3] = ["p", "q", "r"];
+pub const PROPERTIES: [&str; 3] = ["p", "q", "r"];
 
 pub type Property = &'static str;
 
