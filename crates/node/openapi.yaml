@@ -189,6 +189,8 @@ paths:
       - { name: same-as, in: query, schema: { enum: [expanded, canonical], default: expanded }, description: The form that is seen. }
       - { name: plan, in: query, schema: { type: boolean }, description: Say how the query would be evaluated. }
       - { name: timeout, in: query, schema: { type: number, default: 60, maximum: 1800 }, description: In seconds. }
+      - { name: default-graph-uri, in: query, schema: { $ref: "#/components/schemas/Names" }, description: In place of FROM. }
+      - { name: named-graph-uri, in: query, schema: { $ref: "#/components/schemas/Names" }, description: In place of FROM NAMED. }
     get:
       summary: The query operation of the SPARQL 1.1 Protocol; without parameters, the service description
       parameters:
@@ -204,21 +206,72 @@ paths:
         "422": { $ref: "#/components/responses/OverLimit" }
         default: { $ref: "#/components/responses/Problem" }
     post:
-      summary: The query operation of the SPARQL 1.1 Protocol
+      summary: The query and update operations of the SPARQL 1.1 Protocol
+      description: An update needs the role `write`. It becomes one batch, and is answered once a version holds it.
+      parameters:
+        - { name: using-graph-uri, in: query, schema: { $ref: "#/components/schemas/Names" }, description: In place of USING. }
+        - { name: using-named-graph-uri, in: query, schema: { $ref: "#/components/schemas/Names" }, description: In place of USING NAMED. }
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/BatchOfWrite"
+        - $ref: "#/components/parameters/IfMatch"
       requestBody:
         required: true
         content:
           application/sparql-query: {}
+          application/sparql-update: {}
           application/x-www-form-urlencoded:
-            schema: { type: object, required: [query], properties: { query: { type: string } }, additionalProperties: true }
+            schema: { type: object, properties: { query: { type: string }, update: { type: string } }, additionalProperties: true }
       responses:
         "200": { $ref: "#/components/responses/Answer" }
+        "202": { $ref: "#/components/responses/OnlySaved" }
+        "409": { $ref: "#/components/responses/OtherContent" }
+        "412": { $ref: "#/components/responses/Changed" }
         "400": { $ref: "#/components/responses/BadQuery" }
         "404": { $ref: "#/components/responses/Unpublished" }
         "406": { $ref: "#/components/responses/Unacceptable" }
         "410": { $ref: "#/components/responses/Dropped" }
         "422": { $ref: "#/components/responses/OverLimit" }
         default: { $ref: "#/components/responses/Problem" }
+  /store:
+    parameters:
+      - { name: graph, in: query, schema: { type: string }, description: The IRI of a named graph. }
+      - { name: default, in: query, allowEmptyValue: true, schema: { type: string }, description: The unnamed graph instead. }
+    get:
+      summary: What a graph asserts, by the SPARQL 1.1 Graph Store Protocol
+      parameters: [$ref: "#/components/parameters/PinnedVersion"]
+      responses:
+        "200": { $ref: "#/components/responses/Answer" }
+        "404": { $ref: "#/components/responses/Problem", description: The named graph holds nothing. }
+        "410": { $ref: "#/components/responses/Dropped" }
+        default: { $ref: "#/components/responses/Problem" }
+    put:
+      summary: Replace a graph, and wait for a version that holds the batch
+      security: [token: [write]]
+      parameters: &write-parameters
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/BatchOfWrite"
+        - $ref: "#/components/parameters/IfMatch"
+      requestBody: &graph
+        required: true
+        content: { application/n-triples: {}, application/n-quads: {}, text/turtle: {}, application/trig: {}, application/rdf+xml: {} }
+      responses: &write-responses
+        "200": { $ref: "#/components/responses/Written" }
+        "201": { $ref: "#/components/responses/Written", description: The graph held nothing before. }
+        "202": { $ref: "#/components/responses/OnlySaved" }
+        "409": { $ref: "#/components/responses/OtherContent" }
+        "412": { $ref: "#/components/responses/Changed" }
+        default: { $ref: "#/components/responses/Problem" }
+    post:
+      summary: Add to a graph, and wait for a version that holds the batch
+      security: [token: [write]]
+      parameters: *write-parameters
+      requestBody: *graph
+      responses: *write-responses
+    delete:
+      summary: Empty a graph, and wait for a version that holds the batch
+      security: [token: [write]]
+      parameters: *write-parameters
+      responses: *write-responses
   /explain:
     get:
       summary: Why a fact holds
@@ -439,7 +492,11 @@ components:
     Node: { name: node, in: path, required: true, schema: { type: integer }, description: Its id in the status. }
     Version: { name: version, in: path, required: true, schema: { type: integer } }
     PinnedVersion: { name: version, in: query, schema: { type: integer }, description: By default the latest. }
+    Wait: { name: wait, in: query, schema: { type: boolean, default: true }, description: "If false, a write is only saved." }
+    BatchOfWrite: { name: Tessera-Batch, in: header, schema: { type: string }, description: "The id for a write's batch, which makes a retry safe." }
+    IfMatch: { name: If-Match, in: header, schema: { type: string }, description: "A version, as in \"7\", that must lack no batch or withdrawal." }
   headers:
+    Batch: { schema: { type: string }, description: The batch that a write became. }
     Version: { schema: { type: integer }, description: The one version that answered. }
 
   responses:
@@ -454,6 +511,13 @@ components:
     Batch:
       description: The batch.
       content: { application/json: { schema: { $ref: "#/components/schemas/Batch" } } }
+    Written:
+      description: A version holds the batch.
+      headers: { Tessera-Batch: { $ref: "#/components/headers/Batch" }, Tessera-Version: { $ref: "#/components/headers/Version" } }
+      content: { application/json: { schema: { $ref: "#/components/schemas/Batch" } } }
+    OnlySaved: { $ref: "#/components/responses/Written", description: "The batch is saved, but no run was wanted, or it failed or was cancelled." }
+    OtherContent: { $ref: "#/components/responses/Problem", description: The batch's id was saved with other content. }
+    Changed: { $ref: "#/components/responses/Problem", description: A batch or withdrawal is on record that the version in If-Match lacks. }
     Withdrawal:
       description: The first version that leaves the batch out.
       content:
@@ -466,10 +530,11 @@ components:
       description: The state of the cluster.
       content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } }
     Answer:
-      description: The answer, in a format that Accept allows. It is whole, or the stream is broken off.
+      description: The answer, in a format that Accept allows. It is whole, or the stream is broken off. For an update, its batch.
       headers: { Tessera-Version: { $ref: "#/components/headers/Version" } }
       content:
         application/sparql-results+json: {}
+        application/json: {}
         application/sparql-results+xml: {}
         text/csv: {}
         text/tab-separated-values: {}
@@ -602,6 +667,7 @@ components:
       properties:
         triple: { type: string, description: A line of N-Triples. }
         batch: { type: [string, "null"], description: The earliest batch that asserts it. }
+        graphs: { type: array, items: { type: [string, "null"] }, description: "The IRI of every graph that holds it, and null for the unnamed one." }
         rule: { type: string, description: The rule that concludes it. }
         premises: { type: array, items: { $ref: "#/components/schemas/Proof" } }
         repeated: { const: true, description: "In a huge proof, in place of premises that were given before." }

@@ -1,11 +1,12 @@
-//! Any text is answered or refused, and stops when it is told to.
+//! Any text is answered or refused, as a query and as an update, and stops when it is told to.
 #![no_main]
 
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
-use tessera_query::sparql::{Limits, Query, Shape};
+use tessera_query::sparql::{Dataset, Limits, Query, Shape, Update};
 use tessera_query::{Closure, Error, View};
+use tessera_rdf::Scope;
 use tessera_store::{Layout, Partition};
 
 static CLOSURE: LazyLock<Closure> = LazyLock::new(|| {
@@ -19,10 +20,8 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
     let limits = Limits { memory_bytes: 16 << 20, proceed: &proceed };
     let choose = |shape: Shape| Ok::<_, Error>(shape.formats()[text.len() % shape.formats().len()].1);
     let text = &format!("PREFIX : <http://e/> PREFIX xsd: <http://www.w3.org/2001/XMLSchema#> {text}");
-    let _ = Query { text, base_iri: None, view: View::Expanded }.answer(
-        &CLOSURE,
-        limits,
-        choose,
-        &mut Vec::new(),
-    );
+    let (view, dataset) = (View::Expanded, &Dataset::default());
+    let _ = Query { text, base_iri: None, view, dataset }.answer(&CLOSURE, limits, choose, &mut Vec::new());
+    let update = Update { text, base_iri: None, view, dataset };
+    let _ = update.changes(&CLOSURE, limits, &Scope::of_batch("fuzz"), &mut |_| Ok(()));
 });

@@ -17,6 +17,8 @@ pub use status::{NodeStatus, Status};
 
 /// The header that names the one version an answer came from.
 pub const VERSION_HEADER: &str = "tessera-version";
+/// The header that names the batch which an update becomes.
+pub const BATCH_HEADER: &str = "tessera-batch";
 
 /// Any error, sent as `application/problem+json`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

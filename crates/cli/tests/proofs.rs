@@ -36,10 +36,10 @@ fn a_proof_goes_down_to_the_batches_of_its_version() {
         retried(|| cluster.get(1, &format!("/explain?{query}")))
     };
     let proof = json!({"triple": format!("<x:p53> {TYPE} <x:Locus> ."), "rule": "eq-rep-s", "premises": [
-        {"triple": LINK, "batch": "links"},
+        {"triple": LINK, "batch": "links", "graphs": [null]},
         {"triple": format!("<x:tp53> {TYPE} <x:Locus> ."), "rule": "rdfs9", "premises": [
-            {"triple": SCHEMA, "batch": "schema"},
-            {"triple": INSTANCE, "batch": "genes"},
+            {"triple": SCHEMA, "batch": "schema", "graphs": [null]},
+            {"triple": INSTANCE, "batch": "genes", "graphs": [null]},
         ]},
     ]});
     assert_eq!(explain(&cluster, "<x:p53>", "").json(), proof);

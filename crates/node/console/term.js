@@ -53,8 +53,9 @@ async function toggleProof(button, version, [s, p, o]) {
   cell.replaceChildren(await proof.then((root) => step(root, { left: STEPS_UNFOLDED })).catch(failure));
 }
 
-function step({ triple, batch, rule, premises, repeated }, unfolded) {
-  const reason = rule ? badge(`by ${rule}${repeated ? ", as above" : ""}`, "inferred") : badge(`in batch ${batch}`, "asserted");
+function step({ triple, batch, graphs, rule, premises, repeated }, unfolded) {
+  const holders = graphs?.some(Boolean) ? `, held by ${graphs.map((graph) => graph ?? "the unnamed graph").join(", ")}` : "";
+  const reason = rule ? badge(`by ${rule}${repeated ? ", as above" : ""}`, "inferred") : badge(`in batch ${batch}${holders}`, "asserted");
   const line = [splitTriple(triple).map((text) => [term(text), " "]), reason];
   if (!premises?.length) return html("div", { class: "leaf" }, line);
 

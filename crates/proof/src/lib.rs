@@ -22,7 +22,7 @@ use tessera_rules::RuleSet;
 use tessera_store::Id;
 
 use backward::Backward;
-pub use proof::{Fact, Proof, Reason, Step};
+pub use proof::{Fact, Origin, Proof, Reason, Step};
 use rules::Rules;
 use search::Search;
 

@@ -1,7 +1,7 @@
 //! A finished proof, and how it is shown to programs and to people.
 
 use std::collections::HashMap;
-use std::fmt::Write;
+use std::fmt::{self, Write};
 
 use serde_json::json;
 
@@ -42,15 +42,38 @@ pub enum Reason {
     },
 }
 
+/// Where an asserted fact comes from.
+#[derive(Clone, Debug, Default)]
+pub struct Origin {
+    /// The earliest batch that asserts it.
+    pub batch: Option<String>,
+    /// The IRI of every graph that holds it. `None` is the unnamed graph.
+    pub graphs: Vec<Option<String>>,
+}
+
+impl fmt::Display for Origin {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "in batch {}", self.batch.as_deref().unwrap_or("?"))?;
+        let name = |graph: &Option<String>| {
+            graph.as_ref().map_or("the unnamed graph".into(), |iri| format!("<{iri}>"))
+        };
+        match &self.graphs[..] {
+            [] | [None] => Ok(()),
+            graphs => write!(out, ", held by {}", Vec::from_iter(graphs.iter().map(name)).join(", ")),
+        }
+    }
+}
+
 impl Proof {
     /// The asserted triples that it rests on.
     pub fn leaves(&self) -> impl Iterator<Item = &Fact> {
         self.steps.iter().filter(|step| step.reason == Reason::Asserted).map(|step| &step.fact)
     }
 
-    /// The proof as nested `{"triple", "rule", "premises"}` down to `{"triple", "batch"}`, given the batch of each
+    /// The proof as nested `{"triple", "rule", "premises"}` down to `{"triple", "batch", "graphs"}`, given the
+    /// origin of each
     /// leaf. In a very large proof, a step that was written before has `"repeated": true` for its premises.
-    pub fn to_json(&self, batches: &HashMap<Fact, String>) -> String {
+    pub fn to_json(&self, origins: &HashMap<Fact, Origin>) -> String {
         let mut sizes: Vec<u64> = Vec::new();
         for step in 0..self.steps.len() {
             sizes.push(
@@ -65,7 +88,8 @@ impl Proof {
             open = depth;
             text += &match &step.reason {
                 Reason::Asserted => {
-                    format!(r#"{{"triple":{triple},"batch":{}}}"#, json!(batches.get(&step.fact)))
+                    let Origin { batch, graphs } = origins.get(&step.fact).cloned().unwrap_or_default();
+                    format!(r#"{{"triple":{triple},"batch":{},"graphs":{}}}"#, json!(batch), json!(graphs))
                 }
                 Reason::Rule { name, .. } if is_repeat => {
                     format!(r#"{{"triple":{triple},"rule":{},"repeated":true}}"#, json!(name))
@@ -79,14 +103,12 @@ impl Proof {
         text + &"]}".repeat(open)
     }
 
-    /// The proof as indented lines, each premise below its conclusion, given the batch of each leaf.
-    pub fn to_text(&self, batches: &HashMap<Fact, String>) -> String {
+    /// The proof as indented lines, each premise below its conclusion, given the origin of each leaf.
+    pub fn to_text(&self, origins: &HashMap<Fact, Origin>) -> String {
         let mut text = String::new();
         for (depth, step, is_repeat) in self.as_tree(true) {
             let why = match &step.reason {
-                Reason::Asserted => {
-                    format!("in batch {}", batches.get(&step.fact).map_or("?", String::as_str))
-                }
+                Reason::Asserted => origins.get(&step.fact).unwrap_or(&Origin::default()).to_string(),
                 Reason::Rule { .. } if is_repeat => "shown above".to_owned(),
                 Reason::Rule { name, .. } => format!("by {name}"),
             };
@@ -127,11 +149,12 @@ fn a_proof_is_written_as_a_tree_unless_that_is_too_large() {
         };
         Proof { steps: (0..=levels).map(step).collect() }
     };
-    let batches = HashMap::from([(doubling(0).steps[0].fact.clone(), "b".to_owned())]);
+    let origin = Origin { batch: Some("b".into()), graphs: vec![None, Some("x:g".into())] };
+    let origins = HashMap::from([(doubling(0).steps[0].fact.clone(), origin)]);
     let parsed =
-        |levels| serde_json::from_str::<serde_json::Value>(&doubling(levels).to_json(&batches)).unwrap();
+        |levels| serde_json::from_str::<serde_json::Value>(&doubling(levels).to_json(&origins)).unwrap();
 
-    let leaf = json!({"triple": "<s> <p> \"0\" .", "batch": "b"});
+    let leaf = json!({"triple": "<s> <p> \"0\" .", "batch": "b", "graphs": [null, "x:g"]});
     let lemma = json!({"triple": "<s> <p> \"1\" .", "rule": "twice", "premises": [leaf, leaf]});
     assert_eq!(parsed(0), leaf);
     assert_eq!(parsed(2), json!({"triple": "<s> <p> \"2\" .", "rule": "twice", "premises": [lemma, lemma]}));
@@ -143,9 +166,9 @@ fn a_proof_is_written_as_a_tree_unless_that_is_too_large() {
     let lines = [
         r#"<s> <p> "2" .  # by twice"#,
         r#"  <s> <p> "1" .  # by twice"#,
-        r#"    <s> <p> "0" .  # in batch b"#,
-        r#"    <s> <p> "0" .  # in batch b"#,
+        r#"    <s> <p> "0" .  # in batch b, held by the unnamed graph, <x:g>"#,
+        r#"    <s> <p> "0" .  # in batch b, held by the unnamed graph, <x:g>"#,
         r#"  <s> <p> "1" .  # shown above"#,
     ];
-    assert!(doubling(2).to_text(&batches).lines().eq(lines));
+    assert!(doubling(2).to_text(&origins).lines().eq(lines));
 }

@@ -60,7 +60,18 @@ pub struct GraphPage {
 impl Closure {
     /// Up to `limit` graphs, from 0 or from where the page before said.
     pub fn graph_page(&self, from: u64, limit: usize) -> Result<GraphPage> {
-        let none = GraphSizes { first: Id::from_bits(from), limit: limit + 1, sizes: BTreeMap::new() };
+        let sizes = self.graph_sizes(Id::from_bits(from), limit + 1)?;
+        let next = sizes.keys().nth(limit).map(|graph| graph.bits());
+        let is_named = |graph: &Id| *graph != Id::UNNAMED_GRAPH;
+        let names = self.names(View::Asserted, sizes.keys().copied().filter(is_named).collect())?;
+        let iri = |graph| names.iri(graph);
+        let listed = |(graph, triples)| (Some(graph).filter(is_named).map(iri), triples);
+        Ok(GraphPage { graphs: sizes.into_iter().take(limit).map(listed).collect(), next })
+    }
+
+    /// The sizes of up to `limit` graphs from `first` on.
+    pub(crate) fn graph_sizes(&self, first: Id, limit: usize) -> Result<BTreeMap<Id, u64>> {
+        let none = GraphSizes { first, limit, sizes: BTreeMap::new() };
         let mut all = none.clone();
         let mut waiting = Vec::from_iter((0..self.layout().partitions).map(|index| (index, Span::ALL.start)));
         while !waiting.is_empty() {
@@ -73,11 +84,6 @@ impl Closure {
                 waiting.extend(rest.map(|start| (index, start)));
             }
         }
-        let next = all.sizes.keys().nth(limit).map(|graph| graph.bits());
-        let is_named = |graph: &Id| *graph != Id::UNNAMED_GRAPH;
-        let names = self.names(View::Asserted, all.sizes.keys().copied().filter(is_named).collect())?;
-        let iri = |graph| String::from_utf8_lossy(names.one(graph)).trim_matches(['<', '>']).to_owned();
-        let listed = |(graph, triples)| (Some(graph).filter(is_named).map(iri), triples);
-        Ok(GraphPage { graphs: all.sizes.into_iter().take(limit).map(listed).collect(), next })
+        Ok(all.sizes)
     }
 }

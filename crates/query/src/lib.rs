@@ -13,6 +13,7 @@ mod diff;
 mod error;
 mod export;
 mod graph_sizes;
+mod graphs;
 mod ignored;
 mod names;
 mod owner;

@@ -52,6 +52,11 @@ impl Names {
         self.of(key).next().expect("a key stands for some term")
     }
 
+    /// The IRI that `key` stands for, without its brackets.
+    pub(crate) fn iri(&self, key: Id) -> String {
+        String::from_utf8_lossy(self.one(key)).trim_matches(['<', '>']).to_owned()
+    }
+
     fn rename(&mut self, key: Id, clique: &Arc<Clique>, start: usize, end: usize) {
         self.places.insert(key, (self.lists.len() as u32, start as u32, end as u32));
         self.lists.push(List::Clique(clique.clone()));

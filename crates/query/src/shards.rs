@@ -8,6 +8,7 @@ use crate::{
     Error, View, answer,
     changes::Survey,
     graph_sizes::GraphSizes,
+    graphs::{QuadPage, QuadRequest},
     names::Texts,
     recent::{Glances, Glimpse},
     search::{Page, PageRequest},
@@ -61,6 +62,8 @@ pub enum Request {
     Estimate([Option<Id>; 3]),
     /// A page of matches for some triple patterns.
     Search(PageRequest),
+    /// A page of the quads that match some patterns.
+    Quads(QuadRequest),
 }
 
 /// The answer to the [`Request`] of the same name.
@@ -105,6 +108,8 @@ pub enum Reply {
     Estimate(Estimate),
     /// The matches, and where to go on.
     Search(Page),
+    /// The matches, and where to go on.
+    Quads(QuadPage),
 }
 
 impl Reply {
@@ -126,6 +131,7 @@ impl Reply {
             Self::Census { .. } | Self::Estimate(_) => 1,
             Self::Survey(survey) => survey.triples.len() + survey.aliases.len(),
             Self::Search(page) => page.work,
+            Self::Quads(page) => page.work,
         }
     }
 }

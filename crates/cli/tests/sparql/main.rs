@@ -7,11 +7,16 @@ mod protocol;
 mod replicas;
 mod results;
 mod spelling;
+mod updates;
 mod w3c;
+mod w3c_update;
+
+use std::path::PathBuf;
 
 use tessera_testkit::cluster::{Answer, Cluster, request, retried};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_tessera");
+const UNNAMED: &str = "urn:tessera:unnamed";
 
 /// Saves `turtle` as the batch `id`, and publishes the next version.
 fn publish(cluster: &Cluster, id: &str, turtle: &str) {
@@ -19,6 +24,23 @@ fn publish(cluster: &Cluster, id: &str, turtle: &str) {
     let saved = retried(|| cluster.send(node, "PUT", &format!("/batches/{id}"), "text/turtle", turtle));
     assert!(matches!(saved.status, 200 | 201), "{saved:?}");
     cluster.tessera(&["run"]);
+}
+
+/// Makes `graphs` all that the next version asserts. Each is a file and its graph's IRI, which the unnamed graph lacks.
+fn reset(cluster: &Cluster, graphs: &[(PathBuf, Option<String>)]) {
+    let insert = |(file, name): &(PathBuf, Option<String>)| {
+        let name = name.as_deref().unwrap_or(UNNAMED);
+        format!("GRAPH <{name}> {{ {} }}", manifest::read_graph(file))
+    };
+    let text = format!("CLEAR ALL ; INSERT DATA {{ {} }}", graphs.iter().map(insert).collect::<String>());
+    let answer = updates::update(cluster, "", &[], &text);
+    assert_eq!(answer.status, 200, "{graphs:?}: {}", answer.text);
+}
+
+/// The parameters by which the unnamed graph is the default graph, as the suites expect, and not the closure.
+fn dataset(graphs: &[(PathBuf, Option<String>)], [default, named]: [&str; 2]) -> String {
+    let names = graphs.iter().filter_map(|(_, name)| name.as_ref());
+    format!("{default}={UNNAMED}{}", names.map(|name| format!("&{named}={name}")).collect::<String>())
 }
 
 /// One query, with `parameters` such as `infer=false`.

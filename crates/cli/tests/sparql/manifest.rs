@@ -2,11 +2,16 @@
 
 use std::path::{Path, PathBuf};
 
-use oxrdf::{Graph, NamedNodeRef, NamedOrBlankNodeRef, Term, TermRef, Triple, vocab::rdf};
+use oxrdf::{
+    Graph, NamedNodeRef, NamedOrBlankNodeRef, Term, TermRef, Triple,
+    vocab::{rdf, rdfs},
+};
 use oxrdfio::{RdfFormat, RdfParser};
 
 pub const MF: &str = "http://www.w3.org/2001/sw/DataAccess/tests/test-manifest#";
 pub const QT: &str = "http://www.w3.org/2001/sw/DataAccess/tests/test-query#";
+
+pub const UT: &str = "http://www.w3.org/2009/sparql/tests/test-update#";
 
 pub fn read_graph(path: &Path) -> Graph {
     let format = RdfFormat::from_extension(path.extension().unwrap().to_str().unwrap()).unwrap();
@@ -70,6 +75,15 @@ impl<'a> Node<'a> {
     /// What follows the last `#`.
     pub fn fragment(self) -> String {
         self.text().rsplit('#').next().unwrap().to_owned()
+    }
+
+    /// The files of the graphs that it lists in the vocabulary of the update tests, each with its graph's IRI.
+    pub fn graphs(self) -> Vec<(PathBuf, Option<String>)> {
+        let named = |it: Self| {
+            (it.one(UT, "graph").unwrap().path(), it.one(rdfs::LABEL.as_str(), "").map(Self::text))
+        };
+        let unnamed = self.all(UT, "data").into_iter().map(|file| (file.path(), None));
+        unnamed.chain(self.all(UT, "graphData").into_iter().map(named)).collect()
     }
 
     pub fn path(self) -> PathBuf {

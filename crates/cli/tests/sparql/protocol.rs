@@ -1,4 +1,4 @@
-//! The W3C's protocol suite, and its three checks of the service description.
+//! The W3C's suites for the protocol and the graph store, and its three checks of the service description.
 
 use oxrdfio::RdfFormat;
 use tessera_testkit::{
@@ -9,27 +9,28 @@ use tessera_testkit::{
 use crate::{
     BINARY,
     manifest::{MF, Node, for_each_test, parse_graph},
-    publish,
+    reset,
+    results::Results,
     w3c::judge,
 };
 
 const HT: &str = "http://www.w3.org/2011/http#";
 const CNT: &str = "http://www.w3.org/2011/content#";
 const SD: &str = "http://www.w3.org/ns/sparql-service-description#";
-/// Most tests name this graph, though they need no data. Naming any graph is refused, so it is left out.
-const UNUSED_GRAPH: &str = "default-graph-uri=http%3A%2F%2Fkasei.us%2F2009%2F09%2Fsparql%2Fdata%2Fdata0.rdf";
 
 #[test]
-fn the_protocol_suite_passes() {
+fn the_protocol_suites_pass() {
     let Some(suite) = Suite::unpack("sparql11") else { return };
     let (cluster, mut outcomes) = (Cluster::start(BINARY, 3), Vec::new());
-    publish(&cluster, "some", "<http://example.org/> <http://example.org/p> 1 .");
-    for_each_test(&suite.path().join("protocol/manifest.ttl"), &mut |folder, entry| {
-        let requests = entry.one(MF, "action").unwrap().list(HT, "requests");
-        let outcome =
-            requests.into_iter().try_for_each(|request| exchange(&cluster, outcomes.len() % 3, request));
-        outcomes.push((format!("{folder}/{}", entry.fragment()), outcome));
-    });
+    for manifest in ["protocol/manifest.ttl", "graph-store-protocol/manifest.ttl"] {
+        for_each_test(&suite.path().join(manifest), &mut |folder, entry| {
+            let requests = entry.one(MF, "action").unwrap().list(HT, "requests");
+            reset(&cluster, &entry.graphs());
+            let outcome =
+                requests.into_iter().try_for_each(|request| exchange(&cluster, outcomes.len() % 3, request));
+            outcomes.push((format!("{folder}/{}", entry.fragment()), outcome));
+        });
+    }
     judge(outcomes);
 
     let description =
@@ -41,7 +42,10 @@ fn the_protocol_suite_passes() {
 
 fn exchange(cluster: &Cluster, node: usize, asked: Node) -> Result<(), String> {
     let text = |node: Node, name| node.one(HT, name).unwrap().text();
-    let path = text(asked, "absolutePath").replace("/sparql/", "/sparql").replace(UNUSED_GRAPH, "");
+    let path = text(asked, "absolutePath")
+        .replace("/sparql/", "/sparql")
+        .replace("/gsp", "/store")
+        .replace("example/store", "example/gsp");
     let headers: Vec<_> = asked
         .list(HT, "headers")
         .into_iter()
@@ -58,9 +62,21 @@ fn exchange(cluster: &Cluster, node: usize, asked: Node) -> Result<(), String> {
     let answer = retried(|| request(&text(asked, "methodName"), &cluster.url(node, &path), &headers, &body));
 
     let expected = asked.one(HT, "resp").unwrap();
-    let class = format!("StatusCode{}xx", answer.status / 100);
+    let name =
+        [(200, "OK"), (201, "Created"), (404, "NotFound")].into_iter().find(|it| it.0 == answer.status);
+    let statuses = [format!("StatusCode{}xx", answer.status / 100), name.map_or("", |it| it.1).to_owned()];
+    let graph = |text: &str| {
+        Results::Graph(parse_graph(text, RdfFormat::Turtle, "http://e/").into()).canonical(false, true)
+    };
     let media_type = answer.headers.get("content-type").map_or("", |value| value.to_str().unwrap());
-    let right = expected.all(MF, "expectedStatus").iter().any(|status| status.fragment() == class)
+    let right = expected.all(MF, "expectedStatus").iter().any(|status| statuses.contains(&status.fragment()))
+        && expected
+            .list(HT, "headers")
+            .into_iter()
+            .all(|it| answer.headers[text(it, "fieldName")] == text(it, "fieldValue"))
+        && expected
+            .one(HT, "body")
+            .is_none_or(|body| graph(&body.one(CNT, "chars").unwrap().text()) == graph(&answer.text))
         && expected.one(MF, "expectedFormat").is_none_or(|format| match &*format.text() {
             "RDF" => media_type.starts_with("text/turtle"),
             _ => media_type == "application/sparql-results+json",

@@ -1,10 +1,13 @@
 //! The W3C's SPARQL 1.0 and 1.1 query suites, through HTTP on three nodes.
 //!
-//! Each test wants a default graph of its own, without inference. So each set of data becomes a version, with the
-//! last one withdrawn, and is asked with `infer=false`. `w3c-exclusions.tsv` lists the tests that must fail, and
-//! why; one that passes after all is an error too.
+//! Each test wants graphs of its own, without inference. So each set of data becomes a version, which is asked with
+//! `infer=false`, or with parameters that name its graphs. `w3c-exclusions.tsv` lists the tests that must fail,
+//! and why; one that passes after all is an error too.
 
-use std::{collections::BTreeMap, path::PathBuf};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+};
 
 use oxrdf::vocab::rdf;
 use oxrdfio::RdfFormat;
@@ -15,9 +18,9 @@ use tessera_testkit::{
 };
 
 use crate::{
-    BINARY, ask,
-    manifest::{MF, Node, QT, for_each_test, iri_of, parse_graph, read_graph},
-    publish,
+    BINARY, ask, dataset,
+    manifest::{MF, Node, QT, for_each_test, iri_of, parse_graph},
+    reset,
     results::Results,
 };
 
@@ -57,28 +60,32 @@ pub fn judge(outcomes: Vec<(String, Result<(), String>)>) {
 #[ignore = "publishes over a hundred versions"]
 fn the_query_suites_pass() {
     let (Some(old), Some(new)) = (Suite::unpack("sparql10"), Suite::unpack("sparql11")) else { return };
-    let mut by_data = BTreeMap::<Vec<PathBuf>, Vec<Test>>::new();
+    let mut by_data = BTreeMap::<Vec<_>, Vec<Test>>::new();
     let manifests =
         ["query", "results", "fed"].map(|part| new.path().join(format!("manifest-sparql11-{part}.ttl")));
     for manifest in [old.path().join("manifest.ttl")].iter().chain(&manifests) {
         for_each_test(manifest, &mut |folder, entry| {
-            let data = entry.one(MF, "action").unwrap().all(QT, "data").into_iter().map(Node::path).collect();
-            by_data.entry(data).or_default().push(Test::read(folder, entry));
+            let (action, test) = (entry.one(MF, "action").unwrap(), Test::read(folder, entry));
+            let unnamed = action.all(QT, "data").into_iter().map(|file| (file.path(), None));
+            let named =
+                action.all(QT, "graphData").into_iter().map(Node::path).chain(test.files_after_from());
+            let data =
+                BTreeSet::from_iter(unnamed.chain(named.map(|file| (file.clone(), Some(iri_of(&file))))));
+            by_data.entry(data.into_iter().collect()).or_default().push(test);
         });
     }
 
     let (cluster, mut outcomes) = (Cluster::start(BINARY, 3), Vec::new());
-    for (number, (data, tests)) in by_data.iter().enumerate() {
-        if number > 0 {
-            cluster.tessera(&["withdraw", &format!("data-{}", number - 1)]);
-        }
-        publish(
-            &cluster,
-            &format!("data-{number}"),
-            &data.iter().map(|file| read_graph(file).to_string()).collect::<String>(),
-        );
+    for (data, tests) in &by_data {
+        reset(&cluster, data);
         for test in tests {
-            outcomes.push((test.name.clone(), test.run(&cluster, outcomes.len() % 3)));
+            let parameters = match test.files_after_from()[..] {
+                [] if data.iter().any(|(_, name)| name.is_some()) => {
+                    dataset(data, ["default-graph-uri", "named-graph-uri"])
+                }
+                _ => "infer=false".to_owned(),
+            };
+            outcomes.push((test.name.clone(), test.run(&cluster, outcomes.len() % 3, &parameters)));
         }
     }
     judge(outcomes);
@@ -98,18 +105,23 @@ impl Test {
         Self { name: format!("{folder}/{}", entry.fragment()), query, expected }
     }
 
-    fn run(&self, cluster: &Cluster, node: usize) -> Result<(), String> {
+    /// The files that the query names as its dataset, which the manifests do not list.
+    fn files_after_from(&self) -> Vec<PathBuf> {
+        let text = std::fs::read_to_string(&self.query).unwrap();
+        let names = text.split("FROM").skip(1).filter_map(|rest| rest.split(['<', '>']).nth(1));
+        names.map(|name| self.query.with_file_name(name)).filter(|file| file.is_file()).collect()
+    }
+
+    fn run(&self, cluster: &Cluster, node: usize, parameters: &str) -> Result<(), String> {
         let query =
             format!("BASE <{}> {}", iri_of(&self.query), std::fs::read_to_string(&self.query).unwrap());
-        let send = |accept: &str| retried(|| ask(cluster, node, "infer=false", accept, &query));
+        let send = |accept: &str| retried(|| ask(cluster, node, parameters, accept, &query));
         let (file, counted) = match &self.expected {
             Expected::Answer { file, counted } => (file, *counted),
             Expected::Valid(valid) => {
                 // Whatever is refused for what it asks has been parsed.
                 let answer = send("*/*");
-                let parsed = answer.status == 200
-                    || answer.text.contains("not supported")
-                    || answer.text.contains("no named");
+                let parsed = answer.status == 200 || answer.text.contains("not supported");
                 return if parsed == *valid && answer.status < 500 { Ok(()) } else { Err(answer.text) };
             }
         };

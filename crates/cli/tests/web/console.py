@@ -115,7 +115,7 @@ def queries(page):
         expect(page.locator("#answer tbody tr").first).to_be_visible()
     expect(ask(page, "ASK { ?x a <http://example.org/Locus> }")).to_contain_text("true, from version 2")
     expect(ask(page, "SELECT * { ?s ?p ?o }")).to_contain_text("The first 1,000 rows")
-    expect(ask(page, "SELECT * { GRAPH ?g { ?s ?p ?o } }").get_by_role("alert")).to_contain_text("graph")
+    expect(ask(page, "SELECT * { SERVICE ?g { ?s ?p ?o } }").get_by_role("alert")).to_contain_text("SERVICE is not supported")
     # With its other completers the editor would now ask a service elsewhere.
     ask(page, "SELECT * { ?s <http://xmlns.com/foaf/0.1/na")
     page.keyboard.press("Control+Space")

@@ -67,6 +67,11 @@ const EXCHANGES: &[(&str, &str, &str, u16)] = &[
     ("get /batches/genes/withdrawal", "", "", 404),
     ("delete /batches/genes", "", "", 202),
     ("get /batches/genes/withdrawal", "", "", 200),
+    ("put /store?graph=x:g", TURTLE, GENES, 201),
+    ("post /store?default&wait=false", TURTLE, GENES, 202),
+    ("get /store?graph=x:g", "", "", 200),
+    ("get /store?graph=x:none", "", "", 404),
+    ("delete /store?graph=x:g", "", "", 200),
     ("get /batches", "", "", 200),
     ("get /graphs?version=1&from=0&limit=5", "", "", 200),
     ("get /admin/backup", "", "", 200),
@@ -207,6 +212,22 @@ fn every_route_is_described_with_its_methods_and_its_role() {
                 assert_eq!(answer.status, status, "{case}");
                 api.check_answer(&case, &operation["responses"]["default"], &answer);
             }
+        }
+    }
+}
+
+#[test]
+fn an_update_needs_more_than_the_role_of_its_route() {
+    let api = Described::start();
+    retried(|| api.send("post", "/admin/init", &token(&api.cluster, "admin"), JSON, r#"{"nodes": 3}"#));
+    let requests = [
+        ("application/sparql-update", "CLEAR ALL"),
+        ("application/x-www-form-urlencoded", "update=CLEAR+ALL"),
+    ];
+    for (role, status) in [("read", 403), ("write", 200)] {
+        let token = token(&api.cluster, role);
+        for (content_type, body) in requests {
+            assert_eq!(retried(|| api.send("post", "/sparql", &token, content_type, body)).status, status);
         }
     }
 }

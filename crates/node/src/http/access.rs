@@ -25,10 +25,19 @@ const KEY_PURPOSE: &str = "client tokens";
 pub enum Role {
     /// Query, export and look at the cluster's state
     Read,
-    /// Also add and withdraw batches, and start runs
+    /// Also add and withdraw batches, update, and start runs
     Write,
     /// Also create and change the cluster
     Admin,
+}
+
+impl Role {
+    /// Fails unless this role includes the one that is `needed`.
+    pub(crate) fn require(self, needed: Self) -> Result<(), Problem> {
+        let refusal =
+            || Problem::new(StatusCode::FORBIDDEN, format!("this needs the role {needed:?}").to_lowercase());
+        if self >= needed { Ok(()) } else { Err(refusal()) }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -74,7 +83,8 @@ impl Gate {
     }
 }
 
-/// By path and method alone, so that a new route cannot be left open by mistake.
+/// By path and method alone, so that a new route cannot be left open by mistake. An update at `/sparql` shows
+/// only in its body, so every write that may come that way checks the role again.
 pub(super) fn role_needed(method: &Method, path: &str) -> Option<Role> {
     match path {
         "/healthz" | "/readyz" | "/" | "/openapi.yaml" => None,
@@ -88,16 +98,14 @@ pub(super) fn role_needed(method: &Method, path: &str) -> Option<Role> {
 pub(super) async fn guard(
     State(gate): State<Arc<Gate>>,
     Extension(visit): Extension<Visit>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
     if let Some(needed) = role_needed(request.method(), request.uri().path()) {
         let (role, token) = gate.role_of(&request)?;
-        if role < needed {
-            let detail = format!("this needs the role {needed:?}").to_lowercase();
-            return Err(Problem::new(StatusCode::FORBIDDEN, detail));
-        }
+        role.require(needed)?;
         visit.admit(token)?;
+        request.extensions_mut().insert(role);
     }
     Ok(next.run(request).await)
 }

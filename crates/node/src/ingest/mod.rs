@@ -13,6 +13,7 @@ mod content;
 mod content_hash;
 mod copies;
 mod upload;
+mod write;
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -31,6 +32,7 @@ use tokio::sync::Semaphore;
 
 pub(crate) use self::backup::describe_history;
 use self::copies::Laggards;
+pub(crate) use self::write::Write;
 use crate::Node;
 use crate::http::{Problem, Visit};
 
@@ -68,6 +70,8 @@ pub(crate) struct NewBatch {
     pub sender: String,
     /// The batch is refused if a batch or withdrawal is on record that this version lacks.
     pub if_match: Option<u64>,
+    /// Whether to wait a while for a run that takes in no more, since the client may not know to retry.
+    pub is_patient: bool,
 }
 
 impl NewBatch {
@@ -114,7 +118,6 @@ impl Intake {
     }
 
     /// The same for chunks, which are asked for on a thread that may block.
-    #[allow(dead_code, reason = "updates are to use it")]
     pub async fn save_chunks(
         self: &Arc<Self>,
         new: NewBatch,
@@ -162,13 +165,13 @@ async fn save(
         return Err(Problem::bad_request("`replace` needs a `graph`"));
     }
     let kind = if replace { BatchKind::Replace } else { BatchKind::Add };
-    let new = NewBatch { id, kind, graph, sender: visit.sender(), if_match: None };
+    let new = NewBatch { id, kind, graph, sender: visit.sender(), if_match: None, is_patient: false };
     let (created, batch) = intake.save_body(new, &headers, body).await?;
     Ok((if created { StatusCode::CREATED } else { StatusCode::OK }, Json(batch)))
 }
 
 /// An id never becomes a file's name. But it is shown to people, and clients must be able to put it in a URL.
-pub(crate) fn check_id(id: &str) -> Result<(), Problem> {
+fn check_id(id: &str) -> Result<(), Problem> {
     if id.len() > ID_BYTES_MAX || id.contains(char::is_control) || matches!(id, "" | "." | "..") {
         let rule = format!(
             "a batch's id has 1 to {ID_BYTES_MAX} bytes and no control characters, and is not . or .."

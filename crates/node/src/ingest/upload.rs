@@ -61,7 +61,7 @@ impl Intake {
         pieces: impl Iterator<Item = Result<Piece, Problem>> + Send + 'static,
     ) -> Result<(bool, Batch), Problem> {
         let content = Content::new(new.kind, new.scope()?.default_graph(), self.blank_memory.clone());
-        let NewBatch { id, kind, graph, sender, if_match } = new;
+        let NewBatch { id, kind, graph, sender, if_match, is_patient } = new;
         let source = Source { kind, graph, sender, saved_ms: 0 };
         let (_turn, job, underway) = self.begin(&id, content).await?;
         if job.is_none() {
@@ -82,7 +82,7 @@ impl Intake {
 
         let content_hash = ContentHash::new(&source).followed_by(sent).to_bytes();
         let source = Source { saved_ms: crate::run::now_ms(), ..source };
-        self.save(underway.job, id, Upload { content_hash, chunks, source, if_match }).await
+        self.save(underway.job, id, Upload { content_hash, chunks, source, if_match }, is_patient).await
     }
 
     /// Saves the chunks of a backup as they are, if they are those of the batch that `record` describes.
@@ -100,7 +100,7 @@ impl Intake {
         let is_replacement = source.kind == BatchKind::Replace && sent.has_size_of(recorded);
         let content_hash =
             if is_replacement { recorded } else { ContentHash::new(&source).followed_by(sent).to_bytes() };
-        self.save(underway.job, id, Upload { content_hash, chunks, source, if_match: None }).await
+        self.save(underway.job, id, Upload { content_hash, chunks, source, if_match: None }, false).await
     }
 
     /// Waits for a turn among the uploads, and opens a job unless the batch has been saved before.
@@ -204,6 +204,7 @@ impl Intake {
         job: Option<JobId>,
         id: String,
         mut upload: Upload,
+        is_patient: bool,
     ) -> Result<(bool, Batch), Problem> {
         let Some(job) = job else { return self.repeat(&id, upload.content_hash).await };
         failpoint("upload-before-save");
@@ -226,6 +227,7 @@ impl Intake {
                 Err(error) if started.elapsed() > SAVE_TIME_MAX => return Err(error.into()),
                 Err(Error::Unavailable(_)) => may_be_saved = true,
                 Err(Error::Refused(Refusal::ShortOfCopies(_))) => {}
+                Err(Error::Refused(Refusal::Sealed | Refusal::Guarded)) if is_patient => {}
                 Err(error) => return Err(error.into()),
             }
             tokio::time::sleep(Duration::from_millis(100)).await;

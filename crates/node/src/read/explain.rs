@@ -1,15 +1,16 @@
 //! `/explain`: why a fact holds. The proof is found on demand, so runs record nothing for it.
 
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, header::ACCEPT, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
-use tessera_proof::{Fact, Prover, Verdict};
+use tessera_proof::{Fact, Origin, Prover, Verdict};
+use tessera_query::Closure;
 use tessera_rules::RuleSet;
 
-use super::{leaves, open, sparql::version_headers};
+use super::{Reading, leaves, open, sparql::version_headers};
 use crate::{Node, http::Problem};
 
 #[derive(Deserialize)]
@@ -47,12 +48,27 @@ pub(super) async fn endpoint(
             )));
         }
     };
-    let batches = leaves::batches(&node, version, proof.leaves().cloned().collect()).await?;
+    let origins = origins(&node, version, proof.leaves().cloned().collect()).await?;
     let (media_type, body) = match headers.get(ACCEPT).is_some_and(|accept| accept == "text/plain") {
-        true => ("text/plain; charset=utf-8", proof.to_text(&batches)),
-        false => ("application/json", proof.to_json(&batches)),
+        true => ("text/plain; charset=utf-8", proof.to_text(&origins)),
+        false => ("application/json", proof.to_json(&origins)),
     };
     Ok((version_headers(version), [(CONTENT_TYPE, media_type)], body).into_response())
+}
+
+async fn origins(
+    node: &Arc<Node>,
+    version: u64,
+    leaves: Arc<[Fact]>,
+) -> Result<HashMap<Fact, Origin>, Problem> {
+    let (mut batches, facts) = (leaves::batches(node, version, leaves.clone()).await?, leaves.clone());
+    let holding = move |closure: &Closure| {
+        closure
+            .graphs_holding(&Vec::from_iter(facts.iter().map(|fact| fact.each_ref().map(String::as_bytes))))
+    };
+    let graphs = Reading::new(node, &node.consensus.local(), Some(version))?.run(holding).await?;
+    let origin = |(fact, graphs): (&Fact, _)| (fact.clone(), Origin { batch: batches.remove(fact), graphs });
+    Ok(leaves.iter().zip(graphs).map(origin).collect())
 }
 
 fn canonical(term: &str) -> Result<String, Problem> {

@@ -1,4 +1,4 @@
-//! Reading published versions: `/sparql`, exports, proofs, audits, and this node's partitions for other readers.
+//! Reading published versions: `/sparql`, `/store`, exports, proofs, audits, and this node's partitions for other readers.
 //!
 //! A read learns its version once, by a linearizable read of the catalog, and names it in every request.
 //! A version's contents never change, so any node that holds a partition of it may answer, and one that cannot
@@ -12,9 +12,12 @@ mod graph_list;
 mod leaves;
 mod negotiate;
 mod owner;
+mod parameters;
 mod shards;
 mod sparql;
+mod store;
 mod stream;
+mod update;
 mod verify;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -189,6 +192,7 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/sparql", get(sparql::endpoint).post(sparql::endpoint))
         .route("/graphs", get(graph_list::endpoint))
+        .route("/store", get(store::read).put(store::write).post(store::write).delete(store::write))
         .route("/versions/{version}/triples", get(export::triples))
         .route("/versions/{version}/changes", get(export::changes))
         .route("/versions/{version}/verify", post(verify::endpoint))

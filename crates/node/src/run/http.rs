@@ -36,8 +36,13 @@ async fn start(
     State(node): State<Arc<Node>>,
     Query(Start { rebuild }): Query<Start>,
 ) -> Result<(StatusCode, Json<api::RunStarted>), Problem> {
+    Ok((StatusCode::ACCEPTED, Json(api::RunStarted { run: start_run(&node, rebuild).await? })))
+}
+
+/// Starts a run, or names the one in progress.
+pub(crate) async fn start_run(node: &Node, rebuild: bool) -> Result<u64, Problem> {
     match node.propose(Command::StartRun { rebuild, at_ms: now_ms() }).await? {
-        Outcome::Run(run) => Ok((StatusCode::ACCEPTED, Json(api::RunStarted { run }))),
+        Outcome::Run(run) => Ok(run),
         other => Err(Problem::internal(format!("starting a run yielded {other:?}"))),
     }
 }

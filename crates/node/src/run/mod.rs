@@ -29,6 +29,7 @@ use tessera_peer::Call;
 use tessera_store::{Id, Segment};
 
 pub use self::child::reason_for_parent;
+pub(crate) use self::http::start_run;
 use crate::Node;
 use crate::files::{FileError, FileStore};
 

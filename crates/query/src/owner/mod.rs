@@ -102,6 +102,7 @@ pub fn answer(
         Request::Survey => Reply::Survey(Survey::of(layout, partition)),
         Request::CountByObject(predicate) => Reply::CountByObject(count_by_object(partition, *predicate)),
         Request::Estimate(pattern) => Reply::Estimate(Estimate::within(partition, *pattern)),
+        Request::Quads(request) => Reply::Quads(request.answer(partition)),
         Request::Search(request) => Reply::Search(matching::page(layout, partition, request)),
     })
 }

@@ -37,6 +37,9 @@ impl<'a> Part<'a> {
             match part {
                 Self::Expression(Expression::Variable(variable) | Expression::Bound(variable))
                 | Self::Pattern(GraphPattern::Extend { variable, .. }) => variables.extend([variable]),
+                Self::Pattern(GraphPattern::Graph { name: NamedNodePattern::Variable(variable), .. }) => {
+                    variables.extend([variable])
+                }
                 Self::Pattern(
                     leaf @ (GraphPattern::Bgp { .. }
                     | GraphPattern::Path { .. }
@@ -47,6 +50,22 @@ impl<'a> Part<'a> {
             }
         }
         variables
+    }
+
+    /// Whether some triple pattern or path is outside every `GRAPH`.
+    pub fn reads_default_graph(self) -> bool {
+        let mut graph_depth = usize::MAX;
+        self.descendants().any(|(part, depth)| {
+            if depth <= graph_depth {
+                graph_depth = if matches!(part, Self::Pattern(GraphPattern::Graph { .. })) {
+                    depth
+                } else {
+                    usize::MAX
+                };
+            }
+            let reads = matches!(part, Self::Pattern(GraphPattern::Bgp { patterns }) if !patterns.is_empty());
+            graph_depth == usize::MAX && (reads || matches!(part, Self::Path(_)))
+        })
     }
 
     /// Whether it may give two results for the same solution.
@@ -174,7 +193,9 @@ pub(super) fn certain(pattern: &GraphPattern) -> HashSet<&Variable> {
         | Distinct { inner }
         | Reduced { inner }
         | Slice { inner, .. } => certain(inner),
-        Graph { .. } | Service { .. } => HashSet::new(),
+        Graph { name: NamedNodePattern::Variable(name), inner } => &certain(inner) | &[name].into(),
+        Graph { inner, .. } => certain(inner),
+        Service { .. } => HashSet::new(),
     }
 }
 

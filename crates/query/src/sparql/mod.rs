@@ -1,4 +1,4 @@
-//! SPARQL 1.1 Query over one version.
+//! SPARQL 1.1 Query over one version, and [Update](update).
 //!
 //! Text is [`validate`]d, [`parse`]d by `spargebra`, [`compile`]d into a [`plan`] and [`evaluate`]d on batches of
 //! [`row`]s, in which a clique stays one value until something needs to tell its members apart.
@@ -7,6 +7,7 @@
 mod algebra;
 mod budget;
 mod compile;
+mod dataset;
 mod evaluate;
 mod function;
 mod output;
@@ -16,6 +17,7 @@ mod regular;
 mod row;
 mod sieve;
 mod tokens;
+mod update;
 mod validate;
 mod value_order;
 mod xml;
@@ -23,9 +25,10 @@ mod xml;
 use std::io::Write;
 
 pub use budget::Limits;
-pub use compile::NAMED_GRAPHS_REFUSAL;
+pub use dataset::{Dataset, UNNAMED_GRAPH, means_unnamed_graph};
 pub use output::{Format, Shape};
 pub(crate) use sieve::Sieve;
+pub use update::{Outline, Update};
 pub use validate::QUERY_BYTES_MAX;
 
 use crate::{Closure, Error, View, error::Result};
@@ -46,8 +49,10 @@ pub struct Query<'a> {
     pub text: &'a str,
     /// What relative IRIs in it are relative to.
     pub base_iri: Option<&'a str>,
-    /// The graph.
+    /// The default graph, unless a dataset is named.
     pub view: View,
+    /// The graphs that the request's parameters name.
+    pub dataset: &'a Dataset,
 }
 
 impl Query<'_> {
@@ -60,36 +65,39 @@ impl Query<'_> {
         choose: impl FnOnce(Shape) -> std::result::Result<Format, E>,
         out: &mut dyn Write,
     ) -> std::result::Result<(), E> {
-        self.on_enough_stack(|| {
+        on_enough_stack(self.text, || {
             let parse::Parsed { query, appearances } = parse::parse(self.text, self.base_iri)?;
             let (budget, closure) = (budget::Budget::new(limits), &closure.within(limits.memory_bytes));
             let format = choose(Shape::of(&query))?;
-            let mut program = compile::compile(&query, closure, self.view, &budget)?;
+            let mut program =
+                compile::compile(&query, closure, self.view, self.dataset.given().as_ref(), &budget)?;
             if let (plan::Output::Select(columns), Some(names)) = (&mut program.output, appearances) {
                 columns
                     .sort_by_cached_key(|(column, _)| names.iter().position(|&name| name == column.as_str()));
             }
-            let evaluator = evaluate::Evaluator::new(closure, self.view, &budget, &program);
+            let evaluator = evaluate::Evaluator::new(closure, &budget, &program);
             Ok(output::write(&evaluator, &program, format, out)?)
         })
     }
 
     /// How the query would be evaluated, for a person to read.
     pub fn plan(self, closure: &Closure, limits: Limits) -> Result<String> {
-        self.on_enough_stack(|| {
+        on_enough_stack(self.text, || {
             let budget = budget::Budget::new(limits);
             let query = parse::parse(self.text, self.base_iri)?.query;
-            Ok(compile::compile(&query, &closure.within(limits.memory_bytes), self.view, &budget)?
-                .to_string())
+            Ok(compile::compile(
+                &query,
+                &closure.within(limits.memory_bytes),
+                self.view,
+                self.dataset.given().as_ref(),
+                &budget,
+            )?
+            .to_string())
         })
-    }
-
-    fn on_enough_stack<T>(self, work: impl FnOnce() -> T) -> T {
-        let needed = self.text.len().saturating_mul(STACK_BYTES_PER_BYTE).saturating_add(STACK_BYTES_MIN);
-        stacker::maybe_grow(needed, STACK_BYTES, work)
     }
 }
 
-/// What to tell somebody who sends SPARQL Update.
-pub const UPDATE_REFUSAL: &str = "SPARQL Update is not supported: add triples with PUT /batches/{id}, or \
-    withdraw a batch with DELETE /batches/{id}, and then POST /runs";
+fn on_enough_stack<T>(text: &str, work: impl FnOnce() -> T) -> T {
+    let needed = text.len().saturating_mul(STACK_BYTES_PER_BYTE).saturating_add(STACK_BYTES_MIN);
+    stacker::maybe_grow(needed, STACK_BYTES, work)
+}

@@ -173,7 +173,12 @@ fn construct(
 /// or it would forget some.
 fn has_distinct_rows(plan: &Plan) -> bool {
     plan.iter().all(|step| match step {
-        Step::Match(_) | Step::Spell(_) | Step::RequireIri(_) | Step::Filter(_) | Step::Sift { .. } => true,
+        Step::Match(_)
+        | Step::MatchQuad(..)
+        | Step::Spell(_)
+        | Step::RequireIri(_)
+        | Step::Filter(_)
+        | Step::Sift { .. } => true,
         Step::Source(Source::Distinct { .. }) => true,
         Step::Source(Source::Slice { input, .. }) => has_distinct_rows(input),
         _ => false,

@@ -1,4 +1,4 @@
-//! Has `spargebra` read a query as the standard does.
+//! Has `spargebra` read a query or an update as the standard does.
 //!
 //! The standard first cuts a query into [tokens](super::tokens), each as long as possible. `spargebra` reads
 //! characters, and cuts some tokens elsewhere, often without an error. So it is given each token in a spelling
@@ -14,13 +14,13 @@
 
 use std::collections::HashSet;
 
+use oxiri::Iri;
 use oxrdf::vocab::xsd;
-use spargebra::SparqlParser;
+use spargebra::{GraphUpdateOperation, SparqlParser};
 
 use super::{
-    UPDATE_REFUSAL,
     tokens::{Kind, Token, tokens},
-    validate::{Cost, check_length},
+    validate::{Cost, Total, check_length},
 };
 use crate::{Error, error::Result};
 
@@ -32,24 +32,92 @@ pub(super) struct Parsed<'a> {
 }
 
 pub(super) fn parse<'a>(query: &'a str, base_iri: Option<&str>) -> Result<Parsed<'a>> {
-    let mut parser = SparqlParser::new();
-    if let Some(base_iri) = base_iri {
-        parser = parser.with_base_iri(base_iri).map_err(|error| Error::BadQuery(error.to_string()))?;
-    }
-    let respelled = Respelled::new(query)?;
-    match parser.clone().parse_query(&respelled.text) {
+    check_length(query)?;
+    let respelled =
+        Respelled::new(query, Origin { request: query, start: 0, added: 0 }, &mut Total::default())?;
+    match parser(base_iri)?.parse_query(&respelled.text) {
         Ok(query) => Ok(Parsed { query, appearances: respelled.selects_all.then_some(respelled.variables) }),
-        Err(_) if parser.parse_update(&respelled.text).is_ok_and(|it| !it.operations.is_empty()) => {
-            Err(Error::BadQuery(UPDATE_REFUSAL.to_owned()))
+        Err(_) if parse_update(query, base_iri).is_ok_and(|statements| !statements.is_empty()) => {
+            Err(Error::BadQuery(
+                "this is an update: POST it as `update`, or as application/sparql-update".to_owned(),
+            ))
         }
         Err(error) => Err(respelled.syntax_error(&error.to_string())),
     }
 }
 
+/// One operation of an update as it was written, which the parser may have rewritten into several.
+pub(super) struct Statement {
+    pub operations: Vec<GraphUpdateOperation>,
+    pub base_iri: Option<Iri<String>>,
+    /// Whether it is `ADD`, `COPY` or `MOVE`, whose `DEFAULT` is the unnamed graph even when it is read.
+    pub copies: bool,
+}
+
+/// The parser does not say where one operation ends, and takes declarations only before the first. So it is given one
+/// at a time, after the declarations so far.
+pub(super) fn parse_update(update: &str, base_iri: Option<&str>) -> Result<Vec<Statement>> {
+    check_length(update)?;
+    let (tokens, mut depth) = (Vec::from_iter(tokens(update).filter(|it| it.kind != Kind::Comment)), 0_isize);
+    let parts = tokens.split_inclusive(|token| {
+        depth += isize::from(token.text == "{") - isize::from(token.text == "}");
+        depth == 0 && token.text == ";"
+    });
+    let (mut declarations, mut total, mut statements) =
+        (Vec::<&[Token]>::new(), Total::default(), Vec::new());
+    for mut part in parts {
+        let (start, last) = (part[0].start, part[part.len() - 1]);
+        let earlier =
+            declarations.iter().copied().flatten().flat_map(|token| [token.text, " "]).collect::<String>();
+        let origin = Origin { request: update, start, added: earlier.len() };
+        let text = earlier + &update[start..last.start + last.text.len()];
+        let respelled = Respelled::new(&text, origin, &mut total)?;
+        let parsed = parser(base_iri)?
+            .parse_update(&respelled.text)
+            .map_err(|it| respelled.syntax_error(&it.to_string()))?;
+
+        let starts_with =
+            |part: &[Token], word: &str| part.first().is_some_and(|it| it.text.eq_ignore_ascii_case(word));
+        while let Some((_, length)) =
+            [("base", 2), ("prefix", 3)].into_iter().find(|it| starts_with(part, it.0))
+        {
+            let declaration = part
+                .split_off(..length)
+                .ok_or_else(|| respelled.error_at(0, "a declaration is cut short"))?;
+            declarations.retain(|it| it.len() == 2 || it[1].text != declaration[1].text);
+            declarations.push(declaration);
+        }
+        if starts_with(part, ";") {
+            return Err(respelled.error_at(text.len() - 1, "expected an operation"));
+        }
+        // The parser also takes keywords that no space parts.
+        let first = part.first().map(|it| it.text.to_ascii_lowercase());
+        statements.extend(first.map(|first| Statement {
+            operations: parsed.operations,
+            base_iri: parsed.base_iri,
+            copies: ["add", "copy", "move"].iter().any(|word| first.starts_with(word)),
+        }));
+    }
+    Ok(statements)
+}
+
+fn parser(base_iri: Option<&str>) -> Result<SparqlParser> {
+    let with_base = |base_iri| SparqlParser::new().with_base_iri(base_iri);
+    base_iri.map_or(Ok(SparqlParser::new()), with_base).map_err(|error| Error::BadQuery(error.to_string()))
+}
+
+/// Where a text comes from: after its first `added` bytes, it is what `request` has from `start` on.
+#[derive(Clone, Copy, Default)]
+struct Origin<'a> {
+    request: &'a str,
+    start: usize,
+    added: usize,
+}
+
 /// A query as the parser is to read it.
 #[derive(Default)]
 struct Respelled<'a> {
-    query: &'a str,
+    origin: Origin<'a>,
     text: String,
     /// Each token that is spelled otherwise, and where it ends in `text`.
     changes: Vec<(Token<'a>, usize)>,
@@ -60,9 +128,8 @@ struct Respelled<'a> {
 }
 
 impl<'a> Respelled<'a> {
-    fn new(query: &'a str) -> Result<Self> {
-        check_length(query)?;
-        let mut respelled = Self { query, ..Self::default() };
+    fn new(query: &'a str, origin: Origin<'a>, total: &mut Total) -> Result<Self> {
+        let mut respelled = Self { origin, ..Self::default() };
         let (mut cost, mut prefixes, mut copied) = (Cost::default(), HashSet::new(), 0);
         let mut previous = Token { kind: Kind::Symbol, text: "", start: 0 };
         for token in tokens(query) {
@@ -79,9 +146,7 @@ impl<'a> Respelled<'a> {
                     }
                 }
                 Kind::OpenString => return Err(respelled.error_at(token.start, "the string does not end")),
-                Kind::Iri
-                    if may_be_operator && oxiri::Iri::parse(token.text.trim_matches(['<', '>'])).is_err() =>
-                {
+                Kind::Iri if may_be_operator && Iri::parse(token.text.trim_matches(['<', '>'])).is_err() => {
                     respelled.doubtful_iri.get_or_insert(token.text);
                 }
                 Kind::Variable => respelled.variables.push(&token.text[1..]),
@@ -98,7 +163,7 @@ impl<'a> Respelled<'a> {
             }
         }
         respelled.text.push_str(&query[copied..]);
-        cost.check_copies()?;
+        cost.add_to(total)?;
         Ok(respelled)
     }
 
@@ -123,7 +188,8 @@ impl<'a> Respelled<'a> {
     }
 
     fn error_at(&self, offset: usize, why: &str) -> Error {
-        let mut lines = self.query[..offset].rsplit('\n');
+        let Origin { request, start, added } = self.origin;
+        let mut lines = request[..start + offset.saturating_sub(added)].rsplit('\n');
         let (column, line) = (lines.next().unwrap_or_default().chars().count() + 1, lines.count() + 1);
         let advice = self.doubtful_iri.map_or(String::new(), |iri| {
             format!(

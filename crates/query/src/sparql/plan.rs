@@ -9,14 +9,18 @@ use spargebra::algebra::AggregateFunction;
 use tessera_store::Id;
 
 use super::{
+    dataset::Sources,
     function::{Aspect, Formula},
-    row::{Term, Var},
+    row::{Row, Term, Value, Var},
     sieve::Sieve,
 };
+use crate::View;
 
 pub(super) type Plan = Vec<Step>;
 
 pub(super) struct Program {
+    pub view: View,
+    pub sources: Sources,
     pub plan: Plan,
     pub output: Output,
     /// What each variable is called.
@@ -58,10 +62,20 @@ impl Place {
     pub fn variable(&self) -> Option<Var> {
         if let Self::Variable(variable) = self { Some(*variable) } else { None }
     }
+
+    pub fn value(&self, row: &Row) -> Value {
+        match self {
+            Self::Constant(term) => Value::Term(term.clone()),
+            Self::Variable(variable) => row.values[*variable].clone(),
+        }
+    }
 }
 
 pub(super) enum Step {
     Match(Match),
+    /// A triple pattern in any named graph, which the variable holds, or else in the active graphs.
+    MatchQuad([Place; 3], Option<Var>),
+    Graph(Box<Graph>),
     Path(Box<Path>),
     Join(Join),
     Union(Vec<Plan>),
@@ -128,6 +142,19 @@ pub(super) struct Match {
     pub folded: Vec<Var>,
     /// Whether their number matters.
     pub counted: bool,
+}
+
+/// The inside of `GRAPH`.
+pub(super) struct Graph {
+    /// If there is one, the plan is run for each graph that it may be. Otherwise the plan finds the graphs itself.
+    pub name: Option<Place>,
+    /// Whether the plan makes nothing of a graph that holds nothing.
+    pub needs_a_triple: bool,
+    pub plan: Plan,
+    /// What is left to do with the keys of asserted terms, once the name is bound.
+    pub last: Plan,
+    /// Variables that hold terms on the way in and out, and whose keys differ between the two sides.
+    pub crossing: Vec<Var>,
 }
 
 /// A hash join with a plan that must not see the rows so far.
@@ -249,6 +276,15 @@ impl Program {
                     list(folded),
                     patterns.iter().map(line).collect::<String>()
                 )
+            }
+            Step::MatchQuad(triple, graph) => {
+                let graph = graph.map_or("the active graph".to_owned(), |graph| list(&[graph]));
+                format!("match {} in {graph}", triple.each_ref().map(place).join(" "))
+            }
+            Step::Graph(graph) => {
+                let name = graph.name.as_ref().map_or("all named graphs at once".to_owned(), place);
+                let plans = [&graph.plan, &graph.last].into_iter().filter(|plan| !plan.is_empty());
+                return (format!("in {name}"), plans.collect());
             }
             Step::Path(path) => {
                 format!("walk {} {} {}", place(&path.ends[0]), path.text, place(&path.ends[1]))

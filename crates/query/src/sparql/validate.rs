@@ -21,6 +21,13 @@ pub(super) fn check_length(query: &str) -> Result<()> {
     require(query.len() <= QUERY_BYTES_MAX, "the query is longer than 1 MiB: split it")
 }
 
+/// What it takes to parse a request, whose operations are parsed one by one.
+#[derive(Default)]
+pub(super) struct Total {
+    readings: u64,
+    written_out_bytes: usize,
+}
+
 /// What it would take to parse the tokens so far.
 #[derive(Default)]
 pub(super) struct Cost<'a> {
@@ -97,10 +104,12 @@ impl<'a> Cost<'a> {
     }
 
     /// To be called after the last token. A path has no more steps than the query has operators.
-    pub fn check_copies(&self) -> Result<()> {
+    pub fn add_to(&self, total: &mut Total) -> Result<()> {
         let copies = self.names + self.separators * (1 + self.operators);
+        total.written_out_bytes += copies * (self.longest_term + self.relative_bytes + 64);
+        total.readings += self.readings;
         require(
-            copies * (self.longest_term + self.relative_bytes + 64) <= WRITTEN_OUT_BYTES_MAX,
+            total.written_out_bytes <= WRITTEN_OUT_BYTES_MAX && total.readings <= READINGS_MAX,
             "the query is too large once its prefixes and lists are written out: split it",
         )
     }

@@ -21,7 +21,7 @@ pub fn equality() -> RuleSet {
 }
 
 pub fn chunk(turtle: &str) -> Chunk {
-    parse_document(format!("{PREFIXES}{turtle}"), Format::Turtle).unwrap()
+    parse_document(format!("{PREFIXES}{turtle}"), Format::TriG).unwrap()
 }
 
 /// Partitions that send everything through the wire format, and count it.
@@ -86,7 +86,7 @@ pub fn ask(closure: &Closure, view: View, limits: Limits, query: &str) -> Result
         Ok::<_, Error>(shape.formats().iter().find(|(name, _)| wanted.contains(name)).unwrap().1)
     };
     let mut out = Vec::new();
-    Query { text: &format!("{PREFIXES}{query}"), base_iri: None, view }
+    Query { text: &format!("{PREFIXES}{query}"), base_iri: None, view, dataset: &Default::default() }
         .answer(closure, limits, choose, &mut out)?;
     let heading = usize::from(query.starts_with("SELECT"));
     Ok(String::from_utf8(out).unwrap().lines().skip(heading).map(str::to_owned).collect())

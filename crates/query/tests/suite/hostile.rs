@@ -82,8 +82,7 @@ fn every_query_ends_in_an_answer_or_a_reason() {
         (format!("SELECT (GROUP_CONCAT(?b) AS ?all) {product}"), "MiB of memory"),
         (format!("SELECT * {product} OFFSET 1000000000"), "cancelled"),
         ("SELECT * { SERVICE <http://e/> { ?s ?p ?o } }".to_owned(), "SERVICE is not supported"),
-        ("SELECT * { GRAPH ?g { ?s ?p ?o } }".to_owned(), "no named graphs"),
-        ("INSERT DATA { :a :b :c }".to_owned(), "PUT /batches"),
+        ("INSERT DATA { :a :b :c }".to_owned(), "this is an update"),
         (filter(":unknown(1)".to_owned()), "not supported"),
     ];
     for (query, expected) in cases {

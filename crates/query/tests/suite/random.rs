@@ -10,7 +10,7 @@ use tessera_rdf::Chunk;
 
 use crate::{
     fixture::{LIMITS, Metered, PREFIXES, ask, chunk, equality},
-    random_query::{ANCHORS, Draw},
+    random_query::{ANCHORS, Draw, GRAPHS, Graphs},
 };
 
 #[test]
@@ -25,7 +25,7 @@ fn many_more_answers_are_those_of_the_plain_graph() {
 }
 
 fn check(seed: u64) {
-    let mut draw = Draw(fastrand::Rng::with_seed(seed));
+    let mut draw = Draw(fastrand::Rng::with_seed(seed), Graphs::Never);
     let texts = [draw.triples() + ANCHORS, draw.triples(), draw.triples()];
     let nights = texts.each_ref().map(|text| chunk(text));
     let shards = Metered::build(&nights, draw.0.usize(1..6), if draw.0.bool() { 2 } else { 1000 });
@@ -48,6 +48,54 @@ fn check(seed: u64) {
                 found.sort();
                 assert_eq!(found, expected, "seed {seed}, {view:?}: {query}\nover {texts:?}");
             }
+        }
+    }
+}
+
+#[test]
+fn answers_over_named_graphs_are_those_of_the_plain_dataset() {
+    (0..80).for_each(check_with_graphs);
+}
+
+#[test]
+#[ignore = "takes a minute"]
+fn many_more_answers_over_named_graphs_are_those_of_the_plain_dataset() {
+    (80..1000).for_each(check_with_graphs);
+}
+
+fn check_with_graphs(seed: u64) {
+    let mut draw = Draw(fastrand::Rng::with_seed(seed), Graphs::Plainly);
+    let texts = [GRAPHS[0], GRAPHS[1], GRAPHS[2], ""]
+        .map(|graph| format!("{graph} {{ {}{ANCHORS} }}", draw.triples()));
+    let nights = texts.each_ref().map(|text| chunk(text));
+    let closure = Metered::build(&nights, draw.0.usize(1..6), if draw.0.bool() { 2 } else { 1000 }).reader();
+    let lines =
+        |night: &Chunk| Vec::from_iter(night.iter().map(|it| String::from_utf8(it.join(&b' ')).unwrap()));
+    let named = nights.iter().zip(GRAPHS).flat_map(|(night, graph)| {
+        lines(night).into_iter().map(move |line| format!("{line} <http://e/{}> .\n", &graph[1..]))
+    });
+    let named: String = named.collect();
+    let merged =
+        [&nights[0], &nights[1], &nights[3]].into_iter().flat_map(lines).map(|line| line + " .\n").collect();
+    let from = "FROM :a FROM :b FROM <urn:tessera:unnamed> FROM NAMED :a FROM NAMED :b FROM NAMED :g {";
+    let views = check_exports(&closure, &nights, &format!("seed {seed}"))
+        .map(|(view, queries, lines)| (view, queries, lines, "{"));
+    for (view, queries, default, opening) in views.into_iter().chain([(View::Expanded, 15, merged, from)]) {
+        let dataset: Dataset =
+            oxttl::NQuadsParser::new().for_slice(&(default + &named)).map(Result::unwrap).collect();
+        for _ in 0..queries {
+            let (defined, query) = (Draw(draw.0.clone(), Graphs::OneByOne).query(), draw.query());
+            let Some(mut expected) =
+                plainly(&dataset, &defined).filter(|_| opening == "{" || !query.starts_with('C'))
+            else {
+                continue;
+            };
+            let query = query.replacen('{', opening, 1);
+            let mut found =
+                ask(&closure, view, LIMITS, &query).unwrap_or_else(|error| panic!("{query}: {error}"));
+            expected.sort();
+            found.sort();
+            assert_eq!(found, expected, "seed {seed}, {view:?}: {query}\nover {texts:?}");
         }
     }
 }

@@ -10,7 +10,19 @@ const VARIABLES: [&str; 4] = ["?w", "?x", "?y", "?z"];
 /// Puts every node in the graph: `spareval` finds no empty path from a constant that is not, though SPARQL does.
 pub const ANCHORS: &str = ":a :next :a1 . :b :next :c . :d :next :e .";
 
-pub struct Draw(pub Rng);
+/// Two of them are also nodes, which may be equal to others.
+pub const GRAPHS: [&str; 3] = [":a", ":b", ":g"];
+
+/// How to write `GRAPH`.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Graphs {
+    Never,
+    Plainly,
+    /// As the union over all graphs that the standard defines it to be. `spareval` lets the variable leak inside.
+    OneByOne,
+}
+
+pub struct Draw(pub Rng, pub Graphs);
 
 impl Draw {
     fn one_of(&mut self, choices: &[&str]) -> String {
@@ -81,6 +93,15 @@ impl Draw {
 
     fn element(&mut self, depth: u8) -> String {
         let (inner, variable) = (depth.saturating_sub(1), self.one_of(&VARIABLES));
+        if self.1 != Graphs::Never && depth > 0 && self.0.u8(..3) == 0 {
+            let (constant, inside) = (self.one_of(&GRAPHS), self.group(inner));
+            let one = |graph| format!("{{ {{ GRAPH {graph} {inside} }} VALUES {variable} {{ {graph} }} }}");
+            return match (self.0.u8(..3), self.1) {
+                (0, _) => format!("GRAPH {constant} {inside}"),
+                (_, Graphs::OneByOne) => format!("{{ {} }}", GRAPHS.map(one).join(" UNION ")),
+                _ => format!("GRAPH {variable} {inside}"),
+            };
+        }
         match self.0.u8(..if depth == 0 { 11 } else { 20 }) {
             0..=6 => self.triple(),
             7 => format!("{} {} {} .", self.node(), self.path(2), self.node()),

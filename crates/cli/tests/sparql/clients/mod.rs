@@ -1,5 +1,5 @@
-//! Other people's clients, used as their documentation says. Each prints the same three lines: what a SELECT
-//! finds, what an ASK says, and how many triples a CONSTRUCT makes.
+//! Other people's clients, used as their documentation says. Each reader prints the same three lines: what a
+//! SELECT finds, what an ASK says, and how many triples a CONSTRUCT makes. The writers all make the same changes.
 
 use std::process::Command;
 
@@ -20,11 +20,30 @@ fn check(clients: impl IntoIterator<Item = Command>) {
         :tp53 a :Gene ; :name "p53 <&> é" ."#;
     publish(&cluster, "genes", data);
     for mut client in clients {
-        let output = client.arg(cluster.url(1, "/sparql")).args(QUERIES).output().unwrap();
-        let (found, errors) =
-            (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
-        assert_eq!(found.lines().collect::<Vec<_>>(), ["p53 <&> é", "true", "3"], "{client:?}: {errors}");
+        assert_prints(client.arg(cluster.url(1, "/sparql")).args(QUERIES), &["p53 <&> é", "true", "3"]);
     }
+}
+
+fn check_writer(mut client: Command) {
+    let cluster = Cluster::start(BINARY, 3);
+    assert_prints(
+        client.args(["/sparql", "/store"].map(|path| cluster.url(1, path))),
+        &["3", "p53 \"é\"", "1", "0"],
+    );
+}
+
+fn assert_prints(client: &mut Command, lines: &[&str]) {
+    let output = client.output().unwrap();
+    let (found, errors) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    assert_eq!(found.lines().collect::<Vec<_>>(), lines, "{client:?}: {errors}");
+}
+
+#[test]
+fn rdflib_writes() {
+    let Some(python) = python() else { return };
+    let mut client = Command::new(python);
+    client.arg(format!("{FOLDER}/write_with_rdflib.py"));
+    check_writer(client);
 }
 
 #[test]
@@ -43,7 +62,11 @@ fn curl_sparqlwrapper_and_rdflib_work() {
 #[test]
 fn jena_works() {
     let Some(jars) = jena() else { return };
-    let mut java = Command::new("java");
-    java.arg("-cp").arg(jars.join("*")).arg(format!("{FOLDER}/WithJena.java"));
-    check([java]);
+    let [reader, writer] = ["WithJena", "WriteWithJena"].map(|program| {
+        let mut java = Command::new("java");
+        java.arg("-cp").arg(jars.join("*")).arg(format!("{FOLDER}/{program}.java"));
+        java
+    });
+    check([reader]);
+    check_writer(writer);
 }

@@ -11,7 +11,7 @@ use spargebra::{
     term::GroundTerm,
 };
 
-use super::{Compiler, Line, Vars};
+use super::{Compiler, Line, Vars, graph::Active};
 use crate::{
     View,
     error::Result,
@@ -56,6 +56,9 @@ impl Compiler<'_> {
     }
 
     pub(super) fn match_triple(&mut self, line: &mut Line, triple: [Place; 3], rows: f64) {
+        if !matches!(self.active, Active::View) {
+            return self.match_quad(line, triple);
+        }
         let (variables, predicate) =
             (triple.iter().filter_map(Place::variable).collect(), triple[1].variable());
         match line.steps.last_mut() {
@@ -147,6 +150,7 @@ impl Compiler<'_> {
             | GraphPattern::Filter { inner, .. }
             | GraphPattern::Extend { inner, .. }
             | GraphPattern::Project { inner, .. }
+            | GraphPattern::Graph { inner, .. }
             | GraphPattern::Distinct { inner }
             | GraphPattern::OrderBy { inner, .. } => return least(inner),
             GraphPattern::Group { variables, .. } if variables.is_empty() => 1.0,

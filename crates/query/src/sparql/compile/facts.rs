@@ -20,9 +20,6 @@ use crate::{
     statistics::Estimate,
 };
 
-/// What to tell somebody who names a graph.
-pub const NAMED_GRAPHS_REFUSAL: &str = "there are no named graphs: every batch is part of the one default \
-    graph, so leave out GRAPH, FROM and FROM NAMED";
 const SERVICE_REFUSAL: &str = "SERVICE is not supported: ingest the other endpoint's triples as a batch, or run \
     the query on a federating engine with this endpoint as one of its services";
 const DEPTH_MAX: usize = 1000;
@@ -42,7 +39,7 @@ impl<'a> Facts<'a> {
         let (mut triples, mut others, mut choices) = (Vec::new(), Vec::<TermPattern>::new(), 0);
         for (part, depth) in Part::Pattern(pattern).descendants() {
             match part {
-                Part::Pattern(GraphPattern::Graph { .. }) => return refuse(NAMED_GRAPHS_REFUSAL),
+                Part::Pattern(GraphPattern::Graph { name, .. }) => others.push(name.clone().into()),
                 Part::Pattern(GraphPattern::Service { .. }) => return refuse(SERVICE_REFUSAL),
                 Part::Pattern(GraphPattern::Bgp { patterns }) => {
                     triples.extend(patterns.iter().map(positions))

@@ -8,6 +8,7 @@
 mod conjunction;
 mod expression;
 mod facts;
+mod graph;
 mod modifiers;
 mod path;
 
@@ -17,15 +18,15 @@ use oxiri::Iri;
 use oxrdf::{BlankNode, Variable};
 use spargebra::{
     Query,
-    algebra::{Expression, GraphPattern},
+    algebra::{Expression, GraphPattern, QueryDataset},
     term::{GroundTerm, TermPattern, TriplePattern},
 };
 
-use self::facts::Facts;
-pub use self::facts::NAMED_GRAPHS_REFUSAL;
+use self::{facts::Facts, graph::Active};
 use super::{
     algebra::{Part, certain, conjuncts, in_scope, positions, restrictable},
     budget::Budget,
+    dataset::Sources,
     plan::{Join, Output, Place, Plan, Program, Source, Step},
     row::{Term, Var},
 };
@@ -35,16 +36,30 @@ const VARIABLES_MAX: usize = 2000;
 
 type Vars = BTreeSet<Var>;
 
-pub(super) fn compile(query: &Query, closure: &Closure, view: View, budget: &Budget) -> Result<Program> {
+/// A dataset that is `given` overrides that of the query.
+pub(super) fn compile(
+    query: &Query,
+    closure: &Closure,
+    view: View,
+    given: Option<&QueryDataset>,
+    budget: &Budget,
+) -> Result<Program> {
     let (Query::Select { pattern, base_iri, dataset }
     | Query::Construct { pattern, base_iri, dataset, .. }
     | Query::Describe { pattern, base_iri, dataset }
     | Query::Ask { pattern, base_iri, dataset }) = query;
-    if dataset.is_some() {
-        return Err(Error::BadQuery(NAMED_GRAPHS_REFUSAL.to_owned()));
-    }
+    let sources = Sources::look_up(given.or(dataset.as_ref()), closure)?;
+    let mut parts = Part::Pattern(pattern).descendants();
+    let has_graph = parts.any(|(part, _)| matches!(part, Part::Pattern(GraphPattern::Graph { .. })));
+    // Changing views costs a fetch of terms, which a query that reads only named graphs is spared.
+    let reads_default =
+        matches!(query, Query::Describe { .. }) || Part::Pattern(pattern).reads_default_graph();
+    let view = if sources.default.is_none() && reads_default { view } else { View::Asserted };
+    let changes_view = has_graph && view != View::Asserted;
     let mut compiler = Compiler {
         facts: Facts::gather(pattern, closure, view)?,
+        other_facts: changes_view.then(|| Facts::gather(pattern, closure, View::Asserted)).transpose()?,
+        active: if sources.default.is_some() { Active::Given } else { Active::View },
         budget,
         base_iri: base_iri.clone(),
         now: oxsdatatypes::DateTime::now(),
@@ -72,11 +87,14 @@ pub(super) fn compile(query: &Query, closure: &Closure, view: View, budget: &Bud
     if compiler.names.len() > VARIABLES_MAX {
         return Err(Error::BadQuery(format!("the query has more than {VARIABLES_MAX} variables")));
     }
-    Ok(Program { plan: line.steps, output, names: compiler.names })
+    Ok(Program { view, sources, plan: line.steps, output, names: compiler.names })
 }
 
 struct Compiler<'a> {
     facts: Facts<'a>,
+    /// Those of the other side of `GRAPH`, if the two sides read different views.
+    other_facts: Option<Facts<'a>>,
+    active: Active,
     budget: &'a Budget<'a>,
     base_iri: Option<Iri<String>>,
     now: oxsdatatypes::DateTime,
@@ -221,6 +239,7 @@ impl<'a> Compiler<'a> {
                 }
                 Self::unite(line, branches);
             }
+            GraphPattern::Graph { name, inner } => self.graph(line, name, inner)?,
             _ => self.conjunction(line, pattern)?,
         }
         self.apply_ready_filters(line)
@@ -233,6 +252,7 @@ impl<'a> Compiler<'a> {
             GraphPattern::Bgp { .. }
             | GraphPattern::Path { .. }
             | GraphPattern::Join { .. }
+            | GraphPattern::Graph { .. }
             | GraphPattern::Union { .. } => return true,
             GraphPattern::Extend { variable, .. } if line.maybe.contains(&self.variable(variable)) => {
                 return false;
@@ -270,7 +290,10 @@ impl<'a> Compiler<'a> {
         let (last, movable): (Vec<_>, Vec<_>) =
             tests.into_iter().partition(|test| Part::Expression(test).is_volatile());
         for &test in &movable {
-            line.pending.push((test, self.variables(Part::Expression(test).mentioned())));
+            let mut needed = self.variables(Part::Expression(test).mentioned());
+            // An EXISTS must know its graph.
+            needed.extend(self.graph_variable());
+            line.pending.push((test, needed));
         }
         self.bind_allowed_terms(line, pattern, &movable);
         self.append(line, pattern)?;

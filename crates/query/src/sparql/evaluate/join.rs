@@ -28,14 +28,14 @@ pub(super) struct Table<'a> {
 impl<'a> Evaluator<'a> {
     pub(super) fn join(&self, join: &Join, mut rows: Vec<Row>, sink: Sink) -> Result<()> {
         self.look_up(&join.shared, &mut rows)?;
-        let known = self.tables.borrow_mut().remove(&join.number);
+        let known = self.tables.borrow_mut().remove(&(join.number, self.graph));
         let mut table = match known.filter(|table| table.seeds.len() < SEEDS_MAX) {
             Some(table) => table,
             None => Table { rows: HashMap::new(), seeds: HashSet::new(), held: self.budget.hold(0)? },
         };
         self.fill(&mut table, join, &rows)?;
         let ended = self.probe(&table, join, &rows, sink);
-        self.tables.borrow_mut().insert(join.number, table);
+        self.tables.borrow_mut().insert((join.number, self.graph), table);
         ended
     }
 

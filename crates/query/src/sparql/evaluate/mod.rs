@@ -4,6 +4,7 @@
 //! batch. Only sorting, grouping, DISTINCT, hash joins and paths keep more, and they charge it to the budget.
 
 mod compute;
+mod graph;
 mod group;
 mod join;
 mod matching;
@@ -11,13 +12,18 @@ mod path;
 mod sources;
 mod terms;
 
-use std::cell::{Cell, RefCell};
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+};
 
 use hashbrown::HashMap;
 use tessera_rdf::Kind;
+use tessera_store::Id;
 
 use super::{
     budget::Budget,
+    dataset::Sources,
     plan::{Plan, Program, Step},
     row::{Row, Var},
 };
@@ -28,25 +34,43 @@ const BATCH_BYTES: usize = 2 << 20;
 /// Takes the rows that a plan makes.
 type Sink<'a> = &'a mut dyn FnMut(Vec<Row>) -> Result<()>;
 
+/// The other sides of the hash joins that have been reached, by their number and the graph that they were run for.
+type Tables<'a> = HashMap<(usize, Option<Id>), join::Table<'a>>;
+
+#[derive(Clone)]
 pub(super) struct Evaluator<'a> {
     closure: &'a Closure,
     view: View,
+    /// Its default graph is the active one.
+    sources: Sources,
+    /// The one graph for which the inside of a `GRAPH` is being run.
+    graph: Option<Id>,
     pub budget: &'a Budget<'a>,
     width: usize,
     written: Vec<Var>,
     /// How many rows the innermost LIMIT or EXISTS hopes to get by with.
     wanted_rows: Cell<usize>,
-    /// The other sides of the hash joins that have been reached.
-    tables: RefCell<HashMap<usize, join::Table<'a>>>,
+    tables: Rc<RefCell<Tables<'a>>>,
     /// What a hash join hands to the start of its other side.
     seeds: RefCell<Vec<Row>>,
 }
 
 impl<'a> Evaluator<'a> {
-    pub fn new(closure: &'a Closure, view: View, budget: &'a Budget<'a>, program: &Program) -> Self {
+    pub fn new(closure: &'a Closure, budget: &'a Budget<'a>, program: &Program) -> Self {
         let (tables, seeds) = Default::default();
         let (width, written) = (program.names.len(), program.output.variables());
-        Self { closure, view, budget, width, written, wanted_rows: Cell::new(WAVE_ROWS), tables, seeds }
+        Self {
+            closure,
+            view: program.view,
+            sources: program.sources.clone(),
+            graph: None,
+            budget,
+            width,
+            written,
+            wanted_rows: Cell::new(WAVE_ROWS),
+            tables,
+            seeds,
+        }
     }
 
     /// The row that binds nothing.
@@ -95,6 +119,8 @@ impl<'a> Evaluator<'a> {
         let next = &mut |rows| self.run(rest, rows, sink);
         match step {
             Step::Match(matching) => self.matching(matching, None, rows, next),
+            Step::MatchQuad(triple, graph) => self.match_quad(triple, *graph, rows, next),
+            Step::Graph(graph) => self.graph(graph, rows, next),
             Step::Path(path) => self.walk(path, rows, next),
             Step::Join(join) => self.join(join, rows, next),
             Step::Union(plans) => plans.iter().try_for_each(|plan| self.run(plan, rows.clone(), next)),

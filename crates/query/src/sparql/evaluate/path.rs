@@ -25,9 +25,9 @@ impl Evaluator<'_> {
     pub(super) fn walk(&self, path: &Path, mut rows: Vec<Row>, sink: Sink) -> Result<()> {
         self.look_up(&path.ends.iter().filter_map(Place::variable).collect::<Vec<_>>(), &mut rows)?;
         let (forwards, rest): (Vec<_>, Vec<_>) =
-            rows.into_iter().partition(|row| value(&path.ends[0], row).is_bound());
+            rows.into_iter().partition(|row| path.ends[0].value(row).is_bound());
         let (backwards, open): (Vec<_>, Vec<_>) =
-            rest.into_iter().partition(|row| value(&path.ends[1], row).is_bound());
+            rest.into_iter().partition(|row| path.ends[1].value(row).is_bound());
         self.walk_from(path, 0, forwards, sink)?;
         self.walk_from(path, 1, backwards, sink)?;
         let Some(start) = path.ends[0].variable().filter(|_| !open.is_empty()) else { return Ok(()) };
@@ -60,7 +60,7 @@ impl Evaluator<'_> {
 
     fn walk_from(&self, path: &Path, end: usize, rows: Vec<Row>, sink: Sink) -> Result<()> {
         let (automaton, near, far) = (&path.automata[end], &path.ends[end], &path.ends[1 - end]);
-        let starts: HashSet<Id> = rows.iter().filter_map(|row| value(near, row).key()).collect();
+        let starts: HashSet<Id> = rows.iter().filter_map(|row| near.value(row).key()).collect();
         let mut held = self.budget.hold(0)?;
         let crossings = self.explore(automaton, &starts, &mut held)?;
         // Between two variables, the empty path is only for terms that occur in the graph.
@@ -68,7 +68,7 @@ impl Evaluator<'_> {
         let nodes = if needs_node { self.nodes_among(starts, &crossings)? } else { HashSet::new() };
         self.batched(sink, |out| {
             for row in &rows {
-                let start = value(near, row);
+                let start = near.value(row);
                 let reached = start
                     .key()
                     .map(|key| self.reach(automaton, &crossings, key))
@@ -78,7 +78,7 @@ impl Evaluator<'_> {
                 if automaton.nullable && !is(&reached) && (!needs_node || is(&nodes)) {
                     arrive(row, far, &start, out)?;
                 }
-                match value(far, row) {
+                match far.value(row) {
                     Value::Unbound => {
                         reached.iter().try_for_each(|&key| arrive(row, far, &Value::Key(key), out))?
                     }
@@ -159,14 +159,25 @@ impl Evaluator<'_> {
             Predicate::Only(predicate) => (*predicate, &[][..]),
             Predicate::Except(excluded) => (None, &excluded[..]),
         };
+        if self.sources.default.is_some() {
+            let pattern =
+                |node| if edge.backwards { [None, predicate, node] } else { [node, predicate, None] };
+            let patterns = Vec::from_iter(nodes.into_iter().map(pattern));
+            return self.match_in_active_graphs(&patterns, WAVE_ROWS, &mut |matches| {
+                for (_, [subject, predicate, object], _) in matches {
+                    if !excluded.contains(&predicate) {
+                        if edge.backwards { take(object, subject) } else { take(subject, object) }?;
+                    }
+                }
+                self.budget.proceed()
+            });
+        }
         let pattern = if edge.backwards { [2, 1, 0] } else { [0, 1, 2] }.map(Slot::Variable);
         let search = Search { matches_max, ..self.closure.search_for(self.view, vec![pattern])? };
         let seeds = nodes.into_iter().map(|node| vec![node, predicate, None]).collect();
         self.closure.search(search, seeds, WAVE_ROWS, &mut |found| {
             for Found { binding, .. } in found {
-                let [Some(from), Some(predicate), Some(to)] = binding.ids[..] else {
-                    unreachable!("a whole match")
-                };
+                let [from, predicate, to] = binding.triple();
                 if !excluded.contains(&predicate) {
                     take(from, to)?;
                 }
@@ -176,16 +187,9 @@ impl Evaluator<'_> {
     }
 }
 
-fn value(place: &Place, row: &Row) -> Value {
-    match place {
-        Place::Constant(term) => Value::Term(term.clone()),
-        Place::Variable(variable) => row.values[*variable].clone(),
-    }
-}
-
 /// Passes on `row` with its far end narrowed to `reached`, if it can be.
 fn arrive(row: &Row, far: &Place, reached: &Value, out: &mut Batcher) -> Result<()> {
-    let mut end = value(far, row);
+    let mut end = far.value(row);
     if !end.narrow(reached) {
         return Ok(());
     }

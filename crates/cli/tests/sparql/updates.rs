@@ -1,0 +1,186 @@
+//! Updates and the graph store as a client sees them: batches, versions, retries and conditions.
+
+use serde_json::json;
+use tessera_testkit::cluster::{Answer, Cluster, request, retried, wait_until};
+
+use crate::{BINARY, rows};
+
+const PREFIXES: &str = "PREFIX : <e:> PREFIX rdfs: <http://www.w3.org/2000/01/rdf-schema#> \
+    PREFIX owl: <http://www.w3.org/2002/07/owl#> ";
+const COUNT: &str =
+    "DELETE { ?c <e:is> ?n } INSERT { ?c <e:is> ?next } WHERE { ?c <e:is> ?n BIND(?n + 1 AS ?next) }";
+
+pub fn update(cluster: &Cluster, parameters: &str, headers: &[(&str, &str)], text: &str) -> Answer {
+    let headers = [headers, &[("content-type", "application/sparql-update")]].concat();
+    retried(|| request("POST", &cluster.url(1, &format!("/sparql?{parameters}")), &headers, text.as_bytes()))
+}
+
+fn apply(cluster: &Cluster, text: &str) -> Answer {
+    let answer = update(cluster, "", &[], &format!("{PREFIXES}{text}"));
+    assert_eq!(answer.status, 200, "{text}: {}", answer.text);
+    answer
+}
+
+fn found(cluster: &Cluster, pattern: &str) -> String {
+    rows(cluster, 2, "", &format!("{PREFIXES} SELECT * {{ {pattern} }}")).join(", ").replace('\t', " ")
+}
+
+#[test]
+fn an_update_is_one_batch_whose_consequences_are_seen_at_once() {
+    let cluster = Cluster::start(BINARY, 3);
+    let answer = apply(
+        &cluster,
+        "INSERT DATA { :Gene rdfs:subClassOf :Locus . GRAPH :g { :tp53 a :Gene ; :ec :1.1.1.1 } } ;
+        PREFIX h: <e:h> INSERT DATA { GRAPH h: { :tp53 a :Gene ; owl:sameAs :p53 . :typo a :Gene } } ;
+        DELETE DATA { GRAPH h: { :typo a :Gene } }",
+    );
+    let id = answer.headers["tessera-batch"].to_str().unwrap();
+    assert_eq!(cluster.get(0, "/versions/1").json()["batches"], json!([id]));
+    assert_eq!(found(&cluster, "?x a :Locus"), "<e:p53>, <e:tp53>");
+    assert_eq!(found(&cluster, "GRAPH ?g { ?x a ?c }"), "<e:g> <e:tp53> <e:Gene>, <e:h> <e:tp53> <e:Gene>");
+    assert_eq!(found(&cluster, "?x a :Locus GRAPH :g { ?x :ec ?n }"), "<e:tp53> <e:1.1.1.1>");
+
+    let proof = cluster.get(0, "/explain?s=%3Ce:tp53%3E&p=%3Chttp://www.w3.org/1999/02/22-rdf-syntax-ns%23type%3E&o=%3Ce:Locus%3E").json();
+    let mut graphs =
+        Vec::from_iter(proof["premises"].as_array().unwrap().iter().map(|it| it["graphs"].to_string()));
+    graphs.sort();
+    assert_eq!(graphs, [r#"["e:g","e:h"]"#, "[null]"]);
+
+    // A WHERE sees what is inferred, but only what is asserted can be deleted, and only in its own graph.
+    apply(
+        &cluster,
+        "DELETE { ?x a :Locus, :Gene } INSERT { GRAPH :loci { ?x :is [] } } WHERE { ?x a :Locus }",
+    );
+    assert_eq!(rows(&cluster, 0, "", "SELECT ?x FROM <e:loci> { ?x ?p ?o }"), ["<e:p53>", "<e:tp53>"]);
+    apply(&cluster, "DELETE WHERE { GRAPH :loci { :p53 :is ?blank } } ; DROP GRAPH :g");
+    assert_eq!(rows(&cluster, 0, "default-graph-uri=e:loci", "SELECT ?x { ?x ?p ?o }"), ["<e:tp53>"]);
+    assert_eq!(found(&cluster, "?x a :Locus"), "<e:p53>, <e:tp53>");
+    apply(&cluster, "COPY DEFAULT TO :copy");
+    assert_eq!(found(&cluster, "GRAPH :copy { ?s ?p :Locus }").split(' ').next(), Some("<e:Gene>"));
+    assert_eq!(found(&cluster, "GRAPH :copy { ?s a ?c }"), "");
+
+    let dropped = apply(&cluster, "DROP GRAPH :h");
+    assert_eq!(found(&cluster, "?x a :Locus"), "");
+    cluster.tessera(&["withdraw", dropped.headers["tessera-batch"].to_str().unwrap()]);
+    cluster.tessera(&["run"]);
+    assert_eq!(found(&cluster, "?x a :Locus"), "<e:p53>, <e:tp53>");
+}
+
+#[test]
+fn a_retry_takes_no_effect_and_a_condition_sees_what_is_only_saved() {
+    let cluster = Cluster::start(BINARY, 3);
+    apply(&cluster, "INSERT DATA { :counter :is 0 }");
+    let blank = "INSERT DATA { [] <e:has> [] }";
+    for (id, text) in [("count", COUNT), ("blank", blank)] {
+        let [first, second] = [(); 2].map(|()| update(&cluster, "", &[("tessera-batch", id)], text));
+        assert_eq!((first.status, &first.text), (200, &second.text));
+    }
+    assert_eq!(found(&cluster, ":counter :is ?n"), "1");
+    assert_eq!(rows(&cluster, 0, "", "SELECT * { ?x <e:has> ?y }").len(), 1);
+    assert_eq!(update(&cluster, "", &[("tessera-batch", "blank")], "CLEAR DEFAULT").status, 409);
+
+    assert_eq!(update(&cluster, "", &[("if-match", "\"2\"")], COUNT).status, 412);
+    assert_eq!(update(&cluster, "wait=false", &[("if-match", "W/\"3\"")], COUNT).status, 202);
+    assert_eq!(update(&cluster, "", &[("if-match", "\"3\"")], COUNT).status, 412);
+    assert_eq!(found(&cluster, ":counter :is ?n"), "1");
+    cluster.tessera(&["run"]);
+    assert_eq!(found(&cluster, ":counter :is ?n"), "2");
+}
+
+#[test]
+fn writers_at_the_same_time_each_see_their_own_write() {
+    let cluster = Cluster::start(BINARY, 3);
+    std::thread::scope(|scope| {
+        for (writer, cluster) in (0..4).zip([&cluster; 4]) {
+            scope.spawn(move || {
+                for step in 1..=3 {
+                    let (old, new) = (step - 1, step);
+                    apply(
+                        cluster,
+                        &format!(
+                            "DELETE DATA {{ :w{writer} :at {old} }} ; INSERT DATA {{ :w{writer} :at {new} }}"
+                        ),
+                    );
+                    assert_eq!(found(cluster, &format!(":w{writer} :at ?step")), new.to_string());
+                }
+            });
+        }
+    });
+}
+
+#[test]
+fn an_update_that_fails_saves_nothing() {
+    let cluster = Cluster::start(BINARY, 3);
+    apply(
+        &cluster,
+        &format!("INSERT DATA {{ {} }}", (0..300).map(|n| format!(":s{n} :p {n} . ")).collect::<String>()),
+    );
+    let endless = "INSERT { ?a <e:q> [] } WHERE { ?a ?p ?b . ?c ?p ?d . ?e ?p ?f . ?g ?p ?h }";
+    let refusals = [
+        ("", "INSERT DATA { <e:a> <e:p> 1 } ;\n  INSERT DATA { <e:a> <e:p> }", 400, "at 2:"),
+        ("", "INSERT DATA { <e:a> <e:p> 1 } ; DELETE WHERE { ?s ?p 2 }", 400, "after the first"),
+        ("", "INSERT DATA { <e:a> <e:p> 1 } ; CLEAR NAMED", 400, "after the first"),
+        ("", "LOAD <http://e/>", 400, "LOAD is not supported"),
+        ("timeout=1", endless, 422, "timeout=SECONDS"),
+    ];
+    for (parameters, text, status, why) in refusals {
+        let answer = update(&cluster, parameters, &[], text);
+        assert!(answer.status == status && answer.text.contains(why), "{text}: {answer:?}");
+    }
+    // What a page of another site sends through a browser has the role `read`.
+    assert_eq!(update(&cluster, "", &[("sec-fetch-site", "cross-site")], "CLEAR ALL").status, 403);
+    assert_eq!(cluster.get(0, "/status").json()["batches"], 1);
+}
+
+#[test]
+fn an_update_takes_effect_once_though_its_node_crashes_around_the_saving() {
+    let mut cluster = Cluster::start(BINARY, 4);
+    apply(&cluster, "INSERT DATA { :counter :is 0 }");
+    for (count, moment) in [(1, "upload-before-save"), (2, "upload-after-save")] {
+        cluster.kill(3);
+        cluster.start_node(3, &[("TESSERA_FAILPOINTS", &format!("{moment}=crash"))]);
+        cluster.wait_ready();
+        let headers = [("tessera-batch", moment), ("content-type", "application/sparql-update")];
+        wait_until("the node crashes", || {
+            request("POST", &cluster.url(3, "/sparql"), &headers, COUNT.as_bytes()).status == 0
+        });
+        cluster.wait_for_exit(3);
+        // If the first try was saved, the retry now finds another number than it did.
+        cluster.tessera(&["run"]);
+        assert_eq!(update(&cluster, "", &headers[..1], COUNT).status, 200);
+        assert_eq!(found(&cluster, ":counter :is ?n"), count.to_string(), "{moment}");
+        cluster.start_node(3, &[]);
+    }
+}
+
+#[test]
+fn an_update_whose_run_is_cancelled_is_only_saved() {
+    let mut cluster = Cluster::stopped(BINARY, 3);
+    (0..3).for_each(|node| {
+        cluster.start_node(node, &[("TESSERA_FAILPOINTS", "before-publication=sleep:600000")])
+    });
+    cluster.init();
+    std::thread::scope(|scope| {
+        let waiting = scope.spawn(|| update(&cluster, "", &[], "INSERT DATA { <e:a> <e:p> 1 }"));
+        wait_until("the run is under way", || cluster.status(0)["run"] == 1);
+        cluster.tessera(&["run", "--cancel"]);
+        assert_eq!(waiting.join().unwrap().status, 202);
+    });
+    assert_eq!(cluster.status(0)["pending_batches"], 1);
+}
+
+#[test]
+fn changes_of_many_chunks_keep_deletions_before_additions() {
+    let cluster = Cluster::start(BINARY, 3);
+    let padding = "x".repeat(2000);
+    let ring: String =
+        (0..5000).map(|n| format!("<e:{n}{padding}> <e:p> <e:{}{padding}> .\n", (n + 1) % 5000)).collect();
+    let both_ways = "INSERT { GRAPH :g { ?s :p ?o . ?o :p ?s } } WHERE { ?s :p ?o }";
+    assert_eq!(
+        retried(|| cluster.send(0, "PUT", "/store?default", "application/n-triples", &ring)).status,
+        200
+    );
+    apply(&cluster, both_ways);
+    apply(&cluster, "WITH :g DELETE { ?s :p ?o } INSERT { ?o :p ?s } WHERE { ?s :p ?o }");
+    assert_eq!(rows(&cluster, 0, "", "SELECT (COUNT(*) AS ?n) FROM <e:g> { ?s ?p ?o }"), ["10000"]);
+}

@@ -1,0 +1,85 @@
+//! `/store`: the SPARQL 1.1 Graph Store HTTP Protocol, with graphs named by a parameter.
+
+use std::sync::Arc;
+
+use axum::{
+    body::Body,
+    extract::{Query, State},
+    http::{Method, StatusCode, request::Parts},
+    response::{IntoResponse, Response},
+};
+use serde::Deserialize;
+use tessera_api::BatchKind;
+use tessera_query::sparql::{UNNAMED_GRAPH, means_unnamed_graph};
+
+use super::{
+    Reading, open,
+    parameters::{Parameters, TIME_LIMIT_MAX},
+    sparql::{self, version_headers},
+};
+use crate::{Node, http::Problem, ingest::Write};
+
+#[derive(Deserialize)]
+pub(super) struct Target {
+    graph: Option<String>,
+    default: Option<String>,
+    version: Option<u64>,
+    wait: Option<bool>,
+}
+
+impl Target {
+    /// The graph's IRI, or `None` for the unnamed graph.
+    fn graph(&self) -> Result<Option<String>, Problem> {
+        match (&self.graph, &self.default) {
+            (Some(iri), None) if !iri.is_empty() => {
+                Ok(Some(iri.clone()).filter(|iri| !means_unnamed_graph(iri)))
+            }
+            (None, Some(_)) => Ok(None),
+            _ => Err(Problem::bad_request("name one graph, with either ?graph=IRI or ?default")),
+        }
+    }
+}
+
+pub(super) async fn read(
+    State(node): State<Arc<Node>>,
+    Query(target): Query<Target>,
+    head: Parts,
+) -> Result<Response, Problem> {
+    let (graph, mut parameters) =
+        (target.graph()?, Parameters { time_limit: TIME_LIMIT_MAX, ..Default::default() });
+    parameters.dataset.add(graph.as_deref().unwrap_or(UNNAMED_GRAPH), false)?;
+    let version = open(&node, target.version).await?.version;
+    let reading = || Reading::new(&node, &node.consensus.local(), Some(version));
+    if !exists(&node, reading()?, graph).await? {
+        let absent = Problem::not_found(format!("the graph holds nothing in version {version}"));
+        return Ok((version_headers(version), absent).into_response());
+    }
+    sparql::answer(node.clone(), reading()?, &head, "CONSTRUCT WHERE { ?s ?p ?o }".into(), &parameters).await
+}
+
+pub(super) async fn write(
+    State(node): State<Arc<Node>>,
+    Query(target): Query<Target>,
+    head: Parts,
+    body: Body,
+) -> Result<Response, Problem> {
+    let (graph, write) = (target.graph()?, Write::new(&head, target.wait.unwrap_or(true))?);
+    // A version that cannot be read must not keep a batch from being saved.
+    let existed = async || exists(&node, open(&node, None).await?, graph.clone()).await;
+    let creates = head.method != Method::DELETE && existed().await.is_ok_and(|existed| !existed);
+    let new =
+        write.batch(if head.method == Method::POST { BatchKind::Add } else { BatchKind::Replace }, graph);
+    let (_, batch) = match head.method {
+        Method::DELETE => write.intake.save_chunks(new, std::iter::empty()).await?,
+        _ => write.intake.save_body(new, &head.headers, body).await?,
+    };
+    let status = if creates && batch.triples > 0 { StatusCode::CREATED } else { StatusCode::OK };
+    write.respond(batch, status).await
+}
+
+/// A named graph exists for as long as it holds something, and the unnamed one always.
+async fn exists(node: &Node, reading: Reading, graph: Option<String>) -> Result<bool, Problem> {
+    let Some(iri) = graph else { return Ok(true) };
+    let _permit = node.reads.admission.look_up().await?;
+    reading.run(move |closure| closure.has_named_graph(&iri)).await
+}

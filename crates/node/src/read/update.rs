@@ -1,0 +1,101 @@
+//! The update operation of the SPARQL 1.1 Protocol. A `WHERE` is a query like any other, and its changes are saved
+//! as it finds them.
+
+use std::sync::Arc;
+
+use axum::{
+    http::{StatusCode, request::Parts},
+    response::Response,
+};
+use tessera_api::BatchKind;
+use tessera_query::{
+    Error,
+    sparql::{Limits, Outline, Update},
+};
+use tessera_rdf::{Chunk, Scope};
+use tokio::{sync::mpsc, task::spawn_blocking};
+
+use super::{Reading, admission::Supervisor, open, parameters::Parameters, sparql::base_iri};
+use crate::{Node, http::Problem, ingest::Write};
+
+/// Room for a small update and its end, so that it does not keep a query's place while it waits to be saved.
+const CHUNKS_QUEUED_MAX: usize = 2;
+
+pub(super) async fn answer(
+    node: Arc<Node>,
+    head: &Parts,
+    parameters: Parameters,
+) -> Result<Response, Problem> {
+    let write = Write::new(head, parameters.wait)?;
+    if parameters.version.is_some() || parameters.plan {
+        return Err(Problem::bad_request("an update takes neither `version` nor `plan`"));
+    }
+    let request = Arc::new(Request { base_iri: base_iri(&node), parameters });
+    let (permit, parsed) = (node.reads.admission.look_up().await?, request.clone());
+    let outline = spawn_blocking(move || {
+        let _until_parsed = permit;
+        parsed.update().outline()
+    });
+    let Outline { kind, graph, reads } = outline.await.map_err(Problem::internal)??;
+    let first_outcome = async || {
+        let catalog = node.catalog().await?;
+        Ok::<_, Problem>(catalog.batches.get(&write.id).map(|batch| batch.acknowledgement(&write.id)))
+    };
+    // A retry may find other solutions than the first try did, so their contents cannot be compared.
+    if reads && let Some(batch) = first_outcome().await? {
+        return write.respond(batch, StatusCode::OK).await;
+    }
+
+    let new = write.batch(kind, graph);
+    let saved = if kind == BatchKind::Replace {
+        write.intake.save_chunks(new, std::iter::empty()).await
+    } else {
+        let reading = open(&node, None).await?;
+        let _stop = reading.replicas.cancelled.clone().drop_guard();
+        let chunks = evaluate(node.clone(), reading, request, Scope::of_batch(&write.id)).await?;
+        write.intake.save_chunks(new, chunks).await
+    };
+    let batch = match saved {
+        Ok((_, batch)) => batch,
+        // The first try may have been under way all this while.
+        Err(problem) if reads => first_outcome().await?.ok_or(problem)?,
+        Err(problem) => return Err(problem),
+    };
+    write.respond(batch, StatusCode::OK).await
+}
+
+struct Request {
+    parameters: Parameters,
+    base_iri: String,
+}
+
+impl Request {
+    fn update(&self) -> Update<'_> {
+        let Parameters { update, view, using, .. } = &self.parameters;
+        let text = update.as_deref().unwrap_or_default();
+        Update { text, base_iri: Some(&self.base_iri), view: *view, dataset: using }
+    }
+}
+
+/// The chunks of the update, for a thread that may block. They end without an error only if they are all.
+async fn evaluate(
+    node: Arc<Node>,
+    reading: Reading,
+    request: Arc<Request>,
+    scope: Scope,
+) -> Result<impl Iterator<Item = Result<Chunk, Problem>>, Problem> {
+    let permit = node.reads.admission.look_up().await?;
+    let (chunks, mut received) = mpsc::channel(CHUNKS_QUEUED_MAX);
+    spawn_blocking(move || {
+        let supervisor = Supervisor::new(&node, &reading, permit, request.parameters.time_limit);
+        let limits = Limits {
+            memory_bytes: node.reads.admission.query_memory_bytes,
+            proceed: &|| supervisor.proceed(),
+        };
+        let send = &mut |chunk| chunks.blocking_send(Some(Ok(chunk))).map_err(|_| Error::Cancelled);
+        let failure = request.update().changes(&reading.closure, limits, &scope, send).err();
+        drop(chunks.blocking_send(failure.map(|error| Err(error.into()))));
+    });
+    let stopped = || Some(Err(Problem::internal("the update stopped without a reason")));
+    Ok(std::iter::from_fn(move || received.blocking_recv().unwrap_or_else(stopped)).fuse())
+}

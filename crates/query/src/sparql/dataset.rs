@@ -1,0 +1,77 @@
+//! Which graphs a query reads, as `FROM`, `USING` or the protocol's parameters say.
+
+use oxrdf::NamedNode;
+use spargebra::algebra::QueryDataset;
+use tessera_store::Id;
+
+use crate::{Closure, Error, View, error::Result, graphs::Graphs};
+
+/// Stands for the unnamed graph where a graph is to be given by an IRI.
+pub const UNNAMED_GRAPH: &str = "urn:tessera:unnamed";
+
+/// What forms, rdflib and Jena call the default graph.
+const DEFAULT_GRAPH_NAMES: [&str; 3] = ["", "urn:x-rdflib:default", "urn:x-arq:DefaultGraph"];
+
+/// Whether writing to the graph `iri` means writing to the unnamed graph.
+pub fn means_unnamed_graph(iri: &str) -> bool {
+    iri == UNNAMED_GRAPH || DEFAULT_GRAPH_NAMES.contains(&iri)
+}
+
+/// The graphs that a request's parameters name. If they name any, they override those of its text.
+#[derive(Clone, Debug, Default)]
+pub struct Dataset {
+    default: Vec<NamedNode>,
+    named: Vec<NamedNode>,
+}
+
+impl Dataset {
+    /// Adds a graph to those that `GRAPH` sees if it is `named`, and otherwise merges it into the default graph.
+    /// A client's word for the default graph changes nothing.
+    pub fn add(&mut self, iri: &str, named: bool) -> Result<()> {
+        if !DEFAULT_GRAPH_NAMES.contains(&iri) {
+            let why = |error| Error::BadQuery(format!("a graph's name must be an absolute IRI: {error}"));
+            if named { &mut self.named } else { &mut self.default }.push(NamedNode::new(iri).map_err(why)?);
+        }
+        Ok(())
+    }
+
+    pub(super) fn given(&self) -> Option<QueryDataset> {
+        let Self { default, named } = self.clone();
+        (!default.is_empty() || !named.is_empty()).then_some(QueryDataset { default, named: Some(named) })
+    }
+}
+
+/// A dataset in one version.
+#[derive(Clone)]
+pub(super) struct Sources {
+    /// The graphs that are merged into the default graph. `None` if that is the closure.
+    pub default: Option<Graphs>,
+    /// Those that `GRAPH` sees, if they hold anything.
+    pub named: Graphs,
+}
+
+impl Sources {
+    pub fn look_up(dataset: Option<&QueryDataset>, closure: &Closure) -> Result<Self> {
+        let Some(QueryDataset { default, named }) = dataset else {
+            return Ok(Self { default: None, named: Graphs::Named });
+        };
+        let ids = |graphs: &[NamedNode]| {
+            let texts = Vec::from_iter(graphs.iter().map(tessera_rdf::to_text));
+            let keys = closure.keys(View::Asserted, &Vec::from_iter(texts.iter().map(Vec::as_slice)))?;
+            Ok::<_, Error>(keys.into_iter().flatten())
+        };
+        let unnamed = default.iter().any(|it| means_unnamed_graph(it.as_str())).then_some(Id::UNNAMED_GRAPH);
+        Ok(Self {
+            default: Some(Graphs::among(ids(default)?.chain(unnamed))),
+            named: named.as_deref().map(ids).transpose()?.map_or(Graphs::Named, Graphs::among),
+        })
+    }
+}
+
+impl Closure {
+    /// Whether the graph `iri` holds anything.
+    pub fn has_named_graph(&self, iri: &str) -> Result<bool> {
+        let id = self.keys(View::Asserted, &[format!("<{iri}>").as_bytes()])?[0];
+        id.map_or(Ok(false), |id| self.has_graph(id))
+    }
+}

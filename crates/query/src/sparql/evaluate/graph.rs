@@ -1,0 +1,140 @@
+//! Matches triple patterns in particular graphs, and runs the inside of `GRAPH`.
+
+use std::collections::BTreeMap;
+
+use hashbrown::HashMap;
+use tessera_store::Id;
+
+use super::{Evaluator, Sink};
+use crate::{
+    View,
+    error::Result,
+    graphs::{Graphs, Match},
+    sparql::{
+        plan::{Graph, Place},
+        row::{Row, Value, Var},
+    },
+};
+
+impl Evaluator<'_> {
+    /// Without a `graph` variable, the triple is matched in the merge of the active graphs.
+    pub(super) fn match_quad(
+        &self,
+        triple: &[Place; 3],
+        graph: Option<Var>,
+        mut rows: Vec<Row>,
+        sink: Sink,
+    ) -> Result<()> {
+        let variables = Vec::from_iter(triple.iter().filter_map(Place::variable).chain(graph));
+        self.look_up(&variables, &mut rows)?;
+        let mut askers = HashMap::<[Option<Id>; 3], Vec<Row>>::new();
+        for row in rows {
+            let [subject, predicate, object] = triple.each_ref().map(|place| key(&place.value(&row)));
+            let is_known = graph.is_none_or(|graph| key(&row.values[graph]).is_some());
+            if let (Some(subject), Some(predicate), Some(object), true) =
+                (subject, predicate, object, is_known)
+            {
+                askers.entry([subject, predicate, object]).or_default().push(row);
+            }
+        }
+        let (patterns, askers): (Vec<_>, Vec<_>) = askers.into_iter().unzip();
+        let mut extend = |matches: Vec<Match>| {
+            self.budget.proceed()?;
+            self.batched(sink, |out| {
+                for (position, ids, graph_id) in matches {
+                    for mut row in askers[position].iter().cloned() {
+                        let places = triple.iter().map(Place::variable).chain([graph]);
+                        let mut cells = places.zip(ids.into_iter().chain([graph_id]));
+                        if cells.all(|(at, id)| at.is_none_or(|at| row.values[at].narrow(&Value::Key(id)))) {
+                            out.push(row)?;
+                        }
+                    }
+                }
+                Ok(())
+            })
+        };
+        let Some(graph) = graph else {
+            return self.match_in_active_graphs(&patterns, self.wanted_rows.get(), &mut extend);
+        };
+        let bound: Option<Vec<Id>> = askers.iter().flatten().map(|row| row.values[graph].key()).collect();
+        let named = &self.sources.named;
+        let graphs =
+            bound.map_or(named.clone(), |it| Graphs::among(it.into_iter().filter(|&it| named.contains(it))));
+        self.closure.quads(&patterns, &graphs, self.wanted_rows.get(), &mut extend)
+    }
+
+    /// Hands `take` each triple that matches once, however many of the active graphs hold it.
+    pub(super) fn match_in_active_graphs(
+        &self,
+        patterns: &[[Option<Id>; 3]],
+        wave_rows: usize,
+        take: &mut dyn FnMut(Vec<Match>) -> Result<()>,
+    ) -> Result<()> {
+        let graphs = self.sources.default.as_ref().expect("only a plan for given graphs matches in them");
+        self.closure.quads(patterns, graphs, wave_rows, &mut |mut matches| {
+            matches.dedup_by_key(|&mut (position, triple, _)| (position, triple));
+            take(matches)
+        })
+    }
+
+    pub(super) fn graph(&self, step: &Graph, mut rows: Vec<Row>, sink: Sink) -> Result<()> {
+        forget_keys(&step.crossing, &mut rows);
+        let (inside, leave) = (self.inside(None), &mut |mut rows: Vec<Row>| {
+            forget_keys(&step.crossing, &mut rows);
+            sink(rows)
+        });
+        let Some(name) = &step.name else {
+            return inside.run(&step.plan, rows, &mut |rows| inside.run(&step.last, rows, leave));
+        };
+
+        let variable = Vec::from_iter(name.variable());
+        inside.look_up(&variable, &mut rows)?;
+        let (mut by_graph, mut open) = (BTreeMap::<Id, Vec<Row>>::new(), Vec::new());
+        for row in rows {
+            match key(&name.value(&row)) {
+                Some(Some(graph)) => by_graph.entry(graph).or_default().push(row),
+                Some(None) => open.push(row),
+                None => {}
+            }
+        }
+        let all = match &self.sources.named {
+            _ if open.is_empty() => &[],
+            Graphs::Among(graphs) => &graphs[..],
+            Graphs::All | Graphs::Named => self.closure.named_graphs()?,
+        };
+        for (graph, rows) in by_graph.into_iter().chain(all.iter().map(|&graph| (graph, open.clone()))) {
+            if self.sources.named.contains(graph) && (step.needs_a_triple || self.closure.has_graph(graph)?) {
+                self.inside(Some(graph)).run(&step.plan, rows, &mut |mut rows| {
+                    inside.look_up(&variable, &mut rows)?;
+                    rows.retain_mut(|row| {
+                        variable.iter().all(|&at| row.values[at].narrow(&Value::Key(graph)))
+                    });
+                    inside.run(&step.last, rows, leave)
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// An evaluator of asserted triples, for which `graph` is the active one.
+    fn inside(&self, graph: Option<Id>) -> Self {
+        let mut inside = Self { view: View::Asserted, graph, ..self.clone() };
+        inside.sources.default = Some(Graphs::among(graph));
+        inside
+    }
+}
+
+/// What `value` makes of its place in a pattern: `None` if it is a term that the version does not have.
+fn key(value: &Value) -> Option<Option<Id>> {
+    if value.is_bound() { value.key().map(Some) } else { Some(None) }
+}
+
+fn forget_keys(variables: &[Var], rows: &mut [Row]) {
+    for row in rows {
+        for &variable in variables {
+            if let Value::Term(term) = &mut row.values[variable] {
+                term.key = None;
+            }
+        }
+    }
+}

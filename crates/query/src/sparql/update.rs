@@ -1,0 +1,326 @@
+//! SPARQL 1.1 Update: turns a request into the chunks of one batch.
+//!
+//! Nothing here changes a version, so an operation cannot see what an earlier one in its request did. That is why
+//! only the first may read.
+
+use std::{collections::HashSet, mem::take};
+
+use hashbrown::HashMap;
+use oxrdf::{BlankNode, NamedNode, Term, TermRef};
+use spargebra::{
+    GraphUpdateOperation as Operation,
+    algebra::{GraphTarget, QueryDataset},
+    term::{GraphName, GraphNamePattern, GroundQuad, Quad, QuadPattern, TermPattern},
+};
+use tessera_api::BatchKind;
+use tessera_rdf::{Action, Chunk, ChunkBuilder, Kind, Scope, to_text};
+
+use super::{
+    Dataset, Limits, UNNAMED_GRAPH,
+    budget::Budget,
+    compile::compile,
+    evaluate::Evaluator,
+    means_unnamed_graph, on_enough_stack,
+    parse::{Statement, parse_update},
+    plan::Output,
+};
+use crate::{Closure, Error, View, error::Result};
+
+const CHUNK_BYTES: usize = 4 << 20;
+
+const LOAD_REFUSAL: &str =
+    "LOAD is not supported, since tessera fetches nothing: send the document itself to /store or /batches";
+const LATE_READ_REFUSAL: &str = "it is not supported for an operation after the first to have a WHERE, or to be COPY, \
+    MOVE or ADD, or to name ALL or NAMED, since it would not see the earlier ones: send it as a request of its own";
+
+/// A request to update.
+#[derive(Clone, Copy, Debug)]
+pub struct Update<'a> {
+    /// Its operations in SPARQL.
+    pub text: &'a str,
+    /// What relative IRIs in it are relative to.
+    pub base_iri: Option<&'a str>,
+    /// The default graph of a `WHERE` that names none.
+    pub view: View,
+    /// The graphs that the request's parameters name for its `WHERE`.
+    pub dataset: &'a Dataset,
+}
+
+/// What can be told of an update without any data.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outline {
+    /// The kind of its batch.
+    pub kind: BatchKind,
+    /// The IRI of the graph that it empties, if it is a replacement.
+    pub graph: Option<String>,
+    /// Whether its changes depend on the version.
+    pub reads: bool,
+}
+
+impl Update<'_> {
+    /// Also refuses whatever [`Update::changes`] would refuse in any version.
+    pub fn outline(self) -> Result<Outline> {
+        on_enough_stack(self.text, || {
+            let statements = self.parse()?;
+            let reads = statements.iter().any(reads);
+            let operations = Vec::from_iter(statements.iter().flat_map(|statement| &statement.operations));
+            let only_adds = |operation: &&Operation| match operation {
+                Operation::DeleteInsert { delete, .. } => delete.is_empty(),
+                other => matches!(other, Operation::InsertData { .. } | Operation::Create { .. }),
+            };
+            let (kind, graph) = match operations[..] {
+                [Operation::Clear { graph, .. } | Operation::Drop { graph, .. }] if !reads => {
+                    let iri = if let GraphTarget::NamedNode(iri) = graph { Some(iri.as_str()) } else { None };
+                    (BatchKind::Replace, iri.filter(|iri| !means_unnamed_graph(iri)).map(str::to_owned))
+                }
+                _ if operations.iter().all(only_adds) => (BatchKind::Add, None),
+                _ => (BatchKind::Patch, None),
+            };
+            Ok(Outline { kind, graph, reads })
+        })
+    }
+
+    /// Hands `take` the chunks of the batch whose new blank nodes are in `scope`. After an error they are no batch.
+    pub fn changes(
+        self,
+        closure: &Closure,
+        limits: Limits,
+        scope: &Scope,
+        take: &mut dyn FnMut(Chunk) -> Result<()>,
+    ) -> Result<()> {
+        on_enough_stack(self.text, || {
+            let (budget, closure) = (&Budget::new(limits), &closure.within(limits.memory_bytes));
+            let mut batch =
+                Batch { closure, budget, scope, blank_nodes: 0, chunk: ChunkBuilder::default(), take };
+            for statement in self.parse()? {
+                let given = match statement.copies {
+                    true => Some(QueryDataset {
+                        default: vec![NamedNode::new_unchecked(UNNAMED_GRAPH)],
+                        named: None,
+                    }),
+                    false => self.dataset.given(),
+                };
+                for operation in statement.operations {
+                    batch.apply(operation, self.view, given.as_ref(), statement.base_iri.clone())?;
+                }
+            }
+            batch.flush()
+        })
+    }
+
+    fn parse(self) -> Result<Vec<Statement>> {
+        let refuse = |why: &str| Err(Error::BadQuery(why.to_owned()));
+        let (statements, mut labels) = (parse_update(self.text, self.base_iri)?, HashSet::new());
+        for operation in statements.iter().flat_map(|statement| &statement.operations) {
+            match operation {
+                Operation::Load { .. } => return refuse(LOAD_REFUSAL),
+                Operation::DeleteInsert { using: Some(_), .. } if self.dataset.given().is_some() => {
+                    return refuse(
+                        "name the graphs of a WHERE either with WITH and USING, or with parameters",
+                    );
+                }
+                Operation::InsertData { data } => {
+                    let terms =
+                        data.iter().flat_map(|quad| [quad.subject.as_ref().into(), quad.object.as_ref()]);
+                    let own = HashSet::<TermRef>::from_iter(terms.filter(TermRef::is_blank_node));
+                    if !own.into_iter().all(|label| labels.insert(label)) {
+                        return refuse("two operations must not use the same label for a blank node");
+                    }
+                }
+                _ => {}
+            }
+        }
+        if statements.iter().skip(1).any(reads) { refuse(LATE_READ_REFUSAL) } else { Ok(statements) }
+    }
+}
+
+fn reads(statement: &Statement) -> bool {
+    statement.operations.iter().any(|operation| match operation {
+        Operation::Clear { graph, .. } | Operation::Drop { graph, .. } => {
+            matches!(graph, GraphTarget::AllGraphs | GraphTarget::NamedGraphs)
+        }
+        other => matches!(other, Operation::DeleteInsert { .. }),
+    })
+}
+
+/// A batch in the making.
+struct Batch<'a> {
+    closure: &'a Closure,
+    budget: &'a Budget<'a>,
+    scope: &'a Scope,
+    /// How many have been made. Numbering them makes a repeated request give the same content.
+    blank_nodes: u64,
+    chunk: ChunkBuilder,
+    take: &'a mut dyn FnMut(Chunk) -> Result<()>,
+}
+
+/// The text of the term that a variable of the `WHERE` is bound to.
+type Solution<'a> = &'a dyn Fn(&oxrdf::Variable) -> Option<Vec<u8>>;
+
+impl Batch<'_> {
+    fn apply(
+        &mut self,
+        operation: Operation,
+        view: View,
+        dataset: Option<&QueryDataset>,
+        base_iri: Option<oxiri::Iri<String>>,
+    ) -> Result<()> {
+        match operation {
+            Operation::InsertData { data } => self.data(Action::Add, data),
+            Operation::DeleteData { data } => {
+                self.data(Action::Delete, data.into_iter().map(unground).collect())
+            }
+            Operation::DeleteInsert { delete, insert, using, pattern } => {
+                let delete = Vec::from_iter(delete.into_iter().map(|it| QuadPattern {
+                    subject: it.subject.into(),
+                    predicate: it.predicate,
+                    object: it.object.into(),
+                    graph_name: it.graph_name,
+                }));
+                let query = spargebra::Query::Select { dataset: using, pattern: *pattern, base_iri };
+                self.modify(&delete, &insert, &query, view, dataset)
+            }
+            Operation::Clear { graph, .. } | Operation::Drop { graph, .. } => self.clear(graph),
+            // A graph exists for as long as it holds something.
+            Operation::Create { .. } => Ok(()),
+            Operation::Load { .. } => unreachable!("it was refused"),
+        }
+    }
+
+    fn data(&mut self, action: Action, quads: Vec<Quad>) -> Result<()> {
+        let template = Vec::from_iter(quads.into_iter().map(|quad| QuadPattern {
+            subject: Term::from(quad.subject).into(),
+            predicate: quad.predicate.into(),
+            object: quad.object.into(),
+            graph_name: quad.graph_name.into(),
+        }));
+        let mut chunk = take(&mut self.chunk);
+        self.instantiate(action, &template, &|_| None, &mut chunk);
+        self.chunk = chunk;
+        self.flush_if_full()
+    }
+
+    fn modify(
+        &mut self,
+        delete: &[QuadPattern],
+        insert: &[QuadPattern],
+        query: &spargebra::Query,
+        view: View,
+        dataset: Option<&QueryDataset>,
+    ) -> Result<()> {
+        let program = compile(query, self.closure, view, dataset, self.budget)?;
+        let Output::Select(columns) = &program.output else { unreachable!("the query is a SELECT") };
+        let columns = HashMap::<_, _>::from_iter(columns.iter().map(|(name, variable)| (name, *variable)));
+        let makes_nodes = insert
+            .iter()
+            .flat_map(|it| [&it.subject, &it.object])
+            .any(|it| matches!(it, TermPattern::BlankNode(_)));
+        // All deletions come before all additions, so beside deletions the additions have to wait.
+        let (mut additions, mut waiting, mut held) =
+            (ChunkBuilder::default(), Vec::new(), self.budget.hold(0)?);
+        self.flush()?;
+        Evaluator::new(self.closure, self.budget, &program).for_each(&program.plan, |row| {
+            let solution =
+                |name: &oxrdf::Variable| Some(row.values[*columns.get(name)?].term()?.text.to_vec());
+            let mut deletions = take(&mut self.chunk);
+            self.instantiate(Action::Delete, delete, &solution, &mut deletions);
+            self.chunk = deletions;
+            self.flush_if_full()?;
+            for _ in 0..if makes_nodes { row.count } else { 1 } {
+                self.budget.tick()?;
+                self.instantiate(Action::Add, insert, &solution, &mut additions);
+                if additions.bytes() >= CHUNK_BYTES && delete.is_empty() {
+                    (self.take)(take(&mut additions).finish())?;
+                } else if additions.bytes() >= CHUNK_BYTES {
+                    held.grow(additions.bytes())?;
+                    waiting.push(take(&mut additions).finish());
+                }
+            }
+            Ok(())
+        })?;
+        self.flush()?;
+        self.chunk = additions;
+        waiting.into_iter().try_for_each(&mut self.take)
+    }
+
+    /// Puts in `chunk` the quads that `template` makes of `solution`, but for those that are not RDF.
+    fn instantiate(
+        &mut self,
+        action: Action,
+        template: &[QuadPattern],
+        solution: Solution,
+        chunk: &mut ChunkBuilder,
+    ) {
+        let mut nodes = HashMap::<&BlankNode, Vec<u8>>::new();
+        // A node that the query has made, with BNODE, becomes one of this batch.
+        let stored = |text: Vec<u8>| match text.strip_prefix(b"_:") {
+            Some(label) if !Scope::is_stored_label(label) => self.scope.label(&[b"q", label].concat()),
+            _ => text,
+        };
+        for QuadPattern { subject, predicate, object, graph_name } in template {
+            let [subject, object] = [subject, object].map(|place| match place {
+                TermPattern::NamedNode(iri) => Some(to_text(iri)),
+                TermPattern::Literal(literal) => Some(to_text(literal)),
+                TermPattern::Variable(variable) => solution(variable).map(stored),
+                TermPattern::BlankNode(node) => {
+                    let text = nodes.entry(node).or_insert_with(|| {
+                        self.blank_nodes += 1;
+                        self.scope.label(self.blank_nodes.to_string().as_bytes())
+                    });
+                    Some(text.clone())
+                }
+            });
+            let iri = |variable| solution(variable).filter(|text| Kind::of(text) == Kind::Iri);
+            let predicate = match predicate {
+                spargebra::term::NamedNodePattern::NamedNode(iri) => Some(to_text(iri)),
+                spargebra::term::NamedNodePattern::Variable(variable) => iri(variable),
+            };
+            let graph = match graph_name {
+                GraphNamePattern::DefaultGraph => Some(format!("<{UNNAMED_GRAPH}>").into_bytes()),
+                GraphNamePattern::NamedNode(iri) => Some(to_text(iri)),
+                GraphNamePattern::Variable(variable) => iri(variable),
+            };
+            let subject = subject.filter(|text| Kind::of(text) != Kind::Literal);
+            if let (Some(subject), Some(predicate), Some(object), Some(graph)) =
+                (subject, predicate, object, graph)
+            {
+                chunk.push(action, named(&graph), [&subject, &predicate, &object]);
+            }
+        }
+    }
+
+    fn clear(&mut self, target: GraphTarget) -> Result<()> {
+        match &target {
+            GraphTarget::NamedNode(iri) => self.chunk.clear(named(&to_text(iri))),
+            GraphTarget::DefaultGraph | GraphTarget::AllGraphs => self.chunk.clear(None),
+            GraphTarget::NamedGraphs => {}
+        }
+        if matches!(target, GraphTarget::AllGraphs | GraphTarget::NamedGraphs) {
+            for graphs in self.closure.named_graphs()?.chunks(1 << 10) {
+                let names = self.closure.names(View::Asserted, graphs.to_vec())?;
+                graphs.iter().for_each(|&graph| self.chunk.clear(Some(names.one(graph))));
+                self.flush_if_full()?;
+            }
+        }
+        Ok(())
+    }
+
+    fn flush_if_full(&mut self) -> Result<()> {
+        if self.chunk.bytes() >= CHUNK_BYTES { self.flush() } else { Ok(()) }
+    }
+
+    fn flush(&mut self) -> Result<()> {
+        let chunk = take(&mut self.chunk).finish();
+        if chunk.is_empty() { Ok(()) } else { (self.take)(chunk) }
+    }
+}
+
+/// The text of a graph's IRI, unless that means the unnamed graph.
+fn named(text: &[u8]) -> Option<&[u8]> {
+    Some(text).filter(|text| !str::from_utf8(&text[1..text.len() - 1]).is_ok_and(means_unnamed_graph))
+}
+
+fn unground(quad: GroundQuad) -> Quad {
+    let graph_name: GraphName = quad.graph_name;
+    Quad { subject: quad.subject.into(), predicate: quad.predicate, object: quad.object.into(), graph_name }
+}
