@@ -14,7 +14,7 @@ The log was in redb. A running database cannot be checked from outside: its cach
 each commit changes the file. Loading a copy of it would have found only the damage that already matters. That was reasoned, not built.
 
 The log is always read from memory, so it needs no database. It is now an append-only file of checksummed records
-(`consensus/record_file`), whose writer keeps a hash of all it wrote. The scrub drops the page cache, reads the file and compares, which
+(`consensus/record_file`, e195d01), whose writer keeps a hash of all it wrote. The scrub drops the page cache, reads the file and compares, which
 finds any flipped bit; the repair is the same rewrite that a snapshot does. A torn last record cannot be told from one that rotted while
 the node was down. It counts as the one stale disk that recovery allows for.
 
@@ -29,7 +29,7 @@ Only the last was built.
    machines have. Nothing uncommitted is ever in it, and a field that is added to `Batch` is in it without further work. It costs one
    more round of fsyncs for each batch or withdrawal, side by side, and a file that grows with the number of batches on every node.
 
-The third also gave the other two things that were needed. The file says how far its node saw the log committed, so recovery waits when
+The third (f72923b) also gave the other two things that were needed. The file says how far its node saw the log committed, so recovery waits when
 the best log ends before that. And a node can compare the file with the catalog.
 
 ## Noticing a fork
@@ -54,3 +54,4 @@ cluster while a voter is dead.
 - Wrong guess: that an acknowledgement could always wait for two history files. After `admin recover` on the last of three machines no
   withdrawal was answered, which `only_an_operator_goes_on_without_the_voters` showed. Only machines that are up count now.
 - All seven tests in `cli/tests/storage/catalog.rs` fail at 0.1, as do the five new scenarios of the fault suite.
+- Not measured: what the extra fsync adds to an upload on real disks.

@@ -10,12 +10,13 @@ use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+use xxhash_rust::xxh3::Xxh3;
 
 use crate::checked;
 
 /// The extension of a file that is still being written, and is of no use after a crash.
 pub const DRAFT: &str = "draft";
+const READ_BYTES: usize = 256 << 10;
 
 pub struct RecordFile {
     path: PathBuf,
@@ -57,12 +58,15 @@ impl RecordFile {
     pub fn is_intact(&self) -> bool {
         let check = || {
             let (named, open) = (fs::metadata(&self.path)?, self.file.metadata()?);
-            let mut content = vec![0; self.bytes as usize];
+            let (mut hash, mut buffer) = (Xxh3::new(), vec![0; READ_BYTES]);
             forget_cached(&self.file);
-            self.file.read_exact_at(&mut content, 0)?;
+            for offset in (0..self.bytes).step_by(READ_BYTES) {
+                let part = &mut buffer[..READ_BYTES.min((self.bytes - offset) as usize)];
+                self.file.read_exact_at(part, offset)?;
+                hash.update(part);
+            }
             io::Result::Ok(
-                (named.ino(), named.len()) == (open.ino(), self.bytes)
-                    && xxh3_64(&content) == self.hash.digest(),
+                (named.ino(), named.len()) == (open.ino(), self.bytes) && hash.digest() == self.hash.digest(),
             )
         };
         check().unwrap_or(false)

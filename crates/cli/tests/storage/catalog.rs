@@ -188,6 +188,12 @@ fn await_waiting_for(cluster: &Cluster, what: &str) {
     });
 }
 
+fn start_the_last_and_find_nothing_lost(mut cluster: Cluster) {
+    cluster.start_all();
+    assert_eq!(cluster.status(0)["version"], 2);
+    assert_eq!(retried(|| cluster.get(0, "/batches/late")).status, 200);
+}
+
 #[test]
 fn two_old_disks_of_five_lose_nothing_if_the_last_voter_comes_in_time() {
     let mut cluster = Cluster::stopped(TESSERA, 5);
@@ -195,11 +201,7 @@ fn two_old_disks_of_five_lose_nothing_if_the_last_voter_comes_in_time() {
     cluster.environment.push(("TESSERA_WAIT_FOR_VOTERS".into(), "1h".into()));
     start_all_but(&mut cluster, 5, knowing);
     await_waiting_for(&cluster, "the last voter");
-    cluster.start_all();
-    assert_eq!(
-        (cluster.status(0)["version"].as_u64(), cluster.get(0, "/batches/late").status),
-        (Some(2), 200)
-    );
+    start_the_last_and_find_nothing_lost(cluster);
 }
 
 #[test]
@@ -208,11 +210,7 @@ fn a_node_that_never_voted_keeps_the_others_from_going_on_from_old_disks() {
     let knowing = roll_back_two_of_five_voters(&mut cluster);
     start_all_but(&mut cluster, 6, knowing);
     await_waiting_for(&cluster, "those that answer have old disks");
-    cluster.start_all();
-    assert_eq!(
-        (cluster.status(0)["version"].as_u64(), cluster.get(0, "/batches/late").status),
-        (Some(2), 200)
-    );
+    start_the_last_and_find_nothing_lost(cluster);
 }
 
 /// The cluster goes on without the only node that knows better, and publishes a version 2 of its own.
