@@ -8,7 +8,7 @@ of an expression is another blank node, where ELK shares equal ones.
 ## Choices
 - **ELK's calculus, in helper relations.** Only contexts are classified, and only expressions on the left of an axiom are built from their
   parts. Told expressions are taken apart once, in the index, and not once for each context. On the Gene Ontology the engine derives
-  7.6 million facts for 1.01 million pairs and edges.
+  about 8 million facts for 1.01 million pairs and edges.
 - **A waste that stays.** A rule cannot tell an asserted `rdfs:subClassOf` from one that it showed, so it reads its own output as axioms.
   That is most of the 3.7 million derivations of `el-told`.
 - **Edges are never read back.** Links are a helper relation, so an asserted `C p D`, or a fact about individuals, is not taken for an axiom.
@@ -48,9 +48,13 @@ In the repository, 2,000 random ontologies are held against a canonical model th
 needed by at least one case.
 
 ## Time on the Gene Ontology
-From N-Triples to a written answer, three runs each on the same four cores of a machine whose load was about 45, so the CPU times say more.
+From N-Triples to a written answer, at a2796fd. Three runs each, in turn, held to the same four cores. The machine's load was 100 to 150 on 32
+cores, so the CPU times say more than the seconds. The peers' times include starting Java, and 6 to 22 s of loading.
 
-| | seconds | CPU seconds | memory |
-|---|---|---|---|
-| ELK 0.6.0, pairs only | 13.7 to 20.8, of which 7 to 10 to load | 31 to 39 | 1.4 GB |
-| relation-graph 2.3.2, edges only | 49 to 66, of which 8 to load | 88 to 113 | 4.4 GB |
+| | gives | seconds | CPU seconds | memory |
+|---|---|---|---|---|
+| `tessera reason` | pairs and edges | 2.3 to 3.1 | 3.4 to 4.3 | 0.3 GB |
+| ELK 0.6.0 | pairs | 15 to 31 | 32 to 36 | 1.2 to 1.7 GB |
+| relation-graph 2.3.2 | edges | 56 to 112 | 93 to 118 | 3.0 to 4.9 GB |
+
+With four workers free to use any core it took 1.4 and 1.6 s, and with one 2.7 s. The engine before 8033a7e, in a development build, took 9 s and 3.7 GB.

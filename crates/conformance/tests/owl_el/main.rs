@@ -26,7 +26,7 @@ const CASES: [(&str, &str); 14] = [
     (":A owl:intersectionOf (:B)", "A subClassOf B, B subClassOf A"),
     (":A owl:unionOf (:B :C)", "B subClassOf A, C subClassOf A"),
     (":A owl:complementOf :B . :C rdfs:subClassOf :A, :B", "C subClassOf A, C subClassOf B, C subClassOf Nothing"),
-    (":A owl:onProperty :p ; owl:someValuesFrom :B", "A p B"),
+    (":A owl:onProperty :p ; owl:someValuesFrom :B . :p rdfs:subPropertyOf owl:topObjectProperty", "A p B"),
     (":A owl:disjointUnionOf (:B :C) . :D rdfs:subClassOf :B, :C",
         "B subClassOf A, C subClassOf A, D subClassOf A, D subClassOf B, D subClassOf C, D subClassOf Nothing"),
     (":A rdfs:subClassOf [ owl:onProperty :p ; owl:hasValue :x ] . :x a :C, owl:NamedIndividual . :C a owl:Class . \
@@ -51,7 +51,8 @@ fn owl_el() -> RuleSet {
 /// The subclass pairs and the edges between IRIs, by their local names.
 fn pairs_and_edges(closure: &[String]) -> BTreeSet<String> {
     let is_shown = |[s, p, o]: &[&str; 3]| {
-        s.starts_with('<') && o.starts_with('<') && (p.starts_with("<x:") || p.ends_with("#subClassOf>"))
+        let is_edge = p.starts_with("<x:") || p.ends_with("#topObjectProperty>");
+        s.starts_with('<') && o.starts_with('<') && (is_edge || p.ends_with("#subClassOf>"))
     };
     let local = |term: &str| term.trim_end_matches('>').rsplit([':', '#']).next().unwrap().to_owned();
     closure
