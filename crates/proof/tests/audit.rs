@@ -7,6 +7,7 @@ use tessera_conformance::{Case, check_cases, check_random_cases, chunk, naive, t
 use tessera_proof::audit::{Audit, Findings, Tables};
 use tessera_proof::sources::{Summary, Wanted};
 use tessera_query::{Closure, Error, LocalShards, Reply, Request, Shards, View};
+use tessera_rdf::{ChunkBuilder, Format, parse_document};
 use tessera_reference::Form;
 use tessera_rules::{Rule, RuleSet, Slot};
 use tessera_store::Order;
@@ -185,4 +186,29 @@ fn a_summary_rules_out_the_facts_that_its_chunk_lacks() {
     perhaps.sort_unstable();
     assert_eq!(perhaps, Vec::from_iter((0..1000).step_by(2)));
     assert_eq!(perhaps, wanted.within(&even)[0].facts);
+}
+
+#[test]
+fn a_triple_may_be_missing_only_if_a_later_chunk_takes_it_from_its_graph() {
+    let rules = &RuleSet::parse(&[]).unwrap();
+    let closure = &Setting::usual(1).finish(rules, &Checkpoint::empty(1), &[]).unwrap().closure();
+    let tables = &Tables::new(1, u64::MAX, std::env::temp_dir());
+    let audit = Audit { closure, rules, sample: Some(0), tables, peers: tables };
+    audit.hash_terms(0).and_then(|_| audit.check_partition(0)).unwrap();
+    let patch = |row: &str| parse_document(row, Format::Patch).unwrap();
+    let clearing = |graph: &[u8]| {
+        let mut chunk = ChunkBuilder::default();
+        chunk.clear(Some(graph));
+        chunk.finish()
+    };
+    for (later, problems) in [
+        (patch("D <e:s> <e:p> <e:o> <e:g> ."), 0),
+        (clearing(b"<e:g>"), 0),
+        (patch("D <e:s> <e:p> <e:o> ."), 1),
+        (patch("D <e:s> <e:p> <e:x> <e:g> ."), 1),
+        (clearing(b"<e:h>"), 1),
+    ] {
+        let findings = audit.check_chunk(&patch("A <e:s> <e:p> <e:o> <e:g> ."), [Ok(later)].into_iter());
+        assert_eq!(findings.unwrap().problems.len(), problems);
+    }
 }

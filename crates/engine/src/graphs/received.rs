@@ -78,7 +78,9 @@ impl<'a> Received<'a> {
             portion.retain(|change| {
                 self.clearings.get(&change.graph).is_none_or(|&at| at <= change.stamp.time())
             });
-            portion.sort_unstable();
+            // Few triples have several changes, and to compare only triples is much quicker.
+            portion.sort_unstable_by_key(|change| change.triple);
+            portion.chunk_by_mut(|a, b| a.triple == b.triple).for_each(<[Quad]>::sort_unstable);
             let same = portion.chunk_by(|a, b| (a.triple, a.graph) == (b.triple, b.graph));
             runs.push(QuadRun::of_sorted(same.map(|changes| changes[changes.len() - 1]), scratch));
             portion.clear();

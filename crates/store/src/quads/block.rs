@@ -24,8 +24,8 @@ fn id(upper: u32, partition: u32) -> Id {
 
 /// Appends the block of 1 to [`BLOCK_QUADS`] quads to `out`.
 pub(super) fn pack(quads: &[Quad], out: &mut Vec<u8>) {
-    let mut labels = Vec::from_iter(quads.iter().map(|quad| (quad.graph, quad.stamp)));
-    labels.dedup();
+    let label = |quad: &Quad| (quad.graph, quad.stamp);
+    let mut labels = Vec::from_iter(quads.chunk_by(|a, b| label(a) == label(b)).map(|same| label(&same[0])));
     labels.sort_unstable();
     labels.dedup();
     out.extend([quads.len(), labels.len()].map(|count| (count - 1) as u8));
@@ -34,7 +34,9 @@ pub(super) fn pack(quads: &[Quad], out: &mut Vec<u8>) {
     write(&labels, out, |(graph, _)| graph.partition() as u32);
     write(&labels, out, |(_, stamp)| (stamp.0 >> 32) as u32);
     write(&labels, out, |(_, stamp)| stamp.0 as u32);
-    write(quads, out, |quad| labels.partition_point(|label| *label < (quad.graph, quad.stamp)) as u32);
+    // A column without bits is the same whatever its length.
+    let rows = if labels.len() == 1 { &quads[..1] } else { quads };
+    write(rows, out, |quad| labels.partition_point(|other| *other < label(quad)) as u32);
 
     let mut subject = upper(quads[0].triple.key());
     out.extend(subject.to_le_bytes());

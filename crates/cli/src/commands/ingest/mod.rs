@@ -65,8 +65,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         return Err(bad_input("each file is a batch, and would replace the one before: give one file"));
     }
     Scope::of_file(0).in_graph(args.graph.as_deref()).map_err(|error| error.in_file("--graph"))?;
-    let is_patch = |path: &PathBuf| matches!(Format::of_path(path), Ok((Format::Patch, _)));
-    let jobs = if args.files.iter().any(is_patch) { 1 } else { args.jobs };
+    let jobs = if args.files.iter().any(|path| is_patch(path)) { 1 } else { args.jobs };
     let ingest = Ingest {
         client: args.connection.client()?,
         progress: Progress::start(),
@@ -150,6 +149,11 @@ impl Ingest {
             let advice = "To have its triples back, ingest it under a new --id";
             return Err(bad_input(format!("{name}: its batch {id} has been withdrawn, for good. {advice}")));
         }
+        if *already && (self.args.replace || is_patch(path)) {
+            let advice =
+                "it took effect when it was first saved. To apply it after later changes, give a new --id";
+            self.progress.line(format!("{}: {advice}", path.display()));
+        }
         if self.args.json {
             return print(serde_json::to_string(batch)?);
         }
@@ -160,6 +164,10 @@ impl Ingest {
 }
 
 type Outcome = Result<Saved, tessera_client::Error>;
+
+fn is_patch(path: &Path) -> bool {
+    matches!(Format::of_path(path), Ok((Format::Patch, _)))
+}
 
 /// `None` for stdin and pipes, which can be read only once.
 fn file_bytes(path: &Path) -> Option<u64> {
