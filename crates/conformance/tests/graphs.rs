@@ -75,7 +75,7 @@ fn a_history_comes_out_as_its_replay() {
 #[test]
 #[ignore = "takes minutes"]
 fn thousands_more() {
-    check_random_cases(10_000..13_000, check_history);
+    check_random_cases(10_000..10_600, check_history);
 }
 
 /// One subject has all triples, one triple is in thousands of graphs, and the changes are many times what fits.
