@@ -148,15 +148,28 @@ fn without_any_one_rule_some_row_fails() {
 
 #[test]
 fn a_long_list_of_different_things_costs_far_fewer_helper_facts_than_it_has_pairs() {
-    let members = String::from_iter((0..300).map(|member| format!(":x{member} ")));
-    let triples = turtle(&format!("[] a owl:AllDifferent ; owl:members ({members}) . :x7 = :x290"));
+    let members = String::from_iter((0..1100).map(|member| format!(":x{member} ")));
+    let triples = turtle(&format!("[] a owl:AllDifferent ; owl:members ({members}) . :x7 = :x1090"));
     let rules = RuleSet::parse(&RuleFile::resolve("owl-rl").unwrap()).unwrap();
     let closure = Setting::usual(1).finish(&rules, &Checkpoint::empty(1), &[vec![triples]]).unwrap();
     let mut violations = closure.sorted_lines(tessera_query::Form::Expanded);
     violations.retain(|line| line.contains("violates"));
-    assert_eq!(violations, turtle_lines(":x7 t:violates t:eq-diff2 . :x290 t:violates t:eq-diff2"));
+    assert_eq!(violations, turtle_lines(":x7 t:violates t:eq-diff2 . :x1090 t:violates t:eq-diff2"));
     let entries = closure.partitions[0].reader(Order::BySubject).count(Span::ALL);
-    assert!(entries < 300 * 25, "{entries}");
+    assert!(entries < 1100 * 35, "{entries}");
+}
+
+/// Where cells are at both even and odd places, the links between them may be many. Their levels must not mix.
+#[test]
+fn a_list_that_loops_costs_no_more_than_the_cube_of_its_length() {
+    let cells = String::from_iter(
+        (0..41).map(|cell| format!(":c{cell} rdf:first :x{cell} ; rdf:rest :c{} . ", (cell + 1) % 41)),
+    );
+    let triples = turtle(&format!("{cells} :c40 rdf:rest () . [] a owl:AllDifferent ; owl:members :c0"));
+    let rules = RuleSet::parse(&RuleFile::resolve("consistency").unwrap()).unwrap();
+    let rounds = Setting::usual(1).run(&rules, &Checkpoint::empty(1), &[vec![triples]]).unwrap();
+    let derived: u64 = rounds.iter().map(|round| round.statistics.derived).sum();
+    assert!(derived < 10 * 41_u64.pow(3), "{derived}");
 }
 
 /// The files on lists against the reference reasoner's own code. `engine.rs` holds the engine against that too.

@@ -1,0 +1,50 @@
+# OWL 2 RL: lists as rules
+
+**The problem.** Nine rules of OWL 2 RL read RDF lists of any length, which may be derived, shared, branching, looping, merged by
+equality, or completed a night later. Other reasoners unroll each list into a rule of its own once, at load time. That does not survive a
+schema that is data.
+
+**The decision.** Lists are plain Datalog in the rule files, with *helper relations* for what is worked out on the way (ba24887, 7806ae5).
+A helper fact is an ordinary entry under a predicate that is no term, so checkpoints, nights, equality and copies need nothing new. No
+literal is a predicate, which leaves half of the ids free for those. A chain's partial path has three places (cell, from, to), so the cell is
+packed into the predicate. The price: three such relations in a rule set, and an argument must be among the first 33 million terms of its
+partition. `owl-rl` uses all three.
+
+Helper names belong to their file. So no user's rule can read the built-in ones, and two files can both say `helper:next`.
+
+**Short lists leave no trace on individuals.** The oracle works backwards from the last cell, with one helper fact for each individual
+and cell. Nearly all real lists have two members, so those are one rule each, and helper facts start at three. For keys that matters
+more than for space: pairs that agree on the last property alone are quadratic when it is `country`. With both properties in one join,
+20,000 individuals in two countries take 0.2 s in either order of the key, on the planner of 8033a7e. The planner before it took 12 and 23 s.
+
+**Two places of one list.** `AllDifferent` needs "x at two places", and a rule cannot say that two cells differ. Listing the pairs is
+quadratic. A Fenwick tree gives each cell log n links, such that those forward from one place and back from a later one meet. It only has to be
+complete for a straight list, since any path through a stranger one is an image of that. Seconds of CPU, unoptimised build, busy machine:
+
+| | 5,000 members | its closure | a loop of 101 | two heads on 300 shared cells |
+|---|---|---|---|---|
+| all pairs | 20.7 | 64 MB | 0.05 | 0.1 |
+| a tree, with the list's own cells as its levels, and links that do not know their level (7806ae5) | 6.2 | 0.9 MB | 29 | over 60 |
+| a tree with ten named levels, and the level as the links' argument | 0.75 | 1.0 MB | 0.6 | 0.5 |
+
+The last takes 3.7 s and 7.8 MB for 20,000 members. Its top level stands for all above it, so there is still a pair for each cell and each 512th.
+
+The first tree was a wrong guess: it saved a ternary relation, and was right on every random case. But where a cell is both even and odd, links of
+different levels mix, and the work grows with the fourth power. One random case in 2,000, with a loop of 14 cells, took a minute and gave it away.
+
+For `AllDisjointClasses`, joining instances with the tree was no faster than with the pairs: 2.0 against 2.6 s for 100 classes and 100,000
+instances, and 10 against 4 s for 500. Both are slow for one reason: the plan goes through a class's many partners, not an instance's few classes.
+The tree stays, because it stores nothing quadratic.
+
+**What is still quadratic.** A key of one property, or a `maxCardinality` of 1, costs a step for each pair that it makes equal. The planner
+links a shared key's terms in linear time only in a rule with two atoms on data, and these also ask for a class. 20,000 individuals with
+one value did not finish in 40 s and 7 GB. A key of three or more properties costs a helper fact for each pair that agrees on the last two.
+
+**How it is checked.** The reference reasoner does not read the two files on lists. It walks each list as an automaton reads a word
+(`reference/lists`). On random graphs with twisted lists, that is held against the oracle, the files against that, and the engine against
+that. A proof is found with helper facts like any others, and then each is replaced by the facts under it.
+
+**The RDF suite stays under `owl-horst`.** Two of its tests demand that domains and ranges are *not* inherited, which OWL 2 RL does.
+
+**Contradictions** are counted after publication with the rest of [what a run changed](what-changed.md) (b63a7e0): one request to each partition,
+which counts by object. The alert is on new ones. Real ontologies may have some for good, and an alert that never ends is switched off.
