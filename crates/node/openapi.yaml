@@ -711,12 +711,13 @@ components:
         written_bytes: { type: integer, description: One copy of those that its last attempt wrote. }
     Round:
       type: object
-      required: [round, derived, shipped, new, seconds]
+      required: [round, derived, shipped, new, retired, seconds]
       properties:
         round: { type: integer }
         derived: { type: integer, description: "Triples loaded, concluded, or rewritten because cliques merged; duplicates included." }
         shipped: { type: integer, description: "What was sent for them: triples, or records and sets that stand for many." }
         new: { type: integer }
+        retired: { type: integer, description: "Triples retired because a reason for them was deleted. Those that have another come back as new." }
         seconds: { type: number }
         bytes_shipped: { type: integer }
     Attempt:

@@ -19,7 +19,7 @@ pub fn segment(compress: bool) -> Segment {
     let predicates = Reader::new([&run([1, 0, 2])]).predicates(Span::ALL);
     let quad = |id| Quad { triple: Entry::new(id, id, id), graph: id, stamp: Stamp::HELD };
     let quads = QuadRun::of_sorted(predicates.into_iter().map(quad), None);
-    Segment { by_subject: run([1, 0, 2]), by_object: run([1, 2, 0]), dictionary, quads, generation: 1 }
+    Segment { by_subject: run([1, 0, 2]), by_object: run([1, 2, 0]), dictionary, quads, generation: 1, retracts: false }
 }
 
 /// Overwrites bytes of a sound file, each named by two bytes of position and one of value. Unlike

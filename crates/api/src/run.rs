@@ -84,6 +84,8 @@ pub struct Round {
     pub shipped: u64,
     /// Those of them that were not known before.
     pub new: u64,
+    /// The triples that were retired because a reason for them was deleted. Those that have another come back as `new`.
+    pub retired: u64,
     /// How long it took.
     pub seconds: f64,
     /// The bytes that workers sent to each other.

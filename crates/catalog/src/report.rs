@@ -64,6 +64,8 @@ pub struct Round {
     pub shipped: u64,
     /// Triples that were not known before.
     pub new: u64,
+    /// Triples retired because a reason for them was deleted.
+    pub retired: u64,
     /// Bytes sent between workers.
     pub shipped_bytes: u64,
     /// How long it took.

@@ -335,7 +335,7 @@ impl Catalog {
         if self.open_attempt(id)?.feeds.len() > 1 || self.next_round() > 0 {
             self.note_setback();
         }
-        self.end_attempt("triples have left the input");
+        self.end_attempt("a rebuild is cheaper than the deletion");
         self.discard_checkpoint();
         Ok(())
     }

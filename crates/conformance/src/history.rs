@@ -91,6 +91,27 @@ impl History {
         count
     }
 
+    /// Saves a batch that adds every triple to some graph. Returns its number.
+    pub fn add_all(&mut self) -> usize {
+        let Self { triples, graphs, rng, .. } = self;
+        let row = |triple: &Triple| (Action::Add, graphs[rng.usize(..graphs.len())].clone(), triple.clone());
+        let rows = triples.iter().map(row).collect();
+        self.patch(rows)
+    }
+
+    /// Saves a batch that takes a few triples from all their graphs. Returns its number.
+    pub fn delete_some(&mut self) -> usize {
+        let (held, count) = (self.replay(), self.rng.usize(1..4));
+        let chosen = self.rng.choose_multiple(union(&held), count);
+        let quads = held.into_iter().filter(|(_, triple)| chosen.contains(triple));
+        self.patch(quads.map(|(graph, triple)| (Action::Delete, graph, triple)).collect())
+    }
+
+    fn patch(&mut self, rows: Vec<(Action, Graph, Triple)>) -> usize {
+        self.batches.push(Batch { replaces: None, rows, is_withdrawn: false });
+        self.batches.len() - 1
+    }
+
     /// What comes of the batches that have not been withdrawn.
     pub fn replay(&self) -> Dataset {
         let mut dataset = Dataset::new();

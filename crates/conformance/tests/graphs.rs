@@ -1,14 +1,15 @@
 //! The engine against a plain replay and the reference reasoner, on histories that change graphs.
 
+mod common;
+
 use std::collections::BTreeSet;
 use std::fs::File;
 
+use common::{check, cramped, with_a_chain, workers};
 use fastrand::Rng;
 use tessera_conformance::engine::{Checkpoint, Setting};
 use tessera_conformance::history::{Dataset, History, union};
-use tessera_conformance::{Case, check_random_cases, chunk, compare};
-use tessera_engine::Error;
-use tessera_query::Form;
+use tessera_conformance::{Case, check_cases};
 use tessera_rdf::{
     Action, Budget, Chunk, ChunkBuilder, Compression, Format, Pieces, Scope, label_by_component,
 };
@@ -39,43 +40,63 @@ fn dataset(closure: &Checkpoint) -> Dataset {
     dataset
 }
 
-/// Each night takes a few steps. It must extend the closure unless a triple has left the input, and refuse if one has.
+/// Each night takes a few steps, and extends the closure unless it withdraws a batch. It must not turn to a rebuild, and may
+/// lose its workers after any round.
 fn check_history(case: &Case) -> Result<(), String> {
     let (rules, mut rng) = (case.rule_set(), Rng::with_seed(!case.seed));
     let mut history = History::new(case.triples(), case.seed);
     let mut closure = Checkpoint::empty(rng.usize(1..6));
-    for night in 0..6 {
-        let (first, before) = (history.batches.len(), union(&history.replay()));
-        let changed = Vec::from_iter((0..rng.usize(1..4)).map(|_| history.step()));
-        let (expected, setting) = (history.replay(), Setting::cramped(rng.usize(1..4), &mut rng));
-        let is_lost = !before.is_subset(&union(&expected));
-        let is_withdrawn = changed.iter().any(|&number| number < first);
-        let extended = (!is_withdrawn).then(|| setting.finish(&rules, &closure, &[history.feed(first)]));
-        closure = match extended {
-            Some(Ok(extended)) if !is_lost => extended,
-            Some(Ok(_)) => return Err(format!("night {night} overlooked a loss")),
-            Some(Err(error)) if !is_lost || !error.ends_with(&Error::NeedsRebuild.to_string()) => {
-                return Err(error);
-            }
-            _ => setting.finish(&rules, &Checkpoint::empty(rng.usize(1..6)), &[history.feed(0)])?,
+    for night in 0..7 {
+        let mut first = history.batches.len();
+        let changed = match night {
+            0 if rng.bool() => vec![history.add_all()],
+            _ if rng.bool() => vec![history.delete_some()],
+            _ => Vec::from_iter((0..rng.usize(1..4)).map(|_| history.step())),
         };
-        assert_eq!(dataset(&closure), expected, "night {night}");
-        let reference = tessera_reference::Closure::of(&rules, [&chunk(&Vec::from_iter(union(&expected)))]);
-        let lines = reference.sorted_lines(tessera_reference::Form::Expanded);
-        compare(&format!("night {night}"), &lines, &closure.sorted_lines(Form::Expanded))?;
+        if changed.iter().any(|&number| number < first) {
+            (first, closure) = (0, Checkpoint::empty(rng.usize(1..6)));
+        }
+        let asserted = Case { increments: vec![Vec::from_iter(union(&history.replay()))], ..case.clone() };
+        let mut feeds = vec![history.feed(first)];
+        let setting = loop {
+            let mut setting = cramped(case, workers(&mut rng), &mut rng);
+            setting.tuning.retired_share_max = f64::INFINITY;
+            let mut checkpoints = setting.run(&rules, &closure, &feeds)?;
+            let last = checkpoints.len() - 1;
+            let kept = if rng.u8(..3) == 0 { rng.usize(..=last) } else { last };
+            closure = checkpoints.swap_remove(kept);
+            feeds.drain(..closure.feeds);
+            if kept == last {
+                break setting;
+            }
+        };
+        assert_eq!(dataset(&closure), history.replay(), "night {night}");
+        check(&asserted, &setting, &closure).map_err(|error| format!("night {night}: {error}"))?;
     }
     Ok(())
 }
 
+/// With lists, long chains, helper relations or tests on values.
+fn varied(seed: u64) -> Case {
+    let case = Case::random(seed);
+    match seed % 6 {
+        0 | 1 => Case::random_owl(seed),
+        2 => with_a_chain(&case),
+        3 if case.triples().len() <= 25 => case.with_helpers(),
+        4 => case.with_value_tests(),
+        _ => case,
+    }
+}
+
 #[test]
 fn a_history_comes_out_as_its_replay() {
-    check_random_cases(0..80, check_history);
+    check_cases(varied, 0..90, check_history);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn thousands_more() {
-    check_random_cases(10_000..10_600, check_history);
+    check_cases(varied, 10_000..10_600, check_history);
 }
 
 /// One subject has all triples, one triple is in thousands of graphs, and the changes are many times what fits.

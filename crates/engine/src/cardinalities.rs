@@ -4,7 +4,7 @@
 //! Retired and amended triples are counted too, so a count may be too high. But it is zero only if there is no triple,
 //! and a rule with such an atom is not run at all. The counts travel in the exchange that ends each pass of `insert`.
 
-use std::{collections::BTreeMap, mem};
+use std::{collections::BTreeMap, mem, ops::RangeBounds};
 
 use hashbrown::HashSet;
 use serde::{Deserialize, Serialize};
@@ -12,7 +12,7 @@ use tessera_store::{Id, Span};
 
 use crate::{
     exchange::{Address, Channel, Exchange, Inbox, Item, Votes},
-    store::Store,
+    store::{Store, made_in},
 };
 
 /// With more counts than this for each worker to take in, the predicates' owners first add them up.
@@ -55,10 +55,10 @@ pub(crate) struct Cardinalities {
 }
 
 impl Cardinalities {
-    /// Counts the triples that a job starts with, on all workers.
-    pub fn of(store: &Store, exchange: &mut Exchange) -> Self {
+    /// Counts the entries in the segments of these `generations`, on all workers.
+    pub fn of(store: &Store, generations: impl RangeBounds<u64> + Clone, exchange: &mut Exchange) -> Self {
         let mut cardinalities = Self::default();
-        for segment in store.stored().flat_map(|partition| &partition.segments) {
+        for segment in store.stored().flat_map(|partition| made_in(partition, generations.clone())) {
             for (predicate, entries) in segment.by_subject.block_sizes() {
                 let count = cardinalities.counted.entry(predicate).or_default();
                 *(if segment.generation < store.generation { &mut count.old } else { &mut count.delta }) +=

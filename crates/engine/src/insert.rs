@@ -41,10 +41,14 @@ pub(crate) struct Inserted {
     pub links: Links<Id>,
 }
 
-/// Adds the new `candidates` to the delta. The triples of `same_as` come back as links.
+/// Turns sorted candidates into the entries that they add to a partition, and returns how many are new triples. An entry is
+/// [`Flags::KEPT`] if it may be: an amendment must follow the entry that it amends, even if one end is a hub by now.
+pub(crate) type Decide<'d> = &'d mut dyn FnMut(&mut Vec<Entry>, &Partition) -> u64;
+
+/// Adds to the delta what `decide` makes of the `candidates`. The triples of `same_as` come back as links.
 pub(crate) fn insert(
     mut candidates: Candidates,
-    same_as: Option<Id>,
+    (decide, same_as): (Decide, Option<Id>),
     store: &mut Store,
     replicated: &mut Replicated,
     exchange: &mut Exchange,
@@ -72,7 +76,8 @@ pub(crate) fn insert(
         pass.release(released);
         released = mem::take(&mut candidates.withheld);
         let lists = candidates.by_partition.iter_mut().enumerate();
-        let by_subject: Vec<Run> = lists.map(|(place, waiting)| pass.decide(waiting, place)).collect();
+        let by_subject: Vec<Run> =
+            lists.map(|(place, waiting)| pass.decide(waiting, place, decide)).collect();
         let any_left = candidates.by_partition.iter().chain([&released]).any(|waiting| !waiting.is_empty());
         pass.votes.deferred += u64::from(any_left);
 
@@ -115,7 +120,7 @@ impl Pass<'_, '_, '_> {
     }
 
     /// Returns the entries that a portion of the `waiting` candidates adds, by subject, to the partition at `place`.
-    fn decide(&mut self, waiting: &mut Waiting, place: usize) -> Run {
+    fn decide(&mut self, waiting: &mut Waiting, place: usize, decide: Decide) -> Run {
         if waiting.is_empty() {
             return Run::default();
         }
@@ -137,7 +142,7 @@ impl Pass<'_, '_, '_> {
                 self.votes.deferred += 1;
             }
         }
-        self.statistics.new += keep_changes(&mut entries, &self.store.partitions[place].stored);
+        self.statistics.new += decide(&mut entries, &self.store.partitions[place].stored);
         self.votes.changed += entries.len() as u64;
         hubs::declare_objects(&entries, self.store, &mut self.hubs);
         for entries in entries.chunk_by(|a, b| a.predicate() == b.predicate()) {
@@ -156,11 +161,8 @@ impl Pass<'_, '_, '_> {
     fn send_twins(&mut self, entries: &mut Vec<Entry>, here: usize) {
         entries.retain_mut(|entry| {
             let (subject, object) = (entry.key(), entry.value());
-            // An amendment must follow the entry that it amends, even if one end is a hub by now.
-            if !entry.flags().has(Flags::AMENDS)
-                && (subject.partition() != here || self.store.hub_objects.contains(&object))
-            {
-                *entry = entry.with(Flags::KEPT);
+            if subject.partition() == here && !self.store.hub_objects.contains(&object) {
+                *entry = entry.without(Flags::KEPT);
             }
             let place = |term: Id| if entry.flags().has(Flags::KEPT) { here } else { term.partition() };
             self.by_object.push(self.exchange, place(object), entry.flipped());
@@ -199,7 +201,7 @@ pub(crate) fn link(entry: Entry) -> Option<(Id, Id)> {
 
 /// Makes segments of a pass's entries.
 fn file(by_subject: Vec<Run>, inbox: &mut Inbox, store: &mut Store, statistics: &mut Statistics) {
-    let generation = store.generation;
+    let (generation, retracts) = (store.generation, store.deleting_from.is_some());
     for (place, by_subject) in by_subject.into_iter().enumerate() {
         let address = Address::Partition(store.partitions[place].stored.index);
         let [by_object, amended] = [BY_OBJECT, BY_SUBJECT].map(|channel| {
@@ -210,8 +212,8 @@ fn file(by_subject: Vec<Run>, inbox: &mut Inbox, store: &mut Store, statistics: 
         let owned = &mut store.partitions[place];
         let (dictionary, quads) = (mem::take(&mut owned.new_terms), mem::take(&mut owned.new_quads));
         let segments = [
-            Segment { by_subject, by_object, dictionary, quads, generation },
-            Segment { by_subject: amended, generation, ..Segment::default() },
+            Segment { by_subject, by_object, dictionary, quads, generation, retracts },
+            Segment { by_subject: amended, generation, retracts, ..Segment::default() },
         ];
         owned
             .stored
@@ -220,16 +222,19 @@ fn file(by_subject: Vec<Run>, inbox: &mut Inbox, store: &mut Store, statistics: 
     }
 }
 
-/// Turns sorted candidates into the entries that they add to `stored`. Returns how many are new triples.
+/// How to [`Decide`] on triples that are loaded or derived.
 ///
 /// Deriving a known triple again changes nothing. A candidate amends it only by being asserted or retired,
-/// or by carrying [`Flags::AMENDS`] itself, which insists on its other flags.
-fn keep_changes(candidates: &mut Vec<Entry>, stored: &Partition) -> u64 {
+/// or by carrying [`Flags::AMENDS`] itself, which insists on its other flags. A retired triple that is derived comes back.
+pub(crate) fn keep_changes(candidates: &mut Vec<Entry>, stored: &Partition) -> u64 {
     let (mut find, mut new) = (stored.finder(), 0);
     candidates.retain_mut(|candidate| {
         let flags = candidate.flags().without(Flags::AMENDS);
-        let Some(known) = find(*candidate) else {
-            *candidate = candidate.bare().with(flags);
+        let known = find(*candidate);
+        let Some(known) = known.filter(|known| known.is_live() || !candidate.is_live()) else {
+            let kept =
+                known.map_or(Flags::KEPT, |known| known.flags().without(Flags::RETIRED | Flags::AMENDS));
+            *candidate = candidate.bare().with(flags | kept);
             new += u64::from(candidate.is_live() && candidate.predicate().is_resource());
             return true;
         };
@@ -237,7 +242,6 @@ fn keep_changes(candidates: &mut Vec<Entry>, stored: &Partition) -> u64 {
         if !insists || known.flags().has(flags) {
             return false;
         }
-        assert!(known.is_live() || flags.has(Flags::RETIRED), "a retired triple never comes back");
         let amends = if known.is_live() { Flags::AMENDS } else { Flags::NONE };
         *candidate = known.bare().with(known.flags().without(Flags::AMENDS) | flags | amends);
         true

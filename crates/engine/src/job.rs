@@ -99,13 +99,22 @@ pub struct Header {
     pub unsettled: Vec<usize>,
     /// The symmetric and transitive predicates that have all their pairs, the delta's included.
     pub equivalences: Vec<Id>,
+    /// While triples are being deleted: the generation of the last fixpoint. All later segments hold what has been retired.
+    pub deleting_from: Option<u64>,
 }
 
 impl Header {
     /// The header of a closure that has no triples and no segments yet.
     pub fn empty(partitions: usize) -> Self {
-        let (unsettled, equivalences) = Default::default();
-        Self { layout: Layout::new(partitions), generation: 0, fixpoint: true, unsettled, equivalences }
+        let (unsettled, equivalences, deleting_from) = Default::default();
+        Self {
+            layout: Layout::new(partitions),
+            generation: 0,
+            fixpoint: true,
+            unsettled,
+            equivalences,
+            deleting_from,
+        }
     }
 }
 
@@ -146,6 +155,8 @@ pub struct Tuning {
     pub matches_max: usize,
     /// A cyclic body is joined by intersection unless a key is expected to have no more matches than this.
     pub plain_matches_max: f64,
+    /// A deletion that retires more than this share of the closure gives way to a rebuild.
+    pub retired_share_max: f64,
     /// Whether [`Statistics::plans`] describes each new plan.
     pub describe_plans: bool,
 }
@@ -167,6 +178,7 @@ impl Default for Tuning {
             join_rows_min: 1 << 20,
             matches_max: 1 << 16,
             plain_matches_max: 4.0,
+            retired_share_max: 0.15,
             describe_plans: false,
             round_cost_triples: 32_000,
             set_members_min: 4,
@@ -225,8 +237,8 @@ pub enum Error {
     /// A segment or a scratch file could not be read or written.
     #[error(transparent)]
     Store(#[from] tessera_store::Error),
-    /// A triple of the closure has lost its last graph. What was derived from it cannot be taken back.
-    #[error("triples have left the input, so the closure must be built anew")]
+    /// Taking back what followed from the triples that left the input would cost more than a rebuild.
+    #[error("so much depends on the deleted triples that it is cheaper to build the closure anew")]
     NeedsRebuild,
     /// A link to another process broke, or a check inside the engine failed.
     #[error("a worker stopped: {0}")]

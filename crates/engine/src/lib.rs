@@ -9,6 +9,8 @@
 //! 3. `equality` merges the terms that the delta makes equal, and `equivalence` closes the predicates that are symmetric
 //!    and transitive. Both find connected `components`, and both hand further candidates to `insert`.
 //!
+//! If a feed takes triples out of the input, rounds of `deletion` come first. They use the same planner, join and `insert`.
+//!
 //! The engine knows nothing of catalogs, copies or clients. Its [`Host`] gives it input and gets checkpoints.
 
 mod broadcast;
@@ -16,6 +18,7 @@ mod candidates;
 mod cardinalities;
 mod components;
 mod degrees;
+mod deletion;
 mod equality;
 mod equivalence;
 mod exchange;

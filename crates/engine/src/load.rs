@@ -17,18 +17,26 @@ use crate::{
     store::Store,
 };
 
-/// Numbers the rules' `constants` and the chunks of the `input`. Returns the candidates.
+/// What a feed comes to.
+pub(crate) enum Loaded {
+    /// The candidates, if no triple has lost its last graph.
+    Gained(Candidates),
+    /// Else those that have, for each of this worker's partitions. The gains wait in the new quads.
+    Lost { triples: Vec<Run>, on_all_workers: u64 },
+}
+
+/// Numbers the rules' `constants` and the chunks of the `input`, and applies them to the graphs.
 pub(crate) fn load(
     input: impl Fn() -> Result<Option<Chunk>, Error>,
     constants: &mut Constants,
     store: &mut Store,
     exchange: &mut Exchange,
     statistics: &mut Statistics,
-) -> Result<Candidates, Error> {
+) -> Result<Loaded, Error> {
     let chunks = number(constants, input, store, exchange, &mut statistics.work)?;
     let (mut loaded, mut votes, layout) = (0, Votes::default(), store.layout.clone());
     let chunks = chunks.inspect(|numbered| loaded += numbered.chunk.triples.len() as u64);
-    let mut candidates = CandidateOutbox::new(&layout, exchange);
+    let (mut candidates, mut losses) = (CandidateOutbox::new(&layout, exchange), Vec::new());
     if store.job.tuning.keep_graphs {
         let mut changes = ChangeOutbox::new(&layout, exchange);
         chunks.for_each(|chunk| changes.push(exchange, &chunk));
@@ -38,7 +46,10 @@ pub(crate) fn load(
             let stored = &store.partitions[place].stored;
             let Netted { mut quads, gained, lost } = received.net(stored);
             votes.lost += lost.len();
-            assert_all(&gained, &received.aliases(stored.index), &mut candidates, exchange);
+            losses.push(lost);
+            for_each_numbered(&gained, &received.aliases(stored.index), exchange, |triple, exchange| {
+                assert_triple(triple, &mut candidates, exchange);
+            });
             store.fit(quads.memory_bytes(), |scratch| quads.spill(scratch));
             store.partitions[place].new_quads = quads;
         }
@@ -53,12 +64,21 @@ pub(crate) fn load(
     statistics.shipped += loaded;
     candidates.flush(exchange);
     let (inbox, votes) = exchange.barrier(votes);
-    if votes.lost > 0 { Err(Error::NeedsRebuild) } else { Ok(Candidates::from_inbox(inbox, store)) }
+    Ok(if votes.lost > 0 {
+        Loaded::Lost { triples: losses, on_all_workers: votes.lost }
+    } else {
+        Loaded::Gained(Candidates::from_inbox(inbox, store))
+    })
 }
 
-/// Sends the candidates for triples that have gained their first graph.
-fn assert_all(gained: &Run, aliases: &Partition, candidates: &mut CandidateOutbox, exchange: &mut Exchange) {
-    let (mut reader, mut span) = (Reader::new([gained]), Span::ALL);
+/// Hands over each of `triples`, with the representatives that `aliases` has for its terms.
+pub(crate) fn for_each_numbered(
+    triples: &Run,
+    aliases: &Partition,
+    exchange: &mut Exchange,
+    mut take: impl FnMut([Numbered; 3], &mut Exchange),
+) {
+    let (mut reader, mut span) = (Reader::new([triples]), Span::ALL);
     let (mut entries, mut ids) = (Vec::new(), Vec::new());
     // Each look-up of representatives goes through all the aliases, so it is made for many triples at once.
     let ids_max = if aliases.segments.is_empty() { 0 } else { exchange.budget.wave_bytes / size_of::<Id>() };
@@ -68,7 +88,7 @@ fn assert_all(gained: &Run, aliases: &Partition, candidates: &mut CandidateOutbo
         if is_last || ids.len() >= ids_max {
             let representatives = aliases.representatives(&ids);
             for (own, others) in ids.as_chunks::<3>().0.iter().zip(representatives.as_chunks::<3>().0) {
-                assert_triple([0, 1, 2].map(|place| (own[place], others[place])), candidates, exchange);
+                take([0, 1, 2].map(|place| (own[place], others[place])), exchange);
             }
             ids.clear();
         }
@@ -78,8 +98,9 @@ fn assert_all(gained: &Run, aliases: &Partition, candidates: &mut CandidateOutbo
     }
 }
 
+/// Sends the candidates for a triple of the input.
 #[inline]
-fn assert_triple(
+pub(crate) fn assert_triple(
     [subject, predicate, object]: [Numbered; 3],
     candidates: &mut CandidateOutbox,
     exchange: &mut Exchange,

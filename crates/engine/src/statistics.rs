@@ -16,6 +16,8 @@ pub struct Statistics {
     pub rows_shipped: u64,
     /// Triples that were not known before.
     pub new: u64,
+    /// Triples that were retired because a reason for them was deleted. Those that have another come back as `new`.
+    pub retired: u64,
     /// The rules that did anything, by their position in the job's rule set.
     pub rules: BTreeMap<usize, RuleStatistics>,
     /// The part of `new` that was `rewritten`.
@@ -107,6 +109,7 @@ impl Statistics {
         self.shipped += other.shipped;
         self.rows_shipped += other.rows_shipped;
         self.new += other.new;
+        self.retired += other.retired;
         self.merged += other.merged;
         self.rewritten += other.rewritten;
         self.work += other.work;

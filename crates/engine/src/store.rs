@@ -3,11 +3,11 @@
 //! It keeps the stacks of segments short, and within the worker's memory. Only segments that this job made are merged,
 //! and never the delta's. What does not fit in memory goes to scratch files.
 
-use std::{path::Path, sync::Arc};
+use std::{ops::RangeBounds, path::Path, sync::Arc};
 
 use hashbrown::HashSet;
 use tessera_store::{
-    Dictionary, Entry, Id, Layout, Order, Partition, QuadRun, Reader, Run, Segment, segments_to_merge,
+    Dictionary, Entry, Flags, Id, Layout, Order, Partition, QuadRun, Reader, Run, Segment, segments_to_merge,
 };
 
 use crate::job::{Error, Host, Job};
@@ -23,17 +23,33 @@ pub(crate) enum Age {
     /// Those from before.
     Old,
     All,
+    /// Those that a [deletion](crate::deletion) has retired. Only a trigger can read them, and only in a [`Store::view`].
+    Doomed,
 }
 
 /// A partition that this worker owns.
 pub(crate) struct Owned {
     pub stored: Partition,
-    /// How many of its segments the job started with.
+    /// How many of its segments are never merged: those that the job started with, or a deletion.
     inherited: usize,
+    /// The segments of [`Age::Doomed`].
+    doomed: Vec<Arc<Segment>>,
     /// Terms that were just numbered, and go into the next segment.
     pub new_terms: Dictionary,
     /// Changes to graphs that were just loaded, and go there too.
     pub new_quads: QuadRun,
+}
+
+impl Owned {
+    fn new(stored: Partition, doomed: Vec<Arc<Segment>>) -> Self {
+        let (inherited, (new_terms, new_quads)) = (stored.segments.len(), Default::default());
+        Self { stored, inherited, doomed, new_terms, new_quads }
+    }
+}
+
+/// The segments of `partition` that were made in these `generations`.
+pub(crate) fn made_in(partition: &Partition, generations: impl RangeBounds<u64>) -> Vec<Arc<Segment>> {
+    partition.segments.iter().filter(|segment| generations.contains(&segment.generation)).cloned().collect()
 }
 
 pub(crate) struct Store<'a> {
@@ -41,10 +57,14 @@ pub(crate) struct Store<'a> {
     pub layout: Layout,
     /// The segments of this generation are the delta.
     pub generation: u64,
+    /// As in the [`Header`](crate::Header).
+    pub deleting_from: Option<u64>,
     /// The layout's hub objects, for asking quickly, and those that this worker has just declared.
     pub hub_objects: HashSet<Id>,
     /// In the order of their indexes.
     pub partitions: Vec<Owned>,
+    /// Whether the segments are those of an earlier generation.
+    is_past: bool,
     /// How much more of its segments this worker may hold in memory.
     room_bytes: u64,
 }
@@ -55,18 +75,48 @@ impl<'a> Store<'a> {
         let mut partitions = Vec::new();
         for index in (0..job.owners.len()).filter(|&index| job.owners[index] == worker) {
             let segments = host.segments(index).map_err(Error::Host)?;
-            let (inherited, (new_terms, new_quads)) = (segments.len(), Default::default());
-            partitions.push(Owned { stored: Partition { index, segments }, inherited, new_terms, new_quads });
+            partitions.push(Owned::new(Partition { index, segments }, Vec::new()));
         }
         let layout = job.start.layout.clone();
         Ok(Self {
             job,
             generation: job.start.generation,
+            deleting_from: job.start.deleting_from,
             hub_objects: layout.hubs.keys().copied().collect(),
             layout,
             partitions,
+            is_past: false,
             room_bytes: job.budget().segment_bytes,
         })
+    }
+
+    /// For reading the closure as it was after `generation`, and as [`Age::Doomed`] what was retired after `doomed_after`.
+    pub fn view(&self, generation: u64, doomed_after: u64) -> Self {
+        let view = |stored: &Partition| {
+            let then = Partition { index: stored.index, segments: made_in(stored, ..=generation) };
+            Owned::new(then, made_in(stored, doomed_after + 1..))
+        };
+        Self {
+            layout: self.layout.clone(),
+            hub_objects: self.hub_objects.clone(),
+            partitions: self.stored().map(view).collect(),
+            is_past: generation < self.generation,
+            ..*self
+        }
+    }
+
+    /// Keeps the segments so far apart from all later ones, so that a [view](Store::view) of them stays possible.
+    pub fn begin_deleting(&mut self) {
+        self.deleting_from = Some(self.generation);
+        for owned in &mut self.partitions {
+            owned.inherited = made_in(&owned.stored, ..=self.generation).len();
+        }
+    }
+
+    /// Whether a derived triple can make a difference, given what is `known` of it. Joins over the past look for triples to retire.
+    #[inline]
+    pub fn wants(&self, known: Option<Entry>) -> bool {
+        known.is_some_and(Entry::is_live) == self.is_past
     }
 
     pub fn stored(&self) -> impl Iterator<Item = &Partition> + Clone {
@@ -94,7 +144,7 @@ impl<'a> Store<'a> {
         partition.segments.split_at(partition.segments.len() - in_delta.count())
     }
 
-    pub fn reader<'p>(&self, partition: &'p Partition, order: Order, age: Age) -> Reader<'p> {
+    pub fn reader<'p>(&'p self, partition: &'p Partition, order: Order, age: Age) -> Reader<'p> {
         let (old, delta) = self.split(partition);
         let [old, delta] =
             [old, delta].map(|segments| segments.iter().map(move |segment| segment.run(order)));
@@ -102,6 +152,11 @@ impl<'a> Store<'a> {
             Age::Delta => Reader::new(delta),
             Age::Old => Reader::new(old).amended_by(delta),
             Age::All => Reader::new(old.chain(delta)),
+            Age::Doomed => {
+                let owned = self.partitions.iter().filter(|owned| owned.stored.index == partition.index);
+                Reader::new(owned.flat_map(|owned| &owned.doomed).map(|segment| segment.run(order)))
+                    .requiring(Flags::AMENDS)
+            }
         }
     }
 

@@ -12,16 +12,17 @@ use tessera_store::{Id, Span};
 use crate::{
     broadcast::{Broadcast, Purpose},
     candidates::{Candidates, CommonSets, Derivations, SentFilter},
-    cardinalities::Cardinalities,
+    cardinalities::{Cardinalities, Count},
     degrees::Degrees,
+    deletion::{self, Deletion},
     equality, equivalence,
     exchange::Exchange,
-    insert::{Inserted, Replicated, insert},
+    insert::{Inserted, Replicated, insert, keep_changes},
     job::{Error, Header, Host, Job, RoundEnd},
     join::{Doubling, Neighbours, RunAhead, join},
-    load::load,
+    load::{Loaded, load},
     numbering::number,
-    plan::{Plan, Planner, Program, questions_for},
+    plan::{DeletionJoins, Plan, Planner, Program, Task, questions_for},
     statistics::{Phases, Statistics},
     store::Store,
 };
@@ -60,15 +61,18 @@ pub(crate) struct Worker<'a> {
     run_ahead: RunAhead,
     sent: SentFilter,
     statistics: Statistics,
+    deletion: Option<Deletion>,
 }
 
 impl<'a> Worker<'a> {
     pub fn start(mut exchange: Exchange<'a>, host: &'a dyn Host, shared: &'a Shared) -> Result<Self, Error> {
         let job = exchange.job;
-        let (store, program) = (Store::open(job, exchange.index(), host)?, Program::new(&job.rules));
+        let (whole, program) = (Store::open(job, exchange.index(), host)?, Program::new(&job.rules));
+        // While a deletion retires triples, the rules keep to the closure as it was before.
+        let store = whole.view(whole.deleting_from.unwrap_or(whole.generation), whole.generation);
         let is_new = store.generation == 0;
         let cardinalities =
-            if is_new { Cardinalities::default() } else { Cardinalities::of(&store, &mut exchange) };
+            if is_new { Cardinalities::default() } else { Cardinalities::of(&store, .., &mut exchange) };
         let replicated =
             Replicated { cardinalities, broadcast: Broadcast::new(job), common_sets: CommonSets::new(job) };
         let (degrees, doubling, run_ahead, sent, statistics) = Default::default();
@@ -87,6 +91,7 @@ impl<'a> Worker<'a> {
             run_ahead,
             sent,
             statistics,
+            deletion: None,
         };
         if !is_new {
             let Self { program, store, exchange, statistics, .. } = &mut worker;
@@ -97,6 +102,8 @@ impl<'a> Worker<'a> {
             worker.program.settle(&job.start.unsettled);
             worker.program.set_closed(job.start.equivalences.clone());
         }
+        worker.deletion = Deletion::of(&whole, &worker.program, &mut worker.exchange);
+        worker.store = whole;
         Ok(worker)
     }
 
@@ -122,15 +129,21 @@ impl<'a> Worker<'a> {
             let candidates = if is_fixpoint {
                 feed += 1;
                 self.timed(|phases| &mut phases.load, |worker| worker.load(has_input))?
+            } else if self.deletion.is_some() {
+                self.timed(|phases| &mut phases.join, Self::delete)?
             } else {
                 let (plans, runs_ahead) = self.timed(|phases| &mut phases.upkeep, Self::plan);
                 self.timed(|phases| &mut phases.join, |worker| worker.join(&plans, runs_ahead))
             };
             self.store.generation += 1;
             self.replicated.cardinalities.begin_round();
-            let inserted = self.timed(|phases| &mut phases.absorb, |worker| worker.insert(candidates));
-            let changed = inserted.changed
-                | self.timed(|phases| &mut phases.equality, |worker| worker.equate(inserted));
+            let changed = if self.deletion.is_some() {
+                self.timed(|phases| &mut phases.absorb, |worker| worker.retire(candidates));
+                true
+            } else {
+                let inserted = self.timed(|phases| &mut phases.absorb, |worker| worker.insert(candidates));
+                inserted.changed | self.timed(|phases| &mut phases.equality, |worker| worker.equate(inserted))
+            };
             self.timed(|phases| &mut phases.upkeep, |worker| worker.store.merge_segments());
             self.doubling.advance(self.statistics.new, &self.job.tuning);
 
@@ -144,7 +157,71 @@ impl<'a> Worker<'a> {
     fn load(&mut self, has_input: bool) -> Result<Candidates, Error> {
         (self.doubling, self.run_ahead) = Default::default();
         let input = || if has_input { self.host.next_chunk().map_err(Error::Host) } else { Ok(None) };
-        load(input, &mut self.program.constants, &mut self.store, &mut self.exchange, &mut self.statistics)
+        let Self { program, store, exchange, statistics, .. } = self;
+        match load(input, &mut program.constants, store, exchange, statistics)? {
+            Loaded::Gained(candidates) => Ok(candidates),
+            Loaded::Lost { triples, on_all_workers } => {
+                deletion::check_cost((on_all_workers, 0), self.job, &self.replicated.cardinalities)?;
+                store.begin_deleting();
+                (self.deletion, self.sent) = (Deletion::of(store, program, exchange), SentFilter::default());
+                Ok(deletion::retract(&triples, store, exchange))
+            }
+        }
+    }
+
+    /// Returns the triples that the last round's retirements put in doubt. If there were none, the deletion ends, and
+    /// the candidates are those that bring back what still holds.
+    fn delete(&mut self) -> Result<Candidates, Error> {
+        let deletion = self.deletion.take().expect("a deletion is going on");
+        let spent = (deletion.retired().total.all(), self.store.generation - deletion.from);
+        deletion::check_cost(spent, self.job, &self.replicated.cardinalities)?;
+        if deletion.is_spreading() {
+            let past = self.store.view(deletion.from, self.store.generation - 1);
+            let mut suspects = self.join_doomed(deletion.tasks(&self.replicated.cardinalities), &past);
+            let (same_as, cardinalities) = (self.program.constants.same_as(), &self.replicated.cardinalities);
+            deletion.dissolve_cliques(same_as, (&past, cardinalities), &mut suspects, &mut self.exchange);
+            self.deletion = Some(deletion);
+            return Ok(suspects);
+        }
+
+        // All that was worked out from the old closure is now out of date.
+        (self.store.deleting_from, self.sent, self.doubling) = Default::default();
+        self.replicated.broadcast = Broadcast::new(self.job);
+        let Self { program, store, exchange, statistics, .. } = self;
+        drop(number(&mut program.constants, || Ok(None), store, exchange, &mut statistics.work)?);
+        self.program.forget_schema();
+        self.update_program();
+        let closed = self.program.equivalences().into_iter().filter(|it| it.was_closed);
+        self.program.set_closed(closed.map(|it| it.predicate).collect());
+
+        let (joins, left) =
+            (DeletionJoins::rederiving(&self.program), self.store.view(u64::MAX, deletion.from));
+        let tasks = joins.tasks(&self.replicated.cardinalities, deletion.retired(), Count::all);
+        let mut candidates = self.join_doomed(tasks, &left);
+        deletion::reassert(deletion.from, &left, &mut candidates, &mut self.exchange, &mut self.statistics);
+        Ok(candidates)
+    }
+
+    /// Carries out `tasks` over a `view` of the store.
+    fn join_doomed(&mut self, tasks: Vec<Task>, view: &Store) -> Candidates {
+        let Self { replicated, exchange, degrees, statistics, .. } = self;
+        let Replicated { cardinalities, broadcast, common_sets } = replicated;
+        degrees.measure(questions_for(&tasks, cardinalities), cardinalities, view, exchange);
+        let plans = self.planner.plans(tasks, (cardinalities, degrees), None);
+        let wanted = plans.iter().flat_map(|plan| plan.wanted.iter().copied()).collect();
+        statistics.work +=
+            broadcast.fetch(wanted, Purpose::Lookups, &[], (view, cardinalities), exchange) as u64;
+        common_sets.make_room();
+        let derivations =
+            Derivations::new(view, &replicated.common_sets, &mut self.sent, self.host, exchange);
+        let plans: Vec<&Plan> = plans.iter().map(Rc::as_ref).collect();
+        join(&plans, (view, replicated), derivations, &mut self.doubling, exchange, statistics)
+    }
+
+    fn retire(&mut self, suspects: Candidates) {
+        let Self { deletion, program, store, replicated, exchange, statistics, .. } = self;
+        let deletion = deletion.as_mut().expect("a deletion is going on");
+        deletion.retire(suspects, program, (store, &mut replicated.common_sets), exchange, statistics);
     }
 
     /// The plans for the round, with the broadcast tables that they want, and whether to run ahead of them.
@@ -209,7 +286,7 @@ impl<'a> Worker<'a> {
         let same_as = self.program.constants.same_as();
         insert(
             candidates,
-            same_as,
+            (&mut keep_changes, same_as),
             &mut self.store,
             &mut self.replicated,
             &mut self.exchange,
@@ -287,6 +364,7 @@ impl<'a> Worker<'a> {
             fixpoint,
             unsettled: Vec::from_iter(unsettled),
             equivalences: self.program.closed().to_vec(),
+            deleting_from: self.store.deleting_from,
         }
     }
 

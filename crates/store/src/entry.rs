@@ -29,7 +29,7 @@ impl Flags {
     pub const DIRECT: Self = Self(2);
     /// Both of the triple's entries lie in one partition, because its subject or its object is a hub.
     pub const KEPT: Self = Self(4);
-    /// One of the terms has been replaced by its clique's representative, and so has the triple.
+    /// The triple has been deleted, or replaced by one in the terms that represent its cliques. It may come back.
     pub const RETIRED: Self = Self(8);
     /// An older segment has this triple as live, and has counted it.
     pub const AMENDS: Self = Self(16);
@@ -128,6 +128,13 @@ impl Entry {
     #[must_use]
     pub fn with(self, flags: Flags) -> Self {
         Self(self.0 | u128::from(flags.0))
+    }
+
+    /// The entry with `flags` cleared.
+    #[inline]
+    #[must_use]
+    pub fn without(self, flags: Flags) -> Self {
+        Self(self.0 & !u128::from(flags.0))
     }
 
     /// The entry without flags, which sorts first among those for its triple.

@@ -36,6 +36,8 @@ pub struct Segment {
     pub quads: QuadRun,
     /// The round that made it, counted over the closure's whole life, by which the delta is recognised.
     pub generation: u64,
+    /// Whether it may take [`Flags::ASSERTED`] away from a triple.
+    pub retracts: bool,
 }
 
 impl Segment {
@@ -52,11 +54,16 @@ impl Segment {
     pub fn merge(segments: &[Arc<Self>], memory_bytes: u64, scratch: &Path) -> Self {
         let bytes: u64 = segments.iter().map(|segment| segment.bytes()).sum();
         let scratch = (bytes > memory_bytes).then_some(scratch);
+        let retracts = segments.iter().any(|segment| segment.retracts);
+        // A partition has no entry before it has a term.
+        let is_oldest = segments.first().is_some_and(|first| first.dictionary.sequences().contains(&0));
+        let retracts = retracts && !is_oldest;
         let merged = |order| {
             let mut writer = RunWriter::new(scratch);
             Reader::new(segments.iter().map(|segment| segment.run(order))).for_each(Span::ALL, |entry| {
                 // A retired triple is worth keeping only as input, or to override an older entry.
-                if entry.is_live() || entry.flags().has(Flags::ASSERTED) || entry.flags().has(Flags::AMENDS) {
+                let overrides = retracts || entry.flags().has(Flags::AMENDS);
+                if entry.is_live() || entry.flags().has(Flags::ASSERTED) || overrides {
                     writer.push(entry);
                 }
             });
@@ -69,6 +76,7 @@ impl Segment {
             dictionary: Dictionary::concatenate(&dictionaries, scratch),
             quads: QuadRun::of_sorted(QuadReader::new(segments.iter().map(|it| &it.quads)), scratch),
             generation: segments.last().map_or(0, |newest| newest.generation),
+            retracts,
         }
     }
 

@@ -177,7 +177,8 @@ fn derivations(
 fn record(report: &mut Run, round: u64, statistics: &Statistics) -> Round {
     let &Statistics { derived, rewritten, shipped, new, seconds, bytes_shipped, .. } = statistics;
     report.round = round;
-    let recorded = Round { round, derived: derived + rewritten, shipped, new, seconds, bytes_shipped };
+    let recorded =
+        Round { round, derived: derived + rewritten, shipped, new, retired: 0, seconds, bytes_shipped };
     report.rounds.push(recorded.clone());
     let phases = statistics.phases.named();
     report.phases.resize(phases.len(), Phase::default());

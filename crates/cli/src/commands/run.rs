@@ -40,8 +40,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let progress = Progress::start();
     let report = publish(&client, args.rebuild, &progress, |round| {
         let (number, seconds) = (round.round, round.seconds);
-        let (derived, new) = (count(round.derived), count(round.new));
-        progress.line(format!("round {number:>3}: {derived:>14} derived, {new:>14} new, {seconds:.2} s"));
+        let (change, kind) = if round.retired > 0 { (round.retired, "retired") } else { (round.new, "new") };
+        let (derived, change) = (count(round.derived), count(change));
+        progress
+            .line(format!("round {number:>3}: {derived:>14} derived, {change:>14} {kind}, {seconds:.2} s"));
     })?;
     super::report::show(&client, &client.await_changes(report.run, CHANGES_WAIT)?, args.json)
 }

@@ -7,17 +7,17 @@ use tessera_testkit::cluster::{Signal, wait_until};
 
 use crate::Site;
 
-const FAILPOINTS: &str = "TESSERA_FAILPOINTS";
+pub const FAILPOINTS: &str = "TESSERA_FAILPOINTS";
 
 /// Waits until some node has taken the action of a failpoint, and returns that node.
-fn await_failpoint(site: &Site) -> usize {
+pub fn await_failpoint(site: &Site) -> usize {
     let passed = || site.running().into_iter().find(|node| site.log(*node).contains("failpoint "));
     wait_until("a node has come to its failpoint", || passed().is_some());
     passed().unwrap()
 }
 
 /// Restarts a node that does not coordinate, with one more setting.
-fn restart_a_member(site: &mut Site, setting: (&str, &str)) -> usize {
+pub fn restart_a_member(site: &mut Site, setting: (&str, &str)) -> usize {
     let member = (site.leader() + 1) % site.running().len();
     site.kill(member);
     site.start_node(member, &[setting]);
@@ -26,13 +26,13 @@ fn restart_a_member(site: &mut Site, setting: (&str, &str)) -> usize {
 }
 
 #[track_caller]
-fn assert_few_rounds_redone(report: &Run) {
+pub fn assert_few_rounds_redone(report: &Run) {
     let are_close = |pair: &[tessera_api::Attempt]| pair[0].last_round < pair[1].from_round + 3;
     assert!(report.attempts.len() > 1 && report.attempts.windows(2).all(are_close), "{:?}", report.attempts);
 }
 
 #[track_caller]
-fn assert_an_attempt_ended_by(report: &Run, words: &str) {
+pub fn assert_an_attempt_ended_by(report: &Run, words: &str) {
     let reasons = Vec::from_iter(report.attempts.iter().filter_map(|attempt| attempt.ended_by.as_ref()));
     assert!(reasons.iter().any(|reason| reason.contains(words)), "{reasons:?}");
 }

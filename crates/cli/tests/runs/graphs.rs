@@ -12,10 +12,10 @@ use tessera_testkit::cluster::{Answer, Cluster, retried};
 use super::{Site, TESSERA, sorted_lines};
 
 const QUADS: &str = "application/n-quads";
-const PATCH: &str = "application/rdf-patch";
+pub const PATCH: &str = "application/rdf-patch";
 
 impl Site {
-    fn put(&self, id_and_parameters: &str, media_type: &str, text: &str) -> Answer {
+    pub fn put(&self, id_and_parameters: &str, media_type: &str, text: &str) -> Answer {
         let (mut nodes, path) = (self.running().into_iter().cycle(), format!("/batches/{id_and_parameters}"));
         retried(|| self.send(nodes.next().unwrap(), "PUT", &path, media_type, text.as_bytes()))
     }
@@ -86,7 +86,7 @@ fn thirty_nights_come_out_as_their_replay() {
     fs::write(&rules, case.rule_file().text).unwrap();
     site.tessera(&["admin", "rules", rules.to_str().unwrap()]);
 
-    let mut rebuilds = Vec::new();
+    let mut losses = Vec::new();
     for night in 0..30 {
         let (first, before) = (history.batches.len(), union(&history.replay()));
         (0..1 + night % 2).for_each(|_| site.take_step(&mut history));
@@ -103,8 +103,12 @@ fn thirty_nights_come_out_as_their_replay() {
         } else {
             let (report, is_lost) =
                 (site.await_publication(run), !before.is_subset(&union(&history.replay())));
-            assert!(night == 0 || is_withdrawal || report.rebuild == is_lost, "night {night}: {report:?}");
-            rebuilds.push(report.rebuild);
+            let has_retired = report.rounds.iter().any(|round| round.retired > 0);
+            assert!(
+                night == 0 || is_withdrawal || (report.rebuild, has_retired) == (false, is_lost),
+                "night {night}: {report:?}"
+            );
+            losses.push(report.rebuild || has_retired);
         }
         let mut sizes = BTreeMap::new();
         history.replay().into_iter().for_each(|(graph, _)| *sizes.entry(graph).or_default() += 1);
@@ -113,7 +117,7 @@ fn thirty_nights_come_out_as_their_replay() {
         let expected = tessera_reference::Closure::of(&case.rule_set(), [&input]);
         assert_eq!(site.lines(), expected.sorted_lines(tessera_reference::Form::Expanded), "night {night}");
     }
-    assert!((5..20).contains(&rebuilds.iter().filter(|it| **it).count()), "{rebuilds:?}");
+    assert!((5..20).contains(&losses.iter().filter(|it| **it).count()), "{losses:?}");
     site.wait_ready();
     site.await_full_copies();
     site.tessera(&["verify"]);
@@ -172,7 +176,7 @@ fn the_graph_and_the_kind_are_part_of_a_batch_and_its_labels_can_be_patched() {
     let patch = site.directory().join("fix.rdfp");
     fs::write(&patch, format!("D {blank}\n")).unwrap();
     site.tessera(&["ingest", patch.to_str().unwrap(), "--graph", "e:g"]);
-    assert!(site.run(false).rebuild);
+    assert!(!site.run(false).rebuild);
     assert_eq!(site.lines(), [kept.as_str()]);
     site.tessera(&["verify"]);
 }
@@ -183,7 +187,7 @@ fn replacing_a_release_by_the_next_equals_loading_the_next_alone() {
     let (Some(old), Some(new)) = (release("v2025-06-24"), release("v2025-12-17")) else { return };
     let [old, new] = [&old, &new].map(|path| path.to_str().unwrap());
     let site = Site::of(Cluster::start(TESSERA, 1));
-    for (id, file, is_rebuilt) in [("1", old, true), ("2", old, false), ("3", new, true)] {
+    for (id, file, is_rebuilt) in [("1", old, true), ("2", old, false), ("3", new, false)] {
         site.tessera(&["ingest", file, "--id", id, "--graph", "e:ro", "--replace"]);
         let report = site.run(false);
         assert_eq!(report.rebuild, is_rebuilt, "batch {id}");

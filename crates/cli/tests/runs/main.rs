@@ -2,6 +2,7 @@
 
 mod contradictions;
 mod curation;
+mod deletion;
 mod failures;
 mod graphs;
 mod integrity;

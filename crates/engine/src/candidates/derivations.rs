@@ -14,7 +14,7 @@ const UNFILTERED_MAX: usize = 512;
 const TOLD_TRIPLES: u64 = 1 << 14;
 
 /// Remembers some of the triples that this worker has sent. It forgets, but it never errs: it holds whole
-/// triples, and what was sent once in a job is known from then on.
+/// triples, and what was sent once is known until the next deletion.
 #[derive(Debug)]
 pub(crate) struct SentFilter(Box<[Entry; 1 << FILTER_BITS]>);
 

@@ -98,7 +98,7 @@ impl Candidates {
                 let mut portion =
                     unreduced.take_portion(stored.map_or(0, |stored| stored.index), common, exchange);
                 if let Some(mut find) = stored.map(Partition::finder) {
-                    portion.entries.retain(|&candidate| find(candidate).is_none());
+                    portion.entries.retain(|&candidate| store.wants(find(candidate)));
                 }
                 portion.entries.shrink_to_fit();
                 (left, *work) = (left + portion.entries.len(), *work + portion.work);

@@ -141,7 +141,8 @@ impl Notes {
             if !notes.is_empty() {
                 notes.sort_unstable();
                 let mut find = stored.finder();
-                self.unknown.extend(notes.into_iter().filter(|note| find(note.triple).is_none()));
+                self.unknown
+                    .extend(notes.into_iter().filter(|note| !find(note.triple).is_some_and(Entry::is_live)));
             }
         }
         self.unknown.sort_unstable();

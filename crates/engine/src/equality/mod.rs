@@ -12,6 +12,7 @@ use hashbrown::HashMap;
 use tessera_store::{Id, Order, Span};
 
 use self::election::Election;
+pub(crate) use self::rewrite::for_each_live;
 use crate::{
     candidates::Candidates,
     cardinalities::Cardinalities,

@@ -139,7 +139,8 @@ fn directness(entry: Entry) -> Flags {
     if entry.flags().has(Flags::DIRECT) { Flags::DIRECT } else { Flags::NONE }
 }
 
-fn for_each_live(stored: &Partition, order: Order, keys: &[Id], mut take: impl FnMut(Entry)) {
+/// Hands over the live entries that have one of the sorted representatives as their key.
+pub(crate) fn for_each_live(stored: &Partition, order: Order, keys: &[Id], mut take: impl FnMut(Entry)) {
     let mut entries = Vec::new();
     for_each_key(&mut stored.reader(order), mentioning(order), keys, |reader, _, mut span| {
         while reader.read(&mut span, &mut entries) {

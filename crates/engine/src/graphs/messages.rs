@@ -7,7 +7,7 @@ use crate::exchange::{Channel, Payload};
 
 pub(super) const CHANGES: Channel<Changes> = Channel::new("changes to graphs");
 /// The representatives of the terms in the changes, as [`Id::ALIAS_OF`] entries.
-pub(super) const ALIASES: Channel<Vec<Entry>> = Channel::new("aliases");
+pub(crate) const ALIASES: Channel<Vec<Entry>> = Channel::new("aliases");
 /// Graphs that are cleared, and when.
 pub(super) const CLEARINGS: Channel<Vec<(Id, u64)>> = Channel::new("cleared graphs");
 

@@ -9,7 +9,7 @@ mod net;
 mod outbox;
 mod received;
 
-pub(crate) use self::{net::Netted, outbox::ChangeOutbox, received::Received};
+pub(crate) use self::{messages::ALIASES, net::Netted, outbox::ChangeOutbox, received::Received};
 
 /// When a graph was last cleared in the feed.
 type Clearings = std::collections::BTreeMap<tessera_store::Id, u64>;

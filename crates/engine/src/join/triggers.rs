@@ -70,7 +70,7 @@ impl<'a> Triggers<'a> {
                 };
                 let listed = readers.by_predicate.get(&predicate).into_iter().flatten();
                 let plans = listed.chain(readers.of_any_predicate.iter().filter(may_match)).copied();
-                self.read(predicate, plans, &mut reader, site, sink);
+                self.read((predicate, *age), plans, &mut reader, site, sink);
             }
         }
         sink.working_on(None);
@@ -82,7 +82,7 @@ impl<'a> Triggers<'a> {
 
     fn read(
         &self,
-        predicate: Id,
+        (predicate, age): (Id, Age),
         plans: impl Iterator<Item = usize>,
         reader: &mut Reader,
         site: &Site,
@@ -95,7 +95,7 @@ impl<'a> Triggers<'a> {
         let new_matcher = |number: usize| Matcher::new(number, self.plans[number], site, true);
         let read = |reader: &mut Reader, span: &mut Span, entries: &mut Vec<Entry>| {
             let found = reader.read(span, entries);
-            entries.retain(|entry| entry.is_live());
+            entries.retain(|entry| entry.is_live() || age == Age::Doomed);
             found
         };
         let mut scanning = Vec::new();

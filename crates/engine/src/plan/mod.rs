@@ -11,6 +11,7 @@
 
 mod compile;
 mod constants;
+mod deletion;
 mod describe;
 mod estimate;
 mod form;
@@ -23,8 +24,9 @@ mod table;
 
 pub(crate) use self::{
     constants::Constants,
+    deletion::DeletionJoins,
     form::Comparison,
-    planner::{Planner, questions_for},
+    planner::{Planner, Task, questions_for},
     program::Program,
     steps::{Action, Grouping, Plan, Probe, Side, Step, Trigger},
     table::Group,

@@ -91,7 +91,10 @@ pub(super) fn choose(
             MARGINS[usize::from(estimates.len() <= 2)]
         };
         for order in start_orders(instance, form.data[atom]) {
-            for defers_values in [false, true] {
+            // Values that are deferred are looked up, which retired triples cannot be.
+            for defers_values in
+                [false, true].into_iter().filter(|&it| !it || variant.ages[atom] != Age::Doomed)
+            {
                 let search =
                     Search::start(instance, estimates, plain_matches_max, (atom, order), defers_values);
                 let Some(mut found) = search.map(Search::finish) else { continue };

@@ -36,8 +36,8 @@ const BROADCAST_TRIPLES_MAX: f64 = (1 << 20) as f64;
 const BROADCAST_PREDICATES_MAX: usize = 16;
 
 /// An instance and the plans that have been made for it.
-struct Planned {
-    instance: Instance,
+pub(super) struct Planned {
+    pub instance: Instance,
     /// The latest for each atom's delta, with and without doubling.
     plans: RefCell<Vec<(Variant, Rc<Plan>)>>,
     /// For each atom, the plan for running ahead from it.
@@ -48,7 +48,7 @@ struct Planned {
 type AtomAddress = (usize, usize, usize);
 
 /// One of the joins that a round needs.
-pub(crate) struct Task<'p>(&'p Planned, Variant);
+pub(crate) struct Task<'p>(pub(super) &'p Planned, pub(super) Variant);
 
 pub(crate) struct Planner<'a> {
     job: &'a Job,
@@ -68,16 +68,12 @@ impl<'a> Planner<'a> {
 
     /// Catches up with `program`, whose fresh rows must be settled before this is called again.
     pub fn update(&mut self, program: &mut Program) {
-        let planned = |instance: Instance| {
-            let plans_ahead = instance.form.data.iter().map(|_| OnceCell::new()).collect();
-            Planned { instance, plans: RefCell::default(), plans_ahead }
-        };
         self.fresh.clear();
         let stale = program.take_stale();
         for &form in &stale {
             let [settled, fresh] = program.instances(form);
-            self.settled[form] = settled.into_iter().map(planned).collect();
-            self.fresh.extend(fresh.into_iter().map(planned));
+            self.settled[form] = settled.into_iter().map(Planned::new).collect();
+            self.fresh.extend(fresh.into_iter().map(Planned::new));
         }
         if stale.is_empty() {
             return;
@@ -242,6 +238,11 @@ impl<'a> Planner<'a> {
 }
 
 impl Planned {
+    pub fn new(instance: Instance) -> Self {
+        let plans_ahead = instance.form.data.iter().map(|_| OnceCell::new()).collect();
+        Self { instance, plans: RefCell::default(), plans_ahead }
+    }
+
     fn plan_for(&self, variant: &Variant) -> Option<Rc<Plan>> {
         let plans = self.plans.borrow();
         let (before, plan) = plans.iter().find(|(before, _)| before.is_same_join(variant))?;

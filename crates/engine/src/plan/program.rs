@@ -115,6 +115,11 @@ impl<'a> Program<'a> {
         }
     }
 
+    /// The broadcast tables have been thrown away, so the next [update](Program::update) makes every table anew.
+    pub fn forget_schema(&mut self) {
+        self.constants.renamed = true;
+    }
+
     /// Takes all rows as having met all triples, except those of the `unsettled` rules.
     pub fn settle(&mut self, unsettled: &[usize]) {
         let unsettled = BTreeSet::from_iter(unsettled);
@@ -193,21 +198,33 @@ impl<'a> Program<'a> {
         [Vec::from_iter(table.difference(fresh).cloned()), Vec::from_iter(fresh.iter().cloned())].map(
             |mut rows| {
                 rows.retain(|row| !self.is_closed(form.shape, row));
-                let Shape::Chain { carried, along } = form.shape else {
-                    return Vec::from_iter(
-                        (!rows.is_empty()).then(|| Instance::new(form.clone(), rows, Strategy::Plain)),
-                    );
-                };
-                // Each pair of predicates gets plans of its own, since only some pairs can be run linearly.
-                let instance = |row: Row| {
-                    Instance::new(form.clone(), vec![row.clone()], self.strategy(row[carried], row[along]))
-                };
-                rows.into_iter().map(instance).collect()
+                let groups = self.group(form.shape, rows).into_iter();
+                groups.map(|(rows, strategy)| Instance::new(form.clone(), rows, strategy)).collect()
             },
         )
     }
 
-    fn is_closed(&self, shape: Shape, row: &[Id]) -> bool {
+    /// Each form, with all its rows.
+    pub(super) fn tables(&self) -> impl Iterator<Item = (&Form, Vec<Row>)> {
+        self.entries.iter().map(|entry| (&*entry.form, entry.table.iter().cloned().collect()))
+    }
+
+    /// Groups the rows that can be planned for as one. Each pair of predicates in a chain gets plans of its own, since
+    /// only some pairs can be run linearly.
+    pub(super) fn group(&self, shape: Shape, rows: Vec<Row>) -> Vec<(Vec<Row>, Strategy)> {
+        match shape {
+            Shape::Chain { carried, along } => {
+                let strategy = |row: &Row| match self.is_closed(shape, row) {
+                    true => Strategy::Plain,
+                    false => self.strategy(row[carried], row[along]),
+                };
+                rows.iter().map(|row| (vec![row.clone()], strategy(row))).collect()
+            }
+            _ => Vec::from_iter((!rows.is_empty()).then_some((rows, Strategy::Plain))),
+        }
+    }
+
+    pub(super) fn is_closed(&self, shape: Shape, row: &[Id]) -> bool {
         match shape {
             Shape::Symmetry { predicate } => self.closed.contains(&row[predicate]),
             Shape::Chain { carried, along } => {
@@ -237,7 +254,7 @@ impl<'a> Program<'a> {
 
     /// A chain may ignore its own output if `along` is transitive: whatever a triple that was carried from `y` to `z`
     /// could reach, the triple at `y` reaches too. One flag tells such triples apart, so there must be no second chain
-    /// that could be meant. Chains are only ever added or renamed, so a flag never changes its meaning.
+    /// that could be meant. A chain that is deleted takes its output with it, so a flag never changes its meaning.
     fn strategy(&self, carried: Id, along: Id) -> Strategy {
         let is_linear = self.chains.get(&carried).is_some_and(|others| others.len() == 1)
             && self.chains.get(&along).is_some_and(|others| others.contains(&along));

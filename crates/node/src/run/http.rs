@@ -122,6 +122,7 @@ fn describe(run: u64, report: &Report, mut details: api::Run) -> api::Run {
         derived: round.derived,
         shipped: round.shipped,
         new: round.new,
+        retired: round.retired,
         seconds: round.micros as f64 / 1e6,
         bytes_shipped: round.shipped_bytes,
     });

@@ -67,10 +67,18 @@ impl Ledger {
                 self.account(&reports)
             }
         };
-        let Statistics { derived, rewritten, shipped, new, bytes_shipped: shipped_bytes, seconds, .. } =
-            statistics;
+        let Statistics {
+            derived,
+            rewritten,
+            shipped,
+            new,
+            retired,
+            bytes_shipped: shipped_bytes,
+            seconds,
+            ..
+        } = statistics;
         let (derived, micros) = (derived + rewritten, (seconds * 1e6) as u64);
-        checkpoint.rounds = vec![Round { round, derived, shipped, new, shipped_bytes, micros }];
+        checkpoint.rounds = vec![Round { round, derived, shipped, new, retired, shipped_bytes, micros }];
         let counts = |(rule, RuleStatistics { derived, new, work, seconds }): (&str, _)| {
             (rule.to_owned(), RuleCounts { derived, new, work, micros: (seconds * 1e6) as u64 })
         };
