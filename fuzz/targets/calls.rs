@@ -29,6 +29,7 @@ static CALLS: LazyLock<Vec<Decoder>> = LazyLock::new(|| {
         gone_after: never,
         collect_after: never,
         scrub_every: never,
+        wait_for_voters: never,
         run_every: None,
     };
     tokio::runtime::Runtime::new().unwrap().block_on(tessera_node::run_until(config, async {})).unwrap();

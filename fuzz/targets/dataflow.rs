@@ -18,7 +18,7 @@ fn allow_refusals() {
 libfuzzer_sys::fuzz_target!(init: allow_refusals(), |bytes: &[u8]| {
     // The first is timely's encoding. In the second, which is denser, a fuzzer gets to the messages sooner.
     for envelopes in [bincode::deserialize::<Envelopes>(bytes).ok(), postcard::from_bytes(bytes).ok()].into_iter().flatten() {
-        let _ = panic::catch_unwind(|| envelopes.open());
+        let _ = panic::catch_unwind(panic::AssertUnwindSafe(|| envelopes.open()));
     }
     let _ = postcard::from_bytes::<tessera_engine::Header>(bytes);
 });

@@ -227,10 +227,10 @@ fn file(by_subject: Vec<Run>, inbox: &mut Inbox, store: &mut Store, statistics: 
 /// Deriving a known triple again changes nothing. A candidate amends it only by being asserted or retired,
 /// or by carrying [`Flags::AMENDS`] itself, which insists on its other flags. A retired triple that is derived comes back.
 pub(crate) fn keep_changes(candidates: &mut Vec<Entry>, stored: &Partition) -> u64 {
-    let (mut find, mut new) = (stored.finder(), 0);
+    let (mut found, mut new) = (stored.find(candidates).into_iter(), 0);
     candidates.retain_mut(|candidate| {
         let flags = candidate.flags().without(Flags::AMENDS);
-        let known = find(*candidate);
+        let known = found.next().flatten().map(|flags| candidate.bare().with(flags));
         let Some(known) = known.filter(|known| known.is_live() || !candidate.is_live()) else {
             let kept =
                 known.map_or(Flags::KEPT, |known| known.flags().without(Flags::RETIRED | Flags::AMENDS));

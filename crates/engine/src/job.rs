@@ -63,6 +63,14 @@ impl Job {
         self.owners.iter().max().map_or(0, |last| last + 1)
     }
 
+    /// How many cells of rows all workers together can ship without a pause, and with room to spare, when the closure has
+    /// so many `triples`. Unlike the budget, this is the same in every process.
+    pub(crate) fn rows_per_slice(&self, triples: u64) -> f64 {
+        (self.tuning.join_rows_min * self.owning_workers().div_ceil(self.workers)).max(triples as usize)
+            as f64
+            / 2.0
+    }
+
     pub(crate) fn budget(&self) -> Budget {
         let share = self.tuning.memory_bytes.unwrap_or(u64::MAX) / self.workers as u64;
         let wave_bytes = self.tuning.wave_bytes.min((share / 32).max(1 << 20) as usize);

@@ -34,6 +34,7 @@ mod leapfrog;
 mod load;
 mod numbering;
 mod plan;
+mod sets;
 mod solo;
 mod sort;
 mod statistics;

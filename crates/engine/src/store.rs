@@ -115,8 +115,8 @@ impl<'a> Store<'a> {
 
     /// Whether a derived triple can make a difference, given what is `known` of it. Joins over the past look for triples to retire.
     #[inline]
-    pub fn wants(&self, known: Option<Entry>) -> bool {
-        known.is_some_and(Entry::is_live) == self.is_past
+    pub fn wants(&self, known: Option<Flags>) -> bool {
+        known.is_some_and(Flags::is_live) == self.is_past
     }
 
     pub fn stored(&self) -> impl Iterator<Item = &Partition> + Clone {

@@ -40,6 +40,12 @@ impl Flags {
         self.0 & other.0 == other.0
     }
 
+    /// Whether a triple with these flags is part of the closure as it is stored, that is, not retired.
+    #[inline]
+    pub fn is_live(self) -> bool {
+        !self.has(Self::RETIRED)
+    }
+
     /// These flags less `other`.
     #[inline]
     #[must_use]
@@ -120,7 +126,7 @@ impl Entry {
     /// Whether the triple is part of the closure as it is stored, that is, not retired.
     #[inline]
     pub fn is_live(self) -> bool {
-        !self.flags().has(Flags::RETIRED)
+        self.flags().is_live()
     }
 
     /// The entry with `flags` set as well.

@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc};
 use tessera_rdf::{Kind, Terms};
 
 use crate::{
-    Entry, Id, Order, QuadReader, Reader, Segment, Span,
+    Entry, Flags, Id, Order, QuadReader, Reader, Segment, Span,
     dictionary::{Page, index_span},
 };
 
@@ -34,17 +34,19 @@ impl Partition {
         self.quads().only(graphs)
     }
 
-    /// Finds what is stored for the by-subject entries of which this is the [decider](crate::Layout::decider).
-    pub fn finder(&self) -> impl FnMut(Entry) -> Option<Entry> {
-        let [mut by_subject, mut by_object] =
-            [Order::BySubject, Order::ByObject].map(|order| self.reader(order));
-        move |entry| {
-            if entry.key().partition() == self.index {
-                by_subject.get(entry)
-            } else {
-                by_object.get(entry.flipped()).map(Entry::flipped)
-            }
+    /// What is stored for each of the sorted by-subject `entries`, of which this is the [decider](crate::Layout::decider):
+    /// its flags, or `None`.
+    pub fn find(&self, entries: &[Entry]) -> Vec<Option<Flags>> {
+        let mut found = vec![None; entries.len()];
+        self.reader(Order::BySubject)
+            .get_each(entries, |position, stored| found[position] = Some(stored.flags()));
+        let of_hubs = entries.iter().enumerate().filter(|(_, entry)| entry.key().partition() != self.index);
+        let mut by_object = None;
+        for (position, entry) in of_hubs {
+            let by_object = by_object.get_or_insert_with(|| self.reader(Order::ByObject));
+            found[position] = by_object.get(entry.flipped()).map(Entry::flags);
         }
+        found
     }
 
     /// The number of terms, which is also the next sequence number.

@@ -1,6 +1,9 @@
 //! Reads a stack of runs as if it were one.
 
-use crate::{Entry, Flags, Id, Run, Span, run::Cursor};
+use crate::{
+    Entry, Flags, Id, Run, Span,
+    run::{Cursor, gallop},
+};
 
 /// How many blocks of each run one [`Reader::read`] takes at most.
 const BLOCKS_PER_READ: usize = 16;
@@ -74,6 +77,23 @@ impl<'a> Reader<'a> {
     #[inline]
     pub fn get(&mut self, entry: Entry) -> Option<Entry> {
         self.cursors.iter_mut().rev().find_map(|cursor| cursor.get(entry.bare()))
+    }
+
+    /// Calls `found` with the position and the stored entry of each of the sorted `entries` whose triple is stored. If several
+    /// runs have it, the newest comes last. This is quicker than asking for each, since it merges with one run at a time.
+    pub fn get_each(&mut self, entries: &[Entry], mut found: impl FnMut(usize, Entry)) {
+        for cursor in &mut self.cursors {
+            let mut position = 0;
+            while let Some(entry) = entries.get(position) {
+                let next = cursor.seek(entry.bare()).bare();
+                if next == entry.bare() {
+                    cursor.get(next).into_iter().for_each(|stored| found(position, stored));
+                    position += 1;
+                } else {
+                    position = gallop(position + 1, entries.len(), |position| entries[position] < next);
+                }
+            }
+        }
     }
 
     /// The least bare entry at or after `start` for which some run has an entry, live or not.

@@ -6,10 +6,10 @@
 //!
 //! This is only a cache: a job starts without it, and it is emptied when it is full.
 
-use super::sets::{Set, Sets};
 use crate::{
     exchange::{Address, Channel, Delivery, Inbox, Payload},
     job::Job,
+    sets::{Set, Sets},
 };
 
 /// How often an owner must have been sent a set.

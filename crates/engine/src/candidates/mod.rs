@@ -8,11 +8,10 @@ mod derivations;
 mod outbox;
 mod products;
 mod sample;
-mod sets;
 
 use std::mem;
 
-use tessera_store::{Entry, Partition};
+use tessera_store::Entry;
 
 pub(crate) use self::{
     common::{ANNOUNCED_SETS, CommonSets},
@@ -23,10 +22,10 @@ pub(crate) use self::{
 use self::{
     products::{ProductInbox, Products},
     sample::Notes,
-    sets::Set,
 };
 use crate::{
     exchange::{Address, Delivery, Exchange, Inbox},
+    sets::Set,
     sort::UNCONSOLIDATED_ENTRIES_MAX,
     statistics::Statistics,
     store::Store,
@@ -97,8 +96,9 @@ impl Candidates {
             while !unreduced.is_empty() {
                 let mut portion =
                     unreduced.take_portion(stored.map_or(0, |stored| stored.index), common, exchange);
-                if let Some(mut find) = stored.map(Partition::finder) {
-                    portion.entries.retain(|&candidate| store.wants(find(candidate)));
+                if let Some(stored) = stored {
+                    let mut found = stored.find(&portion.entries).into_iter();
+                    portion.entries.retain(|_| store.wants(found.next().flatten()));
                 }
                 portion.entries.shrink_to_fit();
                 (left, *work) = (left + portion.entries.len(), *work + portion.work);

@@ -11,17 +11,12 @@ use std::mem;
 use serde::{Deserialize, Serialize};
 use tessera_store::{Entry, Id};
 
-use super::{
-    common::CommonSets,
-    sets::{Set, Sets, hash},
-};
+use super::common::CommonSets;
 use crate::{
     exchange::{Address, Channel, Delivery, Exchange, Item, Payload, decode, encode},
+    sets::{Packer, Set, Sets, Union, hash},
     sort::consolidate,
 };
-
-/// The largest table for taking a union, which still fits a core's own cache.
-const UNION_SLOTS_MAX: usize = 1 << 16;
 
 pub(crate) const PRODUCTS: Channel<Products> = Channel::new("candidate products");
 
@@ -134,18 +129,14 @@ impl<'a> ProductOutbox<'a> {
             return;
         }
         let all_sets = mem::take(&mut self.sets);
-        // For each set, the last partition whose message has it, and its position there.
-        let mut places = vec![(usize::MAX, 0); all_sets.all().len()];
+        let mut packer = Packer::new(&all_sets);
         for (partition, (mut records, _)) in self.by_partition.iter_mut().map(mem::take).enumerate() {
-            let mut sets = Vec::new();
             for record in &mut records {
-                let SetName::Own(number) = SetName::of(*record) else { continue };
-                if places[number].0 != partition {
-                    places[number] = (partition, sets.len());
-                    sets.push(all_sets.all()[number].clone());
+                if let SetName::Own(number) = SetName::of(*record) {
+                    *record = SetName::Own(packer.position(number)).record(*record, record.key());
                 }
-                *record = SetName::Own(places[number].1).record(*record, record.key());
             }
+            let sets = packer.finish_message();
             if !records.is_empty() {
                 self.shipped +=
                     (records.len() + sets.iter().map(|set| set.members.len()).sum::<usize>()) as u64;
@@ -217,8 +208,19 @@ impl<'a> ProductInbox<'a> {
                 continue;
             }
             union.begin(records.iter().map(|&record| self.objects(record).len()).sum());
-            records.iter().for_each(|&record| union.add(self.objects(record), record));
-            union.finish(triple(Id::MIN), triples);
+            for &record in records {
+                // An object and the flags are the low word of an entry.
+                let word = |&object| Entry::new(Id::MIN, Id::MIN, object).with(record.flags()).bits() as u64;
+                union.add(self.objects(record).iter().map(word));
+            }
+            for entry in
+                union.finish().iter().map(|&word| Entry::from_bits(triple(Id::MIN).bits() | u128::from(word)))
+            {
+                match triples.last_mut().filter(|last| last.bare() == entry.bare()) {
+                    Some(last) => *last = last.with(entry.flags()),
+                    None => triples.push(entry),
+                }
+            }
         }
         self.records.clear();
         if had_triples {
@@ -228,51 +230,5 @@ impl<'a> ProductInbox<'a> {
         }
         let (sets, arrivals) = (mem::take(&mut self.sets), mem::take(&mut self.arrivals));
         self.common.announcements(partition, sets.all().iter().zip(arrivals))
-    }
-}
-
-/// The union of one subject's sets. Most duplicates are caught by a small cache, and sorting finds the rest.
-#[derive(Default)]
-struct Union {
-    /// What passed last through each slot.
-    slots: Vec<u64>,
-    /// Objects with their flags, as the low bits of an entry, and room for more.
-    passed: Vec<u64>,
-    count: usize,
-}
-
-impl Union {
-    fn begin(&mut self, members: usize) {
-        self.slots.clear();
-        self.slots.resize((members / 2).next_power_of_two().clamp(16, UNION_SLOTS_MAX), u64::MAX);
-        self.count = 0;
-    }
-
-    #[inline]
-    fn add(&mut self, objects: &[Id], like: Record) {
-        if self.passed.len() < self.count + objects.len() {
-            self.passed.resize(2 * (self.count + objects.len()), 0);
-        }
-        let (slots, passed, mut count) = (&mut self.slots[..], &mut self.passed[..], self.count);
-        let shift = u64::BITS - slots.len().ilog2();
-        for &object in objects {
-            let bits = Entry::new(Id::MIN, Id::MIN, object).with(like.flags()).bits() as u64;
-            let slot = &mut slots[(object.bits().wrapping_mul(0x9e37_79b9_7f4a_7c15) >> shift) as usize];
-            passed[count] = bits;
-            count += usize::from(mem::replace(slot, bits) != bits);
-        }
-        self.count = count;
-    }
-
-    /// Appends a triple with the predicate and subject of `like` for each object, in order.
-    fn finish(&mut self, like: Entry, triples: &mut Vec<Entry>) {
-        let passed = &mut self.passed[..self.count];
-        passed.sort_unstable();
-        for entry in passed.iter().map(|&bits| Entry::from_bits(like.bits() | u128::from(bits))) {
-            match triples.last_mut().filter(|last| last.bare() == entry.bare()) {
-                Some(last) => *last = last.with(entry.flags()),
-                None => triples.push(entry),
-            }
-        }
     }
 }

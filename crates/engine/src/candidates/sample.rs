@@ -10,7 +10,7 @@
 
 use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
-use tessera_store::{Entry, Id, Layout};
+use tessera_store::{Entry, Flags, Id, Layout};
 
 use crate::{
     exchange::{Address, Channel, Exchange, Inbox, Item},
@@ -140,9 +140,14 @@ impl Notes {
             notes.retain(|note| is_sampled(note.triple, self.level));
             if !notes.is_empty() {
                 notes.sort_unstable();
-                let mut find = stored.finder();
-                self.unknown
-                    .extend(notes.into_iter().filter(|note| !find(note.triple).is_some_and(Entry::is_live)));
+                let found = stored.find(&Vec::from_iter(notes.iter().map(|note| note.triple)));
+                self.unknown.extend(
+                    notes
+                        .into_iter()
+                        .zip(found)
+                        .filter(|it| !it.1.is_some_and(Flags::is_live))
+                        .map(|it| it.0),
+                );
             }
         }
         self.unknown.sort_unstable();

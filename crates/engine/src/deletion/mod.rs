@@ -188,10 +188,11 @@ struct Sorter {
 impl Sorter {
     /// How to [`Decide`](crate::insert::Decide) on suspects.
     fn decide(&mut self, suspects: &mut Vec<Entry>, stored: &Partition) -> u64 {
-        let (mut find, mut spared) = (stored.finder(), Vec::new());
+        let (mut found, mut spared) = (stored.find(suspects).into_iter(), Vec::new());
         suspects.retain_mut(|suspect| {
             let (flags, predicate) = (suspect.flags(), suspect.predicate());
-            let Some(known) = find(*suspect).filter(|known| known.is_live() || flags.has(LOST)) else {
+            let known = found.next().flatten().map(|known| suspect.bare().with(known));
+            let Some(known) = known.filter(|known| known.is_live() || flags.has(LOST)) else {
                 return false;
             };
             if known.flags().has(Flags::ASSERTED)

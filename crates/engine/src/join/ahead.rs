@@ -17,6 +17,7 @@ use super::{
     lookup::Site,
     matcher::Matcher,
     sink::{Sink, Stage},
+    values::{Slice, Values},
 };
 use crate::{
     broadcast::{Keys, Selection},
@@ -97,7 +98,9 @@ impl RunAhead {
             return;
         }
         let (partitions, work, broadcast) = (shared().clone(), &Cell::new(0), &replicated.broadcast);
-        let site = |index| partitions.get(&index).map(|partition| Site { partition, store, broadcast, work });
+        let slice = &Cell::new(Slice::first_of(1.0));
+        let site =
+            |index| partitions.get(&index).map(|partition| Site { partition, store, broadcast, work, slice });
         let sites: Vec<Option<Site>> = (0..store.layout.partitions).map(site).collect();
         let credit =
             (CREDIT_MIN + CREDIT_PER_TRIPLE * self.found).min(CREDIT_MAX).min(exchange.budget.sorted_entries);
@@ -144,7 +147,7 @@ fn follow<'a, 'p: 'a>(
             if trigger.keys.as_ref().is_none_or(|keys| keys.binary_search(&entry.key()).is_ok()) {
                 let site = sites[entry.key().partition()].as_ref().unwrap_or(any_site);
                 let matcher = matchers.entry((number, site.partition.index, None));
-                let matcher = matcher.or_insert_with(|| Matcher::new(number, plans[number], site, true));
+                let matcher = matcher.or_insert_with(|| Matcher::new(number, plans[number], site));
                 matcher.done_before = Entry::default();
                 matcher.trigger(&[entry], frontier);
             }
@@ -157,9 +160,13 @@ fn follow<'a, 'p: 'a>(
                 continue;
             };
             let matcher = matchers.entry((number, partition, Some(step)));
-            let matcher = matcher.or_insert_with(|| Matcher::new(number, plans[number], site, false));
+            let matcher = matcher.or_insert_with(|| Matcher::new(number, plans[number], site));
             matcher.expect_keys(step, || vec![registers[probe.registers[1]]]);
-            matcher.resume(step, |own| own.copy_from_slice(&registers), frontier);
+            let fill = |own: &mut [Id], values: &mut Values| {
+                own.copy_from_slice(&registers[..own.len()]);
+                values.replace(registers[own.len()..].iter().copied());
+            };
+            matcher.resume(step, fill, frontier);
             matcher.finish(frontier);
         }
     }
@@ -171,7 +178,7 @@ struct Frontier<'a, 'd, 'e> {
     seen: HashSet<Entry>,
     /// For each partition of this process.
     stored: Vec<Option<Reader<'a>>>,
-    /// Matches to be carried on at a partition, and where their registers start in `cells`.
+    /// Matches to be carried on at a partition, and where their registers and then their set's values start in `cells`.
     rows: Vec<(Stage, usize, usize)>,
     cells: Vec<Id>,
     credit: usize,
@@ -207,12 +214,12 @@ impl Sink for Frontier<'_, '_, '_> {
         }
     }
 
-    fn ship(&mut self, stage: Stage, to: Address, registers: &[Id]) {
+    fn ship(&mut self, stage: Stage, to: Address, registers: &mut [Id], values: &mut Values) {
         if let Address::Partition(partition) = to
             && self.spend()
         {
             self.rows.push((stage, partition, self.cells.len()));
-            self.cells.extend(registers);
+            self.cells.extend(registers.iter().chain(values.members()));
         }
     }
 

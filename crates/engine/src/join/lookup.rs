@@ -5,6 +5,7 @@ use std::cell::Cell;
 use hashbrown::HashMap;
 use tessera_store::{Entry, Flags, Id, Order, Partition, Reader, Span};
 
+use super::values::Slice;
 use crate::{
     broadcast::Broadcast,
     exchange::Address,
@@ -20,6 +21,7 @@ pub(super) struct Site<'a> {
     pub broadcast: &'a Broadcast,
     /// Entries read, look-ups made and rows taken up.
     pub work: &'a Cell<u64>,
+    pub slice: &'a Cell<Slice>,
 }
 
 impl<'a> Site<'a> {
@@ -77,8 +79,13 @@ pub(super) struct Lookup<'a> {
 }
 
 impl<'a> Lookup<'a> {
+    #[inline(always)]
+    pub fn is_for(&self, [predicate, key, value]: Wanted) -> bool {
+        self.wanted.is_some_and(|own| own[1] == key && own[2] == value && own[0] == predicate)
+    }
+
     /// Works out the route. For a row that `has_arrived`, what this partition has is all that is asked for.
-    #[inline]
+    #[inline(always)]
     pub fn aim(&mut self, site: &Site<'a>, probe: &Probe, wanted: Wanted, has_arrived: bool) {
         let [predicate, key, value] = wanted;
         if self.current.as_ref().is_none_or(|current| current.0 != predicate) {
@@ -111,8 +118,8 @@ impl<'a> Lookup<'a> {
 
     #[cold]
     fn switch_to(&mut self, predicate: Id, site: &Site<'a>, probe: &Probe) {
-        // A broadcast table does not say which of its triples are new.
-        let is_broadcast = probe.age != Age::Delta && probe.given[1];
+        // A broadcast table does not say which of its triples are new, and would keep duplicate rows from meeting.
+        let is_broadcast = probe.age != Age::Delta && probe.given[1] && !probe.gathers;
         let tables = if is_broadcast { site.broadcast.tables_of(predicate) } else { &[] };
         let reader = self.readers.remove(&predicate).flatten();
         if let Some((predicate, reader, _)) = self.current.replace((predicate, reader, tables)) {
@@ -121,7 +128,7 @@ impl<'a> Lookup<'a> {
     }
 
     /// Reads the first matches, if the route is [`Route::Here`].
-    #[inline]
+    #[inline(always)]
     pub fn fetch(&mut self, site: &Site<'a>, probe: &Probe) {
         self.matches.clear();
         self.rest = None;
@@ -147,6 +154,24 @@ impl<'a> Lookup<'a> {
     #[inline]
     pub fn matches(&self) -> &[Entry] {
         if let Route::Broadcast(entries) = self.route { entries } else { &self.matches }
+    }
+
+    #[inline]
+    pub fn values(&self) -> impl Iterator<Item = Id> {
+        self.matches().iter().map(|entry| entry.value())
+    }
+
+    /// If the latest look-up was for `key` and found nothing here, the next key that has entries here, or [`Id::MAX`].
+    #[inline]
+    pub fn next_key_after(&mut self, key: Id) -> Option<Id> {
+        let (Route::Here, Some([predicate, own, _]), Some((_, Some(reader), _))) =
+            (self.route, self.wanted, &mut self.current)
+        else {
+            return None;
+        };
+        let next =
+            || reader.first_from(Span::key(predicate, key).end).filter(|next| next.predicate() == predicate);
+        (own == key && self.matches.is_empty()).then(next).map(|next| next.map_or(Id::MAX, Entry::key))
     }
 
     pub fn has_more(&self) -> bool {

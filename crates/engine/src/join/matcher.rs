@@ -9,6 +9,7 @@ use super::{
     lookup::{Lookup, Route, Site, wanted},
     product::Product,
     sink::{Sink, Stage},
+    values::Values,
 };
 use crate::{
     exchange::Address,
@@ -35,6 +36,20 @@ fn bind(probe: &Probe, entry: Entry, registers: &mut [Id]) -> bool {
     true
 }
 
+/// How many of the sorted `entries` come before `end`, in time logarithmic in that number.
+#[inline(always)]
+fn count_before(entries: &[Entry], end: Entry) -> usize {
+    let near = entries.iter().take(8).take_while(|&&entry| entry < end).count();
+    if near < 8 {
+        return near;
+    }
+    let mut reach = 16;
+    while reach < entries.len() && entries[reach] < end {
+        reach *= 2;
+    }
+    reach / 2 + entries[reach / 2..reach.min(entries.len())].partition_point(|&entry| entry < end)
+}
+
 /// Whether anything else with the trigger's present key could still match.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Key {
@@ -48,6 +63,7 @@ pub(super) struct Matcher<'a> {
     lookups: Vec<Lookup<'a>>,
     /// The trigger's entries before this one need not be looked at.
     pub done_before: Entry,
+    next_hub: Id,
     old_triggers: Option<Reader<'a>>,
 }
 
@@ -57,25 +73,21 @@ struct Search<'a> {
     plan: &'a Plan,
     site: &'a Site<'a>,
     registers: Vec<Id>,
-    /// If the trigger's values are taken as a set: the register that stands for them, and those of the present key.
-    set_register: Option<usize>,
-    set: Vec<Id>,
+    values: Values,
+    /// The version of `values` that is the product's factor, if they are.
+    factor_version: u64,
     product: Option<Product>,
 }
 
 impl<'a> Matcher<'a> {
-    /// A matcher takes either triggers, if it is made `for_triggers`, or rows.
-    pub fn new(number: usize, plan: &'a Plan, site: &'a Site<'a>, for_triggers: bool) -> Self {
-        let set = plan.trigger.as_ref().filter(|_| for_triggers).and_then(|trigger| match trigger.grouping {
-            Grouping::SetPerKey(side) => Some((trigger.probe.registers[2], side)),
-            _ => None,
-        });
-        let product = plan.factor.or(set.map(|(_, side)| side)).map(|side| Product::new(plan, side));
-        let (registers, set_register) = (plan.registers.clone(), set.map(|(register, _)| register));
+    pub fn new(number: usize, plan: &'a Plan, site: &'a Site<'a>) -> Self {
+        let product = plan.factor.or(plan.set.map(|(_, side)| side)).map(|side| Product::new(plan, side));
+        let (registers, values) = (plan.registers.clone(), Values::default());
         Self {
-            search: Search { number, plan, site, registers, set_register, set: Vec::new(), product },
+            search: Search { number, plan, site, registers, values, factor_version: 0, product },
             lookups: plan.steps.iter().map(|_| Lookup::default()).collect(),
             done_before: Entry::default(),
+            next_hub: Id::MIN,
             old_triggers: None,
         }
     }
@@ -89,38 +101,51 @@ impl<'a> Matcher<'a> {
     pub fn trigger(&mut self, mut entries: &[Entry], sink: &mut impl Sink) {
         let plan = self.search.plan;
         let trigger = plan.trigger.as_ref().expect("only plans with a trigger are triggered");
-        self.search.site.count(entries.len());
         let has_flags = |entry: &&Entry| entry.flags().has(trigger.probe.flags);
         while let Some(&entry) = entries.first() {
             let (key, mut taken) = (Span::key(entry.predicate(), entry.key()), 1);
             if entry < self.done_before {
-                taken = entries.iter().take_while(|&&entry| entry < self.done_before).count();
+                taken = count_before(entries, self.done_before);
             } else if has_flags(&&entry) && bind(&trigger.probe, entry, &mut self.search.registers) {
+                let mut is_due =
+                    trigger.grouping != Grouping::OncePerNewKey || !self.was_triggered(&trigger.probe, key);
                 match trigger.grouping {
                     Grouping::Each => {}
                     Grouping::OncePerKey | Grouping::OncePerNewKey => self.done_before = key.end,
                     Grouping::Once => self.done_before = Span::predicate(entry.predicate()).end,
-                    Grouping::SetPerKey(_) => {
-                        taken = entries.iter().take_while(|&&entry| entry < key.end).count();
-                        self.search.set.clear();
-                        self.search
-                            .set
-                            .extend(entries[..taken].iter().filter(has_flags).map(|entry| entry.value()));
-                        if let Some(product) = self.search.product.as_mut().filter(|_| plan.factor.is_none())
-                        {
-                            product.restart(&entries[..taken], sink);
-                        }
+                    Grouping::SetPerKey => {
+                        taken = count_before(entries, key.end);
+                        self.search.replace_values(
+                            entries[..taken].iter().filter(has_flags).map(|entry| entry.value()),
+                        );
+                        is_due = !self.search.values.is_empty();
                     }
                 }
-                if (trigger.grouping != Grouping::OncePerNewKey || !self.was_triggered(&trigger.probe, key))
-                    && self.search.extend(0, &mut self.lookups, sink) == Key::Exhausted
-                {
-                    self.done_before = self.done_before.max(key.end);
+                if is_due && self.search.extend(0, &mut self.lookups, sink) == Key::Exhausted {
+                    self.done_before = self.done_before.max(self.next_chance(key));
                 }
             }
+            self.search.site.count(1);
             entries = &entries[taken..];
         }
         self.finish(sink);
+    }
+
+    /// Where the trigger can go on after a `key` that matches nothing. If that is because a look-up by the same key found
+    /// nothing here, it can leap to the next key that the look-up has, or to the next hub, whose triples lie elsewhere.
+    #[inline]
+    fn next_chance(&mut self, key: Span) -> Entry {
+        let Search { plan, site, .. } = self.search;
+        let Some(next) = plan.leader.and_then(|leader| self.lookups[leader].next_key_after(key.start.key()))
+        else {
+            return key.end;
+        };
+        if self.next_hub <= key.start.key() {
+            let layout = &site.store.layout;
+            let after = [&layout.hubs, &layout.hub_subjects].map(|hubs| hubs.range(key.start.key()..).next());
+            self.next_hub = after.into_iter().flatten().map(|(&hub, _)| hub).min().unwrap_or(Id::MAX);
+        }
+        key.end.max(Entry::new(key.start.predicate(), next.min(self.next_hub), Id::MIN))
     }
 
     /// Whether this partition had a triple under `key` before the delta.
@@ -147,8 +172,13 @@ impl<'a> Matcher<'a> {
 
     /// Goes on with a row that was shipped here for `position`. If that is a comparison, it has been found to hold.
     #[inline]
-    pub fn resume(&mut self, position: usize, fill: impl FnOnce(&mut [Id]), sink: &mut impl Sink) {
-        fill(&mut self.search.registers);
+    pub fn resume(
+        &mut self,
+        position: usize,
+        fill: impl FnOnce(&mut [Id], &mut Values),
+        sink: &mut impl Sink,
+    ) {
+        fill(&mut self.search.registers, &mut self.search.values);
         self.search.step(position, &mut self.lookups[position..], true, sink);
     }
 
@@ -239,7 +269,7 @@ impl<'a> Search<'a> {
         sink: &mut impl Sink,
     ) -> bool {
         let Some(wanted) = wanted(probe, &self.registers) else { return false };
-        if lookup.wanted != Some(wanted) {
+        if !lookup.is_for(wanted) {
             let mut product = self.product.as_mut().filter(|_| probe.is_factor);
             if let Some(product) = product.as_mut().filter(|product| product.doubles) {
                 product.multiply(sink);
@@ -249,14 +279,11 @@ impl<'a> Search<'a> {
                 }
             }
             lookup.aim(self.site, probe, wanted, has_arrived);
-            if self.plan.steps[position].gathers
-                && !has_arrived
-                && matches!(lookup.route, Route::Here | Route::Broadcast(_))
-            {
+            if probe.gathers && !has_arrived && matches!(lookup.route, Route::Here) {
                 lookup.route = Route::Away(Address::Partition(self.site.partition.index));
             }
             lookup.fetch(self.site, probe);
-            product.into_iter().for_each(|product| product.restart(lookup.matches(), sink));
+            product.into_iter().for_each(|product| product.restart(lookup.values(), sink));
         }
         match lookup.route {
             Route::Here | Route::Broadcast(_) => return true,
@@ -278,7 +305,7 @@ impl<'a> Search<'a> {
         sink: &mut impl Sink,
     ) -> Option<u64> {
         let wanted = wanted(probe, &self.registers)?;
-        if lookup.wanted != Some(wanted) {
+        if !lookup.is_for(wanted) {
             lookup.aim(self.site, probe, wanted, has_arrived);
             lookup.fetch(self.site, probe);
         }
@@ -307,6 +334,10 @@ impl<'a> Search<'a> {
             index.cells(lookup.group.rows.clone())
         });
         loop {
+            if probe.is_set {
+                self.replace_values(lookup.values());
+            }
+            let is_empty_set = probe.is_set && self.values.is_empty();
             let mut go_on = |entry: &Entry| {
                 let outcome =
                     bind(probe, *entry, &mut self.registers).then(|| self.extend(step.next, later, sink))?;
@@ -314,7 +345,8 @@ impl<'a> Search<'a> {
             };
             let matches = lookup.matches();
             let end = match allowed {
-                None if probe.is_factor => matches.first().and_then(go_on),
+                None if is_empty_set => None,
+                None if probe.is_factor || probe.is_set => matches.first().and_then(go_on),
                 None => matches.iter().find_map(go_on),
                 Some(values) if values.len() < matches.len() => values.iter().find_map(|value| {
                     go_on(&matches[matches.binary_search_by_key(value, |entry| entry.value()).ok()?])
@@ -330,7 +362,7 @@ impl<'a> Search<'a> {
             self.product
                 .iter_mut()
                 .filter(|_| probe.is_factor)
-                .for_each(|it| it.restart(lookup.matches(), sink));
+                .for_each(|it| it.restart(lookup.values(), sink));
         }
     }
 
@@ -342,14 +374,18 @@ impl<'a> Search<'a> {
         Key::Open
     }
 
-    /// A shipped row stands only for itself, so there may have to be one for each value of the trigger's set.
     #[inline]
     fn ship(&mut self, step: usize, to: Address, sink: &mut impl Sink) {
-        let stage = Stage { plan: self.number, step };
-        let Some(register) = self.set_register else { return sink.ship(stage, to, &self.registers) };
-        for &value in &self.set {
-            self.registers[register] = value;
-            sink.ship(stage, to, &self.registers);
+        sink.ship(Stage { plan: self.number, step }, to, &mut self.registers, &mut self.values);
+    }
+
+    #[inline]
+    fn replace_values(&mut self, values: impl Iterator<Item = Id>) {
+        let slice = self.site.slice.get();
+        if self.plan.slices > 1.0 {
+            self.values.replace(values.filter(|&value| slice.has(value)));
+        } else {
+            self.values.replace(values);
         }
     }
 
@@ -361,10 +397,14 @@ impl<'a> Search<'a> {
             let Some(predicate) = atom.kind.stored(registers[atom.predicate]) else { continue };
             let (subject, object) = (registers[atom.subject], registers[atom.object]);
             match &mut self.product {
-                Some(product) if plan.factor.is_some() && self.set_register.is_some() => {
-                    product.add(rule, predicate, &self.set, sink);
+                Some(product) if plan.factor.is_some() && plan.set.is_some() => {
+                    product.add(rule, predicate, self.values.members(), sink);
                 }
                 Some(product) => {
+                    if plan.set.is_some() && self.factor_version != self.values.version {
+                        self.factor_version = self.values.version;
+                        product.restart(self.values.members().iter().copied(), sink);
+                    }
                     product.add(
                         rule,
                         predicate,

@@ -7,6 +7,9 @@
 //! *pauses*: it goes to the barrier in the middle of its work. All workers then carry on the rows that have come, which may
 //! pause in turn, and drop the duplicates among their candidates. Only then does the paused work go on. So no more than one
 //! quota waits for each step of a plan.
+//!
+//! Duplicate rows meet only if they come between the same two barriers. So a plan that relies on that, and expects more than
+//! the quota, is run several times: each time for one slice of the values of its set variable.
 
 mod ahead;
 mod compare;
@@ -17,6 +20,7 @@ mod product;
 mod rows;
 mod sink;
 mod triggers;
+mod values;
 
 use std::{cell::Cell, mem, time::Instant};
 
@@ -33,18 +37,22 @@ use self::{
     rows::{RowOutbox, Rows},
     sink::{Sink, Stage},
     triggers::{Accounting, Triggers},
+    values::{Slice, Values},
 };
 use crate::{
     candidates::{Candidates, Derivations},
     exchange::{Address, Delivery, Exchange, Inbox, Votes},
     insert::Replicated,
     plan::{Action, Plan},
+    sets::Sets,
     statistics::Statistics,
     store::Store,
 };
 
 /// How many cells of shipped rows are sorted and matched at a time.
 const ROW_CELLS_MAX: usize = 1 << 21;
+/// How many times wider than the last one a slice may be.
+const SLICE_GROWTH_MAX: f64 = 8.0;
 
 /// Returns the candidates for this worker's partitions, those already in `derivations` included.
 pub(crate) fn join(
@@ -56,8 +64,9 @@ pub(crate) fn join(
     statistics: &mut Statistics,
 ) -> Candidates {
     let (work, broadcast) = (&Cell::new(0), &replicated.broadcast);
+    let slice = &Cell::new(Slice::first_of(plans.iter().map(|plan| plan.slices).fold(1.0, f64::max)));
     let sites: Vec<Site> =
-        store.stored().map(|partition| Site { partition, store, broadcast, work }).collect();
+        store.stored().map(|partition| Site { partition, store, broadcast, work, slice }).collect();
     let (job, budget) = (exchange.job, exchange.budget);
     // A barrier between machines is dear, so there the quota is at least a wave.
     let floor = job.tuning.join_rows_min / if exchange.is_distributed() { 1 } else { job.workers };
@@ -71,6 +80,7 @@ pub(crate) fn join(
         rows: RowOutbox::default(),
         quota,
         rows_sent: 0,
+        peak_rows: 0,
         derivations,
         pause_at_size: 2 * quota,
         candidates: Candidates::from_inbox(Inbox::default(), store),
@@ -81,10 +91,16 @@ pub(crate) fn join(
         exchange,
         statistics,
     };
-    let triggers = Triggers::new(plans);
-    sites.iter().for_each(|site| triggers.fire(site, &mut join));
-    while join.barrier(false) {}
-    join.report()
+    let mut triggers = Triggers::new(plans, |_| true);
+    loop {
+        sites.iter().for_each(|site| triggers.fire(site, &mut join));
+        while join.barrier(false) {}
+        let room = job.rows_per_slice(replicated.cardinalities.total.all());
+        let growth = room / mem::take(&mut join.peak_rows).max(1) as f64;
+        let Some(next) = slice.get().next(growth.clamp(0.5, SLICE_GROWTH_MAX)) else { return join.report() };
+        slice.set(next);
+        triggers = Triggers::new(plans, |plan| plan.slices > 1.0);
+    }
 }
 
 struct Join<'a, 'd, 'e> {
@@ -96,6 +112,8 @@ struct Join<'a, 'd, 'e> {
     /// How many cells of rows may be sent between two barriers.
     quota: usize,
     rows_sent: u64,
+    /// The most that all workers together have sent between two barriers, for the present slice.
+    peak_rows: u64,
     derivations: Derivations<'d>,
     /// The [size](Derivations::size) at which the candidates have used up their quota.
     pause_at_size: usize,
@@ -118,8 +136,8 @@ impl Join<'_, '_, '_> {
         let texts = |stage: Stage, cells: &[u128]| {
             compare::texts_to_send(self.plans[stage.plan], stage.step, cells, self.store)
         };
-        let sent = self.rows.flush(self.exchange, texts);
-        self.rows_sent += sent;
+        let sent = self.rows.size() as u64;
+        self.rows_sent += self.rows.flush(self.exchange, texts);
         let is_flooding = self.derivations.size() >= self.pause_at_size;
         let votes = Votes {
             deferred: sent,
@@ -129,6 +147,7 @@ impl Join<'_, '_, '_> {
         };
         let (mut inbox, votes) = self.exchange.barrier(votes);
 
+        self.peak_rows = self.peak_rows.max(votes.deferred);
         self.candidates.receive(&mut inbox, self.store);
         if votes.floods > 0 {
             let (common_sets, work) = (&self.replicated.common_sets, &mut self.statistics.work);
@@ -169,14 +188,18 @@ impl Join<'_, '_, '_> {
 
     fn match_rows(&mut self, messages: &mut [Rows], sites: &[Site]) {
         let Stage { plan: number, step: position } = messages[0].stage;
-        let (plan, mut cells, mut texts) =
-            (self.plans[number], mem::take(&mut messages[0].cells), Vec::new());
+        let (plan, mut texts, mut sets) = (self.plans[number], Vec::new(), Sets::default());
+        let (step, width) = (&plan.steps[position], rows::width(&plan.steps[position]));
+        for rows in messages.iter_mut().filter(|rows| !rows.sets.is_empty()) {
+            let numbers: Vec<usize> = rows.sets.drain(..).map(|set| sets.number(set)).collect();
+            rows::renumber(step, &mut rows.cells, |position| numbers[position]);
+        }
+        let mut cells = mem::take(&mut messages[0].cells);
         cells.reserve_exact(messages.iter().map(|rows| rows.cells.len()).sum());
         for rows in messages {
             cells.extend(mem::take(&mut rows.cells));
             texts.append(&mut rows.texts);
         }
-        let (step, width) = (&plan.steps[position], rows::width(&plan.steps[position]));
         rows::sort(&mut cells, width);
         compare::filter(plan, position, &mut cells, texts, self.store);
         if let (true, Action::Lookup(probe)) = (plan.shared_key, &step.action) {
@@ -190,13 +213,19 @@ impl Join<'_, '_, '_> {
             cells = least.concat();
         }
         for site in sites {
-            let mut matcher = Matcher::new(number, plan, site, false);
+            let mut matcher = Matcher::new(number, plan, site);
             matcher.expect_keys(position, || {
                 cells.chunks_exact(width).map(|row| rows::column(row, 0)).collect()
             });
             site.count(cells.len() / width);
-            for row in cells.chunks_exact(width) {
-                matcher.resume(position, |registers| rows::unpack(step, row, registers), self);
+            for group in rows::groups(step, &cells) {
+                let fill = |registers: &mut [Id], values: &mut Values| {
+                    rows::unpack(step, group, registers);
+                    if step.has_set {
+                        rows::unpack_set(step, group, &sets, values);
+                    }
+                };
+                matcher.resume(position, fill, self);
             }
             matcher.finish(self);
         }
@@ -212,7 +241,7 @@ impl Join<'_, '_, '_> {
     #[cold]
     fn pause_unless_rows_repeat(&mut self) {
         self.rows.deduplicate();
-        if self.rows.held > self.quota / 2 {
+        if self.rows.size() > self.quota / 2 {
             self.barrier(true);
         }
     }
@@ -254,10 +283,22 @@ impl Sink for Join<'_, '_, '_> {
     }
 
     #[inline]
-    fn ship(&mut self, stage: Stage, to: Address, registers: &[Id]) {
-        let step = &self.plans[stage.plan].steps[stage.step];
-        self.rows.push(stage, step, to, registers, self.store.layout.partitions);
-        if self.rows.held >= self.quota {
+    fn ship(&mut self, stage: Stage, to: Address, registers: &mut [Id], values: &mut Values) {
+        let (step, partitions) = (&self.plans[stage.plan].steps[stage.step], self.store.layout.partitions);
+        match step.row.last().filter(|_| step.has_set) {
+            None => self.rows.push(stage, step, to, registers, partitions),
+            Some(&set) if values.members().len() >= self.store.job.tuning.set_members_min => {
+                registers[set] = self.rows.refer_to(values.shared());
+                self.rows.push(stage, step, to, registers, partitions);
+            }
+            Some(&set) => {
+                for &value in values.members() {
+                    registers[set] = value;
+                    self.rows.push(stage, step, to, registers, partitions);
+                }
+            }
+        }
+        if self.rows.size() >= self.quota {
             self.pause_unless_rows_repeat();
         }
     }

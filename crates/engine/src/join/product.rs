@@ -1,6 +1,6 @@
 //! Conclusions that pair each of some subjects with each of some objects, kept as those two lists.
 //!
-//! One list is the factor: the values under one key, of the plan's last look-up or else of its trigger. The other gathers
+//! One list is the factor: the values under one key, of the plan's last look-up or else of its set variable. The other gathers
 //! the outcomes of all the rows that share that key, and those come one after the other. So the plan runs once for each
 //! row instead of for each pair.
 
@@ -39,12 +39,12 @@ impl Product {
         }
     }
 
-    /// Derives what has been gathered, and goes over to the values of other `entries`.
+    /// Derives what has been gathered, and goes over to another `factor`.
     #[inline]
-    pub fn restart(&mut self, entries: &[Entry], sink: &mut impl Sink) {
+    pub fn restart(&mut self, factor: impl Iterator<Item = Id>, sink: &mut impl Sink) {
         self.multiply(sink);
         self.factor.clear();
-        self.factor.extend(entries.iter().map(|entry| entry.value()));
+        self.factor.extend(factor);
     }
 
     /// Concludes that each of `others` goes with each value of the factor.

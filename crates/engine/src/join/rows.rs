@@ -2,20 +2,26 @@
 //!
 //! A row holds only the registers that later steps need, three to a cell, with the key to be looked up first. So sorting
 //! the cells both brings duplicates together and puts the look-ups in order.
+//!
+//! The set variable comes last, so that rows that differ only in it are sorted together. In place of one value it may have
+//! a reference to one of the sets that the message brings along.
 
-use std::mem;
+use std::{mem, sync::Arc};
 
 use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 use tessera_store::Id;
 
-use super::sink::Stage;
+use super::{sink::Stage, values::Values};
 use crate::{
     exchange::{Address, Channel, Exchange, Payload},
     plan::Step,
+    sets::{Packer, Set, Sets},
 };
 
 const IDS_PER_CELL: usize = 3;
+/// No term's id is this high. Added to the number of a set, it makes a reference to it.
+const FIRST_REFERENCE: u64 = 3 << (Id::BITS - 2);
 
 pub(crate) const ROWS: Channel<Rows> = Channel::new("rows");
 
@@ -24,6 +30,7 @@ pub(crate) const ROWS: Channel<Rows> = Channel::new("rows");
 pub(crate) struct Rows {
     pub(super) stage: Stage,
     pub(super) cells: Vec<u128>,
+    pub(super) sets: Vec<Set>,
     /// For a comparison of two variables, the texts of the first one's values.
     pub(super) texts: Vec<(Id, Vec<u8>)>,
 }
@@ -31,6 +38,7 @@ pub(crate) struct Rows {
 impl Payload for Rows {
     fn bytes(&self) -> usize {
         size_of_val(&self.cells[..])
+            + self.sets.bytes()
             + self.texts.iter().map(|text| size_of_val(text) + text.1.len()).sum::<usize>()
     }
 }
@@ -79,6 +87,44 @@ pub(super) fn unpack(step: &Step, row: &[u128], registers: &mut [Id]) {
     }
 }
 
+/// The set that the value of a row's set variable refers to, if it does.
+#[inline(always)]
+pub(super) fn reference(value: Id) -> Option<usize> {
+    value.bits().checked_sub(FIRST_REFERENCE).map(|number| number as usize)
+}
+
+/// Gives each set that rows refer to another number.
+pub(super) fn renumber(step: &Step, cells: &mut [u128], mut new: impl FnMut(usize) -> usize) {
+    let last = step.row.len() - 1;
+    for row in cells.chunks_exact_mut(width(step)) {
+        if let Some(number) = reference(column(row, last)) {
+            row[last / IDS_PER_CELL] ^= ((number ^ new(number)) as u128) << shift(last);
+        }
+    }
+}
+
+/// Cuts sorted rows into the groups that differ only in their set variable.
+pub(super) fn groups<'c>(step: &Step, mut cells: &'c [u128]) -> impl Iterator<Item = &'c [u128]> {
+    let (width, has_set, set_shift) =
+        (width(step), step.has_set, shift(step.row.len().saturating_sub(1)) + Id::BITS);
+    std::iter::from_fn(move || {
+        let (last, rest) = cells.get(..width)?.split_last()?;
+        let is_alike = |row: &&[u128]| {
+            row[width - 1] >> set_shift == last >> set_shift && (width == 1 || row[..width - 1] == *rest)
+        };
+        let rows = if has_set { cells.chunks_exact(width).take_while(is_alike).count() } else { 1 };
+        cells.split_off(..rows * width)
+    })
+}
+
+/// Makes `values` those of a group's set variable, given the `sets` that it refers to.
+#[inline]
+pub(super) fn unpack_set(step: &Step, group: &[u128], sets: &Sets, values: &mut Values) {
+    let all = group.chunks_exact(width(step)).map(|row| column(row, step.row.len() - 1));
+    values.replace(all.clone().take_while(|&value| reference(value).is_none()));
+    all.rev().map_while(reference).for_each(|number| values.add_set(&sets.all()[number]));
+}
+
 /// Sorts rows of `width` cells, and leaves one of each.
 pub(super) fn sort(cells: &mut Vec<u128>, width: usize) {
     match width {
@@ -108,8 +154,8 @@ pub(super) struct RowOutbox<'a> {
     stages: Vec<(Stage, &'a Step, Vec<Vec<u128>>)>,
     places: HashMap<(usize, usize), usize>,
     latest: usize,
-    /// The number of cells here.
-    pub held: usize,
+    cells: usize,
+    sets: Sets,
 }
 
 impl<'a> RowOutbox<'a> {
@@ -123,16 +169,33 @@ impl<'a> RowOutbox<'a> {
         }
         let list = if let Address::Partition(partition) = to { partition } else { partitions };
         pack(step, registers, &mut self.stages[self.latest].2[list]);
-        self.held += width(step);
+        self.cells += width(step);
+    }
+
+    /// What stands for `set` in the rows that are pushed before the next flush.
+    #[inline]
+    pub fn refer_to(&mut self, set: &mut Set) -> Id {
+        let number = self.sets.find(set.hash, &set.members).unwrap_or_else(|| self.sets.number(set.clone()));
+        // The same copy is then recognised at a glance.
+        if !Arc::ptr_eq(&set.members, &self.sets.all()[number].members) {
+            *set = self.sets.all()[number].clone();
+        }
+        Id::from_bits(FIRST_REFERENCE + number as u64)
+    }
+
+    /// How many cells would fill as much memory as what is here.
+    #[inline]
+    pub fn size(&self) -> usize {
+        self.cells + self.sets.member_count / 2
     }
 
     /// Drops the duplicates among the rows that may have some.
     pub fn deduplicate(&mut self) {
         for (_, step, lists) in self.stages.iter_mut().filter(|(_, step, _)| step.may_repeat) {
             for cells in lists {
-                self.held -= cells.len();
+                self.cells -= cells.len();
                 sort(cells, width(step));
-                self.held += cells.len();
+                self.cells += cells.len();
             }
         }
     }
@@ -144,13 +207,18 @@ impl<'a> RowOutbox<'a> {
         texts_for: impl Fn(Stage, &[u128]) -> Vec<(Id, Vec<u8>)>,
     ) -> u64 {
         let mut sent = 0;
-        for (stage, step, lists) in mem::take(self).stages {
+        let Self { stages, sets, .. } = mem::take(self);
+        let mut packer = Packer::new(&sets);
+        for (stage, step, lists) in stages {
             let addresses = (0..lists.len() - 1).map(Address::Partition).chain([Address::Everyone]);
             for (address, mut cells) in addresses.zip(lists).filter(|(_, cells)| !cells.is_empty()) {
                 cells.shrink_to_fit();
                 sent += (cells.len() / width(step)) as u64;
-                let texts = texts_for(stage, &cells);
-                exchange.send(ROWS, address, Rows { stage, cells, texts });
+                if step.has_set && sets.member_count > 0 {
+                    renumber(step, &mut cells, |number| packer.position(number));
+                }
+                let (texts, sets) = (texts_for(stage, &cells), packer.finish_message());
+                exchange.send(ROWS, address, Rows { stage, cells, sets, texts });
             }
         }
         sent

@@ -25,13 +25,19 @@ struct Readers {
 pub(super) struct Triggers<'a> {
     plans: &'a [&'a Plan],
     readers: Vec<(Age, Order, Readers)>,
+    without_body: Vec<usize>,
 }
 
 impl<'a> Triggers<'a> {
-    pub fn new(plans: &'a [&'a Plan]) -> Self {
+    /// For those of `plans` that are `due`.
+    pub fn new(plans: &'a [&'a Plan], due: impl Fn(&Plan) -> bool) -> Self {
         let mut all = Vec::<(Age, Order, Readers)>::new();
-        for (number, plan) in plans.iter().enumerate() {
-            let Some(Trigger { probe, predicates, .. }) = &plan.trigger else { continue };
+        let mut without_body = Vec::new();
+        for (number, plan) in plans.iter().enumerate().filter(|(_, plan)| due(plan)) {
+            let Some(Trigger { probe, predicates, .. }) = &plan.trigger else {
+                without_body.push(number);
+                continue;
+            };
             let readers =
                 match all.iter().position(|&(age, order, _)| (age, order) == (probe.age, probe.order)) {
                     Some(place) => &mut all[place].2,
@@ -44,13 +50,13 @@ impl<'a> Triggers<'a> {
                 None => readers.of_any_predicate.push(number),
             }
         }
-        Self { plans, readers: all }
+        Self { plans, readers: all, without_body }
     }
 
     pub fn fire(&self, site: &Site, sink: &mut impl Accounting) {
         if site.partition.index == 0 {
-            for (number, plan) in self.plans.iter().enumerate().filter(|(_, plan)| plan.trigger.is_none()) {
-                Matcher::new(number, plan, site, true).run_once(sink);
+            for &number in &self.without_body {
+                Matcher::new(number, self.plans[number], site).run_once(sink);
             }
         }
         for (age, order, readers) in &self.readers {
@@ -92,7 +98,7 @@ impl<'a> Triggers<'a> {
         if reader.first_from(span.start).is_none_or(|first| first >= span.end) {
             return;
         }
-        let new_matcher = |number: usize| Matcher::new(number, self.plans[number], site, true);
+        let new_matcher = |number: usize| Matcher::new(number, self.plans[number], site);
         let read = |reader: &mut Reader, span: &mut Span, entries: &mut Vec<Entry>| {
             let found = reader.read(span, entries);
             entries.retain(|entry| entry.is_live() || age == Age::Doomed);
@@ -120,7 +126,9 @@ impl<'a> Triggers<'a> {
             if !read(reader, &mut span, &mut entries) {
                 break;
             }
-            for (number, matcher) in &mut scanning {
+            for (number, matcher) in
+                scanning.iter_mut().filter(|it| Some(&it.1.done_before) <= entries.last())
+            {
                 sink.working_on(Some(*number));
                 matcher.trigger(&entries, sink);
             }

@@ -26,7 +26,6 @@ pub(super) fn compile(instance: &Instance, variant: &Variant, order: Option<&Joi
         bound: (0..count).filter(|&register| instance.is_fixed(register)).collect(),
         agreeing: Registers::new(),
         conditions: form.conditions.clone(),
-        scratch: count,
     };
     let mut trigger = order.map(|order| compiler.trigger(order));
     order.iter().flat_map(|order| &order.stages).for_each(|stage| compiler.stage(stage));
@@ -38,17 +37,22 @@ pub(super) fn compile(instance: &Instance, variant: &Variant, order: Option<&Joi
     let mut steps = compiler.steps;
     let needed = mark_needs(&mut steps, concluded, instance);
     let factor = mark_factor(&mut steps, instance);
-    if let Some((trigger, order)) = trigger.as_mut().zip(order) {
-        trigger.grouping = grouping(&trigger.probe, &steps, &needed, instance, order.defers_values);
-        mark_per_key(&mut steps, &trigger.probe, instance);
+    let (mut set, mut leader) = (None, None);
+    if let Some(trigger) = &mut trigger {
+        trigger.grouping = grouping(&trigger.probe, &steps, &needed, instance);
+        set = mark_set(trigger, &mut steps, instance);
+        leader = mark_per_key(&mut steps, &trigger.probe, instance);
     }
     Plan {
-        registers: instance.rows[0].iter().copied().chain([Id::MIN; 2]).collect(),
+        registers: instance.rows[0].iter().copied().chain([Id::MIN]).collect(),
         trigger,
         steps,
         head: form.head.clone(),
         head_flags: if instance.strategy == Strategy::Plain { Flags::DIRECT } else { Flags::NONE },
         factor,
+        set,
+        slices: 1.0,
+        leader,
         rules: instance.rules.clone(),
         rule: form.rule_register(),
         shared_key: form.shape == Shape::SharedKey,
@@ -66,18 +70,12 @@ struct Compiler<'a> {
     agreeing: Registers,
     /// Those that are yet to be tested.
     conditions: Vec<Condition>,
-    /// The first of two registers beyond the rule's own: one for a value that is not wanted, and one for counting.
-    scratch: Register,
 }
 
 impl Compiler<'_> {
     fn trigger(&mut self, order: &JoinOrder) -> Trigger {
-        let mut probe = self.probe(order.start);
-        let [predicate, key, value] = probe.registers;
-        if order.defers_values {
-            self.bound.remove(&value);
-            probe.registers[2] = self.scratch;
-        }
+        let probe = self.probe(order.start);
+        let [predicate, key, _] = probe.registers;
         let is_keyed = self.instance.sources[key] != Source::Data;
         // Reading only what the table lists has checked one column.
         self.agreeing
@@ -94,7 +92,7 @@ impl Compiler<'_> {
     fn stage(&mut self, stage: &Stage) {
         match &stage.operation {
             Operation::Lookup(access) => {
-                let probe = self.probe_after_table(*access);
+                let probe = Probe { gathers: stage.gathers, ..self.probe_after_table(*access) };
                 self.push(Action::Lookup(probe));
             }
             Operation::Intersect(group) => return self.intersect(group, stage),
@@ -107,8 +105,7 @@ impl Compiler<'_> {
                 self.push(Action::Compare(comparison));
             }
         }
-        let step = self.steps.last_mut().expect("just pushed");
-        (step.may_repeat, step.gathers) = (stage.may_repeat, stage.gathers);
+        self.steps.last_mut().expect("just pushed").may_repeat = stage.may_repeat;
     }
 
     /// Takes no more from the table than the look-up needs. A table can be large, and the data narrows it better.
@@ -136,7 +133,8 @@ impl Compiler<'_> {
     /// Counts each atom's matches, and then has a branch for each atom, in which it proposes and the others check.
     fn intersect(&mut self, group: &[Access], stage: &Stage) {
         self.consult_table([]);
-        let (before, fewest) = (self.bound.clone(), self.scratch + 1);
+        // The count has a register beyond the rule's own.
+        let (before, fewest) = (self.bound.clone(), self.instance.sources.len());
         for (branch, &access) in group.iter().enumerate() {
             let probe = self.probe(access);
             self.push(Action::Count { probe, branch, fewest }).may_repeat = stage.may_repeat && branch < 2;
@@ -165,7 +163,7 @@ impl Compiler<'_> {
             is_per_key: false,
             row: Vec::new(),
             may_repeat: false,
-            gathers: false,
+            has_set: false,
         })
     }
 
@@ -181,7 +179,20 @@ impl Compiler<'_> {
             _ => (self.variant.ages[atom], Flags::NONE),
         };
         let (kind, allowed) = (data.kind, None);
-        Probe { order, age, kind, registers, given, checked, flags, allowed, once: false, is_factor: false }
+        Probe {
+            order,
+            age,
+            kind,
+            registers,
+            given,
+            checked,
+            flags,
+            allowed,
+            once: false,
+            is_factor: false,
+            is_set: false,
+            gathers: false,
+        }
     }
 
     fn bound_columns(&self) -> Registers {
@@ -267,25 +278,22 @@ fn only_side(value: Register, steps: &[Step], instance: &Instance) -> Option<Sid
     }
 }
 
+fn is_list(probe: &Probe) -> bool {
+    probe.given == [true, true, false] && !probe.checked[2] && probe.allowed.is_none()
+}
+
 /// The last look-up is a factor if only the table and tests come after it, so that no row has to carry its values.
 fn mark_factor(steps: &mut [Step], instance: &Instance) -> Option<Side> {
     let last = steps.iter().rposition(|step| !matches!(step.action, Action::Table(_) | Action::Test(_)))?;
     let (Step { action: Action::Lookup(probe), .. }, later) = steps[last..].split_first_mut()? else {
         return None;
     };
-    let is_list = probe.given == [true, true, false] && !probe.checked[2] && probe.allowed.is_none();
-    let side = only_side(probe.registers[2], later, instance).filter(|_| is_list)?;
+    let side = only_side(probe.registers[2], later, instance).filter(|_| is_list(probe))?;
     probe.is_factor = true;
     Some(side)
 }
 
-fn grouping(
-    trigger: &Probe,
-    steps: &[Step],
-    needed: &Registers,
-    instance: &Instance,
-    defers_values: bool,
-) -> Grouping {
+fn grouping(trigger: &Probe, steps: &[Step], needed: &Registers, instance: &Instance) -> Grouping {
     let [_, key, value] = trigger.registers;
     let has_lookup = steps.iter().any(|step| matches!(step.action, Action::Lookup(_)));
     let is_column = |register| instance.sources.get(register) == Some(&Source::Column);
@@ -293,19 +301,47 @@ fn grouping(
         () if instance.form.shape == Shape::SharedKey => Grouping::OncePerKey,
         () if trigger.checked[2] || is_column(value) => Grouping::Each,
         // Without a look-up to share, a key's entries would gain nothing by going together.
-        () if needed.contains(&value) => only_side(value, steps, instance)
-            .filter(|_| has_lookup)
-            .map_or(Grouping::Each, Grouping::SetPerKey),
+        () if has_lookup && only_side(value, steps, instance).is_some() => Grouping::SetPerKey,
+        () if needed.contains(&value) => Grouping::Each,
         () if !needed.contains(&key) && !is_column(key) => Grouping::Once,
-        () if trigger.age == Age::Delta && has_lookup && !defers_values => Grouping::OncePerNewKey,
+        () if trigger.age == Age::Delta && has_lookup => Grouping::OncePerNewKey,
         () => Grouping::OncePerKey,
     }
 }
 
-fn mark_per_key(steps: &mut [Step], trigger: &Probe, instance: &Instance) {
+/// The set variable is the first that the trigger or a look-up binds to a list of values that only the head uses.
+fn mark_set(trigger: &Trigger, steps: &mut [Step], instance: &Instance) -> Option<(Register, Side)> {
+    let set_of = |probe: &Probe, steps: &[Step]| {
+        Some((probe.registers[2], only_side(probe.registers[2], steps, instance)?))
+    };
+    let mut set = set_of(&trigger.probe, steps).filter(|_| trigger.grouping == Grouping::SetPerKey);
+    for position in 0..steps.len() {
+        // What an intersection binds is checked by its other atoms, so it is never only for the head.
+        let Action::Lookup(probe) = &steps[position].action else { continue };
+        let found = set_of(probe, steps).filter(|_| set.is_none() && is_list(probe) && !probe.is_factor);
+        if let Action::Lookup(probe) = &mut steps[position].action {
+            (probe.is_set, set) = (found.is_some(), set.or(found));
+        }
+    }
+    for step in steps {
+        if let Some(place) = step.row.iter().position(|&register| Some(register) == set.map(|set| set.0)) {
+            step.row[place..].rotate_left(1);
+            step.has_set = true;
+        }
+    }
+    set
+}
+
+/// Returns the plan's [leader](Plan::leader).
+fn mark_per_key(steps: &mut [Step], trigger: &Probe, instance: &Instance) -> Option<usize> {
     let is_of_key =
         |register: &Register| is_fixed(instance, *register) || trigger.registers[..2].contains(register);
     for step in steps.iter_mut().take_while(|step| !matches!(step.action, Action::Branch { .. })) {
         step.is_per_key = reads_and_writes(&step.action).0.iter().all(is_of_key);
     }
+    let leads =
+        |probe: &Probe| is_fixed(instance, probe.registers[0]) && probe.registers[1] == trigger.registers[1];
+    steps
+        .iter()
+        .position(|step| step.is_per_key && matches!(&step.action, Action::Lookup(probe) if leads(probe)))
 }

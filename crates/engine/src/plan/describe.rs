@@ -47,11 +47,7 @@ pub(super) fn describe(rules: &RuleSet, instance: &Instance, variant: &Variant, 
         let atoms: Vec<String> = form.schema.iter().copied().map(written).collect();
         add(format!("\n  table     {} ({} rows)", atoms.join(" . "), instance.rows.len()));
     }
-    add(format!(
-        "\n  scan      {}{}",
-        access(&order.start),
-        if order.defers_values { ", keys only" } else { "" }
-    ));
+    add(format!("\n  scan      {}", access(&order.start)));
     for stage in &order.stages {
         let (verb, what) = match &stage.operation {
             Operation::Lookup(one) => ("look up", access(one)),

@@ -1,9 +1,10 @@
 //! Chooses the order in which a variant joins its atoms, by estimated cost.
 //!
 //! From each possible start it goes on greedily with the atom that leaves the fewest rows, and the cheapest outcome
-//! wins. Three things shape the cost:
+//! wins. Four things shape the cost:
 //! - A look-up by the term whose partition the row is in needs no message. Any other is several times dearer.
 //! - A variable that nothing later uses is projected away, and rows that then look alike become one.
+//! - Rows that differ only in a variable of the head travel as one, with a set of values.
 //! - If several atoms constrain the next variable, the body has a cycle. Then each row takes its values from the atom that
 //!   has the fewest for it, and the others check them, which keeps the work within the worst-case size of the result.
 //!
@@ -22,8 +23,10 @@ use crate::store::Age;
 const SCAN: f64 = 0.3;
 const SHIP: f64 = 5.0;
 const DERIVE: f64 = 3.0;
-/// For a triple that is derived as part of a set.
-const DERIVE_IN_SET: f64 = 0.2;
+/// For a triple that is derived as part of a set, or a value that is shipped as part of one.
+const IN_SET: f64 = 0.2;
+/// Smaller sets are shipped value by value.
+const SET_SIZE_MIN: f64 = 4.0;
 /// The share of rows that a test on values is supposed to let through.
 const COMPARISON_SELECTIVITY: f64 = 0.3;
 /// How many times cheaper a plan must seem in order to start from something other than the delta, whose cost is
@@ -59,9 +62,9 @@ pub(super) struct Stage {
 #[derive(Clone, Debug)]
 pub(super) struct JoinOrder {
     pub start: Access,
-    /// Whether the start yields only its keys, and its values are looked up last. Rows then need not carry them.
-    pub defers_values: bool,
     pub stages: Vec<Stage>,
+    /// The most cells that rows with a set variable are expected to take, where duplicates should meet.
+    pub peak_rows: f64,
     cost: f64,
 }
 
@@ -91,16 +94,9 @@ pub(super) fn choose(
             MARGINS[usize::from(estimates.len() <= 2)]
         };
         for order in start_orders(instance, form.data[atom]) {
-            // Values that are deferred are looked up, which retired triples cannot be.
-            for defers_values in
-                [false, true].into_iter().filter(|&it| !it || variant.ages[atom] != Age::Doomed)
-            {
-                let search =
-                    Search::start(instance, estimates, plain_matches_max, (atom, order), defers_values);
-                let Some(mut found) = search.map(Search::finish) else { continue };
-                found.cost *= margin;
-                best = best.filter(|best| best.cost <= found.cost).or(Some(found));
-            }
+            let mut found = Search::start(instance, estimates, plain_matches_max, (atom, order)).finish();
+            found.cost *= margin;
+            best = best.filter(|best| best.cost <= found.cost).or(Some(found));
         }
     }
     best
@@ -139,8 +135,9 @@ struct Search<'a> {
     order: JoinOrder,
     atoms_left: Vec<usize>,
     comparisons_left: Vec<usize>,
-    /// The start atom, if it is to be looked up again at the end.
-    deferred: Option<usize>,
+    /// The set variable, and how many of its values the steps treat at once.
+    set: Option<Register>,
+    set_size: f64,
     bound: Vec<Option<Values>>,
     /// The variables that rows carry.
     carried: Vec<Register>,
@@ -148,8 +145,8 @@ struct Search<'a> {
     /// The variable in whose partition the rows are.
     here: Option<Register>,
     rows: f64,
-    /// Whether the last look-up gives a set of subjects or objects for the head.
-    ends_in_set: bool,
+    /// If the last look-up gives values that only the head uses: their variable, and how many there are for a row.
+    factor: Option<(Register, f64)>,
 }
 
 impl<'a> Search<'a> {
@@ -158,41 +155,37 @@ impl<'a> Search<'a> {
         estimates: &'a [Estimate],
         plain_matches_max: f64,
         start: Access,
-        defers_values: bool,
-    ) -> Option<Self> {
+    ) -> Self {
         let ((atom, order), form) = (start, &instance.form);
         let [key, value] = form.data[atom].ends(order);
         let mut search = Self {
             instance,
             estimates,
             plain_matches_max,
-            order: JoinOrder { start, defers_values, stages: Vec::new(), cost: 0.0 },
+            order: JoinOrder { start, stages: Vec::new(), peak_rows: 0.0, cost: 0.0 },
             atoms_left: (0..form.data.len()).filter(|&other| other != atom).collect(),
             comparisons_left: (0..form.comparisons.len()).collect(),
-            deferred: None,
+            set: None,
+            set_size: 1.0,
             bound: vec![None; instance.sources.len()],
             carried: Vec::new(),
             may_repeat: false,
             here: Some(key),
             rows: 1.0,
-            ends_in_set: false,
+            factor: None,
         };
-        let (estimate, is_only_for_head) = (&estimates[atom], search.is_only_for_head(atom, value));
-        if defers_values
-            && !(is_only_for_head && form.data.len() > 2 && instance.sources[key] == Source::Data)
-        {
-            return None;
-        }
-        search.deferred = defers_values.then_some(atom);
+        let (estimate, is_keyed) = (&estimates[atom], instance.sources[key] != Source::Data);
         search.rows = search.matches(atom);
-        let is_keyed = instance.sources[key] != Source::Data;
         search.order.cost = SCAN * if is_keyed { search.rows } else { estimate.triples };
-        if defers_values || !search.is_needed(value) && instance.sources[value] == Source::Data {
-            search.rows = search.rows.min(estimate.ends[order as usize].keys);
+        let keys = search.rows.min(estimate.ends[order as usize].keys);
+        if !search.is_needed(value) && instance.sources[value] == Source::Data {
+            search.rows = keys;
+        } else if search.is_only_for_head(atom, value) && !search.atoms_left.is_empty() {
+            (search.set, search.set_size) = (Some(value), (search.rows / keys).max(1.0));
         }
-        search.order.cost += search.rows;
-        search.bind(atom, |register| !defers_values || register != value);
-        Some(search)
+        search.order.cost += search.rows / search.set_size;
+        search.bind(atom);
+        search
     }
 
     fn finish(mut self) -> JoinOrder {
@@ -203,20 +196,23 @@ impl<'a> Search<'a> {
             };
             let comparisons = self.comparisons_left.iter().filter(is_ready).map(|&it| Operation::Compare(it));
             let outcomes = lookups.chain(comparisons).map(|operation| self.clone().then(operation));
-            let outlook = |search: &Self| search.order.cost + SHIP * search.rows.min(search.distinct_rows());
+            let outlook = |search: &Self| {
+                search.order.cost + search.shipping() * (search.distinct_rows() / search.rows).min(1.0)
+            };
             match outcomes.min_by(|a, b| outlook(a).total_cmp(&outlook(b))) {
                 Some(best) => self = best,
                 None => break,
             }
         }
-        if let Some(atom) = self.deferred.take() {
-            let access = (atom, self.order.start.1);
-            self = self.then(Operation::Lookup(access));
-        }
-        let is_at_subject =
-            self.instance.form.head.first().is_some_and(|head| Some(head.subject) == self.here);
-        let each =
-            if self.ends_in_set { DERIVE_IN_SET } else { DERIVE } * if is_at_subject { 0.9 } else { 1.0 };
+        let head = self.instance.form.head.first();
+        let sets = [self.factor, self.set.map(|set| (set, self.set_size))].into_iter().flatten();
+        let objects = sets
+            .filter(|set| Some(set.0) == head.map(|head| head.object))
+            .map(|set| set.1)
+            .next()
+            .unwrap_or(1.0);
+        let each = if objects < SET_SIZE_MIN { DERIVE } else { DERIVE / objects + IN_SET };
+        let each = each * if head.map(|head| head.subject) == self.here { 0.9 } else { 1.0 };
         JoinOrder { cost: self.order.cost + each * self.rows, ..self.order }
     }
 
@@ -233,10 +229,7 @@ impl<'a> Search<'a> {
         let form = &self.instance.form;
         let is_undecided =
             |registers: [Register; 2]| registers.iter().any(|&it| it != register && !self.is_known(it));
-        self.atoms_left
-            .iter()
-            .chain(&self.deferred)
-            .any(|&atom| form.data[atom].registers().contains(&register))
+        self.atoms_left.iter().any(|&atom| form.data[atom].registers().contains(&register))
             || self.comparisons_left.iter().any(|&it| form.comparisons[it].sides.contains(&Some(register)))
             || form
                 .conditions
@@ -325,6 +318,27 @@ impl<'a> Search<'a> {
         Operation::Intersect(group)
     }
 
+    /// What it would cost to ship the rows.
+    fn shipping(&self) -> f64 {
+        self.rows * if self.set_size < SET_SIZE_MIN { SHIP } else { SHIP / self.set_size + IN_SET }
+    }
+
+    /// Ships the rows. Duplicates then meet, and so do rows that differ only in the set variable.
+    fn ship(&mut self) {
+        self.order.cost += self.shipping();
+        let (shipped, may_repeat) =
+            (self.rows / if self.set_size < SET_SIZE_MIN { 1.0 } else { self.set_size }, self.may_repeat);
+        if std::mem::take(&mut self.may_repeat) {
+            self.rows = self.rows.min(self.distinct_rows());
+        }
+        if let Some(set) = self.set.and_then(|set| self.bound[set]) {
+            let groups = (self.distinct_rows() / set.distinct).min(shipped).max(1.0);
+            self.set_size = (self.rows / groups).max(1.0);
+            self.order.peak_rows =
+                self.order.peak_rows.max(if may_repeat { shipped + self.rows / 2.0 } else { 0.0 });
+        }
+    }
+
     fn distinct_rows(&self) -> f64 {
         self.carried
             .iter()
@@ -350,12 +364,12 @@ impl<'a> Search<'a> {
             may_repeat: self.may_repeat,
             gathers,
         });
-        self.order.cost += self.rows * if is_local && !gathers { 1.0 } else { SHIP };
         if gathers || !is_local {
-            self.rows = if self.may_repeat { self.rows.min(self.distinct_rows()) } else { self.rows };
-            self.may_repeat = false;
+            self.ship();
+        } else {
+            self.order.cost += self.rows / self.set_size;
         }
-        self.ends_in_set = false;
+        self.factor = None;
         match operation {
             Operation::Lookup(access) => self.look_up(access),
             Operation::Intersect(group) => self.intersect(&group),
@@ -378,12 +392,15 @@ impl<'a> Search<'a> {
         if !self.is_known(key) {
             self.order.cost += self.estimates[atom].triples * SCAN;
         }
-        self.ends_in_set =
-            self.atoms_left.is_empty() && self.is_known(key) && self.is_only_for_head(atom, value);
+        let is_list = self.is_known(key) && self.is_only_for_head(atom, value);
+        self.factor = (is_list && self.atoms_left.is_empty()).then_some((value, matches));
         self.rows *= if multiplies { matches } else { matches.min(1.0) };
-        self.order.cost += if self.ends_in_set { 0.0 } else { self.rows };
+        if is_list && self.set.is_none() && self.factor.is_none() {
+            (self.set, self.set_size) = (Some(value), matches.max(1.0));
+        }
+        self.order.cost += if self.factor.is_some() { 0.0 } else { self.rows / self.set_size };
         self.here = Some(key);
-        self.bind(atom, |_| true);
+        self.bind(atom);
     }
 
     fn intersect(&mut self, group: &[Access]) {
@@ -392,9 +409,9 @@ impl<'a> Search<'a> {
         };
         let fewest = group.iter().min_by(|a, b| mean(a).total_cmp(&mean(b))).expect("two atoms or more");
         let proposals = self.rows * mean(fewest);
-        self.order.cost += SHIP * (self.rows * (group.len() - 1) as f64 + proposals);
+        self.order.cost += self.shipping() * ((group.len() - 1) as f64 + mean(fewest));
         self.rows = proposals;
-        self.bind(fewest.0, |_| true);
+        self.bind(fewest.0);
         for &(atom, _) in group.iter().filter(|&access| access != fewest) {
             self.rows *= self.matches(atom).min(1.0);
         }
@@ -403,13 +420,12 @@ impl<'a> Search<'a> {
         self.project();
     }
 
-    /// Takes the registers of `atom` that are `wanted` as bound.
-    fn bind(&mut self, atom: usize, wanted: impl Fn(Register) -> bool) {
+    fn bind(&mut self, atom: usize) {
         let (estimate, data) = (&self.estimates[atom], self.instance.form.data[atom]);
         let domains = [estimate.ends[0].keys, estimate.predicates, estimate.ends[1].keys];
         self.project();
         for (register, domain) in data.registers().into_iter().zip(domains) {
-            if !self.instance.is_fixed(register) && wanted(register) {
+            if !self.instance.is_fixed(register) {
                 let distinct = domain.min(estimate.triples);
                 let is_new = !self.is_joined(register);
                 let values = self.bound[register].get_or_insert(Values { domain, distinct });

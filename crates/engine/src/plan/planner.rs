@@ -138,6 +138,9 @@ impl<'a> Planner<'a> {
                 let order = self.order(instance, &variant, cardinalities, degrees);
                 let mut plan = compile(instance, &variant, order.as_ref());
                 if let Some(order) = &order {
+                    if plan.set.is_some() {
+                        plan.slices = order.peak_rows / self.job.rows_per_slice(cardinalities.total.all());
+                    }
                     plan.wanted = self.wanted_tables(instance, &variant, order, cardinalities);
                     descriptions
                         .iter_mut()
@@ -163,8 +166,7 @@ impl<'a> Planner<'a> {
             let new = || {
                 let mut variant = Variant { delta: Some(atom), starts_with_delta: true, ..all };
                 variant.sizes[atom] = 1;
-                let order =
-                    self.order(instance, &variant, cardinalities, degrees).filter(|it| !it.defers_values)?;
+                let order = self.order(instance, &variant, cardinalities, degrees)?;
                 Some(compile(instance, &variant, Some(&order)))
             };
             plans_ahead[atom].get_or_init(new).as_ref()
@@ -197,7 +199,7 @@ impl<'a> Planner<'a> {
     ) -> Vec<Selection> {
         let (workers, partitions) = (self.job.owning_workers() as f64, self.job.owners.len() as f64);
         let mut wanted = Vec::new();
-        for stage in &order.stages {
+        for stage in order.stages.iter().filter(|stage| !stage.gathers) {
             let accesses = match &stage.operation {
                 Operation::Lookup(access) => std::slice::from_ref(access),
                 Operation::Intersect(group) => group,
@@ -211,12 +213,7 @@ impl<'a> Planner<'a> {
                 let is_cheap =
                     triples * workers <= BROADCAST_TRIPLES_MAX.max(cardinalities.total.all() as f64 / 2.0);
                 let keys = match order {
-                    _ if !stage.is_local
-                        && !stage.gathers
-                        && is_small
-                        && is_cheap
-                        && stage.rows > 4.0 * triples * workers =>
-                    {
+                    _ if !stage.is_local && is_small && is_cheap && stage.rows > 4.0 * triples * workers => {
                         Keys::All
                     }
                     Order::BySubject => Keys::Hubs,

@@ -40,6 +40,10 @@ pub(crate) struct Probe {
     pub once: bool,
     /// Whether its values go only to the plan's [factor](Plan::factor), so that they are taken as one set.
     pub is_factor: bool,
+    /// The same for the plan's [set variable](Plan::set).
+    pub is_set: bool,
+    /// Whether rows are shipped even if the triples are at hand, so that duplicates meet.
+    pub gathers: bool,
 }
 
 #[derive(Debug)]
@@ -61,8 +65,8 @@ pub(crate) enum Grouping {
     OncePerNewKey,
     /// The first of each predicate.
     Once,
-    /// The first of each key, which stands for all. Their values go only to this side of the head.
-    SetPerKey(Side),
+    /// The first of each key, which stands for all. Their values are those of the plan's set variable.
+    SetPerKey,
 }
 
 #[derive(Debug)]
@@ -98,10 +102,10 @@ pub(crate) struct Step {
     pub is_per_key: bool,
     /// The registers that a row shipped to this step holds, in the order in which rows are sorted.
     pub row: Vec<Register>,
+    /// Whether the last of those is the plan's set variable.
+    pub has_set: bool,
     /// Whether the rows may well have duplicates.
     pub may_repeat: bool,
-    /// Whether rows are shipped even if the triples are at hand, so that duplicates meet.
-    pub gathers: bool,
 }
 
 #[derive(Debug)]
@@ -115,6 +119,12 @@ pub(crate) struct Plan {
     pub head_flags: Flags,
     /// The side of the head that takes the values of the last look-up as a set, if one does.
     pub factor: Option<Side>,
+    /// The set variable: one that only this side of the head uses, so that the steps can treat all its values at once.
+    pub set: Option<(Register, Side)>,
+    /// In how many slices of that variable's values the rows are expected to fit the memory.
+    pub slices: f64,
+    /// A look-up by the trigger's key, under a fixed predicate. The trigger can leap over the keys that it lacks.
+    pub leader: Option<usize>,
     /// The rules that it serves, and the register that says which one has matched.
     pub rules: Rc<[usize]>,
     pub rule: Register,

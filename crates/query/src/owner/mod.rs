@@ -4,7 +4,7 @@ mod matching;
 mod scanner;
 
 use tessera_rdf::{Kind, Terms};
-use tessera_store::{Entry, Id, Layout, Order, Partition, Reader, Run, Span, guarded};
+use tessera_store::{Entry, Flags, Id, Layout, Order, Partition, Reader, Run, Span, guarded};
 
 use crate::{
     Reply, Request, View, bulk::span, changes::Survey, contradictions::count_by_object, diff::compare,
@@ -73,12 +73,10 @@ pub fn answer(
         Request::Predicates => Reply::Predicates(partition.reader(Order::BySubject).predicates(visible())),
         Request::Values(patterns, limit) => values(layout, partition, patterns, *limit),
         Request::Lacking(run) => {
-            let (mut find, mut lacking) = (partition.finder(), Vec::new());
-            Reader::new([&Run::from_bytes(run).expect("a reader's run")]).for_each(Span::ALL, |entry| {
-                if !find(entry).is_some_and(Entry::is_live) {
-                    lacking.push(entry);
-                }
-            });
+            let mut lacking = Vec::new();
+            Run::from_bytes(run).expect("a reader's run").unpack_into(&mut lacking);
+            let mut found = partition.find(&lacking).into_iter();
+            lacking.retain(|_| !found.next().flatten().is_some_and(Flags::is_live));
             Reply::Lacking(lacking)
         }
         Request::Terms(first) => {

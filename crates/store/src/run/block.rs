@@ -160,7 +160,7 @@ fn stride(mut from: usize, to: usize, below: impl Fn(usize) -> bool) -> usize {
 
 /// The same, in time logarithmic in its distance from `from`.
 #[inline(always)]
-pub(super) fn gallop(mut from: usize, to: usize, below: impl Fn(usize) -> bool) -> usize {
+pub(crate) fn gallop(mut from: usize, to: usize, below: impl Fn(usize) -> bool) -> usize {
     let mut step = 1;
     while from + step <= to && below(from + step - 1) {
         from += step;

@@ -9,8 +9,8 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 use self::block::{Block, Header};
-pub(crate) use self::cursor::Cursor;
 pub use self::writer::RunWriter;
+pub(crate) use self::{block::gallop, cursor::Cursor};
 use crate::{Entry, Error, Id, blocks::Blocks};
 
 /// Entries in rising order, one at most for each triple.

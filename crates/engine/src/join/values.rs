@@ -1,0 +1,99 @@
+//! The values of a plan's [set variable](crate::plan::Plan::set) in the match being built.
+//!
+//! Only the head uses that variable, so matches that differ in nothing else are carried on as one. When several arrive
+//! together their sets are united, but not before that is needed: the next step may well find nothing.
+
+use tessera_store::Id;
+
+use crate::sets::{Set, Union};
+
+#[derive(Debug, Default)]
+pub(super) struct Values {
+    /// Sorted.
+    singles: Vec<Id>,
+    sets: Vec<Set>,
+    union: Union,
+    /// Rises whenever the values are replaced.
+    pub version: u64,
+}
+
+impl Values {
+    /// Starts afresh with `values`, which are sorted.
+    #[inline]
+    pub fn replace(&mut self, values: impl IntoIterator<Item = Id>) {
+        self.singles.clear();
+        self.singles.extend(values);
+        self.sets.clear();
+        self.version += 1;
+    }
+
+    #[inline]
+    pub fn add_set(&mut self, set: &Set) {
+        self.sets.push(set.clone());
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.singles.is_empty() && self.sets.is_empty()
+    }
+
+    /// Sorted.
+    #[inline]
+    pub fn members(&mut self) -> &[Id] {
+        if self.sets.len() > usize::from(self.singles.is_empty()) {
+            self.unite();
+        }
+        self.sets.first().map_or(&self.singles, |set| &set.members)
+    }
+
+    /// The members in a form that rows can share. Whoever has an equal set may put that in its place.
+    pub fn shared(&mut self) -> &mut Set {
+        self.members();
+        if self.sets.is_empty() {
+            self.sets.push(Set::new(&self.singles));
+            self.singles.clear();
+        }
+        &mut self.sets[0]
+    }
+
+    fn unite(&mut self) {
+        let lists = self.sets.iter().map(|set| &set.members[..]).chain([&self.singles[..]]);
+        self.union.begin(lists.clone().map(<[Id]>::len).sum());
+        lists.for_each(|list| self.union.add(list.iter().map(|member| member.bits())));
+        self.sets.clear();
+        self.singles.clear();
+        self.singles.extend(self.union.finish().iter().map(|&bits| Id::from_bits(bits)));
+        self.singles.dedup();
+    }
+}
+
+/// The share of all values that one pass of a [sliced](crate::plan::Plan::slices) plan is for.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Slice {
+    start: u32,
+    width: u32,
+}
+
+impl Slice {
+    const WHOLE: u32 = 1 << 16;
+
+    pub fn first_of(slices: f64) -> Self {
+        Self { start: 0, width: Self::width(f64::from(Self::WHOLE) / slices) }
+    }
+
+    /// The next one, which is `growth` times as wide.
+    pub fn next(self, growth: f64) -> Option<Self> {
+        let start = self.start + self.width;
+        (start < Self::WHOLE).then(|| Self { start, width: Self::width(f64::from(self.width) * growth) })
+    }
+
+    fn width(wanted: f64) -> u32 {
+        (wanted as u32).clamp(Self::WHOLE >> 10, Self::WHOLE)
+    }
+
+    #[inline]
+    pub fn has(self, value: Id) -> bool {
+        let place = (value.bits().wrapping_mul(0xd6e8_feb8_6659_fd93) >> 48) as u32;
+        (self.start..self.start + self.width).contains(&place)
+    }
+}
