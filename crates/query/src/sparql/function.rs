@@ -16,7 +16,8 @@ use spargebra::{
 };
 
 use super::{
-    algebra::{Part, operands_mut},
+    algebra::Part,
+    comparison,
     regular::{self, Replacer},
 };
 use crate::{Error, error::Result};
@@ -75,7 +76,7 @@ impl Formula {
         let inner = Box::new(GraphPattern::Service { name, inner, silent: false });
         let result = Variable::new_unchecked("result");
         let mut corrected = expression.clone();
-        compare_dates_by_order(&mut corrected);
+        comparison::correct(&mut corrected);
         let inner = Box::new(GraphPattern::Extend { inner, variable: result.clone(), expression: corrected });
         let pattern = GraphPattern::Project { inner, variables: vec![result] };
         let steps = Part::Expression(&expression).descendants().map(|(part, _)| match part {
@@ -154,36 +155,6 @@ impl Formula {
             unreachable!("a SELECT has solutions")
         };
         results.try_for_each(|solution| take(solution.map_err(refused)?.get(0)))
-    }
-}
-
-/// Whether the value of `expression` could be an `xsd:date`.
-pub(super) fn may_be_date(expression: &Expression) -> bool {
-    use Expression::{Add, Coalesce, FunctionCall, If, Literal, Subtract, Variable};
-    match expression {
-        Literal(literal) => literal.datatype() == xsd::DATE,
-        FunctionCall(function, _) => {
-            matches!(function, Function::Custom(_) | Function::StrDt | Function::Adjust)
-        }
-        other => matches!(other, Variable(_) | Add(..) | Subtract(..) | If(..) | Coalesce(_)),
-    }
-}
-
-/// By XML Schema, a date without a time zone is neither equal nor unequal to a near one that has one. `spareval`
-/// knows that in `<=` and `>=`, but not in `=`. The compiler has made such operands inputs or constants.
-fn compare_dates_by_order(expression: &mut Expression) {
-    use Expression::{And, Coalesce, Equal, FunctionCall, GreaterOrEqual, If, LessOrEqual, SameTerm};
-    operands_mut(expression).into_iter().for_each(compare_dates_by_order);
-    let Equal(one, other) = &*expression else { return };
-    if may_be_date(one) && may_be_date(other) {
-        let is_date = |operand: &Expression| {
-            let datatype = FunctionCall(Function::Datatype, vec![operand.clone()]);
-            Box::new(SameTerm(datatype.into(), Box::new(xsd::DATE.into_owned().into())))
-        };
-        let are_dates = Coalesce(vec![And(is_date(one), is_date(other)), Literal::from(false).into()]);
-        let [below, above] =
-            [LessOrEqual, GreaterOrEqual].map(|order| order(one.clone(), other.clone()).into());
-        *expression = If(are_dates.into(), And(below, above).into(), expression.clone().into());
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod algebra;
 mod budget;
+mod comparison;
 mod compile;
 mod dataset;
 mod evaluate;

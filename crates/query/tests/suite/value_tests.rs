@@ -32,12 +32,6 @@ fn filter(operator: Operator) -> &'static str {
     }
 }
 
-/// SPARQL orders booleans, and `NaN` is not at least itself. `spareval` has neither, and rules follow SPARQL.
-fn spareval_departs([left, right]: [&str; 2], operator: Operator) -> bool {
-    let both = |part: &str| left.contains(part) && right.contains(part);
-    (both("#boolean") || both("NaN")) && filter(operator).contains(['<', '>'])
-}
-
 #[test]
 fn each_operator_agrees_with_its_filter() {
     let graph = chunk(&format!(":s :p {TERMS} ."));
@@ -53,9 +47,6 @@ fn each_operator_agrees_with_its_filter() {
         assert!(!rows.is_empty());
         for (x, y) in (0..terms.len()).flat_map(|x| (0..terms.len()).map(move |y| (x, y))) {
             let (left, right) = (terms[x], terms[y]);
-            if spareval_departs([left, right], operator) {
-                continue;
-            }
             let expected = rows.contains(&format!("<http://e/t{x}>\t<http://e/t{y}>"));
             for slot in [Slot::Variable(1), Slot::Constant(right.to_owned())] {
                 let test = ValueTest::new(Slot::Variable(0), operator, slot);
@@ -77,4 +68,33 @@ fn booleans_are_ordered_and_nan_is_not() {
     assert!(holds("false", Operator::LessThan, "1", "boolean"));
     assert!(!holds("false", Operator::NotLessThan, "true", "boolean"));
     assert!(!holds("NaN", Operator::NotLessThan, "NaN", "double"));
+}
+
+/// A filter cannot tell false from an error, so these look at the value.
+#[test]
+fn queries_order_booleans_and_not_nan() {
+    let closure = Metered::build(&[chunk(":s :p 1 .")], 1, usize::MAX).reader();
+    let nested = format!("{}false{}", "(".repeat(25), " <= true)".repeat(25));
+    for (comparison, expected) in [
+        ("true > false", "true"),
+        ("true <= false", "false"),
+        ("(1 < 2) > (2 < 1)", "true"),
+        (&nested, "true"),
+        ("true > 0", "error"),
+        ("'maybe'^^xsd:boolean < true", "error"),
+        ("?nan >= ?nan", "false"),
+        ("0e0/0 <= 0e0/0", "false"),
+        ("?nan < 1", "false"),
+        ("1.5 >= ?nan", "false"),
+        ("?nan <= 'a'", "error"),
+        ("?unbound <= 1", "error"),
+        ("RAND() <= 1", "true"),
+    ] {
+        let query = format!(
+            "PREFIX xsd: <http://www.w3.org/2001/XMLSchema#>
+            SELECT ?value {{ BIND('NaN'^^xsd:float AS ?nan) BIND(COALESCE(STR({comparison}), 'error') AS ?value) }}"
+        );
+        let rows = ask(&closure, View::Expanded, LIMITS, &query).unwrap();
+        assert_eq!(rows[1..], [format!("\"{expected}\"")], "{comparison}");
+    }
 }

@@ -8,7 +8,8 @@ use crate::{
     error::Result,
     sparql::{
         algebra::{Part, operands_mut},
-        function::{Aspect, Formula, PATTERN_BYTES_MAX, input, may_be_date},
+        comparison::{is_repeatable, is_rewritten},
+        function::{Aspect, Formula, PATTERN_BYTES_MAX, input},
         plan::{Computation, Input, Step},
         row::Var,
         sieve::Sieve,
@@ -167,13 +168,12 @@ impl Compiler<'_> {
                     return arguments.iter_mut().try_for_each(|it| self.extract_inputs(line, it, needs));
                 }
             },
-            // `Formula` repeats these.
-            Expression::Equal(one, other) if may_be_date(one) && may_be_date(other) => {
-                return [one, other].into_iter().try_for_each(|operand| match **operand {
-                    Expression::Variable(_) | Expression::Literal(_) => {
-                        self.extract_inputs(line, operand, needs)
+            comparison if is_rewritten(comparison) => {
+                return operands_mut(comparison).into_iter().try_for_each(|operand| {
+                    match is_repeatable(operand) {
+                        true => self.extract_inputs(line, operand, needs),
+                        false => self.stage(line, operand, Aspect::Term, needs),
                     }
-                    _ => self.stage(line, operand, Aspect::Term, needs),
                 });
             }
             // `spareval` copies what is left of IN for each member of the list.
