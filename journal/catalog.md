@@ -29,6 +29,7 @@ Shares follow workers to within one partition. Copies that had to be made, in `t
 
 In the first three, all of the lost node's work went to nodes that already had its files. Chunks are not moved for balance, so a new
 node holds only chunks that are saved or repaired after it joined. The [review](cluster-review.md) changed that.
+Backups have since been confined to [a few partners](copysets.md).
 
 ## What it costs
 One run of a throw-away benchmark on a busy 32-core machine (e719677), with ten segments in each partition:

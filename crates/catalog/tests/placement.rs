@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tessera_catalog::{Catalog, Command, NodeId, Placement, Profile, Rules, policy};
+use tessera_catalog::{Catalog, Command, Holder, LayoutId, NodeId, Placement, Profile, Rules, policy};
 
 fn profile(node: usize, machine: usize, workers: u32) -> Profile {
     let (address, machine) = (format!("node-{node}"), format!("machine-{machine}"));
@@ -133,13 +133,95 @@ fn between_attempts_a_troubled_node_gets_nothing_and_holds_up_nobody() {
     }
 }
 
+/// The pairs of machines whose loss together takes both copies of a partition, in any layout.
+fn fatal_pairs(catalog: &Catalog) -> BTreeSet<BTreeSet<&str>> {
+    let homes = catalog.layouts.values().flat_map(|placement| &placement.homes);
+    homes.map(|homes| homes.iter().map(|node| catalog.machine(*node)).collect()).collect()
+}
+
+fn most<K: Ord>(keys: impl Iterator<Item = K>) -> usize {
+    let mut counts = BTreeMap::new();
+    keys.for_each(|key| *counts.entry(key).or_default() += 1);
+    counts.into_values().max().unwrap_or(0)
+}
+
+/// Ends the attempt, and lets the coordinator move partitions as it would between runs.
+fn settle(catalog: &mut Catalog) {
+    let attempt = catalog.attempt().unwrap().id;
+    catalog.apply(&Command::EndAttempt { attempt, last_round: 0, reason: String::new() }).unwrap();
+    if let Some(command) = policy::rebalance(catalog, &BTreeSet::new()) {
+        catalog.apply(&command).unwrap();
+    }
+    assert_balanced(catalog, &catalog.usable_nodes());
+}
+
+/// Prints the figures of `journal/copysets.md`.
 #[test]
-fn the_backups_of_a_node_are_spread_over_the_others() {
-    let placement = current(&cluster(51, 1, &[4]));
-    let mut pairs = BTreeMap::<_, usize>::new();
-    placement.homes.iter().for_each(|homes| *pairs.entry(homes).or_default() += 1);
-    assert!(pairs.values().all(|shared| *shared <= 2));
-    assert!(pairs.len() + 8 >= placement.homes.len());
+fn few_pairs_of_200_machines_share_a_partition_whatever_has_happened() {
+    for (nodes_each, workers) in [(1, 4), (2, 2)] {
+        let mut catalog = cluster(200, nodes_each, &[workers]);
+        let placement = policy::place(&catalog, None, &catalog.usable_nodes()).unwrap();
+        catalog.apply(&Command::StartAttempt { term: 0, run: 1, placement, afresh: true, at_ms: 0 }).unwrap();
+        let mut figures = BTreeMap::<&str, Vec<usize>>::new();
+        let mut note = |what, figure| figures.entry(what).or_default().push(figure);
+        note("pairs", fatal_pairs(&catalog).len());
+        let mut random = fastrand::Rng::with_seed(1);
+        for step in 0..30 {
+            let before = current(&catalog);
+            let victim = random.choice(catalog.usable_nodes()).unwrap();
+            let mut lost = catalog.usable_nodes();
+            lost.retain(|node| catalog.machine(*node) == catalog.machine(victim));
+            for node in &lost {
+                catalog.apply(&Command::Drain { node: *node, draining: true }).unwrap();
+            }
+            catalog.apply(&policy::next_attempt(&catalog, &catalog.usable_nodes(), 0).unwrap()).unwrap();
+            let resumed = current(&catalog);
+            let mut copied = Vec::from_iter(before.homes.iter().zip(&resumed.homes));
+            copied.retain(|(old, _)| old.iter().any(|node| lost.contains(node)));
+            assert_eq!(movement(&before, &resumed), (copied.len(), 0));
+            let busiest = most(resumed.homes.iter().map(|homes| homes[0]));
+            note("partitions of the busiest node", busiest);
+            note("partitions of the busiest worker", busiest.div_ceil(workers as usize));
+            note("copies sent by one machine", most(copied.iter().map(|(_, new)| catalog.machine(new[0]))));
+            note("copies taken by one machine", most(copied.iter().map(|(_, new)| catalog.machine(new[1]))));
+            note("pairs", fatal_pairs(&catalog).len());
+            settle(&mut catalog);
+            let shrunk = current(&catalog);
+            note("copies made later for balance", movement(&resumed, &shrunk).0);
+
+            // The machine comes back, or a new one takes its place.
+            for (number, node) in lost.into_iter().enumerate() {
+                let profile = profile(1_000 + step * nodes_each + number, 1_000 + step, workers);
+                let back = Command::Drain { node, draining: false };
+                catalog.apply(&if step % 3 == 0 { back } else { Command::Join { profile } }).unwrap();
+            }
+            for node in catalog.nodes.clone().keys().filter(|node| **node >= NodeId(200 * nodes_each as u32))
+            {
+                let holder = Holder { node: *node, incarnation: catalog.nodes[node].profile.incarnation };
+                catalog.apply(&Command::Ready { holder, missing: Vec::new() }).unwrap();
+            }
+            catalog.apply(&policy::next_attempt(&catalog, &catalog.usable_nodes(), 0).unwrap()).unwrap();
+            settle(&mut catalog);
+            assert_eq!(catalog.machines(current(&catalog).nodes()), 200);
+            note("copies made for a join", movement(&shrunk, &current(&catalog)).0);
+            note("copies on the fullest node", most(current(&catalog).homes.iter().flatten()));
+            note("pairs", fatal_pairs(&catalog).len());
+        }
+        // During a rebuild there are two layouts.
+        let rebuilt = policy::place(&catalog, None, &catalog.usable_nodes()).unwrap();
+        catalog.layouts.insert(LayoutId(u64::MAX), rebuilt.into());
+        note("pairs", fatal_pairs(&catalog).len());
+        for (what, figures) in &mut figures {
+            figures.sort_unstable();
+            let [median, worst] = [figures.len() / 2, figures.len() - 1].map(|at| figures[at]);
+            println!("200 x {nodes_each}: {what}: median {median}, worst {worst}");
+        }
+        let worst = |what| *figures[what].last().unwrap();
+        assert!(worst("pairs") * 20 <= 200 * 199 / 2);
+        assert!(worst("partitions of the busiest worker") <= 5);
+        assert!(worst("copies sent by one machine") <= 12);
+        assert!(worst("copies on the fullest node") <= 9 * workers as usize);
+    }
 }
 
 #[test]

@@ -1,8 +1,12 @@
 //! Decisions that follow from the catalog alone. They affect speed and balance, never safety: whatever
 //! they lead to is proposed as a command, which the catalog may refuse.
 
+mod backups;
+mod partners;
 mod placement;
+mod primaries;
 mod repair;
+mod shares;
 mod voters;
 
 pub use placement::{chunk_holders, next_attempt, partition_count, place, rebalance};

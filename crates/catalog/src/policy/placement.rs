@@ -1,12 +1,15 @@
 //! Where partitions and chunks go.
 //!
 //! Each node works on a share of the partitions in proportion to its workers. A partition stays where its
-//! files are whenever the shares allow. The backups of one node's partitions are spread over all the other
-//! machines, so when it is lost, everyone takes over a little of its work and of its repair.
+//! files are whenever the shares allow. Its backups are on partners of its machine, so when a machine is lost,
+//! those few take over its work and supply its repair.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use super::rank;
+use super::backups::Backups;
+use super::partners::Partners;
+use super::shares::{Shares, workers};
+use super::{primaries, rank};
 use crate::{Catalog, Closure, Command, FileId, Health, NodeId, Placement};
 
 const PARTITIONS_PER_WORKER: usize = 4;
@@ -25,7 +28,7 @@ pub fn next_attempt(catalog: &Catalog, nodes: &BTreeSet<NodeId>, at_ms: u64) -> 
     let closure = run.closure.as_deref().filter(|closure| !catalog.is_unreachable(closure));
     let mut placement = place(catalog, closure, nodes)?;
     if let Some(closure) = closure {
-        stay_with_the_files(catalog, closure, nodes, &mut placement);
+        placement = stay_with_the_files(catalog, closure, nodes, &placement);
     }
     let afresh = closure.is_none();
     Some(Command::StartAttempt { term: catalog.term, run: run.id, placement, afresh, at_ms })
@@ -37,11 +40,11 @@ fn stay_with_the_files(
     catalog: &Catalog,
     closure: &Closure,
     nodes: &BTreeSet<NodeId>,
-    placement: &mut Placement,
-) {
+    placement: &Placement,
+) -> Placement {
     let mut shares = Shares::new(catalog, nodes, placement.homes.len());
     placement.homes.iter().for_each(|homes| shares.add(homes[0], 1.0));
-    for (homes, partition) in placement.homes.iter_mut().zip(0..) {
+    let holders = |(homes, partition): (&Vec<NodeId>, u32)| {
         let mut holders = catalog.servers(closure, partition);
         holders.retain(|node| nodes.contains(node));
         shares.add(homes[0], -1.0);
@@ -49,11 +52,14 @@ fn stay_with_the_files(
         if let Some(backups) = holders.get_mut(1..) {
             backups.sort_by_key(|node| homes.iter().position(|home| home == node).unwrap_or(usize::MAX));
         }
-        let mut machines = BTreeSet::new();
-        let apart = holders.iter().chain(&*homes).filter(|node| machines.insert(catalog.machine(**node)));
-        *homes = apart.take(homes.len()).copied().collect();
-        shares.add(homes[0], 1.0);
-    }
+        if holders.is_empty() {
+            holders.push(homes[0]);
+        }
+        shares.add(holders[0], 1.0);
+        holders
+    };
+    let holders = Vec::from_iter(placement.homes.iter().zip(0..).map(holders));
+    Backups::new(catalog, nodes, &Partners::new(catalog, nodes), &holders, &placement.homes).finish()
 }
 
 /// A command that gives a layout better homes after nodes have joined, gone or begun to drain.
@@ -82,19 +88,12 @@ pub fn place(catalog: &Catalog, closure: Option<&Closure>, nodes: &BTreeSet<Node
         Some(closure) => preferred_homes(catalog, closure, nodes),
         None => vec![Vec::new(); partition_count(catalog, nodes)],
     };
-    let mut homes = primaries(&Shares::new(catalog, nodes, preferred.len()), &preferred);
-    let mut backups = Backups {
-        catalog,
-        shares: Shares::new(catalog, nodes, preferred.len() * (catalog.copies.segment - 1)),
-        pairs: BTreeMap::new(),
-    };
-    for copies in 2..=catalog.copies.segment {
-        backups.keep(&mut homes, &preferred);
-        for (partition, homes) in homes.iter_mut().enumerate().filter(|(_, homes)| homes.len() < copies) {
-            backups.add_best(partition, homes, &preferred[partition]);
-        }
-    }
-    Some(Placement { homes })
+    let partners = Partners::new(catalog, nodes);
+    let primaries = primaries::choose(catalog, nodes, &partners, &preferred);
+    let primaries = Vec::from_iter(primaries.into_iter().map(|node| vec![node]));
+    let mut backups = Backups::new(catalog, nodes, &partners, &primaries, &preferred);
+    backups.balance(&preferred);
+    Some(backups.finish())
 }
 
 /// Holders among `nodes` for a chunk, on different machines, best first. Take as many as are needed; the
@@ -116,10 +115,6 @@ pub(super) fn best_apart(catalog: &Catalog, key: u64, nodes: impl Iterator<Item 
     ranked
 }
 
-fn workers(catalog: &Catalog, node: NodeId) -> usize {
-    catalog.nodes[&node].profile.workers as usize
-}
-
 /// For each partition, its present homes and then any other nodes that hold it.
 fn preferred_homes(catalog: &Catalog, closure: &Closure, nodes: &BTreeSet<NodeId>) -> Vec<Vec<NodeId>> {
     let preferred = |(partition, homes): (usize, &Vec<NodeId>)| {
@@ -127,112 +122,4 @@ fn preferred_homes(catalog: &Catalog, closure: &Closure, nodes: &BTreeSet<NodeId
         homes.iter().copied().chain(others).filter(|node| nodes.contains(node)).collect()
     };
     catalog.layouts[&closure.layout].homes.iter().enumerate().map(preferred).collect()
-}
-
-/// How many partitions each node has been given, against its exact share of `total`.
-#[derive(Clone)]
-struct Shares(BTreeMap<NodeId, Share>);
-
-#[derive(Clone)]
-struct Share {
-    given: f64,
-    due: f64,
-}
-
-impl Shares {
-    fn new(catalog: &Catalog, nodes: &BTreeSet<NodeId>, total: usize) -> Self {
-        let all: usize = nodes.iter().map(|node| workers(catalog, *node)).sum();
-        let share = |node| Share { given: 0.0, due: (total * workers(catalog, node)) as f64 / all as f64 };
-        Self(nodes.iter().map(|node| (*node, share(*node))).collect())
-    }
-
-    /// Whether one more would leave the node within its share, rounded up.
-    fn has_room(&self, node: NodeId) -> bool {
-        self.0[&node].given < self.0[&node].due
-    }
-
-    /// How full the node would be with one more, in millionths of its share.
-    fn load(&self, node: NodeId) -> u64 {
-        ((self.0[&node].given + 1.0) / self.0[&node].due * 1e6) as u64
-    }
-
-    /// How many the node lacks of its share, rounded down.
-    fn lack(&self, node: NodeId) -> usize {
-        (self.0[&node].due.floor() - self.0[&node].given).max(0.0) as usize
-    }
-
-    fn add(&mut self, node: NodeId, count: f64) {
-        self.0.entry(node).and_modify(|share| share.given += count);
-    }
-}
-
-/// One node for each partition, every node ending up within one partition of its share.
-fn primaries(shares: &Shares, preferred: &[Vec<NodeId>]) -> Vec<Vec<NodeId>> {
-    let mut shares = shares.clone();
-    let nodes = Vec::from_iter(shares.0.keys().copied());
-    let mut homes = vec![Vec::new(); preferred.len()];
-    // How many partitions are left over once every node has its share, rounded down.
-    let mut spare = preferred.len() - nodes.iter().map(|node| shares.lack(*node)).sum::<usize>();
-    // A partition that has lost a home chooses before any other can use up the room of its last one.
-    let mut order = Vec::from_iter(0..preferred.len());
-    order.sort_by_key(|partition| preferred[*partition].len());
-    for choice in 0..preferred.iter().map(Vec::len).max().unwrap_or(0) {
-        for &partition in &order {
-            if let Some(&node) = preferred[partition].get(choice).filter(|_| homes[partition].is_empty())
-                && (shares.lack(node) > 0 || (spare > 0 && shares.has_room(node)))
-            {
-                spare -= usize::from(shares.lack(node) == 0);
-                shares.add(node, 1.0);
-                homes[partition].push(node);
-            }
-        }
-    }
-    for homes in homes.iter_mut().filter(|homes| homes.is_empty()) {
-        let need = |node: &NodeId| (shares.lack(*node) == 0, !shares.has_room(*node), shares.load(*node));
-        let node = nodes.iter().copied().min_by_key(need).expect("there is a node");
-        shares.add(node, 1.0);
-        homes.push(node);
-    }
-    homes
-}
-
-struct Backups<'a> {
-    catalog: &'a Catalog,
-    shares: Shares,
-    /// How many partitions of the first node the second backs up.
-    pairs: BTreeMap<(NodeId, NodeId), usize>,
-}
-
-impl Backups<'_> {
-    /// Adds a backup to each partition that has a preferred one with room.
-    fn keep(&mut self, homes: &mut [Vec<NodeId>], preferred: &[Vec<NodeId>]) {
-        for (homes, preferred) in homes.iter_mut().zip(preferred) {
-            let fits = |node: &&NodeId| self.is_apart(homes, **node) && self.shares.has_room(**node);
-            if let Some(node) = preferred.iter().find(fits) {
-                self.add(homes, *node);
-            }
-        }
-    }
-
-    /// Adds the node with room that shares least with the primary. If none has room, moving gains nothing.
-    fn add_best(&mut self, partition: usize, homes: &mut Vec<NodeId>, preferred: &[NodeId]) {
-        let cost = |node: &NodeId| {
-            let shared = self.pairs.get(&(homes[0], *node)).copied().unwrap_or(0);
-            let (full, moved) = (!self.shares.has_room(*node), !preferred.contains(node));
-            (full, moved, shared, self.shares.load(*node), rank(partition as u64, *node))
-        };
-        let apart = self.shares.0.keys().copied().filter(|node| self.is_apart(homes, *node));
-        let node = apart.min_by_key(cost).expect("there are enough machines");
-        self.add(homes, node);
-    }
-
-    fn is_apart(&self, homes: &[NodeId], node: NodeId) -> bool {
-        homes.iter().all(|home| self.catalog.machine(*home) != self.catalog.machine(node))
-    }
-
-    fn add(&mut self, homes: &mut Vec<NodeId>, node: NodeId) {
-        self.shares.add(node, 1.0);
-        *self.pairs.entry((homes[0], node)).or_default() += 1;
-        homes.push(node);
-    }
 }

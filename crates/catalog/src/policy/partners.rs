@@ -1,0 +1,47 @@
+//! Which machines may hold copies of the same partition.
+//!
+//! The fewer such pairs there are, the less likely it is that two failures at once take both copies of something.
+//! So the machines stand in a few rings, each in the order of another hash of their names, and a machine's partners
+//! are its neighbours. That depends on no history, and a machine that joins or leaves changes only the pairs beside it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{Catalog, NodeId};
+
+/// The most partners that a machine has, two in each ring. All of a lost machine's repair is read from them.
+const SCATTER_WIDTH: usize = 8;
+
+/// For each node, the nodes on its machine's partners. They are on enough machines for all backups.
+pub(super) struct Partners(BTreeMap<NodeId, BTreeSet<NodeId>>);
+
+impl Partners {
+    pub fn new(catalog: &Catalog, nodes: &BTreeSet<NodeId>) -> Self {
+        let mut machines = BTreeMap::<_, Vec<NodeId>>::new();
+        nodes.iter().for_each(|node| machines.entry(catalog.machine(*node)).or_default().push(*node));
+        let mut ring = Vec::from_iter(machines.keys().copied());
+        let mut neighbours = BTreeMap::<_, BTreeSet<_>>::new();
+        for seed in 0..SCATTER_WIDTH as u64 / 2 {
+            ring.sort_by_cached_key(|machine| xxh3_64_with_seed(machine.as_bytes(), seed));
+            for (one, next) in ring.iter().zip(ring.iter().cycle().skip(1)) {
+                neighbours.entry(*one).or_default().insert(*next);
+                neighbours.entry(*next).or_default().insert(*one);
+            }
+        }
+        let mut partners = BTreeMap::new();
+        for (machine, mut others) in neighbours {
+            if ring.len() <= SCATTER_WIDTH + 1 || others.len() + 1 < catalog.copies.segment {
+                others.extend(&ring);
+            }
+            others.remove(machine);
+            let theirs = BTreeSet::from_iter(others.iter().flat_map(|other| &machines[other]).copied());
+            partners.extend(machines[machine].iter().map(|node| (*node, theirs.clone())));
+        }
+        Self(partners)
+    }
+
+    pub fn of(&self, node: NodeId) -> &BTreeSet<NodeId> {
+        &self.0[&node]
+    }
+}

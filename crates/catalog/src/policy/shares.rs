@@ -1,0 +1,49 @@
+//! A node's share of the partitions is in proportion to its workers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::{Catalog, NodeId};
+
+pub(super) fn workers(catalog: &Catalog, node: NodeId) -> usize {
+    catalog.nodes[&node].profile.workers as usize
+}
+
+/// How many partitions each node has been given, against its exact share of `total`.
+pub(super) struct Shares(BTreeMap<NodeId, Share>);
+
+struct Share {
+    given: f64,
+    due: f64,
+}
+
+impl Shares {
+    pub fn new(catalog: &Catalog, nodes: &BTreeSet<NodeId>, total: usize) -> Self {
+        let all: usize = nodes.iter().map(|node| workers(catalog, *node)).sum();
+        let share = |node| Share { given: 0.0, due: (total * workers(catalog, node)) as f64 / all as f64 };
+        Self(nodes.iter().map(|node| (*node, share(*node))).collect())
+    }
+
+    /// Whether one more would leave the node within its share, rounded up.
+    pub fn has_room(&self, node: NodeId) -> bool {
+        self.0[&node].given < self.0[&node].due
+    }
+
+    /// Whether the node has more than its share, rounded up.
+    pub fn is_overfull(&self, node: NodeId) -> bool {
+        self.0[&node].given > self.0[&node].due.ceil()
+    }
+
+    /// How full the node would be with one more, in millionths of its share.
+    pub fn load(&self, node: NodeId) -> u64 {
+        ((self.0[&node].given + 1.0) / self.0[&node].due * 1e6) as u64
+    }
+
+    /// How many the node lacks of its share, rounded down.
+    pub fn lack(&self, node: NodeId) -> usize {
+        (self.0[&node].due.floor() - self.0[&node].given).max(0.0) as usize
+    }
+
+    pub fn add(&mut self, node: NodeId, count: f64) {
+        self.0.entry(node).and_modify(|share| share.given += count);
+    }
+}
