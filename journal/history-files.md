@@ -47,6 +47,12 @@ fork would have a file `17-0`, and one would replace the other.
 The wait for the last voter is 30 seconds, which is a guess at how far apart machines boot. It is paid at each restart of the whole
 cluster while a voter is dead.
 
+## Rules are recorded once
+At first each version's record held the text of its rules, which is 19 kB for `owl-rl`. Once every update made a version, a thousand updates
+would have added 19 MB to each snapshot and each history file. A record now holds 16 bytes that name a rule set (`catalog/rule_sets`). They are
+a hash and not a counter, because a salvage may read files from both sides of a fork, where a counter would have two meanings. The price is that
+if a rule set's record is damaged on every disk, a salvage keeps no record of the versions from its first use on. It still keeps their batches.
+
 ## What the checks found
 - The model has two new cases with two stale disks: five voters that all answer, and any voters with history files. Over 10,000 seeds
   each, 19,165 and 44,849 groups were founded and nothing was lost that should have been kept. Not waiting for the last voter is caught

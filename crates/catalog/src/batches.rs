@@ -125,7 +125,7 @@ impl Catalog {
             return !self.awaits_any();
         }
         let next = self.next_version();
-        self.rules != self.latest().rules
+        self.rules != *self.rules_of(self.latest())
             || self.batches.values().any(|batch| batch.version == next || batch.withdrawn == Some(next))
     }
 

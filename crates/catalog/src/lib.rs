@@ -17,6 +17,7 @@ pub mod policy;
 mod refusal;
 mod report;
 mod restore;
+mod rule_sets;
 mod runs;
 #[cfg(test)]
 mod simulation;
@@ -38,6 +39,7 @@ pub use nodes::{Copies, Health, Node, Profile};
 pub use refusal::Refusal;
 pub use report::{AttemptReport, Report, Round, RuleCounts, RunState};
 pub use restore::{History, Restore};
+pub use rule_sets::{RuleSets, Rules, RulesId};
 pub use runs::{Attempt, Change, Checkpoint, Guard, Patch, Run};
 pub use state::{Catalog, read_map};
-pub use versions::{Closure, Placement, Rules, Version};
+pub use versions::{Closure, Placement, Version};

@@ -104,7 +104,8 @@ impl Catalog {
         self.copies_wanted = Copies { batch: 3, segment: 2 };
         self.versions_kept = VERSIONS_KEPT;
         self.rules = rules.clone();
-        self.versions.insert(0, Arc::new(Version { rules: rules.clone(), ..Version::default() }));
+        let rules = self.add_rule_set(rules.clone());
+        self.versions.insert(0, Arc::new(Version { rules, ..Version::default() }));
         for profile in nodes {
             let node = self.join(profile)?;
             // No file exists yet, so there is nothing for the node to check.

@@ -16,6 +16,8 @@ use crate::{Batch, Catalog, Refusal, Rules, Version};
 pub struct History {
     /// The rules of the next version.
     pub rules: Rules,
+    /// The rules that its versions refer to.
+    pub rule_sets: Vec<Rules>,
     /// The records of its versions. Their lists of batches are empty, and follow from `batches`.
     pub versions: Vec<Version>,
     /// Its batches, without their chunks.
@@ -70,6 +72,11 @@ impl Catalog {
         }
         self.versions = old.versions.iter().map(|it| (it.version, Arc::new(it.clone()))).collect();
         require(self.versions.contains_key(&0), "the record of version 0")?;
+        old.rule_sets.iter().for_each(|rules| _ = self.add_rule_set(rules.clone()));
+        require(
+            old.versions.iter().all(|it| self.rule_sets.contains_key(&it.rules)),
+            "the rules of each version",
+        )?;
         let backed_up = self.latest().version;
         require(backed_up <= last_seen, &format!("the last version seen to be at least {backed_up}"))?;
 

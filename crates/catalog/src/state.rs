@@ -8,7 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{
     Batch, Closure, Command, Copies, File, FileId, Job, JobId, LayoutId, LostHistory, Node, NodeId, Outcome,
-    Placement, Refusal, Report, Restore, Rules, Run, Version,
+    Placement, Refusal, Report, Restore, RuleSets, Rules, Run, Version,
 };
 
 /// All that the cluster has agreed on. Cheap to clone.
@@ -24,6 +24,9 @@ pub struct Catalog {
     pub versions_kept: u64,
     /// The rules of the next version.
     pub rules: Rules,
+    /// The rules of the versions on record.
+    #[serde(deserialize_with = "read_map")]
+    pub rule_sets: RuleSets,
     /// The members.
     #[serde(deserialize_with = "read_map")]
     pub nodes: OrdMap<NodeId, Arc<Node>>,

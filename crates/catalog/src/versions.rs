@@ -8,19 +8,15 @@ use std::sync::Arc;
 
 use imbl::OrdSet;
 use serde::{Deserialize, Serialize};
-use tessera_rules::RuleFile;
 
 use crate::refusal::require;
 use crate::{
-    Batch, Catalog, Content, FileId, Health, JobId, LayoutId, NewFile, NodeId, Purpose, Refusal, RunState,
-    planted,
+    Batch, Catalog, Content, FileId, Health, JobId, LayoutId, NewFile, NodeId, Purpose, Refusal, Rules,
+    RulesId, RunState, planted,
 };
 
 /// How many of the latest versions keep their files in a new cluster.
 pub(crate) const VERSIONS_KEPT: u64 = 3;
-
-/// Rule files that run together.
-pub type Rules = Arc<Vec<RuleFile>>;
 
 /// The record of a version, which is kept for good.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,7 +28,7 @@ pub struct Version {
     /// The batches that it is the first to leave out.
     pub withdrawn: Vec<String>,
     /// The rules that it is closed under.
-    pub rules: Rules,
+    pub rules: RulesId,
     /// How many lines its canonical form has.
     pub triples: u64,
 }
@@ -158,6 +154,7 @@ impl Catalog {
 
     pub(crate) fn record_version(&mut self, triples: u64, details: &str, at_ms: u64) -> u64 {
         let version = self.next_version();
+        let rules = self.add_rule_set(self.rules.clone());
         let listed = |is_listed: &dyn Fn(&Batch) -> bool| {
             self.in_sequence(self.batches.iter().filter(|(_, batch)| is_listed(batch)).map(|(id, _)| id))
         };
@@ -165,7 +162,7 @@ impl Catalog {
             version,
             batches: listed(&|batch| batch.version == version),
             withdrawn: listed(&|batch| batch.withdrawn == Some(version)),
-            rules: self.rules.clone(),
+            rules,
             triples,
         };
         self.closures.insert(version, Arc::new(self.checkpointed().clone()));

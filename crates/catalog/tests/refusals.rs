@@ -7,7 +7,7 @@ use tessera_catalog::Command::{self, *};
 use tessera_catalog::coordinator::{Coordinator, Sight, Step};
 use tessera_catalog::{
     Batch, Catalog, Change, Event, FileId, Guard, Health, History, Holder, JobId, Label, NewChunk, NewFile,
-    NodeId, Outcome, Placement, Profile, Purpose, Refusal, Rules, Upload, Version,
+    NodeId, Outcome, Placement, Profile, Purpose, Refusal, Rules, RulesId, Upload, Version,
 };
 use tessera_rules::RuleFile;
 
@@ -182,9 +182,10 @@ fn between_attempts_the_guard_holds_if_there_is_a_checkpoint_to_go_on_from() {
 #[test]
 fn a_restore_takes_only_the_batches_of_its_backup_and_runs_only_with_all() {
     let batch = |job, version| Batch { content_hash: [job; 32], version, ..Batch::default() };
-    let versions = [0, 1].map(|version| Version { version, ..Version::default() }).into();
+    let rules = RulesId::of(&Rules::default());
+    let versions = [0, 1].map(|version| Version { version, rules, ..Version::default() }).into();
     let batches = vec![("a".into(), batch(0, 1)), ("b".into(), batch(1, 2))];
-    let history = History { rules: Rules::default(), versions, batches };
+    let history = History { rules: Rules::default(), rule_sets: vec![Rules::default()], versions, batches };
     let restore = Restore { backup: "first".into(), last_seen: 5, history, accept_loss: false };
     assert_eq!(running().apply(&restore), Err(Refusal::NotEmpty));
 
@@ -222,7 +223,8 @@ fn lost_history_stops_publication_and_collection_until_a_restore_has_brought_it_
     };
     let restore = |ids: &[(&str, u8)], accept_loss| {
         let batches = ids.iter().map(|(id, job)| (id.to_string(), batch(*job))).collect();
-        let history = History { rules: Rules::default(), versions: Vec::new(), batches };
+        let history =
+            History { rules: Rules::default(), rule_sets: Vec::new(), versions: Vec::new(), batches };
         Restore { backup: "salvaged".into(), last_seen: 3, history, accept_loss }
     };
     let mut catalog = running();
@@ -306,4 +308,23 @@ fn patches_wait_once_a_deletion_has_thrown_work_away() {
         assert_eq!(catalog.apply(&patch) == Err(Refusal::Guarded), is_guarded);
         assert!(catalog.apply(&save(2, "c", &[0, 1, 2])).is_ok());
     }
+}
+
+#[test]
+fn versions_under_the_same_rules_share_one_copy_of_them() {
+    let mut catalog = running();
+    catalog.apply(&CancelRun { run: 1, at_ms: 0 }).unwrap();
+    let sets = ["rdfs", "rdfs", "owl-rl", "rdfs"].map(|name| Arc::new(RuleFile::built_in_set(name).unwrap()));
+    for (rules, run) in sets.iter().zip(2..) {
+        catalog.apply(&SetRules { rules: rules.clone() }).unwrap();
+        catalog.apply(&StartRun { rebuild: true, at_ms: 0 }).unwrap();
+        let placement = Placement { homes: vec![vec![NodeId(0), NodeId(1)]] };
+        catalog.apply(&StartAttempt { term: 0, run, placement, afresh: true, at_ms: 0 }).unwrap();
+        let attempt = catalog.attempt().unwrap().id;
+        catalog.apply(&checkpoint_of(attempt, true, &[0, 1])).unwrap();
+        catalog.apply(&Publish { attempt, triples: 9, details: String::new(), at_ms: 0 }).unwrap();
+    }
+    assert!(catalog.versions.values().skip(1).map(|version| catalog.rules_of(version)).eq(&sets));
+    // Version 0 has no rules.
+    assert_eq!(catalog.rule_sets.len(), 3);
 }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use tessera_api as api;
-use tessera_catalog::{Batch, Label, Rules, Version};
+use tessera_catalog::{Batch, Label, RuleSets, Rules, RulesId, Version};
 use tessera_consensus::history::{self, Item};
 use tessera_consensus::recovery::Rank;
 
@@ -29,6 +29,7 @@ pub struct Disks {
     /// `None` where two files disagree.
     versions: BTreeMap<u64, Option<Arc<Version>>>,
     rules: BTreeMap<Rank, Rules>,
+    rule_sets: RuleSets,
     /// The directories with no history file that can be read, and why. Their chunks are still used.
     pub unread: Vec<String>,
     /// The ids that stand for two contents, each with a directory that knows the one that was passed over.
@@ -67,6 +68,7 @@ impl Disks {
                         Entry::Occupied(mut entry) => drop(entry.get_mut().take_if(|known| *known != record)),
                     },
                     Item::Rules(rules) => drop(disks.rules.insert(at, rules)),
+                    Item::RuleSet(rules) => drop(disks.rule_sets.insert(RulesId::of(&rules), rules)),
                 }
             }
         }
@@ -108,15 +110,21 @@ impl Disks {
     /// What a backup knows that holds just the batches in `chunk_counts`.
     pub fn history(&self, chunk_counts: &BTreeMap<String, usize>) -> anyhow::Result<api::History> {
         let batches: BTreeMap<_, _> = chunk_counts.keys().map(|id| (id, latest(&self.batches[id]))).collect();
-        let of_versions = || Some(&self.versions.values().flatten().next_back()?.rules);
+        let of_versions = || self.rule_sets.get(&self.versions.values().flatten().next_back()?.rules);
         let rules = self.rules.values().next_back().or_else(of_versions);
         let rules = rules.context("no history file says what the rules were")?;
-        let empty = Version { rules: rules.clone(), ..Version::default() };
-        let first = self.versions.get(&0).and_then(Option::as_deref).unwrap_or(&empty);
-        let versions = [first].into_iter().chain(self.true_versions(&batches));
+        let empty = Version { rules: RulesId::of(rules), ..Version::default() };
+        let first = self.versions.get(&0).and_then(|record| self.with_rules(record.as_deref()?));
+        let later = self.true_versions(&batches).map_while(|record| self.with_rules(record));
+        let versions = [first.unwrap_or((&empty, rules))].into_iter().chain(later);
         let mut history = describe_history(rules, versions, batches.iter().map(|(id, batch)| (*id, batch)));
         history.batches.iter_mut().for_each(|batch| batch.chunks = chunk_counts[&batch.batch]);
         Ok(history)
+    }
+
+    /// `None` if the record of its rules is damaged on every disk.
+    fn with_rules<'a>(&'a self, record: &'a Version) -> Option<(&'a Version, &'a Rules)> {
+        Some((record, self.rule_sets.get(&record.rules)?))
     }
 
     /// The records after version 0, for as long as they list exactly these batches. A restore puts the batches

@@ -64,7 +64,7 @@ fn check_exact(state: &State, version: u64) -> Result<(), Broken> {
     let records = || state.catalog.versions.values().take(version as usize + 1);
     let withdrawn: BTreeSet<_> = records().flat_map(|record| &record.withdrawn).collect();
     let batches: BTreeSet<_> = records().flat_map(|record| &record.batches).collect();
-    let rules = state.catalog.version(version).unwrap().rules.len();
+    let rules = state.catalog.rules_of(state.catalog.version(version).unwrap()).len();
     for (partition, segments) in state.catalog.closures[&version].partitions.iter().enumerate() {
         let touching = batches.difference(&withdrawn).filter(|batch| touches(batch, partition));
         let expected = touching.flat_map(|batch| {

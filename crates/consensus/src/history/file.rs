@@ -7,7 +7,7 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Batch, Catalog, Event, Label, Rules, Version};
+use tessera_catalog::{Batch, Catalog, Event, Label, Rules, RulesId, Version};
 
 use crate::record_file::{self, RecordFile};
 use crate::recovery::Rank;
@@ -22,6 +22,8 @@ pub enum Item {
     Version(Arc<Version>),
     /// The rules of the next version.
     Rules(Rules),
+    /// Rules that published versions refer to.
+    RuleSet(Rules),
 }
 
 /// What a history file consists of.
@@ -118,6 +120,7 @@ impl Item {
             Self::Batch(id, batch, _) => catalog.batches.get(id) == Some(batch),
             Self::Version(record) => catalog.versions.get(&record.version) == Some(record),
             Self::Rules(rules) => catalog.rules == *rules,
+            Self::RuleSet(rules) => catalog.rule_sets.contains_key(&RulesId::of(rules)),
         }
     }
 
@@ -125,7 +128,7 @@ impl Item {
         match self {
             Self::Batch(id, batch, _) => Event::of_batch(id, batch),
             Self::Version(record) => vec![Event::of_version(record)],
-            Self::Rules(_) => Vec::new(),
+            Self::Rules(_) | Self::RuleSet(_) => Vec::new(),
         }
     }
 }
@@ -136,10 +139,11 @@ fn records(at: Rank, before: &Catalog, now: &Catalog) -> Vec<Record> {
         let labels = batch.chunks.iter().map(|chunk| now.files[&chunk.file].label(chunk.file));
         Item::Batch(id.clone(), batch.clone(), labels.collect())
     });
+    let rule_sets = changed(&before.rule_sets, &now.rule_sets).map(|(_, it)| Item::RuleSet(it.clone()));
     let versions = changed(&before.versions, &now.versions).map(|(_, it)| Item::Version(it.clone()));
     let rules = (before.rules != now.rules || before.is_created() != now.is_created())
         .then(|| Item::Rules(now.rules.clone()));
-    batches.chain(versions).chain(rules).map(|item| Record { at, item }).collect()
+    batches.chain(rule_sets).chain(versions).chain(rules).map(|item| Record { at, item }).collect()
 }
 
 /// Skips what the two maps share, so it costs little if little has changed.

@@ -27,7 +27,9 @@ pub(super) async fn init(State(node): State<Arc<Node>>, Json(init): Json<Init>) 
     let catalog = node.catalog().await?;
     let copies =
         copies(catalog.copies, CopyCounts { batch: init.batch_copies, segment: init.segment_copies });
-    if catalog.versions[&0].rules != rules || (copies != catalog.copies && !catalog.batches.is_empty()) {
+    if *catalog.rules_of(&catalog.versions[&0]) != rules
+        || (copies != catalog.copies && !catalog.batches.is_empty())
+    {
         return Err(Problem::conflict(
             "the cluster exists already, with other settings; see `tessera admin`",
         ));

@@ -65,7 +65,7 @@ pub(super) fn describe(node: &Node, catalog: &Catalog) -> Status {
             .values()
             .filter(|batch| batch.withdrawn > Some(latest.version))
             .count() as u64,
-        pending_rules: catalog.rules != latest.rules,
+        pending_rules: catalog.rules != *catalog.rules_of(latest),
         run: catalog.run.as_ref().map(|run| run.id),
         last_run: catalog.reports.get_max().map(|(run, _)| *run),
         under_replicated: catalog.under_replicated() as u64,
@@ -77,14 +77,14 @@ pub(super) fn describe(node: &Node, catalog: &Catalog) -> Status {
 }
 
 pub(super) async fn latest_version(State(node): State<Arc<Node>>) -> Result<Json<Version>, Problem> {
-    Ok(record(find_version(&*node.catalog().await?, None)?))
+    record(&*node.catalog().await?, None)
 }
 
 pub(super) async fn version(
     State(node): State<Arc<Node>>,
     Path(number): Path<u64>,
 ) -> Result<Json<Version>, Problem> {
-    Ok(record(find_version(&*node.catalog().await?, Some(number))?))
+    record(&*node.catalog().await?, Some(number))
 }
 
 /// The record of the version that a client asks for, by default the latest.
@@ -103,14 +103,15 @@ pub(crate) fn find_version(
     })
 }
 
-fn record(version: &tessera_catalog::Version) -> Json<Version> {
-    Json(Version {
+fn record(catalog: &Catalog, number: Option<u64>) -> Result<Json<Version>, Problem> {
+    let version = find_version(catalog, number)?;
+    Ok(Json(Version {
         version: version.version,
         batches: version.batches.clone(),
         withdrawn: version.withdrawn.clone(),
-        rules: names(&version.rules),
+        rules: names(catalog.rules_of(version)),
         triples: version.triples,
-    })
+    }))
 }
 
 fn names(rules: &Rules) -> Vec<String> {

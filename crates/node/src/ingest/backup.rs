@@ -13,7 +13,7 @@ use axum::routing::{get, put};
 use axum::{Extension, Json, Router};
 use bytes::Bytes;
 use tessera_api as api;
-use tessera_catalog::{Batch, Command, History, Refusal, Rules, Version};
+use tessera_catalog::{Batch, Command, History, Refusal, Rules, RulesId, Version};
 use tessera_rdf::Chunk;
 use tessera_rules::RuleFile;
 
@@ -40,19 +40,20 @@ async fn history(State(node): State<Arc<Node>>) -> Result<Json<api::History>, Pr
         return Err(Refusal::Restoring.into());
     }
     let batches = catalog.batches.iter().map(|(id, batch)| (id, &**batch));
-    Ok(Json(describe_history(&catalog.rules, catalog.versions.values().map(Arc::as_ref), batches)))
+    let versions = catalog.versions.values().map(|record| (&**record, catalog.rules_of(record)));
+    Ok(Json(describe_history(&catalog.rules, versions, batches)))
 }
 
 /// The catalog's records as a backup has them.
 pub(crate) fn describe_history<'a>(
     rules: &Rules,
-    versions: impl Iterator<Item = &'a Version>,
+    versions: impl Iterator<Item = (&'a Version, &'a Rules)>,
     batches: impl Iterator<Item = (&'a String, &'a Batch)>,
 ) -> api::History {
     let mut rules_before = None;
-    let versions = versions.map(|record| {
-        let has_changed = rules_before.replace(&record.rules) != Some(&record.rules);
-        let rules = has_changed.then(|| rule_sets(&record.rules));
+    let versions = versions.map(|(record, rules)| {
+        let has_changed = rules_before.replace(record.rules) != Some(record.rules);
+        let rules = has_changed.then(|| rule_sets(rules));
         api::PastVersion { version: record.version, rules, triples: record.triples }
     });
     let batches = batches.map(|(id, batch)| api::PastBatch {
@@ -81,11 +82,14 @@ async fn begin_restore(
     State(node): State<Arc<Node>>,
     Json(api::Restore { backup, last_seen, history, accept_data_loss }): Json<api::Restore>,
 ) -> Result<Json<Vec<String>>, Problem> {
-    let mut rules = Rules::default();
-    let versions = history.versions.into_iter().map(|past| {
-        rules = past.rules.map_or(rules.clone(), rule_files);
-        Version { version: past.version, rules: rules.clone(), triples: past.triples, ..Version::default() }
-    });
+    let (mut rule_sets, mut rules, mut versions) = (Vec::new(), RulesId::default(), Vec::new());
+    for past in history.versions {
+        if let Some(changed) = past.rules.map(rule_files) {
+            rules = RulesId::of(&changed);
+            rule_sets.push(changed);
+        }
+        versions.push(Version { version: past.version, rules, triples: past.triples, ..Version::default() });
+    }
     let batches = history.batches.into_iter().map(
         |api::PastBatch { batch, content_hash, sequence, source, version, withdrawn, .. }| {
             super::check_id(&batch)?;
@@ -93,7 +97,7 @@ async fn begin_restore(
         },
     );
     let batches = batches.collect::<Result<_, Problem>>()?;
-    let history = History { rules: rule_files(history.rules), versions: versions.collect(), batches };
+    let history = History { rules: rule_files(history.rules), rule_sets, versions, batches };
     tessera_rules::RuleSet::parse(&history.rules).map_err(Problem::bad_request)?;
     node.propose(Command::Restore { backup, last_seen, history, accept_loss: accept_data_loss }).await?;
     Ok(Json(node.consensus.local().restore.iter().flat_map(|it| it.awaited.keys().cloned()).collect()))

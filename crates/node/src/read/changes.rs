@@ -47,7 +47,7 @@ async fn note(node: &Arc<Node>, catalog: &Catalog, run: u64, version: u64) -> Re
     let same_ids = catalog.have_same_ids(since, version);
     let _stop = earlier.replicas.cancelled.clone().drop_guard();
     let names_bytes = node.config.memory().export_names().min(NAMES_BYTES_MAX) as usize;
-    let rules = RuleSet::parse(&catalog.versions[&version].rules).map_err(Problem::internal)?;
+    let rules = RuleSet::parse(catalog.rules_of(&catalog.versions[&version])).map_err(Problem::internal)?;
     let compare = move |later: &Closure| {
         let [earlier, later] = [&earlier.closure, later].map(|closure| closure.naming_within(names_bytes));
         let changes = Comparison { from: (since, &earlier), to: (version, &later), same_ids }.changes()?;

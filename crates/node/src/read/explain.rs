@@ -30,7 +30,7 @@ pub(super) async fn endpoint(
     let reading = open(&node, question.version).await?;
     let (version, catalog) = (reading.version, node.consensus.local());
     let _permit = node.reads.admission.export().await?;
-    let rules = RuleSet::parse(&catalog.versions[&version].rules).map_err(Problem::internal)?;
+    let rules = RuleSet::parse(catalog.rules_of(&catalog.versions[&version])).map_err(Problem::internal)?;
     // Facts with a blank predicate serve as premises, but are not part of what users see.
     let verdict = match fact[1].starts_with('<') {
         true => reading.run(move |closure| Prover::new(closure, &rules)?.prove(&fact)).await?,

@@ -129,8 +129,9 @@ impl Auditor {
         let _place = node.reads.admission.audit().await?;
         let reading = open(node, Some(brief.version)).await?;
         reading.replicas.weigh(Weight::Audit);
-        let rules = RuleSet::parse(&node.consensus.local().versions[&brief.version].rules)
-            .map_err(Problem::internal)?;
+        let catalog = node.consensus.local();
+        let rules =
+            RuleSet::parse(catalog.rules_of(&catalog.versions[&brief.version])).map_err(Problem::internal)?;
         let table_bytes = if is_reasoning(node) { 0 } else { node.config.memory().audit_tables() };
         let tables = Tables::new(brief.owners.len(), table_bytes, node.config.data.clone());
         let catalog = node.consensus.local();

@@ -1,0 +1,49 @@
+//! Rules are long and seldom change, while every update makes a version. So each rule set is stored once, and
+//! the records of versions refer to it.
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use tessera_rules::RuleFile;
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::{Catalog, Version};
+
+/// Rule files that run together.
+pub type Rules = Arc<Vec<RuleFile>>;
+
+/// Rule sets by their ids.
+pub type RuleSets = OrdMap<RulesId, Rules>;
+
+/// A hash of the names and texts of some rule files, so it means the same on both sides of a history that has forked.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RulesId([u8; 16]);
+
+impl RulesId {
+    /// The id of `rules`.
+    pub fn of(rules: &Rules) -> Self {
+        let mut hash = Xxh3::new();
+        for part in rules.iter().flat_map(|file| [&file.name, &file.text]) {
+            hash.update(&(part.len() as u64).to_le_bytes());
+            hash.update(part.as_bytes());
+        }
+        Self(hash.digest128().to_le_bytes())
+    }
+}
+
+impl Catalog {
+    /// The rules that one of this catalog's versions is closed under.
+    pub fn rules_of(&self, version: &Version) -> &Rules {
+        &self.rule_sets[&version.rules]
+    }
+
+    /// Stores `rules` for a version to refer to, unless they are there already.
+    pub(crate) fn add_rule_set(&mut self, rules: Rules) -> RulesId {
+        let id = RulesId::of(&rules);
+        if !self.rule_sets.contains_key(&id) {
+            self.rule_sets.insert(id, rules);
+        }
+        id
+    }
+}
