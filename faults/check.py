@@ -15,7 +15,8 @@ from . import reference
 STATUSES = {
     "put": {200, 201, 400, 409},
     "batch": {200, 404},
-    "withdraw": {202},
+    "withdraw": {202, 409},
+    "purge": {202},
     "withdrawal": {200, 404},
     "start-run": {202},
     "run": {200},
@@ -62,7 +63,8 @@ class Record:
         for event in self.of("put"):
             self.puts[event["batch"]].append(event)
         for event in self.of("withdraw"):
-            self.deletes[event["batch"]].append(event)
+            if event["status"] != 409:
+                self.deletes[event["batch"]].append(event)
         # Version n can be judged only with the records of all before it.
         self.known = next(n for n in itertools.count() if n not in self.versions)
         self.held, batches = [], set()
@@ -207,6 +209,26 @@ def withdrawals_take_effect(record):
         for batch in body["withdrawn"]:
             if not any(may_have_withdrawn(record, delete, version) for delete in record.deletes[batch]):
                 yield f"{batch} was left out unasked", [body, *record.deletes[batch]]
+
+
+def purges_make_batches_final(record):
+    """A withdrawal is refused if a purge lies between the batch and it, and only then. One made before still stands."""
+    purges = record.of("purge")
+
+    def taken(batch):
+        return [delete for delete in record.deletes.get(batch, []) if delete["status"] == 202]
+
+    for refused in record.of("withdraw", 409):
+        sent = min((put["start"] for put in record.puts[refused["batch"]]), default=math.inf)
+        # A purge that got no answer may have taken effect at any later time.
+        if not any(it["start"] < refused["end"] and (sent < it["end"] or it["status"] != 202) for it in purges):
+            yield "a withdrawal was refused without a purge", [refused]
+        if taken(refused["batch"]):
+            yield "a withdrawal was both taken and refused", [refused, *taken(refused["batch"])]
+    for batch, purge in itertools.product(filter(taken, record.deletes), record.of("purge", 202)):
+        is_earlier = any(put["end"] < purge["start"] for put in record.acknowledgements(batch))
+        if is_earlier and all(purge["end"] < delete["start"] for delete in record.deletes[batch]):
+            yield "a batch from before a purge was withdrawn", [purge, *taken(batch)]
 
 
 def cancellations_stand(record):
@@ -367,6 +389,7 @@ def check(events, expected):
         ("rising", versions_only_rise(record)),
         ("idempotent", uploads_are_idempotent(record)),
         ("withdrawn", withdrawals_take_effect(record)),
+        ("erased", purges_make_batches_final(record)),
         ("cancelled", cancellations_stand(record)),
         ("on record", records_are_kept(record)),
         ("explained", proofs_are_true(record, expected)),

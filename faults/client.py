@@ -41,6 +41,15 @@ class Client:
             body = body[: body.rindex(b"\n", 0, len(body) // 2) + 1]
         return self._request("put", node, "PUT", f"/batches/{batch}", fields, body=body, headers=headers)
 
+    def patch(self, node, batch, rows, effect):
+        """For a patch that deletes only what it has added itself. To the checker it is an upload of its `effect`."""
+        fields = dict(batch=batch, content=self.history.keep_sent(effect), flaw=None, lines=rows.count(b"\n"))
+        headers = {"Content-Type": "application/rdf-patch"}
+        return self._request("put", node, "PUT", f"/batches/{batch}", fields, body=rows, headers=headers)
+
+    def purge(self, node):
+        return self._request("purge", node, "POST", "/admin/purge", {})
+
     def batch(self, node, batch):
         return self._request("batch", node, "GET", f"/batches/{batch}", dict(batch=batch))
 

@@ -14,6 +14,7 @@ from .kinds import (
     operations,
     partitions,
     processes,
+    purges,
     runaways,
     shares,
 )
@@ -92,6 +93,8 @@ SUITE = {
         ending=clauses.damaged_backup,
     ),
     "cancellations": Scenario(5, [runaways.cancellations] * 2),
+    "purge-old-disk": Scenario(5, [purges.away_and_old]),
+    "purge-crashes": Scenario(5, [purges.crash_at_each_stage]),
     "runaway": Scenario(4, [runaways.runaway], load=False),
     "disks": Scenario(5, DISKS * 2),
     "vanished-disk": Scenario(5, [disks.vanished_disk] * 3),
@@ -197,5 +200,6 @@ PLANTED = {
     "superseded-publication": ("deposed", {"exact"}),
     "early-acknowledgement": ("durable", {"saved"}),
     "resume-without-delta": ("round-30", {"exact"}),
+    "unerased-old-disk": ("purge-old-disk", {"erased"}),
     "omitted-batch": ("calm", {"exact", "saved"}),
 }

@@ -66,6 +66,9 @@ def good_history():
         "under way": dict(kind="run", run=3, status=200, body={"state": "running"}),
         "cancel": dict(kind="cancel", run=3, status=200, body={"state": "cancelled"}),
         "stopped": dict(kind="run", run=3, status=200, body={"state": "cancelled"}),
+        "purge": dict(kind="purge", status=202, body={"run": 4}),
+        "final": dict(kind="withdraw", batch="b", status=409, body={"version": 3}),
+        "withdraw again": dict(kind="withdraw", batch="a", status=202, body={"version": 2}),
         "demand": dict(kind="demand", what="it works", met=True),
     }
     for time, event in enumerate(events.values()):
@@ -86,6 +89,9 @@ DOCTORED = [
     ("saved", "not the next", {"repeat b": {"body": {"version": 2}}}),
     ("saved", "published already", {"repeat b": {"body": {"version": 0}}}),
     ("saved", "sent whole", {"repeat b": {"body": {"triples": 4}}}),
+    ("erased", "without a purge", {"purge": {"start": 99, "end": 100}}),
+    ("erased", "both taken and refused", {"withdraw again": {"status": 409}}),
+    ("erased", "before a purge was withdrawn", {"final": {"status": 202}}),
     ("explained", "another fact", {"proof": {"body": {"triple": "A"}}}),
     ("explained", "does not hold", {"proof": {"body": {"leaves": [["A", "a"]]}}}),
     ("explained", "not in b", {"proof": {"body": {"leaves": [["A", "b"]]}}}),

@@ -53,6 +53,7 @@ paths:
       responses:
         "202": { $ref: "#/components/responses/Withdrawal" }
         "404": { $ref: "#/components/responses/Problem", description: No such batch was saved. }
+        "409": { $ref: "#/components/responses/Problem", description: It is from before a purge. }
         default: { $ref: "#/components/responses/Problem" }
   /batches/{id}/withdrawal:
     parameters: [$ref: "#/components/parameters/Batch"]
@@ -421,6 +422,18 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Status" }
         default: { $ref: "#/components/responses/Problem" }
+  /admin/purge:
+    post:
+      summary: Erase from every disk what the batches so far no longer assert
+      description: The run publishes a version, drops all earlier ones, and is `running` until every node that is up has erased. The batches so far can no longer be withdrawn.
+      security: [token: [admin]]
+      responses:
+        "202":
+          description: The run, which follows any that is in progress.
+          content:
+            application/json:
+              schema: { type: object, required: [run], properties: { run: { type: integer } } }
+        default: { $ref: "#/components/responses/Problem" }
   /admin/recover:
     post:
       summary: Go on without voters that are gone for good, losing what only they knew
@@ -612,6 +625,7 @@ components:
         triples: { type: integer }
         version: { type: integer }
         withdrawn: { type: [integer, "null"], description: The first version that leaves it out. }
+        purged: { $ref: "#/components/schemas/Purged" }
     Version:
       type: object
       required: [version, batches, withdrawn, rules, triples]
@@ -648,6 +662,15 @@ components:
               chunks: { type: integer }
               version: { type: integer }
               withdrawn: { type: [integer, "null"] }
+              purged: { $ref: "#/components/schemas/Purged" }
+    Purged:
+      description: What is left of a batch from before a purge. Null for any other.
+      type: [object, "null"]
+      required: [triples_sent, triples_left]
+      properties:
+        triples_sent: { type: integer }
+        triples_left: { type: integer }
+        version: { type: [integer, "null"], description: "That of the last purge, once one has published." }
     Verification:
       type: object
       required: [version, problems, triples, fingerprint]

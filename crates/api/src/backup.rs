@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{RuleSet, Source};
+use crate::{Purged, RuleSet, Source};
 
 /// The answer to `GET /admin/backup`: at one moment, all of the catalog that cannot be recomputed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +46,15 @@ pub struct PastBatch {
     pub version: u64,
     /// The first version that leaves it out.
     pub withdrawn: Option<u64>,
+    /// What is left of it, if it is from before a purge.
+    pub purged: Option<Purged>,
+}
+
+impl History {
+    /// The version of the last purge. Each changes the chunks of the batches before it.
+    pub fn last_purge(&self) -> Option<u64> {
+        self.batches.iter().filter_map(|batch| batch.purged?.version).max()
+    }
 }
 
 /// Sent with `PUT /admin/restore`. The answer lists the batches that the cluster still awaits. Each is

@@ -42,6 +42,17 @@ pub struct Source {
     pub saved_ms: u64,
 }
 
+/// What purges have made of a batch that was saved before them. It can no longer be withdrawn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Purged {
+    /// The number of triples that its acknowledgement gives.
+    pub triples_sent: u64,
+    /// The number of triples in its files.
+    pub triples_left: u64,
+    /// The version of the last purge. Until one has published, its files are as they were sent.
+    pub version: Option<u64>,
+}
+
 /// One of the batches that `GET /batches` lists.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListedBatch {
@@ -55,6 +66,8 @@ pub struct ListedBatch {
     pub bytes: u64,
     /// The first version that leaves it out, if it has been withdrawn.
     pub withdrawn: Option<u64>,
+    /// What is left of it, if it is from before a purge.
+    pub purged: Option<Purged>,
 }
 
 /// The answer to `DELETE /batches/{id}`, and from then on to `GET /batches/{id}/withdrawal`.

@@ -9,7 +9,7 @@ mod run;
 mod status;
 
 pub use backup::{History, PastBatch, PastVersion, Restore};
-pub use batches::{Batch, BatchKind, Graphs, ListedBatch, ListedGraph, Source, Withdrawal};
+pub use batches::{Batch, BatchKind, Graphs, ListedBatch, ListedGraph, Purged, Source, Withdrawal};
 pub use changes::{Changes, Clique, Contradictions, IgnoredConstruct, PredicateChange};
 pub use run::{Attempt, Derivations, Load, Phase, Round, Run, RunStarted, RunState};
 use serde::{Deserialize, Serialize};

@@ -9,11 +9,11 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tessera_api::{BatchKind, ListedBatch, Source};
+use tessera_api::{BatchKind, ListedBatch, Purged, Source};
 
 use crate::{Catalog, Content, FileId, JobId, NewFile, Outcome, Refusal, Rules};
 
-/// A saved batch. Its record and its files are kept for good, even once it is withdrawn.
+/// A saved batch. Its record is kept for good, and its files until a purge, even once it is withdrawn.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
     /// Tells a repeated upload from a conflicting one.
@@ -28,6 +28,8 @@ pub struct Batch {
     pub version: u64,
     /// The first version that leaves it out.
     pub withdrawn: Option<u64>,
+    /// What is left of it, if it is from before a purge.
+    pub purged: Option<Purged>,
 }
 
 /// A batch that is being saved.
@@ -62,14 +64,20 @@ pub struct NewChunk {
 }
 
 impl Batch {
-    /// How many triples it has.
+    /// How many triples it was sent with.
     pub fn triples(&self) -> u64 {
-        self.chunks.iter().map(|chunk| chunk.triples).sum()
+        self.purged.map_or_else(|| self.chunks.iter().map(|chunk| chunk.triples).sum(), |it| it.triples_sent)
+    }
+
+    /// The version of the last purge that has rewritten it.
+    pub fn purged_in(&self) -> Option<u64> {
+        self.purged?.version
     }
 
     /// Whether its chunk `file` may delete or clear. A replacement clears its graph in its first.
     pub fn may_remove_in(&self, file: FileId) -> bool {
         match self.source.kind {
+            _ if self.purged_in().is_some() => false,
             BatchKind::Add => false,
             BatchKind::Replace => self.chunks.first().is_some_and(|first| first.file == file),
             BatchKind::Patch => true,
@@ -109,6 +117,7 @@ impl Catalog {
             source: batch.source.clone(),
             bytes,
             withdrawn: batch.withdrawn,
+            purged: batch.purged,
         }
     }
 
@@ -154,13 +163,13 @@ impl Catalog {
         if source.kind != BatchKind::Add {
             // It may take a triple from its last graph, which would undo the run's work.
             self.check_unguarded()?;
+            // What it cleared would be neither in the purge's version nor erased, since withdrawing it brings that back.
+            if self.purge.is_some() {
+                return Err(Refusal::Purging);
+            }
         }
         self.finish(job)?;
-        for chunk in chunks {
-            self.add_new_file(job, &chunk.file, Content::Chunk)?;
-        }
-        let chunks =
-            chunks.iter().map(|chunk| Chunk { file: chunk.file.label.id, triples: chunk.triples }).collect();
+        let chunks = chunks.iter().map(|chunk| self.add_chunk(job, chunk)).collect::<Result<_, _>>()?;
         let created = restored.is_none();
         let record = restored.unwrap_or_else(|| {
             self.last_sequence += 1;
@@ -173,10 +182,18 @@ impl Catalog {
         Ok(outcome)
     }
 
+    pub(crate) fn add_chunk(&mut self, job: JobId, new: &NewChunk) -> Result<Chunk, Refusal> {
+        self.add_new_file(job, &new.file, Content::Chunk)?;
+        Ok(Chunk { file: new.file.label.id, triples: new.triples })
+    }
+
     pub(crate) fn withdraw(&mut self, id: &str) -> Result<u64, Refusal> {
         let batch = self.batch(id)?;
         if let Some(version) = batch.withdrawn {
             return Ok(version);
+        }
+        if batch.purged.is_some() {
+            return Err(Refusal::Purged(id.to_owned()));
         }
         self.check_unsealed()?;
         let version = self.next_version();

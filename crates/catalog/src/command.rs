@@ -1,10 +1,12 @@
 //! Everything that can happen to the catalog.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Checkpoint, Copies, Event, FileId, Guard, Health, History, Holder, JobId, LayoutId, NewFile, NodeId,
-    Placement, Profile, Purpose, Rules, Upload,
+    Placement, Profile, Purpose, Remaining, Rules, Upload,
 };
 
 /// A request to change the catalog. Each yields [`Outcome::Done`] unless it says otherwise.
@@ -54,6 +56,13 @@ pub enum Command {
     /// Leaves a batch out from the [`Outcome::Version`] on. Waits for a seal or guard.
     Withdraw { batch: String },
 
+    /// Accepts a purge of the batches saved so far, as a run after any that is in progress. Yields [`Outcome::Run`].
+    Purge { at_ms: u64 },
+    /// Records what is to remain of those batches up to `through` that change. Closes the job.
+    RewriteBatches { job: JobId, run: u64, through: u64, batches: BTreeMap<String, Vec<Remaining>> },
+    /// A node's disk has nothing that the purge of this version took away.
+    Erased { holder: Holder, version: u64 },
+
     /// The owner of a [`Purpose::Fetch`] has fsynced these of its files. Closes the job.
     Fetched { job: JobId, files: Vec<FileId> },
     /// A node found these of its copies missing or corrupt.
@@ -92,6 +101,16 @@ pub enum Command {
     CancelRun { run: u64, at_ms: u64 },
     /// Ends the run of this attempt, which is about to fill the disks.
     StopRunaway { attempt: JobId, reason: String, at_ms: u64 },
+}
+
+impl Command {
+    /// Whether it brings text for a report, which may quote terms.
+    pub fn may_quote_terms(&self) -> bool {
+        matches!(
+            self,
+            Self::Publish { .. } | Self::NoteChanges { .. } | Self::FailRun { .. } | Self::StopRunaway { .. }
+        )
+    }
 }
 
 /// What an accepted command yields.

@@ -21,8 +21,10 @@ pub struct Job {
 /// What a job is for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
-    /// Making new files, on any nodes: the chunks of an upload, or a merged segment.
+    /// Making new files, on any nodes: the chunks of an upload or of a purge.
     Write,
+    /// The same for a merged segment. A purge closes it.
+    Merge,
     /// Copying these existing files to the owner.
     Fetch(Vec<FileId>),
     /// Reading a version for long, which keeps it from being dropped.

@@ -111,6 +111,7 @@ impl Catalog {
         lost.known_to.insert(address.to_owned());
         if self.run.is_some() {
             let reason = format!("{address} has history that the cluster lacks");
+            self.end_waiting_purge(RunState::Failed(reason.clone()), at_ms);
             self.end_run(&reason, RunState::Failed(reason.clone()), at_ms);
         }
     }
@@ -145,6 +146,7 @@ impl Catalog {
         let awaited = self.restore.iter().flat_map(|restore| &restore.awaited);
         let awaited = awaited.map(|(id, batch)| (id.clone(), postponed(batch))).collect();
         let mut restore = Restore { backup: backup.to_owned(), last_seen, awaited };
+        let has_lost_a_purge = self.await_purged(old, &mut restore);
         let mut batches = Vec::from_iter(&old.batches);
         batches.sort_by_key(|(_, batch)| batch.sequence);
         for (id, theirs) in batches {
@@ -160,6 +162,9 @@ impl Catalog {
             }
         }
         self.restore = Some(restore);
+        if has_lost_a_purge {
+            self.drop_all_before(next);
+        }
 
         let left = Vec::from_iter(self.lost.events.iter().filter(|event| self.lacks(event)).cloned());
         if !left.is_empty() && !accept_loss {
@@ -168,6 +173,25 @@ impl Catalog {
         let given_up = self.lost.given_up.iter().cloned().chain(left).collect();
         self.lost = Arc::new(LostHistory { given_up, ..LostHistory::default() });
         Ok(())
+    }
+
+    /// A batch that a lost purge has rewritten is taken from the backup even if the cluster has it, since the backup's other
+    /// batches no longer delete what it added. Says whether there was any.
+    fn await_purged(&mut self, old: &History, restore: &mut Restore) -> bool {
+        let mut has_any = false;
+        for (id, theirs) in &old.batches {
+            if let Some(ours) =
+                self.saved_or_awaited(id).filter(|ours| ours.content_hash == theirs.content_hash)
+                && theirs.purged_in() > ours.purged_in()
+            {
+                let ours = self.batches.remove(id).map(Arc::unwrap_or_clone).or(restore.awaited.remove(id));
+                restore
+                    .awaited
+                    .extend(ours.map(|ours| (id.clone(), Batch { purged: theirs.purged, ..ours })));
+                has_any = true;
+            }
+        }
+        has_any
     }
 
     fn saved_or_awaited(&self, id: &str) -> Option<&Batch> {

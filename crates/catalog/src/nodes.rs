@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::refusal::require;
 use crate::versions::VERSIONS_KEPT;
-use crate::{Catalog, Content, FileId, Holder, NodeId, Refusal, Rules, Version};
+use crate::{Catalog, Content, FileId, Holder, NodeId, Refusal, Rules, Version, planted};
 
 /// What a process says about itself.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -47,6 +47,8 @@ pub struct Node {
     pub health: Health,
     /// Whether its data is being moved away, and it is given no more.
     pub draining: bool,
+    /// The version of the last purge after which its latest process has erased.
+    pub erased: u64,
 }
 
 /// How many copies, each on a different machine.
@@ -131,7 +133,7 @@ impl Catalog {
             self.abandon_work_of(id, "restarted");
             let node = self.node_mut(id)?;
             node.profile = profile.clone();
-            node.health = Health::Down;
+            (node.health, node.erased) = (Health::Down, 0);
         }
         Ok(id)
     }
@@ -139,7 +141,7 @@ impl Catalog {
     fn admit(&mut self, profile: &Profile) -> NodeId {
         let id = NodeId(self.next_node);
         self.next_node += 1;
-        let node = Node { profile: profile.clone(), health: Health::Down, draining: false };
+        let node = Node { profile: profile.clone(), health: Health::Down, draining: false, erased: 0 };
         self.nodes.insert(id, Arc::new(node));
         let machines = self.machines_staying();
         self.copies.batch = self.copies.batch.max(self.copies_wanted.batch.min(machines));
@@ -149,6 +151,9 @@ impl Catalog {
 
     pub(crate) fn ready(&mut self, holder: Holder, missing: &[FileId]) -> Result<(), Refusal> {
         self.lost(holder, missing)?;
+        if self.must_erase(holder.node) && !planted("ready-before-erasing") {
+            return Err(Refusal::NotErased(holder.node));
+        }
         self.node_mut(holder.node)?.health = Health::Up;
         Ok(())
     }
@@ -228,7 +233,7 @@ impl Catalog {
         }
     }
 
-    fn node_mut(&mut self, node: NodeId) -> Result<&mut Node, Refusal> {
+    pub(crate) fn node_mut(&mut self, node: NodeId) -> Result<&mut Node, Refusal> {
         self.nodes.get_mut(&node).map(Arc::make_mut).ok_or(Refusal::UnknownNode(node))
     }
 }

@@ -32,6 +32,14 @@ pub enum Refusal {
     Sealed,
     #[error("the run has been set back already, and is to publish first")]
     Guarded,
+    #[error("replacements and patches wait until the purge has published")]
+    Purging,
+    #[error(
+        "batch {0} is from before a purge, and can no longer be withdrawn; delete its triples with a patch"
+    )]
+    Purged(String),
+    #[error("node {0} has yet to erase what was purged")]
+    NotErased(NodeId),
     #[error("batch {0} was saved before with other content")]
     Conflict(String),
     #[error("version {0} is not the latest with every saved batch and withdrawal")]
@@ -88,6 +96,7 @@ impl Refusal {
                 | Self::Removed
                 | Self::TooFewMachines { .. }
                 | Self::Conflict(_)
+                | Self::Purged(_)
                 | Self::Changed(_)
                 | Self::UnknownBatch(_)
                 | Self::UnknownRun(_)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Checkpoint, JobId};
+use crate::{Catalog, Checkpoint, JobId, Refusal};
 
 const REPORTS_MAX: usize = 64;
 const ATTEMPTS_MAX: usize = 100;
@@ -43,6 +43,8 @@ pub enum RunState {
     /// In progress.
     #[default]
     Running,
+    /// A purge that has published, and waits for the nodes to erase.
+    Erasing,
     /// Done.
     Published,
     /// Given up, for this reason.
@@ -130,7 +132,8 @@ impl Report {
 impl Catalog {
     /// The attempts of recent runs that ended without a version. No reader has known of their files.
     pub fn abandoned_attempts(&self) -> BTreeSet<JobId> {
-        let is_abandoned = |state: &RunState| !matches!(state, RunState::Running | RunState::Published);
+        let is_abandoned =
+            |state: &RunState| !matches!(state, RunState::Running | RunState::Erasing | RunState::Published);
         let reports = self.reports.values().filter(|report| is_abandoned(&report.state));
         reports.flat_map(|report| &report.attempts).map(|attempt| attempt.id).collect()
     }
@@ -139,27 +142,34 @@ impl Catalog {
     pub(crate) fn add_report(&mut self, report: Report) -> u64 {
         let run = self.reports.get_max().map_or(1, |(last, _)| last + 1);
         self.reports.insert(run, Arc::new(report));
-        self.reports.remove(&run.saturating_sub(REPORTS_MAX as u64));
+        let is_open = |report: &Report| matches!(report.state, RunState::Running | RunState::Erasing);
+        let old = self.reports.range(..=run.saturating_sub(REPORTS_MAX as u64));
+        for run in Vec::from_iter(old.filter(|(_, report)| !is_open(report)).map(|(run, _)| *run)) {
+            self.reports.remove(&run);
+        }
         run
     }
 
-    /// The report of the latest run.
+    /// The report of the run in progress.
     pub(crate) fn report_mut(&mut self) -> &mut Report {
-        let run = self.reports.get_max().expect("a run has been started").0;
+        let run = self.run.as_ref().expect("a run is in progress").id;
         Arc::make_mut(&mut self.reports[&run])
     }
 
-    pub(crate) fn note_changes(&mut self, run: u64, changes: &str) {
-        if let Some(report) = self.reports.get_mut(&run) {
-            Arc::make_mut(report).changes = Some(changes.to_owned());
+    pub(crate) fn note_changes(&mut self, run: u64, changes: &str) -> Result<(), Refusal> {
+        let report = self.reports.get_mut(&run).ok_or(Refusal::UnknownRun(run))?;
+        if report.version < self.last_purge.version {
+            return Err(Refusal::VersionDropped(report.version));
         }
+        Arc::make_mut(report).changes = Some(changes.to_owned());
+        Ok(())
     }
 
-    /// Notes that an attempt of the latest run got as far as `round`.
+    /// Notes that an attempt of a recent run got as far as `round`.
     pub(crate) fn note_round(&mut self, attempt: JobId, round: u32) {
-        if !self.reports.is_empty()
-            && let Some(report) = self.report_mut().attempts.iter_mut().find(|report| report.id == attempt)
-        {
+        let place = |report: &Report| report.attempts.iter().position(|it| it.id == attempt);
+        if let Some((run, at)) = self.reports.iter().rev().find_map(|(run, it)| Some((*run, place(it)?))) {
+            let report = &mut Arc::make_mut(&mut self.reports[&run]).attempts[at];
             report.last_round = report.last_round.max(round);
         }
     }

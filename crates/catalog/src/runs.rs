@@ -155,8 +155,12 @@ impl Catalog {
             started_ms: at_ms,
             ..Report::default()
         });
-        self.run = Some(Run { id, closure, round: None, setbacks: 0, guarded: false, attempt: None });
+        self.begin_run(id, closure);
         id
+    }
+
+    pub(crate) fn begin_run(&mut self, id: u64, closure: Option<Arc<Closure>>) {
+        self.run = Some(Run { id, closure, round: None, setbacks: 0, guarded: false, attempt: None });
     }
 
     pub(crate) fn start_attempt(
@@ -171,6 +175,7 @@ impl Catalog {
         if term != self.term {
             return Err(Refusal::Superseded);
         }
+        self.check_remains()?;
         self.end_attempt("a new attempt was started");
         let participants = Vec::from_iter(placement.nodes());
         if let Some(node) = participants.iter().find(|node| !self.is_up(**node)) {
@@ -275,7 +280,12 @@ impl Catalog {
     pub(crate) fn cancel_run(&mut self, run: u64, at_ms: u64) -> Result<(), Refusal> {
         let report = self.reports.get(&run).ok_or(Refusal::UnknownRun(run))?;
         match report.state {
-            RunState::Published => return Err(Refusal::Published { run, version: report.version }),
+            RunState::Erasing | RunState::Published => {
+                return Err(Refusal::Published { run, version: report.version });
+            }
+            RunState::Running if self.check_run(run).is_err() => {
+                self.end_waiting_purge(RunState::Cancelled, at_ms)
+            }
             RunState::Running if planted("cancelled-run-goes-on") => {
                 self.end_attempt("the run was cancelled")
             }
@@ -295,6 +305,9 @@ impl Catalog {
         self.end_attempt(reason);
         let report = self.report_mut();
         (report.state, report.ended_ms) = (state, Some(at_ms));
+        if self.running_purge().is_some() {
+            self.drop_purge();
+        }
         let closure = self.run.take().and_then(|run| run.closure);
         self.drop_closure(closure);
     }
@@ -362,7 +375,7 @@ impl Catalog {
         }
     }
 
-    fn discard_checkpoint(&mut self) {
+    pub(crate) fn discard_checkpoint(&mut self) {
         let closure = self.run_mut().closure.take();
         self.run_mut().round = None;
         self.report_mut().rebuild = true;

@@ -7,8 +7,8 @@ use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{
-    Batch, Closure, Command, Copies, File, FileId, Job, JobId, LayoutId, LostHistory, Node, NodeId, Outcome,
-    Placement, Refusal, Report, Restore, RuleSets, Rules, Run, Version,
+    Batch, Closure, Command, Copies, File, FileId, Job, JobId, LastPurge, LayoutId, LostHistory, Node,
+    NodeId, Outcome, Placement, Purge, Refusal, Report, Restore, RuleSets, Rules, Run, Version,
 };
 
 /// All that the cluster has agreed on. Cheap to clone.
@@ -51,6 +51,10 @@ pub struct Catalog {
     /// The reports of recent runs, the one in progress included.
     #[serde(deserialize_with = "read_map")]
     pub reports: OrdMap<u64, Arc<Report>>,
+    /// The purge that has yet to publish.
+    pub purge: Option<Purge>,
+    /// The latest one that has.
+    pub last_purge: LastPurge,
     /// The latest restore, if any.
     pub restore: Option<Restore>,
     /// History that nodes have shown the catalog to lack.
@@ -68,6 +72,7 @@ impl Catalog {
     pub fn apply(&mut self, command: &Command) -> Result<Outcome, Refusal> {
         let mut next = self.clone();
         let outcome = next.dispatch(command)?;
+        next.advance_purges();
         next.revision += 1;
         *self = next;
         Ok(outcome)
@@ -84,7 +89,11 @@ impl Catalog {
             C::Create { nodes, rules } => self.create(nodes, rules)?,
             C::Elected { term } => self.elected(*term),
             _ if !self.is_created() => return Err(Refusal::NotCreated),
-            C::SaveBatch { .. } | C::Withdraw { .. } | C::SetRules { .. } | C::StartRun { .. }
+            C::SaveBatch { .. }
+            | C::Withdraw { .. }
+            | C::SetRules { .. }
+            | C::StartRun { .. }
+            | C::Purge { .. }
                 if self.has_lost_history() =>
             {
                 self.check_serving()?
@@ -107,6 +116,11 @@ impl Catalog {
             C::Close { job } => self.close(*job),
             C::SaveBatch { job, batch, upload } => return self.save_batch(*job, batch, upload),
             C::Withdraw { batch } => return self.withdraw(batch).map(Outcome::Version),
+            C::Purge { at_ms } => return self.accept_purge(*at_ms).map(Outcome::Run),
+            C::RewriteBatches { job, run, through, batches } => {
+                self.rewrite_batches(*job, *run, *through, batches)?
+            }
+            C::Erased { holder, version } => self.erased(*holder, *version)?,
             C::Fetched { job, files } => self.fetched(*job, files)?,
             C::Lost { holder, files } => self.lost(*holder, files)?,
             C::Release { node, files } => self.release(*node, files),
@@ -125,7 +139,7 @@ impl Catalog {
             C::Publish { attempt, triples, details, at_ms } => {
                 return self.publish(*attempt, *triples, details, *at_ms).map(Outcome::Version);
             }
-            C::NoteChanges { run, changes } => self.note_changes(*run, changes),
+            C::NoteChanges { run, changes } => self.note_changes(*run, changes)?,
             C::CancelRun { run, at_ms } => self.cancel_run(*run, *at_ms)?,
             C::StopRunaway { attempt, reason, at_ms } => self.stop_runaway(*attempt, reason, *at_ms)?,
             C::FailRun { run, reason, at_ms } => self.fail_run(*run, reason, *at_ms)?,

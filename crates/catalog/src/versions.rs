@@ -149,6 +149,7 @@ impl Catalog {
         if let Some(partition) = self.partition_short_of_copies(closure) {
             return Err(Refusal::PartitionShortOfCopies(partition));
         }
+        self.check_remains()?;
         Ok(self.record_version(triples, details, at_ms))
     }
 
@@ -168,7 +169,9 @@ impl Catalog {
         self.closures.insert(version, Arc::new(self.checkpointed().clone()));
         self.versions.insert(version, Arc::new(record));
         self.report_mut().details = details.to_owned();
-        self.end_run("fixpoint", RunState::Published, at_ms);
+        let state = if self.running_purge().is_some() { RunState::Erasing } else { RunState::Published };
+        self.publish_purge(version);
+        self.end_run("fixpoint", state, at_ms);
         self.drop_old_versions();
         version
     }

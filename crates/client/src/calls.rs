@@ -93,6 +93,12 @@ impl Client {
         Ok(started.run)
     }
 
+    /// Has a purge accepted, and returns its run.
+    pub fn start_purge(&self) -> Result<u64, Error> {
+        let started: RunStarted = self.call(Method::POST, &["admin", "purge"], |request| request)?;
+        Ok(started.run)
+    }
+
     /// Stops `run` unless it has published, and returns its report.
     pub fn cancel_run(&self, run: u64) -> Result<Run, Error> {
         self.call(Method::DELETE, &["runs", &run.to_string()], |request| request)

@@ -196,7 +196,9 @@ impl Consensus {
         let outcome = self.commit(&command).await?;
         match &command {
             Command::SaveBatch { batch, .. } => self.confirm_history(Some(batch)).await?,
-            Command::Withdraw { .. } | Command::SetRules { .. } => self.confirm_history(None).await?,
+            Command::Withdraw { .. } | Command::SetRules { .. } | Command::Purge { .. } => {
+                self.confirm_history(None).await?
+            }
             _ => {}
         }
         Ok(outcome)

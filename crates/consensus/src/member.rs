@@ -242,6 +242,10 @@ impl Consensus {
         match self.holder() {
             _ if *self.0.disk_hangs.lock() => Ok(()),
             None if self.0.leader.borrow().is_some() => self.join().await,
+            Some(holder) if !self.local().is_up(holder.node) && self.local().must_erase(holder.node) => {
+                self.wait_for("its disk to be rid of what was purged".into());
+                Ok(())
+            }
             Some(holder) if !self.local().is_up(holder.node) && self.recent_leader().is_some() => {
                 self.check_files(holder).await
             }

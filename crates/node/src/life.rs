@@ -32,7 +32,7 @@ pub async fn run_until(config: Config, stop: impl Future<Output = ()>) -> anyhow
     files::start(&node);
     read::start(&node);
     let routes = http::routes().merge(ingest::routes()).merge(run::start(&node)).merge(read::routes());
-    let routes = routes.layer(axum::Extension(ingest::Intake::new(&node)));
+    let routes = routes.layer(axum::Extension(ingest::Intake::start(&node)));
     node.spawn("peers", node.network.clone().serve(peers));
 
     let closing = CancellationToken::new();

@@ -30,6 +30,8 @@ pub struct Disks {
     versions: BTreeMap<u64, Option<Arc<Version>>>,
     rules: BTreeMap<Rank, Rules>,
     rule_sets: RuleSets,
+    /// For the version of each purge, the sequence numbers of the batches that it has rewritten.
+    purges: BTreeMap<u64, BTreeSet<u64>>,
     /// The directories with no history file that can be read, and why. Their chunks are still used.
     pub unread: Vec<String>,
     /// The ids that stand for two contents, each with a directory that knows the one that was passed over.
@@ -56,6 +58,9 @@ impl Disks {
                 ensure!(cluster == at.0.cluster, "{this} and {other} belong to different clusters");
                 match item {
                     Item::Batch(id, batch, labels) => {
+                        if let Some(version) = batch.purged_in() {
+                            disks.purges.entry(version).or_default().insert(batch.sequence);
+                        }
                         let found = disks.batches.entry(id.clone()).or_default();
                         if found.values().all(|(known, _)| known.content_hash == batch.content_hash) {
                             found.insert(Reverse(at), (batch, labels));
@@ -88,7 +93,8 @@ impl Disks {
         keep: impl Fn(Bytes) -> anyhow::Result<T>,
     ) -> anyhow::Result<Option<Vec<T>>> {
         // A batch that was sent again after the history had forked has two sets of chunks, and either will do.
-        let mut uploads = Vec::from_iter(self.batches[id].values().map(|(_, labels)| labels));
+        let records = self.batches[id].values().filter(|(batch, _)| !self.is_superseded(id, batch));
+        let mut uploads = Vec::from_iter(records.map(|(_, labels)| labels));
         uploads.dedup();
         for labels in uploads {
             let copies = labels.iter().map_while(|label| self.good_copy(*label));
@@ -148,6 +154,15 @@ impl Disks {
         })
     }
 
+    /// Whether the last purge has rewritten a batch since this record of it. The old chunks must then not be used, since the
+    /// batches after it no longer delete what it added. If no record is left of the purge's batch in that place, this may be it.
+    fn is_superseded(&self, id: &str, batch: &Batch) -> bool {
+        let Some((version, rewritten)) = self.purges.last_key_value() else { return false };
+        let is_by_purge = |batch: &Batch| batch.purged_in() == Some(*version);
+        let is_in_a_gap = rewritten.range(batch.sequence..).next().is_some_and(|next| *next > batch.sequence);
+        !is_by_purge(batch) && (is_in_a_gap || self.batches[id].values().any(|(other, _)| is_by_purge(other)))
+    }
+
     fn good_copy(&self, label: Label) -> Option<Bytes> {
         let folders = self.directories.iter().flat_map(|it| FOLDERS_WITH_COPIES.map(|name| it.join(name)));
         let paths = folders.map(|folder| folder.join(label.id.to_string())).filter(|path| path.is_file());
@@ -158,9 +173,10 @@ impl Disks {
     }
 }
 
-/// The latest record of a batch. A withdrawal counts even if that record's side of a fork never heard of it.
+/// The latest record of a batch. A withdrawal or purge counts even if that record's side of a fork never heard of it.
 fn latest(found: &Found) -> Batch {
     let mut records = found.values().map(|(batch, _)| batch);
     let latest = Batch::clone(records.clone().next().expect("a batch has a record"));
-    Batch { withdrawn: records.find_map(|batch| batch.withdrawn), ..latest }
+    let purged = records.clone().filter_map(|batch| batch.purged).max_by_key(|purged| purged.version);
+    Batch { withdrawn: records.find_map(|batch| batch.withdrawn), purged, ..latest }
 }

@@ -144,6 +144,7 @@ impl Coordinator {
             (Some(run), _) if let Some(reason) = self.tries.failure.take() => {
                 (Some(Command::FailRun { run: run.id, reason, at_ms: sight.at_ms }), PAUSES.0)
             }
+            (Some(_), _) if catalog.check_remains().is_err() => (None, LOOK_EVERY / 5),
             (Some(_), None) => return Step::CallRoll,
             (Some(run), Some(answering)) => (self.attempt(catalog, run, &answering, sight), LOOK_EVERY / 5),
         };
@@ -240,6 +241,6 @@ impl Tries {
 fn has_its_input(catalog: &Catalog, run: &Run) -> bool {
     let held = run.closure.as_ref().filter(|it| !catalog.is_unreachable(it)).map(|closure| &closure.batches);
     let batches = catalog.live_batches().filter(|batch| held.is_none_or(|held| !held.contains(*batch)));
-    let mut chunks = batches.flat_map(|batch| &catalog.batches[batch].chunks);
+    let mut chunks = batches.flat_map(|batch| catalog.chunks_to_load(batch));
     chunks.all(|chunk| catalog.files[&chunk.file].holders.iter().any(|holder| catalog.is_up(*holder)))
 }

@@ -13,7 +13,7 @@ pub type Shares = BTreeMap<NodeId, Vec<(u32, FileId)>>;
 
 /// A share for every member. Each chunk of `batches` is in exactly one.
 pub fn share_out(catalog: &Catalog, members: &[NodeId], batches: &[String]) -> Shares {
-    let chunks = batches.iter().flat_map(|batch| &catalog.batches[batch].chunks);
+    let chunks = batches.iter().flat_map(|batch| catalog.chunks_to_load(batch));
     let chunks = (0..)
         .zip(chunks)
         .map(|(at, chunk)| ((at, chunk.file), chunk.triples, catalog.files[&chunk.file].holders.as_slice()));

@@ -3,8 +3,6 @@
 
 use std::collections::BTreeSet;
 
-use tessera_api::BatchKind;
-
 use super::leader::{ask, share};
 use super::planted;
 use super::world::{Fact, World, give_way, label};
@@ -71,10 +69,12 @@ impl Members {
             for chunk in chunks {
                 read(chunk)?;
                 let catalog = world.catalog();
-                let (batch, record) =
-                    catalog.batches.iter().find(|(_, it)| it.chunks[0].file == chunk).unwrap();
+                let has_it = |id: &&String| catalog.chunks_to_load(id).iter().any(|it| it.file == chunk);
+                // A purge has taken the chunk from an attempt that is long over.
+                let Some(batch) = catalog.batches.keys().find(has_it) else { return Ok(()) };
+                let record = &catalog.batches[batch];
                 // As if every patch deleted something, if anything was there.
-                if record.source.kind == BatchKind::Patch && !is_first {
+                if record.may_remove_in(chunk) && !is_first {
                     return Err(Fault::NeedsRebuild);
                 }
                 if world.has_faults() && world.one_in(100) {

@@ -1,8 +1,8 @@
 //! The real catalog, plans and coordinator, driven by a simulated cluster in an order that a seed decides.
 //!
 //! Nodes act on stale copies of the catalog. Commands arrive late, or never. Processes pause, and restart on
-//! old or empty disks. Coordinators and attempts go on long after they were superseded. Runs are cancelled, and some would never end. Files have contents,
-//! so [`promises`] can tell a wrong closure from a right one without asking the catalog.
+//! old or empty disks. Coordinators and attempts go on long after they were superseded. Runs are cancelled, some would never end,
+//! and some are purges. Files have contents, so [`promises`] can tell a wrong closure from a right one without asking the catalog.
 //!
 //! `TESSERA_SEEDS=FROM..TO` chooses the seeds.
 
@@ -11,6 +11,7 @@ mod leader;
 mod node;
 mod outside;
 mod promises;
+mod purge;
 mod world;
 
 use std::cell::Cell;
@@ -30,8 +31,8 @@ pub fn planted(bug: &str) -> bool {
 }
 
 /// Faults; then only a steady stream of batches, which must not keep runs from ending; then quiet.
-fn simulate(seed: u64) -> Result<u64, Broken> {
-    let mut sim = Sim::new(seed);
+fn simulate(seed: u64, has_purges: bool) -> Result<u64, Broken> {
+    let mut sim = Sim::new(seed, has_purges);
     (0..STEPS_WITH_FAULTS).try_for_each(|_| sim.step())?;
 
     sim.world.stop_faults();
@@ -51,8 +52,17 @@ fn seeds() -> Range<u64> {
 
 #[test]
 fn no_order_of_events_breaks_a_promise() {
-    let published =
-        seeds().map(|seed| simulate(seed).unwrap_or_else(|broken| panic!("seed {seed}: {broken:?}")));
+    explore(false);
+}
+
+#[test]
+fn no_order_of_events_with_purges_breaks_a_promise() {
+    explore(true);
+}
+
+fn explore(has_purges: bool) {
+    let published = seeds()
+        .map(|seed| simulate(seed, has_purges).unwrap_or_else(|broken| panic!("seed {seed}: {broken:?}")));
     let published: u64 = published.sum();
     println!("{published} versions were published amid faults");
     assert!(published >= seeds().count() as u64, "the faults must leave room for something to happen");
@@ -77,9 +87,16 @@ fn planted_bugs_are_caught() {
         ("cancelled-run-goes-on", "cancelled"),
         ("unwatched-disks", "progress"),
     ];
-    for (bug, promise) in bugs {
+    let bugs_of_purges = [
+        ("ready-before-erasing", "erased"),
+        ("late-copy-after-purge", "erased"),
+        ("purge-without-copies", "remains"),
+    ];
+    for (bug, promise) in bugs.into_iter().chain(bugs_of_purges) {
+        let has_purges = bugs_of_purges.contains(&(bug, promise));
         PLANTED.set(bug);
-        let caught = (0..1000).find(|seed| simulate(*seed).is_err_and(|broken| broken.promise == promise));
+        let caught =
+            (0..1000).find(|seed| simulate(*seed, has_purges).is_err_and(|broken| broken.promise == promise));
         println!("{bug}: caught with seed {caught:?}");
         assert!(caught.is_some(), "{bug} went unnoticed");
     }

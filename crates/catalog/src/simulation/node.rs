@@ -10,9 +10,9 @@ use super::{planted, promises};
 use crate::{Command, FileId, Holder, JobId, NewChunk, NewFile, NodeId, Outcome, Purpose, Upload, policy};
 
 #[derive(Clone)]
-struct Process {
-    world: World,
-    me: Holder,
+pub struct Process {
+    pub world: World,
+    pub me: Holder,
     watch: Rc<RefCell<policy::Watch>>,
 }
 
@@ -27,6 +27,10 @@ pub fn start(world: &World, node: NodeId) {
     process.repeat(150, Process::upload);
     process.repeat(60, Process::merge);
     process.repeat(200, Process::read);
+    if world.state().has_purges {
+        process.repeat(20, Process::rewrite);
+        process.repeat(6, Process::erase);
+    }
 }
 
 impl Process {
@@ -40,14 +44,14 @@ impl Process {
         });
     }
 
-    async fn propose(&self, command: Command) -> Option<Outcome> {
+    pub async fn propose(&self, command: Command) -> Option<Outcome> {
         let outcome = self.world.propose(command).await?;
         self.world.catch_up(self.me.node);
         Some(outcome)
     }
 
     /// Does some work under a job, and closes it if the work did not.
-    async fn with_job(
+    pub async fn with_job(
         &self,
         purpose: Purpose,
         work: impl AsyncFnOnce(JobId) -> Option<Outcome>,
@@ -116,7 +120,7 @@ impl Process {
     }
 
     /// Copies a new file to those of the nodes that take it.
-    async fn spread(&self, id: FileId, nodes: &[NodeId]) -> NewFile {
+    pub async fn spread(&self, id: FileId, nodes: &[NodeId]) -> NewFile {
         let mut holders = Vec::new();
         for node in nodes {
             let holder = self.world.view(self.me.node).holder(*node);
@@ -127,12 +131,16 @@ impl Process {
         NewFile { label: label(id), holders }
     }
 
+    pub async fn new_chunk(&self, id: FileId) -> NewChunk {
+        let view = self.world.view(self.me.node);
+        let mut nodes = policy::chunk_holders(&view, id, &view.usable_nodes());
+        nodes.truncate(view.copies.batch);
+        NewChunk { file: self.spread(id, &nodes).await, triples: 1 }
+    }
+
     async fn upload(self) {
         let work = async |job: JobId| {
-            let (view, id) = (self.world.view(self.me.node), FileId { job, number: 0 });
-            let mut nodes = policy::chunk_holders(&view, id, &view.usable_nodes());
-            nodes.truncate(view.copies.batch);
-            let chunks = vec![NewChunk { file: self.spread(id, &nodes).await, triples: 1 }];
+            let chunks = vec![self.new_chunk(FileId { job, number: 0 }).await];
             // Now and then a client repeats an id, with the same content or not.
             let batch = format!("{:04}", job.0 - self.world.one_in(8) as u64 * (job.0 % 16));
             let content_hash = [self.world.one_in(4).into(); 32];
@@ -153,12 +161,15 @@ impl Process {
         let replaced = segments[world.below(segments.len() - 1)..][..2].to_vec();
         let work = async |job| {
             let id = FileId { job, number: 0 };
+            if world.computer(self.me.node).view.is_purged(replaced[0]) {
+                return None;
+            }
             let facts = replaced.iter().flat_map(|id| world.state().contents[id].clone()).collect();
             world.state().contents.insert(id, facts);
             let merged = self.spread(id, view.homes(&view.files[&replaced[0]])).await;
             self.propose(Command::Merge { job, replaced: replaced.clone(), merged }).await
         };
-        self.with_job(Purpose::Write, work).await
+        self.with_job(Purpose::Merge, work).await
     }
 
     async fn read(self) -> Option<()> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tessera_rules::RuleFile;
 
 use super::world::World;
-use super::{attempt, leader, node};
+use super::{attempt, leader, node, purge};
 use crate::{Catalog, Command, Content, Health, NodeId, Profile, RunState};
 
 pub fn add_computer(world: &World, machine: usize) -> Profile {
@@ -37,6 +37,9 @@ pub fn start(world: &World) {
     world.spawn(None, judge(world.clone()));
     world.spawn(None, operate(world.clone()));
     world.spawn(None, curate(world.clone()));
+    if world.state().has_purges {
+        world.spawn(None, purge::request(world.clone()));
+    }
 }
 
 async fn cause_faults(world: World) {
@@ -116,6 +119,10 @@ async fn curate(world: World) {
         if catalog.reports.values().rev().take(2).any(|report| matches!(report.state, RunState::Runaway(_))) {
             let exploding = world.state().exploding.clone();
             for batch in exploding.into_iter().filter(|id| catalog.batches[id].withdrawn.is_none()) {
+                if catalog.batches[&batch].purged.is_some() {
+                    // As if the curator had mended it with a patch.
+                    world.state().exploding.remove(&batch);
+                }
                 world.propose(Command::Withdraw { batch }).await;
             }
         }

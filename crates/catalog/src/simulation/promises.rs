@@ -6,7 +6,7 @@ use super::attempt::{DEPTH, touches};
 use super::world::{Broken, Fact, State, World};
 use crate::{Catalog, Command, FileId, NodeId, Outcome, Refusal, RunState, policy};
 
-fn ensure(holds: bool, promise: &'static str, detail: impl FnOnce() -> String) -> Result<(), Broken> {
+pub fn ensure(holds: bool, promise: &'static str, detail: impl FnOnce() -> String) -> Result<(), Broken> {
     if holds { Ok(()) } else { Err(Broken { promise, detail: detail() }) }
 }
 
@@ -50,12 +50,18 @@ pub fn check_command(
 /// Only a run that has published cannot be cancelled, and a run that has ended stays so.
 fn check_ends(before: &Catalog, now: &Catalog, command: &Command, was_accepted: bool) -> Result<(), Broken> {
     if let Command::CancelRun { run, .. } = command {
-        let is_due = before.reports.get(run).is_some_and(|report| report.state != RunState::Published);
+        let is_due = before
+            .reports
+            .get(run)
+            .is_some_and(|report| !matches!(report.state, RunState::Erasing | RunState::Published));
         let goes_on = now.run.as_ref().is_some_and(|it| it.id == *run);
         ensure(was_accepted == is_due && !goes_on, "cancelled", || format!("run {run}"))?;
     }
     let Some((run, report)) = before.reports.get_max() else { return Ok(()) };
-    let stays = report.state == RunState::Running || report.state == now.reports[run].state;
+    let stays = match (&report.state, &now.reports[run].state) {
+        (RunState::Running, _) | (RunState::Erasing, RunState::Published) => true,
+        (before, now) => before == now,
+    };
     ensure(stays, "cancelled", || format!("run {run} has ended twice"))
 }
 
@@ -94,7 +100,7 @@ fn had(state: &State, node: NodeId, file: FileId) -> bool {
     computer.files.contains(&file) || state.catalog.nodes[&node].profile != computer.profile
 }
 
-fn machines_with(state: &State, files: &[FileId]) -> usize {
+pub fn machines_with(state: &State, files: &[FileId]) -> usize {
     let nodes =
         state.catalog.nodes.keys().copied().filter(|node| files.iter().all(|id| had(state, *node, *id)));
     state.catalog.machines_up(nodes)
@@ -105,7 +111,8 @@ fn check_records(state: &State) -> Result<(), Broken> {
     let catalog = &state.catalog;
     let segments = catalog.closures_in_use().flat_map(|closure| closure.partitions.iter().flatten().copied());
     let chunks = catalog.batches.values().flat_map(|batch| batch.chunks.iter().map(|chunk| chunk.file));
-    let used: BTreeSet<_> = segments.chain(chunks).collect();
+    let rewritten = catalog.batches.keys().flat_map(|id| catalog.chunks_to_load(id)).map(|chunk| chunk.file);
+    let used: BTreeSet<_> = segments.chain(chunks).chain(rewritten).collect();
     ensure(catalog.files.keys().eq(&used), "records", || "the files differ from those in use".into())?;
     catalog.files.iter().try_for_each(|(id, file)| {
         let phantom = file.holders.iter().find(|node| catalog.is_up(**node) && !had(state, **node, *id));
@@ -131,6 +138,10 @@ pub fn is_settled(world: &World) -> bool {
     let is_drained =
         |node: &NodeId| !catalog.nodes[node].draining || catalog.files_on(*node).next().is_none();
     (catalog.run.is_none() && catalog.jobs.is_empty() && !catalog.has_news())
+        && catalog
+            .reports
+            .values()
+            .all(|report| !matches!(report.state, RunState::Running | RunState::Erasing))
         && (catalog.under_replicated() == 0 && policy::rebalance(&catalog, &[].into()).is_none())
         && catalog.nodes.keys().all(|node| is_tidy(node) && is_drained(node))
 }

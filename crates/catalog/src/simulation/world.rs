@@ -10,6 +10,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use super::leader::Desk;
+use super::purge::Purges;
 use super::{node, outside, planted, promises};
 use crate::{Catalog, Command, FileId, Holder, JobId, NodeId, Outcome, Profile, Refusal, Rules};
 
@@ -51,6 +52,8 @@ pub struct State {
     pub being_read: Vec<(JobId, u64)>,
     /// The batches from which reasoning derives without end.
     pub exploding: BTreeSet<String>,
+    pub has_purges: bool,
+    pub purges: Purges,
     pub desk: Option<Desk>,
     spawned: Vec<Task>,
 }
@@ -157,7 +160,8 @@ impl World {
     /// Stores a file on a node, if it is running.
     pub fn put(&self, node: NodeId, file: FileId) -> bool {
         let mut computer = self.computer(node);
-        computer.is_running && (computer.files.insert(file) || computer.files.contains(&file))
+        let is_refused = computer.view.is_purged(file) && !planted("late-copy-after-purge");
+        computer.is_running && !is_refused && (computer.files.insert(file) || computer.files.contains(&file))
     }
 
     pub fn can_read(&self, file: FileId) -> bool {
@@ -210,7 +214,8 @@ impl World {
         }
         let before = state.catalog.clone();
         let result = state.catalog.apply(&command);
-        if let Err(broken) = promises::check_command(&state, &before, &command, &result) {
+        let purges = super::purge::check_command(&mut state, &before, &command, result.is_ok());
+        if let Err(broken) = promises::check_command(&state, &before, &command, &result).and(purges) {
             state.broken.get_or_insert(broken);
         }
         result
@@ -226,9 +231,9 @@ pub struct Sim {
 }
 
 impl Sim {
-    pub fn new(seed: u64) -> Self {
+    pub fn new(seed: u64, has_purges: bool) -> Self {
         let world = World(Rc::new(Shared {
-            state: RefCell::default(),
+            state: State { has_purges, ..State::default() }.into(),
             random: fastrand::Rng::with_seed(seed).into(),
             now: Instant::now().into(),
             has_faults: true.into(),

@@ -6,6 +6,7 @@ use tessera_client::{Client, Method};
 use crate::connection::Connection;
 use crate::exit::bad_input;
 use crate::output::print;
+use crate::progress::Progress;
 
 #[derive(clap::Subcommand)]
 pub enum Args {
@@ -52,6 +53,12 @@ pub enum Args {
         #[command(flatten)]
         connection: Connection,
     },
+    /// Erase from every disk what has been withdrawn, deleted or replaced, and wait for that. It cannot be undone: earlier
+    /// versions are dropped, and the batches so far can no longer be withdrawn
+    Purge {
+        #[command(flatten)]
+        connection: Connection,
+    },
     /// Go on without voters that will never return. What only they knew is lost, even if acknowledged
     Recover {
         /// Required: the missing voters are gone for good, and the loss is accepted
@@ -82,6 +89,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         Args::KeepVersions { count, connection } => {
             connection.client()?.call(Method::PUT, &["admin", "versions-kept"], |it| it.json(&count))?
+        }
+        Args::Purge { connection } => {
+            let (client, progress) = (connection.client()?, Progress::start());
+            let report = super::run::follow(&client, client.start_purge()?, &progress, |_| {})?;
+            progress
+                .line(format!("purged as of version {}; every node that is up has erased", report.version));
+            client.status()?
         }
         Args::Recover { connection, .. } => {
             connection.client()?.call(Method::POST, &["admin", "recover"], |it| it)?

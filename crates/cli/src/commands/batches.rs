@@ -32,7 +32,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     print(table(&headings, batches.into_iter().map(row)))
 }
 
-fn row(ListedBatch { batch, source, bytes, withdrawn }: ListedBatch) -> Vec<String> {
+fn row(ListedBatch { batch, source, bytes, withdrawn, .. }: ListedBatch) -> Vec<String> {
     let kind = match source.kind {
         BatchKind::Add => "add",
         BatchKind::Replace => "replace",

@@ -63,7 +63,8 @@ pub fn publish(
     Ok(report)
 }
 
-fn follow(
+/// Waits until `run` has published.
+pub fn follow(
     client: &Client,
     run: u64,
     progress: &Progress,

@@ -11,7 +11,7 @@ use tessera_testkit::cluster::{Answer, Cluster, retried};
 
 use super::{Site, TESSERA, sorted_lines};
 
-const QUADS: &str = "application/n-quads";
+pub const QUADS: &str = "application/n-quads";
 pub const PATCH: &str = "application/rdf-patch";
 
 impl Site {
@@ -58,7 +58,7 @@ impl Site {
         sizes
     }
 
-    fn lines(&self) -> Vec<String> {
+    pub fn lines(&self) -> Vec<String> {
         let mut lines = Vec::from_iter(self.tessera(&["export"]).lines().map(String::from));
         lines.sort();
         lines

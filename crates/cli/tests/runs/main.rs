@@ -8,6 +8,7 @@ mod graphs;
 mod integrity;
 mod memory;
 mod nights;
+mod purge;
 mod stopping;
 mod upkeep;
 

@@ -153,6 +153,11 @@ fn copy_folder(from: &Path, to: &Path) {
 /// rolled back. Returns the third.
 fn roll_back_two_of_five_voters(cluster: &mut Cluster) -> usize {
     cluster.environment.push(("TESSERA_GONE_AFTER".into(), "1h".into()));
+    roll_back_two_of_five_voters_after(cluster, |_| {})
+}
+
+/// The same, and only the three see what `more` does.
+fn roll_back_two_of_five_voters_after(cluster: &mut Cluster, more: fn(&Cluster)) -> usize {
     cluster.start_all();
     cluster.init();
     save_batches(cluster, "early", 2);
@@ -168,6 +173,7 @@ fn roll_back_two_of_five_voters(cluster: &mut Cluster) -> usize {
     assert_eq!(retried(|| cluster.put_batch(0, "late", lines(100..103))).json()["version"], 2);
     cluster.tessera(&["withdraw", "early-1"]);
     assert!(cluster.tessera(&["run"]).contains("version 2"));
+    more(cluster);
     // A withdrawal is acknowledged only once all before it is in the history files.
     cluster.tessera(&["withdraw", "early-1"]);
     stop_all(cluster);
@@ -271,4 +277,44 @@ fn an_operator_may_go_on_without_the_lost_history() {
     cluster.start_all();
     cluster.wait_ready();
     assert_eq!((asserted(&cluster), cluster.get(0, "/batches/late").status), (20 + 5 + 7, 404));
+}
+
+/// Waits for the alarm, and has the cluster take back what `knowing` has and it lacks.
+fn take_back(cluster: &mut Cluster, knowing: usize) {
+    cluster.start_all();
+    wait_until("every node raises the alarm", || {
+        (0..5).all(|node| metric(cluster, node, "lost_history") > 0)
+    });
+    assert_says(salvage(cluster, &[0, 1, knowing, 3, 4], &[]), true, "salvaged 4 of 4");
+    cluster.tessera(&["restore", &salvaged(cluster), "--last-seen", "9"]);
+}
+
+#[test]
+fn a_purge_that_was_lost_is_taken_back_with_what_it_had_deleted() {
+    let mut cluster = Cluster::stopped(TESSERA, 5);
+    let knowing = roll_back_two_of_five_voters_after(&mut cluster, |cluster| {
+        let patch = format!("D {}", lines(0..1));
+        assert_eq!(
+            retried(|| cluster.send(0, "PUT", "/batches/patch", "application/rdf-patch", &patch)).status,
+            201
+        );
+        cluster.tessera(&["admin", "purge"]);
+    });
+    start_all_but(&mut cluster, 5, knowing);
+    assert_eq!(asserted(&cluster), 20);
+    take_back(&mut cluster, knowing);
+    assert_eq!(asserted(&cluster), 10 - 1 + 3);
+    assert_eq!(retried(|| cluster.send(0, "DELETE", "/batches/early-0", "text/plain", "")).status, 409);
+}
+
+#[test]
+fn a_purge_does_not_erase_history_that_turns_up_after_it() {
+    let mut cluster = Cluster::stopped(TESSERA, 5);
+    let knowing = roll_back_two_of_five_voters(&mut cluster);
+    cluster.environment.push(("TESSERA_GONE_AFTER".into(), "1s".into()));
+    start_all_but(&mut cluster, 5, knowing);
+    assert_eq!(retried(|| cluster.put_batch(0, "other", lines(200..205))).status, 201);
+    cluster.tessera(&["admin", "purge"]);
+    take_back(&mut cluster, knowing);
+    assert_eq!(asserted(&cluster), 10 + 5 + 3);
 }

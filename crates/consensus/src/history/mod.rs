@@ -109,6 +109,17 @@ impl Consensus {
         (compared_with == Some(replica.epoch)).then(|| replica.catalog.clone())
     }
 
+    /// This node's copy of the catalog, once its history file has been compared with that and has all of it, or cannot be written.
+    pub async fn until_recorded(&self) -> Result<Arc<Catalog>, Error> {
+        let catalog = timeout(CONFIRM_TIME_MAX, self.until_compared()).await;
+        let catalog =
+            catalog.map_err(|_| Error::unavailable("the node's history file has not been compared"))?;
+        match Confirm(self.position()).answer(self.clone()).await {
+            Ok(()) | Err(Error::Storage(_)) => Ok(catalog),
+            Err(error) => Err(error),
+        }
+    }
+
     pub(crate) async fn until_compared(&self) -> Arc<Catalog> {
         let mut progress = self.0.history_progress.subscribe();
         loop {

@@ -90,6 +90,13 @@ pub fn save(path: &Path, replica: Replica) -> io::Result<()> {
     RecordFile::create(path, &[vec![Write::Replace(Some(Box::new(replica)), Vec::new())]]).map(drop)
 }
 
+/// Whether the file is sound, and starts with a snapshot from the purge of `version` or later.
+pub fn starts_after_purge(path: &Path, version: u64) -> bool {
+    let records = record_file::read::<Vec<Write>>(path).ok().and_then(Option::<Vec<_>>::from_iter);
+    let first = records.into_iter().flatten().flatten().next();
+    matches!(first, Some(Write::Replace(Some(replica), _)) if replica.catalog.last_purge.version >= version)
+}
+
 /// The state after every entry in the file, committed or not. `None` if the seat never had any.
 pub fn load(path: &Path) -> io::Result<Option<Replica>> {
     let damaged = |how| io::Error::new(io::ErrorKind::InvalidData, how);

@@ -83,7 +83,40 @@ fn scrub_earlier_log(dir: &Path, live: Option<PathBuf>, earlier: Replica) -> Opt
     Some(disk::save(&new_seat_file(dir), earlier).and_then(|()| files.iter().try_for_each(fs::remove_file)))
 }
 
+/// Leaves no file but the `live` one with anything that the purge of `version` erased. The log of an earlier seat stays as good
+/// as it was, for recovery: only its reports change.
+fn erase_earlier_log(
+    dir: &Path,
+    live: Option<PathBuf>,
+    earlier: Option<Replica>,
+    version: u64,
+) -> io::Result<()> {
+    let mut files = seat_files(dir)?;
+    files.retain(|path| Some(path) != live.as_ref() && !disk::starts_after_purge(path, version));
+    if let Some(earlier) = earlier.filter(|_| !files.is_empty()) {
+        disk::save(&new_seat_file(dir), earlier)?;
+    }
+    files.iter().try_for_each(fs::remove_file)
+}
+
 impl Consensus {
+    /// Returns once this node's logs of the catalog quote nothing that the purge of `version` erased.
+    pub async fn erase_logs(&self, version: u64) -> Result<(), Error> {
+        let (mut keeper, seat) = (self.0.keeper.lock().await, self.seat());
+        if let Some(seat) = &seat {
+            if seat.log.snapshot().is_none_or(|snapshot| snapshot.catalog.last_purge.version < version) {
+                return Err(Error::unavailable("this node's log has not reached the purge"));
+            }
+            seat.log.flush().await?;
+        }
+        if let Some(earlier) = keeper.earlier.as_mut().filter(|it| it.catalog.last_purge.version < version) {
+            Arc::make_mut(&mut earlier.catalog).erase_reports();
+        }
+        let (dir, live) = (self.0.config.dir.clone(), seat.map(|seat| seat.log.path.clone()));
+        let earlier = keeper.earlier.clone();
+        Ok(blocking(move || erase_earlier_log(&dir, live, earlier, version)).await??)
+    }
+
     /// The live seat.
     pub(crate) fn seat(&self) -> Option<Arc<Seat>> {
         self.0.seat.borrow().clone()

@@ -3,11 +3,12 @@
 use std::io;
 
 use futures::{Stream, TryStreamExt};
+use openraft::EntryPayload;
 use openraft::alias::{SnapshotMetaOf, SnapshotOf};
 use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
 use tokio::sync::watch;
 
-use super::{Log, LogId, Seating, Types};
+use super::{Entry, Log, LogId, Seating, Types};
 use crate::replica::{Applied, Replica};
 
 #[derive(Clone)]
@@ -31,6 +32,10 @@ pub fn snapshot(replica: Replica) -> SnapshotOf<Types, Replica> {
     let meta =
         SnapshotMetaOf::<Types> { last_log_id: replica.applied, last_membership: replica.seating.clone() };
     SnapshotOf::<Types, _> { meta, snapshot: replica }
+}
+
+fn may_quote_terms(entry: &Entry) -> bool {
+    matches!(&entry.payload, EntryPayload::Normal(proposal) if proposal.command.may_quote_terms())
 }
 
 impl RaftSnapshotBuilder<Types> for Machine {
@@ -58,7 +63,15 @@ impl RaftStateMachine<Types> for Machine {
     {
         while let Some((entry, responder)) = entries.try_next().await? {
             let mut applied = self.applied.borrow().clone();
+            let (before, may_quote) = (applied.replica.catalog.clone(), may_quote_terms(&entry));
             let verdict = applied.apply(entry);
+            // Earlier entries may quote what a purge erases, and so may a report that comes too late. A snapshot takes
+            // their place before anyone hears of the purge, so that no new seat is sent them either.
+            let now = &applied.replica.catalog;
+            let is_late = may_quote && now.revision == before.revision && now.last_purge.version > 0;
+            if now.last_purge != before.last_purge || is_late {
+                self.log.save_snapshot(applied.replica.clone()).await?;
+            }
             self.applied.send_replace(applied);
             if let Some(responder) = responder {
                 responder.send(verdict);
@@ -84,11 +97,16 @@ impl RaftStateMachine<Types> for Machine {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use openraft::StorageError;
+    use openraft::storage::RaftLogStorageExt;
     use openraft::testing::log::{StoreBuilder, Suite};
     use tempfile::TempDir;
+    use tessera_catalog::Command;
 
     use super::*;
+    use crate::replica::Proposal;
 
     struct Builder;
 
@@ -103,5 +121,20 @@ mod tests {
     #[tokio::test]
     async fn the_stores_pass_the_suite_of_openraft() {
         Suite::test_all(Builder).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_report_that_comes_after_a_purge_does_not_stay_in_the_file() {
+        let (_dir, mut log, _) = Builder.build().await.unwrap();
+        let mut replica = Replica::default();
+        Arc::make_mut(&mut replica.catalog).last_purge.version = 2;
+        log.save_snapshot(replica).await.unwrap();
+        let late = Proposal::new(0, Command::NoteChanges { run: 1, changes: "a donor".into() });
+        let entry = Entry { log_id: LogId::new_term_index(1, 0), payload: EntryPayload::Normal(late) };
+        log.blocking_append([entry.clone()]).await.unwrap();
+        let is_quoted = || std::fs::read(&log.path).unwrap().windows(5).any(|word| word == b"donor");
+        assert!(is_quoted());
+        Machine::new(log.clone()).apply(futures::stream::iter([Ok((entry, None))])).await.unwrap();
+        assert!(!is_quoted());
     }
 }

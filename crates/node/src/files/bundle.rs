@@ -73,6 +73,21 @@ impl FileStore {
         Ok(())
     }
 
+    /// Waits for the writes under way, and returns once none of the bundles made up to then is left.
+    pub(super) fn settle_present_bundles(&self) -> Result<(), FileError> {
+        let present = {
+            let _no_writes = self.catalog.write();
+            self.older_than(BUNDLES, Duration::ZERO)?
+        };
+        // A write that has failed may have left its bundle unfinished, as a crash would.
+        self.unrestored.lock().extend(present.iter().filter(|bundle| !is_unpacked(bundle)).cloned());
+        self.settle_bundles(Duration::ZERO)?;
+        match present.iter().find(|bundle| bundle.exists() || bundle.with_extension(UNPACKED).exists()) {
+            Some(left) => Err(FileError::Io(format!("cannot remove {}", left.display()))),
+            None => Ok(()),
+        }
+    }
+
     fn settle(&self, bundle: &Path) -> Result<(), FileError> {
         let Contents { files, is_whole } = Contents::of(bundle)?;
         side_by_side(&files, |part| match disk::open(&self.path(FILES, part.label.id)) {

@@ -20,7 +20,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 const STALLED_AFTER: Duration = Duration::from_secs(120);
 
 /// Since when each file has been garbage.
-type Condemned = HashMap<FileId, Instant>;
+pub(super) type Condemned = HashMap<FileId, Instant>;
 
 pub(super) async fn keep_collecting(node: Arc<Node>) {
     let mut condemned = Condemned::new();
@@ -29,6 +29,9 @@ pub(super) async fn keep_collecting(node: Arc<Node>) {
         let me = node.consensus.ready().await.node;
         let _collecting = node.files.collecting.lock().await;
         let (Some(catalog), delay) = (node.consensus.compared(), node.config.collect_after) else { continue };
+        if tessera_faults::planted("unerased-old-disk") && catalog.last_purge.version > 0 {
+            continue;
+        }
         let collected = node.files.on_disk(move |store| collect(store, &catalog, me, &condemned, delay));
         condemned = collected.await.unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot collect files");
@@ -37,7 +40,7 @@ pub(super) async fn keep_collecting(node: Arc<Node>) {
     }
 }
 
-fn collect(
+pub(super) fn collect(
     store: &FileStore,
     catalog: &Catalog,
     me: NodeId,
@@ -55,7 +58,7 @@ fn collect(
     let (mut condemned, abandoned) = (Condemned::new(), catalog.abandoned_attempts());
     for id in store.list()?.into_iter().filter(|id| catalog.is_garbage(*id, me)) {
         let since = before.get(&id).copied().unwrap_or_else(Instant::now);
-        if since.elapsed() >= delay || abandoned.contains(&id.job) {
+        if since.elapsed() >= delay || abandoned.contains(&id.job) || catalog.is_purged(id) {
             store.remove(id)?;
         } else {
             condemned.insert(id, since);
@@ -66,5 +69,6 @@ fn collect(
         |id| catalog.files.get(&id).is_some_and(|file| file.holders.contains(&me)) && !store.has(id);
     store.clear_damaged(|id| !is_short(id) && !is_unreported(id))?;
     store.clear_incoming(STALLED_AFTER)?;
+    store.clear_transfers(|id| catalog.is_purged(id))?;
     Ok(condemned)
 }

@@ -6,6 +6,7 @@
 
 mod bundle;
 mod collect;
+mod erase;
 mod repair;
 mod scrub;
 mod store;
@@ -96,6 +97,7 @@ impl Files {
         address: String,
         copies_bytes: u64,
     ) -> Self {
+        store.refuse_purged(catalog.clone());
         let files = Self { store, network, catalog, address, collecting: Arc::default() };
         files.serve(copies_bytes);
         files
@@ -127,6 +129,7 @@ impl Files {
 pub(crate) fn start(node: &Arc<Node>) {
     node.spawn("repair", repair::keep_repairing(node.clone()));
     node.spawn("collection", collect::keep_collecting(node.clone()));
+    node.spawn("erasing", erase::keep_erasing(node.clone()));
     node.spawn("settling", bundle::keep_settling(node.clone()));
     node.spawn("scrub", scrub::keep_scrubbing(node.clone()));
     node.spawn("watching the disk", keep_watching(node.clone()));

@@ -14,9 +14,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
-use tessera_catalog::{FileId, Label};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use tessera_catalog::{Catalog, FileId, Label};
 use tessera_store::{Segment, disk};
+use tokio::sync::watch;
 
 use super::FileError;
 use super::bundle::BUNDLED_BYTES_MAX;
@@ -46,7 +47,11 @@ pub struct FileStore {
     reserve_bytes: u64,
     /// The bundles from before this node started whose files have yet to be written again.
     pub(super) unrestored: Arc<Mutex<Vec<PathBuf>>>,
+    /// Says which files have been purged. Each write holds it from asking until it is done.
+    pub(super) catalog: Arc<RwLock<Following>>,
 }
+
+type Following = Option<watch::Receiver<Arc<Catalog>>>;
 
 impl FileStore {
     /// Opens the files under `root`. Writes will leave `reserve_bytes` of the disk free.
@@ -56,7 +61,12 @@ impl FileStore {
         }
         File::open(root)?.sync_all()?;
         let reserve_bytes = reserve_bytes.unwrap_or((fs4::total_space(root)? / 20).min(1 << 30));
-        Ok(Self { root: root.to_owned(), reserve_bytes, unrestored: Arc::default() })
+        Ok(Self { root: root.to_owned(), reserve_bytes, unrestored: Arc::default(), catalog: Arc::default() })
+    }
+
+    /// From now on writes no file that `catalog` shows to have been purged.
+    pub(super) fn refuse_purged(&self, catalog: watch::Receiver<Arc<Catalog>>) {
+        *self.catalog.write() = Some(catalog);
     }
 
     /// Has `write` make a file of about `bytes`, for [`FileStore::adopt`]. The label is of what `write` wrote, whatever
@@ -67,6 +77,7 @@ impl FileStore {
         bytes: u64,
         write: impl FnOnce(&mut dyn Write) -> io::Result<()>,
     ) -> Result<Label, FileError> {
+        let _writing = self.begin_writing([id])?;
         self.check_room(bytes)?;
         let file = Labelling::new(id, disk::Watched(disk::watched(|| File::create(self.path(STAGING, id)))?));
         let mut out = BufWriter::with_capacity(bytes.clamp(4 << 10, 1 << 20) as usize, file);
@@ -77,6 +88,7 @@ impl FileStore {
 
     /// Checks staged files and makes them durable. Several at once cost little more waiting than one.
     pub fn adopt(&self, labels: &[Label]) -> Result<(), FileError> {
+        let _writing = self.begin_writing(labels.iter().map(|label| label.id))?;
         self.check_room(0)?;
         let is_small = |label: &&Label| labels.len() > 1 && label.bytes <= BUNDLED_BYTES_MAX;
         let (small, large): (Vec<Label>, Vec<Label>) = labels.iter().partition(is_small);
@@ -176,6 +188,17 @@ impl FileStore {
         self.older_than(INCOMING, age)?.iter().try_for_each(|path| remove_if_present(path))
     }
 
+    /// Removes the transfers of the files for which `unwanted` holds.
+    pub(super) fn clear_transfers(&self, unwanted: impl Fn(FileId) -> bool) -> io::Result<()> {
+        let is_unwanted = |path: &&PathBuf| {
+            path.file_stem().and_then(|it| it.to_str()?.parse().ok()).is_some_and(&unwanted)
+        };
+        self.older_than(INCOMING, Duration::ZERO)?
+            .iter()
+            .filter(is_unwanted)
+            .try_for_each(|path| remove_if_present(path))
+    }
+
     /// What has lain unchanged in `folder` for `age`, or was written before the clock was set back by that much.
     pub(super) fn older_than(&self, folder: &str, age: Duration) -> io::Result<Vec<PathBuf>> {
         let mut paths = Vec::new();
@@ -199,6 +222,7 @@ impl FileStore {
 
     /// Writes parts of different files. Each whose last part is among them is then checked and durable.
     pub(super) fn write(&self, parts: &[Part]) -> Result<(), FileError> {
+        let _writing = self.begin_writing(parts.iter().map(|part| part.label.id))?;
         let rest_bytes = parts.iter().map(|part| part.label.bytes.saturating_sub(part.offset)).sum();
         let is_small =
             |part: &Part| parts.len() > 1 && part.offset == 0 && part.label.bytes <= BUNDLED_BYTES_MAX;
@@ -267,6 +291,18 @@ impl FileStore {
             io::ErrorKind::NotFound => FileError::Missing(id),
             _ if is_damage(&error) => self.discard_corrupt(id),
             _ => error.into(),
+        }
+    }
+
+    fn begin_writing(
+        &self,
+        ids: impl IntoIterator<Item = FileId>,
+    ) -> Result<RwLockReadGuard<'_, Following>, FileError> {
+        let writing = self.catalog.read();
+        let is_purged = |id: &FileId| writing.as_ref().is_some_and(|catalog| catalog.borrow().is_purged(*id));
+        match ids.into_iter().find(is_purged) {
+            Some(id) => Err(FileError::Io(format!("file {id} has been purged"))),
+            None => Ok(writing),
         }
     }
 

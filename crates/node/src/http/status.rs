@@ -20,7 +20,12 @@ pub(super) async fn ready(State(node): State<Arc<Node>>) -> Result<&'static str,
     if let Some(damage) = node.consensus.scrub_report().unrepaired.first() {
         return Err(Problem::retry(damage));
     }
-    node.catalog().await.map(|_| "ready\n")
+    // A node that has just woken has not heard yet that it was taken for dead, or that there was a purge.
+    let catalog = node.catalog().await?;
+    match node.consensus.holder() {
+        Some(me) if catalog.is_up(me.node) => Ok("ready\n"),
+        _ => Err(Problem::retry("waiting for the catalog to accept this node")),
+    }
 }
 
 pub(super) async fn cluster(State(node): State<Arc<Node>>) -> Result<Json<Status>, Problem> {

@@ -1,7 +1,7 @@
 //! The cluster's side of backup and restore. The client carries the bytes, so nodes need no keys to a bucket.
 //!
-//! A backup is one reading of the catalog and the chunks that it names. Those never change and are never
-//! dropped, so it is consistent without holding anything up. A restored batch is an upload like any other,
+//! A backup is one reading of the catalog and the chunks that it names. Only a purge changes those, so it is
+//! consistent without holding anything up if none has published meanwhile, which the client checks. A restored batch is an upload like any other,
 //! which the catalog takes only if its triples have the hash that the backup recorded.
 
 use std::io::{self, BufRead, BufReader, Read};
@@ -64,6 +64,7 @@ pub(crate) fn describe_history<'a>(
         source: batch.source.clone(),
         version: batch.version,
         withdrawn: batch.withdrawn,
+        purged: batch.purged,
     });
     api::History { rules: rule_sets(rules), versions: versions.collect(), batches: batches.collect() }
 }
@@ -91,9 +92,12 @@ async fn begin_restore(
         versions.push(Version { version: past.version, rules, triples: past.triples, ..Version::default() });
     }
     let batches = history.batches.into_iter().map(
-        |api::PastBatch { batch, content_hash, sequence, source, version, withdrawn, .. }| {
+        |api::PastBatch { batch, content_hash, sequence, source, version, withdrawn, purged, .. }| {
             super::check_id(&batch)?;
-            Ok((batch, Batch { content_hash, chunks: Vec::new(), sequence, source, version, withdrawn }))
+            Ok((
+                batch,
+                Batch { content_hash, chunks: Vec::new(), sequence, source, version, withdrawn, purged },
+            ))
         },
     );
     let batches = batches.collect::<Result<_, Problem>>()?;

@@ -61,6 +61,10 @@ impl ContentHash {
         }
     }
 
+    pub fn triples(self) -> u64 {
+        self.triples
+    }
+
     /// Whether `other` is the hash of as many triples.
     pub fn has_size_of(self, other: [u8; 32]) -> bool {
         self.to_bytes()[16..] == other[16..]

@@ -12,6 +12,7 @@ mod backup;
 mod content;
 mod content_hash;
 mod copies;
+mod purge;
 mod upload;
 mod write;
 
@@ -22,7 +23,7 @@ use axum::body::Body;
 use axum::extract::{Path, Query, State};
 use axum::http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
-use axum::routing::{get, put};
+use axum::routing::{get, post, put};
 use axum::{Extension, Json, Router};
 use serde::Deserialize;
 use tessera_api::{Batch, BatchKind, ListedBatch, Withdrawal};
@@ -86,9 +87,10 @@ impl NewBatch {
 }
 
 impl Intake {
-    pub fn new(node: &Arc<Node>) -> Arc<Self> {
+    /// Also starts this node's part in rewriting batches for a purge.
+    pub fn start(node: &Arc<Node>) -> Arc<Self> {
         let (memory_bytes, shares) = (node.config.memory_bytes as usize, node.config.memory());
-        Arc::new(Self {
+        let intake = Arc::new(Self {
             node: node.clone(),
             memory: Budget::new(MEMORY_BYTES_MIN.max((shares.uploads - shares.blank_nodes()) as usize)),
             blank_memory: Arc::new(Semaphore::new(shares.blank_nodes() as usize / 1024)),
@@ -96,7 +98,9 @@ impl Intake {
             pieces: Arc::new(Semaphore::new(2 * node.config.workers + 16)),
             cores: Arc::new(Semaphore::new(node.config.workers)),
             laggards: Laggards::default(),
-        })
+        });
+        node.spawn("purge", purge::keep_rewriting(intake.clone()));
+        intake
     }
 
     /// Saves the body of a request as a batch, and says whether that is new. An addition whose body is a patch is a patch.
@@ -141,6 +145,7 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
         .route("/batches", get(list))
         .route("/batches/{id}", put(save).get(look_up).delete(withdraw))
         .route("/batches/{id}/withdrawal", get(look_up_withdrawal))
+        .route("/admin/purge", post(purge::accept))
         .merge(backup::routes())
 }
 

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use axum::body::Body;
+use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use tessera_api::{Batch, BatchKind, Source};
@@ -68,6 +69,10 @@ impl Intake {
             let (sent, _) = self.digest_all(pieces, &underway, AS_IT_IS).await?;
             return self.repeat(&id, ContentHash::new(&source).followed_by(sent).to_bytes()).await;
         }
+        // The catalog would refuse it too, but only after all of it was sent.
+        if kind != BatchKind::Add && !is_patient && self.node.consensus.local().purge.is_some() {
+            return Err(Refusal::Purging.into());
+        }
 
         let opening = self.pieces_of(underway.content.opening().into_iter().map(Ok));
         let (_, mut chunks) = self.digest_all(opening, &underway, AS_IT_IS).await?;
@@ -92,14 +97,18 @@ impl Intake {
         record: tessera_catalog::Batch,
         pieces: impl Iterator<Item = Result<Piece, Problem>> + Send + 'static,
     ) -> Result<(bool, Batch), Problem> {
-        let tessera_catalog::Batch { source, content_hash: recorded, .. } = record;
+        let tessera_catalog::Batch { source, content_hash: recorded, purged, .. } = record;
         let (_turn, _job, underway) =
             self.begin(&id, Content::new(source.kind, None, self.blank_memory.clone())).await?;
         let (sent, chunks) = self.digest_all(pieces, &underway, AS_IT_IS).await?;
-        // A replacement was hashed before its blank nodes were relabelled, so only its size can be compared.
-        let is_replacement = source.kind == BatchKind::Replace && sent.has_size_of(recorded);
+        // The hash is from before a purge rewrote the batch, or a replacement's blank nodes were relabelled. Then only the
+        // size can be compared.
+        let has_its_size = match purged.filter(|purged| purged.version.is_some()) {
+            Some(purged) => sent.triples() == purged.triples_left,
+            None => source.kind == BatchKind::Replace && sent.has_size_of(recorded),
+        };
         let content_hash =
-            if is_replacement { recorded } else { ContentHash::new(&source).followed_by(sent).to_bytes() };
+            if has_its_size { recorded } else { ContentHash::new(&source).followed_by(sent).to_bytes() };
         self.save(underway.job, id, Upload { content_hash, chunks, source, if_match: None }, false).await
     }
 
@@ -210,7 +219,7 @@ impl Intake {
         failpoint("upload-before-save");
         let (started, mut may_be_saved) = (Instant::now(), false);
         loop {
-            self.replace_lost_copies(&mut upload.chunks).await?;
+            self.replace_lost_copies(upload.chunks.iter_mut().map(|chunk| &mut chunk.file).collect()).await?;
             let save = Command::SaveBatch { job, batch: id.clone(), upload: upload.clone() };
             match self.node.consensus.propose(save).await {
                 Ok(Outcome::Saved { created, triples, version, sequence }) => {
@@ -227,7 +236,7 @@ impl Intake {
                 Err(error) if started.elapsed() > SAVE_TIME_MAX => return Err(error.into()),
                 Err(Error::Unavailable(_)) => may_be_saved = true,
                 Err(Error::Refused(Refusal::ShortOfCopies(_))) => {}
-                Err(Error::Refused(Refusal::Sealed | Refusal::Guarded)) if is_patient => {}
+                Err(Error::Refused(Refusal::Sealed | Refusal::Guarded | Refusal::Purging)) if is_patient => {}
                 Err(error) => return Err(error.into()),
             }
             tokio::time::sleep(Duration::from_millis(100)).await;
@@ -235,18 +244,23 @@ impl Intake {
     }
 
     /// Makes up for holders that have failed since the upload began.
-    async fn replace_lost_copies(&self, chunks: &mut [NewChunk]) -> Result<(), Problem> {
+    pub(super) async fn replace_lost_copies(&self, files: Vec<&mut NewFile>) -> Result<(), Problem> {
         let catalog = &self.node.consensus.local();
-        let files = chunks.iter_mut().map(|chunk| &mut chunk.file);
-        let short = files.filter(|file| counted(catalog, file).len() < catalog.copies.batch);
+        let short = files.into_iter().filter(|file| counted(catalog, file).len() < catalog.copies.batch);
         let replacements: Vec<_> = short
             .map(|file| async move {
-                let up = file.holders.iter().map(|holder| holder.node).filter(|node| catalog.is_up(*node));
-                let content = self.node.read_from(catalog, file.label, up.collect()).await?;
+                let content = self.read_new(file).await?;
                 self.complete_copies(file, content).await
             })
             .collect();
         futures::stream::iter(replacements).buffer_unordered(8).try_collect().await
+    }
+
+    /// The content of a file that is not on record yet.
+    pub(super) async fn read_new(&self, file: &NewFile) -> Result<Bytes, Problem> {
+        let catalog = self.node.consensus.local();
+        let up = file.holders.iter().map(|holder| holder.node).filter(|node| catalog.is_up(*node));
+        Ok(self.node.read_from(&catalog, file.label, up.collect()).await?)
     }
 }
 

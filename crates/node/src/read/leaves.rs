@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessera_api::BatchKind;
-use tessera_catalog::{Batch, Catalog, FileId, NodeId};
+use tessera_catalog::{Batch, Catalog, FileId, NodeId, Refusal};
 use tessera_peer::Call;
 use tessera_proof::{
     Fact,
@@ -64,6 +64,7 @@ pub(super) async fn batches(
         return Ok(HashMap::new());
     }
     let catalog = node.consensus.local();
+    check_kept(&catalog, version)?;
     let mut shares = BTreeMap::<NodeId, (Vec<usize>, Vec<FileId>)>::new();
     let chunks = chunks(&catalog, version);
     let only_adds = chunks.iter().all(|(batch, _)| catalog.batches[*batch].source.kind == BatchKind::Add);
@@ -88,6 +89,14 @@ pub(super) async fn batches(
         .into_iter()
         .map(|(fact, batch)| (facts[fact].clone(), batch.clone()))
         .collect())
+}
+
+/// After a purge the batches no longer have what an earlier version asserted.
+pub(super) fn check_kept(catalog: &Catalog, version: u64) -> Result<(), Problem> {
+    if (1..catalog.last_purge.version).contains(&version) {
+        return Err(Problem::retry(Refusal::VersionDropped(version)));
+    }
+    Ok(())
 }
 
 /// The batches in `version`, in the order in which they take effect.

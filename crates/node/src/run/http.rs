@@ -72,7 +72,7 @@ impl Awaited {
     /// Whether it has yet to happen, and still can.
     fn is_pending(self, catalog: &Catalog, run: u64) -> bool {
         catalog.reports.get(&run).is_some_and(|report| match report.state {
-            RunState::Running => true,
+            RunState::Running | RunState::Erasing => true,
             RunState::Published => {
                 self == Self::Changes && report.changes.is_none() && catalog.closure(report.version).is_some()
             }
@@ -107,7 +107,7 @@ async fn report(
 fn describe(run: u64, report: &Report, mut details: api::Run) -> api::Run {
     let seconds_until = |ms: u64| ms.saturating_sub(report.started_ms) as f64 / 1e3;
     let (state, error) = match &report.state {
-        RunState::Running => (api::RunState::Running, None),
+        RunState::Running | RunState::Erasing => (api::RunState::Running, None),
         RunState::Published => (api::RunState::Published, None),
         RunState::Cancelled => (api::RunState::Cancelled, None),
         RunState::Failed(reason) | RunState::Runaway(reason) => (api::RunState::Failed, Some(reason.clone())),

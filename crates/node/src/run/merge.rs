@@ -85,7 +85,7 @@ fn worth_merging(sizes: &[u64], bytes_max: u64) -> Option<Range<usize>> {
 }
 
 async fn carry_out(node: &Node, me: NodeId, Merge { replaced, backups }: Merge) -> Result<(), Problem> {
-    let job = node.consensus.open(Purpose::Write).await?;
+    let job = node.consensus.open(Purpose::Merge).await?;
     let (catalog, id) = (node.consensus.local(), FileId { job: job.id(), number: 0 });
     // Named before the copies are made, so that a node which restarts meanwhile does not count.
     let holders = backups.iter().chain([&me]).filter_map(|home| catalog.holder(*home)).collect();

@@ -2,7 +2,7 @@
 //!
 //! `chunks/` holds each chunk once, named by its checksum. `manifests/` holds one file for each backup,
 //! whose name ends in its checksum too. A manifest is written after all its chunks are durable and read back, and every
-//! write is whole or absent, so a backup exists exactly when it is complete. Nothing is ever deleted.
+//! write is whole or absent, so a backup exists exactly when it is complete. Pruning deletes in the other order.
 
 use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
@@ -96,6 +96,22 @@ impl Archive {
         Ok(name)
     }
 
+    /// Deletes all but the last `keep` backups, and then every chunk that none of those has. Returns how many backups and
+    /// bytes went. No other backup may be under way, since its chunks have no manifest yet.
+    pub fn prune(&self, keep: usize) -> anyhow::Result<(usize, u64)> {
+        let backups = self.backups()?;
+        let (old, kept) = backups.split_at(backups.len().saturating_sub(keep));
+        let mut unused = self.chunk_sizes()?;
+        for name in kept {
+            for chunk in self.manifest(name)?.chunks.values().flatten() {
+                unused.remove(&chunk.checksum);
+            }
+        }
+        old.iter().try_for_each(|name| self.delete(&format!("manifests/{name}.json")))?;
+        unused.keys().try_for_each(|checksum| self.delete(&format!("chunks/{checksum}")))?;
+        Ok((old.len(), unused.values().sum()))
+    }
+
     /// The size of each chunk that is here, by its checksum.
     pub fn chunk_sizes(&self) -> anyhow::Result<HashMap<String, u64>> {
         self.list("chunks")
@@ -124,6 +140,11 @@ impl Archive {
         let bytes = read.with_context(|| format!("cannot read {path} of the backup"))?;
         ensure!(checksum(&bytes) == expected_checksum, "{path} of the backup fails its checksum");
         Ok(bytes)
+    }
+
+    fn delete(&self, path: &str) -> anyhow::Result<()> {
+        let deleted = self.runtime.block_on(self.store.delete(&path.into()));
+        deleted.with_context(|| format!("cannot delete {path} of the backup"))
     }
 
     fn put(&self, path: &str, bytes: Bytes) -> anyhow::Result<()> {

@@ -5,9 +5,10 @@ pub mod restore;
 pub mod salvage;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::num::NonZeroUsize;
 use std::sync::Mutex;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use tessera_api::History;
 use tessera_client::Client;
 
@@ -30,6 +31,9 @@ pub struct Args {
     /// Also read the chunks that are there already, and replace any that fail their checksums
     #[arg(long)]
     verify: bool,
+    /// Afterwards delete all but the last N backups there, and the chunks that only they had. Implies --verify
+    #[arg(long, value_name = "N")]
+    keep: Option<NonZeroUsize>,
     #[command(flatten)]
     connection: Connection,
 }
@@ -48,8 +52,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         None => Chunks::new(),
     };
-    forget_damaged(&mut chunks, &archive, args.verify, &progress)?;
-    let copied = copy_missing(&history, &chunks, &client, &archive, &progress)?;
+    forget_damaged(&mut chunks, &archive, args.verify || args.keep.is_some(), &progress)?;
+    let copied = copy_missing(&history, &chunks, &client, &archive, &progress);
+    let is_consistent = client.history()?.last_purge() == history.last_purge();
+    ensure!(is_consistent, "a purge has changed the batches meanwhile; back up again");
+    let copied = copied?;
     let (new_batches, new_bytes) = (copied.len(), copied.values().flatten().map(|it| it.bytes).sum());
 
     tessera_faults::failpoint("backup-before-manifest");
@@ -62,10 +69,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let batches = chunks.len();
     let name = archive.add_manifest(&Manifest { history, chunks })?;
     progress.line(format!("copied {new_batches} of {batches} batches, {}", size(new_bytes)));
+    if let Some(keep) = args.keep {
+        let (backups, bytes) = archive.prune(keep.get())?;
+        progress.line(format!("deleted {backups} older backups, {}", size(bytes)));
+    }
     print(name)
 }
 
-/// The chunks of the last backup. A cluster that lacks any of its batches must not bury it under a newer one.
+/// The chunks of the last backup, unless a purge has changed them. A cluster that lacks any of its batches must not bury it under a newer one.
 fn reusable(last: Manifest, history: &History) -> anyhow::Result<Chunks> {
     let saved: HashMap<_, _> = history.batches.iter().map(|it| (&it.batch, it.content_hash)).collect();
     match last.history.batches.iter().find(|it| saved.get(&it.batch) != Some(&it.content_hash)) {
@@ -73,6 +84,7 @@ fn reusable(last: Manifest, history: &History) -> anyhow::Result<Chunks> {
             "the last backup there has a batch {} that this cluster has not; back up to another place",
             foreign.batch
         ))),
+        None if last.history.last_purge() != history.last_purge() => Ok(Chunks::new()),
         None => Ok(last.chunks),
     }
 }

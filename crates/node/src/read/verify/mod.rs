@@ -59,7 +59,11 @@ pub(super) async fn endpoint(
     let sample = (!options.fingerprint_only).then(|| options.sample.unwrap_or(SAMPLE));
     let verification = async move {
         let _until_done = (permit, keeps_version);
-        Audit { node, catalog, closure, version, progress, findings: Mutex::default() }.run(sample).await
+        let audit =
+            Audit { node: node.clone(), catalog, closure, version, progress, findings: Mutex::default() };
+        let found = audit.run(sample).await;
+        // What a purge has erased meanwhile is no damage.
+        leaves::check_kept(&*node.catalog().await?, version).and(found)
     };
     if !options.progress {
         return Ok(Json(verification.await?).into_response());

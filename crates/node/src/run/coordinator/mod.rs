@@ -71,7 +71,12 @@ async fn propose(node: &Node, desk: &Desk, mut command: Command) {
     let is_checkpoint = matches!(command, Command::Checkpoint { .. });
     match &mut command {
         Command::Checkpoint { .. } => failpoint("checkpoint-before-commit"),
-        Command::Publish { .. } => failpoint("before-publication"),
+        Command::Publish { .. } => {
+            failpoint("before-publication");
+            if node.consensus.local().running_purge().is_some() {
+                failpoint("purge-before-publication");
+            }
+        }
         Command::EndAttempt { attempt, reason, .. } => tracing::warn!(%attempt, reason, "ending an attempt"),
         Command::FailRun { run, reason, .. } => tracing::error!(run, reason, "the run has failed"),
         Command::StopRunaway { attempt, reason, .. } => {

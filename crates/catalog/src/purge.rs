@@ -1,0 +1,243 @@
+//! Purges. One makes the batches before it final, has them rewritten to hold only what they still assert, builds a version
+//! from that, and then has every node erase the rest.
+//!
+//! Invariants: until its version is published a purge has taken nothing away. That one command swaps the chunks and drops the
+//! earlier versions, and needs every chunk that remains to have its copies. From then on a node cannot become ready without
+//! having erased, and what it said about that counts only while its process lasts.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tessera_api::Purged;
+
+use crate::refusal::require;
+use crate::{
+    Batch, Catalog, Chunk, Content, FileId, Health, Holder, JobId, NewChunk, NodeId, Purpose, Refusal,
+    Report, RunState, planted,
+};
+
+/// Stands in the reports of earlier runs for any text that may have quoted a term.
+const ERASED: &str = "a purge has erased the reason";
+
+/// A purge that has been accepted, and has not published yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Purge {
+    /// Its run, which begins when no other is in progress.
+    pub run: u64,
+    /// The sequence number of the last batch before it.
+    pub through: u64,
+    /// The new chunks of the batches that change, once they have been saved.
+    pub rewritten: Option<Arc<BTreeMap<String, Vec<Chunk>>>>,
+}
+
+/// The latest purge that has published.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastPurge {
+    /// Its version, or 0 if there has been none.
+    pub version: u64,
+    /// The first job that was opened after it.
+    next_job: JobId,
+}
+
+/// A chunk of a rewritten batch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Remaining {
+    /// One that the batch had, and that loses nothing.
+    Kept(Chunk),
+    /// One that takes the place of a larger one.
+    New(NewChunk),
+}
+
+impl Catalog {
+    /// The purge whose run is in progress.
+    pub fn running_purge(&self) -> Option<&Purge> {
+        self.purge.as_ref().filter(|purge| self.run.as_ref().is_some_and(|run| run.id == purge.run))
+    }
+
+    /// The same, while it waits for its batches to be rewritten.
+    pub fn purge_to_rewrite(&self) -> Option<&Purge> {
+        self.running_purge().filter(|purge| purge.rewritten.is_none())
+    }
+
+    /// The chunks of a batch as the run in progress is to load them.
+    pub fn chunks_to_load(&self, id: &str) -> &[Chunk] {
+        let rewritten = self.purge.as_ref().and_then(|purge| purge.rewritten.as_ref()?.get(id));
+        rewritten.unwrap_or(&self.batches[id].chunks)
+    }
+
+    /// Whether a file is from before the last purge and of no more use, so that no disk may keep it or take it.
+    pub fn is_purged(&self, id: FileId) -> bool {
+        id.job < self.last_purge.next_job
+            && !self.files.contains_key(&id)
+            && self.is_closed(id.job)
+            && !self.is_incomplete()
+    }
+
+    /// Whether the process of a member has yet to erase after the last purge. That waits while the catalog is incomplete,
+    /// since the disk may then hold the last copy of a batch.
+    pub fn must_erase(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|node| node.erased < self.last_purge.version)
+            && !self.is_incomplete()
+    }
+
+    /// Takes out of the reports of runs that have ended all that may quote a term.
+    pub fn erase_reports(&mut self) {
+        let has_ended = |report: &Report| report.state != RunState::Running;
+        let erased = |report: &Report| {
+            let mut report = Report { details: String::new(), changes: None, ..report.clone() };
+            let ends = report.attempts.iter_mut().filter_map(|attempt| attempt.ended_by.as_mut());
+            ends.filter(|reason| *reason != "fixpoint").for_each(|reason| *reason = ERASED.to_owned());
+            if let RunState::Failed(reason) | RunState::Runaway(reason) = &mut report.state {
+                *reason = ERASED.to_owned();
+            }
+            Arc::new(report)
+        };
+        let reports = self.reports.iter();
+        self.reports =
+            reports.map(|(run, it)| (*run, if has_ended(it) { erased(it) } else { it.clone() })).collect();
+    }
+
+    /// A second purge joins one that has not published, which starts again if there are new batches.
+    pub(crate) fn accept_purge(&mut self, at_ms: u64) -> Result<u64, Refusal> {
+        if self.is_restoring() {
+            return Err(Refusal::Restoring);
+        }
+        let through = self.last_sequence;
+        let run = match self.purge.clone() {
+            Some(purge) if purge.through == through => return Ok(purge.run),
+            Some(purge) => {
+                if self.running_purge().is_some() {
+                    self.end_attempt("the purge was extended to later batches");
+                    self.discard_checkpoint();
+                }
+                self.drop_purge();
+                purge.run
+            }
+            None => {
+                let version = self.next_version() + u64::from(self.run.is_some());
+                self.add_report(Report { version, rebuild: true, started_ms: at_ms, ..Report::default() })
+            }
+        };
+        for (id, batch) in self.batches.clone().into_iter().filter(|(_, batch)| batch.purged.is_none()) {
+            let purged =
+                Purged { triples_sent: batch.triples(), triples_left: batch.triples(), version: None };
+            self.batches.insert(id, Arc::new(Batch { purged: Some(purged), ..Batch::clone(&batch) }));
+        }
+        self.purge = Some(Purge { run, through, rewritten: None });
+        Ok(run)
+    }
+
+    pub(crate) fn rewrite_batches(
+        &mut self,
+        job: JobId,
+        run: u64,
+        through: u64,
+        batches: &BTreeMap<String, Vec<Remaining>>,
+    ) -> Result<(), Refusal> {
+        if self.purge_to_rewrite().is_none_or(|purge| (purge.run, purge.through) != (run, through)) {
+            return Err(Refusal::Superseded);
+        }
+        self.finish(job)?;
+        let mut rewritten = BTreeMap::new();
+        for (id, remaining) in batches {
+            let batch = self.batch(id)?.clone();
+            require(batch.sequence <= through && batch.withdrawn.is_none(), "a live batch before the purge")?;
+            let record = |chunk: &Remaining| match chunk {
+                Remaining::Kept(kept) => {
+                    require(batch.chunks.contains(kept), "its own chunk").map(|()| *kept)
+                }
+                Remaining::New(new) => self.add_chunk(job, new),
+            };
+            rewritten.insert(id.clone(), remaining.iter().map(record).collect::<Result<_, _>>()?);
+        }
+        self.purge = Some(Purge { run, through, rewritten: Some(Arc::new(rewritten)) });
+        Ok(())
+    }
+
+    /// Refuses while the run in progress is a purge, and what is to remain is not saved as safely as a batch.
+    pub(crate) fn check_remains(&self) -> Result<(), Refusal> {
+        let Some(purge) = self.running_purge() else { return Ok(()) };
+        purge.rewritten.as_ref().ok_or(Refusal::Unfinished)?;
+        let mut files = self.live_batches().flat_map(|id| self.chunks_to_load(id)).map(|chunk| chunk.file);
+        let short = files.find(|id| !self.has_copies(&self.files[id]) && !planted("purge-without-copies"));
+        short.map_or(Ok(()), |id| Err(Refusal::ShortOfCopies(id)))
+    }
+
+    /// For the purge whose run has just recorded `version`.
+    pub(crate) fn publish_purge(&mut self, version: u64) {
+        let Some(through) = self.running_purge().map(|purge| purge.through) else { return };
+        for (id, batch) in self.batches.clone().into_iter().filter(|(_, batch)| batch.sequence <= through) {
+            let chunks =
+                if batch.withdrawn.is_some() { Vec::new() } else { self.chunks_to_load(&id).to_vec() };
+            let triples_left = chunks.iter().map(|chunk| chunk.triples).sum();
+            let purged = Purged { triples_sent: batch.triples(), triples_left, version: Some(version) };
+            self.batches.insert(id, Arc::new(Batch { chunks, purged: Some(purged), ..Batch::clone(&batch) }));
+        }
+        self.purge = None;
+        self.drop_all_before(version);
+    }
+
+    /// Forgets the versions before that of a purge, and the chunks that no batch has, and sets the nodes to erase them.
+    pub(crate) fn drop_all_before(&mut self, version: u64) {
+        // A merge would write old terms into a new file.
+        let is_of_a_version = |purpose: &Purpose| matches!(purpose, Purpose::Read(_) | Purpose::Merge);
+        self.jobs = self.jobs.clone().into_iter().filter(|(_, job)| !is_of_a_version(&job.purpose)).collect();
+        while let Some(earlier) = self.closures.first_entry().filter(|entry| *entry.key() < version) {
+            let closure = earlier.remove();
+            self.drop_closure(Some(closure));
+        }
+        self.drop_unused_chunks();
+        self.erase_reports();
+        self.last_purge = LastPurge { version, next_job: JobId(self.next_job) };
+    }
+
+    pub(crate) fn erased(&mut self, holder: Holder, version: u64) -> Result<(), Refusal> {
+        self.check_current(holder)?;
+        let node = self.node_mut(holder.node)?;
+        node.erased = node.erased.max(version);
+        Ok(())
+    }
+
+    /// Begins a purge whose turn has come, and ends those after which every node that is up has erased.
+    pub(crate) fn advance_purges(&mut self) {
+        if let Some(run) = self.purge.as_ref().filter(|_| self.run.is_none()).map(|purge| purge.run) {
+            self.begin_run(run, None);
+            self.report_mut().version = self.next_version();
+        }
+        let erasing = self.reports.iter().filter(|(_, report)| report.state == RunState::Erasing);
+        let is_done = |report: &Report| {
+            self.nodes.values().all(|node| node.health != Health::Up || node.erased >= report.version)
+        };
+        for run in Vec::from_iter(erasing.filter(|(_, report)| is_done(report)).map(|(run, _)| *run)) {
+            Arc::make_mut(&mut self.reports[&run]).state = RunState::Published;
+        }
+    }
+
+    /// Ends a purge that still waits for another run.
+    pub(crate) fn end_waiting_purge(&mut self, state: RunState, at_ms: u64) {
+        if let Some(run) =
+            self.purge.as_ref().filter(|_| self.running_purge().is_none()).map(|purge| purge.run)
+        {
+            let report = Arc::make_mut(&mut self.reports[&run]);
+            (report.state, report.ended_ms) = (state, Some(at_ms));
+            self.drop_purge();
+        }
+    }
+
+    /// The batches stay final, and keep the chunks that they had.
+    pub(crate) fn drop_purge(&mut self) {
+        self.purge = None;
+        self.drop_unused_chunks();
+    }
+
+    fn drop_unused_chunks(&mut self) {
+        let chunks = self.batches.values().flat_map(|batch| &batch.chunks);
+        let used = BTreeSet::from_iter(chunks.map(|chunk| chunk.file));
+        let unused =
+            self.files.iter().filter(|(id, file)| file.content == Content::Chunk && !used.contains(id));
+        for id in Vec::from_iter(unused.map(|(id, _)| *id)) {
+            self.files.remove(&id);
+        }
+    }
+}

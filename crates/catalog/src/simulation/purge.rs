@@ -1,0 +1,124 @@
+//! Purges: the operator who asks for them, the nodes' part, and their promises.
+//!
+//! Every patch is taken to hold something that a purge must erase. So is every withdrawn batch, and every segment that was
+//! begun before the batches were rewritten.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tessera_api::BatchKind;
+
+use super::node::Process;
+use super::promises::{ensure, machines_with};
+use super::world::{Broken, State, World};
+use crate::{Catalog, Command, FileId, JobId, Purpose, Remaining, RunState};
+
+/// What the checks remember.
+#[derive(Default)]
+pub struct Purges {
+    /// The batches that a purge has made final, and whether each was withdrawn by then.
+    is_withdrawn: BTreeMap<String, bool>,
+    /// The job of the last rewrite that was recorded.
+    rewritten_by: JobId,
+    /// What the purge of each version had to erase.
+    doomed: BTreeMap<u64, BTreeSet<FileId>>,
+}
+
+pub async fn request(world: World) {
+    while world.has_faults() {
+        world.idle(200).await;
+        world.propose(Command::Purge { at_ms: 0 }).await;
+    }
+}
+
+impl Process {
+    /// Any node does this, as if each took itself for the leader.
+    pub async fn rewrite(self) -> Option<()> {
+        let view = self.world.view(self.me.node);
+        let purge = view.purge_to_rewrite()?;
+        let work = async |job| {
+            let mut batches = BTreeMap::new();
+            for (number, id) in (0..).zip(view.live_batches()) {
+                let batch = &view.batches[id];
+                if batch.sequence <= purge.through && batch.may_remove_in(batch.chunks[0].file) {
+                    let new = self.new_chunk(FileId { job, number }).await;
+                    batches.insert(id.clone(), vec![Remaining::New(new)]);
+                }
+            }
+            self.propose(Command::RewriteBatches { job, run: purge.run, through: purge.through, batches })
+                .await
+        };
+        self.with_job(Purpose::Write, work).await
+    }
+
+    pub async fn erase(self) {
+        let (view, node) = (self.world.view(self.me.node), self.me.node);
+        if view.holder(node) == Some(self.me) && view.must_erase(node) {
+            self.world.computer(node).files.retain(|id| !view.is_purged(*id));
+            self.propose(Command::Erased { holder: self.me, version: view.last_purge.version }).await;
+        }
+    }
+}
+
+pub fn check_command(
+    state: &mut State,
+    before: &Catalog,
+    command: &Command,
+    was_accepted: bool,
+) -> Result<(), Broken> {
+    let now = state.catalog.clone();
+    match command {
+        Command::Purge { .. } if was_accepted => {
+            let batches = now.batches.iter().map(|(id, batch)| (id.clone(), batch.withdrawn.is_some()));
+            state.purges.is_withdrawn = batches.collect();
+        }
+        Command::Withdraw { batch } if let Some(was_withdrawn) = state.purges.is_withdrawn.get(batch) => {
+            ensure(was_accepted == *was_withdrawn, "final", || format!("{batch} after a purge"))?;
+        }
+        Command::RewriteBatches { job, .. } if was_accepted => state.purges.rewritten_by = *job,
+        _ => {}
+    }
+    if now.last_purge != before.last_purge {
+        check_publication(state, before)?;
+    } else {
+        let is_kept =
+            |(id, batch): (&String, &std::sync::Arc<crate::Batch>)| now.batches[id].chunks == batch.chunks;
+        ensure(before.batches.iter().all(is_kept), "remains", || format!("{command:?} changed a batch"))?;
+    }
+    check_erased(state)
+}
+
+fn check_publication(state: &mut State, before: &Catalog) -> Result<(), Broken> {
+    let (now, version) = (&state.catalog, state.catalog.latest().version);
+    ensure(now.closures.keys().eq([&version]), "erased", || format!("a version before {version} is kept"))?;
+    let mut doomed = BTreeSet::from_iter(state.contents.keys().copied());
+    doomed.retain(|id| id.job < state.purges.rewritten_by);
+    for (id, is_withdrawn) in &state.purges.is_withdrawn {
+        let (old, new) = (&before.batches[id], &now.batches[id]);
+        ensure(old.acknowledgement(id) == new.acknowledgement(id), "saved", || format!("{id} has changed"))?;
+        if *is_withdrawn || (old.source.kind == BatchKind::Patch && old.purged_in().is_none()) {
+            doomed.extend(old.chunks.iter().map(|chunk| chunk.file));
+        }
+        let files = Vec::from_iter(new.chunks.iter().map(|chunk| chunk.file));
+        let is_safe = !files.is_empty() && machines_with(state, &files) >= 3;
+        ensure(*is_withdrawn || is_safe, "remains", || format!("{id} is short of copies"))?;
+    }
+    state.purges.doomed.insert(version, doomed);
+    Ok(())
+}
+
+/// Once a purge is done, no node that is up has anything of it. A process that has restarted is not ready, whatever the
+/// catalog still says.
+fn check_erased(state: &State) -> Result<(), Broken> {
+    let catalog = &state.catalog;
+    let is_done = |version: u64| {
+        !catalog.reports.values().any(|it| it.state == RunState::Erasing && it.version == version)
+    };
+    for (version, doomed) in state.purges.doomed.iter().filter(|(version, _)| is_done(**version)) {
+        for (node, member) in catalog.nodes.iter().filter(|(node, _)| catalog.is_up(**node)) {
+            let computer = &state.computers[node.0 as usize];
+            let is_clean = computer.profile != member.profile || computer.files.is_disjoint(doomed);
+            ensure(is_clean, "erased", || format!("node {node} has a file from before version {version}"))?;
+        }
+    }
+    Ok(())
+}

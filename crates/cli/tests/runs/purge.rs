@@ -1,0 +1,261 @@
+//! Purges. Every byte of every disk and backup is searched for what they must erase.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use tessera_api::RunState;
+use tessera_testkit::cluster::{Cluster, Signal, retried, wait_until};
+
+use super::graphs::{PATCH, QUADS};
+use super::{Site, TESSERA};
+
+/// Each is in one term, which is withdrawn, replaced, deleted, cleared, or was in a clique that a report names.
+const ERASED: [&str; 5] =
+    ["withdrawn-donor", "replaced-donor", "deleted-donor", "cleared-donor", "aliased-donor"];
+const KEPT: &str = "consenting-donor";
+const SAME_AS: &str = "<http://www.w3.org/2002/07/owl#sameAs>";
+const ZSTD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
+
+/// Whether `bytes`, or any compressed frame that begins anywhere in them, hold `word`.
+fn holds(bytes: &[u8], word: &str) -> bool {
+    let unpacked = |at: usize| {
+        let mut text = Vec::new();
+        let frame = zstd::Decoder::with_buffer(&bytes[at..]).unwrap();
+        _ = std::io::copy(&mut frame.single_frame(), &mut text);
+        text
+    };
+    let has_word = |text: &[u8]| text.windows(word.len()).any(|window| window == word.as_bytes());
+    has_word(bytes)
+        || (0..bytes.len()).any(|at| bytes[at..].starts_with(&ZSTD_MAGIC) && has_word(&unpacked(at)))
+}
+
+/// The files anywhere under `path` that hold `word`.
+fn files_with(path: &Path, word: &str) -> Vec<PathBuf> {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().flat_map(|entry| files_with(&entry.path(), word)).collect(),
+        Err(_) => {
+            Vec::from_iter(fs::read(path).is_ok_and(|bytes| holds(&bytes, word)).then(|| path.to_owned()))
+        }
+    }
+}
+
+#[track_caller]
+fn assert_erased(path: &Path) {
+    for word in ERASED {
+        assert_eq!(files_with(path, word), [] as [PathBuf; 0], "{word}");
+    }
+}
+
+fn copy_folder(from: &Path, to: &Path) {
+    _ = fs::remove_dir_all(to);
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+/// The ids, with their parameters, media types and texts.
+fn batches() -> Vec<(&'static str, &'static str, String)> {
+    // Enough of them that chunks and dictionaries are really compressed.
+    let filler =
+        String::from_iter((0..300).map(|number| format!("<x:sample-{number}> <x:of> <x:{KEPT}> .\n")));
+    let release = |donor| format!("{filler}<x:{donor}> <x:has> _:b .\n_:kept <x:size> \"7\" .\n");
+    vec![
+        ("consent", QUADS, format!("{filler}<x:a> <x:name> \"withdrawn-donor\" .\n")),
+        (
+            "alias",
+            QUADS,
+            format!("<x:aliased-donor> {SAME_AS} <x:b> .\n<x:aliased-donor> {SAME_AS} <x:c> .\n"),
+        ),
+        ("first?graph=x:source&replace=true", QUADS, release("replaced-donor")),
+        (
+            "mixed",
+            QUADS,
+            format!(
+                "{filler}<x:deleted-donor> <x:p> _:n .\n_:n <x:p> <x:{KEPT}> .\n<x:cleared-donor> <x:p> <x:o> <x:g> .\n<x:s> <x:p> <x:again> .\n"
+            ),
+        ),
+        ("second?graph=x:source&replace=true", QUADS, release(KEPT)),
+        ("emptied?graph=x:g&replace=true", QUADS, String::new()),
+        ("back-and-forth", PATCH, "D <x:s> <x:p> <x:again> .\nA <x:s> <x:p> <x:again> .\n".into()),
+    ]
+}
+
+impl Site {
+    /// A cluster whose latest version asserts none of [`ERASED`], and the acknowledgements of its batches.
+    fn with_a_past(nodes: usize) -> (Self, Vec<serde_json::Value>) {
+        let mut cluster = Cluster::stopped(TESSERA, nodes);
+        // So that only the purge can have erased anything.
+        cluster.environment.push(("TESSERA_COLLECT_AFTER".into(), "1h".into()));
+        cluster.start_all();
+        cluster.init();
+        let site = Self::of(cluster);
+        let save = |(id, media_type, text): &(&str, &str, String)| site.put(id, media_type, text).json();
+        let mut saved = Vec::from_iter(batches()[..4].iter().map(save));
+        site.await_changes(site.run(false).run);
+        saved.extend(batches()[4..].iter().map(save));
+        let deleted = site.lines().into_iter().find(|line| line.contains("deleted-donor")).unwrap();
+        assert_eq!(site.put("deletion", PATCH, &format!("D {deleted}\n")).status, 201);
+        for batch in ["consent", "alias"] {
+            site.ask("DELETE", &format!("/batches/{batch}"), &[]);
+        }
+        site.await_changes(site.run(false).run);
+        (site, saved)
+    }
+
+    fn await_changes(&self, run: u64) {
+        wait_until("the report says what changed", || self.report(run).changes.is_some());
+    }
+
+    fn quads(&self) -> String {
+        self.tessera(&["query", "SELECT * { GRAPH ?g { ?s ?p ?o } } ORDER BY ?g ?s ?p ?o"])
+    }
+
+    fn start_purge(&self) -> u64 {
+        self.ask("POST", "/admin/purge", &[])["run"].as_u64().unwrap()
+    }
+
+    fn status_of(&self, method: &str, path: &str) -> u16 {
+        retried(|| self.send(self.running()[0], method, path, QUADS, "")).status
+    }
+
+    fn snapshot(&self, node: usize) -> PathBuf {
+        let copy = self.directory().join(format!("old-{node}"));
+        self.signal(node, Signal::STOP);
+        copy_folder(&self.data(node), &copy);
+        self.signal(node, Signal::CONT);
+        copy
+    }
+
+    fn assert_retries_change_nothing(&self, saved: &[serde_json::Value]) {
+        for ((id, media_type, text), first) in batches().iter().zip(saved) {
+            let again = self.put(id, media_type, text);
+            assert_eq!((again.status, &again.json()), (200, first));
+        }
+        assert_eq!(self.put("mixed", QUADS, "<x:other> <x:p> <x:o> .").status, 409);
+        assert_eq!(self.status_of("DELETE", "/batches/mixed"), 409);
+        assert_eq!(self.status_of("DELETE", "/batches/consent"), 202);
+    }
+}
+
+/// A new cluster with what `backup` holds.
+fn restored(backup: &Path) -> Site {
+    let site = Site::start(1);
+    site.tessera(&["restore", backup.to_str().unwrap(), "--last-seen", "50"]);
+    site
+}
+
+#[test]
+fn a_purge_erases_from_disks_and_later_backups_and_loses_nothing() {
+    let (site, saved) = Site::with_a_past(3);
+    let (lines, quads, backup) = (site.lines(), site.quads(), site.directory().join("backup"));
+    site.tessera(&["backup", backup.to_str().unwrap()]);
+    for word in ERASED {
+        assert!(!lines.concat().contains(word));
+        assert!(
+            !files_with(&site.data(0).join("files"), word).is_empty()
+                && !files_with(&backup, word).is_empty()
+        );
+    }
+    assert!(!files_with(&site.data(0).join("catalog"), "aliased-donor").is_empty(), "a report quotes it");
+    let chunk =
+        site.files(0).into_iter().find(|path| !files_with(path, "withdrawn-donor").is_empty()).unwrap();
+    let name = chunk.file_name().unwrap().to_str().unwrap();
+    fs::copy(&chunk, site.data(0).join(format!("incoming/{name}.1"))).unwrap();
+
+    site.tessera(&["admin", "purge"]);
+    (0..3).for_each(|node| assert_erased(&site.data(node)));
+    (0..3).for_each(|node| assert!(!files_with(&site.data(node), KEPT).is_empty()));
+    assert_eq!((site.lines(), site.quads()), (lines.clone(), quads.clone()));
+    assert_eq!(site.status_of("GET", "/versions/2/triples"), 410);
+    assert_eq!(site.status_of("GET", "/versions/3/changes"), 410);
+    site.assert_retries_change_nothing(&saved);
+    site.tessera(&["verify"]);
+    let proof = site.ask("GET", "/explain?s=%3Cx:s%3E&p=%3Cx:p%3E&o=%3Cx:again%3E", &[]);
+    assert_eq!(proof["batch"], "back-and-forth");
+
+    site.tessera(&["backup", backup.to_str().unwrap(), "--keep", "2"]);
+    assert!(!files_with(&backup, ERASED[0]).is_empty(), "the older backup is whole");
+    site.tessera(&["backup", backup.to_str().unwrap(), "--keep", "2"]);
+    assert_erased(&backup);
+    let new = restored(&backup);
+    assert_eq!((new.lines(), new.quads()), (lines, quads));
+    new.assert_retries_change_nothing(&saved);
+}
+
+#[test]
+fn nodes_that_were_away_or_have_an_old_disk_erase_before_they_are_ready() {
+    let (mut site, _) = Site::with_a_past(5);
+    let (lines, old) = (site.lines(), site.snapshot(2));
+    site.kill(0);
+    site.signal(1, Signal::STOP);
+    let run = retried(|| site.send(2, "POST", "/admin/purge", QUADS, "")).json()["run"].clone();
+    wait_until("the purge is done", || site.get(2, &format!("/runs/{run}")).text.contains("\"published\""));
+    (2..5).for_each(|node| assert_erased(&site.data(node)));
+
+    let await_erased = |site: &Site, node| {
+        assert_eq!(retried(|| site.get(node, "/readyz")).status, 200);
+        assert_erased(&site.data(node));
+    };
+    let has_any =
+        |site: &Site, node| ERASED.iter().any(|word| !files_with(&site.data(node), word).is_empty());
+    assert!(has_any(&site, 0) && has_any(&site, 1));
+    site.signal(1, Signal::CONT);
+    await_erased(&site, 1);
+    site.start_node(0, &[]);
+    await_erased(&site, 0);
+
+    site.kill(2);
+    copy_folder(&old, &site.data(2));
+    assert!(has_any(&site, 2));
+    site.start_node(2, &[]);
+    await_erased(&site, 2);
+    assert_eq!(site.lines(), lines);
+
+    // An old disk among those that are salvaged brings nothing back either.
+    site.await_full_copies();
+    (0..5).for_each(|node| site.kill(node));
+    let salvaged = site.directory().join("salvaged");
+    let paths =
+        [old].into_iter().chain((0..5).map(|node| site.data(node))).map(|it| it.display().to_string());
+    let paths = Vec::from_iter(paths);
+    let arguments = ["salvage", "--to", salvaged.to_str().unwrap()].into_iter();
+    site.tessera(&Vec::from_iter(arguments.chain(paths.iter().map(String::as_str))));
+    assert_erased(&salvaged);
+    assert_eq!(restored(&salvaged).lines(), lines);
+}
+
+#[test]
+fn a_purge_waits_for_copies_can_be_cancelled_and_keeps_later_batches_in_order() {
+    let (mut site, _) = Site::with_a_past(3);
+    let lines = site.lines();
+    site.kill(2);
+    wait_until("the node is down", || site.status(0)["under_replicated"] != 0);
+    let cancelled = site.start_purge();
+    assert_eq!(site.status_of("DELETE", "/batches/second"), 409);
+    wait_until("the purge is held up", || (0..2).any(|node| site.log(node).contains("cannot rewrite")));
+    assert_eq!(site.ask("DELETE", &format!("/runs/{cancelled}"), &[])["state"], "cancelled");
+    assert_eq!(site.status_of("GET", "/versions/1/triples"), 200);
+    assert!(ERASED.iter().all(|word| !files_with(&site.data(0), word).is_empty()));
+
+    site.start_node(2, &[]);
+    site.restart(|_| vec![("TESSERA_FAILPOINTS", "before-publication=sleep:1000")]);
+    let (earlier, purge) = (site.start_run(true), site.start_purge());
+
+    let during =
+        site.put("during", QUADS, "<x:a> <x:name> \"returning\" .\n<x:s> <x:p> <x:again> .\n").json();
+    let held_back = site.put("held-back", PATCH, "D <x:s> <x:p> <x:again> .\n").json();
+    let (earlier, purge) = (site.await_publication(earlier), site.await_publication(purge));
+    assert_eq!((purge.state, purge.version), (RunState::Published, earlier.version + 1));
+    assert!(during["sequence"].as_u64() < held_back["sequence"].as_u64());
+    assert_eq!(held_back["version"], purge.version + 1);
+    assert_eq!(site.status_of("DELETE", &format!("/runs/{}", purge.run)), 409);
+    (0..3).for_each(|node| assert_erased(&site.data(node)));
+
+    site.run(false);
+    let has = |word| site.lines().concat().contains(word);
+    assert!(has("returning") && !has("<x:again>"));
+    for batch in ["during", "held-back"] {
+        site.ask("DELETE", &format!("/batches/{batch}"), &[]);
+    }
+    site.run(false);
+    assert_eq!(site.lines(), lines);
+}

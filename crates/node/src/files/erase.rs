@@ -1,0 +1,53 @@
+//! The last step of a purge: each node erases what the catalog no longer has, and says so.
+//!
+//! Any restart may be an old disk, so every process of a cluster that has ever been purged does this before it is ready.
+//! Work from before the purge may still be on its way, such as a paused node's copy of a segment. The store refuses such files.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tessera_catalog::Command;
+use tessera_faults::{failpoint, planted};
+
+use super::collect::{Condemned, collect};
+use crate::Node;
+use crate::http::Problem;
+
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+
+pub(super) async fn keep_erasing(node: Arc<Node>) {
+    let mut catalogs = node.consensus.watch();
+    loop {
+        let catalog = catalogs.borrow_and_update().clone();
+        if catalog.last_purge.version == 0
+            || node.consensus.holder().is_none_or(|me| !catalog.must_erase(me.node))
+        {
+            _ = catalogs.changed().await;
+        } else if let Err(problem) = erase(&node).await {
+            tracing::warn!(%problem, "cannot erase what was purged yet");
+            tokio::time::sleep(RETRY_AFTER).await;
+        }
+    }
+}
+
+async fn erase(node: &Node) -> Result<(), Problem> {
+    failpoint("purge-before-erasing");
+    let collecting = node.files.collecting.lock().await;
+    let catalog = node.consensus.until_recorded().await?;
+    let Some(holder) = node.consensus.holder().filter(|me| catalog.must_erase(me.node)) else {
+        return Ok(());
+    };
+    let version = catalog.last_purge.version;
+    // As if a disk that was away had nothing to erase.
+    if catalog.is_up(holder.node) || !planted("unerased-old-disk") {
+        let files = node.files.on_disk(move |store| {
+            store.settle_present_bundles()?;
+            collect(store, &catalog, holder.node, &Condemned::new(), Duration::MAX)
+        });
+        files.await?;
+        failpoint("purge-while-erasing");
+        node.consensus.erase_logs(version).await?;
+    }
+    drop(collecting);
+    node.propose(Command::Erased { holder, version }).await.map(drop)
+}

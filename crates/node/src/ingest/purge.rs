@@ -1,0 +1,177 @@
+//! `POST /admin/purge`, and the first step of a purge: the leader rewrites the batches before it.
+//!
+//! A row stays if it adds a triple to a graph and no later row deletes it there or clears the graph. What stays is copied
+//! as it is, blank node labels included, and in its own batch. So replaying the rewritten batches gives the same graphs, with
+//! or without any later batches. Chunks that lose nothing are not copied, and those after the last deletion are not even read.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use futures::{StreamExt, TryStreamExt, stream};
+use tessera_api::RunStarted;
+use tessera_catalog::{
+    Catalog, Command, FileId, JobId, NewChunk, NewFile, Outcome, Purge, Purpose, Remaining,
+};
+use tessera_faults::failpoint;
+use tessera_rdf::{Chunk, Removals};
+
+use super::Intake;
+use crate::Node;
+use crate::files::label_of;
+use crate::http::Problem;
+use crate::priority::in_background;
+use crate::run::now_ms;
+
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+const CHUNKS_AT_ONCE_MAX: usize = 8;
+
+pub(super) async fn accept(State(node): State<Arc<Node>>) -> Result<(StatusCode, Json<RunStarted>), Problem> {
+    match node.propose(Command::Purge { at_ms: now_ms() }).await? {
+        Outcome::Run(run) => Ok((StatusCode::ACCEPTED, Json(RunStarted { run }))),
+        other => Err(Problem::internal(format!("a purge yielded {other:?}"))),
+    }
+}
+
+/// What is due is read off the catalog, so a new leader simply starts again.
+pub(super) async fn keep_rewriting(intake: Arc<Intake>) {
+    let consensus = &intake.node.consensus;
+    let (mut catalogs, mut leadership) = (consensus.watch(), consensus.leadership());
+    loop {
+        _ = catalogs.wait_for(|catalog| catalog.purge_to_rewrite().is_some()).await;
+        _ = leadership.wait_for(Option::is_some).await;
+        let catalog = consensus.local();
+        let Some(purge) = catalog.purge_to_rewrite() else { continue };
+        let rewritten = tokio::select! {
+            rewritten = rewrite(&intake, &catalog, purge) => rewritten,
+            () = async { _ = catalogs.wait_for(|now| now.purge_to_rewrite() != Some(purge)).await } => Ok(()),
+            () = async { _ = leadership.wait_for(Option::is_none).await } => Ok(()),
+        };
+        if let Err(problem) = rewritten {
+            tracing::warn!(run = purge.run, %problem, "cannot rewrite the batches of a purge yet");
+            tokio::time::sleep(RETRY_AFTER).await;
+        }
+    }
+}
+
+/// A chunk of the batches that are being rewritten.
+struct Part {
+    batch: String,
+    /// `None` once nothing is left of it.
+    chunk: Option<Remaining>,
+    /// Whether it may delete or clear.
+    may_remove: bool,
+}
+
+/// Makes new chunks under one job.
+struct Rewriter<'a> {
+    intake: &'a Intake,
+    job: JobId,
+    files_made: AtomicU64,
+}
+
+async fn rewrite(intake: &Intake, catalog: &Catalog, purge: &Purge) -> Result<(), Problem> {
+    let job = intake.node.consensus.open(Purpose::Write).await?;
+    let rewriter = Rewriter { intake, job: job.id(), files_made: AtomicU64::new(0) };
+    let mut parts = parts(catalog, purge);
+    // Each pass carries out as many removals as fit in memory.
+    while parts.iter().any(|part| part.may_remove) {
+        let (removals, end) = rewriter.gather_removals(&parts).await?;
+        let removals = Arc::new(removals);
+        let passes = Vec::from_iter(
+            (0..).zip(&mut parts[..end]).map(|(at, part)| rewriter.apply(&removals, at, part)),
+        );
+        let at_once = intake.node.config.workers.min(CHUNKS_AT_ONCE_MAX);
+        stream::iter(passes).buffer_unordered(at_once).try_collect::<()>().await?;
+    }
+
+    let mut batches = BTreeMap::<_, Vec<_>>::new();
+    parts.into_iter().for_each(|part| batches.entry(part.batch).or_default().extend(part.chunk));
+    batches
+        .retain(|id, left| !catalog.batches[id].chunks.iter().copied().map(Remaining::Kept).eq(left.clone()));
+    let new = batches.values_mut().flatten().filter_map(|chunk| match chunk {
+        Remaining::Kept(_) => None,
+        Remaining::New(new) => Some(&mut new.file),
+    });
+    intake.replace_lost_copies(new.collect()).await?;
+    failpoint("purge-before-rewrite");
+    let command = Command::RewriteBatches { job: job.id(), run: purge.run, through: purge.through, batches };
+    intake.node.propose(command).await.map(drop)
+}
+
+/// The chunks of the live batches before a purge, in the order in which they take effect.
+fn parts(catalog: &Catalog, purge: &Purge) -> Vec<Part> {
+    let before = catalog.live_batches().filter(|id| catalog.batches[*id].sequence <= purge.through);
+    let parts_of = |id: String| {
+        let batch = &catalog.batches[&id];
+        batch.chunks.iter().map(move |&chunk| Part {
+            batch: id.clone(),
+            chunk: Some(Remaining::Kept(chunk)),
+            may_remove: batch.may_remove_in(chunk.file),
+        })
+    };
+    catalog.in_sequence(before).into_iter().flat_map(parts_of).collect()
+}
+
+impl Rewriter<'_> {
+    /// All the removals in the first few parts, and how many parts that is.
+    async fn gather_removals(&self, parts: &[Part]) -> Result<(Removals, usize), Problem> {
+        let (mut removals, mut end) = (Removals::new(fastrand::u64(..)), 0);
+        // No attempt runs before the batches are rewritten, so the memory for reasoning is free.
+        let node = &self.intake.node;
+        let bytes_max = node.config.memory().reasoning_beside(node.reads.audits_under_way()) / 2;
+        for (at, part) in parts.iter().enumerate() {
+            let Some(stored) = part.chunk.as_ref().filter(|_| part.may_remove) else { continue };
+            let note = move |chunk| {
+                removals.note(at as u32, &chunk);
+                removals
+            };
+            (removals, end) = (self.with_chunk(stored, note).await?, at + 1);
+            if removals.bytes() as u64 >= bytes_max {
+                break;
+            }
+        }
+        Ok((removals, end))
+    }
+
+    async fn apply(&self, removals: &Arc<Removals>, at: u32, part: &mut Part) -> Result<(), Problem> {
+        part.may_remove = false;
+        let Some(stored) = &part.chunk else { return Ok(()) };
+        let (removals, id) =
+            (removals.clone(), FileId { job: self.job, number: self.files_made.fetch_add(1, Relaxed) });
+        let encode = move |left: Chunk| {
+            let content = left.encode();
+            (left.triples.len() as u64, label_of(id, &content), content)
+        };
+        match self.with_chunk(stored, move |chunk| removals.apply(at, &chunk).map(encode)).await? {
+            None => {}
+            Some((0, ..)) => part.chunk = None,
+            Some((triples, label, content)) => {
+                let mut file = NewFile { label, holders: Vec::new() };
+                self.intake.complete_copies(&mut file, content.into()).await?;
+                failpoint("purge-after-chunk");
+                part.chunk = Some(Remaining::New(NewChunk { file, triples }));
+            }
+        }
+        Ok(())
+    }
+
+    async fn with_chunk<T: Send + 'static>(
+        &self,
+        stored: &Remaining,
+        work: impl FnOnce(Chunk) -> T + Send + 'static,
+    ) -> Result<T, Problem> {
+        let node = &self.intake.node;
+        let bytes = match stored {
+            Remaining::Kept(chunk) => node.read_file(chunk.file).await?,
+            Remaining::New(new) => self.intake.read_new(&new.file).await?,
+        };
+        let done =
+            tokio::task::spawn_blocking(move || in_background(move || Chunk::decode(&bytes).map(work)));
+        done.await.map_err(Problem::internal)?.map_err(Problem::internal)
+    }
+}

@@ -1,0 +1,149 @@
+//! Takes out of a list of chunks the rows that later ones undo, and the rows that undo them.
+
+use std::collections::HashMap;
+
+use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+use crate::{Action, Chunk, ChunkBuilder};
+
+/// A chunk's number in the list, and an operation's number in the chunk.
+type Place = (u32, u32);
+
+/// Where each graph was last cleared, and each quad last deleted. They are known by 128 bits of a hash.
+#[derive(Debug)]
+pub struct Removals {
+    seed: u64,
+    cleared: HashMap<u128, Place>,
+    deleted: HashMap<u128, Place>,
+}
+
+impl Removals {
+    /// With a random `seed`, nobody can prepare two quads that have the same hash.
+    pub fn new(seed: u64) -> Self {
+        Self { seed, cleared: HashMap::new(), deleted: HashMap::new() }
+    }
+
+    /// Takes note of what the chunk with this `number` removes. Chunks must come in order.
+    pub fn note(&mut self, number: u32, chunk: &Chunk) {
+        let terms = self.hashes(chunk);
+        for (operation, (action, graph, triples)) in (0..).zip(chunk.changes()) {
+            let (graph, place) = (graph_hash(&terms, graph), (number, operation));
+            match action {
+                Action::Add => {}
+                Action::Clear => drop(self.cleared.insert(graph, place)),
+                Action::Delete => self
+                    .deleted
+                    .extend(triples.iter().map(|it| (quad_hash(self.seed, &terms, graph, it), place))),
+            }
+        }
+    }
+
+    /// The additions of a chunk that nothing noted undoes, with only the terms that they use. `None` if that is the whole
+    /// chunk. Its own removals must have been noted.
+    pub fn apply(&self, number: u32, chunk: &Chunk) -> Option<Chunk> {
+        let (terms, mut left) = (self.hashes(chunk), ChunkBuilder::default());
+        let additions = (0..).zip(chunk.changes()).filter(|(_, (action, ..))| *action == Action::Add);
+        for (operation, (_, graph, triples)) in additions {
+            let is_later = |removed: Option<&Place>| removed > Some(&(number, operation));
+            let (name, graph) = (chunk.graph(graph), graph_hash(&terms, graph));
+            if is_later(self.cleared.get(&graph)) {
+                continue;
+            }
+            for triple in triples {
+                if !is_later(self.deleted.get(&quad_hash(self.seed, &terms, graph, triple))) {
+                    left.push(Action::Add, name, triple.map(|position| chunk.terms.get(position as usize)));
+                }
+            }
+        }
+        let left = left.finish();
+        let is_whole = chunk.changes().all(|(action, ..)| action == Action::Add)
+            && (left.triples.len(), left.terms.len()) == (chunk.triples.len(), chunk.terms.len());
+        (!is_whole).then_some(left)
+    }
+
+    /// Roughly the memory that it takes, with the room to grow once more.
+    pub fn bytes(&self) -> usize {
+        3 * (self.cleared.capacity() + self.deleted.capacity()) * size_of::<(u128, Place)>()
+    }
+
+    fn hashes(&self, chunk: &Chunk) -> Vec<u128> {
+        chunk.terms.iter().map(|term| xxh3_128_with_seed(term, self.seed)).collect()
+    }
+}
+
+fn graph_hash(terms: &[u128], graph: Option<u32>) -> u128 {
+    graph.map_or(0, |position| terms[position as usize])
+}
+
+fn quad_hash(seed: u64, terms: &[u128], graph: u128, triple: &[u32; 3]) -> u128 {
+    let [subject, predicate, object] = triple.map(|position| terms[position as usize]);
+    xxh3_128_with_seed([graph, subject, predicate, object].map(u128::to_le_bytes).as_flattened(), seed)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    type Quad = (Option<Vec<u8>>, [Vec<u8>; 3]);
+
+    fn replay(chunks: &[Chunk]) -> BTreeSet<Quad> {
+        let mut held = BTreeSet::<Quad>::new();
+        for chunk in chunks {
+            for (action, graph, triples) in chunk.changes() {
+                let graph = chunk.graph(graph).map(<[u8]>::to_vec);
+                let text = |position: u32| chunk.terms.get(position as usize).to_vec();
+                let quads = BTreeSet::from_iter(triples.iter().map(|it| (graph.clone(), it.map(text))));
+                match action {
+                    Action::Add => held.extend(quads),
+                    Action::Delete => held.retain(|quad| !quads.contains(quad)),
+                    Action::Clear => held.retain(|quad| quad.0 != graph),
+                }
+            }
+        }
+        held
+    }
+
+    fn random_chunk(random: &mut fastrand::Rng) -> Chunk {
+        let mut chunk = ChunkBuilder::default();
+        // Some chunks list a term that none of their rows has.
+        chunk.terms.intern(if random.bool() { b"<e:unused>" } else { b"<e:p>" });
+        for _ in 0..random.usize(..8) {
+            let graph = [None, Some(&b"<e:g>"[..]), Some(b"<e:h>")][random.usize(..3)];
+            let [subject, object] = [(); 2].map(|()| [&b"<e:a>"[..], b"_:tsrb", b"<e:g>"][random.usize(..3)]);
+            match random.u8(..12) {
+                0 => chunk.clear(graph),
+                1..5 => chunk.push(Action::Delete, graph, [subject, b"<e:p>", object]),
+                _ => chunk.push(Action::Add, graph, [subject, b"<e:p>", object]),
+            }
+        }
+        chunk.finish()
+    }
+
+    #[test]
+    fn what_is_left_asserts_the_same_and_holds_nothing_else_in_any_number_of_passes() {
+        for seed in 0..2_000 {
+            let mut random = fastrand::Rng::with_seed(seed);
+            let mut chunks = Vec::from_iter((0..6).map(|_| random_chunk(&mut random)));
+            let (asserted, mut end) = (replay(&chunks), 0);
+            while end < chunks.len() {
+                end = random.usize(end + 1..=chunks.len());
+                let mut removals = Removals::new(seed);
+                (0..).zip(&chunks[..end]).for_each(|(number, chunk)| removals.note(number, chunk));
+                for (number, chunk) in (0..).zip(&mut chunks[..end]) {
+                    *chunk = removals.apply(number, chunk).unwrap_or(chunk.clone());
+                }
+                assert_eq!(replay(&chunks), asserted, "seed {seed}");
+            }
+            for chunk in chunks {
+                assert!(chunk.changes().all(|(action, ..)| action == Action::Add), "seed {seed}");
+                let own = replay(std::slice::from_ref(&chunk));
+                let used =
+                    own.iter().flat_map(|(graph, triple)| graph.iter().chain(triple)).map(Vec::as_slice);
+                assert!(own.is_subset(&asserted), "seed {seed}");
+                assert_eq!(BTreeSet::from_iter(chunk.terms.iter()), used.collect(), "seed {seed}");
+            }
+        }
+    }
+}
