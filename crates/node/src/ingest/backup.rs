@@ -85,7 +85,7 @@ async fn begin_restore(
 ) -> Result<Json<Vec<String>>, Problem> {
     let (mut rule_sets, mut rules, mut versions) = (Vec::new(), RulesId::default(), Vec::new());
     for past in history.versions {
-        if let Some(changed) = past.rules.map(rule_files) {
+        if let Some(changed) = past.rules.or_else(|| versions.is_empty().then(Vec::new)).map(rule_files) {
             rules = RulesId::of(&changed);
             rule_sets.push(changed);
         }
