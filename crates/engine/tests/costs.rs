@@ -286,3 +286,19 @@ fn values_that_travel_along_the_same_edges_are_shipped_as_one_record() {
         assert!(derived >= 6 * 16 * 2 * width && shipped < derived / 10, "{case}: {shipped} for {derived}");
     }
 }
+
+#[test]
+fn terms_that_share_a_key_or_a_single_valued_property_are_not_compared_in_pairs() {
+    const THINGS: u64 = 5000;
+    let rules = RuleSet::parse(&RuleFile::resolve("owl-rl").unwrap()).unwrap();
+    let cases: [(_, fn(u64) -> String); 2] = [
+        (":Donor owl:hasKey (:code) .", |n| format!(":d{n} a :Donor ; :code 'same' .\n")),
+        (":One owl:maxCardinality 1 ; owl:onProperty :of . :u a :One .", |n| format!(":u :of :d{n} .\n")),
+    ];
+    for (axiom, thing) in cases {
+        let chunk = turtle((0..THINGS).map(thing).chain([axiom.to_owned()]));
+        let (_, rounds) = extend_by(&rules, Closure::empty(16), &chunk, Tuning::default());
+        assert_eq!(sum(&rounds, |round| round.merged), THINGS - 1, "{axiom}");
+        assert!(sum(&rounds, |round| round.work) < 100 * THINGS, "{axiom}: {rounds:?}");
+    }
+}

@@ -43,7 +43,7 @@ use crate::{
     candidates::{Candidates, Derivations},
     exchange::{Address, Delivery, Exchange, Inbox, Votes},
     insert::Replicated,
-    plan::{Action, Plan},
+    plan::Plan,
     sets::Sets,
     statistics::Statistics,
     store::Store,
@@ -202,15 +202,9 @@ impl Join<'_, '_, '_> {
         }
         rows::sort(&mut cells, width);
         compare::filter(plan, position, &mut cells, texts, self.store);
-        if let (true, Action::Lookup(probe)) = (plan.shared_key, &step.action) {
+        if step.needs_one_row {
             // The least row for a key is the same at every partition, so it links all their matches together.
-            let columns =
-                step.row.iter().take_while(|register| probe.registers[..2].contains(register)).count();
-            let key =
-                |row: &[u128]| [0, 1].map(|column| (column < columns).then(|| rows::column(row, column)));
-            let mut least = Vec::from_iter(cells.chunks_exact(width));
-            least.dedup_by_key(|row| key(row));
-            cells = least.concat();
+            cells = rows::groups(step, &cells).flat_map(|group| &group[..width]).copied().collect();
         }
         for site in sites {
             let mut matcher = Matcher::new(number, plan, site);

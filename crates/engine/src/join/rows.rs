@@ -103,16 +103,16 @@ pub(super) fn renumber(step: &Step, cells: &mut [u128], mut new: impl FnMut(usiz
     }
 }
 
-/// Cuts sorted rows into the groups that differ only in their set variable.
+/// Cuts sorted rows into the groups that differ only in their last column, if the step treats those as one.
 pub(super) fn groups<'c>(step: &Step, mut cells: &'c [u128]) -> impl Iterator<Item = &'c [u128]> {
-    let (width, has_set, set_shift) =
-        (width(step), step.has_set, shift(step.row.len().saturating_sub(1)) + Id::BITS);
+    let (width, is_grouped, set_shift) =
+        (width(step), step.has_set || step.needs_one_row, shift(step.row.len().saturating_sub(1)) + Id::BITS);
     std::iter::from_fn(move || {
         let (last, rest) = cells.get(..width)?.split_last()?;
         let is_alike = |row: &&[u128]| {
             row[width - 1] >> set_shift == last >> set_shift && (width == 1 || row[..width - 1] == *rest)
         };
-        let rows = if has_set { cells.chunks_exact(width).take_while(is_alike).count() } else { 1 };
+        let rows = if is_grouped { cells.chunks_exact(width).take_while(is_alike).count() } else { 1 };
         cells.split_off(..rows * width)
     })
 }

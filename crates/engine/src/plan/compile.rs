@@ -28,7 +28,13 @@ pub(super) fn compile(instance: &Instance, variant: &Variant, order: Option<&Joi
         conditions: form.conditions.clone(),
     };
     let mut trigger = order.map(|order| compiler.trigger(order));
-    order.iter().flat_map(|order| &order.stages).for_each(|stage| compiler.stage(stage));
+    let mut leading_steps = 0;
+    for stage in order.iter().flat_map(|order| &order.stages) {
+        compiler.stage(stage);
+        if stage.operation.atoms().iter().any(|&(atom, _)| atom < form.leading_atoms()) {
+            leading_steps = compiler.steps.len();
+        }
+    }
     let mut concluded: Registers = form.head.iter().flat_map(|atom| atom.registers()).collect();
     concluded.insert(form.rule_register());
     compiler
@@ -40,7 +46,10 @@ pub(super) fn compile(instance: &Instance, variant: &Variant, order: Option<&Joi
     let (mut set, mut leader) = (None, None);
     if let Some(trigger) = &mut trigger {
         trigger.grouping = grouping(&trigger.probe, &steps, &needed, instance);
-        set = mark_set(trigger, &mut steps, instance);
+        match form.shape {
+            Shape::SharedKey { first, .. } => mark_shared_key(first, trigger, &mut steps, leading_steps),
+            _ => set = mark_set(trigger, &mut steps, instance),
+        }
         leader = mark_per_key(&mut steps, &trigger.probe, instance);
     }
     Plan {
@@ -55,7 +64,6 @@ pub(super) fn compile(instance: &Instance, variant: &Variant, order: Option<&Joi
         leader,
         rules: instance.rules.clone(),
         rule: form.rule_register(),
-        shared_key: form.shape == Shape::SharedKey,
         doubles: variant.doubles,
         wanted: Vec::new(),
     }
@@ -164,6 +172,7 @@ impl Compiler<'_> {
             row: Vec::new(),
             may_repeat: false,
             has_set: false,
+            needs_one_row: false,
         })
     }
 
@@ -298,7 +307,6 @@ fn grouping(trigger: &Probe, steps: &[Step], needed: &Registers, instance: &Inst
     let has_lookup = steps.iter().any(|step| matches!(step.action, Action::Lookup(_)));
     let is_column = |register| instance.sources.get(register) == Some(&Source::Column);
     match () {
-        () if instance.form.shape == Shape::SharedKey => Grouping::OncePerKey,
         () if trigger.checked[2] || is_column(value) => Grouping::Each,
         // Without a look-up to share, a key's entries would gain nothing by going together.
         () if has_lookup && only_side(value, steps, instance).is_some() => Grouping::SetPerKey,
@@ -330,6 +338,24 @@ fn mark_set(trigger: &Trigger, steps: &mut [Step], instance: &Instance) -> Optio
         }
     }
     set
+}
+
+/// For each key, only one `first` term needs to be joined with all the second ones, which the steps after the `leading` do.
+fn mark_shared_key(first: Register, trigger: &mut Trigger, steps: &mut [Step], leading: usize) {
+    // Nothing but the trigger is known of it, and the trigger brings the terms of each key together.
+    let is_grouped = leading == 0 && trigger.probe.registers[2] == first && !trigger.probe.checked[2];
+    if is_grouped {
+        trigger.grouping = Grouping::OncePerKey;
+    } else if trigger.grouping == Grouping::SetPerKey {
+        trigger.grouping = Grouping::Each;
+    }
+    for step in &mut steps[leading..] {
+        let (Action::Lookup(probe) | Action::Count { probe, .. }) = &mut step.action else { continue };
+        let place = step.row.iter().position(|&register| register == first).expect("the head needs it");
+        step.row[place..].rotate_left(1);
+        (step.needs_one_row, probe.gathers) = (true, !is_grouped);
+        return;
+    }
 }
 
 /// Returns the plan's [leader](Plan::leader).

@@ -5,7 +5,7 @@
 //! constants, such as a thousand of the kind `?x a :A => ?x a :B`, share one form with a thousand rows, and cost no more
 //! to try than one.
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use tessera_rdf::Kind;
 use tessera_rules::{Rule, RuleSet, SAME_AS, Slot, Test, ValueTest};
 use tessera_store::{Id, Order, Span};
@@ -117,9 +117,13 @@ pub(super) enum Shape {
     Symmetry {
         predicate: Register,
     },
-    /// Terms that share a key are equal. Linking one of them to the others is enough, where linking all
-    /// pairs would be quadratic. The first data atom binds that one.
-    SharedKey,
+    /// Terms that qualify alike for one key are equal: the body says the same of `first` as of the second term. Linking one
+    /// such term to all the others is enough, where linking all pairs would be quadratic. The data atoms from
+    /// `second_from` on are those about the second term.
+    SharedKey {
+        first: Register,
+        second_from: usize,
+    },
 }
 
 #[derive(Clone, Debug)]
@@ -301,21 +305,16 @@ impl Form {
     /// The rule `equates` if all it concludes is that two terms are the same.
     fn recognise_shape(&mut self, equates: bool) {
         let is_ternary = |atom: &Atom| matches!(atom.kind, Predicate::Argument(_));
-        if !self.comparisons.is_empty()
-            || self.data.len() > 2
-            || self.data.iter().chain(&self.head).any(is_ternary)
-        {
+        if !self.comparisons.is_empty() || self.data.iter().chain(&self.head).any(is_ternary) {
             return;
         }
-        for _ in 0..2 {
-            let shape =
-                self.chain().or_else(|| self.symmetry()).or_else(|| self.shared_key().filter(|_| equates));
-            if let Some(shape) = shape {
-                self.shape = shape;
-                return;
-            }
-            self.data.reverse();
+        if let &[head] = &self.head[..] {
+            // This puts a chain's atoms in order, and those about the second of two equated terms last.
+            self.data.sort_by_key(|atom| atom.registers().contains(&head.object));
         }
+        let shape =
+            self.chain().or_else(|| self.symmetry()).or_else(|| self.shared_key().filter(|_| equates));
+        self.shape = shape.unwrap_or(Shape::Plain);
     }
 
     /// Whether these are distinct variables that the schema does not constrain.
@@ -353,17 +352,28 @@ impl Form {
     }
 
     fn shared_key(&self) -> Option<Shape> {
-        let (&[first, second], &[head]) = (&self.data[..], &self.head[..]) else { return None };
-        let order = if first.subject == second.subject { Order::BySubject } else { Order::ByObject };
-        let ([key, v], [other_key, w]) = (first.ends(order), second.ends(order));
-        let fits = key == other_key && [head.subject, head.object] == [v, w];
-        // `v sameAs "text"` merges nothing, so a rule that can derive it needs all its pairs.
-        let merges = order == Order::ByObject || self.conditions.contains(&Condition::Resource(w));
+        let &[Atom { subject: first, object: second, .. }] = &self.head[..] else { return None };
+        // The atoms about a term, with a gap in its place.
+        let about = |term: Register| {
+            let atoms = self.data.iter().filter(|atom| atom.registers().contains(&term));
+            let slot = |register| (register != term).then(|| self.constant(register).ok_or(register));
+            atoms.map(|atom| atom.registers().map(slot)).collect::<HashSet<_>>()
+        };
+        let fits = self.are_free(&[first, second]) && about(first) == about(second);
+        // `x sameAs "text"` merges nothing, so a rule that can derive it needs all its pairs.
+        let merges = self.data.iter().any(|atom| atom.subject == second)
+            || self.conditions.contains(&Condition::Resource(second));
         let is_harmless = |condition: &Condition| {
             !matches!(condition, Condition::Kind(..))
-                && condition.registers().iter().all(|it| [v, w].contains(it))
+                && condition.registers().iter().all(|it| [first, second].contains(it))
         };
-        let is_plain = self.are_free(&[key, v, w]) && self.conditions.iter().all(is_harmless);
-        (fits && merges && is_plain && self.share_predicate(first, second)).then_some(Shape::SharedKey)
+        let second_from = self.data.iter().position(|atom| atom.registers().contains(&second))?;
+        (fits && merges && self.conditions.iter().all(is_harmless))
+            .then_some(Shape::SharedKey { first, second_from })
+    }
+
+    /// How many of the data atoms, counted from the first, can set the rule off. The others are joined after those.
+    pub fn leading_atoms(&self) -> usize {
+        if let Shape::SharedKey { second_from, .. } = self.shape { second_from } else { self.data.len() }
     }
 }

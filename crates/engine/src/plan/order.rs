@@ -47,6 +47,16 @@ pub(super) enum Operation {
     Compare(usize),
 }
 
+impl Operation {
+    pub fn atoms(&self) -> &[Access] {
+        match self {
+            Self::Lookup(access) => std::slice::from_ref(access),
+            Self::Intersect(group) => group,
+            Self::Compare(_) => &[],
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(super) struct Stage {
     pub operation: Operation,
@@ -75,14 +85,14 @@ pub(super) fn choose(
     estimates: &[Estimate],
     plain_matches_max: f64,
 ) -> Option<JoinOrder> {
-    let (form, mut starts) = (&instance.form, Vec::from_iter(0..estimates.len()));
+    let (form, mut starts) = (&instance.form, Vec::from_iter(0..instance.form.leading_atoms()));
     let matches =
         |atom: &usize| estimates[*atom].ends.iter().fold(estimates[*atom].triples, |n, end| n * end.share);
     starts.sort_by(|a, b| {
         (Some(*a) != variant.delta).cmp(&(Some(*b) != variant.delta)).then(matches(a).total_cmp(&matches(b)))
     });
     starts.truncate(1 + STARTS_MAX);
-    if variant.starts_with_delta || form.shape != Shape::Plain {
+    if variant.starts_with_delta || matches!(form.shape, Shape::Chain { .. }) {
         starts.retain(|&atom| atom == variant.delta.unwrap_or(0));
     }
     let is_all_new = variant.delta.is_none_or(|delta| variant.ages[delta] == Age::All);
@@ -190,7 +200,7 @@ impl<'a> Search<'a> {
 
     fn finish(mut self) -> JoinOrder {
         loop {
-            let lookups = self.atoms_left.iter().map(|&atom| self.operation(atom));
+            let lookups = self.atoms_due().map(|atom| self.operation(atom));
             let is_ready = |&&it: &&usize| {
                 self.instance.form.comparisons[it].sides.iter().flatten().all(|&side| self.is_known(side))
             };
@@ -214,6 +224,13 @@ impl<'a> Search<'a> {
         let each = if objects < SET_SIZE_MIN { DERIVE } else { DERIVE / objects + IN_SET };
         let each = each * if head.map(|head| head.subject) == self.here { 0.9 } else { 1.0 };
         JoinOrder { cost: self.order.cost + each * self.rows, ..self.order }
+    }
+
+    /// The atoms that may come next.
+    fn atoms_due(&self) -> impl Iterator<Item = usize> {
+        let is_leading = |atom: &usize| *atom < self.instance.form.leading_atoms();
+        let any_leading = self.atoms_left.iter().any(is_leading);
+        self.atoms_left.iter().copied().filter(move |atom| is_leading(atom) == any_leading)
     }
 
     fn is_joined(&self, register: Register) -> bool {
@@ -303,7 +320,7 @@ impl<'a> Search<'a> {
             (self.is_joined(key) && has_predicate && !self.is_known(value)).then_some(value)
         };
         let own = self.access(atom);
-        let others = self.atoms_left.iter().map(|&other| self.access(other));
+        let others = self.atoms_due().map(|other| self.access(other));
         let mut group: Vec<Access> =
             others.filter(|&other| proposes(own).is_some() && proposes(other) == proposes(own)).collect();
         let key = |&(atom, order): &Access| data[atom].ends(order)[0];

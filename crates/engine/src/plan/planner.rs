@@ -14,9 +14,8 @@ use super::{
     compile::compile,
     describe::describe,
     estimate::{estimates, questions},
-    form::Shape,
     instance::{Instance, Strategy, Variant},
-    order::{JoinOrder, Operation, choose},
+    order::{JoinOrder, choose},
     program::Program,
     steps::Plan,
 };
@@ -81,8 +80,7 @@ impl<'a> Planner<'a> {
         (self.by_predicate, self.for_any_predicate) = Default::default();
         for (form, instances) in self.settled.iter().enumerate() {
             for (number, Planned { instance, .. }) in instances.iter().enumerate() {
-                let atoms =
-                    if instance.form.shape == Shape::SharedKey { 1 } else { instance.form.data.len() };
+                let atoms = instance.form.leading_atoms();
                 for (atom, predicates) in instance.predicates[..atoms].iter().enumerate() {
                     let address = (form, number, atom);
                     match predicates {
@@ -200,11 +198,7 @@ impl<'a> Planner<'a> {
         let (workers, partitions) = (self.job.owning_workers() as f64, self.job.owners.len() as f64);
         let mut wanted = Vec::new();
         for stage in order.stages.iter().filter(|stage| !stage.gathers) {
-            let accesses = match &stage.operation {
-                Operation::Lookup(access) => std::slice::from_ref(access),
-                Operation::Intersect(group) => group,
-                Operation::Compare(_) => continue,
-            };
+            let accesses = stage.operation.atoms();
             for &(atom, order) in accesses.iter().filter(|&&(atom, _)| variant.ages[atom] != Age::Delta) {
                 let listed =
                     instance.predicates[atom].as_deref().filter(|it| it.len() <= BROADCAST_PREDICATES_MAX);

@@ -104,6 +104,8 @@ pub(crate) struct Step {
     pub row: Vec<Register>,
     /// Whether the last of those is the plan's set variable.
     pub has_set: bool,
+    /// Whether, of the rows that differ only in the last, one does for all.
+    pub needs_one_row: bool,
     /// Whether the rows may well have duplicates.
     pub may_repeat: bool,
 }
@@ -128,8 +130,6 @@ pub(crate) struct Plan {
     /// The rules that it serves, and the register that says which one has matched.
     pub rules: Rc<[usize]>,
     pub rule: Register,
-    /// Whether shipped rows that look up the same thing are interchangeable.
-    pub shared_key: bool,
     /// Whether it [doubles paths](crate::join::Doubling).
     pub doubles: bool,
     /// The broadcast tables that would save it messages.
