@@ -38,7 +38,8 @@ The tree stays, because it stores nothing quadratic.
 
 **What is still quadratic.** A key of one property, or a `maxCardinality` of 1, costs a step for each pair that it makes equal. The planner
 links a shared key's terms in linear time only in a rule with two atoms on data, and these also ask for a class. 20,000 individuals with
-one value did not finish in 40 s and 7 GB. A key of three or more properties costs a helper fact for each pair that agrees on the last two.
+one value did not finish in 40 s and 7 GB. (Since mended: the planner now recognises any body that says the same of both terms, and they take 0.2 s.)
+A key of three or more properties costs a helper fact for each pair that agrees on the last two.
 
 **How it is checked.** The reference reasoner does not read the two files on lists. It walks each list as an automaton reads a word
 (`reference/lists`). On random graphs with twisted lists, that is held against the oracle, the files against that, and the engine against

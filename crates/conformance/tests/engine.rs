@@ -53,9 +53,9 @@ fn with_tests_on_values() {
     check_random_cases(5100..5150, |case| check_resumed(&case.with_value_tests()));
 }
 
-/// The mirror has room for the hub's triples but not for their retirement. Then one of their objects becomes a hub.
+/// The broadcast table has room for the hub's triples but not for their retirement. Then one of their objects becomes a hub.
 #[test]
-fn a_replaced_hub_does_not_come_back_from_the_mirror() {
+fn a_replaced_hub_does_not_come_back_from_a_broadcast_table() {
     let triple = |terms: [&str; 3]| terms.map(String::from);
     let star =
         |hub, rays: Range<u32>| rays.map(|ray| triple([hub, "<c:to>", &format!("<c:{ray}>")])).collect();
@@ -69,7 +69,7 @@ fn a_replaced_hub_does_not_come_back_from_the_mirror() {
     check(&case, &setting, &closure).unwrap();
 }
 
-/// The schema is derived while it is not mirrored. The job that takes over mirrors it, and must not think it settled.
+/// The schema is derived while it is not broadcast. The job that takes over broadcasts it, and must not think it settled.
 #[test]
 fn a_job_with_more_memory_applies_the_schema_in_the_delta() {
     let rules = [

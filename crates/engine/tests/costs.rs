@@ -109,9 +109,9 @@ fn a_hierarchy_is_not_applied_to_its_own_output() {
     assert_exact(&closure, std::slice::from_ref(&chunk), "a deep hierarchy");
     assert_eq!(sum(&rounds, |round| round.derived), sum(&rounds, |round| round.new));
 
-    // Leaps may repeat some of the 465 triples between classes, but none of the 15,000 about instances.
+    // Doubling may repeat some of the 465 triples between classes, but none of the 15,000 about instances.
     let (closure, rounds) = extend(Closure::empty(16), &chunk, Tuning::default());
-    assert_exact(&closure, &[chunk], "a deep hierarchy, with leaps");
+    assert_exact(&closure, &[chunk], "a deep hierarchy, with doubling");
     let repeated = sum(&rounds, |round| round.derived) - sum(&rounds, |round| round.new);
     assert!(repeated <= 465, "{repeated}");
 }
@@ -251,7 +251,7 @@ fn a_long_path_takes_few_rounds_and_few_duplicates() {
 }
 
 #[test]
-fn leaps_that_are_mostly_duplicates_cost_little_more_than_steps() {
+fn doubling_that_gives_mostly_duplicates_costs_little_more_than_the_linear_join() {
     const NODES: u64 = 400;
     let node = |n| format!(":n{n} :reaches :n{}, :n{} .\n", (n + 1) % NODES, n * 7 % NODES);
     let tangle = turtle((0..NODES).map(node).chain([":reaches a owl:TransitiveProperty .".to_owned()]));
