@@ -291,7 +291,8 @@ fn values_that_travel_along_the_same_edges_are_shipped_as_one_record() {
 fn terms_that_share_a_key_or_a_single_valued_property_are_not_compared_in_pairs() {
     const THINGS: u64 = 5000;
     let rules = RuleSet::parse(&RuleFile::resolve("owl-rl").unwrap()).unwrap();
-    let cases: [(_, fn(u64) -> String); 2] = [
+    type Thing = fn(u64) -> String;
+    let cases: [(_, Thing); 2] = [
         (":Donor owl:hasKey (:code) .", |n| format!(":d{n} a :Donor ; :code 'same' .\n")),
         (":One owl:maxCardinality 1 ; owl:onProperty :of . :u a :One .", |n| format!(":u :of :d{n} .\n")),
     ];
