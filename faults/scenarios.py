@@ -97,6 +97,7 @@ SUITE = {
     "purge-crashes": Scenario(5, [purges.crash_at_each_stage]),
     "runaway": Scenario(4, [runaways.runaway], load=False),
     "disks": Scenario(5, DISKS * 2),
+    "disks-in-turn": Scenario(3, [disks.disks_replaced_in_turn], load=False),
     "vanished-disk": Scenario(5, [disks.vanished_disk] * 3),
     "corruption": Scenario(5, CORRUPTION * 2),
     "damage-in-passing": Scenario(

@@ -314,7 +314,7 @@ paths:
         "200": { description: It is., content: { text/plain: {} } }
   /readyz:
     get:
-      summary: Whether this node has caught up and is in touch with the cluster
+      summary: Whether this node has caught up, has got back the batches that its disk lost, and is in touch with the cluster
       security: []
       responses:
         "200": { description: It has., content: { text/plain: {} } }

@@ -191,3 +191,24 @@ def chunk_lost_and_found(t):
         (finder.disk / name).replace(finder.data / "files" / name)
     t.progress.publish(t.others(), version)
     t.progress.export(t.others())
+
+
+def disks_replaced_in_turn(t):
+    """Each as soon as the one before is ready. Copies are slow to arrive, so being ready must wait for them."""
+    for _ in range(20):
+        t.progress.save(t.others())
+    for victim in t.ranked():
+        t.strike("disk replaced in turn", victim)
+        victim.kill()
+        held = {path.name for path in victim.files() if path.read_bytes().startswith(b"TSCH")}
+        victim.wipe()
+        victim.start(failpoints="file-before-sync=sleep:700")
+        t.progress.demand("the node is ready", [victim.address], t.client.ready, pause=0.02)
+        copies = t.cluster.copies()
+        short = sorted(name for name in held if len(copies[name]) < 3)
+        t.require("saved", "a node is ready only when its batches have their copies again", not short, short=short)
+    for node in t.nodes:
+        node.kill()
+        node.start()
+        t.progress.demand("the node is ready", [node.address], t.client.ready)
+    t.progress.finish(t.others(), t.progress.start_run(t.others(), rebuild=True))

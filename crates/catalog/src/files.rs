@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::refusal::require;
-use crate::{Catalog, FileId, Holder, JobId, LayoutId, NodeId, Purpose, Refusal};
+use crate::{Catalog, FileId, Health, Holder, JobId, LayoutId, NodeId, Purpose, Refusal};
 
 /// A file that a batch, a kept version or the run's checkpoint refers to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,6 +103,43 @@ impl Catalog {
         self.files.values().filter(|file| !self.has_copies(file)).count()
     }
 
+    /// How many of the chunks that a node came back without are still to be copied again, there or elsewhere.
+    /// One that nobody has, or only nodes that are gone, is not waited for.
+    pub fn chunks_awaited(&self, node: NodeId) -> usize {
+        let has_source = |id: &FileId| self.holders_not_gone(*id).next().is_some();
+        let own = self.missing_chunks.iter().filter(|(_, missed_by)| *missed_by == node);
+        own.filter(|(id, _)| self.is_still_missing(node, *id) && has_source(id)).count()
+    }
+
+    pub(crate) fn note_missing_chunks(&mut self, node: NodeId, missing: &[FileId]) {
+        let is_chunk = |id: &&FileId| self.files.get(*id).is_some_and(|file| file.content == Content::Chunk);
+        let chunks = Vec::from_iter(missing.iter().filter(is_chunk).map(|id| (*id, node)));
+        self.missing_chunks.extend(chunks);
+        missing.iter().for_each(|id| self.forget_if_replaced(*id));
+    }
+
+    fn forget_if_replaced(&mut self, id: FileId) {
+        for entry in
+            Vec::from_iter(self.missing_chunks.range((id, NodeId(0))..=(id, NodeId(u32::MAX))).copied())
+        {
+            if !self.is_still_missing(entry.1, id) {
+                self.missing_chunks.remove(&entry);
+            }
+        }
+    }
+
+    fn is_still_missing(&self, node: NodeId, id: FileId) -> bool {
+        self.nodes.contains_key(&node)
+            && self.files.contains_key(&id)
+            && self.holders_not_gone(id).all(|holder| self.machine(holder) != self.machine(node))
+            && self.machines(self.holders_not_gone(id)) < self.copies.batch
+    }
+
+    fn holders_not_gone(&self, id: FileId) -> impl Iterator<Item = NodeId> {
+        let holders = self.files.get(&id).into_iter().flat_map(|file| &file.holders);
+        holders.copied().filter(|holder| self.nodes[holder].health != Health::Gone)
+    }
+
     /// How many copies a file needs.
     pub fn copies_needed(&self, file: &File) -> usize {
         match file.content {
@@ -170,6 +207,7 @@ impl Catalog {
             {
                 file.holders.push(node);
             }
+            self.forget_if_replaced(*id);
         }
         Ok(())
     }

@@ -154,6 +154,7 @@ impl Catalog {
         if self.must_erase(holder.node) && !planted("ready-before-erasing") {
             return Err(Refusal::NotErased(holder.node));
         }
+        self.note_missing_chunks(holder.node, missing);
         self.node_mut(holder.node)?.health = Health::Up;
         Ok(())
     }

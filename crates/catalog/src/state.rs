@@ -62,6 +62,8 @@ pub struct Catalog {
     /// What `copies` grows to as machines join.
     pub(crate) copies_wanted: Copies,
     pub(crate) removed_disks: OrdSet<u64>,
+    /// Chunks that a node came back without, until they have been copied again.
+    pub(crate) missing_chunks: OrdSet<(FileId, NodeId)>,
     pub(crate) next_node: u32,
     pub(crate) next_job: u64,
     pub(crate) last_sequence: u64,

@@ -195,3 +195,40 @@ fn uploads_pass_over_a_node_that_keeps_being_stopped_and_it_fetches_its_share_la
     });
     await_three_copies(&cluster, 40);
 }
+
+fn replace_disk(cluster: &mut Cluster, node: usize, environment: &[(&str, &str)]) {
+    cluster.kill(node);
+    fs::remove_dir_all(cluster.data(node)).unwrap();
+    cluster.start_node(node, environment);
+}
+
+#[test]
+fn a_node_on_an_empty_disk_is_ready_only_when_its_batches_are_back() {
+    let mut cluster = Cluster::start(TESSERA, 3);
+    save_batches(&cluster, "early", 5);
+    for node in 0..3 {
+        // It is killed as it fetches, so the next process finds no more copies on its record that it could miss.
+        replace_disk(&mut cluster, node, &[("TESSERA_FAILPOINTS", "file-before-sync=crash")]);
+        cluster.wait_for_exit(node);
+        cluster.start_node(node, &[("TESSERA_FAILPOINTS", "file-before-sync=sleep:1000")]);
+        cluster.wait_ready();
+        assert_eq!(cluster.files(node).len(), 5);
+    }
+    await_three_copies(&cluster, 5);
+}
+
+#[test]
+fn chunks_that_nobody_has_keep_no_node_from_being_ready() {
+    let mut cluster = Cluster::start(TESSERA, 3);
+    save_batches(&cluster, "early", 3);
+    let names = Vec::from_iter(copies_on_disk(&cluster).into_keys());
+    for files in [1, 2].map(|node| cluster.data(node).join("files")) {
+        fs::remove_file(files.join(&names[0])).unwrap();
+        let mut rotten = fs::read(files.join(&names[1])).unwrap();
+        rotten[20] ^= 1;
+        fs::write(files.join(&names[1]), rotten).unwrap();
+    }
+    replace_disk(&mut cluster, 0, &[]);
+    cluster.wait_ready();
+    assert_eq!(cluster.files(0).len(), 1);
+}

@@ -11,7 +11,8 @@ use tessera_catalog::{Catalog, Health, NodeId, Refusal, Rules};
 use super::Problem;
 use crate::Node;
 
-/// Ready means caught up, with its files checked, and in touch with a quorum at this moment.
+/// Ready means caught up, with its files checked, and in touch with a quorum at this moment. The chunks that it came
+/// back without have been copied again too, so that an operator may go on to the next disk.
 pub(super) async fn ready(State(node): State<Arc<Node>>) -> Result<&'static str, Problem> {
     if !node.consensus.is_ready() {
         let reason = node.consensus.status().waiting_for;
@@ -20,11 +21,14 @@ pub(super) async fn ready(State(node): State<Arc<Node>>) -> Result<&'static str,
     if let Some(damage) = node.consensus.scrub_report().unrepaired.first() {
         return Err(Problem::retry(damage));
     }
-    // A node that has just woken has not heard yet that it was taken for dead, or that there was a purge.
     let catalog = node.catalog().await?;
-    match node.consensus.holder() {
-        Some(me) if catalog.is_up(me.node) => Ok("ready\n"),
-        _ => Err(Problem::retry("waiting for the catalog to accept this node")),
+    let me = node.consensus.holder().filter(|me| catalog.is_up(me.node));
+    let me = me.ok_or_else(|| Problem::retry("waiting for the catalog to accept this node"))?;
+    match catalog.chunks_awaited(me.node) {
+        0 => Ok("ready\n"),
+        chunks => {
+            Err(Problem::retry(format!("waiting for copies of {chunks} chunks that its disk has lost")))
+        }
     }
 }
 
