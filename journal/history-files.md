@@ -61,3 +61,25 @@ if a rule set's record is damaged on every disk, a salvage keeps no record of th
   withdrawal was answered, which `only_an_operator_goes_on_without_the_voters` showed. Only machines that are up count now.
 - All seven tests in `cli/tests/storage/catalog.rs` fail at 0.1, as do the five new scenarios of the fault suite.
 - Not measured: what the extra fsync adds to an upload on real disks.
+
+## Three losses that an independent check found
+**Ready too early.** A node on an empty disk was ready once it had told the catalog what it lacked. Replacing three disks in turn over a
+10 Mbit/s link lost 27 of 60 batches. Three meanings of "ready" were weighed, and the last built:
+1. No file is short of copies. Then one dead machine, or one rotten file, takes every node out of service.
+2. The process has once had nothing to fetch. That forgets the debt at a restart, and misses chunks that another node is to fetch.
+3. The catalog notes the chunks that a node came back without, until each is on its machine or on enough others. Only `/readyz` looks at
+   that. The node is up meanwhile, as it must be to fetch, and three machines could not take batches without it.
+
+**One witness, one file.** The only node that knew of lost history knew it from one file. With a bit flipped there, or the file gone or
+old, the batch stayed a 404 and the node collected its last chunks. Its log of the catalog had the batch too, but a log does not say which
+of its last entries were committed: a deposed leader's would stop a healthy cluster. A durable commit mark would cost an fsync before each
+acknowledgement, and serve only voters. A second copy of the history file costs the same fsync and serves every node, and salvage too.
+
+Chunks are evidence of their own. Only a committed job makes files, and the catalog now remembers the job ids that each recovery skipped,
+so a chunk with such an id shows that committed entries were lost. It is never collected on that catalog's word. It does not always raise
+the alarm, because a file does not name its cluster, and another cluster's `files/` must not stop this one. It does so when the disk is
+known to be a member's and its history files are not whole and alike. The cluster's id in each file's trailer would close that gap.
+
+**Salvage passed over damage.** Damaged records were dropped unseen, and "23 of 23" counted what was left. Records are in the order of the
+log, so a damaged one is no later than the next, and any whole file that reaches that far has it. Without one, salvage fails. Gaps in the
+sequence numbers were rejected as evidence: a cluster restored from a partial salvage has them for good.

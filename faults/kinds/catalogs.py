@@ -40,19 +40,44 @@ def rot_in_every_catalog(t):
     t.carry_on()
 
 
+def copies_without_catalog(t, nodes):
+    with t.paused(*t.nodes):
+        time.sleep(0.1)
+        no_catalog = shutil.ignore_patterns("catalog")
+        return [shutil.copytree(node.data, node.disk.with_suffix(".left"), ignore=no_catalog) for node in nodes]
+
+
 def salvage_without_catalog(t, folder):
     """From the disks as they are at one instant under load, less two of them and less every catalog."""
     t.carry_on()
     kept = t.rng.sample(t.ranked(), len(t.nodes) - 2)
     t.strike("loss of every catalog and two disks", *t.nodes)
     began = t.history.now()
-    with t.paused(*t.nodes):
-        time.sleep(0.1)
-        no_catalog = shutil.ignore_patterns("catalog")
-        copies = [shutil.copytree(node.data, node.disk.with_suffix(".left"), ignore=no_catalog) for node in kept]
+    copies = copies_without_catalog(t, kept)
     done = t.cluster.command(t.others()[0], "salvage", *copies, "--to", folder)
     t.require("saved", "the batches can be salvaged", done)
     # So that there are versions and batches of which those disks know nothing.
+    t.carry_on()
+    t.carry_on()
+    return began
+
+
+def salvage_from_damaged_records(t, folder):
+    """A salvage that may lack a record must fail. With another disk that has it, it must be whole."""
+    # The restore that follows is made to crash at its third batch.
+    for _ in range(4):
+        t.carry_on()
+    t.strike("loss of every catalog, and rot in a history file", *t.nodes)
+    t.ranked()
+    began = t.history.now()
+    copies = copies_without_catalog(t, t.nodes)
+    history = bytearray((copies[0] / "history").read_bytes())
+    history[history.index(b"schema")] ^= 1
+    (copies[0] / "history").write_bytes(history)
+    done = t.cluster.command(t.others()[0], "salvage", copies[0], "--to", folder)
+    t.require("saved", "a salvage that lacks a record does not succeed", not done)
+    done = t.cluster.command(t.others()[0], "salvage", *copies, "--to", folder)
+    t.require("saved", "the batches can be salvaged", done)
     t.carry_on()
     t.carry_on()
     return began
@@ -90,7 +115,7 @@ def two_old_disks(late_by):
     return fault
 
 
-def lose_history_and_take_it_back(t):
+def lose_history_and_take_it_back(t, damage=lambda t, knowing: None):
     """The only node that knows better stays away until the others have gone on. That breaks promises, as the README
     says it does, so from there on the answers go into a history of their own."""
     t.carry_on()
@@ -102,6 +127,7 @@ def lose_history_and_take_it_back(t):
     began, t.cluster.replaced = t.history.now(), True
 
     stop_and_roll_back()
+    damage(t, knowing)
     new, text = t.aside("forked"), data.deep("forked", lanes=1)
     t.history.keep_sent(text)
     saved = new.save(t.others(knowing), "forked", text)
@@ -125,6 +151,23 @@ def lose_history_and_take_it_back(t):
     backups.is_exact(t, new, both, last_seen + 1, held)
     new.healthy(t.others())
     backups.verified(t, new, last_seen + 1)
+
+
+def lose_history_with_a_damaged_witness(t):
+    """As above, and the history file of the node that knows better has lost its newest records."""
+
+    def damage(t, knowing):
+        path = knowing.data / "history"
+        whole = path.read_bytes()
+        how = t.rng.choice(["gone", "old", "rotten"])
+        t.strike(f"history file {how}", knowing)
+        if how == "gone":
+            path.unlink()
+        else:
+            kept = whole[: whole.index(0, len(whole) // 4) + 1]
+            path.write_bytes(kept if how == "old" else kept + bytes(byte ^ 1 for byte in whole[len(kept) :]))
+
+    lose_history_and_take_it_back(t, damage)
 
 
 def is_stopped(t, new, knowing, lost):

@@ -40,6 +40,17 @@ impl Catalog {
             && self.attempt().is_none_or(|attempt| attempt.id != job)
     }
 
+    /// Whether this catalog has not handed out that id. Only a committed job makes files, so if a file has it all the
+    /// same, it is another cluster's, or the catalog is behind, or it has gone back in time.
+    pub fn never_opened(&self, job: JobId) -> bool {
+        job.0 >= self.next_job || self.skipped_jobs.iter().any(|skipped| skipped.contains(&job.0))
+    }
+
+    pub(crate) fn skip_jobs(&mut self, count: u64) {
+        self.skipped_jobs.push(self.next_job..self.next_job + count);
+        self.next_job += count;
+    }
+
     pub(crate) fn open(&mut self, owner: Holder, purpose: &Purpose) -> Result<JobId, Refusal> {
         self.check_current(owner)?;
         if let Purpose::Read(version) = *purpose

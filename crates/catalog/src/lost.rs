@@ -10,7 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::refusal::require;
-use crate::{Batch, Catalog, History, Refusal, Restore, RunState, Version};
+use crate::{Batch, Catalog, History, JobId, Refusal, Restore, RunState, Version};
 
 const EXAMPLES_MAX: usize = 5;
 
@@ -24,6 +24,8 @@ pub enum Event {
     Withdrawn { batch: String },
     /// A version was published.
     Published { version: u64, batches: Vec<String>, withdrawn: Vec<String>, triples: u64 },
+    /// An upload wrote chunks, and no record is left to say whether it became a batch.
+    Uploaded { job: JobId },
 }
 
 /// What nodes have reported.
@@ -57,6 +59,7 @@ impl fmt::Display for Event {
             Self::Saved { batch, .. } => write!(formatter, "batch {batch}"),
             Self::Withdrawn { batch } => write!(formatter, "the withdrawal of {batch}"),
             Self::Published { version, .. } => write!(formatter, "version {version}"),
+            Self::Uploaded { job } => write!(formatter, "the upload in the files {job}-*"),
         }
     }
 }
@@ -87,6 +90,7 @@ impl Catalog {
                 self.restore.as_ref().is_some_and(|restore| *version <= restore.last_seen)
                     || self.version(*version).is_some_and(|record| Event::of_version(record) == *event)
             }
+            Event::Uploaded { job } => !self.never_opened(*job),
         };
         !is_known && !self.lost.given_up.contains(event)
     }
@@ -172,6 +176,8 @@ impl Catalog {
         }
         let given_up = self.lost.given_up.iter().cloned().chain(left).collect();
         self.lost = Arc::new(LostHistory { given_up, ..LostHistory::default() });
+        // Their chunks have been taken back or given up, and may be collected.
+        self.skipped_jobs.clear();
         Ok(())
     }
 

@@ -1,6 +1,7 @@
 //! The state, and the one function that changes it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
@@ -66,6 +67,8 @@ pub struct Catalog {
     pub(crate) missing_chunks: OrdSet<(FileId, NodeId)>,
     pub(crate) next_node: u32,
     pub(crate) next_job: u64,
+    /// The ids that recoveries have passed over, since a history that was lost may have used them.
+    pub(crate) skipped_jobs: Vec<Range<u64>>,
     pub(crate) last_sequence: u64,
 }
 
@@ -100,7 +103,7 @@ impl Catalog {
             {
                 self.check_serving()?
             }
-            C::Recovered { jobs_skipped } => self.next_job += jobs_skipped,
+            C::Recovered { jobs_skipped } => self.skip_jobs(*jobs_skipped),
             C::ReportLost { address, events, at_ms } => self.report_lost(address, events, *at_ms),
             C::Join { profile } => return self.join(profile).map(Outcome::Node),
             C::Ready { holder, missing } => self.ready(*holder, missing)?,

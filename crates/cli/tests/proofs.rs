@@ -195,6 +195,7 @@ async fn stand_in(cluster: &Cluster) -> Consensus {
         workers: 2,
         gone_after: Duration::from_secs(60),
         holds: Arc::new(|_| true),
+        unknown_chunks: Arc::new(|_| Ok(Vec::new())),
     };
     Consensus::start(config, network).await.unwrap()
 }

@@ -99,11 +99,9 @@ impl Consensus {
     pub async fn start(config: Config, network: Network) -> Result<Self, Error> {
         let (dir, history) = (config.dir.clone(), config.history.clone());
         let load = move || {
-            Ok::<_, Error>((
-                Identity::load_or_create(&dir)?,
-                Keeper::load(&dir)?,
-                HistoryFile::load(history)?,
-            ))
+            let identity = Identity::load_or_create(&dir)?;
+            let history = HistoryFile::load([history, dir.join(history::COPY)], identity.cluster)?;
+            Ok::<_, Error>((identity, Keeper::load(&dir)?, history))
         };
         let (identity, keeper, history) = blocking(load).await??;
         let profile = Profile {

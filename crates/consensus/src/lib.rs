@@ -31,7 +31,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Label, Refusal};
+use tessera_catalog::{Catalog, FileId, Label, Refusal};
 
 pub use handle::{Consensus, Status};
 pub use jobs::OpenJob;
@@ -42,7 +42,7 @@ pub use scrub::{Damage, ScrubReport};
 pub struct Config {
     /// A directory for this crate alone.
     pub dir: PathBuf,
-    /// The [`history`] file. It lies outside `dir`, so that it outlasts the loss of that.
+    /// The [`history`] file. It lies outside `dir`, so that it outlasts the loss of that, and has a copy inside.
     pub history: PathBuf,
     /// The advertised `HOST:PORT`.
     pub address: String,
@@ -58,7 +58,11 @@ pub struct Config {
     pub wait_for_voters: Duration,
     /// Whether the node's disk has that very file. May block.
     pub holds: Arc<dyn Fn(Label) -> bool + Send + Sync>,
+    /// Lists the chunks on the node's disk whose jobs a catalog [never opened](Catalog::never_opened). May block.
+    pub unknown_chunks: Arc<ListChunks>,
 }
+
+type ListChunks = dyn Fn(&Catalog) -> std::io::Result<Vec<FileId>> + Send + Sync;
 
 /// Why a request failed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

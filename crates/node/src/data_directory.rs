@@ -17,6 +17,8 @@ const FORMAT: &str = "tessera data format 8";
 
 /// The file in which a node keeps the records of batches and versions, apart from the catalog.
 pub(crate) const HISTORY: &str = "history";
+/// The folder of the catalog's files.
+pub(crate) const CATALOG: &str = "catalog";
 
 /// Creates the directory if need be, and locks it for as long as the returned file is open.
 pub(crate) fn claim(directory: &Path) -> anyhow::Result<File> {
@@ -52,7 +54,7 @@ pub(crate) async fn until_lost(directory: &Path, claim: &File) -> io::Error {
         tokio::time::sleep(LOOK_EVERY).await;
         let look = async {
             tokio::fs::read_dir(directory.join("files")).await?.next_entry().await?;
-            tokio::fs::metadata(directory.join("catalog")).await?;
+            tokio::fs::metadata(directory.join(CATALOG)).await?;
             tokio::fs::metadata(directory.join("FORMAT")).await
         };
         match look.await {

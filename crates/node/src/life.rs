@@ -61,9 +61,9 @@ async fn assemble(config: Config, network: Network) -> anyhow::Result<Arc<Node>>
     let store = FileStore::open(&config.data, config.disk_reserve_bytes)?;
     store.clear_incoming(Duration::ZERO)?;
     store.restore_from_bundles()?;
-    let disk = store.clone();
+    let (disk, listed) = (store.clone(), store.clone());
     let membership = tessera_consensus::Config {
-        dir: config.data.join("catalog"),
+        dir: config.data.join(data_directory::CATALOG),
         history: config.data.join(data_directory::HISTORY),
         address: config.advertise.clone(),
         seeds: config.seeds.clone(),
@@ -72,6 +72,7 @@ async fn assemble(config: Config, network: Network) -> anyhow::Result<Arc<Node>>
         gone_after: config.gone_after,
         wait_for_voters: config.wait_for_voters,
         holds: Arc::new(move |label| disk.holds(label)),
+        unknown_chunks: Arc::new(move |catalog| listed.unknown_chunks(catalog)),
     };
     let consensus = Consensus::start(membership, network.clone()).await?;
     let (address, copies_bytes) = (config.advertise.clone(), config.memory().copies());

@@ -13,7 +13,6 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Action, Kind, Operation, Terms, scope};
 
-const MAGIC: &[u8; 4] = b"TSCH";
 const FORMAT_VERSION: u32 = 2;
 /// Bounds what hostile bytes can make a reader allocate. Real chunks are a hundredth of this.
 const UNPACKED_BYTES_MAX: usize = 1 << 30;
@@ -44,6 +43,9 @@ pub struct Chunk {
 pub struct Corrupt(&'static str);
 
 impl Chunk {
+    /// What every encoded chunk begins with.
+    pub const MAGIC: &[u8; 4] = b"TSCH";
+
     /// The triples as the text of their terms.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = [&[u8]; 3]> {
         self.triples.iter().map(|triple| triple.map(|position| self.terms.get(position as usize)))
@@ -54,7 +56,7 @@ impl Chunk {
         let counts = [self.terms.len(), self.triples.len(), self.terms.text_bytes(), self.operations.len()];
         assert!(unpacked_bytes(counts) <= UNPACKED_BYTES_MAX, "a readable size");
 
-        let mut bytes = [MAGIC.as_slice(), &FORMAT_VERSION.to_le_bytes(), &[0; 8]].concat();
+        let mut bytes = [Self::MAGIC.as_slice(), &FORMAT_VERSION.to_le_bytes(), &[0; 8]].concat();
         bytes.extend(counts.iter().flat_map(|&count| (count as u32).to_le_bytes()));
         let mut bytes = self.compress(bytes).expect("compressing into memory cannot fail");
         let checksum = xxh3_64(&bytes[16..]);
@@ -68,7 +70,7 @@ impl Chunk {
         let (header, frame) =
             bytes.split_at_checked(if is_old { 28 } else { 32 }).ok_or(Corrupt("it is cut short"))?;
         let word = |at: usize| u32::from_le_bytes(header[at..at + 4].try_into().expect("four bytes"));
-        check(header.starts_with(MAGIC), "it is some other kind of file")?;
+        check(header.starts_with(Self::MAGIC), "it is some other kind of file")?;
         check(is_old || word(4) == FORMAT_VERSION, "its format version is not one that this program reads")?;
         check(header[8..16] == xxh3_64(&bytes[16..]).to_le_bytes(), "its checksum does not match")?;
 

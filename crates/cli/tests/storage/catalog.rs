@@ -32,8 +32,12 @@ fn log_of(cluster: &Cluster, node: usize) -> PathBuf {
 
 /// Flips a bit in the name of the first batch, or else in the middle.
 fn flip_a_bit(path: &Path) {
+    flip_at(path, |bytes| bytes.windows(7).position(|text| text == b"early-0").unwrap_or(bytes.len() / 2));
+}
+
+fn flip_at(path: &Path, place: impl Fn(&[u8]) -> usize) {
     let bytes = fs::read(path).unwrap();
-    let at = bytes.windows(7).position(|text| text == b"early-0").unwrap_or(bytes.len() / 2);
+    let at = place(&bytes);
     File::options().write(true).open(path).unwrap().write_all_at(&[bytes[at] ^ 1], at as u64).unwrap();
 }
 
@@ -142,6 +146,38 @@ fn every_acknowledged_batch_is_salvaged_with_no_catalog_and_two_disks_gone() {
     assert_eq!((asserted(&new), new.get(0, "/batches/broken-off").status), (33, 404));
     let repeated = new.put_batch(0, "last", lines(100..103));
     assert_eq!((repeated.status, repeated.json()), (200, last.json()));
+}
+
+#[test]
+fn salvage_says_which_records_are_damaged_and_fails_unless_others_make_up_for_them() {
+    let mut old = Cluster::start(TESSERA, 3);
+    save_batches(&old, "early", 3);
+    let history = old.data(0).join("history");
+    let withdrawal_at = fs::metadata(&history).unwrap().len() as usize + 10;
+    old.tessera(&["withdraw", "early-1"]);
+    old.tessera(&["run"]);
+    save_batches(&old, "late", 2);
+    stop_all(&mut old);
+    let sound = fs::read(&history).unwrap();
+
+    flip_at(&history, |bytes| bytes.len() - 10);
+    assert_says(salvage(&old, &[0], &[]), true, "history.copy has them");
+    assert_says(salvage(&old, &[0], &[]), true, "salvaged 5 of 5 batches\n");
+    fs::remove_dir_all(old.data(0).join("catalog")).unwrap();
+    assert_says(salvage(&old, &[0], &[]), false, "has 1 chunks that no record names");
+
+    fs::write(&history, &sound).unwrap();
+    flip_a_bit(&history);
+    assert_says(salvage(&old, &[0], &[]), false, "batch early-0 is in version 1, but its record is missing");
+    assert_says(salvage(&old, &[0, 1], &[]), true, "salvaged 5 of 5 batches\n");
+
+    fs::write(&history, &sound).unwrap();
+    flip_at(&history, |_| withdrawal_at);
+    assert_says(salvage(&old, &[0], &[]), false, "a batch or a withdrawal may be missing");
+    assert_says(salvage(&old, &[0], &["--partial"]), true, "the withdrawal of early-1 is known only from");
+    let new = Cluster::start(TESSERA, 1);
+    new.tessera(&["restore", &salvaged(&old), "--last-seen", "1"]);
+    assert_eq!(new.get(0, "/batches/early-1/withdrawal").status, 200);
 }
 
 fn copy_folder(from: &Path, to: &Path) {
@@ -317,4 +353,66 @@ fn a_purge_does_not_erase_history_that_turns_up_after_it() {
     cluster.tessera(&["admin", "purge"]);
     take_back(&mut cluster, knowing);
     assert_eq!(asserted(&cluster), 10 + 5 + 3);
+}
+
+/// The cluster goes on without the only node that knows better, which then returns with its directory damaged.
+/// `damage` is given that directory, and one that was rolled back.
+fn forked_with_a_damaged_witness(damage: impl Fn(&Path, &Path)) -> (Cluster, usize) {
+    let mut cluster = Cluster::stopped(TESSERA, 5);
+    let knowing = roll_back_two_of_five_voters(&mut cluster);
+    damage(&cluster.data(knowing), &cluster.data(0));
+    start_all_but(&mut cluster, 5, knowing);
+    assert_eq!(retried(|| cluster.get(0, "/batches/late")).status, 404);
+    cluster.start_all();
+    (cluster, knowing)
+}
+
+fn await_alarm(cluster: &Cluster, knowing: usize, about: &str) {
+    wait_until("every node raises the alarm", || {
+        assert_ne!(cluster.get(knowing, "/batches/late").status, 404, "a node denies what is on its disk");
+        (0..5).all(|node| cluster.get(node, "/readyz").text.contains(about))
+    });
+    assert!(metric(cluster, 0, "lost_history") > 0);
+}
+
+#[test]
+fn a_late_node_whose_history_file_is_gone_still_brings_the_batch_back() {
+    let (cluster, knowing) =
+        forked_with_a_damaged_witness(|disk, _| fs::remove_file(disk.join("history")).unwrap());
+    await_alarm(&cluster, knowing, "has lost batch late");
+    assert_says(salvage(&cluster, &[0, 1, 2, 3, 4], &[]), true, "salvaged 3 of 3");
+    cluster.tessera(&["restore", &salvaged(&cluster), "--last-seen", "2"]);
+    assert_eq!(asserted(&cluster), 10 + 3);
+}
+
+#[test]
+fn a_late_node_with_no_record_of_a_batch_raises_the_alarm_over_its_chunk() {
+    let (cluster, knowing) = forked_with_a_damaged_witness(|disk, old| {
+        fs::remove_dir_all(disk.join("catalog")).unwrap();
+        fs::copy(old.join("history"), disk.join("history")).unwrap();
+    });
+    await_alarm(&cluster, knowing, "has lost the upload in the files");
+    assert_says(salvage(&cluster, &[0, 1, 2, 3, 4], &[]), true, "has 1 chunks that no record names");
+    let mut restore = cluster.command(&["restore", &salvaged(&cluster), "--last-seen", "2"]);
+    assert_says(restore.output().unwrap(), false, "would still lack the upload");
+    assert!(restore.arg("--accept-data-loss").status().unwrap().success());
+    cluster.wait_ready();
+}
+
+#[test]
+fn a_chunk_that_may_be_of_a_lost_history_is_not_collected() {
+    // With nothing else on the disk it could as well be another cluster's, so it stops nobody.
+    let (cluster, knowing) = forked_with_a_damaged_witness(|disk, _| {
+        fs::remove_dir_all(disk.join("catalog")).unwrap();
+        fs::remove_file(disk.join("history")).unwrap();
+    });
+    wait_until("it says so", || cluster.log(knowing).contains("keeping a chunk"));
+    // Garbage that is newer than the chunk has gone.
+    let garbage = cluster.data(knowing).join("files/0-999");
+    fs::write(&garbage, "").unwrap();
+    wait_until("garbage is collected", || !garbage.exists());
+    let log = cluster.log(knowing);
+    let line = log.lines().find(|line| line.contains("keeping a chunk")).unwrap();
+    let is_named = |path: &PathBuf| line.contains(path.file_name().unwrap().to_str().unwrap());
+    assert!(cluster.files(knowing).iter().any(is_named), "{line}");
 }

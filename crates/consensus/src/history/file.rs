@@ -1,5 +1,6 @@
 //! The history file, and what its node remembers of it. Every method blocks.
 
+use std::collections::{BTreeSet, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -7,8 +8,9 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Batch, Catalog, Event, Label, Rules, RulesId, Version};
+use tessera_catalog::{Batch, Catalog, Event, JobId, Label, Rules, RulesId, Version};
 
+use crate::checked;
 use crate::record_file::{self, RecordFile};
 use crate::recovery::Rank;
 use crate::replica::Replica;
@@ -27,7 +29,7 @@ pub enum Item {
 }
 
 /// What a history file consists of.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Record {
     /// A committed entry of the log, after which the catalog had the item. Its epoch names the cluster.
     pub at: Rank,
@@ -35,17 +37,19 @@ pub struct Record {
     pub item: Item,
 }
 
-/// The records of a history file that pass their checksums.
-pub fn read(path: &Path) -> io::Result<Vec<Record>> {
-    Ok(record_file::read(path)?.into_iter().flatten().collect())
+/// The records of a history file, the oldest first, with `None` in the place of damaged ones.
+pub fn read(path: &Path) -> io::Result<Vec<Option<Record>>> {
+    record_file::read(path)
 }
 
 /// The file holds `earlier`, and then the items of `catalog`.
 pub struct HistoryFile {
-    path: PathBuf,
-    /// `None` while the file has to be written anew.
-    file: Option<RecordFile>,
+    paths: [PathBuf; 2],
+    /// Both copies, or `None` while they have to be written anew.
+    file: Option<[RecordFile; 2]>,
     is_damaged: bool,
+    /// Whether this disk has been a member's, and may have lost records while the node was down.
+    is_in_doubt: bool,
     /// Records from before a restart or a recovery, which stay until the cluster is known to lack none of them.
     earlier: Vec<Record>,
     catalog: Arc<Catalog>,
@@ -54,13 +58,33 @@ pub struct HistoryFile {
 }
 
 impl HistoryFile {
-    pub fn load(path: PathBuf) -> io::Result<Self> {
-        let earlier = match read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::Unsupported => return Err(error),
-            read => read.unwrap_or_default(),
-        };
+    /// Takes what either copy knows. `cluster` is the one that the disk belongs to, if that is known.
+    pub fn load(paths: [PathBuf; 2], cluster: Option<u64>) -> io::Result<Self> {
+        let [first, second] = paths.each_ref().map(|path| match read(path) {
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => Err(error),
+            read => Ok(read.unwrap_or_default()),
+        });
+        let (first, second) = (first?, second?);
+        let is_whole = first == second && !first.is_empty() && !first.contains(&None);
+        let mut seen = HashSet::new();
+        let records = first.into_iter().chain(second).flatten();
+        let mut earlier = Vec::from_iter(records.filter(|record| seen.insert(checked::encode(record))));
+        earlier.sort_by_key(|record| (Some(record.at.0.cluster) == cluster, record.at));
         let at = earlier.last().map(|record| record.at);
-        Ok(Self { path, file: None, is_damaged: false, earlier, catalog: Arc::default(), at })
+        let is_in_doubt = !is_whole && (cluster.is_some() || at.is_some());
+        if is_in_doubt {
+            tracing::warn!("a copy of the history file is missing, damaged or behind the other");
+        }
+        Ok(Self { paths, file: None, is_damaged: false, is_in_doubt, earlier, catalog: Arc::default(), at })
+    }
+
+    /// If records may be missing, the jobs whose chunks are named by those that the catalog did not have.
+    pub fn jobs_if_in_doubt(&self) -> Option<BTreeSet<JobId>> {
+        let labels = self.earlier.iter().flat_map(|record| match &record.item {
+            Item::Batch(_, _, labels) => labels.as_slice(),
+            _ => &[],
+        });
+        self.is_in_doubt.then(|| labels.map(|label| label.id.job).collect())
     }
 
     pub fn has_batches(&self) -> bool {
@@ -70,6 +94,8 @@ impl HistoryFile {
     /// What this file tells of and `replica` does not. From here on the file follows that replica's group.
     pub fn compare(&mut self, replica: &Replica) -> Vec<Event> {
         let mut earlier = self.records();
+        // With another cluster's records, the chunks may be that cluster's too.
+        self.is_in_doubt &= earlier.iter().all(|it| it.at.0.cluster == replica.epoch.cluster);
         earlier.retain(|it| it.at.0.cluster == replica.epoch.cluster && !it.item.is_in(&replica.catalog));
         let events = earlier.iter().flat_map(|record| record.item.events());
         let lacking = events.filter(|event| replica.catalog.lacks(event)).collect();
@@ -82,20 +108,22 @@ impl HistoryFile {
     pub fn record(&mut self, replica: &Replica) -> io::Result<()> {
         let changes = records(replica.rank(), &self.catalog, &replica.catalog);
         self.at = changes.last().map(|record| record.at).or(self.at);
-        self.catalog = replica.catalog.clone();
+        (self.catalog, self.is_in_doubt) = (replica.catalog.clone(), false);
         if !self.earlier.is_empty() && !self.catalog.is_incomplete() {
             (self.earlier, self.file) = (Vec::new(), None);
         }
         match &mut self.file {
             Some(_) if changes.is_empty() => Ok(()),
-            Some(file) => file.append(&changes).inspect_err(|_| self.file = None),
+            Some(copies) => {
+                copies.iter_mut().try_for_each(|copy| copy.append(&changes)).inspect_err(|_| self.file = None)
+            }
             None => self.rewrite(),
         }
     }
 
     /// If the file is damaged, writes it again and says how that went.
     pub fn scrub(&mut self) -> Option<io::Result<()>> {
-        self.is_damaged |= self.file.take_if(|file| !file.is_intact()).is_some();
+        self.is_damaged |= self.file.take_if(|copies| !copies.iter().all(RecordFile::is_intact)).is_some();
         if self.file.is_some() || self.at.is_none() {
             return None;
         }
@@ -104,7 +132,9 @@ impl HistoryFile {
     }
 
     fn rewrite(&mut self) -> io::Result<()> {
-        (self.file, self.is_damaged) = (Some(RecordFile::create(&self.path, &self.records())?), false);
+        let records = self.records();
+        let [first, second] = self.paths.each_ref().map(|path| RecordFile::create(path, &records));
+        (self.file, self.is_damaged) = (Some([first?, second?]), false);
         Ok(())
     }
 

@@ -5,6 +5,8 @@
 //! - Recovery does not go on from a log that ends before what some node's file has seen committed.
 //! - After each restart and each recovery a node compares its file with the catalog, and reports what that lacks.
 //!   Until then it answers no read and collects no file.
+//! - The node may be the only one that knows, so it keeps the file twice. If the two are not whole and alike, it also
+//!   reports the chunks on its disk of which neither they nor the catalog know.
 
 mod file;
 
@@ -15,7 +17,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Catalog, Command, NodeId};
+use tessera_catalog::{Catalog, Command, Event, NodeId};
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::file::HistoryFile;
@@ -24,6 +26,9 @@ use crate::calls::Request;
 use crate::recovery::{Epoch, Rank};
 use crate::replica::{Position, Replica};
 use crate::{Consensus, Damage, Error, blocking};
+
+/// The name of the history file's copy, in the catalog's directory.
+pub const COPY: &str = "history.copy";
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// While too few nodes have confirmed a record, one more is asked this often.
@@ -151,8 +156,15 @@ impl Consensus {
     }
 
     async fn compare_history(&self, replica: Replica) -> Result<(), Error> {
-        let epoch = replica.epoch;
-        let events = self.with_history(move |file| file.compare(&replica)).await?;
+        let (epoch, catalog) = (replica.epoch, replica.catalog.clone());
+        let (mut events, recorded_jobs) =
+            self.with_history(move |file| (file.compare(&replica), file.jobs_if_in_doubt())).await?;
+        if let Some(recorded_jobs) = recorded_jobs {
+            let unknown_chunks = self.0.config.unknown_chunks.clone();
+            let chunks = blocking(move || unknown_chunks(&catalog)).await??;
+            let jobs = BTreeSet::from_iter(chunks.iter().map(|chunk| chunk.job));
+            events.extend(jobs.difference(&recorded_jobs).map(|&job| Event::Uploaded { job }));
+        }
         if !events.is_empty() {
             let at_ms = SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |it| it.as_millis() as u64);
             let report = Command::ReportLost { address: self.0.profile.address.clone(), events, at_ms };

@@ -112,6 +112,7 @@ impl Cluster {
                 gone_after: Duration::from_secs(3),
                 wait_for_voters: Duration::from_secs(1),
                 holds: Arc::new(|_| true),
+                unknown_chunks: Arc::new(|_| Ok(Vec::new())),
             };
             let network = Network::new(None);
             let listener: TcpListener = bind(self.peer_port(index)).listen(1024).unwrap();

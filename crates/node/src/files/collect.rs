@@ -4,13 +4,19 @@
 //! Whether a file may go is the catalog's word, and needs no clock. A long reader keeps its version
 //! in the catalog, and an open segment outlives its name. The delay here only spares a short query
 //! the retry that it would need if a segment went between its looking at the catalog and opening it.
+//!
+//! That word does not cover the chunks of a job that the catalog never opened. It may have gone back in time, and then they
+//! may be the last copies of a batch.
 
 use std::collections::HashMap;
+use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tessera_catalog::{Catalog, FileId, NodeId};
 
+use super::store::FILES;
+use super::stored::may_be_chunk;
 use super::{FileError, FileStore};
 use crate::Node;
 
@@ -58,7 +64,12 @@ pub(super) fn collect(
     let (mut condemned, abandoned) = (Condemned::new(), catalog.abandoned_attempts());
     for id in store.list()?.into_iter().filter(|id| catalog.is_garbage(*id, me)) {
         let since = before.get(&id).copied().unwrap_or_else(Instant::now);
-        if since.elapsed() >= delay || abandoned.contains(&id.job) || catalog.is_purged(id) {
+        if store.is_unknown_chunk(catalog, id) {
+            if !before.contains_key(&id) {
+                tracing::error!(file = %id, "keeping a chunk of another cluster, or of a history that was lost");
+            }
+            condemned.insert(id, since);
+        } else if since.elapsed() >= delay || abandoned.contains(&id.job) || catalog.is_purged(id) {
             store.remove(id)?;
         } else {
             condemned.insert(id, since);
@@ -71,4 +82,15 @@ pub(super) fn collect(
     store.clear_incoming(STALLED_AFTER)?;
     store.clear_transfers(|id| catalog.is_purged(id))?;
     Ok(condemned)
+}
+
+impl FileStore {
+    /// The chunks here whose jobs the catalog never opened.
+    pub(crate) fn unknown_chunks(&self, catalog: &Catalog) -> io::Result<Vec<FileId>> {
+        Ok(self.list()?.into_iter().filter(|id| self.is_unknown_chunk(catalog, *id)).collect())
+    }
+
+    fn is_unknown_chunk(&self, catalog: &Catalog, id: FileId) -> bool {
+        catalog.never_opened(id.job) && may_be_chunk(&self.path(FILES, id))
+    }
 }

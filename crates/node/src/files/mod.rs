@@ -28,6 +28,7 @@ pub(crate) use self::store::EIO;
 pub(crate) use self::store::FOLDERS_WITH_COPIES;
 pub use self::store::FileStore;
 pub use self::stored::label_of;
+pub(crate) use self::stored::may_be_chunk;
 use crate::Node;
 
 /// Why a file could not be read or written. Repair or time may mend any of these.

@@ -7,10 +7,12 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Checksums, FileId, Label};
+use tessera_rdf::Chunk;
 use tessera_store::disk;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -98,6 +100,12 @@ pub(super) fn read_label(id: FileId, file: &File) -> io::Result<Option<Label>> {
     let word = |at: usize| u64::from_le_bytes(trailer[at..at + 8].try_into().expect("eight bytes"));
     let checksums = Checksums { whole: word(8), tail: xxh3_64(tail) };
     Ok((word(0) == bytes).then_some(Label { id, bytes, checksums }))
+}
+
+/// Whether a file begins as a chunk does. One that cannot be read just now may.
+pub(crate) fn may_be_chunk(path: &Path) -> bool {
+    let start = disk::open(path).and_then(|file| disk::read(&file, 0, Chunk::MAGIC.len()));
+    start.map_or_else(|error| error.kind() != io::ErrorKind::NotFound, |start| start == Chunk::MAGIC)
 }
 
 pub(super) fn write_trailer(file: &File, label: Label) -> io::Result<()> {

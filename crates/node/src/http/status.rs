@@ -21,6 +21,7 @@ pub(super) async fn ready(State(node): State<Arc<Node>>) -> Result<&'static str,
     if let Some(damage) = node.consensus.scrub_report().unrepaired.first() {
         return Err(Problem::retry(damage));
     }
+    // A node that has just woken has not heard yet that it was taken for dead, or that there was a purge.
     let catalog = node.catalog().await?;
     let me = node.consensus.holder().filter(|me| catalog.is_up(me.node));
     let me = me.ok_or_else(|| Problem::retry("waiting for the catalog to accept this node"))?;

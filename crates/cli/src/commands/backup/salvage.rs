@@ -20,7 +20,7 @@ pub struct Args {
     /// A directory, or s3://BUCKET/PREFIX with the usual AWS_ variables
     #[arg(long, value_name = "PLACE")]
     to: String,
-    /// Leave out the batches that these directories do not hold whole, instead of failing
+    /// Go without the batches and records that these directories do not hold whole, instead of failing
     #[arg(long)]
     partial: bool,
 }
@@ -28,7 +28,8 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let disks = Disks::read(&args.directories).map_err(bad_input)?;
     let (archive, progress) = (Archive::open(&args.to, true)?, Progress::start());
-    disks.unread.iter().for_each(|why| progress.line(format!("cannot read {why}")));
+    disks.gaps.iter().for_each(|gap| progress.line(gap.text.clone()));
+    let may_lose = disks.gaps.iter().any(|gap| gap.may_lose);
 
     let (batches, copied) = (disks.batches(), Mutex::new(Chunks::new()));
     in_parallel(&batches, TRANSFERS_AT_ONCE, |batch| {
@@ -49,13 +50,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         progress.line(format!("{directory} knows another batch {batch}; to get that one, name it first"));
     }
     anyhow::ensure!(
-        args.partial || (chunks.len() == batches.len() && disks.conflicts.is_empty()),
+        args.partial || (chunks.len() == batches.len() && disks.conflicts.is_empty() && !may_lose),
         "not every batch can be salvaged; name more directories, or say --partial to go without those above"
     );
 
     let counts = chunks.iter().map(|(batch, chunks)| (batch.clone(), chunks.len())).collect();
     let name = archive.add_manifest(&Manifest { history: disks.history(&counts)?, chunks })?;
-    progress.line(format!("salvaged {} of {} batches", counts.len(), batches.len()));
+    let doubt = if may_lose { " that have a record; more may be missing, as said above" } else { "" };
+    progress.line(format!("salvaged {} of {} batches{doubt}", counts.len(), batches.len()));
     progress.line(format!("restore them with a --last-seen of at least {}", disks.last_version()));
     print(name)
 }

@@ -3,6 +3,8 @@
 //! Only committed batches are in those files, so an upload that broke off is never taken for a batch. The files may be
 //! of different ages, damaged in places, or from both sides of a history that has forked; what any of them knows counts.
 
+mod gaps;
+
 use std::cmp::Reverse;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,7 +19,7 @@ use tessera_catalog::{Batch, Label, RuleSets, Rules, RulesId, Version};
 use tessera_consensus::history::{self, Item};
 use tessera_consensus::recovery::Rank;
 
-use crate::data_directory::HISTORY;
+pub use self::gaps::Gap;
 use crate::files::{FOLDERS_WITH_COPIES, label_of};
 use crate::ingest::describe_history;
 
@@ -32,8 +34,8 @@ pub struct Disks {
     rule_sets: RuleSets,
     /// For the version of each purge, the sequence numbers of the batches that it has rewritten.
     purges: BTreeMap<u64, BTreeSet<u64>>,
-    /// The directories with no history file that can be read, and why. Their chunks are still used.
-    pub unread: Vec<String>,
+    /// What is damaged or missing in the history files. The chunks of a directory without one are still used.
+    pub gaps: Vec<Gap>,
     /// The ids that stand for two contents, each with a directory that knows the one that was passed over.
     pub conflicts: BTreeMap<String, PathBuf>,
 }
@@ -45,13 +47,10 @@ impl Disks {
     /// Reads the history files. Of two contents under one id, that of the earlier directory is taken.
     pub fn read(directories: &[PathBuf]) -> anyhow::Result<Self> {
         let mut disks = Self { directories: directories.to_vec(), ..Self::default() };
-        let mut first = None;
+        let (mut first, mut extents) = (None, Vec::new());
         for directory in directories {
             ensure!(directory.is_dir(), "{} is not a directory", directory.display());
-            let records = history::read(&directory.join(HISTORY)).unwrap_or_else(|error| {
-                disks.unread.push(format!("{}: {error}", directory.join(HISTORY).display()));
-                Vec::new()
-            });
+            let records = gaps::read(directory, &mut extents, &mut disks.gaps);
             for history::Record { at, item } in records {
                 let (cluster, other) = *first.get_or_insert((at.0.cluster, directory));
                 let (this, other) = (directory.display(), other.display());
@@ -78,7 +77,32 @@ impl Disks {
             }
         }
         ensure!(first.is_some(), "none of these directories has a history file that can be read");
+        disks.gaps.extend(gaps::damaged_records(&extents));
+        disks.hold_against_versions();
+        let records = disks.batches.values().flat_map(Found::values);
+        let named = records.flat_map(|(_, labels)| labels).map(|label| label.id).collect();
+        disks.gaps.extend(directories.iter().filter_map(|it| gaps::unnamed_chunks(it, &extents, &named)));
         Ok(disks)
+    }
+
+    /// A version's record names its batches and withdrawals. That is enough to repeat a withdrawal, but not to find a batch.
+    fn hold_against_versions(&mut self) {
+        for record in self.versions.values().flatten() {
+            let version = record.version;
+            for id in record.batches.iter().filter(|id| !self.batches.contains_key(*id)) {
+                let text = format!("batch {id} is in version {version}, but its record is missing");
+                self.gaps.push(Gap { text, may_lose: true });
+            }
+            for id in &record.withdrawn {
+                if let Some(found) = self.batches.get_mut(id)
+                    && latest(found).withdrawn.is_none()
+                {
+                    found.values_mut().for_each(|(batch, _)| Arc::make_mut(batch).withdrawn = Some(version));
+                    let text = format!("the withdrawal of {id} is known only from version {version}");
+                    self.gaps.push(Gap { text, may_lose: false });
+                }
+            }
+        }
     }
 
     /// The ids of all batches that were saved.
