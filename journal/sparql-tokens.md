@@ -32,3 +32,9 @@ XML 1.0 cannot hold most control characters, even as references, and RDF/XML can
 out or replacing them would be a wrong answer, so such an answer is refused. Two more faults showed on the way: a carriage return
 inside a literal was written plainly, and so read back as a line feed, and `oxrdfxml` makes an element name of any class, so that
 `?s a <x:1>` was ill-formed although RDF/XML can say it. That cannot be turned off, so we write RDF/XML ourselves, in forty lines.
+
+## Escapes, and characters beyond U+FFFF
+A later check found two kinds of valid query that still got 400. `spargebra` reads `\u` only in strings and IRIs, and its names end at U+FFFD.
+It has a feature that replaces every escape before parsing, as the standard says. We did not take it: our own tokens would then differ from its, and
+`"\u0022"` or `"\\u0041"`, which clients write, would become errors. So we replace the escapes outside strings and IRIs ourselves.
+A prefixed name with such a character is given as its IRI. A variable, a prefix or a blank node gets another name, and the answer's columns get theirs back.

@@ -22,6 +22,7 @@ mod scope;
 mod source;
 mod term;
 mod text;
+mod unnamed;
 
 pub use budget::{Budget, Room};
 pub use chunk::{Chunk, Corrupt};
@@ -37,6 +38,7 @@ pub use scope::Scope;
 pub use source::{BadLines, Source};
 pub use term::{Interner, Kind, Terms, term_hash};
 pub use text::{from_text, to_text};
+pub use unnamed::{DEFAULT_GRAPH_NAMES, UNNAMED_GRAPH, means_unnamed_graph};
 
 /// The longest line, or in other formats the longest term, that is read. It bounds a parser's memory.
 const LINE_BYTES_MAX: usize = 16 << 20;

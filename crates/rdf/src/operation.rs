@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::unnamed::named_graph;
 use crate::{Chunk, Interner};
 
 /// What an [`Operation`] does to its graph.
@@ -66,11 +67,12 @@ impl ChunkBuilder {
 
     /// Empties `graph`.
     pub fn clear(&mut self, graph: Option<&[u8]>) {
-        self.begin(Action::Clear, graph);
+        self.begin(Action::Clear, graph.and_then(named_graph));
     }
 
     #[inline]
     pub(crate) fn push_positions(&mut self, action: Action, graph: Option<&[u8]>, triple: [u32; 3]) {
+        let graph = graph.and_then(named_graph);
         let name = |position: u32| self.terms.terms().get(position as usize);
         if !self.operations.last().is_some_and(|last| last.action == action && last.graph.map(name) == graph)
         {

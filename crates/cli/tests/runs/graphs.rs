@@ -137,6 +137,28 @@ fn thirty_nights_come_out_as_their_replay() {
 }
 
 #[test]
+fn the_name_of_the_unnamed_graph_means_it_in_every_batch() {
+    let site = Site::start(1);
+    let (name, line) = ("urn:tessera:unnamed", |object: &str| format!("<e:s> <e:p> <e:{object}> ."));
+    let quad = |object: &str| format!("<e:s> <e:p> <e:{object}> <{name}> .\n");
+    for (request, media_type, text, status) in [
+        ("a".to_owned(), QUADS, line("replaced"), 201),
+        (format!("a?graph={name}"), QUADS, line("replaced"), 200),
+        ("b?graph=&replace=true".to_owned(), QUADS, String::new(), 400),
+        (format!("b?graph={name}&replace=true"), QUADS, quad("deleted") + &line("b"), 201),
+        ("c?graph=e:g".to_owned(), QUADS, quad("c"), 201),
+        ("d".to_owned(), "application/trig", format!("<{name}> {{ {} }}", line("d")), 201),
+        ("e?graph=e:g".to_owned(), PATCH, format!("D {}", quad("deleted")), 201),
+    ] {
+        assert_eq!(site.put(&request, media_type, &text).status, status, "{request}: {text}");
+    }
+    site.run(false);
+    assert_eq!(site.lines(), ["b", "c", "d"].map(line));
+    let named = site.tessera(&["query", "ASK { GRAPH ?g { ?s ?p ?o } }"]);
+    assert!(named.contains("false"), "{named}");
+}
+
+#[test]
 fn the_graph_and_the_kind_are_part_of_a_batch_and_its_labels_can_be_patched() {
     let site = Site::start(1);
     let (triple, quad) = ("<e:s> <e:p> _:x .\n", "<e:s> <e:p> <e:o> <e:other> .\n");

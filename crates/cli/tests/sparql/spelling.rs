@@ -23,6 +23,14 @@ fn each_token_of_a_query_is_as_long_as_it_can_be() {
         ("SELECT ?b { VALUES (?c ?b) { (1 <urn:lsid:a#b>) } }", "<urn:lsid:a#b>"),
         ("SELECT ?b { VALUES (?c ?b) { (1 <mailto:o'neil@x.org>) } }", "<mailto:o'neil@x.org>"),
         ("SELECT ?b { VALUES (?c ?b) { (-1 <x:f(a)&&b>) (UNDEF <x:é>) } }", "<x:f(a)&&b> <x:é>"),
+        (r"\u0053ELECT ?x { VALUES ?\u0078 { :\u0041 :1.1\U0000002E1.1 } }", "<e:1.1.1.1> <e:A>"),
+        (r#"SELECT (STRLEN("\u0022\\u0041") AS ?n) {}"#, "7"),
+        (r"SELECT ?𠮷 { VALUES (?𠮷 ?𠮸) { (:a.𠮷\#b 1) (:\U00020BB8 :𠮷) } }", "<e:a.𠮷#b> <e:𠮸>"),
+        (
+            "BASE <x:/a/> PREFIX 𠮷: <b#> BASE <y:> SELECT * { VALUES ?x { 𠮷:c 𠮷:𠮷 } }",
+            "<x:/a/b#c> <x:/a/b#𠮷>",
+        ),
+        ("SELECT ?p { _:𠮷 :charge +1 . _:𠮷 ?p ec:1.1.1.1 }", "<e:ec>"),
         ("SELECT (1<2 && 2<=2 && 3>2 AS ?b) {}", "true"),
         ("SELECT ?x { ?x :ec [ # anything\n ] FILTER(TRUE) }", "<e:adh>"),
     ];
@@ -34,7 +42,12 @@ fn each_token_of_a_query_is_as_long_as_it_can_be() {
     let mut wrong =
         Vec::from_iter(cases.into_iter().filter(|(query, expected)| !is_right(*query, *expected)));
 
+    let columns = answer("SELECT * { VALUES (?𠮷 ?\u{FFFD}020BB7 ?a) { (1 2 3) } }");
+    assert_eq!(columns.json()["head"]["vars"], serde_json::json!(["𠮷", "\u{FFFD}020BB7", "a"]));
+
     let mistakes = [
+        (r"ASK { ?s ?p :𠮷\q }", "error at 2:"),
+        (r"ASK { ?s ?p :\uD800 }", "error at 2:"),
         ("SELECT * { ?x a:b }", "2:15: the prefix `a:` is not declared"),
         ("ASK { FILTER(1<5&&3>1) }", "put a space"),
         ("ASK { ec:1.1.1.1 :p -1 } LIMIT x", "error at 2:32"),

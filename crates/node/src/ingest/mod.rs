@@ -169,6 +169,8 @@ async fn save(
     if replace && graph.is_none() {
         return Err(Problem::bad_request("`replace` needs a `graph`"));
     }
+    // An empty name is refused later: it is more likely a slip than a wish to replace the unnamed graph.
+    let graph = graph.filter(|iri| iri.is_empty() || !tessera_rdf::means_unnamed_graph(iri));
     let kind = if replace { BatchKind::Replace } else { BatchKind::Add };
     let new = NewBatch { id, kind, graph, sender: visit.sender(), if_match: None, is_patient: false };
     let (created, batch) = intake.save_body(new, &headers, body).await?;

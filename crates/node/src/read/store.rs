@@ -10,7 +10,7 @@ use axum::{
 };
 use serde::Deserialize;
 use tessera_api::BatchKind;
-use tessera_query::sparql::{UNNAMED_GRAPH, means_unnamed_graph};
+use tessera_rdf::{UNNAMED_GRAPH, means_unnamed_graph};
 
 use super::{
     Reading, open,

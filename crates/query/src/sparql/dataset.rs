@@ -2,20 +2,10 @@
 
 use oxrdf::NamedNode;
 use spargebra::algebra::QueryDataset;
+use tessera_rdf::{DEFAULT_GRAPH_NAMES, means_unnamed_graph};
 use tessera_store::Id;
 
 use crate::{Closure, Error, View, error::Result, graphs::Graphs};
-
-/// Stands for the unnamed graph where a graph is to be given by an IRI.
-pub const UNNAMED_GRAPH: &str = "urn:tessera:unnamed";
-
-/// What forms, rdflib and Jena call the default graph.
-const DEFAULT_GRAPH_NAMES: [&str; 3] = ["", "urn:x-rdflib:default", "urn:x-arq:DefaultGraph"];
-
-/// Whether writing to the graph `iri` means writing to the unnamed graph.
-pub fn means_unnamed_graph(iri: &str) -> bool {
-    iri == UNNAMED_GRAPH || DEFAULT_GRAPH_NAMES.contains(&iri)
-}
 
 /// The graphs that a request's parameters name. If they name any, they override those of its text.
 #[derive(Clone, Debug, Default)]

@@ -18,6 +18,7 @@ mod regular;
 mod row;
 mod sieve;
 mod tokens;
+mod unicode;
 mod update;
 mod validate;
 mod value_order;
@@ -26,7 +27,7 @@ mod xml;
 use std::io::Write;
 
 pub use budget::Limits;
-pub use dataset::{Dataset, UNNAMED_GRAPH, means_unnamed_graph};
+pub use dataset::Dataset;
 pub use output::{Format, Shape};
 pub(crate) use sieve::Sieve;
 pub use update::{Outline, Update};
@@ -72,9 +73,15 @@ impl Query<'_> {
             let format = choose(Shape::of(&query))?;
             let mut program =
                 compile::compile(&query, closure, self.view, self.dataset.given().as_ref(), &budget)?;
-            if let (plan::Output::Select(columns), Some(names)) = (&mut program.output, appearances) {
-                columns
-                    .sort_by_cached_key(|(column, _)| names.iter().position(|&name| name == column.as_str()));
+            if let plan::Output::Select(columns) = &mut program.output {
+                for (column, _) in columns.iter_mut() {
+                    *column = oxrdf::Variable::new_unchecked(unicode::decode_name(column.as_str()));
+                }
+                if let Some(names) = appearances {
+                    columns.sort_by_cached_key(|(column, _)| {
+                        names.iter().position(|name| name == column.as_str())
+                    });
+                }
             }
             let evaluator = evaluate::Evaluator::new(closure, &budget, &program);
             Ok(output::write(&evaluator, &program, format, out)?)

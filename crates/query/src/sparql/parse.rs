@@ -9,10 +9,13 @@
 //! | `ec:1.1.1.1` | `ec:1.1`, `.1` and `.1` | `ec:1\.1\.1\.1` |
 //! | `?s :p +1` | the path `:p+`, and `1` | `?s :p "+1"^^xsd:integer` |
 //! | `(?a <b#c>)` | `?a < b`, and a comment | `(?a <\U00000062#c>)` |
+//! | `\u0041SK` | an error | `ASK` |
+//! | a variable or a blank node with a character beyond U+FFFF | an error | [another name](encode_name) |
+//! | a prefixed name with such a character | an error | its IRI |
 //! | `TRUE` | an error | `true` |
 //! | `?s a:b`, where only `:` is declared | `?s a :b` | nothing: it is an error |
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 
 use oxiri::Iri;
 use oxrdf::vocab::xsd;
@@ -20,23 +23,28 @@ use spargebra::{GraphUpdateOperation, SparqlParser};
 
 use super::{
     tokens::{Kind, Token, tokens},
+    unicode::{encode_name, unescape},
     validate::{Cost, Total, check_length},
 };
 use crate::{Error, error::Result};
 
-pub(super) struct Parsed<'a> {
+const ESCAPABLE_IN_NAMES: fn(char) -> bool = |it| "_~.-!$&'()*+,;=/?#@%".contains(it);
+
+pub(super) struct Parsed {
     pub query: spargebra::Query,
     /// For `SELECT *`, the variables as they appear, which is the order that people expect of its columns and one
     /// that the parser forgets.
-    pub appearances: Option<Vec<&'a str>>,
+    pub appearances: Option<Vec<String>>,
 }
 
-pub(super) fn parse<'a>(query: &'a str, base_iri: Option<&str>) -> Result<Parsed<'a>> {
+pub(super) fn parse(query: &str, base_iri: Option<&str>) -> Result<Parsed> {
     check_length(query)?;
+    let request = &*unescape(query);
     let respelled =
-        Respelled::new(query, Origin { request: query, start: 0, added: 0 }, &mut Total::default())?;
+        Respelled::new(request, base_iri, Origin { request, start: 0, added: 0 }, &mut Total::default())?;
+    let variables = || respelled.variables.iter().map(|&name| name.to_owned()).collect();
     match parser(base_iri)?.parse_query(&respelled.text) {
-        Ok(query) => Ok(Parsed { query, appearances: respelled.selects_all.then_some(respelled.variables) }),
+        Ok(query) => Ok(Parsed { query, appearances: respelled.selects_all.then(variables) }),
         Err(_) if parse_update(query, base_iri).is_ok_and(|statements| !statements.is_empty()) => {
             Err(Error::BadQuery(
                 "this is an update: POST it as `update`, or as application/sparql-update".to_owned(),
@@ -58,6 +66,7 @@ pub(super) struct Statement {
 /// at a time, after the declarations so far.
 pub(super) fn parse_update(update: &str, base_iri: Option<&str>) -> Result<Vec<Statement>> {
     check_length(update)?;
+    let update = &*unescape(update);
     let (tokens, mut depth) = (Vec::from_iter(tokens(update).filter(|it| it.kind != Kind::Comment)), 0_isize);
     let parts = tokens.split_inclusive(|token| {
         depth += isize::from(token.text == "{") - isize::from(token.text == "}");
@@ -71,7 +80,7 @@ pub(super) fn parse_update(update: &str, base_iri: Option<&str>) -> Result<Vec<S
             declarations.iter().copied().flatten().flat_map(|token| [token.text, " "]).collect::<String>();
         let origin = Origin { request: update, start, added: earlier.len() };
         let text = earlier + &update[start..last.start + last.text.len()];
-        let respelled = Respelled::new(&text, origin, &mut total)?;
+        let respelled = Respelled::new(&text, base_iri, origin, &mut total)?;
         let parsed = parser(base_iri)?
             .parse_update(&respelled.text)
             .map_err(|it| respelled.syntax_error(&it.to_string()))?;
@@ -128,19 +137,19 @@ struct Respelled<'a> {
 }
 
 impl<'a> Respelled<'a> {
-    fn new(query: &'a str, origin: Origin<'a>, total: &mut Total) -> Result<Self> {
+    fn new(query: &'a str, base_iri: Option<&str>, origin: Origin<'a>, total: &mut Total) -> Result<Self> {
         let mut respelled = Self { origin, ..Self::default() };
-        let (mut cost, mut prefixes, mut copied) = (Cost::default(), HashSet::new(), 0);
+        let (mut cost, mut copied) = (Cost::default(), 0);
+        let mut prologue = Prologue { base_iri: base_iri.map(str::to_owned), ..Prologue::default() };
         let mut previous = Token { kind: Kind::Symbol, text: "", start: 0 };
         for token in tokens(query) {
             let in_parentheses = cost.innermost_bracket() == Some("(");
             let may_be_operator = in_parentheses && ends_operand(previous);
+            prologue.read(previous, token);
             match token.kind {
                 Kind::PrefixedName => {
                     let prefix = token.text.split(':').next().unwrap_or_default();
-                    if previous.text.eq_ignore_ascii_case("prefix") {
-                        prefixes.insert(prefix);
-                    } else if !prefixes.contains(prefix) {
+                    if prologue.declaring.is_none() && !prologue.prefixes.contains_key(prefix) {
                         let why = format!("the prefix `{prefix}:` is not declared");
                         return Err(respelled.error_at(token.start, &why));
                     }
@@ -153,7 +162,7 @@ impl<'a> Respelled<'a> {
                 _ => respelled.selects_all |= token.text == "*" && cost.innermost_bracket().is_none(),
             }
             cost.add(token, may_be_operator)?;
-            if let Some(spelling) = spelling(token, may_be_operator) {
+            if let Some(spelling) = spelling(token, may_be_operator, &prologue) {
                 respelled.text.extend([&query[copied..token.start], &spelling]);
                 respelled.changes.push((token, respelled.text.len()));
                 copied = token.start + token.text.len();
@@ -200,18 +209,57 @@ impl<'a> Respelled<'a> {
     }
 }
 
+/// The declarations so far. Whether they are valid is left to the parser.
+#[derive(Default)]
+struct Prologue<'a> {
+    base_iri: Option<String>,
+    /// The IRI of each prefix.
+    prefixes: HashMap<&'a str, String>,
+    /// The prefix whose IRI comes next.
+    declaring: Option<&'a str>,
+}
+
+impl<'a> Prologue<'a> {
+    fn read(&mut self, previous: Token, token: Token<'a>) {
+        let follows = |keyword| previous.text.eq_ignore_ascii_case(keyword);
+        match token.kind {
+            Kind::PrefixedName if follows("prefix") => self.declaring = token.text.split(':').next(),
+            Kind::Iri if follows("base") => self.base_iri = Some(self.resolve(token)),
+            Kind::Iri if let Some(prefix) = self.declaring.take() => {
+                self.prefixes.insert(prefix, self.resolve(token));
+            }
+            _ => {}
+        }
+    }
+
+    fn resolve(&self, iri: Token) -> String {
+        let iri = &iri.text[1..iri.text.len() - 1];
+        let resolve = |base| Iri::parse_unchecked(base).resolve_unchecked(iri).into_inner();
+        self.base_iri.as_deref().map_or_else(|| iri.to_owned(), resolve)
+    }
+}
+
 fn ends_operand(token: Token) -> bool {
     token.kind != Kind::Symbol || [")", "]", "}"].contains(&token.text)
 }
 
 /// How to write a token that the parser might misread. Where it `may_be_operator`, it follows an operand in
 /// parentheses, which may hold an expression or a list of terms.
-fn spelling(Token { kind, text, .. }: Token, may_be_operator: bool) -> Option<String> {
+fn spelling(Token { kind, text, .. }: Token, may_be_operator: bool, prologue: &Prologue) -> Option<String> {
     match kind {
         Kind::PrefixedName => {
-            let (prefix, local) = text.split_once(':').filter(|(_, local)| local.contains('.'))?;
+            let (prefix, local) = text.split_once(':')?;
+            // An escape that the standard lacks stays for the parser to refuse.
+            let mut escaped = local.split('\\').skip(1);
+            if encode_name(local).is_some() && escaped.all(|it| it.starts_with(ESCAPABLE_IN_NAMES)) {
+                let iri = format!("<{}{}>", prologue.prefixes.get(prefix)?, local.replace('\\', ""));
+                let token = Token { kind: Kind::Iri, text: &iri, start: 0 };
+                return spelling(token, may_be_operator, prologue).or(Some(iri));
+            }
+            let prefix = encode_name(prefix).or_else(|| local.contains('.').then(|| prefix.to_owned()))?;
             Some(format!("{prefix}:{}", local.replace(r"\.", ".").replace('.', r"\.")))
         }
+        Kind::Variable | Kind::BlankNode => encode_name(text),
         // No expression starts with a backslash.
         Kind::Iri if may_be_operator => {
             let mut rest = text[1..].chars();

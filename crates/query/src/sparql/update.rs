@@ -13,14 +13,14 @@ use spargebra::{
     term::{GraphName, GraphNamePattern, GroundQuad, Quad, QuadPattern, TermPattern},
 };
 use tessera_api::BatchKind;
-use tessera_rdf::{Action, Chunk, ChunkBuilder, Kind, Scope, to_text};
+use tessera_rdf::{Action, Chunk, ChunkBuilder, Kind, Scope, UNNAMED_GRAPH, means_unnamed_graph, to_text};
 
 use super::{
-    Dataset, Limits, UNNAMED_GRAPH,
+    Dataset, Limits,
     budget::Budget,
     compile::compile,
     evaluate::Evaluator,
-    means_unnamed_graph, on_enough_stack,
+    on_enough_stack,
     parse::{Statement, parse_update},
     plan::Output,
 };
@@ -284,14 +284,14 @@ impl Batch<'_> {
             if let (Some(subject), Some(predicate), Some(object), Some(graph)) =
                 (subject, predicate, object, graph)
             {
-                chunk.push(action, named(&graph), [&subject, &predicate, &object]);
+                chunk.push(action, Some(&graph), [&subject, &predicate, &object]);
             }
         }
     }
 
     fn clear(&mut self, target: GraphTarget) -> Result<()> {
         match &target {
-            GraphTarget::NamedNode(iri) => self.chunk.clear(named(&to_text(iri))),
+            GraphTarget::NamedNode(iri) => self.chunk.clear(Some(&to_text(iri))),
             GraphTarget::DefaultGraph | GraphTarget::AllGraphs => self.chunk.clear(None),
             GraphTarget::NamedGraphs => {}
         }
@@ -313,11 +313,6 @@ impl Batch<'_> {
         let chunk = take(&mut self.chunk).finish();
         if chunk.is_empty() { Ok(()) } else { (self.take)(chunk) }
     }
-}
-
-/// The text of a graph's IRI, unless that means the unnamed graph.
-fn named(text: &[u8]) -> Option<&[u8]> {
-    Some(text).filter(|text| !str::from_utf8(&text[1..text.len() - 1]).is_ok_and(means_unnamed_graph))
 }
 
 fn unground(quad: GroundQuad) -> Quad {

@@ -1,0 +1,17 @@
+//! The IRIs that mean the unnamed graph. No chunk names a graph by one of them.
+
+/// Stands for the unnamed graph where a graph is to be given by an IRI.
+pub const UNNAMED_GRAPH: &str = "urn:tessera:unnamed";
+
+/// What forms, rdflib and Jena call the default graph.
+pub const DEFAULT_GRAPH_NAMES: [&str; 3] = ["", "urn:x-rdflib:default", "urn:x-arq:DefaultGraph"];
+
+/// Whether writing to the graph `iri` means writing to the unnamed graph.
+pub fn means_unnamed_graph(iri: impl AsRef<[u8]>) -> bool {
+    DEFAULT_GRAPH_NAMES.iter().chain([&UNNAMED_GRAPH]).any(|name| name.as_bytes() == iri.as_ref())
+}
+
+/// The canonical text of a graph's IRI, unless that means the unnamed graph.
+pub(crate) fn named_graph(text: &[u8]) -> Option<&[u8]> {
+    Some(text).filter(|text| !means_unnamed_graph(&text[1..text.len() - 1]))
+}
