@@ -34,3 +34,9 @@ The engine tells its host of every 16,384 triples that a plan derives, with the 
 counts duplicates, but it is there in the middle of a round. The predicate's text is read from the run's checkpoint before that is dropped.
 
 `tessera reason` has no coordinator, and so none of this.
+
+## A predicate that no checkpoint has
+A run that was stopped for a symmetric and transitive predicate could not name it. The first guess was a checkpoint that lagged. In fact there
+was none: such a predicate is closed in the round that loads it, here to 81 million triples. Asking the reasoning process for the text would fail
+when it is needed, since a full disk ends that process. So the worker that owns the term tells its text before closing, and it travels with the measurements.
+A predicate that grows by joins is still read from the checkpoint, and goes unnamed if the disks fill before the round that loaded it is saved.

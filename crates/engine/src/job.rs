@@ -215,6 +215,9 @@ pub trait Host: Sync {
     /// included. Only large numbers are told, so that a round that does not end can be put down to its cause.
     fn derived(&self, _rule: usize, _predicate: Id, _triples: u64) {}
 
+    /// The text of a predicate that may grow in the very round that loads it, before any checkpoint has the term.
+    fn named(&self, _predicate: Id, _text: &[u8]) {}
+
     /// One worker has finished a round. The same round from all workers is a checkpoint, which holds
     /// every feed opened so far.
     fn round_ended(&self, end: RoundEnd) -> Result<(), HostError>;

@@ -325,6 +325,11 @@ impl<'a> Worker<'a> {
         if equivalences.is_empty() {
             return false;
         }
+        for predicate in equivalences.iter().map(|it| it.predicate).filter(|id| id.is_resource()) {
+            if let Some(partition) = self.store.partition(predicate.partition()) {
+                partition.texts(&[predicate], |_, text| self.host.named(predicate, text));
+            }
+        }
         let Self { store, replicated, exchange, statistics, .. } = self;
         let mut derivations =
             Derivations::new(store, &replicated.common_sets, &mut self.sent, self.host, exchange);

@@ -20,6 +20,15 @@ fn one_crowd() -> String {
     (0..40_000).map(|n| format!("<e:m{n}> <e:in> <e:crowd> .\n")).collect()
 }
 
+/// From this, eighty million triples follow in the very round that loads it.
+fn one_star() -> String {
+    let kind = |name| {
+        format!("<e:near> {} <http://www.w3.org/2002/07/owl#{name}Property> .\n", oxrdf::vocab::rdf::TYPE)
+    };
+    let links = (0..9_000).map(|n| format!("<e:t{n}> <e:near> <e:hub> .\n"));
+    ["Symmetric", "Transitive"].map(kind).into_iter().chain(links).collect()
+}
+
 impl Site {
     fn cancel(&self, run: u64) -> u16 {
         retried(|| self.send(self.running()[0], "DELETE", &format!("/runs/{run}"), "text/plain", "")).status
@@ -74,7 +83,11 @@ fn cancelling_a_sealed_run_lets_changes_in_again() {
 #[test]
 #[ignore = "fills some hundred megabytes"]
 fn a_runaway_stops_by_itself_and_names_its_cause() {
-    let cases = [(long_chain(), "rdfp4 ", "<e:before>"), (one_crowd(), "pairs.n3:1 ", "<e:meets>")];
+    let cases = [
+        (long_chain(), "rdfp4 ", "<e:before>"),
+        (one_crowd(), "pairs.n3:1 ", "<e:meets>"),
+        (one_star(), "rdfp4 ", "<e:near>"),
+    ];
     for (exploding, rule, predicate) in cases {
         let mut cluster = Cluster::stopped(TESSERA, 3);
         let disks =

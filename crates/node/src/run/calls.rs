@@ -3,6 +3,8 @@
 //! A coordinator answers `None` about an attempt that it does not conduct. The member then asks again,
 //! until the catalog tells it that the attempt is over.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 pub use tessera_catalog::coordinator::{DiskUse, Fault, Saved, Share};
 use tessera_catalog::{JobId, NodeId, Patch};
@@ -98,7 +100,14 @@ pub struct Growth {
     pub member: NodeId,
     pub disk: DiskUse,
     pub derived: Derived,
+    pub names: Names,
 }
+
+/// The texts of predicates that may be growing before they are in a checkpoint.
+pub type Names = BTreeMap<Id, String>;
+
+/// A report cuts a longer predicate short.
+pub const NAME_CHARS_MAX: usize = 300;
 
 /// Pairs of a rule and a predicate, with about how many triples each has derived, the most first.
 pub type Derived = Vec<((usize, Id), u64)>;

@@ -11,7 +11,7 @@ use tessera_catalog::{Change, JobId, Label, NodeId, Rules};
 use tessera_engine::{Header, Statistics};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use super::calls::{Derived, Fault, RoundState};
+use super::calls::{Derived, Fault, Names, RoundState};
 use crate::Config;
 
 /// The first message to the process: all that it knows of the attempt.
@@ -82,6 +82,7 @@ pub struct Measurement {
     /// How much more may be written to the disk.
     pub room_bytes: u64,
     pub derived: Derived,
+    pub names: Names,
 }
 
 /// One worker has finished a round, and its new segments are staged.

@@ -15,7 +15,7 @@ use tessera_store::Id;
 
 use super::parent::Parent;
 use crate::files::FileStore;
-use crate::run::calls::Fault;
+use crate::run::calls::{Fault, NAME_CHARS_MAX, Names};
 use crate::run::most_derived;
 use crate::run::pipe::{Event, Measurement};
 
@@ -30,13 +30,14 @@ pub struct Meter {
     scratch_bytes: AtomicU64,
     /// By rule and predicate.
     derived: Mutex<HashMap<(usize, Id), u64>>,
+    names: Mutex<Names>,
 }
 
 impl Meter {
     /// Tells the node its measurements from now on.
     pub fn start(member: NodeId, parent: Parent, store: FileStore) -> Arc<Self> {
-        let (segment_bytes, scratch_bytes, derived) = Default::default();
-        let meter = Arc::new(Self { member, parent, store, segment_bytes, scratch_bytes, derived });
+        let (segment_bytes, scratch_bytes, derived, names) = Default::default();
+        let meter = Arc::new(Self { member, parent, store, segment_bytes, scratch_bytes, derived, names });
         let running = meter.clone();
         thread::spawn(move || {
             loop {
@@ -52,6 +53,12 @@ impl Meter {
         *self.derived.lock().entry((rule, predicate)).or_default() += triples;
     }
 
+    pub fn add_name(&self, predicate: Id, text: &[u8]) {
+        self.names
+            .lock()
+            .insert(predicate, String::from_utf8_lossy(text).chars().take(NAME_CHARS_MAX).collect());
+    }
+
     /// The node hears of these partitions' new sizes at once, before a write can fail for lack of room.
     pub fn set_segment_bytes(&self, partitions: impl Iterator<Item = (usize, u64)>) {
         self.segment_bytes.lock().extend(partitions);
@@ -63,8 +70,14 @@ impl Meter {
         // A disk that fails is reported by whatever uses it.
         let Ok(room_bytes) = self.store.room_bytes() else { return };
         let segment_bytes = self.segment_bytes.lock().values().sum();
-        let derived = most_derived(&self.derived.lock());
-        self.parent.tell(&Event::Measured(Measurement { segment_bytes, scratch_bytes, room_bytes, derived }));
+        let (derived, names) = (most_derived(&self.derived.lock()), self.names.lock().clone());
+        self.parent.tell(&Event::Measured(Measurement {
+            segment_bytes,
+            scratch_bytes,
+            room_bytes,
+            derived,
+            names,
+        }));
         // Nothing else keeps scratch files out of the reserve, which the catalog needs. Ending frees them.
         if room_bytes == 0 && scratch_bytes > 0 {
             self.parent.tell(&Event::Failed(Fault::Full(self.member)));

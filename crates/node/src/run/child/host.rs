@@ -115,6 +115,10 @@ impl Host for ClusterHost {
         self.meter.add_derived(rule, predicate, triples);
     }
 
+    fn named(&self, predicate: Id, text: &[u8]) {
+        self.meter.add_name(predicate, text);
+    }
+
     fn round_ended(&self, end: RoundEnd) -> Result<(), HostError> {
         let (next_round, fixpoint) = (end.round + 1, end.header.fixpoint);
         failpoint("worker-after-round");

@@ -9,7 +9,7 @@ use tessera_rules::RuleSet;
 use tessera_store::{Id, Partition, guarded};
 
 use crate::Node;
-use crate::run::calls::{Derived, TermText};
+use crate::run::calls::{Derived, NAME_CHARS_MAX, Names, TermText};
 
 /// The run goes on growing meanwhile.
 const NAMING_TIME_MAX: Duration = Duration::from_secs(1);
@@ -23,7 +23,7 @@ pub fn answer_calls(node: &Arc<Node>) {
 }
 
 /// A sentence for the run's report.
-pub async fn describe(node: &Node, attempt: JobId, derived: Derived) -> String {
+pub async fn describe(node: &Node, attempt: JobId, derived: Derived, names: &Names) -> String {
     if derived.is_empty() {
         return "No rule has derived much. Make room, add machines, or withdraw a batch".to_owned();
     }
@@ -31,9 +31,13 @@ pub async fn describe(node: &Node, attempt: JobId, derived: Derived) -> String {
     let rules = checkpoint(&catalog, attempt).and_then(|closure| RuleSet::parse(&closure.rules).ok());
     let causes = derived.iter().map(async |&((rule, predicate), triples)| {
         let rule = rules.as_ref().map_or("?", |set| &set.rules[rule].name);
-        let predicate = ask_text(node, &catalog, attempt, predicate).await;
+        let predicate = match names.get(&predicate) {
+            Some(name) => Some(name.clone()),
+            None if predicate.is_helper() => Some("a helper relation".to_owned()),
+            None => ask_text(node, &catalog, attempt, predicate).await,
+        };
         let predicate = predicate.as_deref().unwrap_or("a predicate that is not saved yet");
-        format!("rule {rule} derived about {triples} triples of {predicate:.300}")
+        format!("rule {rule} derived about {triples} triples of {predicate:.NAME_CHARS_MAX$}")
     });
     let causes = join_all(causes).await.join("; ");
     format!("Growing most: {causes}. Withdraw the batch that is the cause, change the rules, or make room")

@@ -13,7 +13,7 @@ use tokio::time::timeout;
 
 use super::ledger::Ledger;
 use crate::Node;
-use crate::run::calls::{Derived, Failed, Growth, NextShare, Progress, SavedRound};
+use crate::run::calls::{Derived, Failed, Growth, Names, NextShare, Progress, SavedRound};
 use crate::run::{most_derived, now_ms};
 
 /// A member may hear of an attempt a moment before its coordinator does.
@@ -44,9 +44,10 @@ impl Desk {
             let report = desk.with(attempt, |conduct, _| conduct.failed(member, fault));
             report.await.inspect(|()| desk.news.notify_one())
         });
-        desk.answer(node, async |desk, _, Growth { attempt, member, disk, derived }| {
+        desk.answer(node, async |desk, _, Growth { attempt, member, disk, derived, names }| {
             let report = desk.with(attempt, |conduct, ledger| {
                 ledger.derived.insert(member, derived);
+                ledger.names.extend(names);
                 conduct.measured(member, disk);
             });
             report.await.inspect(|()| desk.news.notify_one())
@@ -99,6 +100,12 @@ impl Desk {
             *sums.entry(*cause).or_default() += triples;
         }
         most_derived(&sums)
+    }
+
+    /// The predicates that those members have named.
+    pub fn names(&self) -> Names {
+        let seated = self.seated.lock();
+        seated.iter().flat_map(|(_, ledger)| ledger).flat_map(|ledger| ledger.names.clone()).collect()
     }
 
     pub fn answering(&self, nodes: BTreeSet<NodeId>) {

@@ -8,7 +8,7 @@ use tessera_catalog::{Catalog, Checkpoint, NodeId, Round, RuleCounts};
 use tessera_engine::{RuleStatistics, Statistics};
 use tessera_rules::RuleSet;
 
-use crate::run::calls::{Costs, Derived};
+use crate::run::calls::{Costs, Derived, Names};
 
 /// A member is a straggler once it has taken this many times as long as the typical one ...
 const STRAGGLER_RATIO: f64 = 4.0;
@@ -20,6 +20,7 @@ pub struct Ledger {
     pub straggler: Option<NodeId>,
     /// What each member has derived most, in the rounds that have not ended too.
     pub derived: BTreeMap<NodeId, Derived>,
+    pub names: Names,
     started: Instant,
     /// The names of the rules, as the engine numbers them.
     rules: Vec<String>,
@@ -41,6 +42,7 @@ impl Ledger {
         Self {
             straggler: None,
             derived: BTreeMap::new(),
+            names: Names::new(),
             started: Instant::now(),
             rules: rules.into_iter().map(|rule| rule.name).collect(),
             waiting: BTreeMap::new(),

@@ -80,7 +80,10 @@ async fn propose(node: &Node, desk: &Desk, mut command: Command) {
         Command::EndAttempt { attempt, reason, .. } => tracing::warn!(%attempt, reason, "ending an attempt"),
         Command::FailRun { run, reason, .. } => tracing::error!(run, reason, "the run has failed"),
         Command::StopRunaway { attempt, reason, .. } => {
-            *reason = format!("{reason}. {}", causes::describe(node, *attempt, desk.most_derived()).await);
+            *reason = format!(
+                "{reason}. {}",
+                causes::describe(node, *attempt, desk.most_derived(), &desk.names()).await
+            );
             tracing::error!(reason, "stopping the run");
         }
         _ => {}

@@ -24,7 +24,8 @@ impl Member {
         let segment_bytes = measured.segment_bytes * self.catalog.copies.segment as u64;
         let run_bytes = self.bytes_of_earlier_attempts() + segment_bytes + measured.scratch_bytes;
         let disk = DiskUse { run_bytes, room_bytes: measured.room_bytes };
-        self.ask(&Growth { attempt: self.attempt, member: self.id, disk, derived: measured.derived }).await;
+        let (derived, names) = (measured.derived, measured.names);
+        self.ask(&Growth { attempt: self.attempt, member: self.id, disk, derived, names }).await;
     }
 
     fn bytes_of_earlier_attempts(&self) -> u64 {
