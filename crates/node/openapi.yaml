@@ -81,6 +81,7 @@ paths:
   /runs:
     post:
       summary: Start a run, or name the one in progress
+      description: With nothing waiting, and unless it is a rebuild, the run ends at once as `published` with the version that there is.
       security: [token: [write]]
       parameters:
         - { name: rebuild, in: query, schema: { type: boolean }, description: Start from the saved batches alone. }

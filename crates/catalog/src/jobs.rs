@@ -53,10 +53,12 @@ impl Catalog {
 
     pub(crate) fn open(&mut self, owner: Holder, purpose: &Purpose) -> Result<JobId, Refusal> {
         self.check_current(owner)?;
-        if let Purpose::Read(version) = *purpose
-            && self.closure(version).is_none()
-        {
-            return Err(Refusal::VersionDropped(version));
+        if let Purpose::Read(version) = *purpose {
+            let closure = self.closure(version).ok_or(Refusal::VersionDropped(version))?;
+            // Such a reader cannot finish, and one after another would keep the version for ever.
+            if self.is_lost(&closure) {
+                return Err(Refusal::VersionLost(version));
+            }
         }
         let id = self.new_job_id();
         self.jobs.insert(id, Arc::new(Job { owner, purpose: purpose.clone() }));

@@ -48,6 +48,8 @@ pub enum Refusal {
     UnknownBatch(String),
     #[error("version {0} is not kept")]
     VersionDropped(u64),
+    #[error("part of version {0} is lost, and a later version takes its place")]
+    VersionLost(u64),
     #[error("a restore has not finished; if it was interrupted, run `tessera restore` again")]
     Restoring,
     #[error("only an empty cluster can be restored into")]

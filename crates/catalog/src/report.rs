@@ -103,6 +103,11 @@ pub struct AttemptReport {
 }
 
 impl Report {
+    /// Whether it has published a version of its own. A run with nothing to do names the one that there is.
+    pub fn has_made_version(&self) -> bool {
+        self.state == RunState::Published && !self.attempts.is_empty()
+    }
+
     pub(crate) fn add_attempt(&mut self, attempt: AttemptReport) {
         self.rounds.retain(|round| round.round < attempt.from_round);
         if attempt.from_round == 0 {
@@ -148,6 +153,21 @@ impl Catalog {
             self.reports.remove(&run);
         }
         run
+    }
+
+    /// Records a run that has nothing to do. Several in a row are one, so that they displace no other reports.
+    pub(crate) fn add_idle_report(&mut self, at_ms: u64) -> u64 {
+        let version = self.latest().version;
+        match self.reports.get_max() {
+            Some((run, last)) if last.state == RunState::Published && !last.has_made_version() => *run,
+            _ => self.add_report(Report {
+                state: RunState::Published,
+                version,
+                started_ms: at_ms,
+                ended_ms: Some(at_ms),
+                ..Report::default()
+            }),
+        }
     }
 
     /// The report of the run in progress.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::refusal::require;
 use crate::{
     AttemptReport, Catalog, Closure, Content, FileId, JobId, Label, LayoutId, NodeId, Placement, Refusal,
-    Report, Round, RuleCounts, RunState, planted,
+    Report, Round, RuleCounts, RunState, planted, policy,
 };
 
 /// The log is sealed with an attempt's third feed, so a steady stream of batches cannot keep it going.
@@ -146,6 +146,9 @@ impl Catalog {
     pub(crate) fn start_run(&mut self, rebuild: bool, at_ms: u64) -> u64 {
         if let Some(run) = &self.run {
             return run.id;
+        }
+        if !rebuild && !self.has_news() && !policy::needs_recomputing(self) {
+            return self.add_idle_report(at_ms);
         }
         let latest = self.closures.get(&self.latest().version);
         let closure = latest.filter(|closure| !rebuild && !self.is_outdated(closure)).cloned();

@@ -236,8 +236,13 @@ impl Catalog {
 
     /// Whether some segment of a closure is on no node, or only on nodes that are gone.
     pub(crate) fn is_lost(&self, closure: &Closure) -> bool {
+        closure.partitions.iter().any(|segments| self.is_any_lost(segments))
+    }
+
+    /// Whether one of these segments is on no node, or only on nodes that are gone.
+    pub fn is_any_lost(&self, segments: &[FileId]) -> bool {
         let is_gone = |node: &NodeId| self.nodes[node].health == Health::Gone;
-        closure.partitions.iter().flatten().any(|id| self.files[id].holders.iter().all(is_gone))
+        segments.iter().any(|id| self.files[id].holders.iter().all(is_gone))
     }
 
     /// Forgets whatever only this closure, which has been taken out of the catalog, referred to.

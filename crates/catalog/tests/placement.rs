@@ -15,7 +15,7 @@ fn cluster(machines: usize, nodes_each: usize, workers: &[u32]) -> Catalog {
         .map(|node| profile(node, node / nodes_each, workers[node % workers.len()]));
     let mut catalog = Catalog::default();
     catalog.apply(&Command::Create { nodes: nodes.collect(), rules: Rules::default() }).unwrap();
-    catalog.apply(&Command::StartRun { rebuild: false, at_ms: 0 }).unwrap();
+    catalog.apply(&Command::StartRun { rebuild: true, at_ms: 0 }).unwrap();
     let mut nodes = catalog.usable_nodes();
     nodes.pop_last();
     attempt(&mut catalog, &nodes);

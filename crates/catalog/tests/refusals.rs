@@ -328,3 +328,20 @@ fn versions_under_the_same_rules_share_one_copy_of_them() {
     // Version 0 has no rules.
     assert_eq!(catalog.rule_sets.len(), 3);
 }
+
+#[test]
+fn a_lost_version_takes_no_new_reader_and_is_recomputed_though_nothing_waits() {
+    let mut catalog = running();
+    let (read, run) =
+        (Open { owner: holder(2), purpose: Purpose::Read(1) }, StartRun { rebuild: false, at_ms: 0 });
+    for command in [checkpoint(true, &[0, 1]), publish(), read.clone(), run.clone()] {
+        catalog.apply(&command).unwrap();
+    }
+    assert_eq!(catalog.run, None);
+    for node in [0, 1] {
+        catalog.apply(&Lost { holder: holder(node), files: vec![file(ATTEMPT.0)] }).unwrap();
+    }
+    assert_eq!(catalog.apply(&read), Err(Refusal::VersionLost(1)));
+    catalog.apply(&run).unwrap();
+    assert!(catalog.run.is_some());
+}

@@ -53,6 +53,11 @@ pub fn show(client: &Client, report: &Run, json: bool) -> anyhow::Result<()> {
         RunState::Published => {}
     }
     let triples = count(client.version(Some(*version))?.triples);
+    if report.attempts.is_empty() {
+        return print(format!(
+            "nothing was waiting: version {version} stays, with {triples} triples in canonical form"
+        ));
+    }
     print(format!("published version {version} in {seconds:.2} s: {triples} triples in canonical form"))?;
     if !report.derived_by_rule.is_empty() {
         print(format!("\n{}", rule_table(&report.derived_by_rule)))?;

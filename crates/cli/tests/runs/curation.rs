@@ -177,7 +177,7 @@ fn a_report_counts_predicates_as_the_exports_do_and_outlasts_its_version() {
     assert!((1..=report.rounds[1].derived * 5 / 4).contains(&report.rounds[1].shipped));
     assert_eq!(Vec::from_iter(report.load.iter().map(|node| node.work.len())), [2, 2, 2]);
 
-    (0..3).for_each(|_| drop(site.run(false)));
+    (0..3).for_each(|_| drop(site.run_on_an_empty_batch()));
     // The export above keeps it for a moment after its end, and so would another.
     super::wait_until("version 2 is dropped", || {
         site.get(0, "/sparql?version=2&query=ASK%7B%7D").status == 410

@@ -242,6 +242,24 @@ fn corrupt_files_that_a_run_comes_upon_are_replaced() {
 }
 
 #[test]
+fn readers_of_a_lost_version_are_refused_at_once_and_do_not_keep_it() {
+    let mut site = Site::before_a_night(3);
+    (0..3).for_each(|node| site.kill(node));
+    site.remove_bundles();
+    (0..3).flat_map(|node| site.segments(node)).for_each(|path| fs::remove_file(path).unwrap());
+    site.start_all();
+    std::thread::scope(|scope| {
+        for node in 0..3 {
+            let site = &site;
+            scope.spawn(move || {
+                wait_until("version 1 is dropped", || site.get(node, "/versions/1/triples").status == 410)
+            });
+        }
+    });
+    site.assert_exact(2, 2);
+}
+
+#[test]
 fn a_closure_whose_segments_are_all_destroyed_is_recomputed_unasked() {
     let mut site = Site::before_a_night(3);
     site.run(false);

@@ -91,6 +91,12 @@ impl Site {
         report
     }
 
+    /// Publishes a version that is equal to the one before.
+    fn run_on_an_empty_batch(&self) -> Run {
+        self.save(&format!("empty-{}", self.ask("GET", "/versions/latest", &[])["version"]), b"");
+        self.run(false)
+    }
+
     fn run(&self, rebuild: bool) -> Run {
         self.await_publication(self.start_run(rebuild))
     }

@@ -52,9 +52,23 @@ fn a_night_works_in_proportion_to_what_is_new_and_reports_it() {
     assert!(night.written_bytes > 0 && night.closure_bytes > 0);
     assert_eq!(site.get(0, "/runs/3").status, 404);
 
-    let idle = site.run(false);
-    assert_eq!((idle.rounds.len(), idle.written_bytes), (1, 0));
-    site.assert_exact(idle.version, 2);
+    let equal = site.run_on_an_empty_batch();
+    assert_eq!((equal.version, equal.rounds.len(), equal.written_bytes), (3, 1, 0));
+    site.assert_exact(3, 3);
+}
+
+#[test]
+fn a_run_with_nothing_waiting_ends_with_the_version_that_there_is() {
+    let site = Site::start(1);
+    assert_eq!(site.run(false).version, 0);
+    site.save_night(0);
+    let (first, idle) = (site.run(false), site.run(false));
+    assert_eq!((first.version, idle.version, idle.attempts.len()), (1, 1, 0));
+    assert!(site.tessera(&["run"]).starts_with("nothing was waiting: version 1 "));
+    assert_eq!(site.run(false).run, idle.run, "such runs displace no other reports");
+    assert_eq!((site.report(idle.run).changes, site.get(0, "/versions/2").status), (None, 404));
+    assert_eq!(site.run(true).version, 2);
+    site.assert_exact(2, 1);
 }
 
 #[test]

@@ -17,13 +17,13 @@ fn segments_do_not_pile_up() {
     (8..=10).for_each(|version| _ = site.assert_exact(version, version as usize));
 
     // A night adds about ten segments to each partition. Only the latest version is merged, and the older ones
-    // that are kept hold on to their files, so runs without news must displace them before files can be counted.
+    // that are kept hold on to their files, so equal versions must displace them before files can be counted.
     let mut version = 10;
     wait_until("few segments are left", || {
-        version = site.run(false).version;
+        version = site.run_on_an_empty_batch().version;
         site.segments(0).len() <= 7 * PARTITIONS_PER_NODE
     });
-    site.assert_exact(version, 10);
+    site.assert_exact(version, version as usize);
 }
 
 #[test]

@@ -190,7 +190,7 @@ impl Cluster {
     /// Publishes a version of one empty partition, which lies with the voters.
     pub async fn publish(&self, through: usize) {
         let node = self.node(through);
-        node.propose(Command::StartRun { rebuild: false, at_ms: 0 }).await.unwrap();
+        node.propose(Command::StartRun { rebuild: true, at_ms: 0 }).await.unwrap();
         let (term, run) = (node.local().term, node.local().run.as_ref().unwrap().id);
         let placement = Placement { homes: vec![node.status().voters] };
         let start = Command::StartAttempt { term, run, placement, afresh: true, at_ms: 0 };

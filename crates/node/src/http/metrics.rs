@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use tessera_catalog::{Catalog, RunState};
+use tessera_catalog::Catalog;
 
 use super::status::describe;
 use crate::Node;
@@ -55,7 +55,7 @@ fn of_node(node: &Node) -> Vec<Metric> {
 
 fn of_cluster(node: &Node, catalog: &Catalog) -> Vec<Metric> {
     let status = describe(node, catalog);
-    let published = catalog.reports.values().rfind(|report| report.state == RunState::Published);
+    let published = catalog.reports.values().rfind(|report| report.has_made_version());
     let published_ms = published.and_then(|report| report.ended_ms).unwrap_or(0);
     let round = catalog.run.as_ref().and_then(|run| run.round).unwrap_or(0);
     vec![

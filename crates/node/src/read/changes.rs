@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tessera_api::Changes;
-use tessera_catalog::{Catalog, Command, RunState};
+use tessera_catalog::{Catalog, Command};
 use tessera_query::{Closure, Comparison};
 use tessera_rules::RuleSet;
 
@@ -34,7 +34,7 @@ pub(super) async fn keep_noting(node: Arc<Node>) {
 
 /// The latest run that lacks its changes though its version can still be read, and that version.
 fn unnoted(catalog: &Catalog) -> Option<(u64, u64)> {
-    let published = catalog.reports.iter().rev().filter(|(_, report)| report.state == RunState::Published);
+    let published = catalog.reports.iter().rev().filter(|(_, report)| report.has_made_version());
     let mut kept = published.filter(|(_, report)| catalog.closure(report.version).is_some());
     kept.find(|(_, report)| report.changes.is_none()).map(|(run, report)| (*run, report.version))
 }

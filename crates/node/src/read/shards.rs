@@ -136,13 +136,16 @@ impl Replicas {
         let (mut overdue_at, mut awaited_max, mut tries) = (started + patience.slow, 0, 0);
         let mut trouble = "no node that is up holds it".to_owned();
         while let Some(open) = errands.iter().find(|errand| errand.reply.is_none()) {
-            if started.elapsed() > patience.limit || (weight != Weight::Heavy && tries == LOOK_UP_TRIES_MAX) {
-                let (partition, version) = (open.request.0, self.version.number);
+            let (routes, partition, version) = (self.routes()?, open.request.0, self.version.number);
+            let is_lost =
+                || routes.catalog.is_any_lost(&routes.catalog.closures[&version].partitions[partition]);
+            let is_hopeless =
+                (weight != Weight::Heavy && tries == LOOK_UP_TRIES_MAX) || (tries > 0 && is_lost());
+            if started.elapsed() > patience.limit || is_hopeless {
                 return Err(Error::Unavailable(format!(
                     "cannot read partition {partition} of version {version}: {trouble}"
                 )));
             }
-            let routes = self.routes()?;
             for (server, positions) in self.assign(&routes, &mut errands, awaited_max) {
                 let requests = positions.iter().map(|&position| errands[position].request.clone()).collect();
                 let ask = Ask { version: self.version.number, weight, requests };

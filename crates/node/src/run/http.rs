@@ -74,7 +74,10 @@ impl Awaited {
         catalog.reports.get(&run).is_some_and(|report| match report.state {
             RunState::Running | RunState::Erasing => true,
             RunState::Published => {
-                self == Self::Changes && report.changes.is_none() && catalog.closure(report.version).is_some()
+                self == Self::Changes
+                    && report.has_made_version()
+                    && report.changes.is_none()
+                    && catalog.closure(report.version).is_some()
             }
             RunState::Failed(_) | RunState::Runaway(_) | RunState::Cancelled => false,
         })
