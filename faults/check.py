@@ -10,7 +10,7 @@ from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 
-from . import reference
+from . import check_updates, reference
 
 STATUSES = {
     "put": {200, 201, 400, 409},
@@ -23,6 +23,8 @@ STATUSES = {
     "cancel": {200, 409},
     "version": {200, 404},
     "export": {200, 404, 410},
+    "changes": {200, 404, 410},
+    "update": {200, 202, 412},
     "query": {200, 404, 410},
     "status": {200},
     "explain": {200, 404, 422},
@@ -46,7 +48,9 @@ def shown(event):
     kind, body = event["kind"], event.get("body", {})
     if kind in ("version", "status") or kind == "run" and body["state"] == "published":
         return body["version"]
-    return {"query": event.get("version"), "explain": event.get("version"), "export": event.get("pinned")}.get(kind)
+    if kind in ("query", "explain", "update"):
+        return event.get("version")
+    return event["pinned"] if kind in ("export", "changes") else None
 
 
 def asks_for_latest(event):
@@ -59,7 +63,9 @@ class Record:
     def __init__(self, events):
         self.events = events
         self.versions = {event["body"]["version"]: event["body"] for event in self.of("version", 200)}
-        self.puts, self.deletes = defaultdict(list), defaultdict(list)
+        self.puts, self.updates, self.deletes = defaultdict(list), defaultdict(list), defaultdict(list)
+        for event in self.of("update"):
+            self.updates[event["batch"]].append(event)
         for event in self.of("put"):
             self.puts[event["batch"]].append(event)
         for event in self.of("withdraw"):
@@ -73,6 +79,8 @@ class Record:
             withdrawn |= set(self.versions[n]["withdrawn"])
             batches = (batches | set(self.versions[n]["batches"])) - withdrawn
             self.held.append(batches)
+        listed = (batch for n in range(self.known) for batch in self.versions[n]["batches"])
+        self.position = {batch: position for position, batch in enumerate(listed)}
 
         sightings = sorted((event for event in events if shown(event) is not None), key=lambda event: event["end"])
         self._ends = [event["end"] for event in sightings]
@@ -99,7 +107,17 @@ class Record:
     def acknowledgements(self, batch):
         return [put for put in self.puts[batch] if put["status"] in (200, 201)]
 
+    def contents(self, version):
+        """Those of its batches, in order. None if one is in doubt.
+
+        A doubt is left only if the test broke off or an id was abused, and both are reported by other checks.
+        """
+        possible = [self.possible_contents(batch) for batch in sorted(self.held[version], key=self.position.get)]
+        return [min(choices) for choices in possible] if all(len(choices) == 1 for choices in possible) else None
+
     def possible_contents(self, batch):
+        if batch in self.updates:
+            return {update["content"] for update in self.updates[batch]}
         acknowledged = {put["content"] for put in self.acknowledgements(batch)}
         return acknowledged or {put["content"] for put in self.puts[batch] if not put["flaw"] and put["status"] != 409}
 
@@ -293,12 +311,10 @@ def contents_are_exact(record, expected):
     for event in record.of("export", 200) + record.of("query", 200):
         answers[shown(event)].append(event)
     tasks = {}
-    for version, held in enumerate(record.held):
-        contents = [record.possible_contents(batch) for batch in sorted(held)]
-        # A doubt is left only if the test broke off or an id was abused, and both are reported by other checks.
-        if all(len(choices) == 1 for choices in contents):
+    for version in range(record.known):
+        if (contents := record.contents(version)) is not None:
             questions = {"canonical"} | {event["question"] for event in answers[version]}
-            tasks[version] = ([min(choices) for choices in contents], record.versions[version]["rules"], questions)
+            tasks[version] = (contents, record.versions[version]["rules"], questions)
     for version, digests in zip(tasks, expected(list(tasks.values()))):
         if str(record.versions[version]["triples"]) != digests["canonical"].split("-")[0]:
             yield (
@@ -386,6 +402,10 @@ def check(events, expected):
     checks = [
         ("exact", contents_are_exact(record, expected)),
         ("saved", acknowledgements_stand(record)),
+        ("saved", check_updates.updates_stand(record)),
+        ("in order", check_updates.updates_are_in_order(record)),
+        ("exact", check_updates.changes_are_exact(record, expected)),
+        ("kept", check_updates.changes_are_kept(record)),
         ("rising", versions_only_rise(record)),
         ("idempotent", uploads_are_idempotent(record)),
         ("withdrawn", withdrawals_take_effect(record)),

@@ -9,7 +9,7 @@ import re
 import socket
 from urllib.parse import urlencode
 
-from . import look_ups
+from . import look_ups, updates
 from .queries import QUERIES, from_results
 
 
@@ -50,6 +50,16 @@ class Client:
     def purge(self, node):
         return self._request("purge", node, "POST", "/admin/purge", {})
 
+    def update(self, node, batch, operations, wait, if_match):
+        fields = dict(batch=batch, content=self.history.keep_sent(json.dumps(operations).encode()), if_match=if_match)
+        headers = {
+            "Content-Type": "application/sparql-update",
+            "Tessera-Batch": batch,
+            "If-Match": None if if_match is None else f'"{if_match}"',
+        }
+        path = "/sparql" if wait else "/sparql?wait=false"
+        return self._request("update", node, "POST", path, fields, body=updates.sparql(operations), headers=headers)
+
     def batch(self, node, batch):
         return self._request("batch", node, "GET", f"/batches/{batch}", dict(batch=batch))
 
@@ -86,6 +96,13 @@ class Client:
             lines=lambda text: text,
             meanwhile=meanwhile,
         )
+
+    def changes(self, node, since, pinned, form):
+        def rows(text):
+            return b"\n".join(line for line in text.splitlines() if not line.startswith((b"H ", b"TX", b"TC")))
+
+        path = f"/versions/{pinned}/changes?since={since}&form={form}"
+        return self._request("changes", node, "GET", path, dict(since=since, pinned=pinned, question=form), lines=rows)
 
     def query(self, node, name, pinned=None):
         parameters = QUERIES[name].parameters() if name in QUERIES else look_ups.parameters(name)

@@ -1,29 +1,46 @@
 """What a version should answer: `tessera reference` on its batches, and plain evaluation of queries over that."""
 
 import subprocess
+from dataclasses import dataclass
 from functools import cache
 from pathlib import Path
 
-from . import look_ups
+from . import look_ups, updates
 from .history import BLANK, digest
 from .queries import QUERIES
 
 
+@dataclass(frozen=True)
+class ChangesSince:
+    """Asks for the rows of the patch, in one form, from the version with these contents and rules."""
+
+    form: str
+    contents: tuple
+    rules: tuple
+
+
+def closure(binary, folder, contents, rules, graph):
+    """`graph` is "asserted" or a form of export. Updates touch only graphs of their own, so they are replayed apart."""
+    sent = [(path := Path(folder) / "sent" / f"{content}.nt", path.read_bytes()) for content in contents]
+    uploads = [(path, text) for path, text in sent if not updates.is_update(text)]
+    edited = updates.replay(text for _, text in sent if updates.is_update(text))
+    if graph == "asserted" or not sent:
+        texts = [text for _, text in uploads] + [edited]
+        return b"".join(dict.fromkeys(line for text in texts for line in text.splitlines(keepends=True)))
+    options = [f"--rules={name}" for name in rules] + (["--canonical"] if graph == "canonical" else [])
+    command = [binary, "reference", *options, *(path for path, _ in uploads), "-"]
+    return subprocess.run(command, input=edited, check=True, capture_output=True).stdout
+
+
 def expected(binary, folder, contents, rules, questions):
-    """Maps each question (a form of export, a query's name or a look-up) to the digest of its answer.
+    """Maps each question (a form of export, a query's name, a look-up or `ChangesSince`) to the digest of its answer.
 
     A question may also be a pair, of a graph and a line: whether that is in it.
     """
-    files = [Path(folder) / "sent" / f"{content}.nt" for content in contents]
 
     @cache
     def text(graph):
-        if graph == "asserted" or not files:
-            return b"".join(
-                dict.fromkeys(line for file in files for line in file.read_bytes().splitlines(keepends=True))
-            )
-        options = [f"--rules={name}" for name in rules] + (["--canonical"] if graph == "canonical" else [])
-        return subprocess.run([binary, "reference", *options, *files], check=True, capture_output=True).stdout
+        return closure(binary, folder, contents, rules, graph)
 
     @cache
     def triples(graph):
@@ -38,6 +55,10 @@ def expected(binary, folder, contents, rules, questions):
         return look_ups.index(triples(graph))
 
     def answer(question):
+        if isinstance(question, ChangesSince):
+            old = set(closure(binary, folder, question.contents, question.rules, question.form).splitlines())
+            new = set(text(question.form).splitlines())
+            return digest(b"\n".join([b"A " + line for line in new - old] + [b"D " + line for line in old - new]))
         if isinstance(question, tuple):
             graph, line = question
             return BLANK.sub(b"_:b", line.encode()) in lines(graph)

@@ -45,6 +45,8 @@ def play(binary, folder, name, seed):
             trial.workload.inquire(trial.cluster.secret)
         if scenario.look_ups:
             trial.workload.pester()
+        if scenario.updates:
+            trial.workload.edit()
         for fault in trial.rng.sample(scenario.faults, len(scenario.faults)):
             fault(trial)
         scenario.ending(trial)

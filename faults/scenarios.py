@@ -28,6 +28,7 @@ class Scenario:
     load: bool = True
     inquiries: bool = False
     look_ups: bool = False
+    updates: bool = False
     beginning: object = Trial.begin
     ending: object = Trial.conclude
     triples: int = 4000
@@ -142,6 +143,13 @@ SUITE = {
         inquiries=True,
     ),
     "look-ups": Scenario(5, [processes.pause, partitions.flapping, disks.old_disk], look_ups=True),
+    "updates": Scenario(
+        5,
+        [processes.kill, processes.storm, partitions.partition, disks.old_disk],
+        load=False,
+        updates=True,
+        ending=Trial.conclude_updates,
+    ),
     "shares": Scenario(5, [shares.paced_links, shares.crowd_of_exports], load=False),
     "guard": Scenario(5, [shares.guard_between_attempts], load=False),
     "restore-smaller": Scenario(5, [processes.storm], ending=backups.back_up_and_restore(3)),

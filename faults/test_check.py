@@ -1,11 +1,14 @@
 """The checker passes a good history, and names the right promise for each way of doctoring it."""
 
 import copy
+import json
 import unittest
 
 from .check import check
 from .history import digest
 from .queries import QUERIES, from_results
+from .reference import ChangesSince
+from .updates import NEXT, replay
 
 
 def closure(*contents):
@@ -14,10 +17,13 @@ def closure(*contents):
 
 def expected(tasks):
     """Here a batch's one fact is its content's name."""
-    return [
-        {asked: asked[1] in contents if isinstance(asked, tuple) else closure(*contents) for asked in questions}
-        for contents, _, questions in tasks
-    ]
+
+    def answer(asked, contents):
+        if isinstance(asked, ChangesSince):
+            return f"{closure(*asked.contents)} to {closure(*contents)}"
+        return asked[1] in contents if isinstance(asked, tuple) else closure(*contents)
+
+    return [{asked: answer(asked, contents) for asked in questions} for contents, _, questions in tasks]
 
 
 def put(batch, content, status, version=None, flaw=None):
@@ -28,6 +34,11 @@ def put(batch, content, status, version=None, flaw=None):
 def version(number, batches, withdrawn, triples, pinned=None):
     body = dict(version=number, batches=batches, withdrawn=withdrawn, rules=["rdfs"], triples=triples)
     return dict(kind="version", pinned=pinned, status=200, body=body)
+
+
+def update(batch, status, sequence, if_match=None):
+    body = {"batch": batch, "version": 3, "sequence": sequence}
+    return dict(kind="update", batch=batch, content=batch.upper(), if_match=if_match, status=status, body=body)
 
 
 PROOF = {"triple": "B", "leaves": [["B", "b"]]}
@@ -69,6 +80,14 @@ def good_history():
         "purge": dict(kind="purge", status=202, body={"run": 4}),
         "final": dict(kind="withdraw", batch="b", status=409, body={"version": 3}),
         "withdraw again": dict(kind="withdraw", batch="a", status=202, body={"version": 2}),
+        "update z": update("z", 202, 3, if_match=2),
+        "outdated": update("x", 412, None, if_match=2),
+        "update y": update("y", 200, 4) | {"version": 3},
+        "repeat z": update("z", 200, 3, if_match=2) | {"version": 3},
+        "v3": version(3, ["z", "y"], [], 3),
+        "changes": dict(kind="changes", since=2, pinned=3, question="expanded", status=200, digest="1-B to 3-B+Z+Y"),
+        "old changes": dict(kind="changes", since=0, pinned=3, question="expanded", status=410),
+        "v3 again": version(3, ["z", "y"], [], 3),
         "demand": dict(kind="demand", what="it works", met=True),
     }
     for time, event in enumerate(events.values()):
@@ -76,6 +95,7 @@ def good_history():
     return events
 
 
+V3 = ("v3", "v3 again")
 STALE = {"version": 1, "etag": '"1"', "digest": closure("A", "B")}
 
 # (the promise, words of the finding, {event: changes}). A change to "body" is merged into it.
@@ -92,6 +112,18 @@ DOCTORED = [
     ("erased", "without a purge", {"purge": {"start": 99, "end": 100}}),
     ("erased", "both taken and refused", {"withdraw again": {"status": 409}}),
     ("erased", "before a purge was withdrawn", {"final": {"status": 202}}),
+    ("saved", "update is not in version 3", {name: {"body": {"batches": ["z"]}} for name in V3}),
+    ("saved", "refused, and took effect", {name: {"body": {"batches": ["z", "y", "x"]}} for name in V3}),
+    ("saved", "without a condition", {"outdated": {"if_match": None}}),
+    ("saved", "update's acknowledgement changed", {"repeat z": {"body": {"sequence": 5}}}),
+    ("saved", "before a version held it", {"update y": {"version": 2}}),
+    ("in order", "sequence numbers", {"update y": {"body": {"sequence": 2}}}),
+    ("in order", "sent later", {name: {"body": {"batches": ["y", "z"]}} for name in V3}),
+    ("in order", "lacked an earlier batch", {"update y": {"if_match": 2}}),
+    ("exact", "changes are not", {"changes": {"digest": "1-B to 3-B+Y+Z"}}),
+    ("kept", "denied", {"old changes": {"status": 404}}),
+    ("kept", "before the latest", {"old changes": {"since": 2}}),
+    ("rising", "served after", {"v3": version(2, [], ["a"], 1)}),
     ("explained", "another fact", {"proof": {"body": {"triple": "A"}}}),
     ("explained", "does not hold", {"proof": {"body": {"leaves": [["A", "a"]]}}}),
     ("explained", "not in b", {"proof": {"body": {"leaves": [["A", "b"]]}}}),
@@ -129,7 +161,7 @@ DOCTORED = [
     ("on record", "two records", {"v1 again": {"body": {"rules": []}}}),
     ("on record", "never sent whole", {name: {"body": {"batches": ["c"]}} for name in ("v2", "v2 again")}),
     ("on record", "held twice", {name: {"body": {"batches": ["b"]}} for name in ("v2", "v2 again")}),
-    ("on record", "no record", {"run": {"body": {"version": 3}}}),
+    ("on record", "no record", {"run": {"body": {"version": 4}}}),
     ("delayed, never wrong", "got 500", {"busy": {"status": 500}}),
     ("delayed, never wrong", "Retry-After", {"busy": {"retry_after": None}}),
     ("delayed, never wrong", "problem+json", {"dropped": {"type": "text/plain"}}),
@@ -169,6 +201,13 @@ class Answers(unittest.TestCase):
         self.assertEqual(plain, digest(b"_:y <p> <b> .\n<a> <p> _:y .\n"))
         self.assertNotEqual(plain, digest(b"<a> <p> _:x .\n_:x <p> <b> .\n_:x <p> <b> .\n"))
         self.assertNotEqual(plain, digest(b"<a> <p> _:x .\n_:x <p> <c> .\n"))
+
+    def test_updates_are_replayed_in_order_and_graph_by_graph(self):
+        link, other = f"<a> {NEXT} <b> .", "<a> <p> <b> ."
+        first = [["insert", "g", link], ["insert", "g", other], ["insert", "h", other], ["insert", "i", link]]
+        second = [["delete", "g", other], ["clear", "i", None], ["reverse", "g", None]]
+        contents = [json.dumps(operations) for operations in (first, second)]
+        self.assertEqual(replay(contents).decode(), f"{other}\n<b> {NEXT} <a> .\n")
 
     def test_a_join_is_evaluated_and_written_as_the_server_would(self):
         (_, kind, reached), (_, within, _) = QUERIES["places"].terms()

@@ -55,6 +55,17 @@ class Trial:
             pause=0.5,
         )
 
+    def conclude_updates(self):
+        """The checker would also pass a history in which no update and no change got through."""
+
+        def has_each_kind(_):
+            done = [event for event in list(self.history.events) if event.get("status") == 200]
+            conditions = {event["if_match"] is None for event in done if event["kind"] == "update"}
+            return len(conditions) == 2 and any(it["kind"] == "changes" and it["digest"][0] != "0" for it in done)
+
+        self.progress.demand("updates are published, and their changes read", [None], has_each_kind)
+        self.conclude()
+
     def read_records(self):
         """A restored cluster is not the one whose history this is."""
         if not self.cluster.replaced:

@@ -5,7 +5,7 @@ import random
 import tempfile
 import threading
 
-from . import data, look_ups
+from . import data, look_ups, updates
 from .client import Client
 from .cluster import make_token
 from .queries import QUERIES
@@ -68,6 +68,11 @@ class Workload:
         for node in self.nodes * 4:
             self._repeat(lambda rng, node=node: self.look_up(rng, node), 0.3)
 
+    def edit(self):
+        """Adds clients that send SPARQL updates, and others that read the versions and the changes between them."""
+        for client, pause in [(self.update, 0.6)] * 3 + [(self.follow, 0.2), (self.audit, 0.2)]:
+            self._repeat(client, pause)
+
     def watch(self, node):
         """Each node has a reader of its own, so that a request is waiting whenever a paused node wakes."""
         self._repeat(lambda rng: self.read(rng, node), 0.2)
@@ -120,6 +125,24 @@ class Workload:
         if manner in ("twice", "conflict"):
             self._save(rng, batch, text if manner == "twice" else other, repeat)
         self.client.batch(rng.choice(self.nodes), batch)
+
+    def update(self, rng):
+        """Retries under the same id, and then reads what it has written."""
+        batch, operations, if_match = f"update-{next(self._numbers)}", updates.draw(rng), None
+        if rng.random() < 0.25 and (seen := self.client.version(rng.choice(self.nodes)))["status"] == 200:
+            operations, if_match = updates.reversal(rng), seen["body"]["version"]
+        wait, answers_wanted = rng.random() < 0.7, rng.choice([1, 1, 2])
+        while answers_wanted and not self._stopping.is_set():
+            if self.client.update(rng.choice(self.nodes), batch, operations, wait, if_match)["status"] in (None, 503):
+                self._stopping.wait(0.3)
+            else:
+                answers_wanted -= 1
+        self.client.query(rng.choice(self.nodes), "reached")
+
+    def follow(self, rng):
+        pinned = max(0, self.latest + rng.choice([-1, 0, 0, 0, 1]))
+        since = max(0, pinned - rng.choice([1, 1, 1, 2, 4]))
+        self.client.changes(rng.choice(self.nodes), since, pinned, rng.choice(FORMS))
 
     def night(self, rng):
         night = sum(batch.startswith("night") for batch in self.saved)

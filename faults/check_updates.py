@@ -1,0 +1,67 @@
+"""The checks of `check` that concern SPARQL updates and the feed of changes."""
+
+import itertools
+from collections import defaultdict
+
+from .reference import ChangesSince
+
+
+def updates_stand(record):
+    for batch, sent in record.updates.items():
+        taken = [update for update in sent if update["status"] in (200, 202)]
+        refused = [update for update in sent if update["status"] == 412]
+        if refused and (taken or batch in record.position):
+            yield "an update was refused, and took effect", sent
+        if refused and refused[0]["if_match"] is None:
+            yield "an update without a condition was refused", refused
+        for update in taken:
+            version = update["body"]["version"]
+            if update["body"] != taken[0]["body"] or update["body"]["batch"] != batch:
+                yield "an update's acknowledgement changed", taken
+            elif version < record.known and batch not in record.versions[version]["batches"]:
+                yield f"a saved update is not in version {version}", [update, record.versions[version]]
+            elif update["status"] == 200 and update.get("version", -1) < version:
+                yield "an update was answered before a version held it", [update]
+
+
+def updates_are_in_order(record):
+    """Versions list them by their sequence numbers, which follow real time, and none has jumped its condition."""
+    listed = sorted(record.updates.keys() & record.position.keys(), key=record.position.get)
+    taken = {batch: [it for it in record.updates[batch] if it["status"] in (200, 202)] for batch in listed}
+    answers = [taken[batch][0] for batch in listed if taken[batch]]
+    for earlier, later in itertools.pairwise(answers):
+        if earlier["body"]["sequence"] >= later["body"]["sequence"]:
+            yield "updates took effect against their sequence numbers", [earlier, later]
+    sent_last = None
+    for batch in listed:
+        first = min(record.updates[batch], key=lambda update: update["start"])
+        if sent_last and any(answer["end"] < sent_last["start"] for answer in taken[batch]):
+            yield "an update took effect after one that was sent later", [*taken[batch], sent_last]
+        sent_last = max(sent_last or first, first, key=lambda update: update["start"])
+        if (matched := first["if_match"]) is not None and matched < record.known:
+            if record.position[batch] != sum(len(record.versions[n]["batches"]) for n in range(matched + 1)):
+                yield f"an update was saved, though version {matched} lacked an earlier batch", [first]
+
+
+def changes_are_exact(record, expected):
+    """The rows are those by which the reference's two closures differ, and no others."""
+    answers = defaultdict(list)
+    for event in record.of("changes", 200):
+        since, pinned = event["since"], event["pinned"]
+        if pinned < record.known and None not in (earlier := record.contents(since), record.contents(pinned)):
+            question = ChangesSince(event["question"], tuple(earlier), tuple(record.versions[since]["rules"]))
+            answers[pinned].append((question, event))
+    tasks = [(record.contents(n), record.versions[n]["rules"], {it for it, _ in asked}) for n, asked in answers.items()]
+    for asked, digests in zip(answers.values(), expected(tasks)):
+        for question, event in asked:
+            if event["digest"] != digests[question]:
+                yield f"the changes are not those of the reference: expected {digests[question]}", [event]
+
+
+def changes_are_kept(record):
+    for event in record.of("changes", 404, 410):
+        (floor, before), (ceiling, after) = record.floor(event["start"]), record.ceiling(event["end"])
+        if event["status"] == 404 and event["pinned"] <= floor:
+            yield "the changes of a published version were denied", [*before, event]
+        elif event["status"] == 410 and event["since"] >= ceiling - 1:
+            yield "the version before the latest was dropped", [event, *after]

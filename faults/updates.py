@@ -1,0 +1,67 @@
+"""SPARQL updates on a few named graphs, and what a sequence of them leaves there.
+
+An update is a list of operations: `[verb, graph, line of N-Triples]`. They draw on so few triples that their order
+matters, and that deletions cut chains, split cliques and hit triples which another graph still asserts.
+"""
+
+import json
+from collections import defaultdict
+
+from .data import ntriples, term
+
+GRAPHS = [term(f":graph-{number}") for number in range(3)]
+NEXT = term(":next")
+TRIPLES = (
+    ntriples(
+        [f":edited-{i} :next :edited-{i + 1}" for i in range(6)]
+        + [f":edited-{i} rdf:type :Reached" for i in (0, 3)]
+        + [f":alias-{i} owl:sameAs :alias-{i + 1}" for i in range(3)]
+        + [":alias-0 owl:sameAs :edited-2", ":alias-3 owl:sameAs :edited-5", ":Step rdfs:subClassOf :Edited"]
+    )
+    .decode()
+    .splitlines()
+)
+
+
+def draw(rng):
+    verbs = rng.choices(["insert", "delete", "clear"], [10, 8, 1], k=rng.randint(1, 6))
+    return [[verb, rng.choice(GRAPHS), rng.choice(TRIPLES)] for verb in verbs]
+
+
+def reversal(rng):
+    """Turns a graph's links round. Its WHERE sees all earlier batches only if it is sent with If-Match."""
+    return [["reverse", rng.choice(GRAPHS), None]]
+
+
+def sparql(operations):
+    def text(verb, graph, line):
+        def within(pattern):
+            return f"{{ GRAPH {graph} {{ {pattern} }} }}"
+
+        if verb == "reverse":
+            links = within(f"?s {NEXT} ?o")
+            return f"DELETE {links} INSERT {within(f'?o {NEXT} ?s')} WHERE {links}"
+        return f"CLEAR SILENT GRAPH {graph}" if verb == "clear" else f"{verb.upper()} DATA {within(line)}"
+
+    return " ;\n".join(text(*operation) for operation in operations).encode()
+
+
+def is_update(content):
+    """Whether a batch's recorded content is a list of operations in JSON, and not N-Triples."""
+    return content.startswith(b"[")
+
+
+def replay(contents):
+    """What the graphs assert together after these updates, as N-Triples."""
+    graphs = defaultdict(set)
+    for verb, graph, line in (operation for content in contents for operation in json.loads(content)):
+        if verb == "insert":
+            graphs[graph].add(line)
+        elif verb == "delete":
+            graphs[graph].discard(line)
+        elif verb == "clear":
+            graphs[graph].clear()
+        else:
+            triples = [line.split()[:3] for line in graphs[graph]]
+            graphs[graph] = {f"{o} {p} {s} ." if p == NEXT else f"{s} {p} {o} ." for s, p, o in triples}
+    return "".join(line + "\n" for line in sorted(set().union(*graphs.values()))).encode()
