@@ -39,6 +39,9 @@ impl<'a> Site<'a> {
 pub(super) type Wanted = [Id; 3];
 const ANY: Id = Id::MAX;
 
+/// A list with this many entries is read only once to be counted.
+const LONG_LIST: usize = 64;
+
 /// `None` if nothing can match.
 #[inline(always)]
 pub(super) fn wanted(probe: &Probe, registers: &[Id]) -> Option<Wanted> {
@@ -76,6 +79,8 @@ pub(super) struct Lookup<'a> {
     /// If the atom has a key but no predicate: the entries for all shipped rows, by key and value.
     prefetched: Vec<Entry>,
     buffer: Vec<Entry>,
+    /// The number of matches of each long list that has been counted.
+    counts: HashMap<Wanted, usize>,
 }
 
 impl<'a> Lookup<'a> {
@@ -149,6 +154,23 @@ impl<'a> Lookup<'a> {
             }
         });
         self.read_on(site, probe);
+    }
+
+    /// How many matches [`Lookup::fetch`] would give. A look-up is used either for this or for that.
+    #[inline]
+    pub fn count(&mut self, site: &Site<'a>, probe: &Probe, wanted: Wanted, has_arrived: bool) -> usize {
+        if !self.is_for(wanted) {
+            self.aim(site, probe, wanted, has_arrived);
+            self.matches.clear();
+            if !self.counts.contains_key(&wanted) {
+                self.fetch(site, probe);
+                self.counts.extend((self.matches.len() >= LONG_LIST).then_some((wanted, self.matches.len())));
+            }
+        }
+        match self.matches().len() {
+            0 => self.counts.get(&wanted).copied().unwrap_or(0),
+            count => count,
+        }
     }
 
     #[inline]

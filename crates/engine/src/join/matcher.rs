@@ -304,18 +304,14 @@ impl<'a> Search<'a> {
         has_arrived: bool,
         sink: &mut impl Sink,
     ) -> Option<u64> {
-        let wanted = wanted(probe, &self.registers)?;
-        if !lookup.is_for(wanted) {
-            lookup.aim(self.site, probe, wanted, has_arrived);
-            lookup.fetch(self.site, probe);
-        }
+        let count = lookup.count(self.site, probe, wanted(probe, &self.registers)?, has_arrived);
         match lookup.route {
             Route::Away(Address::Everyone) => Some(MANY),
             Route::Away(address) => {
                 self.ship(position, address, sink);
                 None
             }
-            _ => Some(lookup.matches().len() as u64),
+            _ => Some(count as u64),
         }
     }
 

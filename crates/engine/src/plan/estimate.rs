@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use tessera_store::{Id, Order};
 
-use super::instance::{Instance, Variant};
+use super::instance::{Instance, Source, Variant};
 use crate::{
     cardinalities::Cardinalities,
     degrees::{Degrees, Question},
@@ -30,7 +30,7 @@ pub(super) struct End {
     pub keys: f64,
     /// How many times more triples the term of a random triple has than a random term.
     pub skew: f64,
-    /// If this end is fixed, the share of the triples that have that term. Else 1.
+    /// If the rules name this end's terms, the share of the triples that have one of those. Else 1.
     pub share: f64,
     pub is_measured: bool,
 }
@@ -43,18 +43,27 @@ fn sampled_predicates(instance: &Instance, atom: usize, cardinalities: &Cardinal
     counts
 }
 
-fn fixed_key(instance: &Instance, atom: usize, order: Order) -> Option<Id> {
-    let [key, _] = instance.form.data[atom].ends(order);
-    instance.is_fixed(key).then(|| instance.rows[0][key])
+/// The terms that one end of an atom is limited to: a constant, or one from each of the rules that share the form.
+fn listed_keys(instance: &Instance, atom: usize, order: Order) -> Option<Vec<Id>> {
+    let ([key, _], form) = (instance.form.data[atom].ends(order), &instance.form);
+    let is_of_rules = form.schema.is_empty() && instance.is_fixed(form.data[atom].predicate);
+    match instance.sources[key] {
+        Source::Fixed => Some(vec![instance.rows[0][key]]),
+        Source::Column if is_of_rules => Some(instance.values(key)),
+        _ => None,
+    }
 }
 
 /// What is worth measuring before `instance` is planned. Two atoms leave too little choice.
 pub(super) fn questions(instance: &Instance, cardinalities: &Cardinalities) -> Vec<Question> {
     let mut questions = Vec::new();
     for atom in (0..instance.form.data.len()).filter(|_| instance.form.data.len() > 2) {
-        for (predicate, _) in sampled_predicates(instance, atom, cardinalities) {
-            let question = |order| Question { predicate, order, key: fixed_key(instance, atom, order) };
-            questions.extend([Order::BySubject, Order::ByObject].map(question));
+        for order in [Order::BySubject, Order::ByObject] {
+            let keys = listed_keys(instance, atom, order)
+                .map_or(vec![None], |listed| listed.into_iter().map(Some).collect());
+            for (predicate, _) in sampled_predicates(instance, atom, cardinalities) {
+                questions.extend(keys.iter().map(|&key| Question { predicate, order, key }));
+            }
         }
     }
     questions
@@ -72,34 +81,11 @@ pub(super) fn estimates(
             .fold((0.0, 0.0), |(predicates, all), (_, count)| (predicates + 1.0, all + count.all() as f64));
         let (triples, sampled) = (size as f64, sampled_predicates(instance, atom, cardinalities));
         let end = |order| {
-            let key = fixed_key(instance, atom, order);
-            // Over the predicates that have been measured: their triples, keys, and triples weighted by degree.
-            let (mut measured, mut keys, mut weighted, mut matches) = (0.0, 0.0, 0.0, 0.0);
-            for &(predicate, now) in &sampled {
-                let Some(answer) = degrees.get(predicate, order, key) else { continue };
-                measured += now as f64;
-                keys += answer.keys;
-                weighted += answer.degree * now as f64;
-                matches += answer.degree + GROWTH_SHARE * now.saturating_sub(answer.triples) as f64;
-            }
-            match key {
-                _ if measured == 0.0 => {
-                    End { keys: (all / 2.0).max(1.0), skew: 1.0, share: 1.0, is_measured: false }
-                }
-                Some(_) => {
-                    let share = (matches * all / measured).clamp(0.5, triples) / triples;
-                    End { keys: 1.0, skew: 1.0, share, is_measured: true }
-                }
-                None => {
-                    let skew = (weighted / measured * keys / measured).max(1.0);
-                    End {
-                        keys: (keys * all / measured).clamp(1.0, all.max(1.0)),
-                        skew,
-                        share: 1.0,
-                        is_measured: true,
-                    }
-                }
-            }
+            let measured = match listed_keys(instance, atom, order) {
+                Some(listed) => listed_end(&sampled, order, &listed, [triples, all], degrees),
+                None => open_end(&sampled, order, all, degrees),
+            };
+            measured.unwrap_or(End { keys: (all / 2.0).max(1.0), skew: 1.0, share: 1.0, is_measured: false })
         };
         Estimate {
             triples,
@@ -108,4 +94,43 @@ pub(super) fn estimates(
         }
     };
     variant.sizes.iter().enumerate().map(estimate).collect()
+}
+
+/// An end that may be any term, of an atom that has `all` triples. `None` if no `sampled` predicate has been measured.
+fn open_end(sampled: &[(Id, u64)], order: Order, all: f64, degrees: &Degrees) -> Option<End> {
+    // Over the predicates that have been measured: their triples, keys, and triples weighted by degree.
+    let (mut measured, mut keys, mut weighted) = (0.0, 0.0, 0.0);
+    for &(predicate, now) in sampled {
+        let Some(answer) = degrees.get(predicate, order, None) else { continue };
+        measured += now as f64;
+        keys += answer.keys;
+        weighted += answer.degree * now as f64;
+    }
+    (measured > 0.0).then(|| End {
+        keys: (keys * all / measured).clamp(1.0, all.max(1.0)),
+        skew: (weighted / measured * keys / measured).max(1.0),
+        share: 1.0,
+        is_measured: true,
+    })
+}
+
+/// The same for an end that must be one of the `listed` terms. The atom ranges over `triples` of the `all`.
+fn listed_end(
+    sampled: &[(Id, u64)],
+    order: Order,
+    listed: &[Id],
+    [triples, all]: [f64; 2],
+    degrees: &Degrees,
+) -> Option<End> {
+    let (mut measured, mut keys, mut matches) = (0.0, 1, 0.0);
+    for &(predicate, now) in sampled {
+        let answers = || listed.iter().filter_map(|&key| degrees.get(predicate, order, Some(key)));
+        let Some(then) = answers().map(|answer| answer.triples).min() else { continue };
+        measured += now as f64;
+        keys = answers().filter(|answer| answer.degree > 0.0).count().max(keys);
+        matches += answers().map(|answer| answer.degree).sum::<f64>();
+        matches += GROWTH_SHARE * now.saturating_sub(then) as f64;
+    }
+    let share = (matches * all / measured).clamp(0.5, triples) / triples;
+    (measured > 0.0).then_some(End { keys: keys as f64, skew: 1.0, share, is_measured: true })
 }

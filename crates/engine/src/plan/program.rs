@@ -50,6 +50,8 @@ pub(crate) struct Program<'a> {
     stale: BTreeSet<usize>,
     /// For each predicate, those along which some chain carries it.
     chains: BTreeMap<Id, BTreeSet<Id>>,
+    /// The predicates that are symmetric and transitive, each with the rule that makes it transitive.
+    symmetric_and_transitive: BTreeMap<Id, usize>,
     /// The predicates whose symmetry and transitivity need no plans, because they have been closed.
     closed: Vec<Id>,
 }
@@ -68,9 +70,19 @@ impl<'a> Program<'a> {
             work: 0,
             former_shape: None,
         };
-        let (with_fresh_rows, stale, chains, closed) = Default::default();
+        let (with_fresh_rows, stale, chains, symmetric_and_transitive, closed) = Default::default();
         let entries = forms.into_iter().map(entry).collect();
-        Self { constants, entries, with_schema, with_shape, with_fresh_rows, stale, chains, closed }
+        Self {
+            constants,
+            entries,
+            with_schema,
+            with_shape,
+            with_fresh_rows,
+            stale,
+            chains,
+            symmetric_and_transitive,
+            closed,
+        }
     }
 
     /// The broadcast tables that [`Program::update`] needs, beyond those that it has had before.
@@ -111,6 +123,7 @@ impl<'a> Program<'a> {
         if shapes_changed {
             // How one chain is best run depends on the others.
             self.chains = self.find_chains();
+            self.symmetric_and_transitive = self.find_symmetric_and_transitive();
             self.stale.extend(&self.with_shape);
         }
     }
@@ -148,6 +161,16 @@ impl<'a> Program<'a> {
 
     /// The predicates that are both symmetric and transitive, but for `sameAs`, whose cliques are stored once.
     pub fn equivalences(&self) -> Vec<Equivalence> {
+        let equivalence = |(&predicate, &rule): (&Id, &usize)| Equivalence {
+            predicate,
+            rule,
+            was_closed: self.closed.contains(&predicate),
+        };
+        let all = self.symmetric_and_transitive.iter().map(equivalence);
+        all.filter(|it| Some(it.predicate) != self.constants.same_as()).collect()
+    }
+
+    fn find_symmetric_and_transitive(&self) -> BTreeMap<Id, usize> {
         let (mut symmetric, mut transitive) = (BTreeSet::new(), BTreeMap::new());
         for Entry { form, table, .. } in self.with_shape.iter().map(|&position| &self.entries[position]) {
             match form.shape {
@@ -159,16 +182,8 @@ impl<'a> Program<'a> {
                 _ => {}
             }
         }
-        let is_both =
-            |predicate: &Id| symmetric.contains(predicate) && Some(*predicate) != self.constants.same_as();
-        let both =
-            transitive.into_iter().filter(|(predicate, _)| is_both(predicate) && predicate.is_resource());
-        both.map(|(predicate, rule)| Equivalence {
-            predicate,
-            rule,
-            was_closed: self.closed.contains(&predicate),
-        })
-        .collect()
+        transitive.retain(|predicate, _| symmetric.contains(predicate) && predicate.is_resource());
+        transitive
     }
 
     pub fn closed(&self) -> &[Id] {

@@ -1,0 +1,191 @@
+//! What a user's rules cost: however they are written, whatever stands beside them, and on skewed data.
+//! Costs are counted, never timed.
+
+use tessera_conformance::{
+    engine::{Checkpoint, Setting},
+    turtle,
+};
+use tessera_engine::Statistics;
+use tessera_rdf::Chunk;
+use tessera_rules::{RuleFile, RuleSet};
+
+/// Workers and processes.
+const ONE_PROCESS: (usize, usize) = (4, 1);
+const FOUR_PROCESSES: (usize, usize) = (4, 4);
+
+fn setting((workers, processes): (usize, usize)) -> Setting {
+    Setting { processes, ..Setting::usual(workers) }
+}
+
+fn lines(count: u64, line: impl Fn(u64) -> String) -> String {
+    (0..count).map(|n| line(n) + " .\n").collect()
+}
+
+fn graph(parts: &[String]) -> Chunk {
+    turtle(parts.concat().trim_end())
+}
+
+/// A closure, and what the rules did for its latest input.
+struct Run {
+    closure: Checkpoint,
+    rounds: usize,
+    /// Of all rounds but the one that loaded the input.
+    joins: Statistics,
+    /// Of all rounds.
+    total: Statistics,
+}
+
+impl Run {
+    fn new(rules: &str, input: &Chunk, setting: &Setting) -> Self {
+        Self::after(&Checkpoint::empty(16), rules, input, setting)
+    }
+
+    fn after(start: &Checkpoint, rules: &str, input: &Chunk, setting: &Setting) -> Self {
+        let file = RuleFile { name: String::new(), text: format!("@prefix : <x:> . {rules}") };
+        let rules = RuleSet::parse(&[file]).unwrap();
+        let mut rounds = setting.run(&rules, start, &[vec![input.clone()]]).unwrap().split_off(1);
+        let sum = |rounds: &[Checkpoint]| {
+            let mut sum = Statistics::default();
+            rounds.iter().for_each(|round| sum.add(&round.statistics));
+            Statistics { exchanges: rounds.iter().map(|round| round.statistics.exchanges).sum(), ..sum }
+        };
+        let (joins, total) = (sum(&rounds[1..]), sum(&rounds));
+        Self { rounds: rounds.len(), joins, total, closure: rounds.pop().unwrap() }
+    }
+}
+
+/// Each of the three large relations gives a node ten others, so starting at the wrong end would make 2 million matches.
+#[test]
+fn a_body_costs_the_same_in_any_order_and_with_any_names() {
+    const NODES: u64 = 2000;
+    let mut work = Vec::new();
+    // Atoms are sorted by their predicates before they are planned, so the names matter more than the order.
+    for [a, b, c, tiny] in
+        [["a", "b", "c", "d"], ["d", "c", "b", "a"], ["b", "d", "a", "c"], ["c", "a", "d", "b"]]
+    {
+        let large =
+            |name| lines(10 * NODES, |n| format!(":n{} :{name} :n{}", n / 10, (n * 7 + n / 10) % NODES));
+        let input = graph(&[large(a), large(b), large(c), lines(3, |n| format!(":n{n} :{tiny} :end{n}"))]);
+        let mut body =
+            [format!("?v :{a} ?w"), format!("?w :{b} ?x"), format!("?x :{c} ?y"), format!("?y :{tiny} ?z")];
+        for _ in 0..2 {
+            let rule = format!("{{ {} }} => {{ ?v :found ?z }} .", body.join(" . "));
+            let joins = Run::new(&rule, &input, &setting(ONE_PROCESS)).joins;
+            assert!(joins.new > 500, "{rule}: {joins:?}");
+            work.push(joins.work);
+            body.reverse();
+        }
+    }
+    work.sort_unstable();
+    assert!(work[7] * 10 <= work[0] * 12 && work[7] < 30 * NODES, "{work:?}");
+}
+
+#[test]
+fn idle_rules_add_hardly_any_work_or_exchanges() {
+    let input = graph(&[
+        lines(5000, |n| format!(":n{n} :to :n{} ; a :Node", (n + 500).min(5000))),
+        lines(10, |n| format!(":n{n} a :Reached")),
+    ]);
+    let busy = "{ ?x a :Reached . ?x :to ?y } => { ?y a :Reached } . { ?x :to ?y . ?y :to ?z } => { ?x :skips ?z } .";
+    let idle = lines(5000, |n| match n % 5 {
+        0 => format!("{{ ?x a :C{n} }} => {{ ?x a :D{n} }}"),
+        1 => format!("{{ ?x a :C{n} . ?x :to ?y }} => {{ ?y a :C{n} }}"),
+        2 => format!("{{ ?x :to ?y . ?y :p{n} ?z }} => {{ ?x :q{n} ?z }}"),
+        3 => format!("{{ ?x :to ?y . ?y :to ?z . ?z a :C{n} }} => {{ ?x :q{n} ?z }}"),
+        _ => format!("{{ ?x :p{n} ?y . ?y :p{n} ?z }} => {{ ?x :p{n} ?z }}"),
+    });
+    let [alone, among_idle] =
+        [busy, &(busy.to_owned() + &idle)].map(|rules| Run::new(rules, &input, &setting(ONE_PROCESS)).joins);
+    assert_eq!(alone.new, among_idle.new);
+    // A body of two atoms is planned without a look at its constants. So the second thousand scan one atom, once.
+    assert!(among_idle.work <= alone.work + 5010, "{} against {}", among_idle.work, alone.work);
+    assert!(
+        among_idle.exchanges <= alone.exchanges + 2,
+        "{} against {}",
+        among_idle.exchanges,
+        alone.exchanges
+    );
+}
+
+/// Any two of the atoms have 9 million matches, which all go through the hub.
+#[test]
+fn triangles_over_a_hub_cost_their_edges() {
+    const SPOKES: u64 = 3000;
+    let rule = "{ ?x :to ?y . ?y :to ?z . ?z :to ?x } => { ?x :inTriangleWith ?y } .";
+    let spokes = |from, count| lines(count, |n| format!(":hub :to :n{0} . :n{0} :to :hub", from + n));
+    let rim = |from, count| lines(count, |n| format!(":n{} :to :n{}", from + 2 * n, from + 2 * n + 1));
+    for (shape, hub_entries_min) in [(ONE_PROCESS, 1 << 20), (ONE_PROCESS, 500), (FOUR_PROCESSES, 500)] {
+        let mut setting = setting(shape);
+        (setting.tuning.hub_entries_min, setting.tuning.hub_subject_entries_min) =
+            (hub_entries_min, hub_entries_min);
+        let base = Run::new(rule, &graph(&[spokes(0, SPOKES), rim(0, 100)]), &setting);
+        assert_eq!(base.joins.new, 300);
+        assert!(base.joins.work < 100 * SPOKES, "{setting:?}: {:?}", base.joins);
+
+        let night = Run::after(&base.closure, rule, &graph(&[spokes(SPOKES, 100), rim(SPOKES, 5)]), &setting);
+        assert_eq!(night.joins.new, 15);
+        // The night ships rows only for its own 205 edges, though it reads the hub's lists to count them.
+        assert!(night.joins.rows_shipped < 10 * 205, "{setting:?}: {:?}", night.joins);
+        assert!(night.joins.work < 10 * SPOKES, "{setting:?}: {:?}", night.joins);
+    }
+}
+
+/// To intersect, a row must know which list is the shorter. Here the rows ask about the hubs in turn.
+#[test]
+fn an_intersection_does_not_read_a_long_list_for_each_row() {
+    const SPOKES: u64 = 2000;
+    let rule = "{ ?x :to ?y . ?y :to ?z . ?z :to ?x } => { ?x :inTriangleWith ?y } .";
+    let spokes = lines(3 * SPOKES, |n| format!(":hub{0} :to :n{1} . :n{1} :to :hub{0}", n % 3, n / 3));
+    let joins = Run::after(&Checkpoint::empty(1), rule, &graph(&[spokes]), &setting((1, 1))).joins;
+    assert!(joins.work < 20 * 6 * SPOKES, "{joins:?}");
+}
+
+#[test]
+fn an_equivalence_derives_each_pair_about_once_and_one_more_member_costs_its_pairs() {
+    const MEMBERS: u64 = 400;
+    let constant = "{ ?x :like ?y } => { ?y :like ?x } . { ?x :like ?y . ?y :like ?z } => { ?x :like ?z } .";
+    let by_schema = "{ ?p a :Symmetric . ?x ?p ?y } => { ?y ?p ?x } .
+        { ?p a :Transitive . ?x ?p ?y . ?y ?p ?z } => { ?x ?p ?z } .";
+    let path = lines(MEMBERS - 1, |n| format!(":m{n} :like :m{}", n + 1));
+    let input = graph(&[path, ":like a :Symmetric, :Transitive".into()]);
+    for (rules, shape) in [(constant, ONE_PROCESS), (by_schema, ONE_PROCESS), (by_schema, FOUR_PROCESSES)] {
+        let base = Run::new(rules, &input, &setting(shape));
+        let night = Run::after(&base.closure, rules, &turtle(":new :like :m7"), &setting(shape));
+        assert_eq!((base.total.new, night.total.new), (MEMBERS * MEMBERS + 2, 2 * MEMBERS + 1));
+        for Run { total, rounds, .. } in [base, night] {
+            assert!(total.derived * 10 <= total.new * 11 && rounds <= 3, "{rules}: {total:?}");
+            assert!(total.work <= 12 * total.new, "{rules}: {total:?}");
+        }
+    }
+}
+
+#[test]
+fn reaching_the_end_of_a_long_path_takes_few_rounds() {
+    const EDGES: u64 = 20_000;
+    let input = graph(&[lines(EDGES, |n| format!(":n{n} :to :n{}", n + 1)), ":n0 a :Reached".into()]);
+    for shape in [(1, 1), ONE_PROCESS, FOUR_PROCESSES] {
+        let run = Run::new("{ ?x a :Reached . ?x :to ?y } => { ?y a :Reached } .", &input, &setting(shape));
+        assert_eq!(run.joins.new, EDGES);
+        assert!(run.rounds < 100 && run.joins.derived <= 3 * EDGES, "{shape:?}: {} rounds", run.rounds);
+    }
+}
+
+/// Rows wait only from one barrier to the next, so the barriers must be as many as the rows need.
+#[test]
+fn no_more_than_a_quota_of_rows_is_shipped_between_two_barriers() {
+    const NODES: u64 = 60;
+    const TRIPLES: u64 = 3 * NODES * NODES;
+    let all_pairs = |name| lines(NODES * NODES, |n| format!(":n{} :{name} :n{}", n / NODES, n % NODES));
+    let input = graph(&["a", "b", "c"].map(all_pairs));
+    // The head keeps every variable, so no two matches can travel as one.
+    let rule = "{ ?x :a ?y . ?y :b ?z . ?z :c ?x } => { ?x :p ?y . ?y :q ?z } .";
+    for shape in [ONE_PROCESS, FOUR_PROCESSES] {
+        let mut setting = setting(shape);
+        setting.tuning.join_rows_min = 1;
+        let joins = Run::new(rule, &input, &setting).joins;
+        assert_eq!(joins.new, 2 * NODES * NODES);
+        // All workers' quotas together are then one row for each triple.
+        assert!(joins.rows_shipped > 10 * TRIPLES, "too few rows to tell: {joins:?}");
+        assert!(joins.rows_shipped <= joins.exchanges * TRIPLES, "{joins:?}");
+    }
+}
