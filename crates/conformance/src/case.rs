@@ -173,6 +173,7 @@ pub fn check_cases(
     thread::scope(|scope| (0..8).for_each(|_| drop(scope.spawn(work))));
 
     let Some((mut case, mut reason)) = failed.into_inner() else { return };
+    eprintln!("seed {} fails, and is being shrunk: {reason}", case.seed);
     // Carry on from the last success rather than from the start, until a whole pass has had none.
     let (mut next, mut tried) = (0, 0);
     let mut candidates = case.smaller();

@@ -4,6 +4,7 @@
 mod case;
 pub mod engine;
 pub mod history;
+mod large;
 pub mod naive;
 mod owl;
 mod random;

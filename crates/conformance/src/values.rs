@@ -67,7 +67,7 @@ impl Case {
 }
 
 /// A test to append to `body`. Now and then a side is a resource, or neither is a variable.
-fn test(body: &str, rng: &mut Rng) -> String {
+pub(crate) fn test(body: &str, rng: &mut Rng) -> String {
     let left = match rng.u8(..20) {
         0 => "?x".to_owned(),
         1 => literal(rng),
@@ -78,7 +78,7 @@ fn test(body: &str, rng: &mut Rng) -> String {
     format!(" . {left} <{}> {right}", Operator::ALL[rng.usize(..Operator::ALL.len())].iri())
 }
 
-fn literal(rng: &mut Rng) -> String {
+pub(crate) fn literal(rng: &mut Rng) -> String {
     match TYPED.get(rng.usize(..TYPED.len() + 4)) {
         Some((text, datatype)) => format!("\"{text}\"^^<{XSD}{datatype}>"),
         None => STRINGS[rng.usize(..STRINGS.len())].to_owned(),

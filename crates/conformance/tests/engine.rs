@@ -53,6 +53,11 @@ fn with_tests_on_values() {
     check_random_cases(5100..5150, |case| check_resumed(&case.with_value_tests()));
 }
 
+#[test]
+fn with_long_bodies_and_hundreds_of_rules() {
+    check_cases(Case::random_large, 0..36, check_in_any_way);
+}
+
 /// The broadcast table has room for the hub's triples but not for their retirement. Then one of their objects becomes a hub.
 #[test]
 fn a_replaced_hub_does_not_come_back_from_a_broadcast_table() {
@@ -95,6 +100,7 @@ fn thousands_more() {
     check_random_cases(30_000..31_500, check_resumed);
     check_random_cases(40_000..40_300, check_with_a_chain);
     check_cases(Case::random_owl, 50_000..52_000, check_in_any_way);
+    check_cases(Case::random_large, 60_000..61_000, check_in_any_way);
 }
 
 fn check_in_any_way(case: &Case) -> Result<(), String> {

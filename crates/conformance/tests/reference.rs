@@ -99,3 +99,19 @@ fn fifty_thousand_terms_that_share_a_key_are_one_clique() {
     // The schema, the key, the canonical member's equality with itself, and the other members.
     assert_eq!(Closure::of(&rules, [&chunk(&triples)]).count(Form::Canonical), 3 + 49_999);
 }
+
+/// The rules that are too costly for the reference are left out of these cases. Enough must remain, and fire.
+#[test]
+fn large_cases_have_bodies_of_every_length_that_match() {
+    let (mut rules, mut fired) = (0, [0; 11]);
+    for case in (0..36).map(Case::random_large) {
+        let closure = case.closure().sorted_lines(Form::Expanded).concat();
+        let set = case.rule_set();
+        rules += set.rules.len();
+        for rule in set.rules {
+            let tessera_rules::Slot::Constant(own) = &rule.head[0][1] else { continue };
+            fired[rule.body.len()] += usize::from(own.starts_with("<o:") && closure.contains(own));
+        }
+    }
+    assert!(rules > 36 * 150 && fired[3..].iter().all(|&rules| rules >= 3), "{rules} rules, {fired:?}");
+}

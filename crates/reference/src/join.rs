@@ -1,5 +1,8 @@
 //! Applies one rule by backtracking. There is no plan: each step takes the atom with the fewest matches.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use tessera_rdf::Kind;
 use tessera_rules::Test;
 
@@ -17,6 +20,8 @@ pub(crate) struct NumberedRule {
     pub body: Vec<(Relation, Atom)>,
     pub tests: Vec<Test>,
     pub head: Vec<(Relation, Atom)>,
+    /// How many more facts it may try. Only [`Reasoner::costly_rules`](crate::Reasoner::costly_rules) sets a limit.
+    pub tries_left: Rc<Cell<u64>>,
 }
 
 impl NumberedRule {
@@ -45,6 +50,8 @@ impl NumberedRule {
         let atom = goals[0].0;
         let before = pattern(atom);
         for fact in matches {
+            let Some(tries_left) = self.tries_left.get().checked_sub(1) else { return };
+            self.tries_left.set(tries_left);
             // Its rewritten form will have its turn. Skipping it is what makes 50,000 terms that share a key
             // cost 50,000 steps, and not their square.
             if known.cliques.is_outdated(fact) {

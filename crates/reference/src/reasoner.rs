@@ -6,7 +6,9 @@
 //! for good. Each has been in a delta since the rule's constants last changed, and in the round when the last
 //! of them was, the rule was applied to them all.
 
+use std::cell::Cell;
 use std::mem::take;
+use std::rc::Rc;
 
 use hashbrown::{HashMap, HashSet};
 use tessera_rdf::{Chunk, Interner, Kind};
@@ -111,6 +113,14 @@ impl Reasoner {
         }
     }
 
+    /// For each rule, whether it has to try `tries_max` facts or more. Without those rules the closure is cheap to compute.
+    pub fn costly_rules(self, tries_max: u64) -> Vec<bool> {
+        let tries_left = Vec::from_iter(self.rules.iter().map(|rule| rule.tries_left.clone()));
+        tries_left.iter().for_each(|left| left.set(tries_max));
+        self.close(|_| ());
+        tries_left.iter().map(|left| left.get() == 0).collect()
+    }
+
     fn number(&mut self, term: &[u8]) -> Term {
         let number = self.known.terms.intern(term);
         if number as usize == self.known.kinds.len() {
@@ -137,7 +147,13 @@ impl Reasoner {
             rule.body.iter().map(|atom| (relation(atom), atom.each_ref().map(&mut position))).collect();
         let head =
             rule.head.iter().map(|atom| (relation(atom), atom.each_ref().map(&mut position))).collect();
-        NumberedRule { values, body, tests: rule.tests.clone(), head }
+        NumberedRule {
+            values,
+            body,
+            tests: rule.tests.clone(),
+            head,
+            tries_left: Rc::new(Cell::new(u64::MAX)),
+        }
     }
 }
 

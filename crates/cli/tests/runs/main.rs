@@ -9,6 +9,7 @@ mod integrity;
 mod memory;
 mod nights;
 mod purge;
+mod random_rules;
 mod stopping;
 mod upkeep;
 
