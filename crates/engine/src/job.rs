@@ -66,9 +66,8 @@ impl Job {
     /// How many cells of rows all workers together can ship without a pause, and with room to spare, when the closure has
     /// so many `triples`. Unlike the budget, this is the same in every process.
     pub(crate) fn rows_per_slice(&self, triples: u64) -> f64 {
-        (self.tuning.join_rows_min * self.owning_workers().div_ceil(self.workers)).max(triples as usize)
-            as f64
-            / 2.0
+        let floor = self.tuning.join_rows_min * self.owning_workers().div_ceil(self.workers);
+        (triples as f64 * self.tuning.join_rows_per_triple).max(floor as f64) / 2.0
     }
 
     pub(crate) fn budget(&self) -> Budget {
@@ -159,6 +158,8 @@ pub struct Tuning {
     pub rounds_before_running_ahead: u64,
     /// How many partial matches the workers of a process may ship before the join pauses, however small the closure.
     pub join_rows_min: usize,
+    /// The same for all workers together and each triple of the closure, where that is more.
+    pub join_rows_per_triple: f64,
     /// How many matches of one look-up are held at a time.
     pub matches_max: usize,
     /// A cyclic body is joined by intersection unless a key is expected to have no more matches than this.
@@ -184,6 +185,7 @@ impl Default for Tuning {
             rounds_before_doubling: 4,
             rounds_before_running_ahead: 64,
             join_rows_min: 1 << 20,
+            join_rows_per_triple: 1.0,
             matches_max: 1 << 16,
             plain_matches_max: 4.0,
             retired_share_max: 0.15,

@@ -70,7 +70,8 @@ pub(crate) fn join(
     let (job, budget) = (exchange.job, exchange.budget);
     // A barrier between machines is dear, so there the quota is at least a wave.
     let floor = job.tuning.join_rows_min / if exchange.is_distributed() { 1 } else { job.workers };
-    let share = replicated.cardinalities.total.all() as usize / job.owning_workers();
+    let share = (replicated.cardinalities.total.all() as f64 * job.tuning.join_rows_per_triple) as usize
+        / job.owning_workers();
     let quota = floor.max(share).min(budget.sorted_entries / 4).max(1);
     let mut join = Join {
         plans,
