@@ -136,8 +136,46 @@ fn an_intersection_does_not_read_a_long_list_for_each_row() {
     const SPOKES: u64 = 2000;
     let rule = "{ ?x :to ?y . ?y :to ?z . ?z :to ?x } => { ?x :inTriangleWith ?y } .";
     let spokes = lines(3 * SPOKES, |n| format!(":hub{0} :to :n{1} . :n{1} :to :hub{0}", n % 3, n / 3));
-    let joins = Run::after(&Checkpoint::empty(1), rule, &graph(&[spokes]), &setting((1, 1))).joins;
+    let input = graph(&[spokes, ":n5 :to :n6".into()]);
+    let joins = Run::after(&Checkpoint::empty(1), rule, &input, &setting((1, 1))).joins;
+    assert_eq!(joins.new, 3 + 3 + 1);
     assert!(joins.work < 20 * 6 * SPOKES, "{joins:?}");
+}
+
+#[test]
+fn a_part_of_the_body_that_only_needs_a_match_is_not_multiplied_with_the_rest() {
+    const NODES: u64 = 2000;
+    let input = graph(&[lines(NODES, |n| format!(":hub :to :n{n} . :n{n} :to :hub ; :value {n}"))]);
+    for parts in [
+        "?c :to ?d . ?d :to ?e . ?f :to ?g . ?g :value ?h",
+        "?c :value ?d . ?d math:greaterThan 5 . ?e :value ?f . ?f math:lessThan 900",
+    ] {
+        let prefix = "@prefix math: <http://www.w3.org/2000/10/swap/math#> .";
+        let rule = format!("{prefix} {{ ?a :value ?b . {parts} }} => {{ ?a a :Found }} .");
+        let joins = Run::new(&rule, &input, &setting(ONE_PROCESS)).joins;
+        assert!(joins.new == NODES && joins.work < 50 * NODES, "{parts}: {joins:?}");
+    }
+}
+
+/// A reader gives a few thousand entries at a time, which no random case has under one key.
+#[test]
+fn a_list_that_is_read_in_portions_is_matched_in_full() {
+    const MEMBERS: u64 = 20_000;
+    let input = graph(&[
+        lines(MEMBERS, |n| format!(":set :has :m{n} . :m{n} :in :other")),
+        ":a :owns :set . :b :owns :set . :set :in :other".into(),
+    ]);
+    let mut setting = setting(ONE_PROCESS);
+    setting.tuning.matches_max = 1;
+    for (body, head, new) in [
+        ("", "?x :gets ?m", 2 * MEMBERS),
+        ("", "?x :gets ?m . ?m :goesTo ?x", 4 * MEMBERS),
+        ("?s :in ?o", "?o :gets ?m", MEMBERS),
+        ("?m :in ?o . ?s :in ?o", "?x :gets ?m", 2 * MEMBERS),
+    ] {
+        let rule = format!("{{ ?x :owns ?s . ?s :has ?m . {body} }} => {{ {head} }} .");
+        assert_eq!(Run::new(&rule, &input, &setting).joins.new, new, "{rule}");
+    }
 }
 
 #[test]

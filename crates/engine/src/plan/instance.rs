@@ -104,6 +104,22 @@ impl Instance {
         self.sources[register] == Source::Column
     }
 
+    /// For each data atom, whether variables connect it to the head or to the table. The others only need to have a match.
+    pub fn connected_to_head(&self) -> Vec<bool> {
+        let form = &self.form;
+        let mut groups = Vec::from_iter(form.data.iter().map(|atom| atom.registers().to_vec()));
+        groups.extend(form.conditions.iter().map(|condition| condition.registers().to_vec()));
+        groups.extend(form.comparisons.iter().map(|it| it.sides.into_iter().flatten().collect()));
+        let mut reached = Vec::from_iter((0..self.sources.len()).map(|register| self.is_column(register)));
+        form.head.iter().flat_map(|atom| atom.registers()).for_each(|register| reached[register] = true);
+        let touches =
+            |group: &[Register], reached: &[bool]| group.iter().any(|&it| reached[it] && !self.is_fixed(it));
+        while let Some(place) = groups.iter().position(|group| touches(group, &reached)) {
+            groups.swap_remove(place).into_iter().for_each(|register| reached[register] = true);
+        }
+        form.data.iter().map(|atom| touches(&atom.registers(), &reached)).collect()
+    }
+
     /// The distinct values of a register that the table gives. Sorted.
     pub fn values(&self, register: Register) -> Vec<Id> {
         values(&self.rows, register)

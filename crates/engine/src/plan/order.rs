@@ -199,8 +199,15 @@ impl<'a> Search<'a> {
     }
 
     fn finish(mut self) -> JoinOrder {
+        let (form, is_connected) = (&self.instance.form, self.instance.connected_to_head());
         loop {
-            let lookups = self.atoms_due().map(|atom| self.operation(atom));
+            // A part of the body that only needs a match leaves one row. Later it would be matched for each row of the rest.
+            let has_separate_part = self.atoms_due().any(|atom| !is_connected[atom]);
+            let may_wait = |atom: usize| {
+                is_connected[atom] && !form.data[atom].registers().iter().any(|&it| self.is_joined(it))
+            };
+            let atoms = self.atoms_due().filter(|&atom| !(has_separate_part && may_wait(atom)));
+            let lookups = atoms.map(|atom| self.operation(atom));
             let is_ready = |&&it: &&usize| {
                 self.instance.form.comparisons[it].sides.iter().flatten().all(|&side| self.is_known(side))
             };
