@@ -58,6 +58,7 @@ impl Case {
         let mut draft = Draft { rng, nodes, classes, has_equality, rules: Vec::new(), triples: Vec::new() };
         draft.add_graph();
         draft.add_recursive_rules();
+        draft.add_dense_paths();
         (0..draft.rng.usize(6..20)).for_each(|number| draft.add_long_rule(number));
         (0..draft.rng.usize(1..=4)).for_each(|_| draft.add_family());
         (0..draft.rng.usize(20..100)).for_each(|number| draft.add_idle_rule(number));
@@ -72,13 +73,20 @@ impl Case {
             increments[increment].push(triple);
         }
         let mut case = Self { seed, rules, increments };
-        let rules = RuleSet { rules: case.rule_file().rules().expect("valid rules"), equality: has_equality };
-        let mut reasoner = Reasoner::new(&rules);
-        reasoner.load(&chunk(&case.triples()));
-        let mut costly = reasoner.costly_rules(TRIES_MAX).into_iter();
-        case.rules.retain(|_| costly.next() == Some(false));
+        // Fewer rules or triples may merge fewer terms, which makes more matches.
+        while (1..=case.increments.len()).rev().any(|count| case.drop_costly_rules(count, has_equality)) {}
         case.rules.extend(has_equality.then(|| "equality".to_owned()));
         case
+    }
+
+    /// Drops the rules that are too costly for the reference on the first `increments`. Returns whether there were any.
+    fn drop_costly_rules(&mut self, increments: usize, equality: bool) -> bool {
+        let rules = RuleSet { rules: self.rule_file().rules().expect("valid rules"), equality };
+        let mut reasoner = Reasoner::new(&rules);
+        reasoner.load(&chunk(&self.increments[..increments].concat()));
+        let mut costly = reasoner.costly_rules(TRIES_MAX).into_iter();
+        self.rules.retain(|_| costly.next() == Some(false));
+        self.rules.len() < rules.rules.len()
     }
 }
 
@@ -175,6 +183,12 @@ impl Draft {
         }
         self.add_rule("?x <p:1> ?y", &format!("?x {HELPER} ?y"));
         self.add_rule("?x <p:2> ?y . ?x <p:0> ?z", &format!("?x ({TERNARY_HELPER} ?z) ?y"));
+    }
+
+    /// These have so many partial matches that at low limits they are joined in slices.
+    fn add_dense_paths(&mut self) {
+        self.add_rule("?x <p:0> ?a . ?a <p:0> ?b . ?b <p:1> ?y", "?x <o:near> ?y");
+        self.add_rule("?x <p:1> ?a . ?b <p:0> ?a . ?b <p:1> ?c . ?c <p:0> ?y", "?y <o:far> ?x");
     }
 
     /// The atoms of a body, each as the two variables that it connects.
