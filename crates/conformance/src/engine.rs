@@ -92,7 +92,6 @@ impl Setting {
         let tuning = Tuning {
             rounds_before_running_ahead: [0, 2, tuning.rounds_before_running_ahead][rng.usize(..3)],
             join_rows_min: [1, 16, tuning.join_rows_min][rng.usize(..3)],
-            join_rows_per_triple: [0.02, tuning.join_rows_per_triple][placement as usize % 2],
             matches_max: [1, tuning.matches_max][rng.usize(..2)],
             plain_matches_max: [0.0, 0.0, tuning.plain_matches_max][rng.usize(..3)],
             ..tuning

@@ -29,13 +29,17 @@ pub fn with_a_chain(case: &Case) -> Case {
     case
 }
 
-/// A few cases fire their rules millions of times, and would take minutes with a wave, a pause or a spill for each.
+/// A few cases fire their rules millions of times, and would take minutes with a wave or a spill for each.
 pub fn cramped(case: &Case, workers: usize, rng: &mut Rng) -> Setting {
     let mut setting = Setting::cramped(workers, rng);
+    // Only the large cases have so many rules. Their matches are limited, so they can afford many pauses and slices.
+    if case.rules.len() > 50 {
+        setting.tuning.join_rows_min = setting.tuning.join_rows_min.max(128);
+        setting.tuning.join_rows_per_triple = [0.02, 1.0][setting.placement as usize % 2];
+    }
     // The count leaves out helper facts, which may be most.
     let facts_max = if case.rules.iter().any(|rule| rule.contains("helper:")) { 150 } else { 500 };
     if case.closure().count(tessera_reference::Form::Canonical) > facts_max {
-        setting.tuning.join_rows_min = setting.tuning.join_rows_min.max(128);
         setting.tuning.wave_bytes = setting.tuning.wave_bytes.max(1 << 16);
         setting.tuning.memory_bytes = setting.tuning.memory_bytes.map(|_| 1 << 22);
     }
