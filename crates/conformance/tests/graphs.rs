@@ -14,7 +14,7 @@ use tessera_rdf::{
     Action, Budget, Chunk, ChunkBuilder, Compression, Format, Pieces, Scope, label_by_component,
 };
 use tessera_rules::RuleSet;
-use tessera_store::{Flags, Id, Order, Span};
+use tessera_store::{Flags, Id, Order, Segment, Span};
 
 /// What the graphs hold. Checks that just those triples are marked as asserted, and that each lies in its place.
 fn dataset(closure: &Checkpoint) -> Dataset {
@@ -70,10 +70,21 @@ fn check_history(case: &Case) -> Result<(), String> {
                 break setting;
             }
         };
+        merge_some_segments(&mut closure, &mut rng);
         assert_eq!(dataset(&closure), history.replay(), "night {night}");
         check(&asserted, &setting, &closure).map_err(|error| format!("night {night}: {error}"))?;
     }
     Ok(())
+}
+
+/// As nodes do between runs.
+fn merge_some_segments(closure: &mut Checkpoint, rng: &mut Rng) {
+    for segments in closure.partitions.iter_mut().map(|it| &mut it.segments).filter(|it| !it.is_empty()) {
+        let start = rng.usize(..segments.len());
+        let range = start..=rng.usize(start..segments.len());
+        let merged = Segment::merge(&segments[range.clone()], u64::MAX, &std::env::temp_dir());
+        segments.splice(range, [merged.into()]);
+    }
 }
 
 /// With lists, long chains, helper relations or tests on values.

@@ -2,8 +2,10 @@
 
 use std::{ops::Range, rc::Rc};
 
+use tessera_store::Id;
+
 use super::{
-    form::{Condition, Form, Shape},
+    form::{Atom, Condition, Form, Shape},
     instance::{Instance, Strategy},
     planner::{Planned, Task},
     program::Program,
@@ -38,15 +40,23 @@ impl DeletionJoins {
     }
 
     /// The joins that find which retired triples follow in one step from live ones: each head atom joins its rule's body.
+    ///
+    /// Where both its ends are variables, only the subject has to match a retired triple. That also derives some triples that
+    /// are there, but a subject that has lost many objects is looked at once, and gets them back as sets.
     pub fn rederiving(program: &Program) -> Self {
         let mut joins = Self::default();
         for (form, mut rows) in program.tables() {
             rows.retain(|row| !program.is_closed(form.shape, row));
+            let (mut groups, (form, any)) = (program.group(form.shape, rows), form.with_another_variable());
+            for row in groups.iter_mut().flat_map(|(rows, _)| rows) {
+                *row = [&row[..any], &[Id::MIN], &row[any..]].concat().into();
+            }
             for &head in &form.head {
-                let data = [&form.data[..], &[head]].concat();
-                let backwards = Form { data, head: vec![head], shape: Shape::Plain, ..form.clone() };
-                let last = form.data.len()..form.data.len() + 1;
-                joins.push(backwards, program.group(form.shape, rows.clone()), last);
+                let is_open = !form.is_in_table(head.subject) && head.object < form.variables;
+                let retired = if is_open { Atom { object: any, ..head } } else { head };
+                let data = [&form.data[..], &[retired]].concat();
+                let last = form.data.len()..data.len();
+                joins.push(Form { data, head: vec![head], ..form.clone() }, groups.clone(), last);
             }
         }
         joins
