@@ -1,0 +1,74 @@
+//! Deletions that are easy to get wrong or to make dear. Random histories are in `conformance`.
+
+mod common;
+
+use std::sync::Mutex;
+
+use common::{assert_exact, owl_horst, turtle};
+use tessera_engine::{Closure, Error, Statistics, Tuning};
+use tessera_rdf::{Action, Chunk, ChunkBuilder};
+
+fn extend(closure: Closure, chunk: Chunk) -> Result<(Closure, Statistics), Error> {
+    let (input, mut all) = (Mutex::new(Some(chunk)), Statistics::default());
+    let report = |_, workers: &[Statistics], _: &Closure| workers.iter().for_each(|worker| all.add(worker));
+    let input = || Ok(input.lock().unwrap().take());
+    Ok((closure.extend(&owl_horst(), 3, Tuning::default(), input, report)?, all))
+}
+
+/// Loads both texts, deletes the second, and checks the outcome. Returns what the deletion did.
+fn delete(staying: &str, deleted: &str) -> Result<Statistics, Error> {
+    let (closure, _) = extend(Closure::empty(5), turtle([staying, deleted].map(String::from)))?;
+    let mut patch = ChunkBuilder::default();
+    turtle([deleted.to_owned()]).iter().for_each(|triple| patch.push(Action::Delete, None, triple));
+    let (closure, statistics) = extend(closure, patch.finish())?;
+    assert_exact(&closure, &[turtle([staying.to_owned()])], deleted);
+    Ok(statistics)
+}
+
+#[test]
+fn nothing_holds_itself_up() {
+    let key = ":key a owl:InverseFunctionalProperty . :a :key 1 ; :likes :x, :y, :z .";
+    let transitive = ":to a owl:TransitiveProperty . :a :to :b . :c :to :d . :d :to :a .";
+    // (what stays, what is deleted)
+    for (staying, deleted) in [
+        (key.to_owned(), ":b :key 1 ."),
+        // `:a` represents the clique, so what followed from the deleted triple is stored as one that is asserted.
+        (format!("{key} :code rdfs:subPropertyOf :key ."), ":b :code 1 ."),
+        (":a :key 1 . :b :key 1 .".to_owned(), ":key a owl:InverseFunctionalProperty ."),
+        (":a :same :b . :b :likes :x .".to_owned(), ":same owl:sameAs owl:sameAs ."),
+        (
+            ":x :isA :A . :A rdfs:subClassOf :B . :y a :A .".to_owned(),
+            ":isA owl:sameAs <http://www.w3.org/1999/02/22-rdf-syntax-ns#type> .",
+        ),
+        (":A owl:equivalentClass :B .".to_owned(), ":x a :A ."),
+        (transitive.to_owned(), ":b :to :c ."),
+        (format!("{transitive} :to a owl:SymmetricProperty ."), ":b :to :c . :d :to :e ."),
+        (format!("{transitive} :b :to :c ."), ":to a owl:SymmetricProperty ."),
+    ] {
+        assert!(delete(&staying, deleted).unwrap().retired > 1, "{deleted}");
+    }
+}
+
+#[test]
+fn the_work_follows_what_is_deleted() {
+    let things = (0..20_000).map(|thing| format!(":t{thing} a :A ; :near :t{} .\n", thing / 2));
+    let schema = ":A rdfs:subClassOf :B . :near rdfs:domain :C ; rdfs:range :B ; owl:inverseOf :by .";
+    let graph = String::from_iter(things.chain([schema.to_owned()]));
+    let statistics = delete(&graph, ":t7 :near :t9 . :new a :A .").unwrap();
+    assert!(statistics.work < 1000, "{statistics:?}");
+
+    let links = (0..20_000)
+        .filter(|&link| link != 9000)
+        .map(|link| format!(":m{link} owl:sameAs :m{} .\n", link + 1));
+    let statistics = delete(&String::from_iter(links), ":m9000 owl:sameAs :m9001 .").unwrap();
+    assert!(statistics.merged == 19_999 && statistics.work < 100 * 20_000, "{statistics:?}");
+}
+
+/// It would take a round for each step of the path.
+#[test]
+fn a_deletion_that_goes_on_and_on_gives_way_to_a_rebuild() {
+    let steps = (0..300).map(|step| format!(":s{step} :next :s{} .\n", step + 1));
+    let schema = ":Reached owl:onProperty :next ; owl:allValuesFrom :Reached .";
+    let outcome = delete(&String::from_iter(steps.chain([schema.to_owned()])), ":s0 a :Reached .");
+    assert!(matches!(outcome, Err(Error::NeedsRebuild)), "{outcome:?}");
+}
