@@ -49,7 +49,7 @@ portion, for the segment) is a quarter, and the sort a little more. A sole porti
 gained triples, which are sorted already. Neither has been tried. `tessera reason` has no use for graphs and skips all this.
 
 ## When a triple is lost
-`Netted::lost` is the input for a deletion step that does not exist yet. Until then the workers vote, leave the dataflow in order, and
+`Netted::lost` is the input for [deletion](deletion.md), which came later. Where that is too dear, the workers leave the dataflow in order, and
 the run starts again from nothing. Had one worker simply failed, the broken links could have been reported before the reason.
 
 A rebuild nets its first feed against nothing, so it cannot lose anything. Its later feeds can, and a stream of patches would start

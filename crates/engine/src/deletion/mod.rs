@@ -91,7 +91,7 @@ impl Deletion {
 
     /// Whether the last round retired anything.
     pub fn is_spreading(&self) -> bool {
-        self.retired().total.delta > 0 && !planted("deleted-fact-survives")
+        self.retired().total.delta > 0
     }
 
     /// The joins that start from what the last round retired.
@@ -195,6 +195,9 @@ impl Sorter {
             let Some(known) = known.filter(|known| known.is_live() || flags.has(LOST)) else {
                 return false;
             };
+            if planted("deleted-fact-survives") && !known.flags().has(Flags::DIRECT) {
+                return false;
+            }
             if known.flags().has(Flags::ASSERTED)
                 && !flags.has(CERTAIN)
                 && !self.never_spared.contains(&predicate)
