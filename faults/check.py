@@ -231,10 +231,12 @@ def withdrawals_take_effect(record):
 
 def purges_make_batches_final(record):
     """A withdrawal is refused if a purge lies between the batch and it, and only then. One made before still stands."""
-    purges = record.of("purge")
+    purges, told = record.of("purge"), record.of("withdraw", 202) + record.of("withdrawal", 200)
 
     def taken(batch):
-        return [delete for delete in record.deletes.get(batch, []) if delete["status"] == 202]
+        """What shows that it was withdrawn, even by a request that got no answer."""
+        listed = [body for body in record.versions.values() if batch in body["withdrawn"]]
+        return [it for it in told if it["batch"] == batch] + listed
 
     for refused in record.of("withdraw", 409):
         sent = min((put["start"] for put in record.puts[refused["batch"]]), default=math.inf)

@@ -112,6 +112,12 @@ DOCTORED = [
     ("erased", "without a purge", {"purge": {"start": 99, "end": 100}}),
     ("erased", "both taken and refused", {"withdraw again": {"status": 409}}),
     ("erased", "before a purge was withdrawn", {"final": {"status": 202}}),
+    ("erased", "both taken and refused", {"withdraw": {"status": None}, "withdraw again": {"status": 409}}),
+    (
+        "erased",
+        "before a purge was withdrawn",
+        {"final": {"status": None}} | {name: {"body": {"withdrawn": ["b"]}} for name in V3},
+    ),
     ("saved", "update is not in version 3", {name: {"body": {"batches": ["z"]}} for name in V3}),
     ("saved", "refused, and took effect", {name: {"body": {"batches": ["z", "y", "x"]}} for name in V3}),
     ("saved", "without a condition", {"outdated": {"if_match": None}}),

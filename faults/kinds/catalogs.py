@@ -76,6 +76,9 @@ def salvage_from_damaged_records(t, folder):
     (copies[0] / "history").write_bytes(history)
     done = t.cluster.command(t.others()[0], "salvage", copies[0], "--to", folder)
     t.require("saved", "a salvage that lacks a record does not succeed", not done)
+    # One disk of a busy cluster may fall short for other reasons too.
+    said = (t.history.folder / "commands.log").read_text()
+    t.require("saved", "it names the damaged file", f"{copies[0] / 'history'} has damaged records" in said)
     done = t.cluster.command(t.others()[0], "salvage", *copies, "--to", folder)
     t.require("saved", "the batches can be salvaged", done)
     t.carry_on()
