@@ -47,12 +47,12 @@ class Progress:
     def latest(self, nodes):
         return self.answer("the version is told", nodes, self.client.version)["body"]["version"]
 
-    def publish(self, nodes, version):
+    def publish(self, nodes, version, rebuild=False):
         def published(node):
             seen = self.client.version(node)
             if seen["status"] == 200 and seen["body"]["version"] >= version:
                 return True
-            self.client.start_run(node)
+            self.client.start_run(node, rebuild)
 
         self.demand("the next version is published", nodes, published)
 

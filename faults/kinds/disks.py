@@ -41,7 +41,9 @@ def forgetful_voter(t):
     forget = t.rng.choice([victim.back_up, lambda: victim.wipe])()
     t.strike("forgetful voter", victim)
     t.network.cut(numbers(ignorant), numbers(node for node in ranked if node not in ignorant))
-    t.progress.publish(t.others(*ignorant), t.progress.latest(t.others(*ignorant)) + 2)
+    # Two machines of three take no batch, and with nothing waiting only a rebuild makes a version.
+    majority = t.others(*ignorant)
+    t.progress.publish(majority, t.progress.latest(majority) + 2, rebuild=len(majority) < 3)
     victim.kill()
     forget()
     with t.paused(*knowing):
