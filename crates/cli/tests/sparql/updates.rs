@@ -67,6 +67,24 @@ fn an_update_is_one_batch_whose_consequences_are_seen_at_once() {
 }
 
 #[test]
+fn the_unnamed_graph_is_copied_and_moved_under_each_of_its_names() {
+    let cluster = Cluster::start(BINARY, 3);
+    let names = ["DEFAULT", "<urn:tessera:unnamed>", "<urn:x-arq:DefaultGraph>"];
+    apply(&cluster, "INSERT DATA { :a :p :b }");
+    for from in names {
+        for (verb, to) in ["COPY", "MOVE"].into_iter().flat_map(|verb| names.map(|to| (verb, to))) {
+            apply(&cluster, &format!("{verb} {from} TO {to}"));
+            assert_eq!(found(&cluster, "?s :p ?o"), "<e:a> <e:b>", "{verb} {from} TO {to}");
+        }
+        apply(&cluster, &format!("MOVE {from} TO :g"));
+        assert_eq!(found(&cluster, "GRAPH ?g { :a :p :b }"), "<e:g>", "{from}");
+        apply(&cluster, &format!("MOVE :g TO {from}"));
+        assert_eq!(found(&cluster, "GRAPH ?g { :a :p :b }"), "", "{from}");
+    }
+    assert_eq!(found(&cluster, "?s :p ?o"), "<e:a> <e:b>");
+}
+
+#[test]
 fn a_retry_takes_no_effect_and_a_condition_sees_what_is_only_saved() {
     let cluster = Cluster::start(BINARY, 3);
     apply(&cluster, "INSERT DATA { :counter :is 0 }");

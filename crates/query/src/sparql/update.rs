@@ -9,8 +9,8 @@ use hashbrown::HashMap;
 use oxrdf::{BlankNode, NamedNode, Term, TermRef};
 use spargebra::{
     GraphUpdateOperation as Operation,
-    algebra::{GraphTarget, QueryDataset},
-    term::{GraphName, GraphNamePattern, GroundQuad, Quad, QuadPattern, TermPattern},
+    algebra::{GraphPattern, GraphTarget, QueryDataset},
+    term::{GraphName, GraphNamePattern, GroundQuad, NamedNodePattern, Quad, QuadPattern, TermPattern},
 };
 use tessera_api::BatchKind;
 use tessera_rdf::{Action, Chunk, ChunkBuilder, Kind, Scope, UNNAMED_GRAPH, means_unnamed_graph, to_text};
@@ -110,7 +110,8 @@ impl Update<'_> {
 
     fn parse(self) -> Result<Vec<Statement>> {
         let refuse = |why: &str| Err(Error::BadQuery(why.to_owned()));
-        let (statements, mut labels) = (parse_update(self.text, self.base_iri)?, HashSet::new());
+        let (mut statements, mut labels) = (parse_update(self.text, self.base_iri)?, HashSet::new());
+        statements.iter_mut().filter(|statement| statement.copies).for_each(resolve_unnamed_graph);
         for operation in statements.iter().flat_map(|statement| &statement.operations) {
             match operation {
                 Operation::Load { .. } => return refuse(LOAD_REFUSAL),
@@ -131,6 +132,28 @@ impl Update<'_> {
             }
         }
         if statements.iter().skip(1).any(reads) { refuse(LATE_READ_REFUSAL) } else { Ok(statements) }
+    }
+}
+
+/// Has an `ADD`, `COPY` or `MOVE` read the unnamed graph under any of its names, and do nothing if it also writes there.
+/// The parser knows that graph only as `DEFAULT`, and would have it cleared with nothing copied.
+fn resolve_unnamed_graph(statement: &mut Statement) {
+    let mut is_onto_itself = false;
+    for operation in &mut statement.operations {
+        let Operation::DeleteInsert { insert, pattern, .. } = operation else { continue };
+        if let GraphPattern::Graph { name: NamedNodePattern::NamedNode(from), inner } = &mut **pattern
+            && means_unnamed_graph(from.as_str())
+        {
+            *pattern = take(inner);
+        }
+        let writes_unnamed = |quad: &QuadPattern| match &quad.graph_name {
+            GraphNamePattern::NamedNode(to) => means_unnamed_graph(to.as_str()),
+            other => *other == GraphNamePattern::DefaultGraph,
+        };
+        is_onto_itself = matches!(**pattern, GraphPattern::Bgp { .. }) && insert.iter().all(writes_unnamed);
+    }
+    if is_onto_itself {
+        statement.operations.clear();
     }
 }
 
