@@ -43,4 +43,6 @@ side of a forked history, which has such a number too. Now such a batch is refus
 ## Found on the way
 - `/readyz` trusted the node's own copy of the catalog about being up. A node that wakes from a pause has not heard otherwise yet.
 - A paused node's copy of an old segment can arrive after the receiver has erased. The store now refuses it; without that the simulation fails.
+- An outside check purged right after an update had been refused with 412, and found its chunk on three disks for two more seconds. A dropped
+  job is closed only by a sweep, so the purge spared it. A refused upload now closes its job before it answers.
 - A refused withdrawal, once allowed in the checker, counted as a request that might explain a batch being left out. The checker's own tests caught it.

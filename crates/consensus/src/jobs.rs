@@ -22,6 +22,11 @@ impl OpenJob {
     pub fn id(&self) -> JobId {
         self.id
     }
+
+    /// Closes it now, which dropping it does only after a while. If that fails, it is as good as dropped.
+    pub async fn close(self) {
+        _ = self.node.propose(Command::Close { job: self.id }).await;
+    }
 }
 
 impl Drop for OpenJob {

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use tessera_api::RunState;
-use tessera_testkit::cluster::{Cluster, Signal, retried, wait_until};
+use tessera_testkit::cluster::{Cluster, Signal, request, retried, wait_until};
 
 use super::graphs::{PATCH, QUADS};
 use super::{Site, TESSERA};
@@ -258,4 +258,14 @@ fn a_purge_waits_for_copies_can_be_cancelled_and_keeps_later_batches_in_order() 
     }
     site.run(false);
     assert_eq!(site.lines(), lines);
+}
+
+#[test]
+fn a_purge_erases_what_an_update_wrote_just_before_it_was_refused() {
+    let (site, _) = Site::with_a_past(3);
+    let headers = [("content-type", "application/sparql-update"), ("if-match", "\"1\"")];
+    let update = b"INSERT DATA { <x:a> <x:name> 'withdrawn-donor' }";
+    assert_eq!(retried(|| request("POST", &site.url(0, "/sparql"), &headers, update)).status, 412);
+    site.tessera(&["admin", "purge"]);
+    (0..3).for_each(|node| assert_erased(&site.data(node)));
 }

@@ -71,6 +71,11 @@ impl Problem {
         Self { line_and_column: Some((line, column)), ..self }
     }
 
+    /// Whether the request itself is at fault, so that it has certainly had no effect.
+    pub fn is_client_error(&self) -> bool {
+        self.status.is_client_error()
+    }
+
     /// The whole of an answer in HTTP/1.1, after which the connection is closed.
     pub(super) fn as_last_answer(&self) -> String {
         let body = serde_json::to_string(&self.body()).expect("a problem is JSON");

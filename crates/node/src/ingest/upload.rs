@@ -62,10 +62,24 @@ impl Intake {
         pieces: impl Iterator<Item = Result<Piece, Problem>> + Send + 'static,
     ) -> Result<(bool, Batch), Problem> {
         let content = Content::new(new.kind, new.scope()?.default_graph(), self.blank_memory.clone());
+        let (_turn, job, underway) = self.begin(&new.id, content).await?;
+        let outcome = self.receive(new, pieces, underway).await;
+        // A purge spares the chunks of open jobs, and may be the next thing that the client asks for.
+        if let Some(job) = job.filter(|_| outcome.as_ref().is_err_and(Problem::is_client_error)) {
+            job.close().await;
+        }
+        outcome
+    }
+
+    async fn receive(
+        self: &Arc<Self>,
+        new: NewBatch,
+        pieces: impl Iterator<Item = Result<Piece, Problem>> + Send + 'static,
+        underway: Arc<Underway>,
+    ) -> Result<(bool, Batch), Problem> {
         let NewBatch { id, kind, graph, sender, if_match, is_patient } = new;
         let source = Source { kind, graph, sender, saved_ms: 0 };
-        let (_turn, job, underway) = self.begin(&id, content).await?;
-        if job.is_none() {
+        if underway.job.is_none() {
             let (sent, _) = self.digest_all(pieces, &underway, AS_IT_IS).await?;
             return self.repeat(&id, ContentHash::new(&source).followed_by(sent).to_bytes()).await;
         }
