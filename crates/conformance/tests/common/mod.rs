@@ -39,7 +39,10 @@ pub fn cramped(case: &Case, workers: usize, rng: &mut Rng) -> Setting {
     }
     // The count leaves out helper facts, which may be most.
     let facts_max = if case.rules.iter().any(|rule| rule.contains("helper:")) { 150 } else { 500 };
-    if case.closure().count(tessera_reference::Form::Canonical) > facts_max {
+    let closure = case.closure();
+    // A closure whose terms end up equal may be as large as its expanded form until then.
+    let may_swell = closure.count(tessera_reference::Form::Expanded) > 5000;
+    if may_swell || closure.count(tessera_reference::Form::Canonical) > facts_max {
         setting.tuning.wave_bytes = setting.tuning.wave_bytes.max(1 << 16);
         setting.tuning.memory_bytes = setting.tuning.memory_bytes.map(|_| 1 << 22);
     }
