@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use tessera_client::{Client, Error, Form, Settings};
 use tessera_rdf::{Compression, Format};
 
-const BATCH: &str = r#"{"batch": "b", "triples": 1, "version": 7}"#;
+const BATCH: &str = r#"{"batch": "b", "triples": 1, "version": 7, "sequence": 1}"#;
 const N_TRIPLES: (Format, Compression) = (Format::NTriples, Compression::None);
 const END_OF_BODY: &[u8] = b"\r\n0\r\n\r\n";
 
