@@ -58,6 +58,21 @@ fn with_long_bodies_and_hundreds_of_rules() {
     check_cases(Case::random_large, 0..36, check_in_any_way);
 }
 
+/// Their atoms have the same registers, but the first of those is a variable in only one of them.
+#[test]
+fn rules_that_differ_by_a_constant_for_a_variable_share_no_form() {
+    let mut rules = [
+        "{ ?x <c:is> <c:red> } => { <c:some> <c:are> <c:red> } .",
+        "{ <c:a> <c:is> <c:blue> } => { <c:a> <c:seems> <c:cold> } .",
+    ];
+    for _ in 0..2 {
+        let triples = [["<c:a>", "<c:is>", "<c:blue>"], ["<c:b>", "<c:is>", "<c:red>"]];
+        let increments = vec![triples.map(|triple| triple.map(String::from)).into()];
+        check_in_one_go(&Case { seed: 0, rules: rules.map(String::from).into(), increments }).unwrap();
+        rules.reverse();
+    }
+}
+
 /// The broadcast table has room for the hub's triples but not for their retirement. Then one of their objects becomes a hub.
 #[test]
 fn a_replaced_hub_does_not_come_back_from_a_broadcast_table() {

@@ -156,7 +156,9 @@ pub(super) fn forms<'a>(rules: &'a RuleSet, constants: &mut Constants<'a>) -> Ve
         }
         // Join orders depend on the body's predicates, so those must be the same too.
         let predicates: Vec<_> = form.data.iter().map(|atom| form.constant(atom.predicate)).collect();
-        let likeness = (predicates, form.data.clone(), form.conditions.clone(), form.head.clone());
+        let atoms = (form.data.clone(), form.head.clone());
+        // The number of variables says which of the atoms' registers are constants.
+        let likeness = (predicates, form.variables, atoms, form.conditions.clone());
         let position = *alike.entry(likeness).or_insert(forms.len());
         match forms.get_mut(position) {
             Some(first) => first.rules.append(&mut form.rules),
