@@ -39,6 +39,8 @@ HermiT finds each of our 431 further edges entailed, and each of relation-graph'
 Two more ontologies each showed a fault in d1f38b8:
 - **SIO: wrong facts.** It puts `owl:Thing` below a class and has data restrictions, so it got `xsd:string rdfs:subClassOf sio:entity`. Every context
   had started below `owl:Thing`. Now that takes a sign of being a class, and the 10,458 pairs equal ELK's.
+  A review found the same fault by another way: a datatype that is defined by `owl:equivalentClass` is shown as a subclass, and being one was such a
+  sign. Now only a superclass that is an expression counts, so an undeclared class with only named ones misses the axioms about `owl:Thing`.
 - **Wine: 136 of ELK's 531 pairs missing**, for want of `owl:hasValue`. With it 23 are, which need facts such as `Alsace locatedIn France`. Those are
   not read: if a class and an individual share a name, an edge could not be told from such a fact.
 

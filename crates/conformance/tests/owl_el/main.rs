@@ -14,7 +14,7 @@ use tessera_rules::{RuleFile, RuleSet};
 
 /// (ontology, the subclass pairs and edges of its closure), for what the random ontologies do not have.
 #[rustfmt::skip]
-const CASES: [(&str, &str); 14] = [
+const CASES: [(&str, &str); 15] = [
     // An asserted edge is not read as an axiom.
     (":A :p :B . :B rdfs:subClassOf :C . :p a owl:TransitiveProperty ; rdfs:domain :D", "A p B, B subClassOf C"),
     // Only the declaration makes :A a class.
@@ -34,6 +34,8 @@ const CASES: [(&str, &str); 14] = [
         :E owl:equivalentClass [ owl:onProperty :q ; owl:hasValue :y ]",
         "A p C, A p D, A q C, A q D, A subClassOf B, B q C"),
     // A datatype is not below owl:Thing.
+    (":Age a rdfs:Datatype ; owl:equivalentClass xsd:int . owl:Thing rdfs:subClassOf :B",
+        "Age subClassOf int, Thing subClassOf B, int subClassOf Age"),
     (":A rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom xsd:int ] . owl:Thing rdfs:subClassOf :B",
         "A p int, A subClassOf B, Thing subClassOf B"),
     // Nothing needs to be declared.
