@@ -52,7 +52,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let triples = count(found.triples);
     progress.line(format!(
-        "version {version} is sound; the fingerprint of its {triples} triples, with all blank nodes alike:"
+        "version {version} passed; the fingerprint of its {triples} triples, with all blank nodes alike:"
     ));
     drop(progress);
     print(found.fingerprint)
