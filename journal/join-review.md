@@ -47,3 +47,11 @@ To learn what the 36 cases of the default suite reach, bugs were planted one at 
 | 5,000 idle rules `?x a :Cn . ?x :to ?z . ?z :to ?v . ?v math:greaterThan n`, 300 rounds | 9 times the time: rules that test values share no form, so each is started in each round |
 | 5,000 idle rules `?x a :R . ?x :pn ?z`, 300 rounds | twice the time: each is looked at in each round in which `a` has a delta |
 | a night that adds edges to a hub of a cyclic rule | reads the hub's lists to count them, up to `matches_max` entries each |
+
+## What the long suite found afterwards
+**Wrong conclusions**, from 8033a7e to 874d9a1. Rules share a form if their atoms have the same registers, and `?x :is :red => :some :are :red` has those of
+`:a :is :blue => :a :seems :cold`: variables come first, so one variable fewer moves nothing. The second rule's constants were then read one
+place off. Seed 30473 showed it, as a panic. The review had read this code, and the default seeds and all benchmarks had passed.
+
+**A round with very many passes is quadratic.** Each pass of `insert` adds a segment, and the delta's segments are never merged. Three seeds whose closures
+swell before their terms merge ran for minutes with a memory of one byte. Such cases now get more memory (4f67970); the engine is not mended.

@@ -49,3 +49,7 @@ that. A proof is found with helper facts like any others, and then each is repla
 
 **Contradictions** are counted after publication with the rest of [what a run changed](what-changed.md) (b63a7e0): one request to each partition,
 which counts by object. The alert is on new ones. Real ontologies may have some for good, and an alert that never ends is switched off.
+
+## At 3 billion triples
+The guess, from 20 million triples and from 480 million without such axioms, was that `owl-rl` costs a few percent. With `generate --owl-rl` on 50 machines the answers
+were right, but a night took 116 to 132 s where `owl-horst` takes 8. [BENCHMARKS.md](../BENCHMARKS.md#3-billion-triples) has what is known. It is not mended.
