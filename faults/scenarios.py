@@ -71,6 +71,7 @@ SUITE = {
     "deposed": Scenario(5, [processes.depose(pause) for pause in (False, True)] * 2),
     "outages": Scenario(5, OUTAGES * 2),
     "partitions": Scenario(5, PARTITIONS * 2),
+    "left-behind": Scenario(5, [partitions.left_behind(coordinator) for coordinator in (False, True)], load=False),
     "confusion": Scenario(5, CONFUSION * 2),
     "confusion-three": Scenario(3, CONFUSION * 2),
     "broken-reasoner": Scenario(5, [failpoints.in_every_attempt("crash"), failpoints.in_every_attempt("stop")]),
@@ -207,7 +208,7 @@ SCENARIOS["relays"] = Scenario(13, PROCESSES + PARTITIONS + [partitions.flapping
 # Each planted bug, the scenario that should expose it, and the promises of which one must then be found broken.
 PLANTED = {
     "message-in-flight": ("calm", {"exact"}),
-    "stale-read": ("partitions", {"rising"}),
+    "stale-read": ("left-behind", {"rising"}),
     "superseded-publication": ("deposed", {"exact"}),
     "early-acknowledgement": ("durable", {"saved"}),
     "resume-without-delta": ("round-30", {"exact"}),

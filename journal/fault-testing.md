@@ -247,3 +247,10 @@ The first replacement, `coordinator-in-round-30`, was judged weaker by a reviewe
 attempt open and then kills or pauses the coordinator, under load. It caught the bug with 8 of 8 seeds and passed with 8 of 8 without it, and a third person
 checked it. All three scenarios are in the suite, which then passed, 41 of 41. That third reader noted that `deposed` does not assert why its attempt ended;
 if it ever struck beside the mark, the planted bug would be missed again and say so.
+
+## A planted bug that was caught by luck
+`stale-read` had to break *rising* in the scenario `partitions`. That happens only if one of the clients, which pick their nodes at random,
+asks a node that is cut off after the others have published. In one run of CI at eb32e39 none did: the checker found *saved* broken twice,
+*rising* never, and the run failed. Accepting *saved* too would have asked less of the checker. Instead the new scenario `left-behind`
+arranges the moment: it cuts a node off, has the others publish, and then asks that node. With the bug it broke both promises, once for a
+follower and once for the coordinator, on each of three seeds. `partitions` stays in the suite as it was.

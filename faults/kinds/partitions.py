@@ -19,6 +19,25 @@ def partition(t):
     t.network.heal()
 
 
+def left_behind(coordinator):
+    """A node is cut off, the others publish a version, and then that node is asked. It must not tell what it last knew."""
+
+    def fault(t):
+        ranked = t.ranked()
+        victim = ranked[0] if coordinator else t.rng.choice(ranked[1:])
+        others = t.others(victim)
+        t.strike("partition", victim)
+        t.network.cut([victim.number], numbers(node for node in ranked if node is not victim))
+        saved = t.progress.save(others)["body"]
+        t.progress.publish(others, saved["version"])
+        t.client.version(victim.address)
+        t.client.batch(victim.address, saved["batch"])
+        t.client.query(victim.address, "reached")
+        t.network.heal()
+
+    return fault
+
+
 def no_majority(t):
     ranked = t.ranked()
     t.strike("partition without a majority", *ranked)
