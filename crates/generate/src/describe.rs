@@ -3,13 +3,14 @@
 
 use std::io::{self, Write};
 
-use crate::biology::first_panel;
-use crate::cascade::{LAST_LAYER, MARKERS_PER_STEP};
-use crate::clique::GIANTS;
-use crate::graph::Graph;
-use crate::hard::{self, GIANT_CLASSES, Hard};
-use crate::kind::{Kind, SHAPES};
-use crate::ontology::DEPTH;
+use crate::plan::cascades::LAST_LAYER;
+use crate::plan::change::Hard;
+use crate::plan::kind::{Kind, SHAPES};
+use crate::plan::levels::DEPTH;
+use crate::plan::{GIANTS, Graph};
+use crate::triples::biology::first_panel;
+use crate::triples::hard::{self, GIANT_CLASSES};
+use crate::triples::{catalogues, samples};
 
 impl Graph {
     /// Writes a summary of the hard cases in `night` for a person to read.
@@ -25,7 +26,11 @@ impl Graph {
         }
         line("  in cascades", cascades.triples())?;
         if let Some(samples) = self.samples {
-            line("  in samples, for owl-rl", samples.triples(night))?;
+            line("  in samples, for owl-rl", samples::triples(samples, night))?;
+        }
+        if let Some(pairs) = self.catalogue_pairs {
+            line("  in catalogues", catalogues::triples(pairs, night))?;
+            line(&format!("chains of {} dependent equalities", catalogues::EDITIONS), pairs.count(night))?;
         }
         for (kind, _) in GIANT_CLASSES {
             line(&format!("asserted instances of {kind:?}"), records(kind))?;
@@ -38,7 +43,7 @@ impl Graph {
         line("cascades", cascades.count)?;
         line("dependent rounds", LAST_LAYER)?;
         let late_steps: u64 = (25..=40).map(|layer| cascades.count * cascades.width(layer)).sum();
-        line("new facts in rounds 25 to 40", late_steps * MARKERS_PER_STEP)?;
+        line("new facts in rounds 25 to 40", late_steps * cascades.markers)?;
         line("duplicates of each, rounded down", cascades.edges(40) / cascades.width(40) - 1)?;
         for hard in self.hard_changes(night) {
             match hard {

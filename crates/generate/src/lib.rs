@@ -17,26 +17,18 @@
 #[macro_use]
 mod term;
 
-mod biology;
-mod cascade;
-mod clique;
 mod describe;
-mod dice;
 mod expect;
-mod graph;
-mod hard;
-mod kind;
-mod ontology;
 mod part;
+mod plan;
 mod probe;
-mod record;
-mod samples;
+mod rng;
 mod schema;
 mod text;
-mod university;
+mod triples;
 
 pub use expect::{Answer, Expectation};
-pub use graph::Graph;
-pub use hard::Hard;
 pub use part::Part;
+pub use plan::Graph;
+pub use plan::change::Hard;
 pub use probe::Probe;

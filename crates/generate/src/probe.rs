@@ -3,13 +3,13 @@
 //! Each asks about one record of the base, and about nothing that a later night changes, so the answers hold
 //! in every version. They are read off the record's own triples.
 
-use crate::dice::{Dice, scatter};
-use crate::graph::Graph;
-use crate::kind::Kind;
-use crate::record::Record;
+use crate::plan::Graph;
+use crate::plan::kind::Kind;
+use crate::rng::{Rng, scatter};
 use crate::term::{LABEL, Lines, Term};
+use crate::triples::write_record;
 
-/// Keeps these dice apart from those of the records.
+/// Keeps these random numbers apart from those of the records.
 const PURPOSE: u64 = u64::MAX;
 
 /// A query, and the one line of its answer in TSV.
@@ -27,15 +27,14 @@ impl Graph {
     /// The query `number` of an endless mix. Half of its keys follow Zipf's law; the others are cold, that is,
     /// drawn evenly from the whole base.
     pub fn probe(&self, number: u64) -> Probe {
-        let mut dice = Dice::new(self.seed, PURPOSE, number);
+        let mut rng = Rng::new(self.seed, PURPOSE, number);
         let kinds = [Kind::Publication, Kind::Student, Kind::Specimen, Kind::Professor];
-        let kind = kinds[dice.below(kinds.len() as u64) as usize];
+        let kind = kinds[rng.below(kinds.len() as u64) as usize];
         let records = self.records(kind, 0).end;
-        let index =
-            if dice.one_in(2) { scatter(dice.zipf(records, 1), records) } else { dice.below(records) };
+        let index = if rng.one_in(2) { scatter(rng.zipf(records, 1), records) } else { rng.below(records) };
 
         let mut lines = Lines::default();
-        (kind.shape().write)(&mut Record::new(self, kind, 0, index), &mut lines);
+        write_record(self, kind, 0, index, &mut lines);
         let lines = String::from_utf8(lines.0).expect("N-Triples is text");
         let object = |predicate: &str| {
             let rest = lines.lines().find_map(|line| line.split_once(' ')?.1.strip_prefix(predicate));

@@ -1,8 +1,6 @@
 //! The hand-written ontology, which makes every built-in rule fire. It is part of the base.
 
-use crate::biology::HUMAN;
-use crate::cascade;
-use crate::term::{Lines, TYPE};
+use crate::term::{HUMAN, Lines, TYPE};
 
 /// Lines of `subject... predicate object`, one triple for each subject.
 const AXIOMS: &str = include_str!("schema.txt");
@@ -17,7 +15,7 @@ const PREFIXES: [(&str, &str); 6] = [
 ];
 
 pub fn triples() -> u64 {
-    axioms().count() as u64 + cascade::SCHEMA_TRIPLES
+    axioms().count() as u64
 }
 
 pub fn write(out: &mut Lines) {
@@ -25,7 +23,6 @@ pub fn write(out: &mut Lines) {
         let [subject, predicate, object] = axiom.map(expand);
         out.add(&*subject, &*predicate, &*object);
     }
-    cascade::write_schema(out);
 }
 
 fn axioms() -> impl Iterator<Item = [&'static str; 3]> {

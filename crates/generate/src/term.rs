@@ -1,6 +1,8 @@
 //! Terms that spell themselves as canonical N-Triples, and the buffer they are spelled into.
 
-use crate::dice::Dice;
+use std::io::{self, Write};
+
+use crate::rng::Rng;
 
 /// A vocabulary term as N-Triples text. `v:` is the consortium's own ontology.
 macro_rules! iri {
@@ -19,6 +21,8 @@ pub const TYPE: &str = iri!(rdf:type);
 pub const LABEL: &str = iri!(rdfs:label);
 pub const SUB_CLASS_OF: &str = iri!(rdfs:subClassOf);
 pub const SAME_AS: &str = iri!(owl:sameAs);
+/// The largest hub object after the classes: a third of all proteins are human.
+pub const HUMAN: &str = "<http://purl.proteins.example/taxonomy/9606>";
 
 pub trait Term: Copy {
     fn spell(self, out: &mut Vec<u8>);
@@ -65,7 +69,7 @@ impl Namespace {
     /// The IRI of thing `index`. Different indices below 2^40 get different IRIs.
     pub fn name(self, seed: u64, index: u64) -> Name {
         let (Self::Serial(prefix) | Self::Accession(prefix)) = self;
-        Name { namespace: self, index, key: Dice::new(seed, 0, prefix.len() as u64).roll() }
+        Name { namespace: self, index, key: Rng::new(seed, 0, prefix.len() as u64).next_u64() }
     }
 }
 
@@ -116,5 +120,20 @@ pub struct Lines(pub Vec<u8>);
 impl Lines {
     pub fn add(&mut self, subject: impl Term, predicate: impl Term, object: impl Term) {
         ((subject, " ", predicate), " ", (object, " .", "\n")).spell(&mut self.0);
+    }
+
+    /// Hands the lines to `out` once they are enough for a large write.
+    pub fn drain_if_full(&mut self, mut out: impl Write) -> io::Result<()> {
+        const WRITE_BYTES: usize = 1 << 16;
+        if self.0.len() >= WRITE_BYTES {
+            out.write_all(&self.0)?;
+            self.0.clear();
+        }
+        Ok(())
+    }
+
+    pub fn finish(self, mut out: impl Write) -> io::Result<()> {
+        out.write_all(&self.0)?;
+        out.flush()
     }
 }

@@ -1,6 +1,6 @@
 //! Literals of realistic length and variety: mostly distinct, a few with escapes or accents.
 
-use crate::dice::Dice;
+use crate::rng::Rng;
 use crate::term::Term;
 
 #[rustfmt::skip]
@@ -23,22 +23,22 @@ const SYLLABLES: [&str; 32] = [
 /// An English phrase of `words` words on average, one in five of them a rare one.
 #[derive(Clone, Copy)]
 pub struct Phrase {
-    pub dice: Dice,
+    pub rng: Rng,
     pub words: u64,
 }
 
 impl Term for Phrase {
     fn spell(mut self, out: &mut Vec<u8>) {
         out.push(b'"');
-        spell_rare_word(&mut self.dice, out);
-        for _ in 1..self.words / 2 + self.dice.below(self.words + 1) {
+        spell_rare_word(&mut self.rng, out);
+        for _ in 1..self.words / 2 + self.rng.below(self.words + 1) {
             out.push(b' ');
-            if self.dice.one_in(5) {
-                spell_rare_word(&mut self.dice, out);
+            if self.rng.one_in(5) {
+                spell_rare_word(&mut self.rng, out);
             } else {
-                // The lesser of two rolls favours the common words, more cheaply than Zipf's law.
+                // The lesser of two draws favours the common words, more cheaply than Zipf's law.
                 let words = WORDS.len() as u64;
-                WORDS[self.dice.below(words).min(self.dice.below(words)) as usize].spell(out);
+                WORDS[self.rng.below(words).min(self.rng.below(words)) as usize].spell(out);
             }
         }
         "\"@en".spell(out);
@@ -47,7 +47,7 @@ impl Term for Phrase {
 
 /// A given name and a family name.
 #[derive(Clone, Copy)]
-pub struct ProperName(pub Dice);
+pub struct ProperName(pub Rng);
 
 impl Term for ProperName {
     fn spell(mut self, out: &mut Vec<u8>) {
@@ -59,9 +59,9 @@ impl Term for ProperName {
     }
 }
 
-fn spell_rare_word(dice: &mut Dice, out: &mut Vec<u8>) {
+fn spell_rare_word(rng: &mut Rng, out: &mut Vec<u8>) {
     let start = out.len();
-    let bits = dice.roll() as usize;
+    let bits = rng.next_u64() as usize;
     for syllable in 1..=2 + bits % 3 {
         SYLLABLES[(bits >> (5 * syllable)) % 32].spell(out);
     }

@@ -3,6 +3,7 @@
 //! Each step is safe to repeat, so a second start on the same folder picks up where the first stopped.
 
 use tessera_client::{Client, Query, Settings};
+use tessera_generate::Graph;
 
 use super::bench::Workload;
 use super::{query, run};
@@ -18,7 +19,7 @@ PREFIX v: <https://ontology.verdant.example/core#>
 SELECT (COUNT(*) AS ?macromolecules) { ?x a v:Macromolecule }";
 
 pub fn show(addresses: &[String]) -> anyhow::Result<()> {
-    let (client, workload) = (Client::new(Settings::new(addresses))?, Workload::new(TRIPLES, 0));
+    let (client, workload) = (Client::new(Settings::new(addresses))?, Workload::new(Graph::new(TRIPLES, 0)));
     if client.status()?.batches > 0 && client.batch(&workload.batch_id(0, 0))?.is_none() {
         return Err(bad_input(
             "this cluster holds data of yours; give the demo a folder of its own with --data",

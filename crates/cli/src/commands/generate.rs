@@ -1,6 +1,7 @@
 //! `tessera generate`
 
 use std::io::Write;
+use std::str::FromStr;
 
 use tessera_generate::{Graph, Hard, Part};
 
@@ -8,27 +9,64 @@ use crate::exit::bad_input;
 use crate::output::Output;
 use crate::units::parse_count;
 
+/// What makes a generated graph, beside its size. `bench` takes these too.
+#[derive(clap::Args)]
+pub struct GraphOptions {
+    /// The same seed gives the same graph
+    #[arg(long, value_name = "S", default_value_t = 0)]
+    pub seed: u64,
+    /// Make a night hard: `ontology` puts a class above a giant one, `merge` joins two giant cliques.
+    /// For expected answers, name the earlier hard nights too, as in `--hard 3:merge`
+    #[arg(long, value_name = "[NIGHT:]KIND", value_parser = parse_change::<Hard>)]
+    hard: Vec<(Option<u32>, Hard)>,
+    /// Add 4.5% for the rule set `owl-rl`: property chains, intersections, a key and a few contradictions
+    #[arg(long)]
+    pub owl_rl: bool,
+    /// Add 10% in chains of 50 equalities, each of which follows only from the one before
+    #[arg(long)]
+    dependent_equalities: bool,
+    /// Make half of the graph a flood of duplicates with one class on each edge, instead of an eighth with 16
+    #[arg(long)]
+    one_class_flood: bool,
+}
+
+impl GraphOptions {
+    /// The graph with a base of `triples`. A change that names no night happens in `night`.
+    pub fn graph(&self, triples: u64, night: u32) -> anyhow::Result<Graph> {
+        let mut graph = Graph::new(triples, self.seed);
+        if self.one_class_flood {
+            graph = graph.with_one_class_flood();
+        }
+        if self.owl_rl {
+            graph = graph.with_owl_rl();
+        }
+        if self.dependent_equalities {
+            graph = graph.with_dependent_equalities();
+        }
+        let night_of = |named: Option<u32>| match named.unwrap_or(night) {
+            0 => Err(bad_input("night 0 is the base: name a later night for the change, as in `2:KIND`")),
+            night => Ok(night),
+        };
+        for &(night, hard) in &self.hard {
+            graph = graph.with_hard_night(night_of(night)?, hard);
+        }
+        Ok(graph)
+    }
+}
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The size of the base, such as 10M or 3B
     #[arg(long, value_name = "N", value_parser = parse_triples)]
     triples: u64,
-    /// The same seed gives the same graph
-    #[arg(long, value_name = "S", default_value_t = 0)]
-    seed: u64,
     /// Write only part I of K, counted from 0. Together the parts are the same graph for any K
     #[arg(long, value_name = "I/K", default_value = "0/1", conflicts_with_all = ["describe", "expect"])]
     part: Part,
     /// Night 0 is the base. Each later night is 1.25% of N, and builds on all before it
     #[arg(long, value_name = "D", default_value_t = 0)]
     night: u32,
-    /// Make the night hard: `ontology` puts a class above a giant one, `merge` joins two giant cliques.
-    /// With --expect, name the earlier hard nights too, as in `--hard 3:merge`
-    #[arg(long, value_name = "[NIGHT:]KIND", value_parser = parse_hard)]
-    hard: Vec<(Option<u32>, Hard)>,
-    /// Add 4.5% for the rule set `owl-rl`: property chains, intersections, a key and a few contradictions
-    #[arg(long)]
-    owl_rl: bool,
+    #[command(flatten)]
+    options: GraphOptions,
     /// Instead of the triples, print which hard cases they contain
     #[arg(long)]
     describe: bool,
@@ -38,16 +76,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let mut graph = Graph::new(args.triples, args.seed);
-    if args.owl_rl {
-        graph = graph.with_owl_rl();
-    }
-    for (night, hard) in args.hard {
-        match night.unwrap_or(args.night) {
-            0 => return Err(bad_input("night 0 is the base and cannot be hard: choose a later --night")),
-            night => graph = graph.with_hard_night(night, hard),
-        }
-    }
+    let graph = args.options.graph(args.triples, args.night)?;
     let mut output = Output::stdout();
     if args.describe {
         graph.describe(args.night, &mut output)?;
@@ -69,7 +98,7 @@ pub fn parse_triples(text: &str) -> Result<u64, String> {
     Ok(triples)
 }
 
-pub fn parse_hard(text: &str) -> Result<(Option<u32>, Hard), String> {
-    let Some((night, hard)) = text.split_once(':') else { return Ok((None, text.parse()?)) };
-    Ok((Some(night.parse().map_err(|_| "expected a night's number before the colon")?), hard.parse()?))
+fn parse_change<Kind: FromStr<Err = &'static str>>(text: &str) -> Result<(Option<u32>, Kind), String> {
+    let Some((night, kind)) = text.split_once(':') else { return Ok((None, text.parse()?)) };
+    Ok((Some(night.parse().map_err(|_| "expected a night's number before the colon")?), kind.parse()?))
 }

@@ -91,6 +91,22 @@ fn expected_answers_are_those_of_the_closure() {
     }
 }
 
+#[test]
+fn expected_answers_are_right_for_dependent_equalities_and_a_flood_of_one_class() {
+    for (seed, (triples, night)) in (40..).zip([(0, 3), (20_000, 0), (20_000, 9), (100_000, 2)]) {
+        let graph = Graph::new(triples, seed).with_hard_night(2, Hard::Ontology);
+        check_expectations(&graph.clone().with_dependent_equalities(), night, &owl_horst());
+        check_expectations(&graph.with_one_class_flood(), night, &owl_horst());
+    }
+}
+
+#[test]
+fn each_dependent_equality_takes_a_round_of_its_own() {
+    let rounds = |graph: &Graph| close(graph, 0, &owl_horst()).1.len();
+    let graph = Graph::new(5_000, 15);
+    assert!(rounds(&graph) < 45 && rounds(&graph.with_dependent_equalities()) >= 50);
+}
+
 fn check_expectations(graph: &Graph, night: u32, rules: &RuleSet) {
     let lines = close(graph, night, rules).0.sorted_lines(Form::Expanded).join("\n");
     let facts = NTriplesParser::new().for_slice(&lines);

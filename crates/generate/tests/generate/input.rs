@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use tessera_generate::{Graph, Hard, Part};
-use tessera_rdf::{Format, parse_document};
+use tessera_rdf::{Format, parse_document, term_hash};
 
 use crate::{TYPE, assert_between, described, for_each_triple, text};
 
@@ -27,20 +27,28 @@ fn any_size_gives_valid_distinct_triples_and_as_many_as_were_asked_for() {
 }
 
 #[test]
-fn the_triples_for_owl_rl_come_on_top_of_the_others() {
-    let plain = Graph::new(50_000, 5);
-    let graph = plain.clone().with_owl_rl();
-    for night in [0, 3] {
+fn the_triples_of_options_come_on_top_of_the_others() {
+    let plain = Graph::new(100_000, 5);
+    let options =
+        [(plain.clone().with_owl_rl(), 0.04, 0.05), (plain.clone().with_dependent_equalities(), 0.07, 0.11)];
+    for ((graph, least, most), night) in options.iter().flat_map(|option| [(option, 0), (option, 3)]) {
         let mut lines = HashSet::new();
         for part in Part::all(3) {
-            for_each_triple(&graph, night, part, |triple| assert!(lines.insert(triple.map(String::from))));
+            for_each_triple(graph, night, part, |triple| assert!(lines.insert(triple.map(String::from))));
         }
         assert_eq!(lines.len() as u64, graph.triples(night));
         for_each_triple(&plain, night, Part::WHOLE, |triple| {
             assert!(lines.remove(&triple.map(String::from)))
         });
-        assert_between("what is added", lines.len(), plain.triples(night) as usize, 0.04, 0.05);
+        assert_between("what is added", lines.len(), plain.triples(night) as usize, *least, *most);
     }
+}
+
+/// Releases are compared on the same triples, so the graph without options must never change.
+#[test]
+fn the_plain_graph_is_that_of_the_first_release() {
+    let graph = Graph::new(300_000, 1).with_hard_night(2, Hard::Merge).with_hard_night(2, Hard::Ontology);
+    assert_eq!(term_hash(text(&graph, 0..=2).as_bytes()), 6_313_690_290_083_469_746);
 }
 
 #[test]

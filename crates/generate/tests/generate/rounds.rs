@@ -110,6 +110,20 @@ fn late_rounds_derive_twenty_remote_duplicates_for_each_new_fact() {
 }
 
 #[test]
+fn a_flood_of_one_class_has_an_edge_for_each_duplicate() {
+    let (graph, mut markers) = (Graph::new(4_000_000, 10).with_one_class_flood(), Markers::default());
+    for night in [0, 1] {
+        let rounds = markers.extend(&graph, night, false);
+        for round in &rounds[LATE] {
+            assert_between("remote duplicates", round.remote_duplicates, round.new, 19.0, 22.0);
+        }
+        // In round 1 of a night, this simple evaluation also goes over the old facts again.
+        let derived: usize = rounds[2..].iter().map(|round| round.new + round.duplicates).sum();
+        assert_between("derivations over triples", derived, graph.triples(night) as usize, 0.45, 0.5);
+    }
+}
+
+#[test]
 fn following_edges_within_a_worker_leaves_forty_rounds() {
     let (graph, mut markers) = (Graph::new(500_000, 11), Markers::default());
     for night in [0, 1] {

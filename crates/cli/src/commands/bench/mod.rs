@@ -13,11 +13,10 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Context;
 use tessera_client::Client;
-use tessera_generate::Hard;
 
 use self::report::{Report, Step};
 pub use self::workload::Workload;
-use super::generate::{parse_hard, parse_triples};
+use super::generate::{GraphOptions, parse_triples};
 use super::{run, up};
 use crate::connection::Connection;
 use crate::exit::bad_input;
@@ -41,18 +40,14 @@ pub struct Args {
     /// The size of the base
     #[arg(long, value_name = "N", default_value = "10M", value_parser = parse_triples)]
     triples: u64,
-    /// The generator's seed
-    #[arg(long, value_name = "S", default_value_t = 0)]
-    seed: u64,
     /// The last night; 0 is the base alone
     #[arg(long, value_name = "D", default_value_t = 3)]
     nights: u32,
     /// The first night, on a cluster that has published all before it. Past --nights, no night is run
     #[arg(long, value_name = "D", default_value_t = 0, requires = "urls")]
     from_night: u32,
-    /// Make a night hard, as in `2:ontology` or `3:merge`; name the earlier hard nights too
-    #[arg(long, value_name = "NIGHT:KIND", value_parser = parse_hard)]
-    hard: Vec<(Option<u32>, Hard)>,
+    #[command(flatten)]
+    options: GraphOptions,
     /// The first night's batches are saved already. Give when their upload began (`date +%s.%N`) to get
     /// the time from the first byte
     #[arg(long, value_name = "UNIX_TIME", require_equals = true, requires = "urls")]
@@ -80,12 +75,7 @@ pub struct Args {
 }
 
 pub fn run(mut args: Args) -> anyhow::Result<()> {
-    let mut workload = Workload::new(args.triples, args.seed);
-    for &(night, hard) in &args.hard {
-        let night = night.filter(|&night| night > 0);
-        let night = night.ok_or_else(|| bad_input("--hard needs a night after the base, as in 2:merge"))?;
-        workload.graph = workload.graph.with_hard_night(night, hard);
-    }
+    let workload = Workload::new(args.options.graph(args.triples, 0)?);
     if !args.connection.urls.is_empty() {
         return measure(&args, &workload);
     }
@@ -96,7 +86,7 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
         data: data.path().to_owned(),
         port: up::free_port(LOWEST_PORT, args.nodes.get())?,
         workers: args.workers,
-        rules: Vec::new(),
+        rules: args.options.owl_rl.then(|| "owl-rl".into()).into_iter().collect(),
         demo: false,
     };
     let work = move |addresses: &[String]| {
@@ -116,7 +106,7 @@ fn measure(args: &Args, workload: &Workload) -> anyhow::Result<()> {
         ));
     }
     let bench = Bench { args, workload, client, progress: Progress::start() };
-    let mut report = Report::new(args.triples, args.seed, &status);
+    let mut report = Report::new(args.triples, args.options.seed, &status);
     let nights = (args.from_night..=args.nights).map(|night| bench.night(night));
     for step in nights.chain(args.rebuild.then_some(()).into_iter().map(|()| bench.rebuild())) {
         let step = step?;

@@ -25,8 +25,8 @@ pub struct Workload {
 }
 
 impl Workload {
-    pub fn new(triples: u64, seed: u64) -> Self {
-        Self { graph: Graph::new(triples, seed), name: format!("generated-{triples}-seed-{seed}") }
+    pub fn new(graph: Graph) -> Self {
+        Self { name: format!("generated-{}-seed-{}", graph.triples(0), graph.seed()), graph }
     }
 
     pub fn batch_id(&self, night: u32, part: usize) -> String {

@@ -1,9 +1,9 @@
 //! Departments, professors, students and what they publish.
 
-use crate::kind::Kind;
-use crate::record::Record;
+use crate::plan::kind::Kind;
 use crate::term::Namespace::{self, Accession, Serial};
 use crate::term::{self, LABEL, Lines, TYPE, Term};
+use crate::triples::record::Record;
 
 const SCHOOL: Namespace = Accession("https://www.universities.example/organisation/school/");
 const UNIVERSITY: Namespace = Accession("https://www.universities.example/organisation/");
@@ -33,11 +33,11 @@ pub fn professor(record: &mut Record, out: &mut Lines) {
     let office = ("_:office", record.index, "");
     let ranks = [iri!(v:Lecturer), iri!(v:AssociateProfessor), iri!(v:FullProfessor)];
     let posts = [iri!(v:worksFor), iri!(old:employer), iri!(v:headOf)];
-    let course = record.index * COURSES_PER_PROFESSOR + record.dice.below(COURSES_PER_PROFESSOR);
-    out.add(professor, TYPE, record.dice.choose(&ranks));
+    let course = record.index * COURSES_PER_PROFESSOR + record.rng.below(COURSES_PER_PROFESSOR);
+    out.add(professor, TYPE, record.rng.choose(&ranks));
     out.add(professor, iri!(old:fullName), record.proper_name());
     out.add(professor, iri!(v:researcherId), researcher_id(seed, record.index));
-    out.add(professor, record.dice.choose(&posts), record.any(Kind::Department));
+    out.add(professor, record.rng.choose(&posts), record.any(Kind::Department));
     out.add(professor, iri!(v:teaches), COURSE.name(seed, course));
     out.add(professor, iri!(v:office), office);
     out.add(office, LABEL, record.proper_name());
@@ -52,9 +52,9 @@ pub fn student(record: &mut Record, out: &mut Lines) {
     let student = record.name();
     let levels = [iri!(v:Undergraduate), iri!(v:MastersStudent), iri!(v:DoctoralStudent)];
     let courses = record.tonight(Kind::Professor).end * COURSES_PER_PROFESSOR;
-    let course = COURSE.name(record.graph.seed, record.dice.zipf(courses, 1));
+    let course = COURSE.name(record.graph.seed, record.rng.zipf(courses, 1));
     out.add(student, TYPE, iri!(v:Student));
-    out.add(student, TYPE, record.dice.choose(&levels));
+    out.add(student, TYPE, record.rng.choose(&levels));
     out.add(student, iri!(v:name), record.proper_name());
     out.add(student, iri!(v:enrolledIn), record.popular(Kind::Department, 2));
     out.add(student, iri!(v:takesCourse), course);
@@ -64,7 +64,7 @@ pub fn publication(record: &mut Record, out: &mut Lines) {
     let publication = record.name();
     let genres = [iri!(v:JournalArticle), iri!(v:Preprint), iri!(v:Review), iri!(v:Thesis)];
     out.add(publication, TYPE, iri!(v:Publication));
-    out.add(publication, TYPE, record.dice.choose(&genres));
+    out.add(publication, TYPE, record.rng.choose(&genres));
     out.add(publication, iri!(v:title), record.phrase(11));
     // The inverse makes authors hub subjects, as large as the largest panel.
     out.add(publication, iri!(v:author), record.popular(Kind::Professor, 4));

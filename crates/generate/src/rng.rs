@@ -7,22 +7,22 @@ const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// A SplitMix64 stream.
 #[derive(Clone, Copy)]
-pub struct Dice(u64);
+pub struct Rng(u64);
 
-impl Dice {
+impl Rng {
     /// The stream of item `index` among the things of one `purpose`.
     pub fn new(seed: u64, purpose: u64, index: u64) -> Self {
         Self(mix(mix(seed ^ purpose.wrapping_mul(GOLDEN_RATIO)).wrapping_add(index)))
     }
 
-    pub fn roll(&mut self) -> u64 {
+    pub fn next_u64(&mut self) -> u64 {
         self.0 = self.0.wrapping_add(GOLDEN_RATIO);
         mix(self.0)
     }
 
     /// Uniform in `0..n`.
     pub fn below(&mut self, n: u64) -> u64 {
-        ((u128::from(self.roll()) * u128::from(n)) >> 64) as u64
+        ((u128::from(self.next_u64()) * u128::from(n)) >> 64) as u64
     }
 
     pub fn one_in(&mut self, n: u64) -> bool {

@@ -1,12 +1,12 @@
-//! What a record may know while it is written: its number, its dice, and whom it can link to.
+//! What a record may know while it is written: its number, its random numbers, and whom it can link to.
 //!
 //! Links only ever lead to the same night or to earlier ones.
 
 use std::ops::Range;
 
-use crate::dice::Dice;
-use crate::graph::Graph;
-use crate::kind::Kind;
+use crate::plan::Graph;
+use crate::plan::kind::Kind;
+use crate::rng::Rng;
 use crate::term::Name;
 use crate::text::{Phrase, ProperName};
 
@@ -15,13 +15,13 @@ pub struct Record<'a> {
     pub night: u32,
     /// Counted through all nights.
     pub index: u64,
-    pub dice: Dice,
+    pub rng: Rng,
     kind: Kind,
 }
 
 impl<'a> Record<'a> {
     pub fn new(graph: &'a Graph, kind: Kind, night: u32, index: u64) -> Self {
-        Self { graph, night, index, dice: Dice::new(graph.seed, 1 + kind as u64, index), kind }
+        Self { graph, night, index, rng: Rng::new(graph.seed, 1 + kind as u64, index), kind }
     }
 
     pub fn name(&self) -> Name {
@@ -42,7 +42,7 @@ impl<'a> Record<'a> {
     /// The number of a record of `kind`, all being equally likely.
     pub fn any_index(&mut self, kind: Kind) -> u64 {
         let targets = self.targets(kind);
-        targets.start + self.dice.below(targets.end - targets.start)
+        targets.start + self.rng.below(targets.end - targets.start)
     }
 
     pub fn any(&mut self, kind: Kind) -> Name {
@@ -52,24 +52,24 @@ impl<'a> Record<'a> {
     /// A record of `kind` by Zipf's law. The larger `head`, the smaller the largest hub.
     pub fn popular(&mut self, kind: Kind, head: u64) -> Name {
         let targets = self.targets(kind);
-        self.graph.name(kind, targets.start + self.dice.zipf(targets.end - targets.start, head))
+        self.graph.name(kind, targets.start + self.rng.zipf(targets.end - targets.start, head))
     }
 
     pub fn phrase(&mut self, words: u64) -> Phrase {
-        Phrase { dice: self.fork(), words }
+        Phrase { rng: self.fork(), words }
     }
 
     pub fn proper_name(&mut self) -> ProperName {
         ProperName(self.fork())
     }
 
-    fn fork(&mut self) -> Dice {
-        Dice::new(self.dice.roll(), 0, 0)
+    fn fork(&mut self) -> Rng {
+        Rng::new(self.rng.next_u64(), 0, 0)
     }
 
     /// Half of a night's links lead into older data.
     fn targets(&mut self, kind: Kind) -> Range<u64> {
         let tonight = self.tonight(kind);
-        if self.night > 0 && self.dice.one_in(2) { 0..tonight.start } else { tonight }
+        if self.night > 0 && self.rng.one_in(2) { 0..tonight.start } else { tonight }
     }
 }

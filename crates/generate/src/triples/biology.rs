@@ -1,21 +1,19 @@
 //! Genes, proteins, variants, drugs, trials and the biobank's specimens.
 
-use crate::dice::scatter;
-use crate::kind::Kind;
-use crate::record::Record;
+use super::university::researcher_id;
+use crate::plan::kind::Kind;
+use crate::rng::scatter;
 use crate::term::Namespace::{self, Serial};
-use crate::term::{Accession, LABEL, Lines, TYPE};
-use crate::university::researcher_id;
+use crate::term::{Accession, HUMAN, LABEL, Lines, TYPE};
+use crate::triples::record::Record;
 
 const TAXON: Namespace = Serial("http://purl.proteins.example/taxonomy/1");
-/// The largest hub object after the classes: a third of all proteins are human.
-pub const HUMAN: &str = "<http://purl.proteins.example/taxonomy/9606>";
 /// The largest panel, a hub subject, has one in this many of its night's triples.
 const TRIPLES_PER_HUB_ENTRY: u64 = 2_000;
 
 pub fn gene(record: &mut Record, out: &mut Lines) {
     let gene = record.name();
-    let position = record.dice.below(250_000_000);
+    let position = record.rng.below(250_000_000);
     out.add(gene, TYPE, iri!(v:Gene));
     out.add(gene, LABEL, record.phrase(2));
     out.add(gene, iri!(v:position), ("\"", position, ("\"", "^^", iri!(xsd:integer))));
@@ -24,15 +22,15 @@ pub fn gene(record: &mut Record, out: &mut Lines) {
 
 pub fn protein(record: &mut Record, out: &mut Lines) {
     let protein = record.name();
-    let status = if record.dice.one_in(8) { iri!(v:Reviewed) } else { iri!(v:Unreviewed) };
+    let status = if record.rng.one_in(8) { iri!(v:Reviewed) } else { iri!(v:Unreviewed) };
     out.add(protein, TYPE, iri!(v:Protein));
     out.add(protein, TYPE, status);
     out.add(protein, LABEL, record.phrase(4));
     out.add(protein, iri!(v:encodedBy), record.any(Kind::Gene));
-    if record.dice.one_in(3) {
+    if record.rng.one_in(3) {
         out.add(protein, iri!(v:inTaxon), HUMAN);
     } else {
-        let taxon = record.dice.zipf(record.tonight(Kind::Gene).end.div_ceil(10), 1);
+        let taxon = record.rng.zipf(record.tonight(Kind::Gene).end.div_ceil(10), 1);
         out.add(protein, iri!(v:inTaxon), TAXON.name(record.graph.seed, taxon));
     }
 }
@@ -42,8 +40,8 @@ pub fn variant(record: &mut Record, out: &mut Lines) {
     let changes = [iri!(v:Substitution), iri!(v:Deletion), iri!(v:Insertion)];
     let effects = [iri!(v:Intronic), iri!(v:Synonymous), iri!(v:Missense), iri!(v:StopGained)];
     out.add(variant, TYPE, iri!(v:Variant));
-    out.add(variant, TYPE, record.dice.choose(&changes));
-    out.add(variant, TYPE, record.dice.choose(&effects));
+    out.add(variant, TYPE, record.rng.choose(&changes));
+    out.add(variant, TYPE, record.rng.choose(&effects));
     out.add(variant, iri!(v:locatedIn), record.popular(Kind::Gene, 1));
 }
 
@@ -51,7 +49,7 @@ pub fn specimen(record: &mut Record, out: &mut Lines) {
     let specimen = record.name();
     let materials = [iri!(v:Blood), iri!(v:Plasma), iri!(v:Saliva), iri!(v:Biopsy)];
     out.add(specimen, TYPE, iri!(v:Specimen));
-    out.add(specimen, TYPE, record.dice.choose(&materials));
+    out.add(specimen, TYPE, record.rng.choose(&materials));
     out.add(specimen, iri!(v:collectedFor), record.popular(Kind::Trial, 1));
 }
 
@@ -75,7 +73,7 @@ pub fn trial(record: &mut Record, out: &mut Lines) {
     let investigator = ("_:investigator", record.index, "");
     let professor = record.any_index(Kind::Professor);
     let phases = [iri!(v:PhaseOneTrial), iri!(v:PhaseTwoTrial), iri!(v:PhaseThreeTrial)];
-    out.add(trial, TYPE, record.dice.choose(&phases));
+    out.add(trial, TYPE, record.rng.choose(&phases));
     out.add(trial, iri!(v:title), record.phrase(16));
     out.add(trial, iri!(v:sponsor), record.popular(Kind::Department, 1));
     out.add(trial, iri!(v:investigator), investigator);

@@ -3,11 +3,10 @@
 //! A change depends only on its night's number, so any series of nights is valid and each can be
 //! generated without knowing which others were hard.
 
-use std::str::FromStr;
-
-use crate::clique::{GIANTS, giant_member};
-use crate::graph::Graph;
-use crate::kind::Kind;
+use super::clique::giant_member;
+use crate::plan::change::Hard;
+use crate::plan::kind::Kind;
+use crate::plan::{GIANTS, Graph};
 use crate::term::{Lines, SAME_AS, SUB_CLASS_OF, Term};
 
 /// The shallow classes with over 100 million asserted instances in 3 billion triples.
@@ -18,16 +17,6 @@ pub const GIANT_CLASSES: [(Kind, &str); 5] = [
     (Kind::Variant, iri!(v:Variant)),
     (Kind::Specimen, iri!(v:Specimen)),
 ];
-
-/// A change that makes a night hard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Hard {
-    /// A new class above a giant one: every old instance gets a new type.
-    Ontology,
-    /// A link between two giant cliques. Nights whose numbers differ by a multiple of six link the
-    /// same two, and five different links join them all.
-    Merge,
-}
 
 impl Hard {
     pub(crate) fn triples(self) -> u64 {
@@ -47,18 +36,6 @@ impl Hard {
                 let [left, right] = merged(night).map(|giant| giant_member(graph, giant, 2));
                 out.add(left, SAME_AS, right);
             }
-        }
-    }
-}
-
-impl FromStr for Hard {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match text {
-            "ontology" => Ok(Self::Ontology),
-            "merge" => Ok(Self::Merge),
-            _ => Err("expected `ontology` or `merge`"),
         }
     }
 }

@@ -3,9 +3,9 @@
 
 use std::ops::Range;
 
-use crate::dice::Dice;
-use crate::graph::{Graph, NIGHTS_PER_BASE};
-use crate::kind::Kind;
+use crate::plan::kind::Kind;
+use crate::plan::{Graph, Series};
+use crate::rng::Rng;
 use crate::term::Namespace::{self, Accession, Serial};
 use crate::term::{Lines, Name, TYPE};
 
@@ -17,12 +17,9 @@ const SITES: u64 = 32;
 const NETWORKS: u64 = 4;
 /// One of the key's two properties is shared by very many.
 const COUNTRIES: u64 = 8;
-/// A purpose for [`Dice`] that no [`Kind`] has.
-const DICE: u64 = 1000;
+/// A purpose for [`Rng`] that no [`Kind`] has.
+const RNG_PURPOSE: u64 = 1000;
 
-/// A base has one sample for so many of its other triples, and no fewer than `SAMPLES_MIN`.
-const TRIPLES_PER_SAMPLE: u64 = 200;
-const SAMPLES_MIN: u64 = 20;
 const SAMPLE_TRIPLES: u64 = 9;
 /// The first few samples of each night are fixed in formalin, though they are frozen or fresh.
 const CONTRADICTORY_MAX: u64 = 3;
@@ -42,36 +39,15 @@ const AXIOMS: [(&str, &str, &[&str]); 7] = [
     (iri!(v:storageStates), iri!(owl:members), &[iri!(v:Frozen), iri!(v:Fresh), iri!(v:Fixed)]),
 ];
 
-/// How many samples the base has, and each night.
-#[derive(Clone, Copy, Debug)]
-pub struct Samples {
-    base: u64,
-    nightly: u64,
+pub fn contradictory(samples: Series, night: u32) -> Range<u64> {
+    let Range { start, end } = samples.of(night);
+    start..end.min(start + CONTRADICTORY_MAX)
 }
 
-impl Samples {
-    pub fn for_base(triples: u64) -> Self {
-        let base = (triples / TRIPLES_PER_SAMPLE).max(SAMPLES_MIN);
-        Self { base, nightly: (base / NIGHTS_PER_BASE).max(1) }
-    }
-
-    /// The numbers of those that arrive in `night`.
-    pub fn of(self, night: u32) -> Range<u64> {
-        let end = self.base + u64::from(night) * self.nightly;
-        end - if night == 0 { self.base } else { self.nightly }..end
-    }
-
-    pub fn contradictory(self, night: u32) -> Range<u64> {
-        let Range { start, end } = self.of(night);
-        start..end.min(start + CONTRADICTORY_MAX)
-    }
-
-    pub fn triples(self, night: u32) -> u64 {
-        let lists: usize = AXIOMS.iter().map(|(.., members)| 1 + 2 * members.len()).sum();
-        let schema = if night == 0 { lists as u64 + 2 + SITES } else { 0 };
-        let count = |range: Range<u64>| range.end - range.start;
-        schema + count(self.of(night)) * SAMPLE_TRIPLES + count(self.contradictory(night))
-    }
+pub fn triples(samples: Series, night: u32) -> u64 {
+    let lists: usize = AXIOMS.iter().map(|(.., members)| 1 + 2 * members.len()).sum();
+    let schema = if night == 0 { lists as u64 + 2 + SITES } else { 0 };
+    schema + samples.count(night) * SAMPLE_TRIPLES + contradictory(samples, night).count() as u64
 }
 
 pub fn sample(graph: &Graph, index: u64) -> Name {
@@ -108,9 +84,9 @@ pub fn write_schema(graph: &Graph, out: &mut Lines) {
     }
 }
 
-pub fn write(graph: &Graph, samples: Samples, night: u32, index: u64, out: &mut Lines) {
+pub fn write(graph: &Graph, samples: Series, night: u32, index: u64, out: &mut Lines) {
     let (sample, donor, person) = (sample(graph, index), donor(graph, index), first_registration(index));
-    let protein = Dice::new(graph.seed, DICE, index).below(graph.records(Kind::Protein, night).end);
+    let protein = Rng::new(graph.seed, RNG_PURPOSE, index).below(graph.records(Kind::Protein, night).end);
     out.add(sample, TYPE, iri!(v:Sample));
     out.add(sample, TYPE, if index.is_multiple_of(2) { iri!(v:Frozen) } else { iri!(v:Fresh) });
     out.add(sample, TYPE, if index.is_multiple_of(3) { iri!(v:Consented) } else { iri!(v:Withheld) });
@@ -121,7 +97,7 @@ pub fn write(graph: &Graph, samples: Samples, night: u32, index: u64, out: &mut 
     // Each number is used once in every country.
     out.add(donor, iri!(v:country), ("\"country ", person % COUNTRIES, "\""));
     out.add(donor, iri!(v:donorNumber), ("\"", person / COUNTRIES, "\""));
-    if samples.contradictory(night).contains(&index) {
+    if contradictory(samples, night).contains(&index) {
         out.add(sample, TYPE, iri!(v:Fixed));
     }
 }

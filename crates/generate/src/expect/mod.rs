@@ -6,16 +6,19 @@
 
 use std::collections::BTreeSet;
 
-use crate::biology::first_panel;
-use crate::cascade::{Cascade, LAST_LAYER};
-use crate::clique::{self, GIANTS, giant_member};
-use crate::graph::Graph;
-use crate::hard::{self, GIANT_CLASSES, Hard};
-use crate::kind::Kind;
-use crate::ontology;
-use crate::record::Record;
-use crate::samples::{Samples, donor, sample};
+use crate::plan::cascades::LAST_LAYER;
+use crate::plan::change::Hard;
+use crate::plan::kind::Kind;
+use crate::plan::{GIANTS, Graph, Series};
 use crate::term::{SAME_AS, SUB_CLASS_OF, TYPE, Term};
+use crate::triples::biology::first_panel;
+use crate::triples::cascade::Cascade;
+use crate::triples::catalogues::{self, EDITIONS, edition};
+use crate::triples::clique::{self, giant_member};
+use crate::triples::hard::{self, GIANT_CLASSES};
+use crate::triples::ontology;
+use crate::triples::record::Record;
+use crate::triples::samples::{self, donor, sample};
 
 /// A query and the answer that a correct closure gives.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
@@ -47,6 +50,9 @@ impl Graph {
         list.ontology_changes();
         if let Some(samples) = self.samples {
             list.samples(samples);
+        }
+        if let Some(pairs) = self.catalogue_pairs {
+            list.dependent_equalities(pairs);
         }
         for night in BTreeSet::from([0, night]) {
             list.late_rounds(night);
@@ -110,8 +116,7 @@ impl List<'_> {
 
     fn late_rounds(&mut self, night: u32) {
         let graph = self.graph;
-        let cascades =
-            |night| (0..graph.cascades(night).count).map(move |number| Cascade { graph, night, number });
+        let cascades = |night| Cascade::all(graph, night);
         // The first two cascades have different flows.
         for cascade in cascades(night).take(2) {
             let name = |what| format!("night {night}, cascade {}: {what}", cascade.number);
@@ -182,7 +187,7 @@ impl List<'_> {
         self.count(format!("night {night}: variants on the largest panel"), pattern, size);
     }
 
-    fn samples(&mut self, samples: Samples) {
+    fn samples(&mut self, samples: Series) {
         let (graph, total) = (self.graph, samples.of(self.last_night).end);
         self.count("samples by a chain of two".into(), ("?x", iri!(v:collectedAt), "?y"), total);
         self.count("samples by a chain of three".into(), ("?x", iri!(v:sharedWith), "?y"), total);
@@ -212,9 +217,32 @@ impl List<'_> {
         self.ask("half a key is not enough".into(), (donor(graph, 1), SAME_AS, "?x"), false);
 
         let violating = |rule| ("?x", "<urn:tessera:violates>", ("<urn:tessera:", rule, ">"));
-        let contradictory = (0..=self.last_night).flat_map(|night| samples.contradictory(night)).count();
+        let contradictory =
+            (0..=self.last_night).flat_map(|night| samples::contradictory(samples, night)).count();
         self.count("samples in two disjoint classes".into(), violating("cax-adc"), contradictory as u64);
         self.count("registrations that are both the same and different".into(), violating("eq-diff1"), 3);
+    }
+
+    fn dependent_equalities(&mut self, pairs: Series) {
+        let (graph, tonight) = (self.graph, pairs.of(self.last_night));
+        // Second catalogues get this class only from the last merge of their chain.
+        self.count(
+            "first editions in all catalogues".into(),
+            ("?x", TYPE, iri!(v:FirstEdition)),
+            2 * tonight.end,
+        );
+
+        let repeated =
+            |night| pairs.of(night).map(move |pair| catalogues::repeated(graph, pairs, night, pair));
+        let original = catalogues::repeated(graph, pairs, self.last_night, tonight.start);
+        let repeats = (0..=self.last_night).flat_map(repeated).filter(|&pair| pair == original).count();
+        let oldest = |number| edition(graph, tonight.start, true, EDITIONS - number);
+        self.count(
+            "names of an edition at the end of a chain".into(),
+            (oldest(1), SAME_AS, "?x"),
+            1 + repeats as u64,
+        );
+        self.ask("two editions are equal".into(), (oldest(1), SAME_AS, oldest(2)), false);
     }
 
     fn total(&self, kind: Kind) -> u64 {

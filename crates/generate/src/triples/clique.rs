@@ -3,12 +3,12 @@
 //! Every link here brings in a new name, so cliques grow but never join by accident, and their
 //! sizes are known. Only a hard night joins two giants.
 
-use crate::dice::scatter;
-use crate::graph::Graph;
-use crate::kind::Kind;
-use crate::record::Record;
+use crate::plan::kind::Kind;
+use crate::plan::{GIANTS, Graph};
+use crate::rng::scatter;
 use crate::term::Namespace::{self, Serial};
 use crate::term::{Accession, LABEL, Lines, Name, SAME_AS, TYPE};
+use crate::triples::record::Record;
 
 const FOREIGN_GENE: Namespace = Serial("http://identifiers.example/foreign.gene/");
 
@@ -23,7 +23,7 @@ enum Bond {
     Key(&'static str),
 }
 
-const BONDS: [Bond; 6] = [
+const BONDS: [Bond; GIANTS as usize] = [
     Bond::Chain(SAME_AS),
     Bond::Star(SAME_AS),
     Bond::Key(iri!(v:structureKey)),
@@ -31,18 +31,6 @@ const BONDS: [Bond; 6] = [
     Bond::Star(iri!(skos:exactMatch)),
     Bond::Key(iri!(v:registryNumber)),
 ];
-
-/// The number of giant cliques. Compound `n` is in clique `n % GIANTS`.
-pub const GIANTS: u64 = BONDS.len() as u64;
-
-/// The members of each giant clique in a base of `triples`.
-pub fn giant_members(triples: u64) -> u64 {
-    match triples {
-        // Short of 100, to leave the nights room to add some.
-        ..1_000_000 => (triples / 1_000).clamp(4, 64),
-        _ => (triples / 400).min(50_000),
-    }
-}
 
 /// A member of the base's giant clique number `giant`.
 pub fn giant_member(graph: &Graph, giant: u64, position: u64) -> Name {
@@ -77,7 +65,7 @@ pub fn compound(record: &mut Record, out: &mut Lines) {
 pub fn cross_reference(record: &mut Record, out: &mut Lines) {
     let (entry, graph) = (record.name(), record.graph);
     let protein = graph.name(Kind::Protein, cross_referenced_protein(record));
-    out.add(entry, record.dice.choose(&[SAME_AS, iri!(skos:exactMatch)]), protein);
+    out.add(entry, record.rng.choose(&[SAME_AS, iri!(skos:exactMatch)]), protein);
     out.add(entry, iri!(v:encodedBy), foreign_gene(graph, record.index));
     out.add(entry, LABEL, record.phrase(4));
 }

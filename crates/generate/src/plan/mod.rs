@@ -1,0 +1,201 @@
+//! The plan of a graph: how many records of each kind each night has. Nothing here writes a triple.
+
+pub mod cascades;
+pub mod change;
+pub mod kind;
+pub mod levels;
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use self::cascades::{Cascades, Flood};
+use self::change::Hard;
+use self::kind::{Kind, SHAPES};
+use self::levels::Levels;
+use crate::schema;
+use crate::term::Name;
+
+/// A night is 1.25% of the base.
+const NIGHTS_PER_BASE: u64 = 80;
+/// The number of giant cliques. Compound `n` is in clique `n % GIANTS`.
+pub const GIANTS: u64 = 6;
+/// A base has one sample for so many of its ordinary triples, and no fewer than `SAMPLES_MIN`.
+const TRIPLES_PER_SAMPLE: u64 = 200;
+const SAMPLES_MIN: u64 = 20;
+/// The same for pairs of catalogues, each of which gives one chain of dependent equalities.
+const TRIPLES_PER_CATALOGUE_PAIR: u64 = 1_000;
+
+/// A base (night 0) and an endless series of nights on top of it.
+#[derive(Clone, Debug)]
+pub struct Graph {
+    pub(crate) seed: u64,
+    pub(crate) levels: Levels,
+    pub(crate) hard_nights: BTreeSet<(u32, Hard)>,
+    pub(crate) samples: Option<Series>,
+    pub(crate) catalogue_pairs: Option<Series>,
+    /// The triples that the base was asked to have.
+    size: u64,
+    base: Budget,
+    nightly: Budget,
+}
+
+#[derive(Clone, Debug)]
+struct Budget {
+    cascades: Cascades,
+    records: [u64; SHAPES.len()],
+}
+
+impl Graph {
+    /// The largest base. Identifiers have room for this and tens of thousands of nights.
+    pub const TRIPLES_MAX: u64 = 1_000_000_000_000;
+
+    /// The graph whose base has `triples` triples, and whose nights have an 80th of that each.
+    ///
+    /// Every hard case has a least size, so a base has no fewer than about 600 triples and a night
+    /// no fewer than about 100. [`Self::triples`] is always exact.
+    ///
+    /// # Panics
+    /// Above [`Self::TRIPLES_MAX`].
+    pub fn new(triples: u64, seed: u64) -> Self {
+        assert!(triples <= Self::TRIPLES_MAX, "too many triples");
+        Self::plan(triples, seed, Flood::SIXTEEN_CLASSES)
+    }
+
+    fn plan(size: u64, seed: u64, flood: Flood) -> Self {
+        let compounds = GIANTS * giant_members(size);
+
+        let cascades = Cascades::for_base(size, flood);
+        let rest = size.saturating_sub(schema_triples() + cascades.triples());
+        let records = kind::share_out(rest, |kind| match kind {
+            Kind::Compound => compounds,
+            Kind::OntologyTerm => levels::DEPTH + 1,
+            _ => 1,
+        });
+        let base = Budget { cascades, records };
+
+        let triples = size / NIGHTS_PER_BASE;
+        let cascades = Cascades::for_night(triples, flood);
+        let rest = triples.saturating_sub(cascades.triples());
+        let records = kind::share_out(rest, |kind| match kind {
+            Kind::Compound => (compounds / NIGHTS_PER_BASE).max(1),
+            _ => 1,
+        });
+        let nightly = Budget { cascades, records };
+
+        let levels = Levels::new(base.records[Kind::OntologyTerm as usize]);
+        Self {
+            seed,
+            levels,
+            hard_nights: BTreeSet::new(),
+            samples: None,
+            catalogue_pairs: None,
+            size,
+            base,
+            nightly,
+        }
+    }
+
+    /// The seed that it was made with.
+    pub fn seed(&self) -> u64 {
+        self.seed
+    }
+
+    /// Adds a hard change to the ordinary triples of `night`. No other night changes.
+    #[must_use]
+    pub fn with_hard_night(mut self, night: u32, hard: Hard) -> Self {
+        self.hard_nights.insert((night, hard));
+        self
+    }
+
+    /// Adds about 4.5% to every night, in triples for the rule set `owl-rl`: chains, intersections, a key and a few
+    /// contradictions. The others stay as they are.
+    #[must_use]
+    pub fn with_owl_rl(mut self) -> Self {
+        self.samples = Some(Series::new((self.ordinary_triples(0) / TRIPLES_PER_SAMPLE).max(SAMPLES_MIN)));
+        self
+    }
+
+    /// Adds about 10% to every night, in chains of 50 equalities of which each follows only from the one before.
+    /// The other triples stay as they are.
+    #[must_use]
+    pub fn with_dependent_equalities(mut self) -> Self {
+        let base = (self.ordinary_triples(0) / TRIPLES_PER_CATALOGUE_PAIR).max(1);
+        self.catalogue_pairs = Some(Series::new(base));
+        self
+    }
+
+    /// Makes half of every night the edges of cascades that carry one class each, instead of an eighth that carry 16.
+    /// No duplicate then shares its work with another. The size stays, so there are fewer records of all kinds.
+    #[must_use]
+    pub fn with_one_class_flood(self) -> Self {
+        let Self { levels, base, nightly, .. } = Self::plan(self.size, self.seed, Flood::ONE_CLASS);
+        Self { levels, base, nightly, ..self }
+    }
+
+    /// The triples of `night` without those that options add.
+    pub(crate) fn ordinary_triples(&self, night: u32) -> u64 {
+        let budget = self.budget(night);
+        let records: u64 = SHAPES.iter().zip(budget.records).map(|(shape, n)| n * shape.triples).sum();
+        records + budget.cascades.triples() + if night == 0 { schema_triples() } else { 0 }
+    }
+
+    /// The numbers of the records of `kind` that arrive in `night`.
+    pub(crate) fn records(&self, kind: Kind, night: u32) -> Range<u64> {
+        let kind = kind as usize;
+        let end = self.base.records[kind] + u64::from(night) * self.nightly.records[kind];
+        end - self.budget(night).records[kind]..end
+    }
+
+    pub(crate) fn cascades(&self, night: u32) -> &Cascades {
+        &self.budget(night).cascades
+    }
+
+    pub(crate) fn name(&self, kind: Kind, index: u64) -> Name {
+        kind.shape().namespace.name(self.seed, index)
+    }
+
+    pub(crate) fn hard_changes(&self, night: u32) -> impl Iterator<Item = Hard> {
+        self.hard_nights.iter().filter(move |hard| hard.0 == night).map(|hard| hard.1)
+    }
+
+    fn budget(&self, night: u32) -> &Budget {
+        if night == 0 { &self.base } else { &self.nightly }
+    }
+}
+
+fn schema_triples() -> u64 {
+    schema::triples() + cascades::SCHEMA_TRIPLES
+}
+
+/// The members of each giant clique in a base of `triples`.
+fn giant_members(triples: u64) -> u64 {
+    match triples {
+        // Short of 100, to leave the nights room to add some.
+        ..1_000_000 => (triples / 1_000).clamp(4, 64),
+        _ => (triples / 400).min(50_000),
+    }
+}
+
+/// Things that an option adds to the base and to every night, numbered from the base on.
+#[derive(Clone, Copy, Debug)]
+pub struct Series {
+    base: u64,
+    nightly: u64,
+}
+
+impl Series {
+    fn new(base: u64) -> Self {
+        Self { base, nightly: (base / NIGHTS_PER_BASE).max(1) }
+    }
+
+    /// How many arrive in `night`.
+    pub fn count(self, night: u32) -> u64 {
+        if night == 0 { self.base } else { self.nightly }
+    }
+
+    /// The numbers of those that arrive in `night`.
+    pub fn of(self, night: u32) -> Range<u64> {
+        let end = self.base + u64::from(night) * self.nightly;
+        end - self.count(night)..end
+    }
+}
