@@ -142,6 +142,30 @@ fn an_intersection_does_not_read_a_long_list_for_each_row() {
     assert!(joins.work < 20 * 6 * SPOKES, "{joins:?}");
 }
 
+/// The classes come from the data, as those of `owl:intersectionOf` do. One is a hub, and the other just too small to be one.
+#[test]
+fn a_round_does_not_read_an_old_list_to_intersect_it_with_what_is_new_of_a_hub() {
+    const MEMBERS: u64 = 4000;
+    let rules = "{ ?c :first ?a . ?c :second ?b . ?x a ?a . ?x a ?b } => { ?x a ?c } .
+        { ?x a :Reached . ?x :to ?y } => { ?y a :Reached } .";
+    let base = graph(&[
+        ":Both :first :Giant ; :second :Large".into(),
+        " .\n".to_owned() + &lines(10 * MEMBERS, |n| format!(":n{n} a :Giant, :C{}", n / 5)),
+        lines(MEMBERS, |n| format!(":n{n} a :Large")),
+    ]);
+    let night = graph(&[
+        lines(30_000, |n| format!(":m{n} :to :m{}", n + 6000)),
+        lines(6000, |n| format!(":m{n} a :Reached")),
+        ":new a :Giant, :Large".into(),
+    ]);
+    let mut setting = setting(FOUR_PROCESSES);
+    setting.tuning.hub_entries_min = 2 * MEMBERS as usize;
+    let base = Run::new(rules, &base, &setting);
+    let night = Run::after(&base.closure, rules, &night, &setting);
+    assert_eq!((base.joins.new, night.joins.new), (MEMBERS, 30_001));
+    assert!(night.joins.rules[&0].work < MEMBERS, "{:?}", night.joins);
+}
+
 #[test]
 fn a_part_of_the_body_that_only_needs_a_match_is_not_multiplied_with_the_rest() {
     const NODES: u64 = 2000;

@@ -104,7 +104,8 @@ pub(super) fn choose(
             MARGINS[usize::from(estimates.len() <= 2)]
         };
         for order in start_orders(instance, form.data[atom]) {
-            let mut found = Search::start(instance, estimates, plain_matches_max, (atom, order)).finish();
+            let mut found =
+                Search::start((instance, variant), estimates, plain_matches_max, (atom, order)).finish();
             found.cost *= margin;
             best = best.filter(|best| best.cost <= found.cost).or(Some(found));
         }
@@ -140,6 +141,7 @@ struct Values {
 #[derive(Clone)]
 struct Search<'a> {
     instance: &'a Instance,
+    variant: &'a Variant,
     estimates: &'a [Estimate],
     plain_matches_max: f64,
     order: JoinOrder,
@@ -161,7 +163,7 @@ struct Search<'a> {
 
 impl<'a> Search<'a> {
     fn start(
-        instance: &'a Instance,
+        (instance, variant): (&'a Instance, &'a Variant),
         estimates: &'a [Estimate],
         plain_matches_max: f64,
         start: Access,
@@ -170,6 +172,7 @@ impl<'a> Search<'a> {
         let [key, value] = form.data[atom].ends(order);
         let mut search = Self {
             instance,
+            variant,
             estimates,
             plain_matches_max,
             order: JoinOrder { start, stages: Vec::new(), peak_rows: 0.0, cost: 0.0 },
@@ -318,13 +321,15 @@ impl<'a> Search<'a> {
         if self.is_joined(data.subject) && self.is_joined(data.object) { matches.sqrt() } else { matches }
     }
 
-    /// The look-up of `atom`, or the intersection that it is part of.
+    /// The look-up of `atom`, or the intersection that it is part of. A delta is never part of one. Under a hub it is not
+    /// counted but taken to be long, so an old list would propose, and be read again in every round.
     fn operation(&self, atom: usize) -> Operation {
         let data = &self.instance.form.data;
         let proposes = |(atom, order): Access| {
             let ([key, value], predicate) = (data[atom].ends(order), data[atom].predicate);
             let has_predicate = self.is_joined(predicate) || self.instance.is_fixed(predicate);
-            (self.is_joined(key) && has_predicate && !self.is_known(value)).then_some(value)
+            let is_delta = self.variant.ages[atom] == Age::Delta;
+            (self.is_joined(key) && has_predicate && !self.is_known(value) && !is_delta).then_some(value)
         };
         let own = self.access(atom);
         let others = self.atoms_due().map(|other| self.access(other));
