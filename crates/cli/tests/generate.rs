@@ -2,7 +2,7 @@
 
 use std::process::{Command, Output};
 
-use tessera_generate::{Graph, Hard};
+use tessera_generate::{Deletion, Graph, Hard, Release};
 
 fn generate(options: &str) -> Output {
     Command::new(env!("CARGO_BIN_EXE_tessera")).arg("generate").args(options.split(' ')).output().unwrap()
@@ -14,6 +14,20 @@ fn options_choose_the_triples() {
     let graph = Graph::new(50_000, 7).with_hard_night(2, Hard::Merge).with_owl_rl();
     graph.write(2, "0/3".parse().unwrap(), &mut expected).unwrap();
     assert!(generate("--triples 50k --seed 7 --night 2 --part 0/3 --hard merge --owl-rl").stdout == expected);
+}
+
+#[test]
+fn a_deletion_or_a_source_is_written_instead_of_the_night() {
+    let graph = Graph::new(50_000, 0).with_deletion(2, Deletion::Random).with_deletion(2, Deletion::Link);
+    let graph = graph.with_release(Release { triples: 5_000, number: 4 });
+    let (mut patch, mut release, part) = (Vec::new(), Vec::new(), "1/3".parse().unwrap());
+    graph.write_deletions(2, part, &mut patch).unwrap();
+    graph.write_release(part, &mut release).unwrap();
+    let options = "--triples 50k --night 2 --part 1/3";
+    assert!(
+        generate(&format!("{options} --delete 1-3:random --delete link --delete 1:flood")).stdout == patch
+    );
+    assert!(generate(&format!("{options} --source 5k --release 4")).stdout == release);
 }
 
 #[test]
@@ -29,9 +43,16 @@ fn expectations_are_json_lines_that_know_of_earlier_hard_nights() {
 
 #[test]
 fn bad_usage_exits_with_2_and_writes_nothing() {
-    for options in
-        ["9000B", "1k --part 3/3", "1k --hard merge", "1k --night 1 --hard luck", "1k --expect --part 0/2"]
-    {
+    for options in [
+        "9000B",
+        "1k --part 3/3",
+        "1k --hard merge",
+        "1k --night 1 --hard luck",
+        "1k --expect --part 0/2",
+        "1k --delete link",
+        "1k --delete 3-2:link",
+        "1k --night 1 --delete link --source 1k",
+    ] {
         let output = generate(&format!("--triples {options}"));
         assert_eq!((output.status.code(), output.stdout.len()), (Some(2), 0), "{options}");
     }

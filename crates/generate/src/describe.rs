@@ -9,7 +9,7 @@ use crate::plan::kind::{Kind, SHAPES};
 use crate::plan::levels::DEPTH;
 use crate::plan::{GIANTS, Graph};
 use crate::triples::biology::first_panel;
-use crate::triples::hard::{self, GIANT_CLASSES};
+use crate::triples::hard::{self, GIANT_CLASSES, GiantClass};
 use crate::triples::{catalogues, samples};
 
 impl Graph {
@@ -32,7 +32,7 @@ impl Graph {
             line("  in catalogues", catalogues::triples(pairs, night))?;
             line(&format!("chains of {} dependent equalities", catalogues::EDITIONS), pairs.count(night))?;
         }
-        for (kind, _) in GIANT_CLASSES {
+        for GiantClass { kind, .. } in GIANT_CLASSES {
             line(&format!("asserted instances of {kind:?}"), records(kind))?;
         }
         line("triples of the largest panel, a hub subject", first_panel(records(Kind::PanelEntry)))?;
@@ -48,7 +48,7 @@ impl Graph {
         for hard in self.hard_changes(night) {
             match hard {
                 Hard::Ontology => {
-                    let (kind, _) = hard::reclassified(night);
+                    let kind = hard::reclassified(night).kind;
                     let what = format!("instances of {kind:?} get a new class");
                     line(&what, self.records(kind, night).end)?;
                 }

@@ -30,5 +30,5 @@ mod triples;
 pub use expect::{Answer, Expectation};
 pub use part::Part;
 pub use plan::Graph;
-pub use plan::change::Hard;
+pub use plan::change::{Deletion, Hard, Release};
 pub use probe::Probe;

@@ -122,6 +122,19 @@ impl Lines {
         ((subject, " ", predicate), " ", (object, " .", "\n")).spell(&mut self.0);
     }
 
+    /// Adds a patch's `D` row for each of `triples` whose number `is_deleted`, and empties `triples`.
+    /// A patch cannot name the blank nodes of another batch, so triples that have any stay.
+    pub fn delete(&mut self, triples: &mut Self, is_deleted: impl Fn(u64) -> bool) {
+        let has_blank = |line: &[u8]| line.split(|&byte| byte == b' ').any(|term| term.starts_with(b"_:"));
+        for (number, line) in (0..).zip(triples.0.split_inclusive(|&byte| byte == b'\n')) {
+            if is_deleted(number) && !has_blank(line) {
+                self.0.extend_from_slice(b"D ");
+                self.0.extend_from_slice(line);
+            }
+        }
+        triples.0.clear();
+    }
+
     /// Hands the lines to `out` once they are enough for a large write.
     pub fn drain_if_full(&mut self, mut out: impl Write) -> io::Result<()> {
         const WRITE_BYTES: usize = 1 << 16;

@@ -1,9 +1,10 @@
 //! `tessera generate`
 
 use std::io::Write;
+use std::ops::RangeInclusive;
 use std::str::FromStr;
 
-use tessera_generate::{Graph, Hard, Part};
+use tessera_generate::{Deletion, Graph, Hard, Part, Release};
 
 use crate::exit::bad_input;
 use crate::output::Output;
@@ -18,7 +19,20 @@ pub struct GraphOptions {
     /// Make a night hard: `ontology` puts a class above a giant one, `merge` joins two giant cliques.
     /// For expected answers, name the earlier hard nights too, as in `--hard 3:merge`
     #[arg(long, value_name = "[NIGHT:]KIND", value_parser = parse_change::<Hard>)]
-    hard: Vec<(Option<u32>, Hard)>,
+    hard: Vec<Change<Hard>>,
+    /// Have a night delete from the base: 0.5% at `random`, one `triple`, a `link` that splits a giant clique, the
+    /// `schema` edge above a giant class, some `sources` of the flood, or the whole `flood`. `generate` then writes
+    /// the night's patch, for `ingest --patch`, instead of its additions.
+    /// For expected answers, name the earlier deletions too, as in `--delete 3:link` or `--delete 1-30:random`
+    #[arg(long, value_name = "[NIGHT:]KIND", value_parser = parse_change::<Deletion>)]
+    delete: Vec<Change<Deletion>>,
+    /// Add a source of N triples that comes in releases. `generate` then writes it, for `ingest --graph --replace`,
+    /// instead of a night
+    #[arg(long, value_name = "N", value_parser = parse_triples)]
+    pub source: Option<u64>,
+    /// The release of the source. Each changes 1% of the one before
+    #[arg(long, value_name = "R", default_value_t = 0, requires = "source")]
+    release: u32,
     /// Add 4.5% for the rule set `owl-rl`: property chains, intersections, a key and a few contradictions
     #[arg(long)]
     pub owl_rl: bool,
@@ -43,12 +57,15 @@ impl GraphOptions {
         if self.dependent_equalities {
             graph = graph.with_dependent_equalities();
         }
-        let night_of = |named: Option<u32>| match named.unwrap_or(night) {
-            0 => Err(bad_input("night 0 is the base: name a later night for the change, as in `2:KIND`")),
-            night => Ok(night),
-        };
-        for &(night, hard) in &self.hard {
-            graph = graph.with_hard_night(night_of(night)?, hard);
+        if let Some(triples) = self.source {
+            graph = graph.with_release(Release { triples, number: self.release });
+        }
+        for change in &self.hard {
+            graph =
+                change.nights(night)?.fold(graph, |graph, night| graph.with_hard_night(night, change.kind));
+        }
+        for change in &self.delete {
+            graph = change.nights(night)?.fold(graph, |graph, night| graph.with_deletion(night, change.kind));
         }
         Ok(graph)
     }
@@ -84,6 +101,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         for expectation in graph.expectations(args.night) {
             writeln!(output, "{}", serde_json::to_string(&expectation)?)?;
         }
+    } else if args.options.source.is_some() {
+        if !args.options.delete.is_empty() {
+            return Err(bad_input("--source and --delete each write a batch of their own: give one of them"));
+        }
+        graph.write_release(args.part, &mut output)?;
+    } else if !args.options.delete.is_empty() {
+        graph.write_deletions(args.night, args.part, &mut output)?;
     } else {
         graph.write(args.night, args.part, &mut output)?;
     }
@@ -98,7 +122,32 @@ pub fn parse_triples(text: &str) -> Result<u64, String> {
     Ok(triples)
 }
 
-fn parse_change<Kind: FromStr<Err = &'static str>>(text: &str) -> Result<(Option<u32>, Kind), String> {
-    let Some((night, kind)) = text.split_once(':') else { return Ok((None, text.parse()?)) };
-    Ok((Some(night.parse().map_err(|_| "expected a night's number before the colon")?), kind.parse()?))
+/// `KIND`, `NIGHT:KIND` or `FIRST-LAST:KIND`.
+#[derive(Clone)]
+struct Change<Kind> {
+    nights: Option<RangeInclusive<u32>>,
+    kind: Kind,
+}
+
+impl<Kind> Change<Kind> {
+    fn nights(&self, default: u32) -> anyhow::Result<RangeInclusive<u32>> {
+        let nights = self.nights.clone().unwrap_or(default..=default);
+        if nights.contains(&0) {
+            return Err(bad_input("night 0 is the base: name a later night for the change, as in `2:KIND`"));
+        }
+        Ok(nights)
+    }
+}
+
+fn parse_change<Kind: FromStr<Err = &'static str>>(text: &str) -> Result<Change<Kind>, &'static str> {
+    let Some((nights, kind)) = text.split_once(':') else {
+        return Ok(Change { nights: None, kind: text.parse()? });
+    };
+    let (first, last) = nights.split_once('-').unwrap_or((nights, nights));
+    match (first.parse::<u16>(), last.parse::<u16>()) {
+        (Ok(first), Ok(last)) if first <= last => {
+            Ok(Change { nights: Some(first.into()..=last.into()), kind: kind.parse()? })
+        }
+        _ => Err("expected a night such as 3, or nights such as 1-30, before the colon"),
+    }
 }

@@ -1,14 +1,15 @@
 //! Runs that take triples away.
 
+use std::collections::HashSet;
 use std::fs;
 
-use tessera_generate::Part;
+use tessera_generate::{Deletion, Graph, Hard, Part, Release};
 
 use crate::failures::{
     FAILPOINTS, assert_an_attempt_ended_by, assert_few_rounds_redone, await_failpoint, restart_a_member,
 };
 use crate::graphs::PATCH;
-use crate::{Site, sorted_lines};
+use crate::{Site, TRIPLES, sorted_lines};
 
 const TYPE: &str = "<http://www.w3.org/1999/02/22-rdf-syntax-ns#type>";
 const SUBCLASS_OF: &str = "<http://www.w3.org/2000/01/rdf-schema#subClassOf>";
@@ -20,9 +21,21 @@ impl Site {
             input.lines().enumerate().partition(|&(n, line)| deleted(n, line));
         let patch = String::from_iter(gone.iter().map(|(_, line)| format!("D {line}\n")));
         assert_eq!(self.put("patch", PATCH, &patch).status, 201);
+        self.closure_of(left.into_iter().map(|(_, line)| line))
+    }
+
+    fn closure_of<'a>(&self, lines: impl Iterator<Item = &'a str>) -> Vec<String> {
         let file = self.copy_of("left");
-        fs::write(&file, String::from_iter(left.iter().map(|(_, line)| format!("{line}\n")))).unwrap();
+        fs::write(&file, String::from_iter(lines.map(|line| format!("{line}\n")))).unwrap();
         sorted_lines(&self.tessera(&["reference", "--canonical", file.to_str().unwrap()]))
+    }
+
+    fn ingest_stdin(&self, options: &[&str], text: &str) {
+        let file = self.copy_of("stdin");
+        fs::write(&file, text).unwrap();
+        let mut ingest = self.command(&[&["ingest", "-"], options].concat());
+        let output = ingest.stdin(fs::File::open(file).unwrap()).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
     }
 }
 
@@ -70,4 +83,58 @@ fn a_deletion_that_takes_most_of_the_closure_turns_to_a_rebuild() {
     let report = site.run(false);
     assert!(report.rebuild && site.export(2) == expected, "{report:?}");
     assert_an_attempt_ended_by(&report, "a rebuild is cheaper");
+}
+
+/// Every night adds and deletes at random. In turn it also makes one of the other deletions, replaces a source by its
+/// next release, or withdraws the night before.
+#[test]
+fn thirty_nights_that_also_take_away_are_incremental_and_equal_the_reference() {
+    use Deletion::{Link, Random, Schema, Sources, Triple};
+    let mut graph = Graph::new(TRIPLES, 3).with_hard_night(4, Hard::Merge).with_hard_night(9, Hard::Ontology);
+    for (night, other) in (1..=30).zip([Link, Schema, Triple, Link, Sources, Triple].into_iter().cycle()) {
+        graph = graph.with_deletion(night, Random).with_deletion(night, other);
+    }
+    let site = Site::start(3);
+    // Each night's additions and patch, unless they were withdrawn.
+    let (mut nights, mut source) = (Vec::new(), String::new());
+    for night in 0..=30 {
+        let added = written(|out| graph.write(night, Part::WHOLE, out));
+        let patch = written(|out| graph.write_deletions(night, Part::WHOLE, out));
+        let withdraws = night % 7 == 6;
+        if withdraws {
+            nights.pop();
+            for batch in ["night", "patch"] {
+                site.ask("DELETE", &format!("/batches/{batch}-{}", night - 1), &[]);
+            }
+        }
+        site.save(&format!("night-{night}"), added.as_bytes());
+        site.ingest_stdin(&["--id", &format!("patch-{night}"), "--patch"], &patch);
+        nights.push((added, patch));
+        if night % 3 == 0 {
+            let graph = graph.clone().with_release(Release { triples: 3_000, number: night / 3 });
+            source = written(|out| graph.write_release(Part::WHOLE, out));
+            site.ingest_stdin(
+                &["--id", &format!("release-{night}"), "--graph", "urn:source", "--replace"],
+                &source,
+            );
+        }
+
+        let report = site.run(false);
+        assert!(night == 0 || withdraws || !report.rebuild, "night {night}: {:?}", report.attempts);
+        let deleted: HashSet<_> =
+            nights.iter().flat_map(|(_, patch)| patch.lines()).map(|row| &row[2..]).collect();
+        let asserted = nights.iter().map(|(added, _)| added).chain([&source]).flat_map(|text| text.lines());
+        let expected = site.closure_of(asserted.filter(|line| !deleted.contains(line)));
+        assert!(
+            site.export(report.version) == expected,
+            "night {night} is not the closure of what is asserted"
+        );
+    }
+    site.tessera(&["verify"]);
+}
+
+fn written(write: impl FnOnce(&mut Vec<u8>) -> std::io::Result<()>) -> String {
+    let mut text = Vec::new();
+    write(&mut text).unwrap();
+    String::from_utf8(text).unwrap()
 }

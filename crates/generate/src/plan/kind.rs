@@ -6,7 +6,7 @@
 
 use crate::term::Namespace::{self, Accession, Serial};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
     Compound,
     OntologyTerm,

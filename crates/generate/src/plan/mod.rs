@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use self::cascades::{Cascades, Flood};
-use self::change::Hard;
+use self::change::{Deletion, Hard, Release};
 use self::kind::{Kind, SHAPES};
 use self::levels::Levels;
 use crate::schema;
@@ -31,6 +31,8 @@ pub struct Graph {
     pub(crate) seed: u64,
     pub(crate) levels: Levels,
     pub(crate) hard_nights: BTreeSet<(u32, Hard)>,
+    pub(crate) deletions: BTreeSet<(u32, Deletion)>,
+    pub(crate) release: Option<Release>,
     pub(crate) samples: Option<Series>,
     pub(crate) catalogue_pairs: Option<Series>,
     /// The triples that the base was asked to have.
@@ -87,6 +89,8 @@ impl Graph {
             seed,
             levels,
             hard_nights: BTreeSet::new(),
+            deletions: BTreeSet::new(),
+            release: None,
             samples: None,
             catalogue_pairs: None,
             size,
@@ -105,6 +109,24 @@ impl Graph {
     pub fn with_hard_night(mut self, night: u32, hard: Hard) -> Self {
         self.hard_nights.insert((night, hard));
         self
+    }
+
+    /// Has `night` also delete something, by the patch that [`Self::write_deletions`] writes.
+    #[must_use]
+    pub fn with_deletion(mut self, night: u32, deletion: Deletion) -> Self {
+        self.deletions.insert((night, deletion));
+        self
+    }
+
+    /// Whether `night` has a patch.
+    pub fn deletes_in(&self, night: u32) -> bool {
+        self.deletions.iter().any(|deletion| deletion.0 == night)
+    }
+
+    /// Adds a source that links into the base, as [`Self::write_release`] writes it. It belongs to no night.
+    #[must_use]
+    pub fn with_release(self, release: Release) -> Self {
+        Self { release: Some(release), ..self }
     }
 
     /// Adds about 4.5% to every night, in triples for the rule set `owl-rl`: chains, intersections, a key and a few

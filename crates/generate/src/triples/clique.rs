@@ -14,7 +14,7 @@ const FOREIGN_GENE: Namespace = Serial("http://identifiers.example/foreign.gene/
 
 /// What holds a giant clique together.
 #[derive(Clone, Copy)]
-enum Bond {
+pub enum Bond {
     /// Each member is linked to the one before by this predicate.
     Chain(&'static str),
     /// Each member is linked to the first by this predicate.
@@ -23,7 +23,7 @@ enum Bond {
     Key(&'static str),
 }
 
-const BONDS: [Bond; GIANTS as usize] = [
+pub const BONDS: [Bond; GIANTS as usize] = [
     Bond::Chain(SAME_AS),
     Bond::Star(SAME_AS),
     Bond::Key(iri!(v:structureKey)),
@@ -37,10 +37,15 @@ pub fn giant_member(graph: &Graph, giant: u64, position: u64) -> Name {
     graph.name(Kind::Compound, position * GIANTS + giant)
 }
 
-pub fn compound(record: &mut Record, out: &mut Lines) {
-    // Out of order, so that numbering terms as they arrive does not sort the chains.
+/// The compound that a record describes: out of order, so that numbering terms as they arrive does not sort the chains.
+pub fn compound_of(record: &Record) -> u64 {
     let (place, count) = record.place();
-    let index = record.index - place + scatter(place, count);
+    record.index - place + scatter(place, count)
+}
+
+/// The first triple is the compound's bond with its clique.
+pub fn compound(record: &mut Record, out: &mut Lines) {
+    let index = compound_of(record);
     let (graph, giant, position) = (record.graph, index % GIANTS, index / GIANTS);
     let member = |position| giant_member(graph, giant, position);
     let compound = member(position);
@@ -81,5 +86,9 @@ pub fn cross_referenced_protein(record: &mut Record) -> u64 {
 }
 
 pub fn doi(record: &mut Record, out: &mut Lines) {
-    out.add(record.name(), SAME_AS, record.any(Kind::Publication));
+    out.add(record.name(), SAME_AS, record.graph.name(Kind::Publication, publication_of_doi(record)));
+}
+
+pub fn publication_of_doi(record: &mut Record) -> u64 {
+    record.any_index(Kind::Publication)
 }

@@ -9,14 +9,24 @@ use crate::plan::kind::Kind;
 use crate::plan::{GIANTS, Graph};
 use crate::term::{Lines, SAME_AS, SUB_CLASS_OF, Term};
 
-/// The shallow classes with over 100 million asserted instances in 3 billion triples.
-pub const GIANT_CLASSES: [(Kind, &str); 5] = [
-    (Kind::Student, iri!(v:Student)),
-    (Kind::Publication, iri!(v:Publication)),
-    (Kind::Protein, iri!(v:Protein)),
-    (Kind::Variant, iri!(v:Variant)),
-    (Kind::Specimen, iri!(v:Specimen)),
+/// A shallow class with over 100 million asserted instances in 3 billion triples.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct GiantClass {
+    pub kind: Kind,
+    pub name: &'static str,
+    pub superclass: &'static str,
+}
+
+pub const GIANT_CLASSES: [GiantClass; 5] = [
+    GiantClass { kind: Kind::Student, name: iri!(v:Student), superclass: iri!(v:Person) },
+    GiantClass { kind: Kind::Publication, name: iri!(v:Publication), superclass: iri!(v:Document) },
+    GiantClass { kind: Kind::Protein, name: iri!(v:Protein), superclass: iri!(v:Macromolecule) },
+    GiantClass { kind: Kind::Variant, name: iri!(v:Variant), superclass: iri!(v:SequenceFeature) },
+    GiantClass { kind: Kind::Specimen, name: iri!(v:Specimen), superclass: iri!(v:MaterialEntity) },
 ];
+
+/// The member of each giant clique that a merge links.
+pub const MERGED_POSITION: u64 = 2;
 
 impl Hard {
     pub(crate) fn triples(self) -> u64 {
@@ -29,19 +39,19 @@ impl Hard {
     pub(crate) fn write(self, graph: &Graph, night: u32, out: &mut Lines) {
         match self {
             Self::Ontology => {
-                out.add(reclassified(night).1, SUB_CLASS_OF, new_class(night));
+                out.add(reclassified(night).name, SUB_CLASS_OF, new_class(night));
                 out.add(new_class(night), SUB_CLASS_OF, iri!(v:Entity));
             }
             Self::Merge => {
-                let [left, right] = merged(night).map(|giant| giant_member(graph, giant, 2));
+                let [left, right] = merged(night).map(|giant| giant_member(graph, giant, MERGED_POSITION));
                 out.add(left, SAME_AS, right);
             }
         }
     }
 }
 
-/// The giant class that an ontology change in `night` puts under [`new_class`].
-pub fn reclassified(night: u32) -> (Kind, &'static str) {
+/// The giant class that a change in `night` puts under [`new_class`], or takes from its superclass.
+pub fn reclassified(night: u32) -> GiantClass {
     GIANT_CLASSES[night as usize % GIANT_CLASSES.len()]
 }
 

@@ -4,22 +4,25 @@ pub mod biology;
 pub mod cascade;
 pub mod catalogues;
 pub mod clique;
+pub mod deleted;
 pub mod hard;
 pub mod ontology;
 pub mod record;
+pub mod release;
 pub mod samples;
 mod university;
 
 use std::io::{self, Write};
 
 use self::cascade::Step;
+use self::deleted::Deleted;
 use self::record::Record;
 use crate::part::Part;
 use crate::plan::Graph;
 use crate::plan::change::Hard;
 use crate::plan::kind::{Kind, SHAPES};
 use crate::schema;
-use crate::term::Lines;
+use crate::term::{Lines, SUB_CLASS_OF};
 
 impl Graph {
     /// The number of triples in all parts of `night` together.
@@ -68,6 +71,46 @@ impl Graph {
                 catalogues::write(self, pairs, night, pair, &mut lines);
                 lines.drain_if_full(&mut out)?;
             }
+        }
+        lines.finish(out)
+    }
+
+    /// Writes one part of what `night` deletes, as an RDF Patch for the graph that holds the base.
+    pub fn write_deletions(&self, night: u32, part: Part, mut out: impl Write) -> io::Result<()> {
+        let deleted = Deleted::in_nights(self, night..=night);
+        let (mut triples, mut patch) = (Lines::default(), Lines::default());
+        let mut delete = |triples: &mut Lines, is_deleted: &dyn Fn(u64) -> bool| {
+            patch.delete(triples, is_deleted);
+            patch.drain_if_full(&mut out)
+        };
+        for class in deleted.superclass_edges().filter(|_| part.is_first()) {
+            triples.add(class.name, SUB_CLASS_OF, class.superclass);
+            delete(&mut triples, &|_| true)?;
+        }
+        for shape in &SHAPES {
+            for index in deleted.records_among(shape.kind, part.of(self.records(shape.kind, 0))) {
+                write_record(self, shape.kind, 0, index, &mut triples);
+                delete(&mut triples, &|line| deleted.has(shape.kind, index, line))?;
+            }
+        }
+        for step in deleted.steps_among(part.of(0..self.cascades(0).steps())) {
+            step.write(&mut triples);
+            delete(&mut triples, &|line| deleted.has_of_step(step, line))?;
+        }
+        patch.finish(out)
+    }
+
+    /// Writes one part of the source as N-Triples, or nothing if there is none. A part holds the same share of
+    /// every release, so each can be a named graph of its own.
+    pub fn write_release(&self, part: Part, mut out: impl Write) -> io::Result<()> {
+        let Some(release) = self.release else { return Ok(()) };
+        let mut lines = Lines::default();
+        if part.is_first() {
+            release::write_schema(&mut lines);
+        }
+        for entry in part.of(0..release::entries(release)) {
+            release::write(self, release, entry, &mut lines);
+            lines.drain_if_full(&mut out)?;
         }
         lines.finish(out)
     }

@@ -24,6 +24,13 @@ impl<'a> Record<'a> {
         Self { graph, night, index, rng: Rng::new(graph.seed, 1 + kind as u64, index), kind }
     }
 
+    /// All records of `kind` in the base and the nights up to `last_night`.
+    pub fn all(graph: &'a Graph, kind: Kind, last_night: u32) -> impl Iterator<Item = Self> {
+        (0..=last_night).flat_map(move |night| {
+            graph.records(kind, night).map(move |index| Self::new(graph, kind, night, index))
+        })
+    }
+
     pub fn name(&self) -> Name {
         self.graph.name(self.kind, self.index)
     }

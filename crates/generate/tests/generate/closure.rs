@@ -12,16 +12,16 @@ use tessera_reference::{Closure, Form, Reasoner};
 use tessera_rules::{Rule, RuleFile, RuleSet};
 
 use crate::rounds::{LATE, Markers};
-use crate::{assert_between, text};
+use crate::{assert_between, asserted};
 
-fn owl_horst() -> RuleSet {
+pub fn owl_horst() -> RuleSet {
     RuleSet::parse(&RuleFile::resolve("owl-horst").unwrap()).unwrap()
 }
 
 /// The closure of the base and nights 1 to `night`, and the new facts of each round.
 fn close(graph: &Graph, night: u32, rules: &RuleSet) -> (Closure, Vec<usize>) {
     let mut reasoner = Reasoner::new(rules);
-    reasoner.load(&parse_document(text(graph, 0..=night), Format::NTriples).unwrap());
+    reasoner.load(&parse_document(asserted(graph, night), Format::NTriples).unwrap());
     let mut rounds = Vec::new();
     (reasoner.close(|new| rounds.push(new)), rounds)
 }
@@ -107,7 +107,7 @@ fn each_dependent_equality_takes_a_round_of_its_own() {
     assert!(rounds(&graph) < 45 && rounds(&graph.with_dependent_equalities()) >= 50);
 }
 
-fn check_expectations(graph: &Graph, night: u32, rules: &RuleSet) {
+pub fn check_expectations(graph: &Graph, night: u32, rules: &RuleSet) {
     let lines = close(graph, night, rules).0.sorted_lines(Form::Expanded).join("\n");
     let facts = NTriplesParser::new().for_slice(&lines);
     let dataset: Dataset = facts.map(|fact| fact.unwrap().in_graph(GraphName::DefaultGraph)).collect();

@@ -1,9 +1,11 @@
 //! Shows that each hard case is really in the generated triples, by measuring them and their closure.
 
 mod closure;
+mod deletions;
 mod input;
 mod rounds;
 
+use std::collections::HashSet;
 use std::io::{self, Write};
 
 use tessera_generate::{Graph, Part};
@@ -15,6 +17,29 @@ fn text(graph: &Graph, nights: impl IntoIterator<Item = u32>) -> String {
     let mut text = Vec::new();
     nights.into_iter().for_each(|night| graph.write(night, Part::WHOLE, &mut text).unwrap());
     String::from_utf8(text).unwrap()
+}
+
+/// The lines that `night` deletes, as they stand in the base.
+fn deleted_lines(graph: &Graph, night: u32, part: Part) -> Vec<String> {
+    let mut patch = Vec::new();
+    graph.write_deletions(night, part, &mut patch).unwrap();
+    Vec::from_iter(
+        str::from_utf8(&patch).unwrap().lines().map(|row| row.strip_prefix("D ").unwrap().to_owned()),
+    )
+}
+
+fn release_text(graph: &Graph, part: Part) -> String {
+    let mut text = Vec::new();
+    graph.write_release(part, &mut text).unwrap();
+    String::from_utf8(text).unwrap()
+}
+
+/// All that is asserted after `night`, as one document.
+fn asserted(graph: &Graph, night: u32) -> String {
+    let deleted: HashSet<_> =
+        (1..=night).flat_map(|night| deleted_lines(graph, night, Part::WHOLE)).collect();
+    let text = text(graph, 0..=night) + &release_text(graph, Part::WHOLE);
+    text.split_inclusive('\n').filter(|line| !deleted.contains(line.trim_end())).collect()
 }
 
 /// Streams a part that may be too large to keep.

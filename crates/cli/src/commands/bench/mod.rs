@@ -75,6 +75,9 @@ pub struct Args {
 }
 
 pub fn run(mut args: Args) -> anyhow::Result<()> {
+    if args.options.source.is_some() && args.ingested.is_none() {
+        return Err(bad_input("bench checks a source but does not send it: ingest it, and give --ingested"));
+    }
     let workload = Workload::new(args.options.graph(args.triples, 0)?);
     if !args.connection.urls.is_empty() {
         return measure(&args, &workload);

@@ -33,7 +33,7 @@ impl Workload {
         format!("{}-night-{night}-part-{part}", self.name)
     }
 
-    /// Saves `night` as up to `parts` batches, generated while they are sent.
+    /// Saves `night` as up to `parts` batches, and as many patches if it deletes, generated while they are sent.
     pub fn ingest(&self, client: &Client, night: u32, parts: u32, progress: &Progress) -> anyhow::Result<()> {
         let triples = self.graph.triples(night);
         let parts = (triples / PART_TRIPLES_MIN).clamp(1, parts.into()) as u32;
@@ -47,6 +47,14 @@ impl Workload {
             let text = |body: &mut dyn Write| self.graph.write(night, part, Watched { body, on_write });
             let saved = client.upload_text(&self.batch_id(night, index), Format::NTriples, text)?;
             saved_triples.fetch_add(saved.batch.triples, Relaxed);
+            if self.graph.deletes_in(night) {
+                let patch = |body: &mut dyn Write| self.graph.write_deletions(night, part, body);
+                client.upload_text(
+                    &format!("{}-deletions", self.batch_id(night, index)),
+                    Format::Patch,
+                    patch,
+                )?;
+            }
             Ok(())
         })?;
         let saved = saved_triples.into_inner();

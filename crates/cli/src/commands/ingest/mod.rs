@@ -40,6 +40,9 @@ pub struct Args {
     /// Make the graph hold exactly what the one file has
     #[arg(long, requires = "graph")]
     replace: bool,
+    /// Stdin is an RDF Patch, and not N-Triples
+    #[arg(long, conflicts_with_all = ["replace", "skip_bad_lines"])]
+    patch: bool,
     /// How many files to send at once. If any is a patch, they go one by one, in order
     #[arg(short, long, value_name = "N", default_value_t = 4)]
     jobs: usize,
@@ -60,6 +63,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     if args.id.is_none() && args.files.iter().any(|path| file_bytes(path).is_none()) {
         return Err(bad_input("a batch from stdin or a pipe needs a name: give one with --id"));
+    }
+    if args.patch && args.files != [Path::new("-")] {
+        return Err(bad_input("--patch is for stdin alone: a file is a patch if its name ends in .rdfp"));
     }
     if args.replace && args.files.len() > 1 {
         return Err(bad_input("each file is a batch, and would replace the one before: give one file"));
@@ -99,7 +105,8 @@ impl Ingest {
                 id
             }
         };
-        let (format, compression) = Format::of_path(path)?;
+        let (format, compression) =
+            if self.args.patch { (Format::Patch, Compression::None) } else { Format::of_path(path)? };
         if self.args.skip_bad_lines && matches!(format, Format::NTriples | Format::NQuads) {
             return self.send_good_lines(&id, path);
         }
@@ -149,7 +156,7 @@ impl Ingest {
             let advice = "To have its triples back, ingest it under a new --id";
             return Err(bad_input(format!("{name}: its batch {id} has been withdrawn, for good. {advice}")));
         }
-        if *already && (self.args.replace || is_patch(path)) {
+        if *already && (self.args.replace || self.args.patch || is_patch(path)) {
             let advice =
                 "it took effect when it was first saved. To apply it after later changes, give a new --id";
             self.progress.line(format!("{}: {advice}", path.display()));
