@@ -33,7 +33,7 @@ paths:
       requestBody:
         required: true
         content:
-          { application/n-triples: {}, application/n-quads: {}, text/turtle: {}, application/trig: {}, application/rdf+xml: {}, application/rdf-patch: {} }
+          { application/n-triples: {}, application/n-quads: {}, text/turtle: {}, application/trig: {}, application/rdf+xml: {}, application/ld+json: {}, text/owl-functional: {}, application/owl+xml: {}, text/obo: {}, application/rdf-patch: {} }
       responses:
         "201": { $ref: "#/components/responses/Batch", description: "The acknowledgement: the batch is saved for good." }
         "200": { $ref: "#/components/responses/Batch", description: "It was saved before, with the same content." }
@@ -255,7 +255,7 @@ paths:
         - $ref: "#/components/parameters/IfMatch"
       requestBody: &graph
         required: true
-        content: { application/n-triples: {}, application/n-quads: {}, text/turtle: {}, application/trig: {}, application/rdf+xml: {} }
+        content: { application/n-triples: {}, application/n-quads: {}, text/turtle: {}, application/trig: {}, application/rdf+xml: {}, application/ld+json: {}, text/owl-functional: {}, application/owl+xml: {}, text/obo: {} }
       responses: &write-responses
         "200": { $ref: "#/components/responses/Written" }
         "201": { $ref: "#/components/responses/Written", description: The graph held nothing before. }

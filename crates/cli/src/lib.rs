@@ -7,6 +7,7 @@ pub mod connection;
 mod contradictions;
 pub mod exit;
 pub mod host;
+mod imports;
 pub mod output;
 pub mod parallel;
 pub mod progress;

@@ -10,7 +10,7 @@ use crate::Format;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[expect(missing_docs, reason = "the fields are those of the messages")]
 pub enum Error {
-    /// The text is not valid RDF 1.1, or is beyond a limit. Lines and columns count from 1.
+    /// The text is not valid in its syntax, or is beyond a limit. Lines and columns count from 1.
     #[error("{file}:{line}:{column}: {message}")]
     Syntax { file: String, line: u64, column: u64, message: String },
     /// The input as a whole cannot be used: it is missing, of no known format, or a damaged archive.
@@ -58,8 +58,10 @@ impl Error {
             "Mend the row"
         } else if format.is_line_based() {
             "Mend the line, or pass --skip-bad-lines to leave out such lines"
+        } else if self.to_string().contains("scheme") {
+            "Write the IRI in full, or give the file a base"
         } else {
-            "Mend the file there; it must be valid RDF 1.1, with a base for any relative IRI"
+            "Mend the file there"
         };
         if let Self::Syntax { message, .. } = &mut self {
             *message = format!("{}. {advice}", message.trim_end_matches('.'));

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use crate::document::manchester;
 use crate::{Compression, Error};
 
 /// A way to write RDF.
@@ -15,16 +16,34 @@ pub enum Format {
     Turtle,
     /// `.trig`
     TriG,
-    /// `.rdf` and `.owl`
+    /// `.rdf` and `.owl`. What is said to be in this or another syntax of OWL is read as its first bytes tell.
     RdfXml,
+    /// `.jsonld` and `.json`
+    JsonLd,
+    /// `.ofn`, OWL's functional syntax
+    Functional,
+    /// `.owx`
+    OwlXml,
+    /// `.obo`
+    Obo,
     /// `.rdfp`, the text form of RDF Patch
     Patch,
 }
 
 impl Format {
     /// Every format.
-    pub const ALL: [Self; 6] =
-        [Self::NTriples, Self::NQuads, Self::Turtle, Self::TriG, Self::RdfXml, Self::Patch];
+    pub const ALL: [Self; 10] = [
+        Self::NTriples,
+        Self::NQuads,
+        Self::Turtle,
+        Self::TriG,
+        Self::RdfXml,
+        Self::JsonLd,
+        Self::Functional,
+        Self::OwlXml,
+        Self::Obo,
+        Self::Patch,
+    ];
 
     /// What the ending of `path` says. `-`, which is stdin, is N-Triples.
     pub fn of_path(path: &Path) -> Result<(Self, Compression), Error> {
@@ -41,10 +60,16 @@ impl Format {
             Some((_, "ttl")) => Self::Turtle,
             Some((_, "trig")) => Self::TriG,
             Some((_, "rdf" | "owl")) => Self::RdfXml,
+            Some((_, "jsonld" | "json")) => Self::JsonLd,
+            Some((_, "ofn")) => Self::Functional,
+            Some((_, "owx")) => Self::OwlXml,
+            Some((_, "obo")) => Self::Obo,
+            Some((_, "omn")) => return Err(manchester().in_file(&path.to_string_lossy())),
             Some((_, "rdfp")) => Self::Patch,
             _ => {
                 let message = "unknown format. Give the file a name that ends in .nt, .nq, .ttl, .trig, \
-                               .rdf, .owl or .rdfp, and then in .gz or .zst if it is compressed";
+                               .rdf, .owl, .jsonld, .ofn, .owx, .obo or .rdfp, and then in .gz or .zst if it is \
+                               compressed";
                 return Err(Error::unusable(message).in_file(&path.to_string_lossy()));
             }
         };
@@ -65,6 +90,10 @@ impl Format {
             Self::Turtle => "text/turtle",
             Self::TriG => "application/trig",
             Self::RdfXml => "application/rdf+xml",
+            Self::JsonLd => "application/ld+json",
+            Self::Functional => "text/owl-functional",
+            Self::OwlXml => "application/owl+xml",
+            Self::Obo => "text/obo",
             Self::Patch => "application/rdf-patch",
         }
     }

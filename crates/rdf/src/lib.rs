@@ -14,6 +14,7 @@ mod document;
 mod error;
 mod fingerprint;
 mod format;
+mod imports;
 mod lines;
 mod operation;
 mod piece;
@@ -31,6 +32,7 @@ pub use compression::Compression;
 pub use error::Error;
 pub use fingerprint::{Fingerprint, TermDigest};
 pub use format::Format;
+pub use imports::Imports;
 pub use operation::{Action, ChunkBuilder, Operation};
 pub use piece::{Piece, Pieces, parse_document};
 pub use removals::Removals;
@@ -40,5 +42,7 @@ pub use term::{Interner, Kind, Terms, term_hash};
 pub use text::{from_text, to_text};
 pub use unnamed::{DEFAULT_GRAPH_NAMES, UNNAMED_GRAPH, means_unnamed_graph};
 
+/// Some editors put it before UTF-8. It means nothing.
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 /// The longest line, or in other formats the longest term, that is read. It bounds a parser's memory.
 const LINE_BYTES_MAX: usize = 16 << 20;

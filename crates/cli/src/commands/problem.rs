@@ -6,10 +6,12 @@ use tessera_rdf::{BadLines, Source};
 use tessera_rules::{RuleFile, RuleSet};
 
 use crate::exit::bad_input;
+use crate::imports;
 
 #[derive(clap::Args)]
 pub struct Problem {
-    /// RDF files (.nt, .ttl, .nq, .trig, .rdf or .owl, perhaps .gz or .zst), or - for N-Triples on stdin
+    /// Files (.nt, .ttl, .nq, .trig, .rdf, .jsonld, .owl, .ofn, .owx or .obo, perhaps .gz or .zst), or - for
+    /// N-Triples on stdin
     #[arg(required = true, value_name = "INPUT")]
     inputs: Vec<PathBuf>,
     /// Where to write the closure, as N-Triples
@@ -31,6 +33,8 @@ pub struct Problem {
     /// Leave out and list the bad lines of N-Triples and N-Quads, rather than refuse the file
     #[arg(long)]
     skip_bad_lines: bool,
+    #[command(flatten)]
+    imports: imports::Options,
 }
 
 impl Problem {
@@ -43,7 +47,9 @@ impl Problem {
     }
 
     pub fn source(&self) -> anyhow::Result<Source> {
-        Ok(Source::open(&self.inputs, if self.skip_bad_lines { BadLines::Skip } else { BadLines::Refuse })?
+        let imported = self.imports.follow(&self.inputs)?.into_iter().map(|(_, file)| file);
+        let files = Vec::from_iter(self.inputs.iter().cloned().chain(imported));
+        Ok(Source::open(&files, if self.skip_bad_lines { BadLines::Skip } else { BadLines::Refuse })?
             .without_patches()?)
     }
 }

@@ -6,6 +6,7 @@ mod catalog;
 mod closures;
 mod copies;
 mod hostile;
+mod imports;
 mod operations;
 
 use std::collections::BTreeMap;

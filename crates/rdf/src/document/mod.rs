@@ -1,26 +1,32 @@
-//! Parses the formats that can only be read from start to end: Turtle, TriG and RDF/XML.
+//! Parses the formats that can only be read from start to end: Turtle, TriG, RDF/XML, JSON-LD and the syntaxes of OWL.
 //!
-//! The Oxigraph parsers do the work. Before each stands a guard, which refuses text that would make it
+//! For RDF, the Oxigraph parsers do the work. Before each stands a guard, which refuses text that would make it
 //! use memory out of all proportion, and asks for room for the rest before the parser sees it.
 
+mod detect;
+mod json;
+mod owl;
 mod turtle;
 mod xml;
 
-use std::io::Read;
+use std::io::{Cursor, Read};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use hashbrown::HashMap;
 use oxrdf::{Quad, TermRef};
 
+pub use self::detect::manchester;
 use crate::compression::Counted;
 use crate::text::write_text;
-use crate::{Action, Chunk, ChunkBuilder, Error, Format, Room, Scope};
+use crate::{Action, BYTE_ORDER_MARK, Chunk, ChunkBuilder, Error, Format, Room, Scope};
 
 /// How deep brackets or elements may nest. Some writers nest a list one level for each item.
 const DEPTH_MAX: usize = 4096;
 /// How much a parser may have to hold in copies of what was declared once: prefixes, bases and the like.
 const COPIED_BYTES_MAX: usize = 256 << 20;
+/// The longest prefix or base. The parser copies it for each use.
+const DECLARED_BYTES_MAX: usize = 8 << 10;
 
 /// A list of small numbers grows about 130 times, and little else comes near.
 const EXPANSION_MAX: u64 = 500;
@@ -49,10 +55,12 @@ impl<'a> Document<'a> {
     pub fn new(text: impl Read + Send + 'a, format: Format, scope: Scope, room: Room) -> Self {
         let read_bytes = Arc::new(AtomicU64::new(0));
         let text = Counted { reader: text, bytes: read_bytes.clone() };
-        let quads = match format {
-            Format::RdfXml => xml::quads(text, room.another()),
-            _ => turtle::quads(text, format, room.another()),
-        };
+        // Nothing is read before the first quad is asked for: the caller may not be on a thread that can block.
+        let parser_room = room.another();
+        let opened = std::iter::once_with(move || open(text, format, parser_room));
+        let quads = Box::new(
+            opened.flat_map(|quads| quads.unwrap_or_else(|error| Box::new([Err(error)].into_iter()))),
+        );
         Self { quads, scope, anonymous: HashMap::new(), anonymous_room: room, read_bytes, term_bytes: 0 }
     }
 
@@ -100,6 +108,42 @@ impl<'a> Document<'a> {
             None => self.scope.write_labelled(node.as_str().as_bytes(), text),
         }
     }
+}
+
+fn open<'a>(mut text: impl Read + Send + 'a, named: Format, room: Room) -> Result<Quads<'a>, Error> {
+    let mut start = Vec::new();
+    text.by_ref().take(detect::START_BYTES).read_to_end(&mut start)?;
+    if start.starts_with(BYTE_ORDER_MARK) {
+        start.drain(..BYTE_ORDER_MARK.len());
+    }
+    let format = detect::format_of(&start, named)?;
+    let text = Cursor::new(start).chain(text);
+    match format {
+        Format::RdfXml => Ok(xml::quads(text, room)),
+        Format::JsonLd => json::quads(text, room),
+        Format::Functional | Format::OwlXml | Format::Obo => owl::quads(text, format, room),
+        _ => Ok(turtle::quads(text, format, room)),
+    }
+}
+
+/// For the formats in which the end of a document can change the meaning of its start.
+fn read_whole(mut text: impl Read, room: &mut Room) -> Result<String, Error> {
+    let mut whole = Vec::new();
+    loop {
+        let more = whole.len() / 4 + (64 << 10);
+        // Growing may copy it.
+        room.grow_to(2 * whole.len() + more, "a JSON-LD or OBO file, which is held whole,")?;
+        whole.reserve_exact(more);
+        room.shrink_to(whole.capacity());
+        if text.by_ref().take(more as u64).read_to_end(&mut whole)? < more {
+            break;
+        }
+    }
+    String::from_utf8(whole).map_err(|error| {
+        let mut position = Position::default();
+        position.advance(&error.as_bytes()[..error.utf8_error().valid_up_to()]);
+        position.error("the text is not UTF-8")
+    })
 }
 
 /// How far a guard has read.

@@ -6,11 +6,8 @@ use hashbrown::HashMap;
 use oxrdf::GraphName;
 use oxttl::{TriGParser, TurtleParseError, TurtleParser};
 
-use super::{COPIED_BYTES_MAX, DEPTH_MAX, ENTRY_BYTES, Position, Quads, TERM_COPIES};
+use super::{COPIED_BYTES_MAX, DECLARED_BYTES_MAX, DEPTH_MAX, ENTRY_BYTES, Position, Quads, TERM_COPIES};
 use crate::{Error, Format, LINE_BYTES_MAX, Room};
-
-/// The longest prefix or base. The parser copies it for each use.
-const DECLARED_BYTES_MAX: usize = 8 << 10;
 
 pub fn quads<'a>(text: impl Read + Send + 'a, format: Format, room: Room) -> Quads<'a> {
     let text = Guard {

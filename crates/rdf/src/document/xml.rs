@@ -16,27 +16,11 @@ use super::{COPIED_BYTES_MAX, DEPTH_MAX, ENTRY_BYTES, Position, Quads, TERM_COPI
 use crate::{Error, LINE_BYTES_MAX, Room};
 
 pub fn quads<'a>(text: impl Read + Send + 'a, room: Room) -> Quads<'a> {
-    let shared = Shared::default();
-    let guard = Guard {
-        events: quick_xml::Reader::from_reader(Recorder {
-            text: BufReader::new(text),
-            record: Vec::new(),
-            room: room.another(),
-        }),
-        event: Vec::new(),
-        handed_on: 0,
-        open: Vec::new(),
-        entity_bytes: HashMap::new(),
-        declared_bytes: 0,
-        id_bytes: 0,
-        room,
-        shared: shared.clone(),
-    };
+    let (guard, shared) = Guard::new(text, room);
     Box::new(RdfXmlParser::new().for_reader(guard).map(move |triple| {
-        let mut reading = shared.lock();
-        (reading.bytes_since_triple, reading.copies_since_triple) = (0, 0);
+        shared.release();
         triple.map(|triple| triple.in_graph(GraphName::DefaultGraph)).map_err(|error| match error {
-            RdfXmlParseError::Syntax(error) => reading.position.error(error),
+            RdfXmlParseError::Syntax(error) => shared.position().error(error),
             RdfXmlParseError::Io(error) => error.into(),
         })
     }))
@@ -44,7 +28,7 @@ pub fn quads<'a>(text: impl Read + Send + 'a, room: Room) -> Quads<'a> {
 
 /// What the guard, which the parser owns, has in common with the reader of the parser's triples.
 #[derive(Clone, Default)]
-struct Shared(Arc<Mutex<Reading>>);
+pub struct Shared(Arc<Mutex<Reading>>);
 
 #[derive(Default)]
 struct Reading {
@@ -100,12 +84,22 @@ impl Element {
 }
 
 impl Shared {
+    /// Says that the parser no longer holds the text that it has had so far.
+    pub fn release(&self) {
+        let mut reading = self.lock();
+        (reading.bytes_since_triple, reading.copies_since_triple) = (0, 0);
+    }
+
+    pub fn position(&self) -> Position {
+        self.lock().position
+    }
+
     fn lock(&self) -> MutexGuard<'_, Reading> {
         self.0.lock().expect("no panic while counting")
     }
 }
 
-struct Guard<R> {
+pub struct Guard<R> {
     events: quick_xml::Reader<Recorder<R>>,
     event: Vec<u8>,
     /// How much of the record the parser has had.
@@ -121,6 +115,23 @@ struct Guard<R> {
 }
 
 impl<R: Read> Guard<R> {
+    pub fn new(text: R, room: Room) -> (Self, Shared) {
+        let shared = Shared::default();
+        let recorder = Recorder { text: BufReader::new(text), record: Vec::new(), room: room.another() };
+        let guard = Self {
+            events: quick_xml::Reader::from_reader(recorder),
+            event: Vec::new(),
+            handed_on: 0,
+            open: Vec::new(),
+            entity_bytes: HashMap::new(),
+            declared_bytes: 0,
+            id_bytes: 0,
+            room,
+            shared: shared.clone(),
+        };
+        (guard, shared)
+    }
+
     /// Leaves the next event's text in the record.
     fn check_next_event(&mut self) -> Result<(), Error> {
         let mut reading = self.shared.lock();
@@ -141,8 +152,11 @@ impl<R: Read> Guard<R> {
             Ok(Event::Empty(tag)) => element = parent.child(&tag, &self.entity_bytes),
             Ok(Event::End(_)) => drop(self.open.pop()),
             Ok(Event::Eof) if !self.open.is_empty() => return refuse("the document is cut short".into()),
-            Ok(Event::DocType(doctype)) => {
-                for (name, value) in entities(&String::from_utf8_lossy(&doctype)) {
+            Ok(Event::DocType(_)) => {
+                let record = &mut self.events.get_mut().record;
+                let doctype = with_double_quotes(&String::from_utf8_lossy(record));
+                doctype.as_bytes().clone_into(record);
+                for (name, value) in entities(&doctype) {
                     let bytes = expanded_bytes(value.as_bytes(), &self.entity_bytes);
                     self.declared_bytes += name.len() + bytes + ENTRY_BYTES;
                     if self.declared_bytes > LINE_BYTES_MAX {
@@ -191,8 +205,19 @@ impl<R: Read> Read for Guard<R> {
     }
 }
 
+/// Rewrites `<!ENTITY name 'value'>`, since the parser knows only the other quotes.
+fn with_double_quotes(doctype: &str) -> String {
+    let rewrite = |declaration: &str| {
+        let (name, rest) =
+            declaration.split_once('\'').filter(|it| it.0.starts_with("!ENTITY") && !it.0.contains('"'))?;
+        let (value, rest) = rest.split_once('\'')?;
+        Some(format!("{name}\"{}\"{rest}", value.replace('"', "&#34;")))
+    };
+    doctype.split_inclusive('<').map(|part| rewrite(part).unwrap_or_else(|| part.to_owned())).collect()
+}
+
 /// Each entity's name, and the rest of its declaration.
-fn entities(doctype: &str) -> impl Iterator<Item = (&str, &str)> {
+pub fn entities(doctype: &str) -> impl Iterator<Item = (&str, &str)> {
     doctype.split('<').filter_map(|declaration| {
         let declaration = declaration.strip_prefix("!ENTITY")?.trim_start();
         let declaration = declaration.strip_prefix('%').unwrap_or(declaration).trim_start();

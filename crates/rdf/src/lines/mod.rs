@@ -15,7 +15,7 @@ use oxrdf::{GraphName, Quad, TermRef};
 use oxttl::{NQuadsParser, NTriplesParser, TurtleSyntaxError};
 
 use crate::text::write_text;
-use crate::{Action, Chunk, ChunkBuilder, Error, Format, LINE_BYTES_MAX, Scope};
+use crate::{Action, BYTE_ORDER_MARK, Chunk, ChunkBuilder, Error, Format, LINE_BYTES_MAX, Scope};
 
 /// Parses all of `text`, whose lines count from 1. A bad line adds no triple; its error goes to
 /// `on_bad_line`, which may return it to stop there.
@@ -88,6 +88,8 @@ impl<'a> Parser<'a> {
         if line.len() > LINE_BYTES_MAX {
             return Err(Error::syntax(1, 1, format!("the line is longer than {} MiB", LINE_BYTES_MAX >> 20)));
         }
+        // On any line, since files are joined with `cat`, and a piece does not know whether it is the first.
+        let line = line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line);
         if self.format == Format::Patch {
             // A carriage return ends a row too.
             return line.split(|&byte| byte == b'\r').try_for_each(|row| self.row(row));

@@ -18,6 +18,7 @@ use tessera_rdf::{BadLines, Chunk, Compression, Format, Scope, Source};
 use self::spool::Spool;
 use crate::connection::Connection;
 use crate::exit::bad_input;
+use crate::imports;
 use crate::output::print;
 use crate::parallel::in_parallel;
 use crate::progress::Progress;
@@ -27,7 +28,8 @@ const BUFFER_BYTES: usize = 256 << 10;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// RDF files (.nt, .ttl, .nq, .trig, .rdf or .owl) or patches (.rdfp), perhaps .gz or .zst, or - for N-Triples on stdin.
+    /// Files (.nt, .ttl, .nq, .trig, .rdf, .jsonld, .owl, .ofn, .owx or .obo) or patches (.rdfp), perhaps .gz or
+    /// .zst, or - for N-Triples on stdin.
     /// Stdin is kept, compressed, in the temporary folder until it is saved, in case it must be sent again
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
@@ -37,7 +39,7 @@ pub struct Args {
     /// The graph for the triples that name none [default: the unnamed graph]
     #[arg(long, value_name = "IRI")]
     graph: Option<String>,
-    /// Make the graph hold exactly what the one file has
+    /// Make the graph hold exactly what the one file has. Each of its imports replaces the graph of its own IRI
     #[arg(long, requires = "graph")]
     replace: bool,
     /// Stdin is an RDF Patch, and not N-Triples
@@ -52,6 +54,8 @@ pub struct Args {
     /// Print each acknowledgement as a line of JSON
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    imports: imports::Options,
     #[command(flatten)]
     connection: Connection,
 }
@@ -72,14 +76,34 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     Scope::of_file(0).in_graph(args.graph.as_deref()).map_err(|error| error.in_file("--graph"))?;
     let jobs = if args.files.iter().any(|path| is_patch(path)) { 1 } else { args.jobs };
+    let uploads = uploads(&args)?;
     let ingest = Ingest {
         client: args.connection.client()?,
         progress: Progress::start(),
-        total_bytes: args.files.iter().map(|path| file_bytes(path)).sum(),
+        total_bytes: uploads.iter().map(|upload| file_bytes(&upload.path)).sum(),
         done_bytes: AtomicU64::new(0),
         args,
     };
-    in_parallel(&ingest.args.files, jobs, |path| ingest.report(path, &ingest.save(path)?))
+    in_parallel(&uploads, jobs, |upload| ingest.report(&upload.path, &ingest.save(upload)?))
+}
+
+/// A file that becomes a batch.
+struct Upload {
+    path: PathBuf,
+    id: Option<String>,
+    graph: Option<String>,
+}
+
+/// The imports come first, so that a patch among the files may change them.
+fn uploads(args: &Args) -> anyhow::Result<Vec<Upload>> {
+    let imported = args.imports.follow(&args.files)?.into_iter().map(|(iri, path)| Upload {
+        path,
+        id: None,
+        graph: if args.replace { Some(iri) } else { args.graph.clone() },
+    });
+    let named =
+        |path: &PathBuf| Upload { path: path.clone(), id: args.id.clone(), graph: args.graph.clone() };
+    Ok(imported.chain(args.files.iter().map(named)).collect())
 }
 
 struct Ingest {
@@ -91,12 +115,13 @@ struct Ingest {
 }
 
 impl Ingest {
-    fn save(&self, path: &Path) -> anyhow::Result<Saved> {
-        let id = match &self.args.id {
+    fn save(&self, Upload { path, id, graph }: &Upload) -> anyhow::Result<Saved> {
+        let (graph, replace) = (graph.as_deref(), self.args.replace);
+        let id = match id {
             // Only the cluster can tell whether an id of the user's was saved with this content.
             Some(id) => id.clone(),
             None => {
-                let id = derived_id(path, &self.args)
+                let id = derived_id(path, graph, replace)
                     .with_context(|| format!("cannot read {}", path.display()))?;
                 if let Some(batch) = self.client.batch(&id)? {
                     self.done_bytes.fetch_add(file_bytes(path).unwrap_or(0), Relaxed);
@@ -107,45 +132,41 @@ impl Ingest {
         };
         let (format, compression) =
             if self.args.patch { (Format::Patch, Compression::None) } else { Format::of_path(path)? };
+        let target = Target { id: &id, graph, replace };
         if self.args.skip_bad_lines && matches!(format, Format::NTriples | Format::NQuads) {
-            return self.send_good_lines(&id, path);
+            return self.send_good_lines(target, path);
         }
         let outcome = match file_bytes(path) {
-            Some(_) => self.send_file(&id, path, format, compression),
-            None if path == Path::new("-") => self.send_stream(&id, io::stdin(), format),
-            None => self.send_stream(&id, compression.unpack(File::open(path)?), format),
+            Some(_) => self.send_file(target, path, format, compression),
+            None if path == Path::new("-") => self.send_stream(target, io::stdin(), format),
+            None => self.send_stream(target, compression.unpack(File::open(path)?), format),
         };
         outcome.map_err(|error| explain(error, path, format))
     }
 
-    fn target<'a>(&'a self, id: &'a str) -> Target<'a> {
-        Target { id, graph: self.args.graph.as_deref(), replace: self.args.replace }
-    }
-
-    fn send_file(&self, id: &str, path: &Path, format: Format, packed: Compression) -> Outcome {
+    fn send_file(&self, target: Target<'_>, path: &Path, format: Format, packed: Compression) -> Outcome {
         let mut file = Metered { reader: File::open(path)?, ingest: self, position: 0, furthest: 0 };
         let mut copy = |body: &mut dyn Write| {
             file.rewind()?;
             io::copy(&mut BufReader::with_capacity(BUFFER_BYTES, &mut file), body).map(drop)
         };
         if packed == Compression::None {
-            self.client.upload_text(self.target(id), format, copy)
+            self.client.upload_text(target, format, copy)
         } else {
-            self.client.upload(self.target(id), (format, packed), &mut copy)
+            self.client.upload(target, (format, packed), &mut copy)
         }
     }
 
-    fn send_stream(&self, id: &str, reader: impl Read, format: Format) -> Outcome {
+    fn send_stream(&self, target: Target<'_>, reader: impl Read, format: Format) -> Outcome {
         let mut spool = Spool::new(Metered { reader, ingest: self, position: 0, furthest: 0 })?;
-        self.client.upload(self.target(id), (format, Compression::Zstd), |body| spool.write_from_start(body))
+        self.client.upload(target, (format, Compression::Zstd), |body| spool.write_from_start(body))
     }
 
-    fn send_good_lines(&self, id: &str, path: &Path) -> anyhow::Result<Saved> {
-        let source =
-            Source::open(&[path.to_owned()], BadLines::Skip)?.in_graph(self.args.graph.as_deref())?;
-        let unnamed: &[u8] = if self.args.graph.is_some() { b"_:g" } else { b"" };
+    fn send_good_lines(&self, target: Target<'_>, path: &Path) -> anyhow::Result<Saved> {
+        let source = Source::open(&[path.to_owned()], BadLines::Skip)?.in_graph(target.graph)?;
+        let unnamed: &[u8] = if target.graph.is_some() { b"_:g" } else { b"" };
         let good_lines = GoodLines { source: &source, unnamed, unread: io::Cursor::default() };
-        let saved = self.send_stream(id, good_lines, Format::NQuads);
+        let saved = self.send_stream(target, good_lines, Format::NQuads);
         source.notices().iter().for_each(|notice| self.progress.line(notice));
         saved.map_err(|error| explain(error, path, Format::NTriples))
     }
@@ -182,10 +203,10 @@ fn file_bytes(path: &Path) -> Option<u64> {
     file.map(|file| file.len())
 }
 
-fn derived_id(path: &Path, args: &Args) -> io::Result<String> {
+fn derived_id(path: &Path, graph: Option<&str>, replace: bool) -> io::Result<String> {
     let mut content = xxhash_rust::xxh3::Xxh3::new();
-    if let Some(graph) = &args.graph {
-        content.update(format!("{} <{graph}>", if args.replace { "replace" } else { "add to" }).as_bytes());
+    if let Some(graph) = graph {
+        content.update(format!("{} <{graph}>", if replace { "replace" } else { "add to" }).as_bytes());
     }
     let mut file = BufReader::with_capacity(BUFFER_BYTES, File::open(path)?);
     while let bytes @ [_, ..] = file.fill_buf()? {

@@ -1,0 +1,32 @@
+//! Adds the files that a command's inputs import, and tells the user.
+
+use std::path::PathBuf;
+
+use tessera_rdf::Imports;
+
+#[derive(clap::Args)]
+pub(crate) struct Options {
+    /// Do not follow owl:imports to the files that a catalog-v001.xml beside the input names
+    #[arg(long)]
+    no_imports: bool,
+}
+
+impl Options {
+    /// The IRI and the file of each import that was found.
+    pub fn follow(&self, inputs: &[PathBuf]) -> anyhow::Result<Vec<(String, PathBuf)>> {
+        let Imports { found, missing } =
+            if self.no_imports { Imports::default() } else { Imports::of(inputs)? };
+        for (iri, file) in &found {
+            eprintln!("importing <{iri}> from {}", file.display());
+        }
+        for (iri, importer) in &missing {
+            eprintln!("not found, and left out: <{iri}>, which {} imports", importer.display());
+        }
+        if !missing.is_empty() {
+            eprintln!(
+                "Nothing is fetched. Name such files too, or list them in a catalog-v001.xml beside the input"
+            );
+        }
+        Ok(found)
+    }
+}

@@ -1,0 +1,156 @@
+//! Cuts OBO text into stanzas, and their lines into values.
+
+use crate::document::owl::{Fault, fault};
+
+/// `[Term]` and its lines, or the lines before the first such heading, whose `kind` is empty.
+pub struct Stanza<'a> {
+    pub kind: &'a str,
+    pub text: &'a str,
+}
+
+impl<'a> Stanza<'a> {
+    /// The stanza that `text` begins with.
+    pub fn first_of(text: &'a str) -> Self {
+        let is_heading = |line: &str| line.trim_start().starts_with('[');
+        let mut lines = text.split_inclusive('\n');
+        let first = lines.next().unwrap_or_default();
+        let rest_bytes: usize = lines.take_while(|line| !is_heading(line)).map(str::len).sum();
+        let kind = first.trim_start().strip_prefix('[').and_then(|rest| rest.split(']').next());
+        Self { kind: kind.unwrap_or_default(), text: &text[..first.len() + rest_bytes] }
+    }
+
+    /// Each line that is no heading or comment, with its number in the stanza, from 0.
+    pub fn lines(&self) -> impl Iterator<Item = (u64, &'a str)> + use<'a> {
+        let lines = (0..).zip(self.text.lines().map(str::trim));
+        lines.filter(|(_, line)| !line.is_empty() && !line.starts_with(['!', '[']))
+    }
+
+    /// What follows `tag:` in each line that has that tag.
+    pub fn values(&self, tag: &'a str) -> impl Iterator<Item = Values<'a>> + use<'a> {
+        self.lines().filter_map(move |(_, line)| Some(Values(line.strip_prefix(tag)?.strip_prefix(':')?)))
+    }
+
+    /// The first word after the first `tag:`.
+    pub fn word(&self, tag: &'a str) -> Option<String> {
+        self.values(tag).next()?.word()
+    }
+
+    pub fn says(&self, tag: &'a str) -> bool {
+        self.word(tag).is_some_and(|word| word == "true")
+    }
+}
+
+/// The rest of a line, such as `"a definition" [PMID:1] {source="x"} ! a comment`.
+#[derive(Clone, Copy)]
+pub struct Values<'a>(pub &'a str);
+
+/// A cross-reference, and its description.
+pub type Xref = (String, Option<String>);
+
+impl Values<'_> {
+    pub fn word(&mut self) -> Option<String> {
+        self.nonempty_until(&[' ', '\t', '!', '{', '[', '"'])
+    }
+
+    pub fn id(&mut self) -> Result<String, Fault> {
+        self.word().ok_or_else(|| fault("expected an identifier"))
+    }
+
+    /// All that comes before the qualifiers and the comment.
+    pub fn text(&mut self) -> String {
+        let mut text = String::new();
+        self.0 = self.0.trim_start();
+        loop {
+            text += &self.until(&['!', '{']);
+            // Many files leave the braces of a formula unescaped.
+            if !self.0.starts_with('{') || self.has_qualifiers() {
+                return text.trim_end().to_owned();
+            }
+            text.push('{');
+            self.0 = &self.0[1..];
+        }
+    }
+
+    pub fn rest(mut self) -> String {
+        self.until(&[])
+    }
+
+    fn has_qualifiers(&self) -> bool {
+        let name = self.0[1..].trim_start().split(['{', ' ']).next().unwrap_or_default();
+        name.contains("=\"")
+    }
+
+    pub fn quoted(&mut self) -> Result<Option<String>, Fault> {
+        if !self.skip('"') {
+            return Ok(None);
+        }
+        let text = self.until(&['"']);
+        if self.skip('"') { Ok(Some(text)) } else { Err(fault("a quote is not closed")) }
+    }
+
+    pub fn string(&mut self) -> Result<String, Fault> {
+        self.quoted()?.ok_or_else(|| fault("expected a text in quotes"))
+    }
+
+    /// One that has a line of its own, and may so have commas and brackets.
+    pub fn xref(&mut self) -> Result<Xref, Fault> {
+        let id = self.nonempty_until(&['"', '!', '{']).ok_or_else(|| fault("expected a cross-reference"))?;
+        Ok((id, self.quoted()?))
+    }
+
+    /// `[A:1 "description", B:2]`, if it is there.
+    pub fn xrefs(&mut self) -> Result<Vec<Xref>, Fault> {
+        let mut xrefs = Vec::new();
+        let mut has_more = self.skip('[');
+        while has_more {
+            let (id, description) = (self.nonempty_until(&['"', ',', ']', '{']), self.quoted()?);
+            xrefs.extend(id.map(|id| (id, description)));
+            self.qualifiers()?;
+            has_more = self.skip(',');
+            if !has_more && !self.skip(']') {
+                return Err(fault("a list of cross-references is not closed"));
+            }
+        }
+        Ok(xrefs)
+    }
+
+    /// `{name="value", ...}`, if it is there.
+    pub fn qualifiers(&mut self) -> Result<Vec<(String, String)>, Fault> {
+        let mut qualifiers = Vec::new();
+        if !self.skip('{') {
+            return Ok(qualifiers);
+        }
+        while !self.skip('}') {
+            let name = self.nonempty_until(&['=', '}']).filter(|_| self.skip('='));
+            let name = name.ok_or_else(|| fault("expected a qualifier, as name=\"value\", or `}`"))?;
+            let value = self.quoted()?.or_else(|| self.nonempty_until(&[',', '}', ' ']));
+            qualifiers.push((name, value.unwrap_or_default()));
+            self.skip(',');
+        }
+        Ok(qualifiers)
+    }
+
+    fn skip(&mut self, sign: char) -> bool {
+        self.0.trim_start().strip_prefix(sign).inspect(|rest| self.0 = rest).is_some()
+    }
+
+    fn nonempty_until(&mut self, ends: &[char]) -> Option<String> {
+        self.0 = self.0.trim_start();
+        Some(self.until(ends).trim_end().to_owned()).filter(|text| !text.is_empty())
+    }
+
+    /// Unescapes the text before the first of `ends` that is not escaped.
+    fn until(&mut self, ends: &[char]) -> String {
+        let (mut text, mut rest) = (String::new(), self.0.chars());
+        while let Some(character) = rest.next().filter(|character| !ends.contains(character)) {
+            text.push(match (character == '\\').then(|| rest.next()).flatten() {
+                Some('n') => '\n',
+                Some('t') => '\t',
+                Some('W') => ' ',
+                escaped => escaped.unwrap_or(character),
+            });
+            self.0 = rest.as_str();
+        }
+        text
+    }
+}

@@ -1,0 +1,354 @@
+//! The axioms that a stanza stands for.
+
+use oxrdf::{Literal, Term};
+
+use super::lines::{Stanza, Values, Xref};
+use super::names::{Names, OBO, obo};
+use crate::document::owl::{Fault, Memory, Node, cardinality, fault, iri, literal};
+
+/// At most what a line costs for each of its values, beyond their text: an annotation with an IRI or two.
+const VALUE_BYTES: usize = 1024;
+
+/// Qualifiers that change what a line means. The others annotate it.
+const LOGICAL_QUALIFIERS: [&str; 7] =
+    ["cardinality", "minCardinality", "maxCardinality", "all_some", "all_only", "gci_relation", "gci_filler"];
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Header,
+    Class,
+    ObjectProperty,
+    AnnotationProperty,
+    Individual,
+}
+
+struct Translation<'a> {
+    names: &'a Names,
+    kind: Kind,
+    subject: Node,
+    axioms: Vec<Node>,
+    /// The operands of `intersection_of` and of `union_of`, each with their annotations.
+    definitions: [(Vec<Node>, Vec<Node>); 2],
+}
+
+/// Keeps `line` at the number of the line that is being read.
+pub fn axioms(
+    stanza: &Stanza<'_>,
+    names: &Names,
+    line: &mut u64,
+    memory: &mut Memory,
+) -> Result<Vec<Node>, Fault> {
+    let mut translation = Translation::begin(stanza, names)?;
+    for (number, text) in stanza.lines().filter(|(_, text)| !text.starts_with("owl-axioms:")) {
+        *line = number;
+        let values = 1 + text.bytes().filter(|byte| b",=".contains(byte)).count();
+        memory.add(values * VALUE_BYTES + 3 * text.len() + 2 * translation.subject.text_bytes())?;
+        let (tag, values) = text.split_once(':').ok_or_else(|| fault("expected `tag: value`"))?;
+        translation.line(tag.trim_end(), Values(values))?;
+    }
+    let Translation { subject, mut axioms, definitions, .. } = translation;
+    for (keyword, (operands, annotations)) in
+        ["ObjectIntersectionOf", "ObjectUnionOf"].into_iter().zip(definitions)
+    {
+        if !operands.is_empty() {
+            let classes = [subject.clone(), Node::call(keyword, operands)];
+            axioms.push(Node::call("EquivalentClasses", annotations.into_iter().chain(classes)));
+        }
+    }
+    Ok(axioms)
+}
+
+fn string(text: impl Into<String>) -> Node {
+    Node::term(Literal::new_simple_literal(text))
+}
+
+fn declaration(entity: &'static str, name: Node) -> Node {
+    Node::call("Declaration", [Node::call(entity, [name])])
+}
+
+fn ontology_iri(name: &str) -> Result<Node, Fault> {
+    let has_ending = name.ends_with(".owl");
+    let full = if name.contains(':') {
+        name.into()
+    } else {
+        [OBO, name, if has_ending { "" } else { ".owl" }].concat()
+    };
+    iri(full).map(Node::term)
+}
+
+impl<'a> Translation<'a> {
+    fn begin(stanza: &Stanza<'_>, names: &'a Names) -> Result<Self, Fault> {
+        let new = |kind, subject, axiom| Self {
+            names,
+            kind,
+            subject,
+            axioms: vec![axiom],
+            definitions: Default::default(),
+        };
+        let (kind, entity) = match stanza.kind {
+            "" => {
+                let (name, ontology) = (&names.ontology, ontology_iri(&names.ontology)?);
+                let version = stanza.word("data-version").map(|it| format!("{OBO}{name}/{it}/{name}.owl"));
+                let version = version.and_then(|version| iri(version).ok()).map(Node::term);
+                let axiom = Node::call("Ontology", [ontology.clone()].into_iter().chain(version));
+                return Ok(new(Kind::Header, ontology, axiom));
+            }
+            "Term" => (Kind::Class, "Class"),
+            "Typedef" if stanza.says("is_metadata_tag") => (Kind::AnnotationProperty, "AnnotationProperty"),
+            "Typedef" => (Kind::ObjectProperty, "ObjectProperty"),
+            "Instance" => (Kind::Individual, "NamedIndividual"),
+            other => {
+                return Err(fault(format!("a stanza is [Term], [Typedef] or [Instance], not [{other}]")));
+            }
+        };
+        let id = stanza.word("id").ok_or_else(|| fault("the stanza has no `id:`"))?;
+        let subject = names.node(&id)?;
+        let mut translation = new(kind, subject.clone(), declaration(entity, subject.clone()));
+        if names.relation(&id).full_id.is_some() {
+            translation.annotate(&subject, "shorthand", string(id))?;
+        }
+        if let (None, Some(namespace)) = (stanza.word("namespace"), &names.default_namespace) {
+            translation.annotate(&subject, "namespace", string(namespace))?;
+        }
+        Ok(translation)
+    }
+
+    fn line(&mut self, tag: &str, mut values: Values<'_>) -> Result<(), Fault> {
+        let (names, subject) = (self.names, self.subject.clone());
+        let next = |values: &mut Values<'_>| names.node(&values.id()?);
+        let (keyword, arguments) = match (self.kind, tag) {
+            (Kind::Header, "ontology" | "data-version" | "idspace") => return Ok(()),
+            (Kind::Header, "import") => ("Import", vec![ontology_iri(&values.id()?)?]),
+            (Kind::Header, "subsetdef" | "synonymtypedef") => return self.define_property(tag, values),
+            (Kind::Class, "is_a" | "relationship" | "intersection_of" | "union_of") => {
+                return self.class_line(tag, values);
+            }
+            (Kind::Class, "equivalent_to") => ("EquivalentClasses", vec![subject, next(&mut values)?]),
+            (Kind::Class, "disjoint_from") => ("DisjointClasses", vec![subject, next(&mut values)?]),
+            (Kind::Individual, "instance_of") => ("ClassAssertion", vec![next(&mut values)?, subject]),
+            (Kind::Individual, "relationship") => {
+                ("ObjectPropertyAssertion", vec![next(&mut values)?, subject, next(&mut values)?])
+            }
+            (Kind::AnnotationProperty, "is_a") => {
+                ("SubAnnotationPropertyOf", vec![subject, next(&mut values)?])
+            }
+            (Kind::ObjectProperty, "transitive_over" | "holds_over_chain" | "equivalent_to_chain") => {
+                let first = if tag == "transitive_over" { subject.clone() } else { next(&mut values)? };
+                let chain = Node::call("ObjectPropertyChain", [first, next(&mut values)?]);
+                ("SubObjectPropertyOf", vec![chain, subject])
+            }
+            (Kind::ObjectProperty, _) if let Some(keyword) = property_axiom(tag) => {
+                (keyword, vec![subject, next(&mut values)?])
+            }
+            (Kind::ObjectProperty, _)
+                if let Some(keyword) = characteristic(tag)
+                    && { values }.word().is_some_and(|word| word == "true") =>
+            {
+                values.word();
+                (keyword, vec![subject])
+            }
+            _ => return self.annotation_line(tag, values),
+        };
+        let annotations = self.annotations(values.qualifiers()?)?;
+        self.axioms.push(Node::call(keyword, annotations.into_iter().chain(arguments)));
+        Ok(())
+    }
+
+    /// A line that says what a class is below, or is made of.
+    fn class_line(&mut self, tag: &str, mut values: Values<'_>) -> Result<(), Fault> {
+        let (first, second, qualifiers) = (values.id()?, values.word(), values.qualifiers()?);
+        let qualifier = |name: &str| qualifiers.iter().find(|it| it.0 == name).map(|it| it.1.as_str());
+        let (names, mut annotations) = (self.names, self.annotations(qualifiers.clone())?);
+        let class = match &second {
+            Some(value) if tag == "relationship" && names.relation(&first).is_annotation => {
+                self.add_annotation(annotations, names.node(&first)?, names.node(value)?);
+                return Ok(());
+            }
+            Some(filler) => restriction(names, &first, filler, qualifier)?,
+            None if tag == "relationship" => return Err(fault("expected a relation and a class")),
+            None => names.node(&first)?,
+        };
+        if let Some(index) = ["intersection_of", "union_of"].iter().position(|it| *it == tag) {
+            self.definitions[index].0.push(class);
+            self.definitions[index].1.append(&mut annotations);
+            return Ok(());
+        }
+        let mut subject = self.subject.clone();
+        if let (Some(relation), Some(filler)) = (qualifier("gci_relation"), qualifier("gci_filler")) {
+            subject = Node::call(
+                "ObjectIntersectionOf",
+                [subject, restriction(names, relation, filler, |_| None)?],
+            );
+        }
+        self.axioms.push(Node::call("SubClassOf", annotations.into_iter().chain([subject, class])));
+        Ok(())
+    }
+
+    fn annotation_line(&mut self, tag: &str, mut values: Values<'_>) -> Result<(), Fault> {
+        let (names, mut annotations) = (self.names, Vec::new());
+        let mut property = names.property(tag)?;
+        let value = match tag {
+            "def" | "expand_expression_to" | "expand_assertion_to" => {
+                let text = values.string()?;
+                annotations = self.xrefs(values.xrefs()?)?;
+                string(text)
+            }
+            "synonym" | "exact_synonym" | "narrow_synonym" | "broad_synonym" | "related_synonym" => {
+                let text = values.string()?;
+                if let Some(scope) = values.word() {
+                    property = names.property(&scope)?;
+                }
+                if let Some(kind) = values.word() {
+                    annotations.push(self.annotation("has_synonym_type", names.node(&kind)?)?);
+                }
+                annotations.extend(self.xrefs(values.xrefs()?)?);
+                string(text)
+            }
+            "xref" => {
+                let (id, description) = values.xref()?;
+                annotations.extend(description.map(|it| self.annotation("name", string(it))).transpose()?);
+                string(id)
+            }
+            "property_value" | "relationship" => {
+                property = names.node(&values.id()?)?;
+                property_value(names, &mut values)?
+            }
+            "subset" | "replaced_by" | "consider" => names.node(&values.id()?)?,
+            "alt_id" => string(self.merged_id(values.id()?)?),
+            _ => match values.text() {
+                flag if tag.starts_with("is_") && matches!(&*flag, "true" | "false") => {
+                    Node::term(Literal::from(flag == "true"))
+                }
+                text => string(text),
+            },
+        };
+        annotations.extend(self.annotations(values.qualifiers()?)?);
+        self.add_annotation(annotations, property, value);
+        Ok(())
+    }
+
+    /// Says that the term `id` is obsolete, having been merged into this one.
+    fn merged_id(&mut self, id: String) -> Result<String, Fault> {
+        let old = self.names.node(&id)?;
+        let entity = if self.kind == Kind::Class { "Class" } else { "ObjectProperty" };
+        self.axioms.push(declaration(entity, old.clone()));
+        self.annotate(&old, "is_obsolete", Node::term(Literal::from(true)))?;
+        self.annotate(&old, "replaced_by", self.subject.clone())?;
+        self.axioms.push(Node::call("AnnotationAssertion", [obo("IAO_0000231"), old, obo("IAO_0000227")]));
+        Ok(id)
+    }
+
+    /// A subset or a type of synonym.
+    fn define_property(&mut self, tag: &str, mut values: Values<'_>) -> Result<(), Fault> {
+        let (property, description) = (self.names.node(&values.id()?)?, values.string()?);
+        let (parent, described_by) =
+            if tag == "subsetdef" { ("SubsetProperty", "comment") } else { ("SynonymTypeProperty", "name") };
+        self.axioms.push(declaration("AnnotationProperty", property.clone()));
+        self.axioms
+            .push(Node::call("SubAnnotationPropertyOf", [property.clone(), self.names.property(parent)?]));
+        if let Some(scope) = values.word() {
+            self.annotate(&property, "scope", self.names.property(&scope)?)?;
+        }
+        self.annotate(&property, described_by, string(description))
+    }
+
+    fn add_annotation(&mut self, mut arguments: Vec<Node>, property: Node, value: Node) {
+        self.axioms.push(if self.kind == Kind::Header {
+            arguments.extend([property, value]);
+            Node::call("Annotation", arguments)
+        } else {
+            arguments.extend([property, self.subject.clone(), value]);
+            Node::call("AnnotationAssertion", arguments)
+        });
+    }
+
+    fn annotate(&mut self, subject: &Node, tag: &str, value: Node) -> Result<(), Fault> {
+        self.axioms
+            .push(Node::call("AnnotationAssertion", [self.names.property(tag)?, subject.clone(), value]));
+        Ok(())
+    }
+
+    fn annotation(&self, tag: &str, value: Node) -> Result<Node, Fault> {
+        Ok(Node::call("Annotation", [self.names.property(tag)?, value]))
+    }
+
+    fn annotations(&self, qualifiers: Vec<(String, String)>) -> Result<Vec<Node>, Fault> {
+        let others = qualifiers.into_iter().filter(|(name, _)| !LOGICAL_QUALIFIERS.contains(&name.as_str()));
+        others.map(|(name, value)| self.annotation(&name, string(value))).collect()
+    }
+
+    fn xrefs(&self, xrefs: Vec<Xref>) -> Result<Vec<Node>, Fault> {
+        let annotation = |(id, description): Xref| {
+            let label = description.map(|it| self.annotation("name", string(it))).transpose()?;
+            Ok(Node::call("Annotation", label.into_iter().chain([self.names.property("xref")?, string(id)])))
+        };
+        xrefs.into_iter().map(annotation).collect()
+    }
+}
+
+/// An identifier, or a text and its datatype.
+fn property_value(names: &Names, values: &mut Values<'_>) -> Result<Node, Fault> {
+    let quoted = values.quoted()?;
+    let is_quoted = quoted.is_some();
+    let text = quoted.map_or_else(|| values.id(), Ok)?;
+    match values.word().map(|datatype| names.node(&datatype)).transpose()? {
+        Some(Node::Term(Term::NamedNode(datatype))) => literal(text, None, Some(datatype)),
+        _ if is_quoted => Ok(string(text)),
+        _ => names.node(&text),
+    }
+}
+
+fn restriction<'q>(
+    names: &Names,
+    relation: &str,
+    filler: &str,
+    qualifier: impl Fn(&str) -> Option<&'q str>,
+) -> Result<Node, Fault> {
+    let (property, filler) = (names.node(relation)?, names.node(filler)?);
+    let plain = |keyword| Node::call(keyword, [property.clone(), filler.clone()]);
+    let counted = |keyword, name| {
+        let number = qualifier(name).map(cardinality).transpose()?;
+        Ok::<_, Fault>(number.map(|number| Node::call(keyword, [number, property.clone(), filler.clone()])))
+    };
+    if [qualifier("cardinality"), qualifier("maxCardinality")].contains(&Some("0")) {
+        return Ok(Node::call("ObjectAllValuesFrom", [property, Node::call("ObjectComplementOf", [filler])]));
+    }
+    let mut parts = Vec::new();
+    parts.extend(counted("ObjectExactCardinality", "cardinality")?);
+    parts.extend(counted("ObjectMinCardinality", "minCardinality")?);
+    parts.extend(counted("ObjectMaxCardinality", "maxCardinality")?);
+    if qualifier("all_only") == Some("true") {
+        parts.push(plain("ObjectAllValuesFrom"));
+        parts.extend((qualifier("all_some") == Some("true")).then(|| plain("ObjectSomeValuesFrom")));
+    }
+    Ok(match parts.len() {
+        0 if names.relation(relation).is_class_level => plain("ObjectHasValue"),
+        0 => plain("ObjectSomeValuesFrom"),
+        1 => parts.remove(0),
+        _ => Node::call("ObjectIntersectionOf", parts),
+    })
+}
+
+fn property_axiom(tag: &str) -> Option<&'static str> {
+    Some(match tag {
+        "is_a" => "SubObjectPropertyOf",
+        "inverse_of" => "InverseObjectProperties",
+        "equivalent_to" => "EquivalentObjectProperties",
+        "disjoint_from" => "DisjointObjectProperties",
+        "domain" => "ObjectPropertyDomain",
+        "range" => "ObjectPropertyRange",
+        _ => return None,
+    })
+}
+
+fn characteristic(tag: &str) -> Option<&'static str> {
+    Some(match tag {
+        "is_transitive" => "TransitiveObjectProperty",
+        "is_reflexive" => "ReflexiveObjectProperty",
+        "is_symmetric" => "SymmetricObjectProperty",
+        "is_asymmetric" => "AsymmetricObjectProperty",
+        "is_functional" => "FunctionalObjectProperty",
+        "is_inverse_functional" => "InverseFunctionalObjectProperty",
+        _ => return None,
+    })
+}

@@ -1,0 +1,186 @@
+//! [OWL/XML](https://www.w3.org/TR/owl2-xml-serialization/), whose elements are the keywords of the functional syntax.
+//!
+//! The guard of RDF/XML stands before it, and bounds what entities expand to.
+
+use std::io::{BufReader, Read};
+
+use hashbrown::HashMap;
+use oxiri::Iri;
+use oxrdf::NamedNode;
+use quick_xml::escape::{resolve_xml_entity, unescape_with};
+use quick_xml::events::{BytesStart, Event};
+
+use super::{
+    Fault, Memory, Node, Position, Prefixes, Reader, anonymous_individual, cardinality, check_depth,
+    declared, fault, iri, literal,
+};
+use crate::Room;
+use crate::document::xml::{Guard, Shared, entities};
+
+pub struct OwlXml<R> {
+    events: quick_xml::Reader<BufReader<Guard<R>>>,
+    guard: Shared,
+    entities: HashMap<String, String>,
+    prefixes: Prefixes,
+    base: Option<Iri<String>>,
+    has_begun: bool,
+}
+
+/// A start tag.
+struct Tag {
+    name: String,
+    attributes: HashMap<String, String>,
+}
+
+impl<R: Read> Reader for OwlXml<R> {
+    fn next_axioms(&mut self, memory: &mut Memory) -> Result<Option<Vec<Node>>, Fault> {
+        self.guard.release();
+        let Some(tag) = self.next_tag(&mut String::new(), memory)? else {
+            return match self.next_tag(&mut String::new(), memory)? {
+                None if self.has_begun => Ok(None),
+                _ => Err(fault("expected one element <Ontology>")),
+            };
+        };
+        let mut axioms = Vec::new();
+        if std::mem::replace(&mut self.has_begun, true) {
+            self.element(tag, 1, &mut axioms, memory)?;
+        } else {
+            axioms.push(self.header(&tag)?);
+        }
+        Ok(Some(axioms))
+    }
+
+    fn position(&self) -> Position {
+        self.guard.position()
+    }
+}
+
+impl<R: Read> OwlXml<R> {
+    pub fn new(text: R, room: &Room) -> Self {
+        let (text, guard) = Guard::new(text, room.another());
+        let mut events = quick_xml::Reader::from_reader(BufReader::new(text));
+        events.config_mut().expand_empty_elements = true;
+        let prefixes = Prefixes::new(room.another());
+        Self { events, guard, entities: HashMap::new(), prefixes, base: None, has_begun: false }
+    }
+
+    fn header(&mut self, tag: &Tag) -> Result<Node, Fault> {
+        if tag.name != "Ontology" {
+            return Err(fault("expected the element <Ontology>"));
+        }
+        let base = tag.attributes.get("xml:base").or(tag.attributes.get("ontologyIRI"));
+        self.base = base.map(|it| declared(it)).transpose()?.and_then(|it| Iri::parse(it.to_owned()).ok());
+        let names = ["ontologyIRI", "versionIRI"].into_iter().map_while(|name| tag.attributes.get(name));
+        let names: Result<Vec<_>, _> = names.map(|name| self.resolve(name).map(Node::term)).collect();
+        Ok(Node::call("Ontology", names?))
+    }
+
+    /// Reads the rest of an element, and adds what it stands for to its `siblings`.
+    fn element(
+        &mut self,
+        tag: Tag,
+        depth: usize,
+        siblings: &mut Vec<Node>,
+        memory: &mut Memory,
+    ) -> Result<(), Fault> {
+        check_depth(depth)?;
+        let (mut text, mut children) = (String::new(), Vec::new());
+        while let Some(child) = self.next_tag(&mut text, memory)? {
+            self.element(child, depth + 1, &mut children, memory)?;
+        }
+        let attribute = |name: &str| tag.attributes.get(name).map(String::as_str);
+        let required = |name| attribute(name).ok_or_else(|| fault(format!("<{}> lacks {name}", tag.name)));
+        let node = match tag.name.as_str() {
+            "Prefix" => return self.prefixes.declare(required("name")?, required("IRI")?),
+            "IRI" => Node::term(self.resolve(text.trim())?),
+            "AbbreviatedIRI" => Node::term(self.prefixes.expand(text.trim())?),
+            "Import" => Node::call("Import", [Node::term(self.resolve(text.trim())?)]),
+            "AnonymousIndividual" => anonymous_individual(required("nodeID")?)?,
+            "Literal" => {
+                let datatype = attribute("datatypeIRI").map(|it| self.resolve(it)).transpose()?;
+                literal(text, attribute("xml:lang"), datatype)?
+            }
+            "FacetRestriction" => {
+                let facet = Node::term(self.resolve(required("facet")?)?);
+                memory.add(facet.text_bytes())?;
+                siblings.push(facet);
+                siblings.append(&mut children);
+                return Ok(());
+            }
+            _ => {
+                let first = match (attribute("IRI"), attribute("abbreviatedIRI")) {
+                    (Some(full), _) => Some(Node::term(self.resolve(full)?)),
+                    (_, Some(abbreviated)) => Some(Node::term(self.prefixes.expand(abbreviated)?)),
+                    _ => attribute("cardinality").map(cardinality).transpose()?,
+                };
+                memory.add(first.as_ref().map_or(0, Node::text_bytes))?;
+                siblings.push(Node::Call(tag.name.into(), first.into_iter().chain(children).collect()));
+                return Ok(());
+            }
+        };
+        memory.add(node.text_bytes())?;
+        siblings.push(node);
+        Ok(())
+    }
+
+    /// The next child of the element that is open, with the `text` before it. `None` at that element's end.
+    fn next_tag(&mut self, text: &mut String, memory: &mut Memory) -> Result<Option<Tag>, Fault> {
+        let mut buffer = Vec::new();
+        loop {
+            buffer.clear();
+            match self.events.read_event_into(&mut buffer) {
+                Ok(Event::Start(tag)) => return self.tag(&tag, memory).map(Some),
+                Ok(Event::End(_) | Event::Eof) => return Ok(None),
+                Ok(Event::Text(written)) => text.push_str(&self.unescape(&written)?),
+                Ok(Event::CData(written)) => text.push_str(str::from_utf8(&written).map_err(fault)?),
+                Ok(Event::DocType(doctype)) => {
+                    for (name, rest) in entities(&String::from_utf8_lossy(&doctype)) {
+                        // An external entity is never opened, and so stays undeclared.
+                        if let Some(value) =
+                            rest.trim_start().strip_prefix('"').and_then(|it| it.split_once('"'))
+                        {
+                            let value = self.unescape(value.0.as_bytes())?;
+                            self.entities.insert(name.to_owned(), value);
+                        }
+                    }
+                }
+                Ok(_) => {}
+                Err(quick_xml::Error::Io(error)) => {
+                    return Err(std::sync::Arc::try_unwrap(error)
+                        .unwrap_or_else(std::io::Error::other)
+                        .into());
+                }
+                Err(error) => return Err(fault(error)),
+            }
+        }
+    }
+
+    fn tag(&self, tag: &BytesStart<'_>, memory: &mut Memory) -> Result<Tag, Fault> {
+        let name = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
+        let mut attributes = HashMap::new();
+        // The library's check for repeated attributes takes quadratic time.
+        for attribute in tag.attributes().with_checks(false) {
+            let attribute = attribute.map_err(fault)?;
+            attributes.insert(name(attribute.key.0), self.unescape(&attribute.value)?);
+        }
+        memory.add(tag.name().0.len())?;
+        Ok(Tag { name: name(tag.local_name().into_inner()), attributes })
+    }
+
+    fn unescape(&self, written: &[u8]) -> Result<String, Fault> {
+        let entity = |name: &str| resolve_xml_entity(name).or(self.entities.get(name).map(String::as_str));
+        let written = str::from_utf8(written).map_err(fault)?.replace("\r\n", "\n");
+        Ok(unescape_with(&written, entity).map_err(fault)?.into_owned())
+    }
+
+    fn resolve(&self, reference: &str) -> Result<NamedNode, Fault> {
+        match &self.base {
+            // The OWL API writes what follows the base, and not a reference that RFC 3986 would resolve to it.
+            Some(base) if Iri::parse(reference).is_err() && base.ends_with('#') => {
+                iri([base, reference.trim_start_matches('#')].concat())
+            }
+            Some(base) => iri(base.resolve(reference).map_err(fault)?.into_inner()),
+            None => iri(reference.to_owned()),
+        }
+    }
+}

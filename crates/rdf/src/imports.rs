@@ -1,0 +1,170 @@
+//! Follows `owl:imports` to local files, through the `catalog-v001.xml` that Protégé and ROBOT keep beside an ontology.
+//!
+//! Nothing is fetched. A file with a catalog beside it is searched to its end. Of any other only the start is
+//! read, where an ontology names its imports, so that large data is not parsed twice.
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+
+use hashbrown::{HashMap, HashSet};
+use quick_xml::events::{BytesStart, Event};
+
+use crate::{Budget, Error, Format, Pieces, Scope};
+
+const CATALOG: &str = "catalog-v001.xml";
+const START_BYTES: usize = 256 << 10;
+
+/// What some files import, directly or not, and do not supply themselves.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Imports {
+    /// Each IRI with its file, in the order in which they were met.
+    pub found: Vec<(String, PathBuf)>,
+    /// Each IRI for which there is no file, with the file that imports it.
+    pub missing: Vec<(String, PathBuf)>,
+}
+
+impl Imports {
+    /// Only a malformed catalog is an error. What is wrong with a file shows when that is read.
+    pub fn of(paths: &[PathBuf]) -> Result<Self, Error> {
+        let (mut imports, mut supplied, mut wanted) = (Self::default(), HashSet::new(), VecDeque::new());
+        let mut files: HashSet<_> = paths.iter().filter_map(|path| path.canonicalize().ok()).collect();
+        for path in paths.iter().filter(|path| path.is_file() && *path != Path::new("-")) {
+            let catalog = Catalog::beside(path)?.map(Rc::new);
+            let header = Header::of(path, catalog.is_some());
+            supplied.extend(header.names);
+            wanted.extend(header.imports.into_iter().map(|iri| (iri, path.clone(), catalog.clone())));
+        }
+        while let Some((iri, importer, catalog)) = wanted.pop_front() {
+            if supplied.contains(&iri) {
+                continue;
+            }
+            let mut file = catalog.as_ref().and_then(|catalog| catalog.resolve(&iri));
+            if file.is_none() {
+                file = Catalog::beside(&importer)?.and_then(|own| own.resolve(&iri));
+            }
+            match file {
+                Some(file) if files.insert(file.canonicalize()?) => {
+                    let header = Header::of(&file, true);
+                    supplied.extend(header.names.into_iter().chain([iri.clone()]));
+                    wanted.extend(header.imports.into_iter().map(|iri| (iri, file.clone(), catalog.clone())));
+                    imports.found.push((iri, file));
+                }
+                Some(_) => drop(supplied.insert(iri)),
+                None => imports.missing.push((iri, importer)),
+            }
+        }
+        imports.missing.retain(|(iri, _)| supplied.insert(iri.clone()));
+        Ok(imports)
+    }
+}
+
+#[derive(Default)]
+struct Header {
+    /// The IRIs of the ontology and of its version.
+    names: Vec<String>,
+    imports: Vec<String>,
+}
+
+impl Header {
+    fn of(path: &Path, whole: bool) -> Self {
+        let mut header = Self::default();
+        let (Ok((format, compression)), Ok(file)) = (Format::of_path(path), File::open(path)) else {
+            return header;
+        };
+        let pieces = Pieces::new(file, format, compression, Scope::of_file(0), &Budget::unlimited());
+        let count = if format == Format::Patch {
+            0
+        } else if whole {
+            usize::MAX
+        } else {
+            1
+        };
+        let pieces = pieces.with_piece_bytes(START_BYTES).take(count);
+        for chunk in pieces.map_while(|piece| piece.and_then(|it| it.parse_with(|_| Ok(()))).ok()) {
+            for [subject, predicate, object] in chunk.iter() {
+                match (predicate, object) {
+                    (b"<http://www.w3.org/2002/07/owl#imports>", _) => header.imports.extend(iri(object)),
+                    (b"<http://www.w3.org/2002/07/owl#versionIRI>", _) => header.names.extend(iri(object)),
+                    (_, b"<http://www.w3.org/2002/07/owl#Ontology>") => header.names.extend(iri(subject)),
+                    _ => {}
+                }
+            }
+        }
+        header
+    }
+}
+
+fn iri(term: &[u8]) -> Option<String> {
+    Some(str::from_utf8(term).ok()?.strip_prefix('<')?.strip_suffix('>')?.to_owned())
+}
+
+/// The entries `uri` and `rewriteURI` of an OASIS XML catalog, with the folder that each is relative to.
+#[derive(Default)]
+struct Catalog {
+    exact: HashMap<String, (PathBuf, String)>,
+    by_prefix: Vec<(String, PathBuf, String)>,
+}
+
+impl Catalog {
+    fn beside(file: &Path) -> Result<Option<Self>, Error> {
+        let path = file.with_file_name(CATALOG);
+        let Ok(text) = std::fs::read(&path) else { return Ok(None) };
+        let unusable = |error| Error::unusable(format!("{error}. Mend it, or pass --no-imports"));
+        let catalog = Self::parse(&text, file.parent().unwrap_or(Path::new("")));
+        catalog.map(Some).map_err(|error| unusable(error).in_file(&path.to_string_lossy()))
+    }
+
+    fn parse(text: &[u8], folder: &Path) -> Result<Self, quick_xml::Error> {
+        let (mut catalog, mut events) = (Self::default(), quick_xml::Reader::from_reader(text));
+        events.config_mut().expand_empty_elements = true;
+        let mut folders = vec![folder.to_owned()];
+        loop {
+            let tag = match events.read_event()? {
+                Event::Eof => return Ok(catalog),
+                Event::Start(tag) => tag,
+                Event::End(_) => {
+                    folders.pop();
+                    continue;
+                }
+                _ => continue,
+            };
+            let outer = folders.last().expect("tags are balanced");
+            let folder = outer.join(local_path(&attribute(&tag, "xml:base")?));
+            match tag.local_name().into_inner() {
+                b"uri" => {
+                    let place = (folder.clone(), attribute(&tag, "uri")?);
+                    catalog.exact.entry(attribute(&tag, "name")?).or_insert(place);
+                }
+                b"rewriteURI" => {
+                    let (from, to) = (attribute(&tag, "uriStartString")?, attribute(&tag, "rewritePrefix")?);
+                    catalog.by_prefix.push((from, folder.clone(), to));
+                }
+                _ => {}
+            }
+            folders.push(folder);
+        }
+    }
+
+    fn resolve(&self, iri: &str) -> Option<PathBuf> {
+        let exact = self.exact.get(iri).map(|(folder, uri)| folder.join(local_path(uri)));
+        let rewritten = || {
+            let matching = self.by_prefix.iter().filter(|(from, ..)| iri.starts_with(from));
+            let (from, folder, to) = matching.max_by_key(|(from, ..)| from.len())?;
+            Some(folder.join(local_path(&[to, &iri[from.len()..]].concat())))
+        };
+        exact.or_else(rewritten).filter(|path| path.is_file())
+    }
+}
+
+/// Empty if it is not there.
+fn attribute(tag: &BytesStart<'_>, name: &str) -> Result<String, quick_xml::Error> {
+    let value = tag.try_get_attribute(name)?.map(|it| it.unescape_value()).transpose()?;
+    Ok(value.unwrap_or_default().into_owned())
+}
+
+fn local_path(uri: &str) -> PathBuf {
+    let path = uri.strip_prefix("file://").or(uri.strip_prefix("file:")).unwrap_or(uri);
+    percent_encoding::percent_decode_str(path).decode_utf8_lossy().into_owned().into()
+}

@@ -1,0 +1,113 @@
+//! JSON-LD and the syntaxes of OWL against the same in Turtle; telling them apart; and following imports.
+
+use std::path::{Path, PathBuf};
+
+use oxrdf::dataset::CanonicalizationAlgorithm;
+use oxrdf::{Graph, Triple};
+use tessera_rdf::{Budget, Compression, Error, Format, Imports, Pieces, Scope, from_text};
+
+const PAIRS: [(Format, &str, &str); 4] = [
+    (Format::Functional, include_str!("family.ofn"), include_str!("family.ttl")),
+    (Format::OwlXml, include_str!("family.owx"), include_str!("family.ttl")),
+    (Format::Obo, include_str!("limbs.obo"), include_str!("limbs.ttl")),
+    (Format::JsonLd, include_str!("people.jsonld"), include_str!("people.ttl")),
+];
+
+/// The sorted triples, with canonical blank nodes, as a node with little memory reads them.
+fn read(text: impl AsRef<[u8]>, format: Format) -> Result<Vec<String>, Error> {
+    let (mut graph, budget) = (Graph::new(), Budget::new(64 << 20));
+    for piece in Pieces::new(text.as_ref(), format, Compression::None, Scope::of_file(0), &budget) {
+        for triple in piece?.parse()?.iter() {
+            let [subject, predicate, object] = triple.map(|term| from_text(term).unwrap());
+            graph.insert(&Triple::from_terms(subject, predicate, object).unwrap());
+        }
+    }
+    graph.canonicalize(CanonicalizationAlgorithm::Unstable);
+    let mut triples: Vec<_> = graph.iter().map(|triple| triple.to_string()).collect();
+    triples.sort();
+    Ok(triples)
+}
+
+#[test]
+fn each_syntax_says_what_its_turtle_says_whatever_the_file_is_called() {
+    for (format, text, turtle) in PAIRS {
+        let expected = read(turtle, Format::Turtle).unwrap();
+        assert_eq!(read(text, format).unwrap(), expected, "{format:?}");
+        for text in [text, turtle] {
+            assert_eq!(read(format!("\u{feff}{text}"), Format::RdfXml).unwrap(), expected, "{format:?}");
+        }
+    }
+}
+
+#[test]
+fn a_byte_order_mark_and_either_quotes_are_accepted() {
+    let xml = r#"<!DOCTYPE r:RDF [ <!ENTITY e 'http://e/'> <!ENTITY o '"o"'> <!ENTITY unused "it's 'so'"> ]>
+        <r:RDF xmlns:r="http://www.w3.org/1999/02/22-rdf-syntax-ns#" xmlns="http://e/">
+        <r:Description r:about="&e;s"><p>&o;</p></r:Description></r:RDF>"#;
+    let triple = r#"<http://e/s> <http://e/p> "\"o\"""#;
+    let line = &format!("{triple} .");
+    for (format, text) in
+        [(Format::RdfXml, xml), (Format::RdfXml, line), (Format::NTriples, line), (Format::Turtle, line)]
+    {
+        assert_eq!(read(format!("\u{feff}{text}"), format).unwrap(), [triple], "{format:?}");
+    }
+}
+
+#[test]
+fn a_document_that_is_cut_short_is_refused() {
+    for (format, text, _) in PAIRS.into_iter().filter(|(format, ..)| *format != Format::Obo) {
+        for end in (1..text.trim_end().len()).step_by(7) {
+            assert!(read(&text[..end], format).is_err_and(|it| it.is_bad_input()), "{format:?} at {end}");
+        }
+    }
+}
+
+#[test]
+fn refusals_say_what_is_wrong() {
+    let cases: [(&[u8], &str); 12] = [
+        (b"Prefix: rdf: <e:>\nOntology: <e:o>", "Manchester syntax"),
+        (b"<!DOCTYPE html><html><body>Not found", "web page"),
+        (b"version https://git-lfs.github.com/spec/v1\n", "Git LFS"),
+        (b"\xff\xfe<\0", "UTF-16"),
+        (br#"{"graphs": [{"nodes": []}]}"#, "OBO Graphs"),
+        (br#"{"@context": "http://127.0.0.1:1/context", "@id": "e:s"}"#, "nothing is ever fetched"),
+        (b"{\n\"@id\": }", ":2:8: expected value"),
+        (b"Ontology(\nSubClassOf(x:A x:B))", ":2:15: the prefix x: is not declared"),
+        (b"Ontology(\n\nSubClassOf(<e:A>))", ":3:18: `SubClassOf` is unknown here, or has the wrong"),
+        (b"Ontology(ClassAssertion(<e:A> \"a\"))", "a literal cannot be a subject"),
+        (b"<Ontology>\n<Declaration><Class IRI='A'/></Declaration></Ontology>", "not an absolute IRI"),
+        (b"ontology: o\n\n[Term]\nid: A:1\ndef: \"open", ":5:1: a quote is not closed"),
+    ];
+    for (text, expected) in cases {
+        let error = read(text, Format::RdfXml).unwrap_err();
+        assert!(error.is_bad_input() && error.to_string().contains(expected), "{error}, not {expected}");
+    }
+}
+
+#[test]
+fn imports_are_followed_through_the_catalog() {
+    let folder = tempfile::tempdir().unwrap();
+    let write = |name: &str, text: &str| {
+        let path = folder.path().join(name);
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(&path, text).unwrap();
+        path
+    };
+    let main = write("main.owl", "Ontology(<e:main> Import(<e:a>) Import(<e:given>) Import(<e:absent>))");
+    let given = write("other/given.owl", "Ontology(<e:g> <e:given>)");
+    let a = write("imports/a b.obo", "import: e:main\nimport: e:more/c.ttl\nimport: e:absent\nimport: e:web");
+    let c = write("more/c.ttl", "<e:c> <http://www.w3.org/2002/07/owl#imports> <e:a> .");
+    let listed = |list: &[(&str, &Path)]| -> Vec<(String, PathBuf)> {
+        list.iter().map(|&(iri, path)| (iri.into(), path.into())).collect()
+    };
+    let files = [main.clone(), given];
+    assert_eq!(Imports::of(&files).unwrap().missing, listed(&[("e:a", &main), ("e:absent", &main)]));
+    write(
+        "catalog-v001.xml",
+        r#"<catalog><group xml:base="imports/"><uri name="e:a" uri="a%20b.obo"/></group>
+           <uri name="e:web" uri="http://127.0.0.1:1/web.owl"/>
+           <rewriteURI uriStartString="e:more/" rewritePrefix="more/"/></catalog>"#,
+    );
+    let (found, missing) = ([("e:a", &*a), ("e:more/c.ttl", &c)], [("e:absent", &*main), ("e:web", &a)]);
+    assert_eq!(Imports::of(&files).unwrap(), Imports { found: listed(&found), missing: listed(&missing) });
+}

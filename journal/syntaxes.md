@@ -1,0 +1,47 @@
+# Reading the files that curators have
+
+## The problem
+A trial with real ontologies had a quarter of their files refused, mostly with advice to mend a valid file. To have a number of our own, we
+took every `.owl`, `.obo`, `.owx`, `.ofn`, `.ttl` and `.jsonld` file under 4 MiB from seven repositories: RO, OBIB, PATO, IAO, COB, ECO and BFO.
+
+| of 412 files | read | refused |
+|---|---|---|
+| at eb32e39 | 310 | 62 OBO, 24 in functional syntax, 8 OWL/XML, 4 in Manchester syntax, 3 with entities in single quotes, 1 JSON-LD |
+| now | 408 | 4 in Manchester syntax, each told so. All are lists of id ranges, not ontologies. |
+
+## OWL: a library, or our own
+horned-owl 4.0 reads functional syntax, OWL/XML and OBO, and writes RDF. (fastobo-owl is built on it too.) It read 83 of the 84 files
+that we gave it, and refused 100,000 nested brackets with an error, where we had expected its stack to overflow. It lost all the same:
+
+- It is under the LGPL. tessera is one static binary, and a wheel, under MIT or Apache-2.0.
+- It holds a document whole, with its parse tree: 69 MiB for 2.4 MiB of ECO. A node could only have guessed a factor and refused by it.
+- It took 110 CPU seconds to build, with its dependencies.
+
+Our own stays small because the three syntaxes are one language. OWL/XML's elements are the keywords of the functional syntax, so both
+readers give the same tree of keywords, and know almost none of them. OBO's lines are translated into that tree. One mapping turns trees into triples, an axiom at a time,
+and counts what it holds. The price is about 1,750 lines that we must keep right.
+
+To check them, the OWL API (through ROBOT 1.9.6) wrote each of these files as Turtle and as OWL/XML, and the graphs were compared with
+blank nodes as trees. Of 339,000 statements from 60 OBO files, 651 are missing, on purpose: the labels that the OWL API adds for its own vocabulary, such as
+"definition". About 200 differ. They are mostly the spelling of malformed ids in three old files, the name of an ontology that has none, and the IRI of an
+undeclared `seeAlso` qualifier. From functional syntax and OWL/XML, what differs is the direction of a disjointness between two anonymous classes, and
+the IRIs of rule variables, which the OWL API itself changes between its writers. The comparison corrected one thing that we had from memory:
+`A:b_c` is `A_#b_c`, and not `A#_b_c`.
+
+An OBO file is held whole, since the `[Typedef]` that says `part_of` is `BFO:0000050` comes last.
+
+## JSON-LD
+oxjsonld does the work. Its streaming mode needs keys in an order that real files do not keep, so it holds the document, and then all its quads.
+A context can make those large (a long prefix, used often), can be copied once for each object, and can make the parser recurse once for each
+term. So the document is parsed as plain JSON first, and weighed. The weight is an upper bound, several times the truth, which makes JSON-LD a poor way to
+send a node large data. The parser has no loader for remote contexts, so it cannot fetch one.
+
+`crates/rdf/tests/hostile.rs` counts the heap while 27 hostile documents are read. It found that growing the buffer of a whole file held it twice.
+
+## Telling the syntax
+The first 64 KiB decide, in the parser and not in the command line, so that a node, a pipe and an archive all get the same treatment. N-Triples and
+Turtle are taken at their word.
+
+## Imports
+Noticing `owl:imports` while the data is loaded would save a pass. But the order of the files, and so the labels of their blank nodes, would
+depend on the threads, and `ingest` does not parse at all. So there is a pass of its own, which reads only the start of a file unless a catalog lies beside it.
