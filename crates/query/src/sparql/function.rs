@@ -9,7 +9,7 @@ use oxiri::Iri;
 use oxrdf::{Dataset, Literal, NamedNode, Term, Variable, vocab::xsd};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use spareval::{QueryEvaluationError, QueryEvaluator, QueryResults, QuerySolutionIter, ServiceHandler};
+use spareval::{QueryEvaluationError, QueryResults, QuerySolutionIter, ServiceHandler};
 use spargebra::{
     Query,
     algebra::{Expression, Function, GraphPattern},
@@ -17,7 +17,7 @@ use spargebra::{
 
 use super::{
     algebra::Part,
-    comparison,
+    cast, comparison,
     regular::{self, Replacer},
 };
 use crate::{Error, error::Result};
@@ -76,6 +76,7 @@ impl Formula {
         let inner = Box::new(GraphPattern::Service { name, inner, silent: false });
         let result = Variable::new_unchecked("result");
         let mut corrected = expression.clone();
+        cast::correct(&mut corrected);
         comparison::correct(&mut corrected);
         let inner = Box::new(GraphPattern::Extend { inner, variable: result.clone(), expression: corrected });
         let pattern = GraphPattern::Project { inner, variables: vec![result] };
@@ -145,7 +146,7 @@ impl Formula {
         }
         let refused = |error: QueryEvaluationError| Error::BadQuery(error.to_string());
         let batch = Batch { inputs: self.inputs.clone(), rows: Mutex::new(rows) };
-        let evaluator = QueryEvaluator::new()
+        let evaluator = cast::evaluator()
             .without_optimizations()
             .with_service_handler(NamedNode::new_unchecked(SERVICE), batch);
         let nothing = Dataset::new();

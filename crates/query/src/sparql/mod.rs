@@ -6,6 +6,7 @@
 
 mod algebra;
 mod budget;
+mod cast;
 mod comparison;
 mod compile;
 mod dataset;

@@ -148,6 +148,16 @@ fn literals_keep_their_form_and_sort_whatever_their_types() {
         ("SELECT (STR(COALESCE(?none, ?n)) AS ?text) { :a :n ?n }", "\"01\""),
         ("ASK { :a :small ?n FILTER(DATATYPE(IF(?n > 0, ?n, 0)) = xsd:int && STR(01) = '01') }", "true"),
         ("ASK { BIND(STRDT('2', xsd:int) AS ?n) :a :small ?n }", "true"),
+        (
+            "ASK { FILTER(xsd:integer(' 1 ') = 1 && xsd:double('\\t1e0\\n') = 1 && xsd:boolean(' true')) }",
+            "true",
+        ),
+        ("ASK { BIND('2020-01-01T00:00:00Z ' AS ?t) FILTER(YEAR(xsd:dateTime(?t)) = 2020) }", "true"),
+        ("ASK { FILTER(xsd:string(' 1 ') = ' 1 ' && xsd:integer(1.5) = 1) }", "true"),
+        (
+            "ASK { FILTER COALESCE(xsd:integer('1 2'), xsd:integer('\u{a0}1'), xsd:integer(' 1'@en), false) }",
+            "false",
+        ),
         ("ASK { :a :n ?n FILTER sameTerm(?n, STRDT(STR(?n), DATATYPE(?n))) }", "true"),
         ("ASK { :a :n 1 }", "false"),
         (
