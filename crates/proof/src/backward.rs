@@ -1,7 +1,7 @@
 //! One step backwards from many stored triples at once: the asserted triples that each stands for, and the
 //! premises from which some rule gives it. Round trips grow with the length of a rule, not with the triples.
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use tessera_query::{Closure, Error, Names, View};
 use tessera_rules::Test;
 use tessera_store::Id;
@@ -35,11 +35,18 @@ pub(crate) struct Backward {
     matches: Matches,
     /// The sorted members of each representative's clique.
     members: HashMap<Id, Vec<Id>>,
+    /// Helper facts that have been proved, and now count as asserted.
+    pub lemmas: HashSet<Triple>,
 }
 
 impl Backward {
     pub fn new(closure: Closure) -> Self {
-        Self { matches: Matches::new(closure.clone()), closure, members: HashMap::new() }
+        Self {
+            matches: Matches::new(closure.clone()),
+            closure,
+            members: HashMap::new(),
+            lemmas: HashSet::new(),
+        }
     }
 
     pub fn texts(&self, literals: impl Iterator<Item = Id>) -> Result<Names, Error> {
@@ -49,7 +56,11 @@ impl Backward {
     /// For each of `triples`, itself if it is asserted in these very terms.
     pub fn asserted(&self, triples: &[Triple]) -> Result<Vec<Vec<Triple>>, Error> {
         let patterns: Vec<Pattern> = triples.iter().map(|triple| triple.map(Some)).collect();
-        self.closure.triples(View::Asserted, &patterns, None)
+        let mut asserted = self.closure.triples(View::Asserted, &patterns, None)?;
+        for (found, triple) in asserted.iter_mut().zip(triples) {
+            found.extend(self.lemmas.get(triple));
+        }
+        Ok(asserted)
     }
 
     /// For each of `triples`, all the asserted triples that differ from it only by equal terms.

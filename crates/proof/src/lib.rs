@@ -48,13 +48,25 @@ pub struct Prover {
     closure: Closure,
     rules: Rules,
     backward: Backward,
+    keeps_lemmas: bool,
 }
 
 impl Prover {
     /// A prover for a `closure` that was computed with `rules`.
     pub fn new(closure: &Closure, rules: &RuleSet) -> Result<Self, Error> {
         let backward = Backward::new(closure.clone());
-        Ok(Self { closure: closure.clone(), rules: Rules::new(closure, rules)?, backward })
+        Ok(Self {
+            closure: closure.clone(),
+            rules: Rules::new(closure, rules)?,
+            backward,
+            keeps_lemmas: false,
+        })
+    }
+
+    /// Proves each helper fact once, so that a long list is not walked for each of its members. A proof then lacks the
+    /// premises that an earlier one has shown, and only all proofs together have all the leaves.
+    pub(crate) fn keeping_lemmas(self) -> Self {
+        Self { keeps_lemmas: true, ..self }
     }
 
     /// Looks for a proof of `fact`, in its very terms. Fails with [`Error::OverLimit`] rather than search for ever.
@@ -70,9 +82,12 @@ impl Prover {
         if self.closure.triples(View::Stored, &[stored.map(Some)], None)?[0].is_empty() {
             return Ok(Verdict::Absent);
         }
-        match Search::new(&self.rules, &mut self.backward, goal, stored).run()? {
-            Some(steps) => Ok(Verdict::Proved(steps.into_proof(&self.closure)?)),
-            None => Ok(Verdict::Unfounded),
-        }
+        let Some(steps) = Search::new(&self.rules, &mut self.backward, goal, stored).run()? else {
+            return Ok(Verdict::Unfounded);
+        };
+        let lemmas = self.keeps_lemmas.then(|| steps.helper_facts());
+        let proof = steps.into_proof(&self.closure)?;
+        self.backward.lemmas.extend(lemmas.into_iter().flatten());
+        Ok(Verdict::Proved(proof))
     }
 }

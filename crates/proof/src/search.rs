@@ -3,7 +3,8 @@
 //! It keeps a graph of the triples met so far and the ways in which they follow from each other. Each wave picks
 //! the most hopeful proof in it, the one with the fewest leaves not yet looked behind, and looks behind those.
 //! That dives straight down a long derivation, and a cycle is never hopeful. Each wave also takes some of the
-//! oldest open triples, so a dive that leads nowhere hides nothing for ever.
+//! oldest open triples, so a dive that leads nowhere hides nothing for ever. Where a triple has only one way, as along a list,
+//! there is nothing to choose, and the wave goes on behind its premises.
 //!
 //! The graph is between representatives, so a proof in it may take for granted that two terms are equal. Going
 //! forward shows which cliques it does that for, and then all the ways to their `owl:sameAs` become goals too.
@@ -52,9 +53,9 @@ enum Hope {
     Open,
 }
 
-pub(crate) struct Search<'a> {
+pub(crate) struct Search<'a, 'b> {
     rules: &'a Rules,
-    backward: &'a mut Backward,
+    backward: &'b mut Backward,
     goal: Triple,
     nodes: Vec<Node>,
     ways: Vec<Way>,
@@ -65,9 +66,9 @@ pub(crate) struct Search<'a> {
     links: BTreeSet<usize>,
 }
 
-impl<'a> Search<'a> {
+impl<'a, 'b> Search<'a, 'b> {
     /// A search for `goal`, which the closure has as `stored`.
-    pub fn new(rules: &'a Rules, backward: &'a mut Backward, goal: Triple, stored: Triple) -> Self {
+    pub fn new(rules: &'a Rules, backward: &'b mut Backward, goal: Triple, stored: Triple) -> Self {
         let (nodes, ways, numbers, roots, links) = Default::default();
         let mut search = Self { rules, backward, goal, nodes, ways, numbers, roots, links };
         search.roots = [search.node(stored)].into();
@@ -113,7 +114,13 @@ impl<'a> Search<'a> {
                 wanted.extend(open.into_iter().take(1 << failures.min(12)));
                 failures += 1;
             }
-            self.look_behind(wanted)?;
+            for _ in 0..=wave {
+                self.look_behind(&wanted)?;
+                wanted = self.unavoidable_premises(&wanted);
+                if wanted.is_empty() || self.ways.len() > WAYS_MAX {
+                    break;
+                }
+            }
             if self.ways.len() > WAYS_MAX {
                 break;
             }
@@ -212,10 +219,22 @@ impl<'a> Search<'a> {
         wanted.filter(|&node| self.nodes[node].limit == Some(FIRST_LIMIT)).collect()
     }
 
-    fn look_behind(&mut self, wanted: BTreeSet<usize>) -> Result<(), Error> {
+    /// The premises, not yet looked behind, of those `nodes` that can be proved in only one way.
+    fn unavoidable_premises(&self, nodes: &BTreeSet<usize>) -> BTreeSet<usize> {
+        let is_derived =
+            |node: usize, limit| self.nodes[node].spellings.is_empty() && self.nodes[node].limit == limit;
+        let only_way = |&node: &usize| match self.nodes[node].ways[..] {
+            [way] if is_derived(node, None) => Some(&self.ways[way].premises),
+            _ => None,
+        };
+        let premises = nodes.iter().filter_map(only_way).flatten().copied();
+        premises.filter(|&premise| is_derived(premise, Some(FIRST_LIMIT))).collect()
+    }
+
+    fn look_behind(&mut self, wanted: &BTreeSet<usize>) -> Result<(), Error> {
         let known = self.nodes.len();
         let mut by_limit = BTreeMap::<usize, (Vec<usize>, Vec<Triple>)>::new();
-        for node in wanted {
+        for &node in wanted {
             let (nodes, triples) = by_limit.entry(self.nodes[node].limit.expect("an open node")).or_default();
             nodes.push(node);
             triples.push(self.nodes[node].triple);

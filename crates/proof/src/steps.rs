@@ -36,6 +36,17 @@ impl<'a> Steps<'a> {
         Self { goal, shown: writer.shown }
     }
 
+    /// The helper facts that the goal rests on.
+    pub fn helper_facts(&self) -> impl Iterator<Item = Triple> + use<> {
+        let (mut needed, mut waiting) = (HashSet::new(), vec![self.goal]);
+        while let Some(triple) = waiting.pop() {
+            if needed.insert(triple) {
+                waiting.extend(self.shown[&triple].iter().flat_map(|(_, premises)| premises));
+            }
+        }
+        needed.into_iter().filter(|triple| triple[1].is_helper())
+    }
+
     /// The steps that the goal needs, premises first, and in text.
     pub fn into_proof(mut self, closure: &Closure) -> Result<Proof, Error> {
         self.leave_out_helpers();

@@ -50,6 +50,19 @@ fn a_proof_names_the_axiom_and_the_rule_of_the_standard() {
     assert!(steps[0].fact[1].ends_with("#propertyChainAxiom>"));
 }
 
+/// The search takes 2,000 steps at most in which it chooses.
+#[test]
+fn the_last_member_of_a_very_long_list_has_a_proof() {
+    let members = Vec::from_iter((0..2500).map(|member| format!(":A{member}"))).join(" ");
+    let graph = turtle(&format!(":C owl:intersectionOf ({members})"));
+    let rules = RuleSet::parse(&RuleFile::resolve("owl-rl").unwrap()).unwrap();
+    let closure = Setting::usual(1).finish(&rules, &Checkpoint::empty(1), &[vec![graph]]).unwrap().closure();
+    let goal = fact("<x:C> <http://www.w3.org/2000/01/rdf-schema#subClassOf> <x:A2499> .");
+    let verdict = Prover::new(&closure, &rules).unwrap().prove(&goal).unwrap();
+    let Verdict::Proved(proof) = verdict else { panic!("{verdict:?}") };
+    assert_eq!(proof.leaves().count(), 1 + 2 * 2500);
+}
+
 #[test]
 fn pairs_and_edges_between_classes_have_proofs() {
     let Some(path) = tessera_testkit::shared("data/real/go-nucleus.nt.gz") else { return };

@@ -54,7 +54,11 @@ impl Audit<'_> {
         for (rule, triple) in reapplication.missing {
             report(closure, &format!("{rule} gives a fact that is missing"), [triple], &mut findings)?;
         }
-        prove_all(Prover::new(closure, self.rules)?, facts(closure, &chosen)?, &mut findings)?;
+        prove_all(
+            Prover::new(closure, self.rules)?.keeping_lemmas(),
+            facts(closure, &chosen)?,
+            &mut findings,
+        )?;
         Ok(findings)
     }
 
