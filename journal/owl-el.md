@@ -49,6 +49,35 @@ Without their axioms beyond OWL 2 EL, on data, and between individuals, both now
 In the repository, 2,000 random ontologies are held against a canonical model that is built without any index, and each rule of the file is
 needed by at least one case.
 
+The earlier OBIB (2021-11-12) differs for the same reasons. HermiT finds each of our 488 further edges entailed, and each of relation-graph's 78.
+
+| axioms removed | `owl-el` | ELK | relation-graph |
+|---|---|---|---|
+| none | 10,638 | 10,316, all among ours | 10,228, of which 78 are not among ours |
+| the 62 with `only`, a cardinality or an inverse | 10,316 | the same | |
+| the 48 with a union | 10,361 | | 9,991, all among ours |
+| both kinds, and ranges | 9,991 | | the same |
+
+## Individuals, a day later
+A review found entailments missing without a word: those through facts between individuals, `owl:bottomObjectProperty`, a chain of one, and the
+axioms about `owl:Thing` for an undeclared class. "Edges are never read back" and "no declarations needed", above, no longer hold in full.
+
+- **Individuals have a calculus of their own.** Making each a context like any other takes five rules, but an IRI may name a class too, and
+  then `Eagle a Species` would give `Eagle subClassOf Species`. Rules cannot invent a term to tell the two apart. So there are three kinds of link:
+  between contexts, between individuals, and from a context to an individual. A rule set has room for three ternary relations, so the two that only indexed
+  the axioms became binary.
+- **One ambiguity cannot be mended in rules.** A fact is a triple between two individuals. If both are classes too, a derived edge is the same triple,
+  and rules cannot ask whether it was asserted. Reading a fact as soon as one end is an individual would let one shared name spread to all classes.
+  Asking for both ends keeps it to ontologies that use the names twice throughout, and those are told.
+- **A datatype is no longer shown as a subclass.** That is what lets `rdfs:subClassOf` be a sign of a class again. The price is that a lone, undeclared
+  `A equivalentClass B` gives nothing, since it might define a datatype. It is listed as ignored.
+- **The rules list what they leave out.** The list of ignored constructs went by the vocabulary in the rules' bodies, so a union on the right counted as
+  read. Now rules with the labels `ignored` and `not-ignored` fill two helper relations, and the report subtracts one count from the other.
+
+Wine now has all of ELK's 531 pairs and 618 edges. It has 69 and 196 more, from axioms that ELK drops whole, and HermiT confirms each.
+UniProt's sample is inconsistent, as ELK also says. The answers for GO, RO, PATO and OBIB did not change. The random ontologies now have individuals,
+one of which shares its name with a class.
+
 ## Time on the Gene Ontology
 From N-Triples to a written answer, at a2796fd. Three runs each, in turn, held to the same four cores. The machine's load was 100 to 150 on 32
 cores, so the CPU times say more than the seconds. The peers' times include starting Java, and 6 to 22 s of loading.

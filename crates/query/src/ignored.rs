@@ -3,6 +3,7 @@
 //! Segments count a range without reading it, so the cost does not grow with the closure.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use tessera_api::IgnoredConstruct;
@@ -47,8 +48,28 @@ impl Closure {
             }
             ignored.push(IgnoredConstruct { construct: construct.name, triples, used_by });
         }
+        ignored.extend(self.omitted(rules)?);
         ignored.sort_by_key(|construct| Reverse(construct.triples));
         Ok(ignored)
+    }
+
+    /// What the rules themselves have found that they leave out.
+    fn omitted(&self, rules: &RuleSet) -> Result<Vec<IgnoredConstruct>> {
+        let mut omitted = Vec::new();
+        for (description, omission) in rules.omissions() {
+            let [Some(key)] = self.keys(View::Stored, &[description.as_bytes()])?[..] else { continue };
+            let count_in = |relations: &BTreeSet<u32>| -> Result<u64> {
+                relations.iter().map(|&relation| self.count_of(Id::helper(relation), Some(key))).sum()
+            };
+            let triples = count_in(&omission.ignored)?.saturating_sub(count_in(&omission.not_ignored)?);
+            let construct = description.trim_matches('"').to_owned();
+            omitted.extend((triples > 0).then_some(IgnoredConstruct {
+                construct,
+                triples,
+                used_by: Vec::new(),
+            }));
+        }
+        Ok(omitted)
     }
 
     /// How many stored triples have `predicate`, and `object` if that is given.
@@ -56,7 +77,11 @@ impl Closure {
         let terms = [predicate].into_iter().chain(object.map(String::as_str));
         let keys = self.keys(View::Stored, &Vec::from_iter(terms.map(str::as_bytes)))?;
         let Some(keys) = Option::<Vec<Id>>::from_iter(keys) else { return Ok(0) };
-        let pattern = [None, Some(keys[0]), keys.get(1).copied()];
+        self.count_of(keys[0], keys.get(1).copied())
+    }
+
+    fn count_of(&self, predicate: Id, object: Option<Id>) -> Result<u64> {
+        let pattern = [None, Some(predicate), object];
         let owners =
             route(self.layout(), pattern).0.map_or_else(|| self.all_partitions(), |owner| vec![owner]);
         let replies =

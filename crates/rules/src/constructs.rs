@@ -2,7 +2,7 @@
 //!
 //! That is read off the rules' bodies, so it is true of a user's rules too, and stays true when a set changes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{Atom, RuleSet, SAME_AS, Slot};
 
@@ -15,7 +15,7 @@ const VOCABULARIES: [(&str, &str, &str); 3] = [
     (
         "owl",
         "http://www.w3.org/2002/07/owl#",
-        "equivalentClass disjointWith disjointUnionOf AllDisjointClasses hasKey \
+        "equivalentClass disjointWith disjointUnionOf AllDisjointClasses Nothing hasKey \
          intersectionOf unionOf complementOf oneOf someValuesFrom allValuesFrom hasValue hasSelf \
          cardinality minCardinality maxCardinality qualifiedCardinality minQualifiedCardinality maxQualifiedCardinality \
          equivalentProperty inverseOf propertyChainAxiom propertyDisjointWith AllDisjointProperties \
@@ -46,6 +46,18 @@ pub enum Reading {
     Only(BTreeSet<String>),
 }
 
+/// A use of a construct that rules leave out, though they read the construct elsewhere.
+///
+/// A rule with the label `ignored` says so, by concluding `?x helper:any "a description"`. Since rules cannot negate,
+/// one with the label `not-ignored` may take that back for some `?x`, with the same text in another helper relation.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Omission {
+    /// The binary helper relations of the rules with the label `ignored`.
+    pub ignored: BTreeSet<u32>,
+    /// Those of the rules with the label `not-ignored`.
+    pub not_ignored: BTreeSet<u32>,
+}
+
 impl Construct {
     /// Every construct.
     pub fn all() -> Vec<Self> {
@@ -61,6 +73,22 @@ impl Construct {
 }
 
 impl RuleSet {
+    /// What these rules say that they leave out, by its description, which is a literal in canonical text.
+    pub fn omissions(&self) -> BTreeMap<&String, Omission> {
+        let mut omissions = BTreeMap::<_, Omission>::new();
+        for (label, atom) in
+            self.rules.iter().flat_map(|rule| rule.head.iter().map(|atom| (&rule.name, atom)))
+        {
+            let [_, Slot::Helper { relation, argument: None }, Slot::Constant(text)] = atom else { continue };
+            match label.as_str() {
+                "ignored" => omissions.entry(text).or_default().ignored.insert(*relation),
+                "not-ignored" => omissions.entry(text).or_default().not_ignored.insert(*relation),
+                _ => continue,
+            };
+        }
+        omissions
+    }
+
     /// How much of `construct` these rules read by its name. A variable that merely could match it does not count.
     pub fn reading(&self, construct: &Construct) -> Reading {
         if self.equality && construct.predicate == SAME_AS {

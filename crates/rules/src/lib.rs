@@ -21,7 +21,7 @@ mod value_test;
 
 use std::collections::HashMap;
 
-pub use constructs::{Construct, Reading};
+pub use constructs::{Construct, Omission, Reading};
 pub use error::{Refusal, RuleError};
 pub use file::RuleFile;
 pub use helpers::TERNARY_HELPERS_MAX;

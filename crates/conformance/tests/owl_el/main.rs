@@ -1,10 +1,12 @@
 //! `owl-el` against cases worked out by hand, and against a plain EL reasoner on random ontologies.
 
+mod cases;
 mod model;
 mod ontology;
 
 use std::collections::BTreeSet;
 
+use cases::{ENTAILED, IGNORED};
 use fastrand::Rng;
 use tessera_conformance::engine::{Checkpoint, Setting};
 use tessera_conformance::{agreed_closure, chunk, compare, naive, turtle};
@@ -12,48 +14,14 @@ use tessera_rdf::Chunk;
 use tessera_reference::{Closure, Form};
 use tessera_rules::{RuleFile, RuleSet};
 
-/// (ontology, the subclass pairs and edges of its closure), for what the random ontologies do not have.
-#[rustfmt::skip]
-const CASES: [(&str, &str); 15] = [
-    // An asserted edge is not read as an axiom.
-    (":A :p :B . :B rdfs:subClassOf :C . :p a owl:TransitiveProperty ; rdfs:domain :D", "A p B, B subClassOf C"),
-    // Only the declaration makes :A a class.
-    (":A a owl:Class . :x a :A . owl:Thing rdfs:subClassOf :B", "A subClassOf B, Thing subClassOf B"),
-    (":A owl:intersectionOf (:B :C) . :D rdfs:subClassOf :B, :C",
-        "A subClassOf B, A subClassOf C, D subClassOf A, D subClassOf B, D subClassOf C"),
-    (":A owl:intersectionOf (:B :C), (:D :E) . :F rdfs:subClassOf :B, :E",
-        "A subClassOf B, A subClassOf C, A subClassOf D, A subClassOf E, F subClassOf B, F subClassOf E"),
-    (":A owl:intersectionOf (:B)", "A subClassOf B, B subClassOf A"),
-    (":A owl:unionOf (:B :C)", "B subClassOf A, C subClassOf A"),
-    (":A owl:complementOf :B . :C rdfs:subClassOf :A, :B", "C subClassOf A, C subClassOf B, C subClassOf Nothing"),
-    (":A owl:onProperty :p ; owl:someValuesFrom :B . :p rdfs:subPropertyOf owl:topObjectProperty", "A p B"),
-    (":A owl:disjointUnionOf (:B :C) . :D rdfs:subClassOf :B, :C",
-        "B subClassOf A, C subClassOf A, D subClassOf A, D subClassOf B, D subClassOf C, D subClassOf Nothing"),
-    (":A rdfs:subClassOf [ owl:onProperty :p ; owl:hasValue :x ] . :x a :C, owl:NamedIndividual . :C a owl:Class . \
-        :B owl:equivalentClass [ owl:onProperty :q ; owl:hasValue :x ] . :p rdfs:subPropertyOf :q ; rdfs:range :D . \
-        :E owl:equivalentClass [ owl:onProperty :q ; owl:hasValue :y ]",
-        "A p C, A p D, A q C, A q D, A subClassOf B, B q C"),
-    // A datatype is not below owl:Thing.
-    (":Age a rdfs:Datatype ; owl:equivalentClass xsd:int . owl:Thing rdfs:subClassOf :B",
-        "Age subClassOf int, Thing subClassOf B, int subClassOf Age"),
-    (":A rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom xsd:int ] . owl:Thing rdfs:subClassOf :B",
-        "A p int, A subClassOf B, Thing subClassOf B"),
-    // Nothing needs to be declared.
-    (":A rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom :B ] . \
-        :C owl:equivalentClass [ owl:onProperty :p ; owl:someValuesFrom owl:Thing ]", "A p B, A subClassOf C"),
-    (":A owl:equivalentClass :B . :B rdfs:subClassOf :C", "A subClassOf B, A subClassOf C, B subClassOf A, B subClassOf C"),
-    // The part of an axiom that is beyond OWL 2 EL is left out, and the rest is used.
-    (":A owl:equivalentClass [ owl:intersectionOf (:B [ owl:onProperty :p ; owl:allValuesFrom :C ]) ]", "A subClassOf B"),
-];
-
 fn owl_el() -> RuleSet {
     RuleSet::parse(&RuleFile::resolve("owl-el").unwrap()).unwrap()
 }
 
-/// The subclass pairs and the edges between IRIs, by their local names.
+/// The subclass pairs, the edges and the contradictions between IRIs, by their local names.
 fn pairs_and_edges(closure: &[String]) -> BTreeSet<String> {
     let is_shown = |[s, p, o]: &[&str; 3]| {
-        let is_edge = p.starts_with("<x:") || p.ends_with("#topObjectProperty>");
+        let is_edge = p.starts_with("<x:") || p.ends_with("#topObjectProperty>") || p.ends_with(":violates>");
         s.starts_with('<') && o.starts_with('<') && (is_edge || p.ends_with("#subClassOf>"))
     };
     let local = |term: &str| term.trim_end_matches('>').rsplit([':', '#']).next().unwrap().to_owned();
@@ -73,27 +41,51 @@ fn random_ontology(seed: u64) -> (Vec<ontology::Axiom>, String) {
     let axioms = ontology::random(&mut Rng::with_seed(seed));
     let classes = ontology::CLASSES.iter().map(|class| format!(":{class} a owl:Class"));
     let declarations = classes.chain(ontology::PROPERTIES.map(|p| format!(":{p} a owl:ObjectProperty")));
+    let declarations =
+        declarations.chain(ontology::INDIVIDUALS.map(|x| format!(":{x} a owl:NamedIndividual")));
     let text = Vec::from_iter(declarations.chain(axioms.iter().map(ToString::to_string))).join(" .\n");
     (axioms, text)
 }
 
 #[test]
 fn cases_worked_out_by_hand() {
-    for (ontology, expected) in CASES {
+    for (ontology, expected) in ENTAILED {
         let found = pairs_and_edges(&agreed_closure(&owl_el(), &turtle(ontology)));
-        assert_eq!(Vec::from_iter(found).join(", "), expected, "{ontology}");
+        assert_eq!(Vec::from_iter(found).join(", "), *expected, "{ontology}");
+    }
+}
+
+fn ignored(rules: &RuleSet, ontology: &str) -> String {
+    let closure = Setting::usual(1).finish(rules, &Checkpoint::empty(2), &[vec![turtle(ontology)]]).unwrap();
+    let ignored = closure.closure().ignored_constructs(rules).unwrap();
+    Vec::from_iter(ignored.iter().map(|it| format!("{} {}", it.triples, it.construct))).join(", ")
+}
+
+#[test]
+fn what_is_left_out_is_listed() {
+    for (ontology, expected) in IGNORED {
+        assert_eq!(ignored(&owl_el(), ontology), *expected, "{ontology}");
     }
 }
 
 /// Whether `rules` show just what the random ontology of `seed` entails.
 fn check_entailments(rules: &RuleSet, seed: u64) -> Result<(), String> {
     let (axioms, text) = random_ontology(seed);
-    let (unsatisfiable, mut expected) = model::entailments(&axioms);
     let ontology = turtle(&text);
     let mut found = pairs_and_edges(&by_reference(rules, &ontology));
+    let Some((unsatisfiable, mut expected)) = model::entailments(&axioms) else {
+        let is_noticed = found.iter().any(|fact| fact.ends_with("el-inconsistent"));
+        return if is_noticed { Ok(()) } else { Err(format!("seed {seed} is inconsistent:\n{text}")) };
+    };
+    // An edge between two names of individuals is taken for a fact, and the list of what is ignored says so.
+    let has_loop = |p| expected.contains(&format!("A {p} A"));
+    if unsatisfiable.contains(&"A") || ontology::PROPERTIES.into_iter().any(has_loop) {
+        return Ok(());
+    }
     // An unsatisfiable class is below everything, so whatever else is shown of it is right.
-    found.retain(|fact| fact.ends_with("subClassOf Nothing") || !unsatisfiable.contains(&&fact[..1]));
-    expected.extend(unsatisfiable.iter().map(|class| format!("{class} subClassOf Nothing")));
+    let signs = ["subClassOf Nothing", "violates el-unsatisfiable"];
+    found.retain(|fact| signs.contains(&&fact[2..]) || !unsatisfiable.contains(&&fact[..1]));
+    expected.extend(unsatisfiable.iter().flat_map(|class| signs.map(|sign| format!("{class} {sign}"))));
     // What is asserted stays, though it be `:A rdfs:subClassOf :A` or about owl:Thing.
     let asserted = pairs_and_edges(&by_reference(&RuleSet::default(), &ontology));
     let [expected, found] = [expected, found].map(|facts| Vec::from_iter(&facts - &asserted));
@@ -113,14 +105,19 @@ fn without_any_one_rule_some_case_fails() {
     let is_needed = |rule: usize| {
         let mut rules = all.clone();
         rules.rules.remove(rule);
-        let differs = |(ontology, expected): (&str, &str)| {
+        let differs = |&(ontology, expected): &(&str, &str)| {
             Vec::from_iter(pairs_and_edges(&by_reference(&rules, &turtle(ontology)))).join(", ") != expected
         };
-        CASES.into_iter().any(differs) || (0..2000).any(|seed| check_entailments(&rules, seed).is_err())
+        let lists_otherwise = |&(ontology, expected): &(&str, &str)| ignored(&rules, ontology) != expected;
+        if all.rules[rule].name.ends_with("ignored") {
+            return IGNORED.iter().any(lists_otherwise);
+        }
+        ENTAILED.iter().any(differs) || (0..2000).any(|seed| check_entailments(&rules, seed).is_err())
     };
-    let needless =
-        Vec::from_iter((0..all.rules.len()).filter(|&rule| !is_needed(rule)).map(|rule| &all.rules[rule]));
-    assert!(needless.is_empty(), "{needless:#?}");
+    let needless = Vec::from_iter(
+        (0..all.rules.len()).filter(|&rule| !is_needed(rule)).map(|rule| (rule, &all.rules[rule].name)),
+    );
+    assert!(needless.is_empty(), "{needless:?}");
 }
 
 #[test]

@@ -3,10 +3,19 @@
 
 use std::collections::BTreeSet;
 
-use crate::ontology::{Axiom, CLASSES, Class, Property};
+use crate::ontology::{Axiom, CLASSES, Class, INDIVIDUALS, Individual, Property};
 
-/// A typical member of a class, perhaps as the successor by a property.
-type Element = (Option<Property>, Class);
+#[derive(Clone, PartialEq)]
+enum Element {
+    /// A typical member of a class, perhaps as the successor by a property.
+    Typical(Option<Property>, Class),
+    Individual,
+}
+
+/// The element of an individual. They come right after those of the classes.
+fn place(individual: Individual) -> usize {
+    CLASSES.len() + INDIVIDUALS.iter().position(|name| *name == individual).unwrap()
+}
 
 #[derive(Clone, Default, PartialEq)]
 struct Model {
@@ -18,11 +27,13 @@ struct Model {
 }
 
 /// The unsatisfiable classes, and the subclass pairs and edges of the others, as `subject predicate object`.
-pub fn entailments(axioms: &[Axiom]) -> (Vec<&'static str>, BTreeSet<String>) {
+/// `None` if the ontology is inconsistent.
+pub fn entailments(axioms: &[Axiom]) -> Option<(Vec<&'static str>, BTreeSet<String>)> {
     let mut model = Model::default();
     for name in CLASSES {
-        model.element((None, Class::Named(name)));
+        model.typical(None, &Class::Named(name));
     }
+    model.elements.extend(INDIVIDUALS.map(|_| Element::Individual));
     loop {
         let before = model.clone();
         axioms.iter().for_each(|axiom| model.satisfy(axiom));
@@ -30,6 +41,9 @@ pub fn entailments(axioms: &[Axiom]) -> (Vec<&'static str>, BTreeSet<String>) {
         if model == before {
             break;
         }
+    }
+    if INDIVIDUALS.into_iter().any(|x| model.is(place(x), &Class::Nothing)) {
+        return None;
     }
     let (mut unsatisfiable, mut entailed) = (Vec::new(), BTreeSet::new());
     for (x, c) in CLASSES.into_iter().enumerate() {
@@ -44,15 +58,16 @@ pub fn entailments(axioms: &[Axiom]) -> (Vec<&'static str>, BTreeSet<String>) {
             entailed.extend(classes_of(y).map(|d| format!("{c} {p} {d}")));
         }
     }
-    (unsatisfiable, entailed)
+    Some((unsatisfiable, entailed))
 }
 
 impl Model {
-    fn element(&mut self, element: Element) -> usize {
+    fn typical(&mut self, p: Option<Property>, class: &Class) -> usize {
+        let element = Element::Typical(p, class.clone());
         self.elements.iter().position(|known| *known == element).unwrap_or_else(|| {
             let x = self.elements.len();
-            self.elements.push(element.clone());
-            self.make(x, &element.1);
+            self.elements.push(element);
+            self.make(x, class);
             x
         })
     }
@@ -67,6 +82,8 @@ impl Model {
             Class::And(members) => members.iter().all(|member| self.is(x, member)),
             Class::Or(members) => members.iter().any(|member| self.is(x, member)),
             Class::Some(p, filler) => self.successors(x, p).any(|y| self.is(y, filler)),
+            Class::HasValue(p, y) => self.edges.contains(&(x, p, place(y))),
+            Class::HasSelf(p) if self.elements[x] == Element::Individual => self.edges.contains(&(x, p, x)),
             _ => self.memberships.contains(&(x, class.clone())),
         }
     }
@@ -75,10 +92,11 @@ impl Model {
         match class {
             Class::And(members) => members.iter().for_each(|member| self.make(x, member)),
             Class::Some(p, filler) => {
-                let y = self.element((Some(p), (**filler).clone()));
+                let y = self.typical(Some(p), filler);
                 self.edges.insert((x, p, y));
             }
             Class::HasSelf(p) => drop(self.edges.insert((x, p, x))),
+            Class::HasValue(p, y) => drop(self.edges.insert((x, p, place(y)))),
             _ => {}
         }
         self.memberships.insert((x, class.clone()));
@@ -128,6 +146,8 @@ impl Model {
             }
             Axiom::Transitive(p) => self.include_chain(&[p, p], p),
             Axiom::Reflexive(p) => self.include(&Class::Thing, &Class::HasSelf(p)),
+            Axiom::Member(x, c) => self.make(place(x), c),
+            Axiom::Fact(x, p, y) => self.make(place(x), &Class::HasValue(p, y)),
             Axiom::Chain(chain, p) => self.include_chain(chain, p),
         }
     }

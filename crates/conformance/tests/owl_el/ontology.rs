@@ -6,7 +6,10 @@ use fastrand::Rng;
 
 pub const CLASSES: [&str; 6] = ["A", "B", "C", "D", "E", "F"];
 pub const PROPERTIES: [&str; 3] = ["p", "q", "r"];
+/// One has the name of a class, which must make no difference to either.
+pub const INDIVIDUALS: [&str; 3] = ["x", "y", "A"];
 
+pub type Individual = &'static str;
 pub type Property = &'static str;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -17,6 +20,7 @@ pub enum Class {
     And(Vec<Class>),
     Some(Property, Box<Class>),
     HasSelf(Property),
+    HasValue(Property, Individual),
     /// Only on the left of an axiom.
     Or(Vec<Class>),
     /// Only on the right.
@@ -35,6 +39,8 @@ pub enum Axiom {
     Transitive(Property),
     Reflexive(Property),
     Chain(Vec<Property>, Property),
+    Member(Individual, Class),
+    Fact(Individual, Property, Individual),
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -58,9 +64,21 @@ pub fn random(rng: &mut Rng) -> Vec<Axiom> {
         32..34 => Axiom::Transitive(property(rng)),
         34 => Axiom::Reflexive(property(rng)),
         _ if has_ranges => Axiom::Range(property(rng), class(rng, 1, Side::Right)),
-        _ => Axiom::Chain((0..rng.u8(2..=4)).map(|_| property(rng)).collect(), property(rng)),
+        _ => Axiom::Chain((0..rng.u8(1..=4)).map(|_| property(rng)).collect(), property(rng)),
     };
-    (0..rng.u8(3..14)).map(|_| axiom(rng)).collect()
+    let mut axioms = Vec::from_iter((0..rng.u8(3..14)).map(|_| axiom(rng)));
+    // Like ELK, the rules do not follow up all that a range says of a value if the class has a member.
+    axioms.retain(|axiom| !(has_ranges && axiom.to_string().contains("hasValue")));
+    for _ in 0..rng.u8(..6) {
+        axioms.push(Axiom::Fact(individual(rng), property(rng), individual(rng)));
+        let member = Axiom::Member(individual(rng), class(rng, 1, Side::Right));
+        axioms.extend(rng.bool().then_some(member));
+    }
+    axioms
+}
+
+fn individual(rng: &mut Rng) -> Individual {
+    INDIVIDUALS[rng.usize(..INDIVIDUALS.len())]
 }
 
 fn property(rng: &mut Rng) -> Property {
@@ -76,6 +94,7 @@ fn class(rng: &mut Rng, depth: u8, side: Side) -> Class {
         (36..39, 1.., _) => Class::HasSelf(property(rng)),
         (39..44, 1.., Side::Left) => Class::Or(classes(rng, depth - 1, side)),
         (39, 1.., Side::Right) => Class::Not(class(rng, depth - 1, Side::Left).into()),
+        (44..50, 1.., _) => Class::HasValue(property(rng), individual(rng)),
         _ => Class::Named(CLASSES[rng.usize(..CLASSES.len())]),
     }
 }
@@ -94,6 +113,7 @@ impl fmt::Display for Class {
             Self::Or(members) => write!(out, "[ owl:unionOf {} ]", list(members)),
             Self::Not(class) => write!(out, "[ owl:complementOf {class} ]"),
             Self::Some(p, filler) => write!(out, "[ owl:onProperty :{p} ; owl:someValuesFrom {filler} ]"),
+            Self::HasValue(p, x) => write!(out, "[ owl:onProperty :{p} ; owl:hasValue :{x} ]"),
             Self::HasSelf(p) => write!(out, "[ owl:onProperty :{p} ; owl:hasSelf true ]"),
         }
     }
@@ -112,6 +132,8 @@ impl fmt::Display for Axiom {
             Self::EquivalentProperty(p, q) => write!(out, ":{p} owl:equivalentProperty :{q}"),
             Self::Transitive(p) => write!(out, ":{p} a owl:TransitiveProperty"),
             Self::Reflexive(p) => write!(out, ":{p} a owl:ReflexiveProperty"),
+            Self::Member(x, c) => write!(out, ":{x} a {c}"),
+            Self::Fact(x, p, y) => write!(out, ":{x} :{p} :{y}"),
             Self::Chain(chain, p) => write!(out, ":{p} owl:propertyChainAxiom ( :{} )", chain.join(" :")),
         }
     }

@@ -6,7 +6,7 @@ use crate::fixture::{Metered, chunk};
 
 const ONTOLOGY: &str = ":A owl:intersectionOf (:B :C), (:D :E) . :p a owl:TransitiveProperty ; owl:propertyChainAxiom (:p :q) . \
     :q a owl:ObjectProperty ; :isA owl:TransitiveProperty . :R owl:minCardinality 1 . \
-    :S owl:maxCardinality 1 . :T owl:maxCardinality 2 . :U owl:maxCardinality 2 .";
+    :S owl:maxCardinality 1 . :T owl:maxCardinality 2 . :U owl:maxCardinality 2 . :x a owl:Nothing .";
 const ALIAS: &str = ":isA owl:sameAs <http://www.w3.org/1999/02/22-rdf-syntax-ns#type> .";
 
 #[test]
@@ -25,6 +25,7 @@ fn each_is_counted_and_has_the_sets_that_would_use_it() {
             &[
                 "3 owl:maxCardinality: owl-rl",
                 "2 owl:intersectionOf: owl-rl owl-el",
+                "1 owl:Nothing: owl-rl consistency owl-el",
                 "1 owl:minCardinality:",
                 "1 owl:propertyChainAxiom: owl-rl owl-el",
             ],
@@ -33,6 +34,7 @@ fn each_is_counted_and_has_the_sets_that_would_use_it() {
             [set("equality"), vec![own]].concat(),
             &[
                 "2 owl:TransitiveProperty: owl-horst owl-rl owl-el",
+                "1 owl:Nothing: owl-rl consistency owl-el",
                 "1 owl:minCardinality:",
                 "1 owl:maxCardinality: owl-rl",
                 "1 owl:propertyChainAxiom: owl-rl owl-el",

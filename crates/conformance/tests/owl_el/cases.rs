@@ -1,0 +1,79 @@
+//! Ontologies whose answers were worked out by hand.
+
+/// (ontology, the subclass pairs, edges and contradictions of its closure), for what the random ontologies do not have.
+#[rustfmt::skip]
+pub const ENTAILED: &[(&str, &str)] = &[
+    // An asserted edge is not read as an axiom.
+    (":A :p :B . :B rdfs:subClassOf :C . :p a owl:TransitiveProperty ; rdfs:domain :D", "A p B, B subClassOf C"),
+    // Only the declaration makes :A a class.
+    (":A a owl:Class . :x a :A . owl:Thing rdfs:subClassOf :B", "A subClassOf B, Thing subClassOf B"),
+    (":A owl:intersectionOf (:B :C) . :D rdfs:subClassOf :B, :C",
+        "A subClassOf B, A subClassOf C, D subClassOf A, D subClassOf B, D subClassOf C"),
+    (":A owl:intersectionOf (:B :C), (:D :E) . :F rdfs:subClassOf :B, :E",
+        "A subClassOf B, A subClassOf C, A subClassOf D, A subClassOf E, F subClassOf B, F subClassOf E"),
+    (":A owl:intersectionOf (:B)", "A subClassOf B, B subClassOf A"),
+    (":A owl:unionOf (:B :C)", "B subClassOf A, C subClassOf A"),
+    (":A owl:complementOf :B . :C rdfs:subClassOf :A, :B", "C subClassOf A, C subClassOf B, C subClassOf Nothing, C violates el-unsatisfiable"),
+    (":A owl:onProperty :p ; owl:someValuesFrom :B . :p rdfs:subPropertyOf owl:topObjectProperty", "A p B"),
+    (":A owl:disjointUnionOf (:B :C) . :D rdfs:subClassOf :B, :C",
+        "B subClassOf A, C subClassOf A, D subClassOf A, D subClassOf B, D subClassOf C, D subClassOf Nothing, D violates el-unsatisfiable"),
+    (":A rdfs:subClassOf [ owl:onProperty :p ; owl:hasValue :x ] . :x a :C, owl:NamedIndividual . :C a owl:Class . \
+        :B owl:equivalentClass [ owl:onProperty :q ; owl:hasValue :x ] . :p rdfs:subPropertyOf :q ; rdfs:range :D . \
+        :E owl:equivalentClass [ owl:onProperty :q ; owl:hasValue :y ]",
+        "A p C, A p D, A q C, A q D, A subClassOf B, B q C"),
+    // A datatype is not below owl:Thing, nor is it shown as a subclass.
+    (":Age a rdfs:Datatype ; owl:equivalentClass xsd:int . owl:Thing rdfs:subClassOf :B",
+        "Thing subClassOf B"),
+    (":A rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom xsd:int ] . owl:Thing rdfs:subClassOf :B",
+        "A p int, A subClassOf B, Thing subClassOf B"),
+    // Nothing needs to be declared.
+    (":A rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom :B ] . \
+        :C owl:equivalentClass [ owl:onProperty :p ; owl:someValuesFrom owl:Thing ]", "A p B, A subClassOf C"),
+    (":A owl:equivalentClass :B . :B rdfs:subClassOf :C", "A subClassOf B, A subClassOf C, B subClassOf A, B subClassOf C"),
+    (":A rdfs:subClassOf :B . owl:Thing rdfs:subClassOf :C", "A subClassOf B, A subClassOf C, B subClassOf C, Thing subClassOf C"),
+    (":A owl:equivalentClass [ owl:unionOf (:B :C) ] . :B rdfs:subClassOf :D", "B subClassOf A, B subClassOf D, C subClassOf A"),
+    (":A owl:equivalentClass [ owl:onProperty :p ; owl:hasSelf true ] . :p rdfs:domain :B", "A p A, A p B, A subClassOf B"),
+    (":A owl:complementOf :B . owl:Thing rdfs:subClassOf :C", "A subClassOf C, B subClassOf C, Thing subClassOf C"),
+    (":p a owl:ObjectProperty ; rdfs:range :A . :B owl:onProperty :q ; owl:allValuesFrom :A . :q a owl:ObjectProperty . \
+        [ owl:onProperty :q ; owl:someValuesFrom :D ] rdfs:subClassOf :B . owl:Thing rdfs:subClassOf :C",
+        "A subClassOf C, B subClassOf C, D subClassOf C, Thing subClassOf C"),
+    (":p rdfs:subPropertyOf owl:bottomObjectProperty . :A rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom :B ]",
+        "A p B, A subClassOf Nothing, A violates el-unsatisfiable"),
+    ("owl:Thing rdfs:subClassOf owl:Nothing", "Thing subClassOf Nothing, Thing violates el-inconsistent"),
+    // Each of these shows a term to be an individual.
+    (":x a owl:Nothing", "x violates el-inconsistent"),
+    (":p a owl:ObjectProperty ; rdfs:range owl:Nothing . :x a owl:Thing ; :p :y . :y a :A . :A a owl:Class", "x p y, y violates el-inconsistent"),
+    (":A rdfs:subClassOf [ owl:onProperty :p ; owl:hasValue :x ] . :x :p :y . :p a owl:TransitiveProperty . \
+        :B owl:equivalentClass [ owl:onProperty :p ; owl:hasValue :y ]", "A p B, A subClassOf B, x p y"),
+    // Each of these shows a property to be no annotation.
+    (":x a owl:Thing ; :p 1 . :p a owl:DatatypeProperty ; rdfs:domain owl:Nothing", "x violates el-inconsistent"),
+    (":x a owl:Thing ; :p 1 . :p rdfs:subPropertyOf :q . [ owl:onProperty :q ; owl:hasValue 1 ] rdfs:subClassOf owl:Nothing",
+        "x violates el-inconsistent"),
+    (":x a owl:Thing ; :p :x . :q owl:propertyChainAxiom (:p :p) ; rdfs:domain owl:Nothing", "x p x, x violates el-inconsistent"),
+    (":x a owl:Thing ; :p 1 . :p rdfs:domain owl:Nothing", ""),
+    // A class is no individual, though owl:Class be used as a class.
+    (":note rdfs:domain owl:Class . :A a owl:Class ; rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom :A ] . \
+        :p rdfs:domain [ owl:complementOf owl:Class ]", "A p A"),
+    // The part of an axiom that is beyond OWL 2 EL is left out, and the rest is used.
+    (":A owl:equivalentClass [ owl:intersectionOf (:B [ owl:onProperty :p ; owl:allValuesFrom :C ]) ]", "A subClassOf B"),
+];
+
+/// (ontology, what is listed as ignored)
+#[rustfmt::skip]
+pub const IGNORED: &[(&str, &str)] = &[
+    (":A rdfs:subClassOf [ owl:unionOf (:B :C) ] . [ owl:unionOf (:B :C) ] rdfs:subClassOf :D", "1 owl:unionOf as a superclass"),
+    (":A owl:disjointUnionOf (:B :C)", "1 owl:unionOf as a superclass"),
+    (":A rdfs:subClassOf [ owl:complementOf :B ] . [ owl:complementOf :C ] rdfs:subClassOf :D", "1 owl:complementOf as a subclass"),
+    (":p a owl:DatatypeProperty . :A owl:equivalentClass [ owl:onProperty :p ; owl:hasValue 1 ]", "1 data values in a subclass"),
+    (":A rdfs:subClassOf [ owl:onProperty owl:topObjectProperty ; owl:someValuesFrom :B ] . :p owl:propertyChainAxiom (:q owl:topObjectProperty) . \
+        owl:topObjectProperty a owl:ObjectProperty ; rdfs:domain :C ; rdfs:range :D ; rdfs:subPropertyOf :r . \
+        :p rdfs:subPropertyOf owl:topObjectProperty", "5 owl:topObjectProperty"),
+    (":A owl:onProperty :p ; owl:someValuesFrom :B . :p rdfs:range :C", "1 the filler or range of a restriction with an IRI"),
+    (":A rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom :B ] . :A a owl:NamedIndividual", ""),
+    (":A rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom :B ] . :A a owl:NamedIndividual . :B a owl:Class, owl:NamedIndividual",
+        "1 the difference between an edge and a fact"),
+    (":p a owl:ObjectProperty . :x a owl:NamedIndividual ; :p :y ; :note :z . :u :p :x", "2 an undeclared individual"),
+    (":A owl:equivalentClass :B . :C owl:equivalentClass :D . :D a owl:Class . :Age a rdfs:Datatype ; owl:equivalentClass xsd:int",
+        "1 an undeclared class"),
+    (":x a owl:Nothing ; owl:sameAs :y . :A owl:oneOf (:x), (:y)", "2 owl:oneOf, 1 owl:sameAs"),
+];
