@@ -50,6 +50,13 @@ that. A proof is found with helper facts like any others, and then each is repla
 **Contradictions** are counted after publication with the rest of [what a run changed](what-changed.md) (b63a7e0): one request to each partition,
 which counts by object. The alert is on new ones. Real ontologies may have some for good, and an alert that never ends is switched off.
 
+After a purge the version before is gone, and all contradictions counted as new. Comparing before publication would have made the purge wait for a report.
+Instead the catalog keeps each version's number for each rule, which quotes no term. A purge that mends one contradiction and adds another of the same rule thus raises no alert.
+
+**Proofs along a long list.** The search for a proof chose its best lead anew after each step back, at a cost that grows with all it has seen, and gave up
+after 2,000 choices. With an intersection of 1,500 classes, a member's proof took 13 s, and `verify` walked the list again for each sampled fact. Now the
+search goes on without choosing where a fact has only one derivation (3.4 s, nearly all of it round trips), and `verify` proves each helper fact once in each partition (8 s in all).
+
 ## At 3 billion triples
 The guess, from 20 million triples and from 480 million without such axioms, was that `owl-rl` costs a few percent. With `generate --owl-rl` on 50 machines the answers
 were right, but a night took 116 to 132 s where `owl-horst` takes 8. [BENCHMARKS.md](../BENCHMARKS.md#3-billion-triples) has what is known. It is not mended.

@@ -677,13 +677,14 @@ components:
       required: [version, problems, triples, fingerprint]
       properties:
         version: { type: integer }
-        problems: { type: array, items: { type: string }, description: The version is sound if there are none. }
+        problems: { type: array, items: { type: string }, description: The version is the closure of its batches if there are none. }
         copies: { type: integer, description: The copies of files that passed their checksums. }
         asserted: { type: integer, description: The triples of its batches that were looked for. }
         proved: { type: integer, description: The facts of the sample that were proved. }
         undecided: { type: integer, description: Those that were neither proved nor refuted. }
         triples: { type: integer }
         fingerprint: { type: string, description: Of the canonical form. }
+        contradictions: { $ref: "#/components/schemas/Contradictions", description: "They are in the data, and so are no problems of the version. All count as new." }
     Proof:
       type: object
       required: [triple]

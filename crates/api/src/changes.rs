@@ -41,6 +41,11 @@ pub struct Contradictions {
     pub examples: Vec<String>,
 }
 
+impl Contradictions {
+    /// How many examples of each rule a cluster gives.
+    pub const EXAMPLES_MAX: usize = 5;
+}
+
 /// A kind of axiom or expression from which the rules conclude nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IgnoredConstruct {

@@ -106,7 +106,7 @@ pub enum Verifying {
     Failed(String),
 }
 
-/// The answer to `POST /versions/{n}/verify?sample=N`. The version is sound if there are no `problems`.
+/// The answer to `POST /versions/{n}/verify?sample=N`. The version is the closure of its batches if there are no `problems`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Verification {
     /// The version that was checked.
@@ -125,4 +125,7 @@ pub struct Verification {
     pub triples: u64,
     /// The fingerprint of those lines, which treats all blank nodes alike.
     pub fingerprint: String,
+    /// What its rules have found. They are in the data, and so are no `problems` of the version. All count as new.
+    #[serde(default)]
+    pub contradictions: Vec<Contradictions>,
 }

@@ -94,7 +94,7 @@ pub enum Command {
     /// `details` is JSON for the run's report.
     Publish { attempt: JobId, triples: u64, details: String, at_ms: u64 },
     /// Adds to a run's report what it changed, as JSON.
-    NoteChanges { run: u64, changes: String },
+    NoteChanges { run: u64, changes: String, contradictions: BTreeMap<String, u64> },
     /// Gives up a run that retrying cannot help.
     FailRun { run: u64, reason: String, at_ms: u64 },
     /// Ends a run at any stage, unless it has published. One that has ended otherwise stays as it is.

@@ -35,6 +35,8 @@ pub struct Report {
     pub by_rule: BTreeMap<String, RuleCounts>,
     /// What it changed, as JSON, once that has been worked out.
     pub changes: Option<String>,
+    /// How many contradictions of each rule its version has, noted with `changes`. A purge keeps these, which quote no term.
+    pub contradictions: Option<BTreeMap<String, u64>>,
 }
 
 /// How a run stands.
@@ -176,12 +178,19 @@ impl Catalog {
         Arc::make_mut(&mut self.reports[&run])
     }
 
-    pub(crate) fn note_changes(&mut self, run: u64, changes: &str) -> Result<(), Refusal> {
+    pub(crate) fn note_changes(
+        &mut self,
+        run: u64,
+        changes: &str,
+        contradictions: &BTreeMap<String, u64>,
+    ) -> Result<(), Refusal> {
         let report = self.reports.get_mut(&run).ok_or(Refusal::UnknownRun(run))?;
         if report.version < self.last_purge.version {
             return Err(Refusal::VersionDropped(report.version));
         }
-        Arc::make_mut(report).changes = Some(changes.to_owned());
+        let report = Arc::make_mut(report);
+        report.changes = Some(changes.to_owned());
+        report.contradictions = Some(contradictions.clone());
         Ok(())
     }
 

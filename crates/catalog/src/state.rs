@@ -144,7 +144,9 @@ impl Catalog {
             C::Publish { attempt, triples, details, at_ms } => {
                 return self.publish(*attempt, *triples, details, *at_ms).map(Outcome::Version);
             }
-            C::NoteChanges { run, changes } => self.note_changes(*run, changes)?,
+            C::NoteChanges { run, changes, contradictions } => {
+                self.note_changes(*run, changes, contradictions)?
+            }
             C::CancelRun { run, at_ms } => self.cancel_run(*run, *at_ms)?,
             C::StopRunaway { attempt, reason, at_ms } => self.stop_runaway(*attempt, reason, *at_ms)?,
             C::FailRun { run, reason, at_ms } => self.fail_run(*run, reason, *at_ms)?,

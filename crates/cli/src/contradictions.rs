@@ -13,3 +13,14 @@ pub fn by_rule(contradictions: &[Contradictions]) -> Option<String> {
         table(&["CONTRADICTIONS of rule", "in all", "new", "some of the new"], contradictions.iter().map(row))
     })
 }
+
+/// For each rule that is violated, a heading and a line for each example. `None` if no rule is.
+pub fn one_by_one(contradictions: &[Contradictions]) -> Option<String> {
+    let section = |it: &Contradictions| {
+        let unnamed = it.count.saturating_sub(it.examples.len() as u64);
+        let more = (unnamed > 0).then(|| format!("and {} more", count(unnamed)));
+        let lines = it.examples.iter().chain(&more).map(|line| format!("\n  {line}"));
+        format!("\nCONTRADICTIONS of rule {}: {}{}", it.rule, count(it.count), String::from_iter(lines))
+    };
+    (!contradictions.is_empty()).then(|| Vec::from_iter(contradictions.iter().map(section)).join("\n"))
+}

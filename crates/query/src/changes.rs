@@ -6,7 +6,7 @@
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use serde::{Deserialize, Serialize};
-use tessera_api::{Changes, Clique, PredicateChange};
+use tessera_api::{Changes, Clique, Contradictions, PredicateChange};
 use tessera_store::{Id, Layout, Order, Partition, Span};
 
 use crate::{
@@ -118,7 +118,7 @@ impl Comparison<'_> {
             predicates,
             largest_cliques: later.name_cliques(&largest)?,
             grown_cliques: later.name_cliques(&grown)?,
-            contradictions: later.contradictions(Some(earlier))?,
+            contradictions: later.contradictions(Some(earlier), Contradictions::EXAMPLES_MAX)?,
             split_cliques: earlier.name_cliques(&split)?.into_iter().map(backwards).collect(),
             ignored_constructs: Vec::new(),
         })

@@ -9,12 +9,11 @@ use tessera_store::{Entry, Id, Order, Partition, Span};
 use crate::{Closure, Reply, Request, View, changes::abridged, error::Result, shards::expect_reply};
 
 const VIOLATES: &[u8] = b"<urn:tessera:violates>";
-/// The built-in rules are 14, but any term may be the object of such a fact.
+/// The built-in rules are 16, but any term may be the object of such a fact.
 const RULES_MAX: usize = 64;
 /// So many contradictions of each rule are looked for in the earlier version.
 const COMPARED_MAX: usize = 50_000;
 const NAMES_AT_ONCE: usize = 1000;
-const EXAMPLES_MAX: usize = 5;
 
 /// The first few objects that `predicate` has in one partition, each with its number of triples there.
 pub(crate) fn count_by_object(partition: &Partition, predicate: Id) -> Vec<(Id, u64)> {
@@ -32,7 +31,7 @@ pub(crate) fn count_by_object(partition: &Partition, predicate: Id) -> Vec<(Id, 
 
 impl Closure {
     /// For each rule that is violated, how often and by what. Without an `earlier` version, all are new.
-    pub fn contradictions(&self, earlier: Option<&Self>) -> Result<Vec<Contradictions>> {
+    pub fn contradictions(&self, earlier: Option<&Self>, examples_max: usize) -> Result<Vec<Contradictions>> {
         let Some((violates, counts)) = self.violations()? else { return Ok(Vec::new()) };
         let before = earlier.map(Self::violations).transpose()?.flatten();
         let rules = self.names(View::Canonical, counts.keys().copied().collect())?;
@@ -46,7 +45,7 @@ impl Closure {
             {
                 known = counts.get(&rule).map(|&count| (earlier, [*violates, rule], count));
             }
-            let limit = if known.is_some() { COMPARED_MAX } else { EXAMPLES_MAX };
+            let limit = if known.is_some() { COMPARED_MAX } else { examples_max };
             let culprits =
                 self.triples(View::Stored, &[[None, Some(violates), Some(rule)]], Some(limit))?.remove(0);
             let (mut new, mut examples) = (0, Vec::new());
@@ -58,7 +57,7 @@ impl Closure {
                     names = earlier.innocent(names, violation)?;
                 }
                 new += names.len() as u64;
-                let room = EXAMPLES_MAX - examples.len();
+                let room = examples_max - examples.len();
                 examples.extend(names.iter().take(room).map(|name| abridged(&String::from_utf8_lossy(name))));
             }
             let gain = count.saturating_sub(known.map_or(0, |(.., count)| count));

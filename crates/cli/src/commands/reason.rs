@@ -28,6 +28,8 @@ const PARTITIONS: usize = 64;
 const PARTITIONS_WITHIN_BUDGET: usize = 512;
 /// What a worker needs for parsing and for its buffers.
 const WORKER_BYTES_MIN: u64 = 256 << 20;
+/// For each rule. The closure has them all.
+const CONTRADICTIONS_NAMED: usize = 1000;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,7 +44,7 @@ pub struct Args {
     /// Write the statistics of the run as JSON
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
-    /// Add the rule set `consistency`, and exit with 1 if the closure has a contradiction
+    /// Exit with 1 if the closure has a contradiction. Adds the rule set `consistency`, except to `owl-el`, which finds its own
     #[arg(long)]
     fail_on_contradiction: bool,
     /// Show how each rule is joined whenever that is decided, and at the end what each has cost
@@ -54,7 +56,9 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     host::fit_allocator(args.memory)?;
     // Each part of a segment that does not fit the memory is an open file.
     rlimit::increase_nofile_limit(u64::MAX)?;
-    args.problem.rules.extend(args.fail_on_contradiction.then(|| "consistency".to_owned()));
+    if args.fail_on_contradiction && !args.problem.rules.iter().any(|set| set == "owl-el") {
+        args.problem.rules.push("consistency".to_owned());
+    }
     let problem = &args.problem;
     let cores = host::cores();
     let affordable = args.memory.map_or(cores, |bytes| (bytes / WORKER_BYTES_MIN).max(1) as usize);
@@ -88,8 +92,8 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
         writeln!(file, "{}", serde_json::to_string_pretty(&report)?)?;
         file.finish()?;
     }
-    let found = closure.contradictions(None)?;
-    if let Some(table) = contradictions::by_rule(&found) {
+    let found = closure.contradictions(None, CONTRADICTIONS_NAMED)?;
+    if let Some(table) = contradictions::one_by_one(&found) {
         writeln!(std::io::stderr(), "{table}")?;
     }
     // The process is about to end, which frees the closure faster than dropping it would.

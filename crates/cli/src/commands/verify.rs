@@ -7,6 +7,7 @@ use tessera_api::{Verification, Verifying};
 use tessera_client::{Client, Method};
 
 use crate::connection::Connection;
+use crate::contradictions;
 use crate::output::print;
 use crate::progress::Progress;
 use crate::units::{count, parse_count};
@@ -49,6 +50,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     progress.line(format!("{} random facts were proved from its batches", count(found.proved)));
     if found.undecided > 0 {
         progress.line(format!("for {} more, the search for a proof was given up", count(found.undecided)));
+    }
+    if let Some(list) = contradictions::one_by_one(&found.contradictions) {
+        progress.line(format!("it is the closure of its batches, but those contradict themselves:{list}"));
     }
     let triples = count(found.triples);
     progress.line(format!(

@@ -2,12 +2,13 @@
 
 use std::process::Command;
 
-use tessera_api::{Run, Status};
+use tessera_api::{Run, Status, Verification};
 use tessera_testkit::cluster::wait_until;
 
 use crate::Site;
 
 const OWL: &str = "http://www.w3.org/2002/07/owl#";
+const RDFS: &str = "http://www.w3.org/2000/01/rdf-schema#";
 const RDF: &str = "http://www.w3.org/1999/02/22-rdf-syntax-ns#";
 
 /// Those of `urn:{name}` are in both of two disjoint classes. The second follows from an intersection of three.
@@ -32,9 +33,9 @@ fn schema() -> String {
 fn a_cluster_counts_contradictions_and_names_the_new_ones() {
     let site = Site::start(3);
     site.tessera(&["admin", "rules", "owl-rl"]);
-    let run = || {
-        let run = site.run(false).run.to_string();
-        let report: Run = serde_json::from_str(&site.tessera(&["report", &run, "--json"])).unwrap();
+    let noted = |run: &[&str]| {
+        let report: Run =
+            serde_json::from_str(&site.tessera(&[&["report", "--json"], run].concat())).unwrap();
         let found = report.changes.unwrap().contradictions;
         let status = || serde_json::from_value::<Status>(site.ask("GET", "/status", &[])).unwrap();
         wait_until("the status has them", || status().contradictions_version == report.version);
@@ -45,6 +46,7 @@ fn a_cluster_counts_contradictions_and_names_the_new_ones() {
                 .map(|it| format!("{} {} {} {}", it.rule, it.count, it.new, it.examples.join(" "))),
         )
     };
+    let run = || noted(&[&site.run(false).run.to_string()]);
     site.save("first", (schema() + &both("triffid")).as_bytes());
     assert_eq!(run(), ["cax-dw 1 1 <urn:triffid>"]);
 
@@ -65,9 +67,16 @@ fn a_cluster_counts_contradictions_and_names_the_new_ones() {
         "{proof}"
     );
     site.tessera(&["verify"]);
+    let verified: Verification = serde_json::from_value(site.ask("POST", "/versions/2/verify", &[])).unwrap();
+    assert_eq!(Vec::from_iter(verified.contradictions.iter().map(|it| it.count)), [2, 1]);
 
     site.tessera(&["withdraw", "wrong"]);
     assert_eq!(run(), ["cax-dw 1 0 "]);
+
+    // The version before a purge is gone, but its contradictions are not new for that.
+    site.save("pending", format!("<urn:b> <{RDF}type> <{OWL}Nothing> .\n").as_bytes());
+    site.tessera(&["admin", "purge"]);
+    assert_eq!(noted(&[]), ["cls-nothing2 1 1 <urn:b>", "cax-dw 1 0 "]);
 }
 
 #[test]
@@ -79,8 +88,14 @@ fn reason_fails_on_a_contradiction_if_asked_to() {
         both("ent") + &format!("<urn:a> <{RDF}type> <{OWL}Nothing> ."),
     )
     .unwrap();
+    let ents_are = |class| format!("<urn:ent> <{RDFS}subClassOf> <urn:{class}> .\n");
+    std::fs::write(folder.path().join("classes.nt"), ["Plant", "Animal"].map(ents_are).concat()).unwrap();
     // (arguments, exit status, whom it names)
-    let cases: [(_, _, &[_]); 5] = [
+    let cases: [(_, _, &[_]); 9] = [
+        ("sound.nt --rules owl-el --fail-on-contradiction", 0, &[]),
+        ("sound.nt classes.nt --rules owl-el --fail-on-contradiction", 1, &["<urn:ent>"]),
+        ("sound.nt classes.nt --rules owl-el", 0, &["<urn:ent>"]),
+        ("sound.nt wrong.nt --rules owl-el --fail-on-contradiction", 1, &["<urn:ent>", "<urn:a>"]),
         ("sound.nt --rules owl-rl --fail-on-contradiction", 0, &[]),
         ("sound.nt wrong.nt --rules owl-rl --fail-on-contradiction", 1, &["<urn:ent>", "<urn:a>"]),
         ("sound.nt wrong.nt --rules owl-rl", 0, &["<urn:ent>", "<urn:a>"]),

@@ -129,7 +129,10 @@ mod tests {
         let mut replica = Replica::default();
         Arc::make_mut(&mut replica.catalog).last_purge.version = 2;
         log.save_snapshot(replica).await.unwrap();
-        let late = Proposal::new(0, Command::NoteChanges { run: 1, changes: "a donor".into() });
+        let late = Proposal::new(
+            0,
+            Command::NoteChanges { run: 1, changes: "a donor".into(), contradictions: [].into() },
+        );
         let entry = Entry { log_id: LogId::new_term_index(1, 0), payload: EntryPayload::Normal(late) };
         log.blocking_append([entry.clone()]).await.unwrap();
         let is_quoted = || std::fs::read(&log.path).unwrap().windows(5).any(|word| word == b"donor");

@@ -3,9 +3,13 @@
 //! The catalog's leader works that out afterwards, as one more heavy reader of the two versions, so no run waits
 //! for it. What is left to do is read off the catalog, so a new leader carries on, and doing it twice is harmless.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
-use tessera_api::Changes;
+use tessera_api::{Changes, Contradictions};
 use tessera_catalog::{Catalog, Command};
 use tessera_query::{Closure, Comparison};
 use tessera_rules::RuleSet;
@@ -48,12 +52,42 @@ async fn note(node: &Arc<Node>, catalog: &Catalog, run: u64, version: u64) -> Re
     let _stop = earlier.replicas.cancelled.clone().drop_guard();
     let names_bytes = node.config.memory().export_names().min(NAMES_BYTES_MAX) as usize;
     let rules = RuleSet::parse(catalog.rules_of(&catalog.versions[&version])).map_err(Problem::internal)?;
+    let labels = BTreeSet::from_iter(rules.rules.iter().map(|rule| rule.name.clone()));
     let compare = move |later: &Closure| {
         let [earlier, later] = [&earlier.closure, later].map(|closure| closure.naming_within(names_bytes));
         let changes = Comparison { from: (since, &earlier), to: (version, &later), same_ids }.changes()?;
         Ok(Changes { ignored_constructs: later.ignored_constructs(&rules)?, ..changes })
     };
-    let changes = later.run(compare).await?;
+    let mut changes = later.run(compare).await?;
+    // Any other name came from the data, and must not outlast a purge. Those are counted together.
+    let key = |it: &Contradictions| labels.get(&it.rule).cloned().unwrap_or_default();
+    let mut contradictions = BTreeMap::new();
+    changes.contradictions.iter().for_each(|it| *contradictions.entry(key(it)).or_default() += it.count);
+    // A purge drops the version before, of which only the counts are left.
+    if since == 0
+        && let Some(counts) =
+            catalog.reports.range(..run).rev().find_map(|(_, it)| it.contradictions.as_ref())
+    {
+        discount(&mut changes.contradictions, counts.clone(), key);
+    }
     let changes = serde_json::to_string(&changes).expect("changes are JSON");
-    node.propose(Command::NoteChanges { run, changes }).await.map(drop)
+    node.propose(Command::NoteChanges { run, changes, contradictions }).await.map(drop)
+}
+
+/// Takes as many contradictions for old as the version before had, given only its `counts`.
+fn discount(
+    contradictions: &mut [Contradictions],
+    mut counts: BTreeMap<String, u64>,
+    key: impl Fn(&Contradictions) -> String,
+) {
+    for it in contradictions.iter_mut() {
+        let before = counts.entry(key(it)).or_default();
+        let old = it.count.min(*before);
+        *before -= old;
+        it.new = it.count - old;
+        if old > 0 {
+            it.examples.clear();
+        }
+    }
+    contradictions.sort_by_key(|it| std::cmp::Reverse(it.new));
 }

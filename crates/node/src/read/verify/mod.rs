@@ -18,7 +18,7 @@ use futures::future::{join_all, try_join_all};
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use serde::Deserialize;
-use tessera_api::{Verification, Verifying};
+use tessera_api::{Contradictions, Verification, Verifying};
 use tessera_catalog::{Catalog, Closure, FileId, NodeId, Purpose};
 use tessera_peer::Channel;
 use tessera_proof::audit::Findings;
@@ -105,7 +105,23 @@ impl Audit {
         }
         let Findings { problems, asserted, proved, undecided, fingerprint, .. } = self.findings.into_inner();
         let (version, triples, fingerprint) = (self.version, fingerprint.lines(), fingerprint.to_string());
-        Ok(Verification { version, problems, copies, asserted, proved, undecided, triples, fingerprint })
+        let mut contradictions = Vec::new();
+        if sample.is_some() && problems.is_empty() {
+            let reading = open(&self.node, Some(version)).await?;
+            contradictions =
+                reading.run(|closure| closure.contradictions(None, Contradictions::EXAMPLES_MAX)).await?;
+        }
+        Ok(Verification {
+            version,
+            problems,
+            copies,
+            asserted,
+            proved,
+            undecided,
+            triples,
+            fingerprint,
+            contradictions,
+        })
     }
 
     /// Has every node that is up read its files of the catalog.
