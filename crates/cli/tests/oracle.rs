@@ -34,6 +34,19 @@ fn all_ontologies_under_owl_rl() {
     }
 }
 
+/// The oracle agreed with this closure, but takes minutes over it.
+#[test]
+fn the_engine_and_the_reference_agree_on_the_gene_ontology_under_owl_rl() {
+    let Some(input) = shared("data/go/go-2013-logical.nt.gz") else { return };
+    for reasoner in REASONERS {
+        let arguments = [reasoner, &["--rules", "owl-rl", "--count", "--fingerprint"]].concat();
+        assert_eq!(
+            tessera(&arguments, std::slice::from_ref(&input)),
+            "1760189\n8a5e73113a4ecfc670a86afbf98c1963\n"
+        );
+    }
+}
+
 #[test]
 #[ignore = "the oracle takes a minute"]
 fn lubm() {
