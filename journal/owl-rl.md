@@ -59,4 +59,10 @@ search goes on without choosing where a fact has only one derivation (3.4 s, nea
 
 ## At 3 billion triples
 The guess, from 20 million triples and from 480 million without such axioms, was that `owl-rl` costs a few percent. With `generate --owl-rl` on 50 machines the answers
-were right, but a night took 116 to 132 s where `owl-horst` takes 8. [BENCHMARKS.md](../BENCHMARKS.md#3-billion-triples) has what is known. It is not mended.
+were right, but a night took 116 to 132 s where `owl-horst` takes 8. [BENCHMARKS.md](../BENCHMARKS.md#3-billion-triples) has the run.
+
+Nearly all of that was on one or two workers, and `cls-int1` did 4.5 billion units of work for 12.5 million derivations. Its two atoms `?y a ?a` and
+`?y a ?b` were joined by intersection, in which the atom with the fewest matches proposes the values. A hub's delta is spread over all partitions, so it was
+not counted but taken to be "many". The other class, an old list that lies in one partition, thus proposed all its members, again in every round.
+A delta is now never part of an intersection (00def4d). At 40 million triples that cut the work of `cls-int1` from 56.5 to 2.4 million.
+The time of a night at 20 million had hidden it. Work by rule would have shown it, as it does not depend on the machine.
