@@ -21,6 +21,11 @@ pub const ENTAILED: &[(&str, &str)] = &[
         :B owl:equivalentClass [ owl:onProperty :q ; owl:hasValue :x ] . :p rdfs:subPropertyOf :q ; rdfs:range :D . \
         :E owl:equivalentClass [ owl:onProperty :q ; owl:hasValue :y ]",
         "A p C, A p D, A q C, A q D, A subClassOf B, B q C"),
+    (":A rdfs:subClassOf [ owl:onProperty :p ; owl:hasValue :x ] . :x a :C . :C a owl:Class . :p rdfs:range :D . \
+        [ owl:onProperty :p ; owl:someValuesFrom [ owl:intersectionOf (:C :D) ] ] rdfs:subClassOf :B",
+        "A p C, A p D, A subClassOf B"),
+    (":A a owl:Class . :p a owl:ReflexiveProperty", "A p A"),
+    (":A owl:equivalentClass [ a owl:Class ; owl:unionOf (:B :C) ]", "B subClassOf A, C subClassOf A"),
     // A datatype is not below owl:Thing, nor is it shown as a subclass.
     (":Age a rdfs:Datatype ; owl:equivalentClass xsd:int . owl:Thing rdfs:subClassOf :B",
         "Thing subClassOf B"),
