@@ -39,7 +39,7 @@ The tree stays, because it stores nothing quadratic.
 **What is still quadratic.** A key of one property, or a `maxCardinality` of 1, costs a step for each pair that it makes equal. The planner
 links a shared key's terms in linear time only in a rule with two atoms on data, and these also ask for a class. 20,000 individuals with
 one value did not finish in 40 s and 7 GB. (Since mended: the planner now recognises any body that says the same of both terms, and they take 0.2 s.)
-A key of three or more properties costs a helper fact for each pair that agrees on the last two.
+A key of three or more properties costs a helper fact for each pair that agrees on the last two. (Now four and three: see the end.)
 
 **How it is checked.** The reference reasoner does not read the two files on lists. It walks each list as an automaton reads a word
 (`reference/lists`). On random graphs with twisted lists, that is held against the oracle, the files against that, and the engine against
@@ -66,3 +66,33 @@ Nearly all of that was on one or two workers, and `cls-int1` did 4.5 billion uni
 not counted but taken to be "many". The other class, an old list that lies in one partition, thus proposed all its members, again in every round.
 A delta is now never part of an intersection (00def4d). At 40 million triples that cut the work of `cls-int1` from 56.5 to 2.4 million.
 The time of a night at 20 million had hidden it. Work by rule would have shown it, as it does not depend on the machine.
+
+## Looking for more of that kind
+A generated night grows with its base, which hides a rule that reads old data. So nights of one size were added to bases of three sizes, on four workers, at d09834c.
+The figures are units of work.
+
+| | smallest base | 4 times that | 16 times |
+|---|---|---|---|
+| `generate --owl-rl`, about 10,000 triples on 2 million: `cls-int1` | 814 | 698 | 698 |
+| `prp-spo2` | 1,899 | 1,524 | 1,556 |
+| `prp-key` | 13,814 | **53,819** | **100,402** |
+| cardinalities, restrictions, disjointness, keys and chains with Pareto keys, 300 records on 15,000: `cls-maxqc3` | 3,380 | 3,380 | 3,380 |
+| `prp-key` | 11,488 | 11,488 | 11,488 |
+| `prp-npa` | 222 | **825** | **3,437** |
+
+All other rules follow what is new. The two that do not were diagnosed from the figures and the code, and not by a change:
+- An intersection read a list in order to count it, here the donors of each country. That is at most 65,536 entries for each list, plan and round, and none for a hub.
+- `prp-npa` does as much work as there are old triples with the target that the new negative assertions name.
+
+**A key of three was a cliff**, in a rebuild too. Helper facts began at the last two properties, and `(number country sex)` is an ordinary key.
+Now a key of three is one rule, and helper facts begin at the last three. The work of `prp-key`, on two workers:
+
+| key | individuals | before | after |
+|---|---|---|---|
+| `(number country sex)` | 5,000 | 10.8 million | 53,000 |
+| the same | 50,000 | not tried | 526,000 |
+| `(sex country number)` | 50,000 | 813,000 | 526,000 |
+| `(number year country sex)` | 5,000 | 15.0 million | 588,000 |
+| the same | 50,000 | not tried | 45 million |
+
+So the cliff has only moved, to keys of four or more whose last three properties say little. No fixed direction suits every key, and rules cannot count in order to choose one.

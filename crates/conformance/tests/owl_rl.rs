@@ -13,7 +13,7 @@ use tessera_testkit::{python, shared};
 
 /// (asserted, derived by the files that `owl-rl` has beyond `owl-horst`)
 #[rustfmt::skip]
-const OWL_RL: [(&str, &str); 36] = [
+const OWL_RL: [(&str, &str); 38] = [
     (":R owl:someValuesFrom owl:Thing ; owl:onProperty :p . :x :p 1", ":x a :R"),
     (":R owl:maxCardinality 1 ; owl:onProperty :p . :u a :R ; :p :x, :y, 'text' . :v :p :x, :z", ":x = :y . :y = :x"),
     (":R owl:maxCardinality 01 ; owl:onProperty :p . :u a :R ; :p :x, :y", ""),
@@ -40,6 +40,10 @@ const OWL_RL: [(&str, &str); 36] = [
         ":a :p :e . :b :p :e . :c :p :e"),
     (":C owl:hasKey (:p) . :x a :C ; :p 1 . :y a :C ; :p 1 . :z :p 1", ":x = :y . :y = :x"),
     (":C owl:hasKey (:p :q) . :x a :C ; :p 1 ; :q 2 . :y a :C ; :p 1 ; :q 2, 3 . :z a :C ; :p 1 ; :q 4", ":x = :y . :y = :x"),
+    (":C owl:hasKey (:p :q :r) . :x a :C ; :p 1 ; :q 2 ; :r 3 . :y a :C ; :p 1 ; :q 2 ; :r 3 . :z a :C ; :p 1 ; :q 0 ; :r 3",
+        ":x = :y . :y = :x"),
+    (":C owl:hasKey (:o :p :q :r :s) . :x a :C ; :o 0 ; :p 1 ; :q 2 ; :r 3 ; :s 4 . :y a :C ; :o 0 ; :p 1 ; :q 2 ; :r 3 ; :s 4 . \
+      :z a :C ; :o 0 ; :p 0 ; :q 2 ; :r 3 ; :s 4", ":x = :y . :y = :x"),
     (":C owl:hasKey (:p :q :r :s) . :x a :C ; :p 1 ; :q 2 ; :r 3 ; :s 4 . :y a :C ; :p 1 ; :q 2 ; :r 3 ; :s 4 . \
       :z a :C ; :p 1 ; :q 0 ; :r 3 ; :s 4", ":x = :y . :y = :x"),
 
@@ -157,6 +161,20 @@ fn a_long_list_of_different_things_costs_far_fewer_helper_facts_than_it_has_pair
     assert_eq!(violations, turtle_lines(":x7 t:violates t:eq-diff2 . :x1090 t:violates t:eq-diff2"));
     let entries = closure.partitions[0].reader(Order::BySubject).count(Span::ALL);
     assert!(entries < 1100 * 35, "{entries}");
+}
+
+#[test]
+fn a_key_of_three_properties_does_not_cost_a_step_for_each_pair_that_agrees_on_two() {
+    const DONORS: u64 = 1000;
+    let donor = |n| format!(" . :d{n} a :Donor ; :number {n} ; :country {} ; :sex {}", n % 3, n % 2);
+    let donors = String::from_iter((0..DONORS).map(donor));
+    let rules = RuleSet::parse(&RuleFile::resolve("owl-rl").unwrap()).unwrap();
+    for key in [":number :country :sex", ":sex :country :number"] {
+        let triples = turtle(&format!(":Donor owl:hasKey ({key}) {donors}"));
+        let rounds = Setting::usual(1).run(&rules, &Checkpoint::empty(1), &[vec![triples]]).unwrap();
+        let work = rounds.iter().flat_map(|round| round.statistics.rules.values()).map(|rule| rule.work);
+        assert!(work.sum::<u64>() < 100 * DONORS, "{key}");
+    }
 }
 
 /// Where cells are at both even and odd places, the links between them may be many. Their levels must not mix.
