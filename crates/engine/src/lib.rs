@@ -39,6 +39,7 @@ mod solo;
 mod sort;
 mod statistics;
 mod store;
+mod union;
 mod worker;
 
 #[cfg(feature = "fuzzing")]

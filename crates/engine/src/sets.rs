@@ -6,9 +6,6 @@ use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 use tessera_store::Id;
 
-/// The largest table for taking a union, which still fits a core's own cache.
-const UNION_SLOTS_MAX: usize = 1 << 16;
-
 /// It travels between processes as the gaps between its members.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(from = "Vec<u64>", into = "Vec<u64>")]
@@ -87,46 +84,6 @@ impl Sets {
 
     pub fn all(&self) -> &[Set] {
         &self.sets
-    }
-}
-
-/// Takes the union of many lists of words. Most duplicates are caught by a small cache, and sorting finds the rest.
-#[derive(Debug, Default)]
-pub(crate) struct Union {
-    /// What passed last through each slot.
-    slots: Vec<u64>,
-    /// The first `count` have passed. The rest is room for more.
-    passed: Vec<u64>,
-    count: usize,
-}
-
-impl Union {
-    /// Starts afresh, for lists with so many `words` in all.
-    pub fn begin(&mut self, words: usize) {
-        self.slots.clear();
-        self.slots.resize((words / 2).next_power_of_two().clamp(16, UNION_SLOTS_MAX), u64::MAX);
-        self.count = 0;
-    }
-
-    #[inline]
-    pub fn add(&mut self, words: impl ExactSizeIterator<Item = u64>) {
-        if self.passed.len() < self.count + words.len() {
-            self.passed.resize(2 * (self.count + words.len()), 0);
-        }
-        let (slots, passed, mut count) = (&mut self.slots[..], &mut self.passed[..], self.count);
-        let shift = u64::BITS - slots.len().ilog2();
-        for word in words {
-            let slot = &mut slots[(word.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> shift) as usize];
-            passed[count] = word;
-            count += usize::from(mem::replace(slot, word) != word);
-        }
-        self.count = count;
-    }
-
-    /// The words in order. A few may be there twice.
-    pub fn finish(&mut self) -> &[u64] {
-        self.passed[..self.count].sort_unstable();
-        &self.passed[..self.count]
     }
 }
 

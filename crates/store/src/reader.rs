@@ -2,7 +2,7 @@
 
 use crate::{
     Entry, Flags, Id, Run, Span,
-    run::{Cursor, gallop},
+    run::{Cursor, WANTED_MAX, Wanted},
 };
 
 /// How many blocks of each run one [`Reader::read`] takes at most.
@@ -80,18 +80,13 @@ impl<'a> Reader<'a> {
     }
 
     /// Calls `found` with the position and the stored entry of each of the sorted `entries` whose triple is stored. If several
-    /// runs have it, the newest comes last. This is quicker than asking for each, since it merges with one run at a time.
+    /// runs have it, the newest comes last. This is quicker than asking for each, since it goes through one run at a time.
     pub fn get_each(&mut self, entries: &[Entry], mut found: impl FnMut(usize, Entry)) {
-        for cursor in &mut self.cursors {
-            let mut position = 0;
-            while let Some(entry) = entries.get(position) {
-                let next = cursor.seek(entry.bare()).bare();
-                if next == entry.bare() {
-                    cursor.get(next).into_iter().for_each(|stored| found(position, stored));
-                    position += 1;
-                } else {
-                    position = gallop(position + 1, entries.len(), |position| entries[position] < next);
-                }
+        let mut wanted = Wanted::default();
+        for (number, portion) in entries.chunks(WANTED_MAX).enumerate() {
+            wanted.replace(portion);
+            for cursor in &mut self.cursors {
+                cursor.get_each(&mut wanted, |position, stored| found(number * WANTED_MAX + position, stored));
             }
         }
     }

@@ -30,7 +30,7 @@ pub(crate) struct CommonSets {
     pub(super) sets: Sets,
     /// The same on every worker, whatever its memory. One pass may go beyond it by about as much again.
     members_max: usize,
-    partitions: usize,
+    pub(super) partitions: usize,
 }
 
 impl CommonSets {

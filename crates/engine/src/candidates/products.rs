@@ -14,8 +14,9 @@ use tessera_store::{Entry, Id};
 use super::common::CommonSets;
 use crate::{
     exchange::{Address, Channel, Delivery, Exchange, Item, Payload, decode, encode},
-    sets::{Packer, Set, Sets, Union, hash},
+    sets::{Packer, Set, Sets, hash},
     sort::consolidate,
+    union::Union,
 };
 
 pub(crate) const PRODUCTS: Channel<Products> = Channel::new("candidate products");
@@ -199,7 +200,7 @@ impl<'a> ProductInbox<'a> {
             return Vec::new();
         }
         consolidate(&mut self.records);
-        let (had_triples, mut union) = (!triples.is_empty(), Union::default());
+        let (mut is_sorted, mut union) = (triples.is_empty(), Union::new(self.common.partitions));
         for records in self.records.chunk_by(|a, b| (a.predicate(), a.key()) == (b.predicate(), b.key())) {
             let triple = |object| Entry::new(records[0].predicate(), records[0].key(), object);
             if let &[record] = records {
@@ -207,24 +208,21 @@ impl<'a> ProductInbox<'a> {
                     .extend(self.objects(record).iter().map(|&object| triple(object).with(record.flags())));
                 continue;
             }
-            union.begin(records.iter().map(|&record| self.objects(record).len()).sum());
-            for &record in records {
-                // An object and the flags are the low word of an entry.
-                let word = |&object| Entry::new(Id::MIN, Id::MIN, object).with(record.flags()).bits() as u64;
-                union.add(self.objects(record).iter().map(word));
-            }
-            for entry in
-                union.finish().iter().map(|&word| Entry::from_bits(triple(Id::MIN).bits() | u128::from(word)))
-            {
-                match triples.last_mut().filter(|last| last.bare() == entry.bare()) {
-                    Some(last) => *last = last.with(entry.flags()),
-                    None => triples.push(entry),
+            // Records seldom differ in their flags.
+            let mut all_flags = Vec::new();
+            for flags in records.iter().map(|record| record.flags()) {
+                if !all_flags.contains(&flags) {
+                    all_flags.push(flags);
+                    let alike = records.iter().filter(|record| record.flags() == flags);
+                    let objects = union.of(alike.map(|&record| self.objects(record)));
+                    triples.extend(objects.iter().map(|&object| triple(object).with(flags)));
                 }
             }
+            is_sorted &= all_flags.len() == 1;
         }
         self.records.clear();
-        if had_triples {
-            // The stable sort merges the two sorted stretches in one pass.
+        if !is_sorted {
+            // The stable sort merges the sorted stretches.
             triples.sort();
             consolidate(triples);
         }

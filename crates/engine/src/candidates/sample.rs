@@ -22,6 +22,8 @@ use crate::{
 /// What all workers together may note at level 0, and the least for each. Every second level doubles it.
 const NOTES_AT_LEVEL_0: usize = 2048;
 const NOTES_OF_WORKER_MIN: usize = 64;
+/// Noting a triple again costs time too, so this many repeats count as one note.
+const REPEATS_PER_NOTE: usize = 8;
 
 pub(crate) const NOTES: Channel<Vec<Note>> = Channel::new("sampled derivations");
 const LEVELS: Channel<Vec<u8>> = Channel::new("sample levels");
@@ -57,6 +59,8 @@ pub(super) struct Sample<'a> {
     layout: &'a Layout,
     /// The first rule that derived each triple.
     rules: HashMap<Entry, usize>,
+    /// How often a triple has been noted at this level.
+    noted: usize,
     level: u8,
     notes_max: usize,
     /// The hashes of the shorter side of a product.
@@ -66,7 +70,7 @@ pub(super) struct Sample<'a> {
 impl<'a> Sample<'a> {
     pub fn new(job: &Job, layout: &'a Layout) -> Self {
         let notes_max = (NOTES_AT_LEVEL_0 / job.owning_workers()).max(NOTES_OF_WORKER_MIN);
-        Self { layout, rules: HashMap::new(), level: 0, notes_max, hashes: Vec::new() }
+        Self { layout, rules: HashMap::new(), noted: 0, level: 0, notes_max, hashes: Vec::new() }
     }
 
     #[inline]
@@ -89,10 +93,15 @@ impl<'a> Sample<'a> {
         let (mut beginnings, bits) = ([0_u64; 64], self.level.min(12));
         let beginning = |hash: u64| (hash >> 52) as usize >> (12 - bits);
         hashes.iter().for_each(|&(hash, _)| beginnings[beginning(hash) / 64] |= 1 << (beginning(hash) % 64));
+        let mut is_sorted = false;
         for &term in long {
             let own = hash(!by_subject, term);
             if beginnings[beginning(own) / 64] >> (beginning(own) % 64) & 1 == 1 {
-                for &(hash, other) in &hashes {
+                if !std::mem::replace(&mut is_sorted, true) {
+                    hashes.sort_unstable();
+                }
+                let first = hashes.partition_point(|&(hash, _)| beginning(hash) < beginning(own));
+                for &(hash, other) in hashes[first..].iter().take_while(|it| beginning(it.0) == beginning(own)) {
                     if hash ^ own <= u64::MAX >> self.level {
                         let (subject, object) = if by_subject { (other, term) } else { (term, other) };
                         self.note(rule, Entry::new(predicate, subject, object));
@@ -108,8 +117,9 @@ impl<'a> Sample<'a> {
         if triple.predicate().is_resource() {
             self.rules.entry(triple).and_modify(|first| *first = rule.min(*first)).or_insert(rule);
         }
-        if self.rules.len() > self.notes_max << (self.level / 2) {
-            self.level += 1;
+        self.noted += 1;
+        if self.rules.len().max(self.noted / REPEATS_PER_NOTE) > self.notes_max << (self.level / 2) {
+            (self.level, self.noted) = (self.level + 1, 0);
             self.rules.retain(|triple, _| is_sampled(*triple, self.level));
         }
     }

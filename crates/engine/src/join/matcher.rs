@@ -82,7 +82,7 @@ struct Search<'a> {
 impl<'a> Matcher<'a> {
     pub fn new(number: usize, plan: &'a Plan, site: &'a Site<'a>) -> Self {
         let product = plan.factor.or(plan.set.map(|(_, side)| side)).map(|side| Product::new(plan, side));
-        let (registers, values) = (plan.registers.clone(), Values::default());
+        let (registers, values) = (plan.registers.clone(), Values::new(site.store.layout.partitions));
         Self {
             search: Search { number, plan, site, registers, values, factor_version: 0, product },
             lookups: plan.steps.iter().map(|_| Lookup::default()).collect(),

@@ -5,9 +5,9 @@
 
 use tessera_store::Id;
 
-use crate::sets::{Set, Union};
+use crate::{sets::Set, union::Union};
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Values {
     /// Sorted.
     singles: Vec<Id>,
@@ -18,6 +18,10 @@ pub(super) struct Values {
 }
 
 impl Values {
+    pub fn new(partitions: usize) -> Self {
+        Self { singles: Vec::new(), sets: Vec::new(), union: Union::new(partitions), version: 0 }
+    }
+
     /// Starts afresh with `values`, which are sorted.
     #[inline]
     pub fn replace(&mut self, values: impl IntoIterator<Item = Id>) {
@@ -58,12 +62,14 @@ impl Values {
 
     fn unite(&mut self) {
         let lists = self.sets.iter().map(|set| &set.members[..]).chain([&self.singles[..]]);
-        self.union.begin(lists.clone().map(<[Id]>::len).sum());
-        lists.for_each(|list| self.union.add(list.iter().map(|member| member.bits())));
-        self.sets.clear();
+        let all = self.union.of(lists);
+        // Often one set has all the others' members, and then it need not be copied or hashed again.
+        let whole = self.sets.drain(..).find(|set| set.members.len() == all.len());
         self.singles.clear();
-        self.singles.extend(self.union.finish().iter().map(|&bits| Id::from_bits(bits)));
-        self.singles.dedup();
+        match whole {
+            Some(set) => self.sets.push(set),
+            None => self.singles.extend_from_slice(all),
+        }
     }
 }
 

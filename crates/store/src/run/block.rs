@@ -7,7 +7,7 @@ use std::{borrow::Cow, hint::select_unpredictable};
 
 use serde::{Deserialize, Serialize};
 
-use super::Run;
+use super::{Run, wanted::{HASH_FACTORS, hash}};
 use crate::{Entry, Flags, Id};
 
 pub(super) const BLOCK_ENTRIES: usize = 256;
@@ -123,6 +123,23 @@ impl<'a> Block<'a> {
         }));
     }
 
+    /// The index and the [`hash`] of each entry from `from` on.
+    #[inline(always)]
+    pub fn hashes(&self, from: usize) -> impl Iterator<Item = (usize, u64)> {
+        let (bytes, Record { predicate, bases, masks, shifts, offsets, record_bits }) = (&self.bytes[..], self.layout);
+        let base = hash([predicate.bits(), bases[0], bases[1]]);
+        let factors = [HASH_FACTORS[1] << shifts[0], HASH_FACTORS[2] << shifts[1]];
+        (from..self.entries).map(move |index| {
+            let record = bits_from(bytes, index * record_bits);
+            let value = match record_bits <= WORD_BITS_MAX {
+                true => record >> offsets[1],
+                false => bits_from(bytes, index * record_bits + offsets[1]),
+            };
+            let terms = [(record & masks[0]).wrapping_mul(factors[0]), (value & masks[1]).wrapping_mul(factors[1])];
+            (index, base.wrapping_add(terms[0]).wrapping_add(terms[1]))
+        })
+    }
+
     /// The first entry from `from` on that is at or after the bare `target`, which is not before the block.
     #[inline]
     pub fn find(&self, from: usize, target: Entry) -> usize {
@@ -160,7 +177,7 @@ fn stride(mut from: usize, to: usize, below: impl Fn(usize) -> bool) -> usize {
 
 /// The same, in time logarithmic in its distance from `from`.
 #[inline(always)]
-pub(crate) fn gallop(mut from: usize, to: usize, below: impl Fn(usize) -> bool) -> usize {
+pub(super) fn gallop(mut from: usize, to: usize, below: impl Fn(usize) -> bool) -> usize {
     let mut step = 1;
     while from + step <= to && below(from + step - 1) {
         from += step;

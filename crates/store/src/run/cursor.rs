@@ -3,11 +3,14 @@
 use super::{
     Run,
     block::{Block, gallop},
+    wanted::Wanted,
 };
 use crate::{Entry, Flags};
 
 /// After this many searches a block is unpacked, since more are likely and they are then much cheaper.
 const PACKED_SEARCHES_MAX: usize = 8;
+/// One search takes as long as it does to hash about this many entries.
+const HASHES_PER_SEARCH: usize = 16;
 
 /// A place in a run. Moving a little way forward is cheapest, so sort the keys before looking them up.
 #[derive(Debug)]
@@ -103,6 +106,26 @@ impl<'a> Cursor<'a> {
         }
         let is_read = self.index < self.block.entries;
         (is_read && self.head.bare() == target && self.head.flags().has(self.needed)).then_some(self.head)
+    }
+
+    /// Calls `found` with the position and the stored entry of each of the `wanted` triples that the run has.
+    pub fn get_each(&mut self, wanted: &mut Wanted, mut found: impl FnMut(usize, Entry)) {
+        let (entries, needed, mut position) = (wanted.entries, self.needed, 0);
+        while let Some(entry) = entries.get(position) {
+            let (mut next, block_end) = (self.seek(entry.bare()).bare(), self.horizon(0));
+            let enough = position + 2 + (self.block.entries - self.index) / HASHES_PER_SEARCH;
+            if next < block_end && entries.get(enough).is_some_and(|&entry| entry < block_end) {
+                wanted.find_in(&self.block, self.index, |position, stored| {
+                    if stored.flags().has(needed) {
+                        found(position, stored);
+                    }
+                });
+                (position, next) = (enough, block_end);
+            } else if next == entry.bare() {
+                self.get(next).into_iter().for_each(|stored| found(position, stored));
+            }
+            position = gallop(position + 1, entries.len(), |position| entries[position] < next);
+        }
     }
 
     /// Appends the entries before the bare `end` to `all`, moving past them.

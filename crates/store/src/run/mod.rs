@@ -2,6 +2,7 @@
 
 mod block;
 mod cursor;
+mod wanted;
 mod writer;
 
 use std::path::Path;
@@ -10,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use self::block::{Block, Header};
 pub use self::writer::RunWriter;
-pub(crate) use self::{block::gallop, cursor::Cursor};
+pub(crate) use self::{cursor::Cursor, wanted::{WANTED_MAX, Wanted}};
 use crate::{Entry, Error, Id, blocks::Blocks};
 
 /// Entries in rising order, one at most for each triple.
