@@ -20,7 +20,7 @@ To learn what the 36 cases of the default suite reach, bugs were planted one at 
 | the flags of what is found by running ahead | the random cases |
 | an equivalence's literals, late schema, merged members, hub subjects, terms with only literals | the random cases |
 | comparing two values | the random cases |
-| the boundary of a slice | the random cases, once `join_rows_per_triple` could be lowered and each case had two dense paths |
+| the boundary of a slice | the random cases, once `join_cells_per_triple` could be lowered and each case had two dense paths |
 | reading a long list in portions; the count of a long list | only `engine/tests/joins.rs`: no random case has such a list |
 | the unsettled rules of a checkpoint | not by these 36 |
 | the trigger's keys and the set's values when running ahead | nothing. The table checks the keys again, and running ahead may miss matches |

@@ -91,7 +91,7 @@ impl Setting {
         let placement = rng.u64(..);
         let tuning = Tuning {
             rounds_before_running_ahead: [0, 2, tuning.rounds_before_running_ahead][rng.usize(..3)],
-            join_rows_min: [1, 16, tuning.join_rows_min][rng.usize(..3)],
+            join_cells_min: [1, 16, tuning.join_cells_min][rng.usize(..3)],
             matches_max: [1, tuning.matches_max][rng.usize(..2)],
             plain_matches_max: [0.0, 0.0, tuning.plain_matches_max][rng.usize(..3)],
             ..tuning

@@ -70,7 +70,7 @@ impl Cardinalities {
             cardinalities.send(exchange, &mut votes);
             let (mut inbox, votes) = exchange.barrier(votes);
             cardinalities.receive(&mut inbox);
-            if votes.deferred == 0 {
+            if votes.pending == 0 {
                 return cardinalities;
             }
         }
@@ -115,7 +115,7 @@ impl Cardinalities {
         if counted.len() * exchange.job.owning_workers() <= DIRECT_COUNTS_MAX {
             exchange.broadcast(COUNTS, counted);
         } else {
-            votes.deferred += 1;
+            votes.pending += 1;
             exchange.send_each(COUNTS, counted.into_iter().map(|row| (row.0.partition() % partitions, row)));
         }
     }

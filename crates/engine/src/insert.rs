@@ -7,9 +7,9 @@
 //! candidates are too many to be sorted at once, were withheld, or must be passed on because a subject has just
 //! become a hub.
 
-use std::{mem, sync::Arc};
+use std::mem;
 
-use tessera_store::{Entry, Flags, Id, Partition, Run, Segment};
+use tessera_store::{Entry, Flags, Id, Run, Segment};
 
 use crate::{
     broadcast::{Broadcast, UPDATES, Update},
@@ -19,7 +19,7 @@ use crate::{
     exchange::{Address, Channel, Exchange, Inbox, Outbox, Payload, Votes},
     hubs::{self, HUBS, Hub},
     statistics::Statistics,
-    store::Store,
+    store::{Owned, Store},
 };
 
 /// New entries for the by-object order.
@@ -43,7 +43,7 @@ pub(crate) struct Inserted {
 
 /// Turns sorted candidates into the entries that they add to a partition, and returns how many are new triples. An entry is
 /// [`Flags::KEPT`] if it may be: an amendment must follow the entry that it amends, even if one end is a hub by now.
-pub(crate) type Decide<'d> = &'d mut dyn FnMut(&mut Vec<Entry>, &Partition) -> u64;
+pub(crate) type Decide<'d> = &'d mut dyn FnMut(&mut Vec<Entry>, &Owned) -> u64;
 
 /// Adds to the delta what `decide` makes of the `candidates`. The triples of `same_as` come back as links.
 pub(crate) fn insert(
@@ -79,13 +79,13 @@ pub(crate) fn insert(
         let by_subject: Vec<Run> =
             lists.map(|(place, waiting)| pass.decide(waiting, place, decide)).collect();
         let any_left = candidates.by_partition.iter().chain([&released]).any(|waiting| !waiting.is_empty());
-        pass.votes.deferred += u64::from(any_left);
+        pass.votes.pending += u64::from(any_left);
 
         let (mut inbox, votes) = pass.finish(&mut inserted.links);
         file(by_subject, &mut inbox, store, statistics);
         candidates.receive(&mut inbox, store);
         inserted.changed |= votes.changed > 0;
-        if votes.deferred == 0 {
+        if votes.pending == 0 {
             return inserted;
         }
     }
@@ -112,7 +112,7 @@ impl Pass<'_, '_, '_> {
         while !withheld.is_empty() {
             let portion = withheld.take_portion(0, &self.replicated.common_sets, self.exchange);
             self.statistics.work += portion.entries.len() as u64;
-            self.votes.deferred += 1;
+            self.votes.pending += 1;
             for candidate in portion.entries {
                 self.passed_on.push(self.exchange, self.store.layout.decider(candidate), candidate);
             }
@@ -139,10 +139,10 @@ impl Pass<'_, '_, '_> {
         if layout.hub_subjects.keys().any(|subject| subject.partition() == index) {
             for entry in entries.extract_if(.., |entry| layout.decider(*entry) != index) {
                 self.passed_on.push(self.exchange, layout.decider(entry), entry);
-                self.votes.deferred += 1;
+                self.votes.pending += 1;
             }
         }
-        self.statistics.new += decide(&mut entries, &self.store.partitions[place].stored);
+        self.statistics.new += decide(&mut entries, &self.store.partitions[place]);
         self.votes.changed += entries.len() as u64;
         hubs::declare_objects(&entries, self.store, &mut self.hubs);
         for entries in entries.chunk_by(|a, b| a.predicate() == b.predicate()) {
@@ -215,10 +215,10 @@ fn file(by_subject: Vec<Run>, inbox: &mut Inbox, store: &mut Store, statistics: 
             Segment { by_subject, by_object, dictionary, quads, generation, retracts },
             Segment { by_subject: amended, generation, retracts, ..Segment::default() },
         ];
-        owned
-            .stored
-            .segments
-            .extend(segments.into_iter().filter(|segment| segment.bytes() > 0).map(Arc::new));
+        for segment in segments.into_iter().filter(|segment| segment.bytes() > 0) {
+            store.push(place, segment);
+        }
+        store.merge_delta(place);
     }
 }
 
@@ -226,7 +226,7 @@ fn file(by_subject: Vec<Run>, inbox: &mut Inbox, store: &mut Store, statistics: 
 ///
 /// Deriving a known triple again changes nothing. A candidate amends it only by being asserted or retired,
 /// or by carrying [`Flags::AMENDS`] itself, which insists on its other flags. A retired triple that is derived comes back.
-pub(crate) fn keep_changes(candidates: &mut Vec<Entry>, stored: &Partition) -> u64 {
+pub(crate) fn keep_changes(candidates: &mut Vec<Entry>, stored: &Owned) -> u64 {
     let (mut found, mut new) = (stored.find(candidates).into_iter(), 0);
     candidates.retain_mut(|candidate| {
         let flags = candidate.flags().without(Flags::AMENDS);

@@ -46,6 +46,8 @@ pub(crate) struct Budget {
     pub portion_bytes: usize,
 }
 
+/// Each slice of a join repeats its look-ups, so a sliced one may ship this many times [`Tuning::join_cells_min`].
+pub(crate) const SLICED_CELLS_FACTOR: usize = 4;
 /// What a worker needs whatever the data: for a chunk being parsed, for waves in flight, and for its caches.
 const WORKING_BYTES: u64 = 192 << 20;
 /// In a message, and in a hash table.
@@ -65,9 +67,10 @@ impl Job {
 
     /// How many cells of rows all workers together can ship without a pause, and with room to spare, when the closure has
     /// so many `triples`. Unlike the budget, this is the same in every process.
-    pub(crate) fn rows_per_slice(&self, triples: u64) -> f64 {
-        let floor = self.tuning.join_rows_min * self.owning_workers().div_ceil(self.workers);
-        (triples as f64 * self.tuning.join_rows_per_triple).max(floor as f64) / 2.0
+    pub(crate) fn cells_per_slice(&self, triples: u64) -> f64 {
+        let floor =
+            SLICED_CELLS_FACTOR * self.tuning.join_cells_min * self.owning_workers().div_ceil(self.workers);
+        (triples as f64 * self.tuning.join_cells_per_triple).max(floor as f64) / 2.0
     }
 
     pub(crate) fn budget(&self) -> Budget {
@@ -156,10 +159,10 @@ pub struct Tuning {
     pub round_cost_triples: u64,
     /// How many nearly empty rounds new input gets before workers run ahead of the rounds.
     pub rounds_before_running_ahead: u64,
-    /// How many partial matches the workers of a process may ship before the join pauses, however small the closure.
-    pub join_rows_min: usize,
+    /// How many cells of partial matches, of 16 bytes each, the workers of a process may ship before the join pauses, however small the closure.
+    pub join_cells_min: usize,
     /// The same for all workers together and each triple of the closure, where that is more.
-    pub join_rows_per_triple: f64,
+    pub join_cells_per_triple: f64,
     /// How many matches of one look-up are held at a time.
     pub matches_max: usize,
     /// A cyclic body is joined by intersection unless a key is expected to have no more matches than this.
@@ -184,8 +187,8 @@ impl Default for Tuning {
             merge_fan_in: 6,
             rounds_before_doubling: 4,
             rounds_before_running_ahead: 64,
-            join_rows_min: 1 << 20,
-            join_rows_per_triple: 1.0,
+            join_cells_min: 1 << 20,
+            join_cells_per_triple: 1.0,
             matches_max: 1 << 16,
             plain_matches_max: 4.0,
             retired_share_max: 0.15,

@@ -13,6 +13,7 @@
 //!
 //! The engine knows nothing of catalogs, copies or clients. Its [`Host`] gives it input and gets checkpoints.
 
+mod bloom;
 mod broadcast;
 mod candidates;
 mod cardinalities;

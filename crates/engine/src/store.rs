@@ -1,19 +1,26 @@
 //! One worker's part of the closure: its partitions, and the layout that says where everything else lies.
 //!
 //! It keeps the stacks of segments short, and within the worker's memory. Only segments that this job made are merged,
-//! and never the delta's. What does not fit in memory goes to scratch files.
+//! and never the delta's with older ones. What does not fit in memory goes to scratch files.
 
-use std::{ops::RangeBounds, path::Path, sync::Arc};
+use std::{cell::Cell, ops::RangeBounds, path::Path, sync::Arc};
 
 use hashbrown::HashSet;
 use tessera_store::{
     Dictionary, Entry, Flags, Id, Layout, Order, Partition, QuadRun, Reader, Run, Segment, segments_to_merge,
 };
 
-use crate::job::{Error, Host, Job};
+use crate::{
+    bloom::BloomFilter,
+    job::{Error, Host, Job},
+};
 
 /// Smaller parts of segments stay in memory whatever the budget, since each file costs a descriptor.
 pub(crate) const SPILLED_BYTES_MIN: u64 = 64 << 10;
+/// A partition gets a Bloom filter when it has this many segments from this job, and when a filter would have spared
+/// this many searches for each of their entries. That is about what it costs to make.
+const FILTERED_SEGMENTS_MIN: usize = 6;
+const SPARED_SEARCHES_MIN: i64 = 2;
 
 /// Which triples a reader or an atom ranges over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,12 +45,30 @@ pub(crate) struct Owned {
     pub new_terms: Dictionary,
     /// Changes to graphs that were just loaded, and go there too.
     pub new_quads: QuadRun,
+    /// Has every triple that the segments from this position on have by subject.
+    filter: Option<(usize, BloomFilter)>,
+    /// How many searches a filter has spared or would have, since one was last made, less one for each test.
+    spared_searches: Cell<i64>,
 }
 
 impl Owned {
     fn new(stored: Partition, doomed: Vec<Arc<Segment>>) -> Self {
         let (inherited, (new_terms, new_quads)) = (stored.segments.len(), Default::default());
-        Self { stored, inherited, doomed, new_terms, new_quads }
+        Self { stored, inherited, doomed, new_terms, new_quads, filter: None, spared_searches: Cell::new(0) }
+    }
+
+    /// The same as [`Partition::find`]. With a filter, a new triple is not searched for in each of a long job's segments.
+    pub fn find(&self, entries: &[Entry]) -> Vec<Option<Flags>> {
+        self.spared_searches.update(|spared| spared - entries.len() as i64);
+        let Some((first, filter)) = &self.filter else { return self.stored.find(entries) };
+        let (index, segments) = (self.stored.index, self.stored.segments[..*first].to_vec());
+        let mut found = Partition { index, segments }.find(entries);
+        // The triples of hub subjects are found by object.
+        let passes = |entry: Entry| filter.may_have(entry) || entry.key().partition() != index;
+        let positions = Vec::from_iter((0..entries.len()).filter(|&position| passes(entries[position])));
+        let passed = Vec::from_iter(positions.iter().map(|&position| entries[position]));
+        positions.into_iter().zip(self.stored.find(&passed)).for_each(|(position, it)| found[position] = it);
+        found
     }
 }
 
@@ -176,6 +201,45 @@ impl<'a> Store<'a> {
             self.room_bytes = self.room_bytes.saturating_sub(bytes);
         } else {
             spill(&self.job.tuning.scratch).unwrap_or_else(|error| error.raise());
+        }
+    }
+
+    /// Puts a segment of the delta on the partition at `place`.
+    pub fn push(&mut self, place: usize, segment: Segment) {
+        let owned = &mut self.partitions[place];
+        let height = owned.stored.segments.len() - owned.inherited;
+        *owned.spared_searches.get_mut() += (segment.by_subject.len() * height as u64) as i64;
+        if let Some((_, full)) = owned.filter.take_if(|(_, filter)| !filter.add(&segment.by_subject)) {
+            self.room_bytes += full.bytes();
+        }
+        owned.stored.segments.push(Arc::new(segment));
+        if owned.filter.is_none() && height >= FILTERED_SEGMENTS_MIN {
+            self.make_filter_if_due(place);
+        }
+    }
+
+    fn make_filter_if_due(&mut self, place: usize) {
+        let owned = &mut self.partitions[place];
+        let runs = || owned.stored.segments[owned.inherited..].iter().map(|segment| &segment.by_subject);
+        let entries: u64 = runs().map(Run::len).sum();
+        let pays = owned.spared_searches.get() > SPARED_SEARCHES_MIN * entries as i64;
+        if pays && BloomFilter::bytes_for(2 * entries) <= self.room_bytes {
+            let mut filter = BloomFilter::new(2 * entries);
+            assert!(runs().all(|run| filter.add(run)), "it has room for twice as many");
+            self.room_bytes -= filter.bytes();
+            (owned.filter, owned.spared_searches) = (Some((owned.inherited, filter)), Cell::new(0));
+        }
+    }
+
+    /// Merges the delta's own segments if it has many, so that each of a round's passes need not search all that came before.
+    pub fn merge_delta(&mut self, place: usize) {
+        let (owned, fan_in) = (&self.partitions[place], self.job.tuning.merge_fan_in);
+        let (older, delta) = self.split(&owned.stored);
+        if delta.len() > 4 * fan_in {
+            let bytes = Vec::from_iter(delta.iter().map(|segment| segment.bytes()));
+            if let Some(range) = segments_to_merge(&bytes, fan_in) {
+                self.merge(place, older.len() + range.start..older.len() + range.end);
+            }
         }
     }
 

@@ -57,7 +57,8 @@ impl Union {
         self.terms.clear();
         for (marks, start) in marks.as_chunks_mut::<64>().0.iter_mut().zip((first..).step_by(64)) {
             // The product gathers the lowest bits of eight bytes in the highest byte.
-            let gathered = |bytes: &[u8; 8]| u64::from_le_bytes(*bytes).wrapping_mul(0x0102_0408_1020_4080) >> 56;
+            let gathered =
+                |bytes: &[u8; 8]| u64::from_le_bytes(*bytes).wrapping_mul(0x0102_0408_1020_4080) >> 56;
             let mut marked = marks.as_chunks().0.iter().rfold(0, |all, bytes| all << 8 | gathered(bytes));
             marks.fill(0);
             self.terms.extend((0..marked.count_ones()).map(|_| {

@@ -228,7 +228,7 @@ impl<'a> Worker<'a> {
     fn plan(&mut self) -> (Vec<Rc<Plan>>, bool) {
         let Self { job, store, exchange, planner, degrees, statistics, .. } = self;
         let Replicated { cardinalities, broadcast, .. } = &mut self.replicated;
-        planner.update(&mut self.program);
+        planner.update(&mut self.program, cardinalities);
         let tasks = planner.tasks(cardinalities, self.doubling.is_due(&job.tuning));
         degrees.measure(questions_for(&tasks, cardinalities), cardinalities, store, exchange);
         let descriptions =

@@ -13,6 +13,8 @@ use tessera_rules::{RuleFile, RuleSet};
 const ONE_PROCESS: (usize, usize) = (4, 1);
 const FOUR_PROCESSES: (usize, usize) = (4, 4);
 
+const MATH: &str = "@prefix math: <http://www.w3.org/2000/10/swap/math#> .";
+
 fn setting((workers, processes): (usize, usize)) -> Setting {
     Setting { processes, ..Setting::usual(workers) }
 }
@@ -107,6 +109,33 @@ fn idle_rules_add_hardly_any_work_or_exchanges() {
     );
 }
 
+#[test]
+fn rules_that_differ_in_their_tests_on_values_share_a_plan() {
+    const RULES: u64 = 300;
+    let input = graph(&[lines(RULES, |n| format!(":n{n} a :C{} ; :value {n}", n % 3))]);
+    let rules = lines(RULES, |n| {
+        let test = if n % 2 == 0 { "greaterThan" } else { "lessThan" };
+        format!("{{ ?x a :C{} . ?x :value ?v . ?v math:{test} {n} }} => {{ ?x :passes :rule{n} }}", n % 5)
+    });
+    let passes =
+        |rule: u64, n: u64| n % 3 == rule % 5 && if rule.is_multiple_of(2) { n > rule } else { n < rule };
+    let expected = (0..RULES * RULES).filter(|pair| passes(pair / RULES, pair % RULES)).count() as u64;
+    let mut setting = setting(FOUR_PROCESSES);
+    setting.tuning.describe_plans = true;
+    let joins = Run::new(&format!("{MATH} {rules}"), &input, &setting).joins;
+    assert_eq!((joins.new, joins.plans.len()), (expected, 1));
+}
+
+/// Each spoke lies on 2,000 cycles, and one is enough.
+#[test]
+fn the_first_match_ends_the_search_for_a_head_whose_terms_are_known() {
+    const SPOKES: u64 = 2000;
+    let input = graph(&[lines(SPOKES, |n| format!(":hub :to :n{n} . :n{n} :to :hub"))]);
+    let rule = "{ ?a :to ?b . ?b :to ?c . ?c :to ?d . ?d :to ?a } => { ?a a :OnCycle } .";
+    let joins = Run::new(rule, &input, &setting(ONE_PROCESS)).joins;
+    assert!(joins.new == SPOKES + 1 && joins.derived < 10 * SPOKES, "{joins:?}");
+}
+
 /// Any two of the atoms have 9 million matches, which all go through the hub.
 #[test]
 fn triangles_over_a_hub_cost_their_edges() {
@@ -174,8 +203,7 @@ fn a_part_of_the_body_that_only_needs_a_match_is_not_multiplied_with_the_rest() 
         "?c :to ?d . ?d :to ?e . ?f :to ?g . ?g :value ?h",
         "?c :value ?d . ?d math:greaterThan 5 . ?e :value ?f . ?f math:lessThan 900",
     ] {
-        let prefix = "@prefix math: <http://www.w3.org/2000/10/swap/math#> .";
-        let rule = format!("{prefix} {{ ?a :value ?b . {parts} }} => {{ ?a a :Found }} .");
+        let rule = format!("{MATH} {{ ?a :value ?b . {parts} }} => {{ ?a a :Found }} .");
         let joins = Run::new(&rule, &input, &setting(ONE_PROCESS)).joins;
         assert!(joins.new == NODES && joins.work < 50 * NODES, "{parts}: {joins:?}");
     }
@@ -232,6 +260,28 @@ fn reaching_the_end_of_a_long_path_takes_few_rounds() {
     }
 }
 
+#[test]
+fn a_test_on_values_does_not_keep_a_process_from_running_ahead() {
+    const EDGES: u64 = 3000;
+    let input =
+        graph(&[lines(EDGES, |n| format!(":n{n} :to :n{} ; :value {n}", n + 1)), ":n0 a :Reached".into()]);
+    let rule = "{ ?x a :Reached . ?x :to ?y . ?x :value ?u . ?y :value ?v . ?u math:lessThan ?v . ?v math:lessThan 2501 }";
+    let run = Run::new(&format!("{MATH} {rule} => {{ ?y a :Reached }} ."), &input, &setting(ONE_PROCESS));
+    assert!(run.joins.new == 2500 && run.rounds < 100, "{} rounds: {:?}", run.rounds, run.joins);
+}
+
+/// With hardly any memory each pass takes a few candidates, and has to look for them in the segments of all earlier ones.
+#[test]
+fn a_round_of_many_passes_keeps_few_segments() {
+    let input = graph(&[lines(150, |n| format!(":a{n} a :A . :b{n} a :B"))]);
+    let mut setting = setting((1, 1));
+    (setting.tuning.memory_bytes, setting.tuning.wave_bytes) = (Some(1), 1024);
+    let rule = "{ ?a a :A . ?b a :B } => { ?a :meets ?b } .";
+    let run = Run::after(&Checkpoint::empty(1), rule, &input, &setting);
+    assert!(run.joins.new == 150 * 150 && run.joins.exchanges > 200, "{:?}", run.joins);
+    assert!(run.closure.partitions[0].segments.len() < 40, "{}", run.closure.partitions[0].segments.len());
+}
+
 /// Rows wait only from one barrier to the next, so the barriers must be as many as the rows need.
 #[test]
 fn no_more_than_a_quota_of_rows_is_shipped_between_two_barriers() {
@@ -243,7 +293,8 @@ fn no_more_than_a_quota_of_rows_is_shipped_between_two_barriers() {
     let rule = "{ ?x :a ?y . ?y :b ?z . ?z :c ?x } => { ?x :p ?y . ?y :q ?z } .";
     for shape in [ONE_PROCESS, FOUR_PROCESSES] {
         let mut setting = setting(shape);
-        setting.tuning.join_rows_min = 1;
+        // With so little memory nothing is broadcast.
+        (setting.tuning.join_cells_min, setting.tuning.memory_bytes) = (1, Some(1 << 20));
         let joins = Run::new(rule, &input, &setting).joins;
         assert_eq!(joins.new, 2 * NODES * NODES);
         // All workers' quotas together are then one row for each triple.

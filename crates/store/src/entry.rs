@@ -150,6 +150,15 @@ impl Entry {
         Self(self.0 & !Self::FLAGS_MASK)
     }
 
+    /// A quick hash that ignores the flags. It is never stored.
+    #[inline]
+    pub fn triple_hash(self) -> u64 {
+        let (low, high) = (self.bare().0 as u64, (self.0 >> 64) as u64);
+        let folded = low.wrapping_add(high.wrapping_mul(0xd6e8_feb8_6659_fd93));
+        let product = u128::from(folded ^ folded >> 32) * 0x9e37_79b9_7f4a_7c15;
+        product as u64 ^ (product >> 64) as u64
+    }
+
     /// The entry for the same triple in the other order.
     #[inline]
     #[must_use]

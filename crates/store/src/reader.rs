@@ -86,7 +86,8 @@ impl<'a> Reader<'a> {
         for (number, portion) in entries.chunks(WANTED_MAX).enumerate() {
             wanted.replace(portion);
             for cursor in &mut self.cursors {
-                cursor.get_each(&mut wanted, |position, stored| found(number * WANTED_MAX + position, stored));
+                cursor
+                    .get_each(&mut wanted, |position, stored| found(number * WANTED_MAX + position, stored));
             }
         }
     }

@@ -71,6 +71,15 @@ proptest! {
         let mut reader = partition.reader(Order::BySubject);
         let mut direct_reader = partition.reader(Order::BySubject).requiring(Flags::DIRECT);
         let plain = |entry: Entry| entry.bare().with(entry.flags().without(Flags::AMENDS));
+        // From every triple to hardly any, and some twice.
+        for stride in [1, 5, 100] {
+            let mut wanted = Vec::from_iter(model.keys().step_by(stride).chain(&probes).copied());
+            wanted.sort_unstable();
+            let mut found = vec![None; wanted.len()];
+            reader.get_each(&wanted, |position, stored| found[position] = Some(plain(stored)).filter(matters));
+            let expected = wanted.iter().map(|triple| Some(triple.with(*model.get(triple)?)).filter(matters));
+            prop_assert!(found.into_iter().eq(expected));
+        }
         let spans = probes.iter().flat_map(|&probe| [Span::key(probe.predicate(), probe.key()), Span::triple(probe)]);
         for span in spans.chain([Span::ALL, Span::predicate(Id::from_bits(1))]) {
             let in_span = model.range(span.start..span.end).map(|(triple, &flags)| triple.with(flags));

@@ -34,8 +34,8 @@ pub fn cramped(case: &Case, workers: usize, rng: &mut Rng) -> Setting {
     let mut setting = Setting::cramped(workers, rng);
     // Only the large cases have so many rules. Their matches are limited, so they can afford many pauses and slices.
     if case.rules.len() > 50 {
-        setting.tuning.join_rows_min = setting.tuning.join_rows_min.max(128);
-        setting.tuning.join_rows_per_triple = [0.02, 1.0][setting.placement as usize % 2];
+        setting.tuning.join_cells_min = setting.tuning.join_cells_min.max(128);
+        setting.tuning.join_cells_per_triple = [0.02, 1.0][setting.placement as usize % 2];
     }
     // The count leaves out helper facts, which may be most.
     let facts_max = if case.rules.iter().any(|rule| rule.contains("helper:")) { 150 } else { 500 };

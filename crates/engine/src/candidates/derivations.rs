@@ -29,10 +29,8 @@ impl SentFilter {
     /// Whether `triple` may not have been sent before.
     #[inline]
     fn admit(&mut self, triple: Entry) -> bool {
-        let folded = (triple.bits() as u64)
-            .wrapping_add(((triple.bits() >> 64) as u64).wrapping_mul(0xd6e8_feb8_6659_fd93));
-        let hash = (folded ^ folded >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        std::mem::replace(&mut self.0[(hash >> (64 - FILTER_BITS)) as usize], triple) != triple
+        std::mem::replace(&mut self.0[(triple.triple_hash() >> (64 - FILTER_BITS)) as usize], triple)
+            != triple
     }
 }
 
@@ -66,7 +64,7 @@ impl<'a> Derivations<'a> {
             triples_shipped: 0,
             products: ProductOutbox::new(exchange, common),
             set_members_min: store.job.tuning.set_members_min,
-            sample: Sample::new(store.job, &store.layout),
+            sample: Sample::new(store),
             derived: vec![0; store.job.rules.rules.len()],
         }
     }

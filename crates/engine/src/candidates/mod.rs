@@ -89,13 +89,13 @@ impl Candidates {
         exchange: &mut Exchange,
         work: &mut u64,
     ) -> usize {
-        let lists = self.by_partition.iter_mut().zip(store.stored().map(Some));
+        let lists = self.by_partition.iter_mut().zip(store.partitions.iter().map(Some));
         let mut left = 0;
         for (waiting, stored) in lists.chain([(&mut self.withheld, None)]) {
             let mut unreduced = mem::take(waiting);
             while !unreduced.is_empty() {
                 let mut portion =
-                    unreduced.take_portion(stored.map_or(0, |stored| stored.index), common, exchange);
+                    unreduced.take_portion(stored.map_or(0, |owned| owned.stored.index), common, exchange);
                 if let Some(stored) = stored {
                     let mut found = stored.find(&portion.entries).into_iter();
                     portion.entries.retain(|_| store.wants(found.next().flatten()));

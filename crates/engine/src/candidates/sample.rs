@@ -14,7 +14,6 @@ use tessera_store::{Entry, Flags, Id, Layout};
 
 use crate::{
     exchange::{Address, Channel, Exchange, Inbox, Item},
-    job::Job,
     statistics::Statistics,
     store::Store,
 };
@@ -22,6 +21,8 @@ use crate::{
 /// What all workers together may note at level 0, and the least for each. Every second level doubles it.
 const NOTES_AT_LEVEL_0: usize = 2048;
 const NOTES_OF_WORKER_MIN: usize = 64;
+/// The errors of many rounds cancel out. So after this many a round gets half of that, after twice as many a third, and so on.
+const ROUNDS_PER_SHARE: usize = 4;
 /// Noting a triple again costs time too, so this many repeats count as one note.
 const REPEATS_PER_NOTE: usize = 8;
 
@@ -68,8 +69,11 @@ pub(super) struct Sample<'a> {
 }
 
 impl<'a> Sample<'a> {
-    pub fn new(job: &Job, layout: &'a Layout) -> Self {
-        let notes_max = (NOTES_AT_LEVEL_0 / job.owning_workers()).max(NOTES_OF_WORKER_MIN);
+    pub fn new(store: &'a Store) -> Self {
+        let Store { job, layout, .. } = store;
+        let rounds = store.generation.saturating_sub(job.start.generation) as usize;
+        let notes_max = NOTES_AT_LEVEL_0 / (1 + rounds / ROUNDS_PER_SHARE) / job.owning_workers();
+        let notes_max = notes_max.max(NOTES_OF_WORKER_MIN);
         Self { layout, rules: HashMap::new(), noted: 0, level: 0, notes_max, hashes: Vec::new() }
     }
 
@@ -101,7 +105,9 @@ impl<'a> Sample<'a> {
                     hashes.sort_unstable();
                 }
                 let first = hashes.partition_point(|&(hash, _)| beginning(hash) < beginning(own));
-                for &(hash, other) in hashes[first..].iter().take_while(|it| beginning(it.0) == beginning(own)) {
+                for &(hash, other) in
+                    hashes[first..].iter().take_while(|it| beginning(it.0) == beginning(own))
+                {
                     if hash ^ own <= u64::MAX >> self.level {
                         let (subject, object) = if by_subject { (other, term) } else { (term, other) };
                         self.note(rule, Entry::new(predicate, subject, object));
@@ -145,12 +151,12 @@ impl Notes {
         if !inbox.has(NOTES) {
             return;
         }
-        for stored in store.stored() {
-            let mut notes = inbox.take_items(NOTES, Address::Partition(stored.index));
+        for owned in &store.partitions {
+            let mut notes = inbox.take_items(NOTES, Address::Partition(owned.stored.index));
             notes.retain(|note| is_sampled(note.triple, self.level));
             if !notes.is_empty() {
                 notes.sort_unstable();
-                let found = stored.find(&Vec::from_iter(notes.iter().map(|note| note.triple)));
+                let found = owned.find(&Vec::from_iter(notes.iter().map(|note| note.triple)));
                 self.unknown.extend(
                     notes
                         .into_iter()

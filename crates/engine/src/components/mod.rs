@@ -83,13 +83,13 @@ fn ask<V: Vertex>(
 ) -> Option<Parents<V>> {
     let (questions, worker) =
         (const { Channel::<Vec<Question<V>>>::new("parents wanted") }, exchange.index());
-    let votes = Votes { deferred: vertices.len() as u64, ..Votes::default() };
+    let votes = Votes { pending: vertices.len() as u64, ..Votes::default() };
     exchange.send_each(
         questions,
         vertices.into_iter().map(|vertex| (vertex.partition(), Question { vertex, worker })),
     );
     let (mut inbox, votes) = exchange.barrier(votes);
-    if votes.deferred == 0 {
+    if votes.pending == 0 {
         return None;
     }
     let mut answers = HashMap::<usize, Vec<Link<V>>>::new();

@@ -32,7 +32,7 @@ use crate::{
     job::{Error, Job, Tuning},
     plan::{DeletionJoins, Program, Task},
     statistics::Statistics,
-    store::{Age, Store},
+    store::{Age, Owned, Store},
 };
 
 /// So many rounds are not held against a deletion, since a rebuild would take its own.
@@ -161,7 +161,7 @@ impl Deletion {
         self.retired.cardinalities.begin_round();
         mem::swap(common_sets, &mut self.retired.common_sets);
         let mut file = |suspects, sorter: &mut Sorter, store: &mut Store, exchange: &mut Exchange| {
-            let decide = &mut |suspects: &mut _, stored: &_| sorter.decide(suspects, stored);
+            let decide = &mut |suspects: &mut _, owned: &Owned| sorter.decide(suspects, &owned.stored);
             insert(suspects, (decide, None), store, &mut self.retired, exchange, statistics);
         };
         file(suspects, &mut sorter, store, exchange);

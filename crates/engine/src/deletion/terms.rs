@@ -25,7 +25,7 @@ pub(super) fn ask<'r, T: IntoIterator<Item = &'r Run>>(
         let (mut reader, mut span, mut is_last) = (Reader::new(triples(stored)), Span::ALL, false);
         while !is_last {
             is_last = !reader.read(&mut span, &mut entries);
-            votes.deferred += entries.len() as u64;
+            votes.pending += entries.len() as u64;
             let all = entries.iter().flat_map(|entry| entry.triple(Order::BySubject));
             terms.extend(all.filter(|term| term.is_resource()));
             if is_last || size_of_val(&terms[..]) >= exchange.budget.wave_bytes {
@@ -39,7 +39,7 @@ pub(super) fn ask<'r, T: IntoIterator<Item = &'r Run>>(
     }
     questions.flush(exchange);
     let (mut inbox, votes) = exchange.barrier(votes);
-    (votes.deferred > 0).then_some(())?;
+    (votes.pending > 0).then_some(())?;
 
     let mut answers = Outbox::new(ALIASES, exchange);
     for stored in store.stored() {

@@ -18,7 +18,7 @@ pub(crate) struct Votes {
     /// Further ones, for which there was no room.
     pub links_left: u64,
     /// Work that was handed on or put off, and needs a further exchange.
-    pub deferred: u64,
+    pub pending: u64,
     /// Workers that have paused in the middle of a join.
     pub paused: u64,
     /// Workers that have sent their quota of candidates.
@@ -87,7 +87,7 @@ impl Tally {
             sum.changed += votes.changed;
             sum.links += votes.links;
             sum.links_left += votes.links_left;
-            sum.deferred += votes.deferred;
+            sum.pending += votes.pending;
             sum.paused += votes.paused;
             sum.floods += votes.floods;
             sum.lost += votes.lost;

@@ -14,10 +14,11 @@ use hashbrown::{HashMap, HashSet};
 use tessera_store::{Entry, Id, Order, Partition, Reader, Span};
 
 use super::{
+    compare::holds_at_hand,
     lookup::Site,
     matcher::Matcher,
     sink::{Sink, Stage},
-    values::{Slice, Values},
+    values::{SetValues, Slice},
 };
 use crate::{
     broadcast::{Keys, Selection},
@@ -154,15 +155,20 @@ fn follow<'a, 'p: 'a>(
         }
         while let Some((Stage { plan: number, step }, partition, start)) = frontier.rows.pop() {
             let registers = frontier.cells.split_off(start);
-            let (Some(site), Action::Lookup(probe) | Action::Count { probe, .. }) =
-                (&sites[partition], &plans[number].steps[step].action)
-            else {
-                continue;
-            };
+            let Some(site) = &sites[partition] else { continue };
             let matcher = matchers.entry((number, partition, Some(step)));
             let matcher = matcher.or_insert_with(|| Matcher::new(number, plans[number], site));
-            matcher.expect_keys(step, || vec![registers[probe.registers[1]]]);
-            let fill = |own: &mut [Id], values: &mut Values| {
+            let at_hand = |index: usize| sites[index].as_ref().map(|site| site.partition);
+            match &plans[number].steps[step].action {
+                Action::Lookup(probe) => matcher.expect_keys(step, || vec![registers[probe.registers[1]]]),
+                Action::Compare { comparison, rule }
+                    if !holds_at_hand(comparison, *rule, &registers, at_hand) =>
+                {
+                    continue;
+                }
+                _ => {}
+            }
+            let fill = |own: &mut [Id], values: &mut SetValues| {
                 own.copy_from_slice(&registers[..own.len()]);
                 values.replace(registers[own.len()..].iter().copied());
             };
@@ -214,7 +220,7 @@ impl Sink for Frontier<'_, '_, '_> {
         }
     }
 
-    fn ship(&mut self, stage: Stage, to: Address, registers: &mut [Id], values: &mut Values) {
+    fn ship(&mut self, stage: Stage, to: Address, registers: &mut [Id], values: &mut SetValues) {
         if let Address::Partition(partition) = to
             && self.spend()
         {

@@ -3,7 +3,7 @@
 
 use hashbrown::HashMap;
 use tessera_rules::Slot;
-use tessera_store::Id;
+use tessera_store::{Id, Partition};
 
 use super::rows;
 use crate::{
@@ -19,7 +19,7 @@ pub(super) fn texts_to_send(
     store: &Store,
 ) -> Vec<(Id, Vec<u8>)> {
     match &plan.steps[position].action {
-        Action::Compare(Comparison { sides: [Some(left), Some(_)], .. }) => {
+        Action::Compare { comparison: Comparison { sides: [Some(left), Some(_)], .. }, .. } => {
             texts(plan, position, *left, cells, store)
         }
         _ => Vec::new(),
@@ -35,23 +35,44 @@ pub(super) fn filter(
     store: &Store,
 ) {
     let step = &plan.steps[position];
-    let Action::Compare(Comparison { test, sides }) = &step.action else { return };
-    let last = sides[1].or(sides[0]).expect("a comparison has a variable");
+    let Action::Compare { comparison, rule } = &step.action else { return };
+    let last = comparison.sides[1].or(comparison.sides[0]).expect("a comparison has a variable");
     let texts: HashMap<Id, Vec<u8>> =
         brought.into_iter().chain(texts(plan, position, last, cells, store)).collect();
     let (mut registers, mut latest) = (plan.registers.clone(), None);
-    let holds = |row: &&[u128]| {
+    let passes = |row: &&[u128]| {
         rows::unpack(step, row, &mut registers);
-        let terms = sides.map(|side| side.map(|register| registers[register]));
-        let [left, right] = [(&test.left, terms[0]), (&test.right, terms[1])].map(|side| match side {
-            (Slot::Constant(text), _) => text.as_bytes(),
-            (_, term) => &texts[&term.expect("a variable has a register")],
-        });
         // Rows are sorted by these terms.
+        let terms = (comparison.sides.map(|side| side.map(|register| registers[register])), registers[*rule]);
         latest.take_if(|(before, _)| *before != terms);
-        latest.get_or_insert_with(|| (terms, test.holds(left, right))).1
+        latest.get_or_insert_with(|| (terms, holds(comparison, *rule, &registers, &texts))).1
     };
-    *cells = cells.chunks_exact(rows::width(step)).filter(holds).flatten().copied().collect();
+    *cells = cells.chunks_exact(rows::width(step)).filter(passes).flatten().copied().collect();
+}
+
+/// Makes a comparison for one match, given the partitions that are at hand. False if a text is in none of them.
+pub(super) fn holds_at_hand<'p>(
+    comparison: &Comparison,
+    rule: usize,
+    registers: &[Id],
+    partition: impl Fn(usize) -> Option<&'p Partition>,
+) -> bool {
+    let mut texts = HashMap::new();
+    for term in comparison.sides.into_iter().flatten().map(|register| registers[register]) {
+        let Some(owner) = partition(term.partition()) else { return false };
+        owner.texts(&[term], |_, text| drop(texts.insert(term, text.to_vec())));
+    }
+    holds(comparison, rule, registers, &texts)
+}
+
+/// Makes the test of the rule whose number is in the register `rule`.
+fn holds(comparison: &Comparison, rule: usize, registers: &[Id], texts: &HashMap<Id, Vec<u8>>) -> bool {
+    let (test, sides) = (&comparison.tests[&(registers[rule].bits() as usize)], comparison.sides);
+    let [left, right] = [(&test.left, sides[0]), (&test.right, sides[1])].map(|side| match side {
+        (Slot::Constant(text), _) => text.as_bytes(),
+        (_, register) => &texts[&registers[register.expect("a variable has a register")]],
+    });
+    test.holds(left, right)
 }
 
 /// The text of each value that `register` has in the rows. This worker must own them all.

@@ -41,6 +41,8 @@ const ANY: Id = Id::MAX;
 
 /// A list with this many entries is read only once to be counted.
 const LONG_LIST: usize = 64;
+/// Two lists are intersected by merging unless one is this many times longer, and else by searching that one.
+const MERGED_RATIO_MAX: usize = 2;
 
 /// `None` if nothing can match.
 #[inline(always)]
@@ -81,6 +83,8 @@ pub(super) struct Lookup<'a> {
     buffer: Vec<Entry>,
     /// The number of matches of each long list that has been counted.
     counts: HashMap<Wanted, usize>,
+    /// For an intersection, the look-up of each atom.
+    parts: Vec<Self>,
 }
 
 impl<'a> Lookup<'a> {
@@ -162,15 +166,57 @@ impl<'a> Lookup<'a> {
         if !self.is_for(wanted) {
             self.aim(site, probe, wanted, has_arrived);
             self.matches.clear();
-            if !self.counts.contains_key(&wanted) {
-                self.fetch(site, probe);
-                self.counts.extend((self.matches.len() >= LONG_LIST).then_some((wanted, self.matches.len())));
-            }
+            self.fetch_unless_long(site, probe);
         }
         match self.matches().len() {
             0 => self.counts.get(&wanted).copied().unwrap_or(0),
             count => count,
         }
+    }
+
+    /// If all the matches of each of `probes` are at hand, makes the matches those whose value all have, and returns true.
+    #[inline]
+    pub fn intersect(&mut self, site: &Site<'a>, probes: &[Probe], registers: &[Id]) -> bool {
+        self.parts.resize_with(probes.len(), Self::default);
+        self.matches.clear();
+        for (probe, part) in probes.iter().zip(&mut self.parts) {
+            let Some(wanted) = wanted(probe, registers) else { return true };
+            if !part.is_for(wanted) {
+                part.aim(site, probe, wanted, false);
+                part.matches.clear();
+            }
+            match part.route {
+                Route::Broadcast([]) => return true,
+                Route::Broadcast(_) | Route::Here => {}
+                Route::Away(_) | Route::Ends(_) => return false,
+            }
+        }
+        let mut shortest = (usize::MAX, 0);
+        for (place, (probe, part)) in probes.iter().zip(&mut self.parts).enumerate() {
+            let is_here = matches!(part.route, Route::Here);
+            if is_here && (part.matches.is_empty() && !part.fetch_unless_long(site, probe) || part.has_more())
+            {
+                return false;
+            }
+            shortest = shortest.min((part.matches().len(), place));
+        }
+        site.count(shortest.0);
+        self.matches.extend_from_slice(self.parts[shortest.1].matches());
+        for (_, part) in self.parts.iter().enumerate().filter(|&(place, _)| place != shortest.1) {
+            keep_common(&mut self.matches, part.matches());
+        }
+        true
+    }
+
+    /// Returns false, and reads nothing, if the list is a long one that has been read before.
+    #[inline]
+    fn fetch_unless_long(&mut self, site: &Site<'a>, probe: &Probe) -> bool {
+        let Some(wanted) = self.wanted.filter(|wanted| !self.counts.contains_key(wanted)) else {
+            return false;
+        };
+        self.fetch(site, probe);
+        self.counts.extend((self.matches.len() >= LONG_LIST).then_some((wanted, self.matches.len())));
+        true
     }
 
     #[inline]
@@ -251,6 +297,23 @@ impl<'a> Lookup<'a> {
         site.count(self.prefetched.len());
         self.prefetched.sort_unstable_by_key(ends);
     }
+}
+
+/// Keeps those of `few` whose value one of `many` has. Each list has one key, and is sorted.
+#[inline]
+fn keep_common(few: &mut Vec<Entry>, many: &[Entry]) {
+    if many.len() > MERGED_RATIO_MAX * few.len() {
+        return few.retain(|entry| many.binary_search_by_key(&entry.value(), |other| other.value()).is_ok());
+    }
+    // Free of branches, which could not be predicted.
+    let (mut kept, mut own, mut other) = (0, 0, 0);
+    while let (Some(&entry), Some(theirs)) = (few.get(own), many.get(other)) {
+        few[kept] = entry;
+        kept += usize::from(entry.value() == theirs.value());
+        own += usize::from(entry.value() <= theirs.value());
+        other += usize::from(entry.value() >= theirs.value());
+    }
+    few.truncate(kept);
 }
 
 fn ends(entry: &Entry) -> (Id, Id) {

@@ -9,7 +9,7 @@ use super::{
     lookup::{Lookup, Route, Site, wanted},
     product::Product,
     sink::{Sink, Stage},
-    values::Values,
+    values::SetValues,
 };
 use crate::{
     exchange::Address,
@@ -50,11 +50,23 @@ fn count_before(entries: &[Entry], end: Entry) -> usize {
     reach / 2 + entries[reach / 2..reach.min(entries.len())].partition_point(|&entry| entry < end)
 }
 
-/// Whether anything else with the trigger's present key could still match.
+/// What the steps from some position on tell those before them.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Key {
-    Open,
-    Exhausted,
+enum Outcome {
+    GoOn,
+    /// Nothing else with the trigger's present key can match.
+    SkipKey,
+    /// They have derived the head, and took none of its terms from their own matches. So more matches would only repeat it.
+    Concluded,
+}
+
+impl Outcome {
+    /// What ends the loop over the matches of `step`, if this outcome of one of them does.
+    #[inline(always)]
+    fn ends(self, step: &Step, once: bool) -> Option<Self> {
+        let own = if self == Self::Concluded && step.binds_head { Self::GoOn } else { self };
+        (once || own != Self::GoOn).then_some(own)
+    }
 }
 
 pub(super) struct Matcher<'a> {
@@ -73,7 +85,7 @@ struct Search<'a> {
     plan: &'a Plan,
     site: &'a Site<'a>,
     registers: Vec<Id>,
-    values: Values,
+    values: SetValues,
     /// The version of `values` that is the product's factor, if they are.
     factor_version: u64,
     product: Option<Product>,
@@ -82,7 +94,7 @@ struct Search<'a> {
 impl<'a> Matcher<'a> {
     pub fn new(number: usize, plan: &'a Plan, site: &'a Site<'a>) -> Self {
         let product = plan.factor.or(plan.set.map(|(_, side)| side)).map(|side| Product::new(plan, side));
-        let (registers, values) = (plan.registers.clone(), Values::new(site.store.layout.partitions));
+        let (registers, values) = (plan.registers.clone(), SetValues::new(site.store.layout.partitions));
         Self {
             search: Search { number, plan, site, registers, values, factor_version: 0, product },
             lookups: plan.steps.iter().map(|_| Lookup::default()).collect(),
@@ -121,8 +133,14 @@ impl<'a> Matcher<'a> {
                         is_due = !self.search.values.is_empty();
                     }
                 }
-                if is_due && self.search.extend(0, &mut self.lookups, sink) == Key::Exhausted {
-                    self.done_before = self.done_before.max(self.next_chance(key));
+                match is_due.then(|| self.search.extend(0, &mut self.lookups, sink)) {
+                    Some(Outcome::SkipKey) => {
+                        self.done_before = self.done_before.max(self.next_key_to_try(key))
+                    }
+                    Some(Outcome::Concluded) if !trigger.binds_head => {
+                        self.done_before = self.done_before.max(key.end)
+                    }
+                    _ => {}
                 }
             }
             self.search.site.count(1);
@@ -134,9 +152,11 @@ impl<'a> Matcher<'a> {
     /// Where the trigger can go on after a `key` that matches nothing. If that is because a look-up by the same key found
     /// nothing here, it can leap to the next key that the look-up has, or to the next hub, whose triples lie elsewhere.
     #[inline]
-    fn next_chance(&mut self, key: Span) -> Entry {
+    fn next_key_to_try(&mut self, key: Span) -> Entry {
         let Search { plan, site, .. } = self.search;
-        let Some(next) = plan.leader.and_then(|leader| self.lookups[leader].next_key_after(key.start.key()))
+        let Some(next) = plan
+            .leapfrog_step
+            .and_then(|leapfrog_step| self.lookups[leapfrog_step].next_key_after(key.start.key()))
         else {
             return key.end;
         };
@@ -175,7 +195,7 @@ impl<'a> Matcher<'a> {
     pub fn resume(
         &mut self,
         position: usize,
-        fill: impl FnOnce(&mut [Id], &mut Values),
+        fill: impl FnOnce(&mut [Id], &mut SetValues),
         sink: &mut impl Sink,
     ) {
         fill(&mut self.search.registers, &mut self.search.values);
@@ -191,10 +211,10 @@ impl<'a> Matcher<'a> {
 impl<'a> Search<'a> {
     /// Carries out the steps from `position` on, which are those that `lookups` belong to.
     #[inline(always)]
-    fn extend(&mut self, position: usize, lookups: &mut [Lookup<'a>], sink: &mut impl Sink) -> Key {
+    fn extend(&mut self, position: usize, lookups: &mut [Lookup<'a>], sink: &mut impl Sink) -> Outcome {
         if lookups.is_empty() {
             self.conclude(sink);
-            return Key::Open;
+            return Outcome::Concluded;
         }
         self.step(position, lookups, false, sink)
     }
@@ -205,14 +225,14 @@ impl<'a> Search<'a> {
         lookups: &mut [Lookup<'a>],
         has_arrived: bool,
         sink: &mut impl Sink,
-    ) -> Key {
+    ) -> Outcome {
         let step = &self.plan.steps[position];
         let (lookup, later) = lookups.split_first_mut().expect("a step is left");
-        let nothing = if step.is_per_key { Key::Exhausted } else { Key::Open };
+        let nothing = if step.is_per_key { Outcome::SkipKey } else { Outcome::GoOn };
         match &step.action {
             Action::Lookup(probe) => {
                 if !self.prepare(position, probe, lookup, has_arrived, sink) {
-                    return Key::Open;
+                    return Outcome::GoOn;
                 }
                 let later = &mut later[step.next - position - 1..];
                 if lookup.matches().is_empty() {
@@ -226,19 +246,30 @@ impl<'a> Search<'a> {
                 for row in lookup.group.rows.clone() {
                     let outputs = index.outputs.iter().zip(index.cells(row..row + 1));
                     outputs.for_each(|(&register, &id)| self.registers[register] = id);
-                    if self.extend(step.next, later, sink) == Key::Exhausted {
-                        return Key::Exhausted;
+                    if let Some(outcome) = self.extend(step.next, later, sink).ends(step, false) {
+                        return outcome;
                     }
                 }
-                if lookup.group.rows.is_empty() { nothing } else { Key::Open }
+                if lookup.group.rows.is_empty() { nothing } else { Outcome::GoOn }
             }
             Action::Test(condition) if condition.holds(&self.registers) => {
                 self.extend(step.next, later, sink)
             }
             Action::Test(_) => nothing,
+            Action::Intersect { probes, after } => {
+                if !lookup.intersect(self.site, probes, &self.registers) {
+                    return self.extend(step.next, later, sink);
+                }
+                let later = &mut later[after - position - 1..];
+                let go_on = |value| {
+                    self.registers[probes[0].registers[2]] = value;
+                    self.extend(*after, later, sink).ends(step, probes[0].once)
+                };
+                lookup.values().find_map(go_on).unwrap_or(Outcome::GoOn)
+            }
             Action::Count { probe, branch, fewest } => {
                 let Some(matches) = self.count(position, probe, lookup, has_arrived, sink) else {
-                    return Key::Open;
+                    return Outcome::GoOn;
                 };
                 let noted = Id::from_bits(matches << BRANCH_BITS | *branch as u64);
                 self.registers[*fewest] =
@@ -249,9 +280,9 @@ impl<'a> Search<'a> {
                 let next = steps[self.registers[*fewest].bits() as usize % (1 << BRANCH_BITS)];
                 self.extend(next, &mut later[next - position - 1..], sink)
             }
-            Action::Visit(_) | Action::Compare(_) if has_arrived => self.extend(step.next, later, sink),
+            Action::Visit(_) | Action::Compare { .. } if has_arrived => self.extend(step.next, later, sink),
             Action::Visit(register) => self.ship_to_literal(position, *register, sink),
-            Action::Compare(comparison) => {
+            Action::Compare { comparison, .. } => {
                 let last = comparison.sides[1].or(comparison.sides[0]).expect("a comparison has a variable");
                 self.ship_to_literal(position, last, sink)
             }
@@ -324,7 +355,7 @@ impl<'a> Search<'a> {
         lookup: &mut Lookup<'a>,
         later: &mut [Lookup<'a>],
         sink: &mut impl Sink,
-    ) -> Key {
+    ) -> Outcome {
         let allowed = probe.allowed.as_ref().map(|index| {
             index.find(&self.registers, &mut lookup.group);
             index.cells(lookup.group.rows.clone())
@@ -335,9 +366,9 @@ impl<'a> Search<'a> {
             }
             let is_empty_set = probe.is_set && self.values.is_empty();
             let mut go_on = |entry: &Entry| {
-                let outcome =
-                    bind(probe, *entry, &mut self.registers).then(|| self.extend(step.next, later, sink))?;
-                (probe.once || outcome == Key::Exhausted).then_some(outcome)
+                bind(probe, *entry, &mut self.registers)
+                    .then(|| self.extend(step.next, later, sink))?
+                    .ends(step, probe.once)
             };
             let matches = lookup.matches();
             let end = match allowed {
@@ -352,7 +383,7 @@ impl<'a> Search<'a> {
                 }
             };
             if end.is_some() || !lookup.has_more() {
-                return end.unwrap_or(Key::Open);
+                return end.unwrap_or(Outcome::GoOn);
             }
             lookup.fetch_more(self.site, probe);
             self.product
@@ -362,12 +393,12 @@ impl<'a> Search<'a> {
         }
     }
 
-    fn ship_to_literal(&mut self, position: usize, register: usize, sink: &mut impl Sink) -> Key {
+    fn ship_to_literal(&mut self, position: usize, register: usize, sink: &mut impl Sink) -> Outcome {
         let term = self.registers[register];
         if !term.is_resource() {
             self.ship(position, Address::Partition(term.partition()), sink);
         }
-        Key::Open
+        Outcome::GoOn
     }
 
     #[inline]

@@ -37,12 +37,13 @@ use self::{
     rows::{RowOutbox, Rows},
     sink::{Sink, Stage},
     triggers::{Accounting, Triggers},
-    values::{Slice, Values},
+    values::{SetValues, Slice},
 };
 use crate::{
     candidates::{Candidates, Derivations},
     exchange::{Address, Delivery, Exchange, Inbox, Votes},
     insert::Replicated,
+    job::SLICED_CELLS_FACTOR,
     plan::Plan,
     sets::Sets,
     statistics::Statistics,
@@ -69,19 +70,23 @@ pub(crate) fn join(
         store.stored().map(|partition| Site { partition, store, broadcast, work, slice }).collect();
     let (job, budget) = (exchange.job, exchange.budget);
     // A barrier between machines is dear, so there the quota is at least a wave.
-    let floor = job.tuning.join_rows_min / if exchange.is_distributed() { 1 } else { job.workers };
-    let share = (replicated.cardinalities.total.all() as f64 * job.tuning.join_rows_per_triple) as usize
+    let floor = job.tuning.join_cells_min / if exchange.is_distributed() { 1 } else { job.workers };
+    let share = (replicated.cardinalities.total.all() as f64 * job.tuning.join_cells_per_triple) as usize
         / job.owning_workers();
-    let quota = floor.max(share).min(budget.sorted_entries / 4).max(1);
+    let quota = |floor: usize| floor.max(share).min(budget.sorted_entries / 4).max(1);
+    let has_sets = plans.iter().any(|plan| plan.slices * SLICED_CELLS_FACTOR as f64 > 1.0);
+    let (cells_max, quota) =
+        (quota(if has_sets { SLICED_CELLS_FACTOR * floor } else { floor }), quota(floor));
     let mut join = Join {
         plans,
         sites: &sites,
         store,
         replicated,
         rows: RowOutbox::default(),
+        cells_max,
         quota,
         rows_sent: 0,
-        peak_rows: 0,
+        peak_cells: 0,
         derivations,
         pause_at_size: 2 * quota,
         candidates: Candidates::from_inbox(Inbox::default(), store),
@@ -96,8 +101,8 @@ pub(crate) fn join(
     loop {
         sites.iter().for_each(|site| triggers.fire(site, &mut join));
         while join.barrier(false) {}
-        let room = job.rows_per_slice(replicated.cardinalities.total.all());
-        let growth = room / mem::take(&mut join.peak_rows).max(1) as f64;
+        let room = job.cells_per_slice(replicated.cardinalities.total.all());
+        let growth = room / mem::take(&mut join.peak_cells).max(1) as f64;
         let Some(next) = slice.get().next(growth.clamp(0.5, SLICE_GROWTH_MAX)) else { return join.report() };
         slice.set(next);
         triggers = Triggers::new(plans, |plan| plan.slices > 1.0);
@@ -111,10 +116,12 @@ struct Join<'a, 'd, 'e> {
     replicated: &'a Replicated,
     rows: RowOutbox<'a>,
     /// How many cells of rows may be sent between two barriers.
+    cells_max: usize,
+    /// Half of how many candidates may be, beyond those that are new.
     quota: usize,
     rows_sent: u64,
     /// The most that all workers together have sent between two barriers, for the present slice.
-    peak_rows: u64,
+    peak_cells: u64,
     derivations: Derivations<'d>,
     /// The [size](Derivations::size) at which the candidates have used up their quota.
     pause_at_size: usize,
@@ -140,22 +147,18 @@ impl Join<'_, '_, '_> {
         let sent = self.rows.size() as u64;
         self.rows_sent += self.rows.flush(self.exchange, texts);
         let is_flooding = self.derivations.size() >= self.pause_at_size;
-        let votes = Votes {
-            deferred: sent,
-            paused: is_paused.into(),
-            floods: is_flooding.into(),
-            ..Votes::default()
-        };
+        let votes =
+            Votes { pending: sent, paused: is_paused.into(), floods: is_flooding.into(), ..Votes::default() };
         let (mut inbox, votes) = self.exchange.barrier(votes);
 
-        self.peak_rows = self.peak_rows.max(votes.deferred);
+        self.peak_cells = self.peak_cells.max(votes.pending);
         self.candidates.receive(&mut inbox, self.store);
         if votes.floods > 0 {
             let (common_sets, work) = (&self.replicated.common_sets, &mut self.statistics.work);
             let left = self.candidates.reduce(self.store, common_sets, self.exchange, work);
             self.pause_at_size = self.derivations.size() + 2 * (self.quota + left);
         }
-        if votes.deferred > 0 {
+        if votes.pending > 0 {
             let sites = self.sites;
             for site in sites {
                 self.carry_on(
@@ -214,7 +217,7 @@ impl Join<'_, '_, '_> {
             });
             site.count(cells.len() / width);
             for group in rows::groups(step, &cells) {
-                let fill = |registers: &mut [Id], values: &mut Values| {
+                let fill = |registers: &mut [Id], values: &mut SetValues| {
                     rows::unpack(step, group, registers);
                     if step.has_set {
                         rows::unpack_set(step, group, &sets, values);
@@ -236,7 +239,7 @@ impl Join<'_, '_, '_> {
     #[cold]
     fn pause_unless_rows_repeat(&mut self) {
         self.rows.deduplicate();
-        if self.rows.size() > self.quota / 2 {
+        if self.rows.size() > self.cells_max / 2 {
             self.barrier(true);
         }
     }
@@ -278,7 +281,7 @@ impl Sink for Join<'_, '_, '_> {
     }
 
     #[inline]
-    fn ship(&mut self, stage: Stage, to: Address, registers: &mut [Id], values: &mut Values) {
+    fn ship(&mut self, stage: Stage, to: Address, registers: &mut [Id], values: &mut SetValues) {
         let (step, partitions) = (&self.plans[stage.plan].steps[stage.step], self.store.layout.partitions);
         match step.row.last().filter(|_| step.has_set) {
             None => self.rows.push(stage, step, to, registers, partitions),
@@ -293,7 +296,7 @@ impl Sink for Join<'_, '_, '_> {
                 }
             }
         }
-        if self.rows.size() >= self.quota {
+        if self.rows.size() >= self.cells_max {
             self.pause_unless_rows_repeat();
         }
     }

@@ -12,7 +12,7 @@ use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 use tessera_store::Id;
 
-use super::{sink::Stage, values::Values};
+use super::{sink::Stage, values::SetValues};
 use crate::{
     exchange::{Address, Channel, Exchange, Payload},
     plan::Step,
@@ -119,7 +119,7 @@ pub(super) fn groups<'c>(step: &Step, mut cells: &'c [u128]) -> impl Iterator<It
 
 /// Makes `values` those of a group's set variable, given the `sets` that it refers to.
 #[inline]
-pub(super) fn unpack_set(step: &Step, group: &[u128], sets: &Sets, values: &mut Values) {
+pub(super) fn unpack_set(step: &Step, group: &[u128], sets: &Sets, values: &mut SetValues) {
     let all = group.chunks_exact(width(step)).map(|row| column(row, step.row.len() - 1));
     values.replace(all.clone().take_while(|&value| reference(value).is_none()));
     all.rev().map_while(reference).for_each(|number| values.add_set(&sets.all()[number]));

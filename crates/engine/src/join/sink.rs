@@ -2,7 +2,7 @@
 
 use tessera_store::{Entry, Id};
 
-use super::values::Values;
+use super::values::SetValues;
 use crate::exchange::Address;
 
 /// The step at which a row goes on, and the position of its plan among those of the join.
@@ -19,7 +19,7 @@ pub(super) trait Sink {
     fn derive_all(&mut self, rule: usize, like: Entry, subjects: &[Id], objects: &[Id]);
 
     /// Has the match in `registers` carried on elsewhere. If the step's row has the set variable, it has all the `values`.
-    fn ship(&mut self, stage: Stage, to: Address, registers: &mut [Id], values: &mut Values);
+    fn ship(&mut self, stage: Stage, to: Address, registers: &mut [Id], values: &mut SetValues);
 
     /// How many more triples may be derived by [doubling paths](super::Doubling).
     fn doubling_credit(&mut self) -> &mut i64;

@@ -8,7 +8,7 @@ use tessera_store::Id;
 use crate::{sets::Set, union::Union};
 
 #[derive(Debug)]
-pub(super) struct Values {
+pub(super) struct SetValues {
     /// Sorted.
     singles: Vec<Id>,
     sets: Vec<Set>,
@@ -17,7 +17,7 @@ pub(super) struct Values {
     pub version: u64,
 }
 
-impl Values {
+impl SetValues {
     pub fn new(partitions: usize) -> Self {
         Self { singles: Vec::new(), sets: Vec::new(), union: Union::new(partitions), version: 0 }
     }

@@ -24,7 +24,7 @@ pub(super) fn compile(instance: &Instance, variant: &Variant, order: Option<&Joi
         variant,
         steps: Vec::new(),
         bound: (0..count).filter(|&register| instance.is_fixed(register)).collect(),
-        agreeing: Registers::new(),
+        checked_columns: Registers::new(),
         conditions: form.conditions.clone(),
     };
     let mut trigger = order.map(|order| compiler.trigger(order));
@@ -41,16 +41,17 @@ pub(super) fn compile(instance: &Instance, variant: &Variant, order: Option<&Joi
         .consult_table(concluded.iter().copied().chain(form.conditions.iter().flat_map(|it| it.registers())));
 
     let mut steps = compiler.steps;
-    let needed = mark_needs(&mut steps, concluded, instance);
+    let needed = mark_needs(&mut steps, &concluded, instance);
     let factor = mark_factor(&mut steps, instance);
-    let (mut set, mut leader) = (None, None);
+    let (mut set, mut leapfrog_step) = (None, None);
     if let Some(trigger) = &mut trigger {
         trigger.grouping = grouping(&trigger.probe, &steps, &needed, instance);
+        trigger.binds_head = concluded.contains(&trigger.probe.registers[2]);
         match form.shape {
             Shape::SharedKey { first, .. } => mark_shared_key(first, trigger, &mut steps, leading_steps),
             _ => set = mark_set(trigger, &mut steps, instance),
         }
-        leader = mark_per_key(&mut steps, &trigger.probe, instance);
+        leapfrog_step = mark_per_key(&mut steps, &trigger.probe, instance);
     }
     Plan {
         registers: instance.rows[0].iter().copied().chain([Id::MIN]).collect(),
@@ -60,8 +61,8 @@ pub(super) fn compile(instance: &Instance, variant: &Variant, order: Option<&Joi
         head_flags: if instance.strategy == Strategy::Plain { Flags::DIRECT } else { Flags::NONE },
         factor,
         set,
-        slices: 1.0,
-        leader,
+        slices: 0.0,
+        leapfrog_step,
         rules: instance.rules.clone(),
         rule: form.rule_register(),
         doubles: variant.doubles,
@@ -75,7 +76,7 @@ struct Compiler<'a> {
     steps: Vec<Step>,
     bound: Registers,
     /// The bound columns that are known to occur together in a row of the table.
-    agreeing: Registers,
+    checked_columns: Registers,
     /// Those that are yet to be tested.
     conditions: Vec<Condition>,
 }
@@ -86,7 +87,7 @@ impl Compiler<'_> {
         let [predicate, key, _] = probe.registers;
         let is_keyed = self.instance.sources[key] != Source::Data;
         // Reading only what the table lists has checked one column.
-        self.agreeing
+        self.checked_columns
             .extend([key, predicate].into_iter().find(|&register| self.instance.is_column(register)));
         let predicates = self.instance.predicates[order.start.0].clone();
         Trigger {
@@ -94,6 +95,7 @@ impl Compiler<'_> {
             predicates,
             keys: is_keyed.then(|| self.instance.values(key)),
             grouping: Grouping::Each,
+            binds_head: true,
         }
     }
 
@@ -106,11 +108,12 @@ impl Compiler<'_> {
             Operation::Intersect(group) => return self.intersect(group, stage),
             Operation::Compare(comparison) => {
                 let comparison = self.instance.form.comparisons[*comparison].clone();
-                self.consult_table(comparison.sides.into_iter().flatten());
+                let rule = self.instance.form.rule_register();
+                self.consult_table(comparison.sides.into_iter().flatten().chain([rule]));
                 if let [Some(left), Some(_)] = comparison.sides {
                     self.push(Action::Visit(left));
                 }
-                self.push(Action::Compare(comparison));
+                self.push(Action::Compare { comparison, rule });
             }
         }
         self.steps.last_mut().expect("just pushed").may_repeat = stage.may_repeat;
@@ -133,7 +136,7 @@ impl Compiler<'_> {
         let mut probe = self.probe((atom, order));
         if probe.given == [true, true, false] && self.instance.is_column(value) {
             probe.allowed = Some(self.instance.index(columns, vec![value]));
-            self.agreeing.insert(value);
+            self.checked_columns.insert(value);
         }
         probe
     }
@@ -143,10 +146,19 @@ impl Compiler<'_> {
         self.consult_table([]);
         // The count has a register beyond the rule's own.
         let (before, fewest) = (self.bound.clone(), self.instance.sources.len());
-        for (branch, &access) in group.iter().enumerate() {
+        let mut probe = |&access: &Access| {
             let probe = self.probe(access);
-            self.push(Action::Count { probe, branch, fewest }).may_repeat = stage.may_repeat && branch < 2;
             self.bound.clone_from(&before);
+            probe
+        };
+        let [probes, counted] = [(); 2].map(|()| Vec::from_iter(group.iter().map(&mut probe)));
+        // The rows for a shared key have to meet.
+        if !matches!(self.instance.form.shape, Shape::SharedKey { .. }) {
+            let after = self.steps.len() + 2 + group.len() + group.len() * group.len();
+            self.push(Action::Intersect { probes, after });
+        }
+        for (branch, probe) in counted.into_iter().enumerate() {
+            self.push(Action::Count { probe, branch, fewest }).may_repeat = stage.may_repeat && branch < 2;
         }
         let first = self.steps.len() + 1;
         self.push(Action::Branch {
@@ -169,6 +181,7 @@ impl Compiler<'_> {
             action,
             next,
             is_per_key: false,
+            binds_head: true,
             row: Vec::new(),
             may_repeat: false,
             has_set: false,
@@ -213,9 +226,9 @@ impl Compiler<'_> {
         let inputs = self.bound_columns();
         let is_open = |register: &Register| self.instance.is_column(*register) && !inputs.contains(register);
         let outputs: Registers = wanted.into_iter().filter(is_open).collect();
-        if !outputs.is_empty() || inputs != self.agreeing {
+        if !outputs.is_empty() || inputs != self.checked_columns {
             self.bound.extend(&outputs);
-            self.agreeing = self.bound_columns();
+            self.checked_columns = self.bound_columns();
             self.push(Action::Table(self.instance.index(Vec::from_iter(inputs), Vec::from_iter(outputs))));
         }
         let is_ready =
@@ -238,13 +251,16 @@ fn reads_and_writes(action: &Action) -> (Vec<Register>, Vec<Register>) {
             let table = probe.allowed.iter().flat_map(|index| index.inputs.clone());
             (of_probe(probe, true).into_iter().chain(table).collect(), of_probe(probe, false))
         }
+        Action::Intersect { probes, .. } => {
+            (probes.iter().flat_map(|probe| of_probe(probe, true)).collect(), of_probe(&probes[0], false))
+        }
         Action::Count { probe, branch, fewest } => (
             of_probe(probe, true).into_iter().chain((*branch > 0).then_some(*fewest)).collect(),
             vec![*fewest],
         ),
         Action::Branch { fewest, .. } | Action::Visit(fewest) => (vec![*fewest], Vec::new()),
-        Action::Compare(comparison) => {
-            (comparison.sides.iter().rev().flatten().copied().collect(), Vec::new())
+        Action::Compare { comparison, rule } => {
+            (comparison.sides.iter().rev().flatten().chain([rule]).copied().collect(), Vec::new())
         }
     }
 }
@@ -254,18 +270,20 @@ fn is_fixed(instance: &Instance, register: Register) -> bool {
 }
 
 /// Works out, from the head backwards, which registers each step needs. Returns those that the trigger must give.
-fn mark_needs(steps: &mut [Step], concluded: Registers, instance: &Instance) -> Registers {
+fn mark_needs(steps: &mut [Step], concluded: &Registers, instance: &Instance) -> Registers {
     let mut needed = vec![Registers::new(); steps.len()];
-    needed.push(concluded);
+    needed.push(concluded.clone());
     for (position, step) in steps.iter_mut().enumerate().rev() {
         let (reads, writes) = reads_and_writes(&step.action);
         let mut later = needed[step.next].clone();
         match &mut step.action {
             Action::Branch { steps, .. } => steps.iter().for_each(|&branch| later.extend(&needed[branch])),
             Action::Lookup(probe) => probe.once = writes.iter().all(|register| !later.contains(register)),
+            Action::Intersect { probes, after } => probes[0].once = !needed[*after].contains(&writes[0]),
             _ => {}
         }
         later.retain(|register| !writes.contains(register));
+        step.binds_head = writes.iter().any(|register| concluded.contains(register));
         for register in reads.into_iter().chain(later) {
             if !is_fixed(instance, register) && needed[position].insert(register) {
                 step.row.push(register);
@@ -358,7 +376,7 @@ fn mark_shared_key(first: Register, trigger: &mut Trigger, steps: &mut [Step], l
     }
 }
 
-/// Returns the plan's [leader](Plan::leader).
+/// Returns the plan's [leapfrog_step](Plan::leapfrog_step).
 fn mark_per_key(steps: &mut [Step], trigger: &Probe, instance: &Instance) -> Option<usize> {
     let is_of_key =
         |register: &Register| is_fixed(instance, *register) || trigger.registers[..2].contains(register);

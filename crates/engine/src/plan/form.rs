@@ -5,6 +5,8 @@
 //! constants, such as a thousand of the kind `?x a :A => ?x a :B`, share one form with a thousand rows, and cost no more
 //! to try than one.
 
+use std::collections::BTreeMap;
+
 use hashbrown::{HashMap, HashSet};
 use tessera_rdf::Kind;
 use tessera_rules::{Rule, RuleSet, SAME_AS, Slot, Test, ValueTest};
@@ -91,7 +93,8 @@ impl Condition {
 /// A test that needs the text of one or two variables' values.
 #[derive(Clone, Debug)]
 pub(crate) struct Comparison {
-    pub test: ValueTest,
+    /// The test of each rule of the form, by its position in the rule set.
+    pub tests: BTreeMap<usize, ValueTest>,
     /// The registers of the two sides. A constant has none.
     pub sides: [Option<Register>; 2],
 }
@@ -150,7 +153,7 @@ pub(super) fn forms<'a>(rules: &'a RuleSet, constants: &mut Constants<'a>) -> Ve
         form.recognise_shape(
             rules.equality && matches!(&rule.head[..], [[_, Slot::Constant(p), _]] if p == SAME_AS),
         );
-        if form.shape != Shape::Plain || !form.schema.is_empty() || !form.comparisons.is_empty() {
+        if form.shape != Shape::Plain || !form.schema.is_empty() {
             forms.push(form);
             continue;
         }
@@ -158,10 +161,18 @@ pub(super) fn forms<'a>(rules: &'a RuleSet, constants: &mut Constants<'a>) -> Ve
         let predicates: Vec<_> = form.data.iter().map(|atom| form.constant(atom.predicate)).collect();
         let atoms = (form.data.clone(), form.head.clone());
         // The number of variables says which of the atoms' registers are constants.
-        let likeness = (predicates, form.variables, atoms, form.conditions.clone());
+        let compared = Vec::from_iter(form.comparisons.iter().map(|comparison| comparison.sides));
+        let likeness = (predicates, form.variables, atoms, form.conditions.clone(), compared);
         let position = *alike.entry(likeness).or_insert(forms.len());
         match forms.get_mut(position) {
-            Some(first) => first.rules.append(&mut form.rules),
+            Some(first) => {
+                first.rules.append(&mut form.rules);
+                first
+                    .comparisons
+                    .iter_mut()
+                    .zip(form.comparisons)
+                    .for_each(|(all, own)| all.tests.extend(own.tests));
+            }
             None => forms.push(form),
         }
     }
@@ -227,7 +238,7 @@ impl Form {
                         |slot: &Slot| if let Slot::Variable(it) = slot { Some(variable(it)) } else { None };
                     comparisons.push(Comparison {
                         sides: [side(&test.left), side(&test.right)],
-                        test: test.clone(),
+                        tests: [(number, test.clone())].into(),
                     });
                 }
             }

@@ -34,6 +34,8 @@ const COMPARISON_SELECTIVITY: f64 = 0.3;
 const MARGINS: [f64; 2] = [1.5, 16.0];
 /// The atoms that are tried as a start: the delta, and this many of the smallest.
 const STARTS_MAX: usize = 8;
+/// A long body gets fewer, so that their number times its atoms stays within this.
+const START_ATOMS_MAX: usize = 96;
 
 /// An atom, and the order in which it is read.
 pub(super) type Access = (usize, Order);
@@ -62,6 +64,8 @@ pub(super) struct Stage {
     pub operation: Operation,
     /// How many rows are expected to come to it.
     pub rows: f64,
+    /// How many it is expected to ship, unless its atoms are broadcast.
+    pub shipments: f64,
     pub is_local: bool,
     /// Whether a variable has been projected away since rows were last shipped.
     pub may_repeat: bool,
@@ -74,7 +78,7 @@ pub(super) struct JoinOrder {
     pub start: Access,
     pub stages: Vec<Stage>,
     /// The most cells that rows with a set variable are expected to take, where duplicates should meet.
-    pub peak_rows: f64,
+    pub peak_cells: f64,
     cost: f64,
 }
 
@@ -91,7 +95,7 @@ pub(super) fn choose(
     starts.sort_by(|a, b| {
         (Some(*a) != variant.delta).cmp(&(Some(*b) != variant.delta)).then(matches(a).total_cmp(&matches(b)))
     });
-    starts.truncate(1 + STARTS_MAX);
+    starts.truncate(1 + (START_ATOMS_MAX / form.data.len().max(1)).clamp(1, STARTS_MAX));
     if variant.starts_with_delta || matches!(form.shape, Shape::Chain { .. }) {
         starts.retain(|&atom| atom == variant.delta.unwrap_or(0));
     }
@@ -130,7 +134,7 @@ fn start_orders(instance: &Instance, atom: Atom) -> Vec<Order> {
 
 /// What is expected of a bound variable.
 #[derive(Clone, Copy)]
-struct Values {
+struct TermCounts {
     /// How many terms it was drawn from.
     domain: f64,
     /// How many of those the rows have.
@@ -150,7 +154,7 @@ struct Search<'a> {
     /// The set variable, and how many of its values the steps treat at once.
     set: Option<Register>,
     set_size: f64,
-    bound: Vec<Option<Values>>,
+    bound: Vec<Option<TermCounts>>,
     /// The variables that rows carry.
     carried: Vec<Register>,
     may_repeat: bool,
@@ -175,7 +179,7 @@ impl<'a> Search<'a> {
             variant,
             estimates,
             plain_matches_max,
-            order: JoinOrder { start, stages: Vec::new(), peak_rows: 0.0, cost: 0.0 },
+            order: JoinOrder { start, stages: Vec::new(), peak_cells: 0.0, cost: 0.0 },
             atoms_left: (0..form.data.len()).filter(|&other| other != atom).collect(),
             comparisons_left: (0..form.comparisons.len()).collect(),
             set: None,
@@ -363,8 +367,8 @@ impl<'a> Search<'a> {
         if let Some(set) = self.set.and_then(|set| self.bound[set]) {
             let groups = (self.distinct_rows() / set.distinct).min(shipped).max(1.0);
             self.set_size = (self.rows / groups).max(1.0);
-            self.order.peak_rows =
-                self.order.peak_rows.max(if may_repeat { shipped + self.rows / 2.0 } else { 0.0 });
+            self.order.peak_cells =
+                self.order.peak_cells.max(if may_repeat { shipped + self.rows / 2.0 } else { 0.0 });
         }
     }
 
@@ -376,6 +380,12 @@ impl<'a> Search<'a> {
             .product()
     }
 
+    /// For how many of the rules that share the form a row may still be. Each has its own tests on values.
+    fn rules_per_row(&self) -> f64 {
+        let columns = Vec::from_iter(self.carried.iter().copied().filter(|&it| self.instance.is_column(it)));
+        (self.instance.rules.len() as f64 / self.instance.distinct(columns)).max(1.0)
+    }
+
     fn then(mut self, operation: Operation) -> Self {
         let data = &self.instance.form.data;
         let key = match &operation {
@@ -384,11 +394,15 @@ impl<'a> Search<'a> {
             }
             Operation::Intersect(_) | Operation::Compare(_) => None,
         };
+        if matches!(operation, Operation::Compare(_)) {
+            self.rows *= self.rules_per_row();
+        }
         let is_local = key.is_some() && key == self.here;
         let gathers = self.may_repeat && 4.0 * self.distinct_rows() < self.rows;
         self.order.stages.push(Stage {
             operation: operation.clone(),
             rows: self.rows,
+            shipments: if is_local { 0.0 } else { self.rows },
             is_local,
             may_repeat: self.may_repeat,
             gathers,
@@ -438,7 +452,9 @@ impl<'a> Search<'a> {
         };
         let fewest = group.iter().min_by(|a, b| mean(a).total_cmp(&mean(b))).expect("two atoms or more");
         let proposals = self.rows * mean(fewest);
-        self.order.cost += self.shipping() * ((group.len() - 1) as f64 + mean(fewest));
+        let hops = (group.len() - 1) as f64 + mean(fewest);
+        self.order.cost += self.shipping() * hops;
+        self.order.stages.last_mut().expect("it has been pushed").shipments += self.rows * hops;
         self.rows = proposals;
         self.bind(fewest.0);
         for &(atom, _) in group.iter().filter(|&access| access != fewest) {
@@ -457,7 +473,7 @@ impl<'a> Search<'a> {
             if !self.instance.is_fixed(register) {
                 let distinct = domain.min(estimate.triples);
                 let is_new = !self.is_joined(register);
-                let values = self.bound[register].get_or_insert(Values { domain, distinct });
+                let values = self.bound[register].get_or_insert(TermCounts { domain, distinct });
                 values.distinct = values.distinct.min(distinct);
                 self.carried.extend((is_new && self.is_needed(register)).then_some(register));
             }

@@ -57,16 +57,21 @@ pub(crate) struct Planner<'a> {
     /// The atoms that a predicate's delta can match, and those that any can.
     by_predicate: HashMap<Id, Vec<AtomAddress>>,
     for_any_predicate: Vec<AtomAddress>,
+    /// The instances that are in neither of those, under a predicate that they need and that has no triples yet.
+    waiting: HashMap<Id, Vec<(usize, usize)>>,
+    /// How many triples there were at the last update.
+    triples_seen: u64,
 }
 
 impl<'a> Planner<'a> {
     pub fn new(job: &'a Job, program: &Program) -> Self {
         let settled = (0..program.form_count()).map(|_| Vec::new()).collect();
-        Self { job, settled, fresh: Vec::new(), by_predicate: HashMap::new(), for_any_predicate: Vec::new() }
+        let (fresh, by_predicate, for_any_predicate, waiting) = Default::default();
+        Self { job, settled, fresh, by_predicate, for_any_predicate, waiting, triples_seen: 0 }
     }
 
     /// Catches up with `program`, whose fresh rows must be settled before this is called again.
-    pub fn update(&mut self, program: &mut Program) {
+    pub fn update(&mut self, program: &mut Program, cardinalities: &Cardinalities) {
         self.fresh.clear();
         let stale = program.take_stale();
         for &form in &stale {
@@ -74,22 +79,34 @@ impl<'a> Planner<'a> {
             self.settled[form] = settled.into_iter().map(Planned::new).collect();
             self.fresh.extend(fresh.into_iter().map(Planned::new));
         }
-        if stale.is_empty() {
-            return;
+        let has_missed_a_delta = self.triples_seen != cardinalities.total.old;
+        self.triples_seen = cardinalities.total.all();
+        let due: Vec<_> = if stale.is_empty() && !has_missed_a_delta {
+            cardinalities.in_delta().iter().filter_map(|it| self.waiting.remove(it)).flatten().collect()
+        } else {
+            (self.by_predicate, self.for_any_predicate, self.waiting) = Default::default();
+            let forms = self.settled.iter().enumerate();
+            forms
+                .flat_map(|(form, instances)| (0..instances.len()).map(move |number| (form, number)))
+                .collect()
+        };
+        due.into_iter().for_each(|(form, number)| self.index(form, number, cardinalities));
+    }
+
+    /// Lists the atoms of a settled instance under the predicates that can trigger them, unless it has to wait.
+    fn index(&mut self, form: usize, number: usize, cardinalities: &Cardinalities) {
+        let instance = &self.settled[form][number].instance;
+        let is_lacking = |listed: &&Rc<[Id]>| listed.len() == 1 && cardinalities.get(listed[0]).all() == 0;
+        if let Some(lacking) = instance.predicates.iter().flatten().find(is_lacking) {
+            return self.waiting.entry(lacking[0]).or_default().push((form, number));
         }
-        (self.by_predicate, self.for_any_predicate) = Default::default();
-        for (form, instances) in self.settled.iter().enumerate() {
-            for (number, Planned { instance, .. }) in instances.iter().enumerate() {
-                let atoms = instance.form.leading_atoms();
-                for (atom, predicates) in instance.predicates[..atoms].iter().enumerate() {
-                    let address = (form, number, atom);
-                    match predicates {
-                        Some(listed) => listed
-                            .iter()
-                            .for_each(|&it| self.by_predicate.entry(it).or_default().push(address)),
-                        None => self.for_any_predicate.push(address),
-                    }
+        for (atom, predicates) in instance.predicates[..instance.form.leading_atoms()].iter().enumerate() {
+            let address = (form, number, atom);
+            match predicates {
+                Some(listed) => {
+                    listed.iter().for_each(|&it| self.by_predicate.entry(it).or_default().push(address))
                 }
+                None => self.for_any_predicate.push(address),
             }
         }
     }
@@ -137,7 +154,7 @@ impl<'a> Planner<'a> {
                 let mut plan = compile(instance, &variant, order.as_ref());
                 if let Some(order) = &order {
                     if plan.set.is_some() {
-                        plan.slices = order.peak_rows / self.job.rows_per_slice(cardinalities.total.all());
+                        plan.slices = order.peak_cells / self.job.cells_per_slice(cardinalities.total.all());
                     }
                     plan.wanted = self.wanted_tables(instance, &variant, order, cardinalities);
                     descriptions
@@ -207,9 +224,7 @@ impl<'a> Planner<'a> {
                 let is_cheap =
                     triples * workers <= BROADCAST_TRIPLES_MAX.max(cardinalities.total.all() as f64 / 2.0);
                 let keys = match order {
-                    _ if !stage.is_local && is_small && is_cheap && stage.rows > 4.0 * triples * workers => {
-                        Keys::All
-                    }
+                    _ if is_small && is_cheap && stage.shipments > 4.0 * triples * workers => Keys::All,
                     Order::BySubject => Keys::Hubs,
                     // A row for a hub object would go to every partition.
                     Order::ByObject if is_small && stage.rows * partitions > 8.0 * triples * workers => {

@@ -29,7 +29,8 @@ const SPARE_ROWS: usize = 1 << 14;
 /// How many rows may be made in a job to keep one table up to date.
 const TABLE_WORK_MAX: usize = 1 << 22;
 
-struct Entry {
+/// A form, and what the schema and equality have made of it.
+struct FormState {
     form: Rc<Form>,
     table: Table,
     /// The rows of `table` that are not settled.
@@ -41,8 +42,8 @@ struct Entry {
 
 pub(crate) struct Program<'a> {
     pub constants: Constants<'a>,
-    entries: Vec<Entry>,
-    /// Positions among `entries`: those that were written with a schema, and those that have a shape.
+    states: Vec<FormState>,
+    /// Positions among `states`: those that were written with a schema, and those that have a shape.
     with_schema: Vec<usize>,
     with_shape: Vec<usize>,
     with_fresh_rows: BTreeSet<usize>,
@@ -63,7 +64,7 @@ impl<'a> Program<'a> {
         let those = |have: fn(&Form) -> bool| Vec::from_iter((0..forms.len()).filter(|&it| have(&forms[it])));
         let (with_schema, with_shape) =
             (those(|form| !form.schema.is_empty()), those(|form| form.shape != Shape::Plain));
-        let entry = |form| Entry {
+        let state = |form| FormState {
             form: Rc::new(form),
             table: Table::new(),
             fresh: Table::new(),
@@ -71,10 +72,10 @@ impl<'a> Program<'a> {
             former_shape: None,
         };
         let (with_fresh_rows, stale, chains, symmetric_and_transitive, closed) = Default::default();
-        let entries = forms.into_iter().map(entry).collect();
+        let states = forms.into_iter().map(state).collect();
         Self {
             constants,
-            entries,
+            states,
             with_schema,
             with_shape,
             with_fresh_rows,
@@ -88,7 +89,7 @@ impl<'a> Program<'a> {
     /// The broadcast tables that [`Program::update`] needs, beyond those that it has had before.
     pub fn schema(&self) -> BTreeSet<Selection> {
         let forms =
-            self.with_schema.iter().filter(|_| self.constants.renamed).map(|&it| &*self.entries[it].form);
+            self.with_schema.iter().filter(|_| self.constants.renamed).map(|&it| &*self.states[it].form);
         forms.flat_map(|form| self.selections(form)).collect()
     }
 
@@ -101,25 +102,25 @@ impl<'a> Program<'a> {
     pub fn update(&mut self, broadcast: &mut Broadcast) {
         let changed = mem::take(&mut broadcast.changed);
         let is_changed = |&it: &usize| {
-            self.selections(&self.entries[it].form).iter().any(|it| changed.contains(&it.predicate))
+            self.selections(&self.states[it].form).iter().any(|it| changed.contains(&it.predicate))
         };
         let due: Vec<usize> = match self.constants.renamed {
-            true => (0..self.entries.len()).collect(),
+            true => (0..self.states.len()).collect(),
             false if changed.is_empty() => return,
             false => self.with_schema.iter().copied().filter(is_changed).collect(),
         };
         self.constants.renamed = false;
         let mut shapes_changed = false;
         for position in due {
-            let entry = &mut self.entries[position];
-            let has_shape = entry.form.shape != Shape::Plain;
-            if entry.update(&self.constants, broadcast) {
+            let state = &mut self.states[position];
+            let has_shape = state.form.shape != Shape::Plain;
+            if state.update(&self.constants, broadcast) {
                 self.stale.insert(position);
                 self.with_fresh_rows.insert(position);
                 shapes_changed |= has_shape;
             }
         }
-        self.with_fresh_rows.retain(|&position| !self.entries[position].fresh.is_empty());
+        self.with_fresh_rows.retain(|&position| !self.states[position].fresh.is_empty());
         if shapes_changed {
             // How one chain is best run depends on the others.
             self.chains = self.find_chains();
@@ -136,9 +137,9 @@ impl<'a> Program<'a> {
     /// Takes all rows as having met all triples, except those of the `unsettled` rules.
     pub fn settle(&mut self, unsettled: &[usize]) {
         let unsettled = BTreeSet::from_iter(unsettled);
-        let Self { with_fresh_rows, entries, stale, .. } = self;
+        let Self { with_fresh_rows, states, stale, .. } = self;
         with_fresh_rows.retain(|&position| {
-            let Entry { form, fresh, .. } = &mut entries[position];
+            let FormState { form, fresh, .. } = &mut states[position];
             fresh.retain(|row| unsettled.contains(&(row[form.rule_register()].bits() as usize)));
             stale.insert(position);
             !fresh.is_empty()
@@ -147,16 +148,16 @@ impl<'a> Program<'a> {
 
     /// The rules that have fresh rows.
     pub fn unsettled(&self) -> BTreeSet<usize> {
-        let entries = self.with_fresh_rows.iter().map(|&position| &self.entries[position]);
-        entries
+        let states = self.with_fresh_rows.iter().map(|&position| &self.states[position]);
+        states
             .flat_map(|it| it.fresh.iter().map(|row| row[it.form.rule_register()].bits() as usize))
             .collect()
     }
 
     /// The rules that have given up their schema.
     pub fn without_schema(&self) -> impl Iterator<Item = usize> {
-        let entries = self.with_schema.iter().map(|&position| &self.entries[position]);
-        entries.filter(|entry| entry.former_shape.is_some()).map(|entry| entry.form.rules[0].0)
+        let states = self.with_schema.iter().map(|&position| &self.states[position]);
+        states.filter(|state| state.former_shape.is_some()).map(|state| state.form.rules[0].0)
     }
 
     /// The predicates that are both symmetric and transitive, but for `sameAs`, whose cliques are stored once.
@@ -172,7 +173,7 @@ impl<'a> Program<'a> {
 
     fn find_symmetric_and_transitive(&self) -> BTreeMap<Id, usize> {
         let (mut symmetric, mut transitive) = (BTreeSet::new(), BTreeMap::new());
-        for Entry { form, table, .. } in self.with_shape.iter().map(|&position| &self.entries[position]) {
+        for FormState { form, table, .. } in self.with_shape.iter().map(|&position| &self.states[position]) {
             match form.shape {
                 Shape::Symmetry { predicate } => symmetric.extend(table.iter().map(|row| row[predicate])),
                 Shape::Chain { carried, along } => {
@@ -199,7 +200,7 @@ impl<'a> Program<'a> {
     }
 
     pub(super) fn form_count(&self) -> usize {
-        self.entries.len()
+        self.states.len()
     }
 
     /// The forms whose instances have changed since this was last called.
@@ -209,7 +210,7 @@ impl<'a> Program<'a> {
 
     /// The instances for the settled rows of a form, and those for its fresh rows.
     pub(super) fn instances(&self, position: usize) -> [Vec<Instance>; 2] {
-        let Entry { form, table, fresh, .. } = &self.entries[position];
+        let FormState { form, table, fresh, .. } = &self.states[position];
         [Vec::from_iter(table.difference(fresh).cloned()), Vec::from_iter(fresh.iter().cloned())].map(
             |mut rows| {
                 rows.retain(|row| !self.is_closed(form.shape, row));
@@ -221,7 +222,7 @@ impl<'a> Program<'a> {
 
     /// Each form, with all its rows.
     pub(super) fn tables(&self) -> impl Iterator<Item = (&Form, Vec<Row>)> {
-        self.entries.iter().map(|entry| (&*entry.form, entry.table.iter().cloned().collect()))
+        self.states.iter().map(|state| (&*state.form, state.table.iter().cloned().collect()))
     }
 
     /// Groups the rows that can be planned for as one. Each pair of predicates in a chain gets plans of its own, since
@@ -251,12 +252,12 @@ impl<'a> Program<'a> {
 
     fn find_chains(&self) -> BTreeMap<Id, BTreeSet<Id>> {
         let mut chains = BTreeMap::<Id, BTreeSet<Id>>::new();
-        for entry in self.with_shape.iter().map(|&position| &self.entries[position]) {
-            match (entry.form.shape, entry.former_shape) {
+        for state in self.with_shape.iter().map(|&position| &self.states[position]) {
+            match (state.form.shape, state.former_shape) {
                 // Nobody knows what that one carries, so none counts as linear.
                 (_, Some(Shape::Chain { .. })) => return BTreeMap::new(),
                 (Shape::Chain { carried, along }, _) => {
-                    entry
+                    state
                         .table
                         .iter()
                         .for_each(|row| _ = chains.entry(row[carried]).or_default().insert(row[along]));
@@ -281,7 +282,7 @@ impl<'a> Program<'a> {
     }
 }
 
-impl Entry {
+impl FormState {
     /// Returns whether the table has changed.
     fn update(&mut self, constants: &Constants, broadcast: &Broadcast) -> bool {
         let rows = Vec::from_iter(self.form.constant_rows(constants));

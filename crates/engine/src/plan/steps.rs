@@ -53,6 +53,8 @@ pub(crate) struct Trigger {
     pub predicates: Option<Rc<[Id]>>,
     pub keys: Option<Vec<Id>>,
     pub grouping: Grouping,
+    /// Whether the head uses the value. If not, a key need not go on once that has been concluded.
+    pub binds_head: bool,
 }
 
 /// How many of a trigger's entries the steps are carried out for.
@@ -75,6 +77,12 @@ pub(crate) enum Action {
     Table(Rc<Index>),
     Test(Condition),
     Lookup(Probe),
+    /// If all these atoms' matches are at hand, goes on with each value that they have in common, at the step `after`.
+    /// Otherwise the next steps do the same by shipping rows.
+    Intersect {
+        probes: Vec<Probe>,
+        after: usize,
+    },
     /// Notes in `fewest` the number of matches and the `branch`, unless an earlier branch has fewer.
     Count {
         probe: Probe,
@@ -88,8 +96,11 @@ pub(crate) enum Action {
     },
     /// Goes to the owner of a literal, from where its text can go along to the next step.
     Visit(Register),
-    /// Goes to the owner of the last variable that is compared, and compares there.
-    Compare(Comparison),
+    /// Goes to the owner of the last variable that is compared, and compares there by the test of the `rule`.
+    Compare {
+        comparison: Comparison,
+        rule: Register,
+    },
 }
 
 #[derive(Debug)]
@@ -100,6 +111,8 @@ pub(crate) struct Step {
     /// Whether it depends only on the trigger's predicate and key, so that if it finds nothing, it will find nothing for
     /// the rest of that key.
     pub is_per_key: bool,
+    /// Whether it gives a value to a register of the head. If not, it need not go on once that has been concluded.
+    pub binds_head: bool,
     /// The registers that a row shipped to this step holds, in the order in which rows are sorted.
     pub row: Vec<Register>,
     /// Whether the last of those is the plan's set variable.
@@ -126,7 +139,7 @@ pub(crate) struct Plan {
     /// In how many slices of that variable's values the rows are expected to fit the memory.
     pub slices: f64,
     /// A look-up by the trigger's key, under a fixed predicate. The trigger can leap over the keys that it lacks.
-    pub leader: Option<usize>,
+    pub leapfrog_step: Option<usize>,
     /// The rules that it serves, and the register that says which one has matched.
     pub rules: Rc<[usize]>,
     pub rule: Register,

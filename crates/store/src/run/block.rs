@@ -7,7 +7,10 @@ use std::{borrow::Cow, hint::select_unpredictable};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Run, wanted::{HASH_FACTORS, hash}};
+use super::{
+    Run,
+    wanted::{HASH_FACTORS, hash},
+};
 use crate::{Entry, Flags, Id};
 
 pub(super) const BLOCK_ENTRIES: usize = 256;
@@ -126,7 +129,8 @@ impl<'a> Block<'a> {
     /// The index and the [`hash`] of each entry from `from` on.
     #[inline(always)]
     pub fn hashes(&self, from: usize) -> impl Iterator<Item = (usize, u64)> {
-        let (bytes, Record { predicate, bases, masks, shifts, offsets, record_bits }) = (&self.bytes[..], self.layout);
+        let (bytes, Record { predicate, bases, masks, shifts, offsets, record_bits }) =
+            (&self.bytes[..], self.layout);
         let base = hash([predicate.bits(), bases[0], bases[1]]);
         let factors = [HASH_FACTORS[1] << shifts[0], HASH_FACTORS[2] << shifts[1]];
         (from..self.entries).map(move |index| {
@@ -135,7 +139,8 @@ impl<'a> Block<'a> {
                 true => record >> offsets[1],
                 false => bits_from(bytes, index * record_bits + offsets[1]),
             };
-            let terms = [(record & masks[0]).wrapping_mul(factors[0]), (value & masks[1]).wrapping_mul(factors[1])];
+            let terms =
+                [(record & masks[0]).wrapping_mul(factors[0]), (value & masks[1]).wrapping_mul(factors[1])];
             (index, base.wrapping_add(terms[0]).wrapping_add(terms[1]))
         })
     }

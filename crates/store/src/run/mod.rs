@@ -11,7 +11,10 @@ use serde::{Deserialize, Serialize};
 
 use self::block::{Block, Header};
 pub use self::writer::RunWriter;
-pub(crate) use self::{cursor::Cursor, wanted::{WANTED_MAX, Wanted}};
+pub(crate) use self::{
+    cursor::Cursor,
+    wanted::{WANTED_MAX, Wanted},
+};
 use crate::{Entry, Error, Id, blocks::Blocks};
 
 /// Entries in rising order, one at most for each triple.

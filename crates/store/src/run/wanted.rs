@@ -10,7 +10,8 @@ pub(crate) const WANTED_MAX: usize = 1 << 10;
 const SLOTS_PER_TRIPLE: usize = 32;
 
 /// What predicate, key and value are multiplied by. The hash is the sum, so a block can work it out from its packed fields.
-pub(super) const HASH_FACTORS: [u64; 3] = [0xa076_1d64_78bd_642f, 0xd6e8_feb8_6659_fd93, 0x2c59_e377_9b97_f4a7];
+pub(super) const HASH_FACTORS: [u64; 3] =
+    [0xa076_1d64_78bd_642f, 0xd6e8_feb8_6659_fd93, 0x2c59_e377_9b97_f4a7];
 
 #[derive(Debug, Default)]
 pub(crate) struct Wanted<'e> {
