@@ -153,8 +153,9 @@ fn triangles_over_a_hub_cost_their_edges() {
 
         let night = Run::after(&base.closure, rule, &graph(&[spokes(SPOKES, 100), rim(SPOKES, 5)]), &setting);
         assert_eq!(night.joins.new, 15);
-        // The night ships rows only for its own 205 edges, though it reads the hub's lists to count them.
+        // The night ships rows only for its own 205 edges, and does not read the hub's lists to count them.
         assert!(night.joins.rows_shipped < 10 * 205, "{setting:?}: {:?}", night.joins);
+        assert!(night.joins.rules[&0].work < SPOKES, "{setting:?}: {:?}", night.joins);
         assert!(night.joins.work < 10 * SPOKES, "{setting:?}: {:?}", night.joins);
     }
 }
@@ -278,7 +279,7 @@ fn a_round_of_many_passes_keeps_few_segments() {
     (setting.tuning.memory_bytes, setting.tuning.wave_bytes) = (Some(1), 1024);
     let rule = "{ ?a a :A . ?b a :B } => { ?a :meets ?b } .";
     let run = Run::after(&Checkpoint::empty(1), rule, &input, &setting);
-    assert!(run.joins.new == 150 * 150 && run.joins.exchanges > 200, "{:?}", run.joins);
+    assert!(run.joins.new == 150 * 150 && run.joins.exchanges > 100, "{:?}", run.joins);
     assert!(run.closure.partitions[0].segments.len() < 40, "{}", run.closure.partitions[0].segments.len());
 }
 

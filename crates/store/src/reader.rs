@@ -111,6 +111,11 @@ impl<'a> Reader<'a> {
         u64::try_from(weights.sum::<i64>()).expect("each amendment follows the entry that it amends")
     }
 
+    /// How many entries, live or not, `span` has in blocks that lie wholly inside it, roughly. Reads none of those blocks.
+    pub fn entries_in_whole_blocks(&mut self, span: Span) -> usize {
+        self.cursors.iter_mut().map(|cursor| cursor.entries_in_whole_blocks(span)).sum()
+    }
+
     /// The predicates in `span` that have entries, live or not, in order.
     pub fn predicates(&mut self, mut span: Span) -> Vec<Id> {
         let mut predicates = Vec::new();

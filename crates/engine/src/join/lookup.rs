@@ -160,7 +160,7 @@ impl<'a> Lookup<'a> {
         self.read_on(site, probe);
     }
 
-    /// How many matches [`Lookup::fetch`] would give. A look-up is used either for this or for that.
+    /// How many matches [`Lookup::fetch`] would give, roughly if they are many. A look-up is used either for this or for that.
     #[inline]
     pub fn count(&mut self, site: &Site<'a>, probe: &Probe, wanted: Wanted, has_arrived: bool) -> usize {
         if !self.is_for(wanted) {
@@ -208,12 +208,19 @@ impl<'a> Lookup<'a> {
         true
     }
 
-    /// Returns false, and reads nothing, if the list is a long one that has been read before.
+    /// Returns false if the list is a long one whose length can be told without reading it. That is then among the `counts`.
     #[inline]
     fn fetch_unless_long(&mut self, site: &Site<'a>, probe: &Probe) -> bool {
         let Some(wanted) = self.wanted.filter(|wanted| !self.counts.contains_key(wanted)) else {
             return false;
         };
+        if let (Route::Here, [predicate, key, _]) = (self.route, wanted) {
+            let at_least = self.reader(site, probe).entries_in_whole_blocks(Span::key(predicate, key));
+            if at_least > 0 {
+                self.counts.insert(wanted, at_least);
+                return false;
+            }
+        }
         self.fetch(site, probe);
         self.counts.extend((self.matches.len() >= LONG_LIST).then_some((wanted, self.matches.len())));
         true

@@ -2,10 +2,10 @@
 
 use super::{
     Run,
-    block::{Block, gallop},
+    block::{BLOCK_ENTRIES, Block, gallop},
     wanted::Wanted,
 };
-use crate::{Entry, Flags};
+use crate::{Entry, Flags, Span};
 
 /// After this many searches a block is unpacked, since more are likely and they are then much cheaper.
 const PACKED_SEARCHES_MAX: usize = 8;
@@ -155,6 +155,12 @@ impl<'a> Cursor<'a> {
     #[inline]
     pub fn horizon(&self, blocks: usize) -> Entry {
         self.run.firsts.get(self.blocks_begun + blocks).copied().unwrap_or(Entry::END)
+    }
+
+    pub fn entries_in_whole_blocks(&mut self, span: Span) -> usize {
+        self.seek(span.start);
+        let ahead = &self.run.firsts[self.blocks_begun..];
+        gallop(0, ahead.len(), |block| ahead[block] < span.end).saturating_sub(1) * BLOCK_ENTRIES
     }
 
     /// The sum of [`Entry::weight`] over the entries before the bare `target`.
