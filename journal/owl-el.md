@@ -80,9 +80,13 @@ one of which shares its name with a class.
 
 **That made the Gene Ontology half as slow again**, though it has no individuals: 6.2 to 7.0 CPU seconds on four workers, against 4.3 to 4.6. Work by rule showed two causes.
 A declared class became a context a round later than before, so `el-intersection` met other deltas, and did 7.4 million units of work for 4.2. And a rule that reads
-`rdfs:subClassOf`, with a head for each end, fired twice for each pair shown. Now a declaration makes a context at once, and the join of `el-intersection` gets only
+`rdfs:subClassOf`, with a head for each end, fired twice for each pair shown. Now (d09834c) a declaration makes a context at once, and the join of `el-intersection` gets only
 those superclasses that are part of an intersection (3.1 million). All rules together do 12.6 million units where they did 16.0 before individuals, and derive 9.2 million
 facts for 8.2. That took 3.1 CPU seconds against 3.2 on one worker, and 4.5, 4.8 and 5.1 against 4.3, 4.5 and 3.7 on four, on a very busy machine.
+
+Thirteen more pairs of runs on four workers put the cost that remains at 10 to 25%. A profile points at the tables that every worker builds for itself: with `:propagates` gone,
+`el-existential` has all 23,811 `owl:onProperty` triples as its table. Keeping only the negative restrictions in it gave 4.3 CPU seconds for 4.5, against 3.7 before
+individuals. That is within the noise, so it was not kept.
 
 ## Time on the Gene Ontology
 From N-Triples to a written answer, at a2796fd. Three runs each, in turn, held to the same four cores. The machine's load was 100 to 150 on 32

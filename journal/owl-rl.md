@@ -85,7 +85,7 @@ All other rules follow what is new. The two that do not were diagnosed from the 
 - `prp-npa` does as much work as there are old triples with the target that the new negative assertions name.
 
 **A key of three was a cliff**, in a rebuild too. Helper facts began at the last two properties, and `(number country sex)` is an ordinary key.
-Now a key of three is one rule, and helper facts begin at the last three. The work of `prp-key`, on two workers:
+Now (970fa6f) a key of three is one rule, and helper facts begin at the last three. The work of `prp-key`, on two workers:
 
 | key | individuals | before | after |
 |---|---|---|---|
