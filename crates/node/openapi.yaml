@@ -77,6 +77,14 @@ paths:
         "404": { $ref: "#/components/responses/Unpublished" }
         "410": { $ref: "#/components/responses/Dropped" }
         default: { $ref: "#/components/responses/Problem" }
+  /prefixes:
+    get:
+      summary: The prefixes that are well known, or that a batch has declared
+      responses:
+        "200":
+          description: The namespace of each. A prefix keeps its first meaning.
+          content: { application/json: { schema: { type: object, additionalProperties: { type: string } } } }
+        default: { $ref: "#/components/responses/Problem" }
 
   /runs:
     post:
@@ -612,6 +620,7 @@ components:
         graph: { type: [string, "null"], description: The one that the request named. }
         sender: { type: string, description: The address that it came from. Empty if it was saved by 0.1. }
         saved_ms: { type: integer, description: Unix time. }
+        prefixes: { type: object, additionalProperties: { type: string }, description: Those that it was the first to declare. }
     ListedBatch:
       type: object
       required: [batch, triples, version, sequence, kind, graph, sender, saved_ms, bytes, withdrawn]
@@ -621,6 +630,7 @@ components:
         graph: { $ref: "#/components/schemas/Source/properties/graph" }
         sender: { $ref: "#/components/schemas/Source/properties/sender" }
         saved_ms: { $ref: "#/components/schemas/Source/properties/saved_ms" }
+        prefixes: { $ref: "#/components/schemas/Source/properties/prefixes" }
         bytes: { type: integer, description: The size of one copy. }
         batch: { type: string }
         triples: { type: integer }

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Prefixes;
+
 /// The acknowledgement of `PUT /batches/{id}`, and the answer to `GET /batches/{id}`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
@@ -40,6 +42,8 @@ pub struct Source {
     pub sender: String,
     /// When it was saved, in Unix time.
     pub saved_ms: u64,
+    /// The prefixes that it was the first to declare.
+    pub prefixes: Prefixes,
 }
 
 /// What purges have made of a batch that was saved before them. It can no longer be withdrawn.

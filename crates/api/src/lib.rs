@@ -5,12 +5,14 @@
 mod backup;
 mod batches;
 mod changes;
+mod prefixes;
 mod run;
 mod status;
 
 pub use backup::{History, PastBatch, PastVersion, Restore};
 pub use batches::{Batch, BatchKind, Graphs, ListedBatch, ListedGraph, Purged, Source, Withdrawal};
 pub use changes::{Changes, Clique, Contradictions, IgnoredConstruct, PredicateChange};
+pub use prefixes::Prefixes;
 pub use run::{Attempt, Derivations, Load, Phase, Round, Run, RunStarted, RunState};
 use serde::{Deserialize, Serialize};
 pub use status::{NodeStatus, Status};

@@ -172,7 +172,10 @@ impl Catalog {
                 if batch.withdrawn.is_some() { Vec::new() } else { self.chunks_to_load(&id).to_vec() };
             let triples_left = chunks.iter().map(|chunk| chunk.triples).sum();
             let purged = Purged { triples_sent: batch.triples(), triples_left, version: Some(version) };
-            self.batches.insert(id, Arc::new(Batch { chunks, purged: Some(purged), ..Batch::clone(&batch) }));
+            let mut batch = Batch { chunks, purged: Some(purged), ..Batch::clone(&batch) };
+            // A namespace may spell out a term that is being erased.
+            batch.source.prefixes.0.clear();
+            self.batches.insert(id, Arc::new(batch));
         }
         self.purge = None;
         self.drop_all_before(version);

@@ -65,17 +65,23 @@ fn explain_understands_a_name_or_says_that_it_does_not() {
     let cluster = Cluster::start(TESSERA, 1);
     let obo = "http://purl.obolibrary.org/obo/";
     let fact = SCHEMA.replace("x:Gene", &format!("{obo}OBI_0000655")).replace("x:Locus", "http://e/Material");
+    let file = cluster.directory().join("names.ttl");
+    fs::write(&file, "@prefix mine: <http://e/> . mine:Material <http://www.w3.org/2000/01/rdf-schema#label> 'Some stuff' .").unwrap();
+    cluster.tessera(&["ingest", file.to_str().unwrap()]);
     publish(&cluster, &[("obi", &fact)]);
+    let found = cluster.tessera(&["search", "STUF", "some"]);
+    assert!(found.contains("mine:Material") && found.contains("rdfs:label"), "{found}");
     // (the object and any options, the exit status, what is said)
     let cases = [
         ("http://e/Material", 0, "in batch obi"),
         ("e:Material --prefix e=http://e/", 0, "in batch obi"),
+        ("mine:Material", 0, "in batch obi"),
         ("e:Material", 2, "--prefix e=IRI"),
         ("Material", 2, "is not a term"),
         ("<e:Material>", 2, "does not hold"),
     ];
     for (object, status, said) in cases {
-        let arguments = format!("explain obo:OBI_0000655 rdfs:subClassOf {object}");
+        let arguments = format!("explain OBI:0000655 rdfs:subClassOf {object}");
         let output = cluster.command(&Vec::from_iter(arguments.split(' '))).output().unwrap();
         let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
         assert!(output.status.code() == Some(status) && text.contains(said), "{object}: {text}");

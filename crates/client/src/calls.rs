@@ -76,6 +76,11 @@ impl Client {
         })
     }
 
+    /// The prefixes that are well known, or were declared in a batch.
+    pub fn prefixes(&self) -> Result<tessera_api::Prefixes, Error> {
+        self.call(Method::GET, &["prefixes"], |request| request)
+    }
+
     /// The withdrawal of the batch `id`, if there has been one.
     pub fn withdrawal(&self, id: &str) -> Result<Option<Withdrawal>, Error> {
         self.find(&["batches", id, "withdrawal"])

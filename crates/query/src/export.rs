@@ -13,11 +13,12 @@ use tessera_rdf::{Fingerprint, Kind};
 use tessera_store::{Id, Order, Span};
 
 use crate::{
-    Closure, Reply, Request, View,
+    Closure, View,
     error::Result,
     names::{Names, SAME_AS},
     owner::visible,
-    shards::expect_reply,
+    search::WAVE_ROWS,
+    totals::Counting,
 };
 
 const WRITE_BYTES: usize = 1 << 18;
@@ -84,23 +85,21 @@ impl Closure {
         Ok(lines.into_iter().sum())
     }
 
-    /// The number of lines that [`Closure::export`] would write. It reads the triples only for the expanded
-    /// form of a closure with cliques, and even then multiplies their sizes instead of listing them.
-    pub fn count(&self, form: Form, threads: usize) -> Result<u64> {
-        let census = self.all_partitions().into_iter().map(|partition| (partition, Request::Census));
-        let (mut facts, mut members) = (0, 0);
-        for reply in self.ask(census.collect())? {
-            expect_reply!(reply, Reply::Census { visible, aliases } => {
-                facts += visible;
-                members += aliases;
-            });
+    /// The number of lines that [`Closure::export`] would write.
+    pub fn count(&self, form: Form) -> Result<u64> {
+        if form == Form::Canonical {
+            return self.census().map(|(facts, aliases)| facts + aliases);
         }
-        if form == Form::Canonical || members == 0 {
-            return Ok(facts + members);
-        }
-        let counts =
-            in_parallel(&self.all_partitions(), threads, |partition| self.count_expanded(partition))?;
-        Ok(counts.into_iter().sum())
+        let everything =
+            Counting { view: View::Expanded, predicate: None, by: None, is_exact: true, largest: None };
+        let mut lines = 0;
+        self.totals(everything, WAVE_ROWS, &mut |totals| {
+            let names = self.names(View::Expanded, totals.iter().map(|total| total.predicate).collect())?;
+            lines +=
+                totals.iter().map(|it| it.count * iris(&names, it.predicate).count() as u64).sum::<u64>();
+            Ok(())
+        })?;
+        Ok(lines)
     }
 
     /// The fingerprint of the canonical lines that come from `partitions`. Those of all partitions merge into
@@ -152,21 +151,6 @@ impl Closure {
                 .iter()
                 .try_for_each(|&[member, _, head]| take([names.one(member), SAME_AS, names.one(head)]))
         })
-    }
-
-    fn count_expanded(&self, partition: usize) -> Result<u64> {
-        let mut lines = 0;
-        self.for_each_page(partition, visible(), |triples| {
-            let predicates = self.names(View::Expanded, terms_of(triples, &[1]))?;
-            let sizes = self.sizes(View::Expanded, terms_of(triples, &[0, 2]).into_iter())?;
-            for alike in triples.chunk_by(|one, other| one[1] == other[1]) {
-                let pairs: u64 =
-                    alike.iter().map(|&[subject, _, object]| sizes.of(subject) * sizes.of(object)).sum();
-                lines += pairs * iris(&predicates, alike[0][1]).count() as u64;
-            }
-            Ok(())
-        })?;
-        Ok(lines)
     }
 
     /// Hands `take` the triples of `span`, some at a time, with the names of the terms at `positions`.

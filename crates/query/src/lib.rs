@@ -1,7 +1,7 @@
 //! Reads one version of a closure: look-ups, export and SPARQL. Knows nothing of sockets, files or clocks.
 //!
 //! A [`Closure`] does everything by sending batches of [`Request`]s through [`Shards`]. The owner of a
-//! partition [`answer`]s each from that partition alone, in bounded time, and remembers nothing. So any copy
+//! partition [`answer`]s each from that partition alone, in bounded time, and remembers nothing of it. So any copy
 //! can take over at any moment, and a reader that stops asking has cancelled its work everywhere.
 
 mod bulk;
@@ -15,6 +15,7 @@ mod export;
 mod graph_sizes;
 mod graphs;
 mod ignored;
+mod labels;
 mod names;
 mod owner;
 mod recent;
@@ -22,6 +23,7 @@ mod search;
 mod shards;
 pub mod sparql;
 mod statistics;
+mod totals;
 
 pub use cliques::CliqueCache;
 pub use closure::{Closure, View};
@@ -30,5 +32,5 @@ pub use error::Error;
 pub use export::Form;
 pub use graph_sizes::GraphPage;
 pub use names::Names;
-pub use owner::answer;
+pub use owner::{AliasCounts, answer};
 pub use shards::{LocalShards, Reply, Request, Shards};

@@ -18,6 +18,7 @@ use crate::{
     names::{SAME_AS, Texts},
     recent::UNASKED_MAX,
     shards::expect_reply,
+    totals::{Counting, Total},
 };
 
 /// The first wave of a reader that wants every answer: enough to ask every partition at once.
@@ -47,6 +48,8 @@ pub(crate) struct Search {
     pub folded: Vec<usize>,
     /// Whether that number matters. If not, owners unbind every folded variable.
     pub counted: bool,
+    /// If it is known that only so many values are of interest: those with the most matches.
+    pub largest: Option<usize>,
     /// How many matches of the last pattern are enough for one binding, in each partition.
     pub matches_max: Option<usize>,
     /// Variables whose terms the reader will ask about, which their owners may [spare it](crate::recent).
@@ -56,6 +59,44 @@ pub(crate) struct Search {
 impl Search {
     pub fn matches_max_at(&self, stage: usize) -> Option<usize> {
         self.matches_max.filter(|_| stage + 1 == self.patterns.len())
+    }
+
+    /// If it is for one pattern whose ends are different variables, of which one or both are folded, then the
+    /// matches need not be read.
+    fn as_counting(&self) -> Option<Counting> {
+        let [[start @ Slot::Variable(subject), middle, end @ Slot::Variable(object)]] = self.patterns[..]
+        else {
+            return None;
+        };
+        let by = match [subject, object].map(|variable| self.folded.contains(&variable)) {
+            [true, true] => None,
+            [true, false] => Some(Order::ByObject),
+            [false, true] => Some(Order::BySubject),
+            [false, false] => return None,
+        };
+        let predicate = if let Slot::Constant(id) = middle { Some(id) } else { None };
+        let largest = self.largest.filter(|_| predicate.is_some() && by.is_some());
+        let differ = start != end && middle != start && middle != end;
+        (differ && self.view != View::Asserted && self.matches_max.is_none()).then_some(Counting {
+            view: self.view,
+            predicate,
+            by,
+            is_exact: self.counted,
+            largest,
+        })
+    }
+
+    /// The matches that `total` stands for.
+    fn found(&self, counting: Counting, total: Total, ids: Vec<Option<Id>>) -> Found {
+        let mut binding = Binding { ids, seed: 0 };
+        let [subject, predicate, object] = self.patterns[0];
+        let end = if counting.by == Some(Order::BySubject) { subject } else { object };
+        for (slot, id) in [(predicate, Some(total.predicate)), (end, total.end)] {
+            if let Slot::Variable(variable) = slot {
+                binding.ids[variable] = id;
+            }
+        }
+        Found { stage: 1, binding, count: total.count }
     }
 }
 
@@ -138,7 +179,16 @@ impl Closure {
     /// A search for `patterns` that folds nothing and finds everything.
     pub(crate) fn search_for(&self, view: View, patterns: Vec<[Slot; 3]>) -> Result<Search> {
         let (aliases_as, folded, named) = (self.aliases_as(view)?, Vec::new(), Vec::new());
-        Ok(Search { view, aliases_as, patterns, folded, counted: true, matches_max: None, named })
+        Ok(Search {
+            view,
+            aliases_as,
+            patterns,
+            folded,
+            counted: true,
+            largest: None,
+            matches_max: None,
+            named,
+        })
     }
 
     /// The predicate under which the records of cliques show in `view`, if they do.
@@ -154,6 +204,15 @@ impl Closure {
         wave_rows: usize,
         take: &mut dyn FnMut(Vec<Found>) -> Result<()>,
     ) -> Result<()> {
+        if let Some(counting) =
+            search.as_counting().filter(|_| matches!(&seeds[..], [only] if only.iter().all(Option::is_none)))
+        {
+            return self.totals(counting, wave_rows, &mut |totals| {
+                take(
+                    totals.into_iter().map(|total| search.found(counting, total, seeds[0].clone())).collect(),
+                )
+            });
+        }
         let bindings = seeds.into_iter().enumerate().map(|(seed, ids)| Binding { ids, seed }).collect();
         self.extend(&Arc::new(search), 0, bindings, wave_rows, take)
     }

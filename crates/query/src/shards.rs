@@ -5,15 +5,17 @@ use tessera_rdf::Terms;
 use tessera_store::{Entry, Id, Layout, Order, Partition, Span};
 
 use crate::{
-    Error, View, answer,
+    AliasCounts, Error, View, answer,
     changes::Survey,
     graph_sizes::GraphSizes,
     graphs::{QuadPage, QuadRequest},
+    labels::{LabelsPage, LabelsRequest},
     names::Texts,
     recent::{Glances, Glimpse},
     search::{Page, PageRequest},
     sparql::Sieve,
     statistics::Estimate,
+    totals::{TotalsPage, TotalsRequest},
 };
 
 /// The partitions of one version, wherever they are.
@@ -64,6 +66,18 @@ pub enum Request {
     Search(PageRequest),
     /// A page of the quads that match some patterns.
     Quads(QuadRequest),
+    /// A page of one of the sums that make up a count.
+    Totals(TotalsRequest),
+    /// The labels with some words, among a page of the terms.
+    Labels(LabelsRequest),
+}
+
+impl Request {
+    /// Whether it may go through millions of entries or terms, for a short reply.
+    pub fn is_long(&self) -> bool {
+        matches!(self, Self::Labels(_))
+            || matches!(self, Self::Totals(request) if request.reads_cliques() || request.is_reduced())
+    }
 }
 
 /// The answer to the [`Request`] of the same name.
@@ -110,9 +124,18 @@ pub enum Reply {
     Search(Page),
     /// The matches, and where to go on.
     Quads(QuadPage),
+    /// The totals, and where to go on.
+    Totals(TotalsPage),
+    /// The shortest, and where to go on.
+    Labels(LabelsPage),
 }
 
 impl Reply {
+    /// Whether [`Closure::fold_ends`](crate::Closure::fold_ends) has something to do.
+    pub fn awaits_sizes(&self) -> bool {
+        matches!(self, Self::Totals(page) if page.awaits_sizes)
+    }
+
     /// About how many entries and terms the owner had to look at.
     pub fn work(&self) -> usize {
         match self {
@@ -132,6 +155,8 @@ impl Reply {
             Self::Survey(survey) => survey.triples.len() + survey.aliases.len(),
             Self::Search(page) => page.work,
             Self::Quads(page) => page.work,
+            Self::Totals(page) => page.work,
+            Self::Labels(page) => page.work,
         }
     }
 }
@@ -158,8 +183,9 @@ pub struct LocalShards {
 
 impl Shards for LocalShards {
     fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error> {
-        let reply =
-            |(index, request): &(usize, _)| answer(&self.layout, &self.partitions[*index], None, request);
+        let reply = |(index, request): &(usize, _)| {
+            answer(&self.layout, &self.partitions[*index], None, &AliasCounts::default(), request)
+        };
         Ok(requests.iter().map(reply).collect::<Result<_, _>>()?)
     }
 }

@@ -5,7 +5,7 @@
 use std::io::{BufRead, BufReader, Read};
 
 use crate::document::Document;
-use crate::{Budget, Chunk, Compression, Error, Format, LINE_BYTES_MAX, Room, Scope, lines};
+use crate::{Budget, Chunk, Compression, Error, Format, LINE_BYTES_MAX, Opening, Room, Scope, lines};
 
 /// About 250,000 triples.
 const PIECE_BYTES: usize = 32 << 20;
@@ -17,6 +17,8 @@ pub struct Pieces<'a> {
     rest: Option<Rest<'a>>,
     piece_bytes: usize,
     room: Room,
+    /// For the prefixes that it declares.
+    pub opening: Opening,
 }
 
 enum Rest<'a> {
@@ -61,15 +63,15 @@ impl<'a> Pieces<'a> {
         scope: Scope,
         budget: &Budget,
     ) -> Self {
-        let room = budget.room();
+        let (room, opening) = (budget.room(), Opening::default());
         let text = compression.unpack_in(stream, room.another());
         let rest = if format.is_line_based() {
             let begun = (Vec::new(), room.another());
             Rest::Lines(Lines { stream: BufReader::new(text), format, scope, lines_before: 0, begun })
         } else {
-            Rest::Document(Document::new(text, format, scope, room.another()))
+            Rest::Document(Document::new(opening.of(text), format, scope, room.another()))
         };
-        Self { rest: Some(rest), piece_bytes: PIECE_BYTES, room }
+        Self { rest: Some(rest), piece_bytes: PIECE_BYTES, room, opening }
     }
 
     /// Cuts after about `bytes` of N-Triples, rather than 32 MiB.

@@ -1,31 +1,24 @@
 //! `tessera explain`
 
+use std::io::{self, BufRead, IsTerminal, Write};
+
+use tessera_api::Prefixes;
 use tessera_client::Method;
 
 use crate::connection::Connection;
 use crate::exit::bad_input;
 use crate::output::Output;
 
-/// The prefixes that need no `--prefix`.
-const PREFIXES: [(&str, &str); 6] = [
-    ("rdf", "http://www.w3.org/1999/02/22-rdf-syntax-ns#"),
-    ("rdfs", "http://www.w3.org/2000/01/rdf-schema#"),
-    ("owl", "http://www.w3.org/2002/07/owl#"),
-    ("xsd", "http://www.w3.org/2001/XMLSchema#"),
-    ("skos", "http://www.w3.org/2004/02/skos/core#"),
-    ("obo", "http://purl.obolibrary.org/obo/"),
-];
-
 #[derive(clap::Args)]
 pub struct Args {
-    /// A term as in N-Triples, such as '<http://example.org/a>', or a prefixed name, such as obo:BFO_0000040.
+    /// A term as in N-Triples, such as '<http://example.org/a>', or a prefixed name, such as rdf:type or GO:0005634.
     /// An IRI with :// may go without its brackets
     subject: String,
     /// Likewise
     predicate: String,
     /// Likewise, or a literal such as '"text"@en'
     object: String,
-    /// A prefix beside rdf, rdfs, owl, xsd, skos and obo; may be repeated
+    /// A prefix beside the well-known ones and those of the ingested files; may be repeated
     #[arg(long = "prefix", value_name = "NAME=IRI", value_parser = parse_prefix)]
     prefixes: Vec<(String, String)>,
     /// The version to ask [default: the latest]
@@ -39,17 +32,29 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let term = |text| in_n_triples(text, &args.prefixes);
+    let client = args.connection.client()?;
+    let mut prefixes = client.prefixes()?;
+    prefixes.0.extend(args.prefixes);
+    let term = |text| in_n_triples(text, &prefixes);
     let mut query =
         vec![("s", term(&args.subject)?), ("p", term(&args.predicate)?), ("o", term(&args.object)?)];
     query.extend(args.version.map(|version| ("version", version.to_string())));
     let accept = if args.json { "application/json" } else { "text/plain" };
-    let client = args.connection.client()?;
     let mut proof =
         client.open(Method::GET, &["explain"], |request| request.query(&query).header("accept", accept))?;
     let mut output = Output::stdout();
-    std::io::copy(&mut proof, &mut output)?;
+    if args.json || !io::stdout().is_terminal() {
+        io::copy(&mut proof, &mut output)?;
+    } else {
+        proof.lines().try_for_each(|line| writeln!(output, "{}", shortened(&line?, &prefixes)))?;
+    }
     output.finish()
+}
+
+/// A line of a proof, with prefixed names in its triple.
+fn shortened(line: &str, prefixes: &Prefixes) -> String {
+    let (indent, step) = line.split_at(line.len() - line.trim_start().len());
+    indent.to_owned() + &Vec::from_iter(step.splitn(4, ' ').map(|term| prefixes.shorten(term))).join(" ")
 }
 
 fn parse_prefix(text: &str) -> Result<(String, String), &'static str> {
@@ -58,17 +63,13 @@ fn parse_prefix(text: &str) -> Result<(String, String), &'static str> {
 }
 
 /// `a:b` could be an IRI too, but to guess so would turn a mistyped prefix into a fact that does not hold.
-fn in_n_triples(term: &str, declared: &[(String, String)]) -> anyhow::Result<String> {
+fn in_n_triples(term: &str, prefixes: &Prefixes) -> anyhow::Result<String> {
     if term.starts_with(['<', '"']) || term.starts_with("_:") {
         return Ok(term.to_owned());
     }
-    let declared = declared.iter().map(|(name, iri)| (name.as_str(), iri.as_str()));
-    let namespace = |prefix| declared.chain(PREFIXES).find(|(name, _)| *name == prefix);
     match term.split_once(':') {
         Some((_, rest)) if rest.starts_with("//") => Ok(format!("<{term}>")),
-        Some((prefix, local)) if let Some((_, iri)) = namespace(prefix) => {
-            Ok(format!("<{iri}{}>", local.replace('\\', "")))
-        }
+        _ if let Some(iri) = prefixes.expand(term) => Ok(format!("<{iri}>")),
         Some((prefix, _)) => Err(bad_input(format!(
             "the prefix of {term} is not known: add --prefix {prefix}=IRI, or write '<{term}>' if that is the whole IRI"
         ))),

@@ -21,6 +21,7 @@ mod reason;
 mod reference;
 mod report;
 mod run;
+mod search;
 mod status;
 mod token;
 mod up;
@@ -57,6 +58,8 @@ pub enum Command {
     Status(status::Args),
     /// Ask a SPARQL query
     Query(query::Args),
+    /// Find things by their labels and synonyms
+    Search(search::Args),
     /// Measure latency under a steady load of checked queries, on a cluster that holds generated data
     QueryLoad(query_load::Args),
     /// Write the closure of a version as N-Triples
@@ -106,6 +109,7 @@ impl Command {
             Self::Report(args) => report::run(args),
             Self::Status(args) => status::run(args),
             Self::Query(args) => query::run(args),
+            Self::Search(args) => search::run(args),
             Self::QueryLoad(args) => query_load::run(args),
             Self::Export(args) => export::run(args),
             Self::Diff(args) => export::diff(args),

@@ -12,7 +12,7 @@ use crate::output::{Output, print};
 use crate::table::table;
 use crate::units::count;
 
-const TSV: &str = "text/tab-separated-values";
+pub const TSV: &str = "text/tab-separated-values";
 /// A long answer is shown as one table after another, so that it needs no more memory than this.
 const TABLE_ROWS: usize = 1000;
 
@@ -82,7 +82,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 /// Prints the answer to `query` for a person.
 pub fn show(client: &Client, query: &Query) -> anyhow::Result<()> {
-    let started = Instant::now();
+    show_timed_from(Instant::now(), client, query)
+}
+
+/// The same, for the last of several queries.
+pub fn show_timed_from(started: Instant, client: &Client, query: &Query) -> anyhow::Result<()> {
     let answer = client.query(query, accept(None))?;
     if answer.media_type() != TSV {
         return copy(answer);
@@ -93,8 +97,9 @@ pub fn show(client: &Client, query: &Query) -> anyhow::Result<()> {
     if matches!(headings.as_str(), "true" | "false") {
         return print(headings);
     }
-    let (headings, prefixes) = (Vec::from_iter(headings.split('\t')), prefixes(&query.query));
-    let cells = |line: &String| line.split('\t').map(|term| abbreviate(term, &prefixes)).collect();
+    let (headings, mut prefixes) = (Vec::from_iter(headings.split('\t')), client.prefixes()?);
+    prefixes.0.extend(declared_in(&query.query));
+    let cells = |line: &String| line.split('\t').map(|term| prefixes.shorten(term)).collect();
     let (mut output, mut rows) = (Output::stdout(), 0);
     loop {
         let page: Vec<String> = lines.by_ref().take(TABLE_ROWS).collect::<Result<_, _>>()?;
@@ -130,32 +135,18 @@ fn accept(format: Option<Format>) -> &'static str {
     }
 }
 
-/// The prefixes that `query` starts with, as (`name:`, namespace).
-fn prefixes(query: &str) -> Vec<(&str, &str)> {
-    let declarations = query.split('>').filter_map(|declaration| {
+/// The prefixes that `query` starts with, and their namespaces.
+fn declared_in(query: &str) -> impl Iterator<Item = (String, String)> {
+    query.split('>').filter_map(|declaration| {
         let (head, namespace) = declaration.rsplit_once('<')?;
         let mut words = head.split_whitespace().rev();
-        let (name, keyword) = (words.next()?, words.next()?);
-        keyword.eq_ignore_ascii_case("prefix").then_some((name, namespace))
-    });
-    declarations.collect()
-}
-
-fn abbreviate(term: &str, prefixes: &[(&str, &str)]) -> String {
-    let iri = term.strip_prefix('<').and_then(|rest| rest.strip_suffix('>'));
-    let names = prefixes
-        .iter()
-        .filter_map(|(name, namespace)| Some(format!("{name}{}", iri?.strip_prefix(namespace)?)));
-    names.min_by_key(String::len).unwrap_or_else(|| term.to_owned())
+        let (prefix, keyword) = (words.next()?.strip_suffix(':')?, words.next()?);
+        keyword.eq_ignore_ascii_case("prefix").then(|| (prefix.to_owned(), namespace.to_owned()))
+    })
 }
 
 #[test]
 fn a_table_uses_the_prefixes_of_its_query() {
-    let prefixes =
-        prefixes("PREFIX : <http://e/>\nprefix deep:<http://e/a/longer/> ASK { <http://f/a> ?p ?o }");
-    let cases =
-        [("<http://e/a>", ":a"), ("<http://e/a/longer/b>", "deep:b"), ("<http://f/a>", "<http://f/a>")];
-    for (term, shown) in cases {
-        assert_eq!(abbreviate(term, &prefixes), shown);
-    }
+    let found = declared_in("PREFIX : <http://e/>\nprefix deep:<http://e/a/> ASK { <http://f/a> ?p ?o }");
+    assert!(found.map(|(prefix, it)| format!("{prefix}={it}")).eq(["=http://e/", "deep=http://e/a/"]));
 }

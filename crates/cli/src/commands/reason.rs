@@ -75,7 +75,7 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     }
     let form = if problem.canonical { Form::Canonical } else { Form::Expanded };
     if problem.count {
-        writeln!(output, "{}", closure.count(form, workers)?)?;
+        writeln!(output, "{}", closure.count(form)?)?;
     }
     if problem.fingerprint {
         writeln!(output, "{}", closure.fingerprint(&closure.all_partitions(), workers)?)?;

@@ -269,3 +269,19 @@ fn a_purge_erases_what_an_update_wrote_just_before_it_was_refused() {
     site.tessera(&["admin", "purge"]);
     (0..3).for_each(|node| assert_erased(&site.data(node)));
 }
+
+#[test]
+fn a_purge_erases_a_term_that_a_prefix_spelled_out() {
+    let site = Site::start(3);
+    let declaration = format!("@prefix donor: <x:{}> .", ERASED[0]);
+    assert_eq!(site.put("consent", "text/turtle", &format!("{declaration} donor: <x:p> 1 .")).status, 201);
+    site.run(false);
+    assert!(site.ask("GET", "/prefixes", &[])["donor"].is_string());
+    site.ask("DELETE", "/batches/consent", &[]);
+    site.tessera(&["admin", "purge"]);
+    (0..3).for_each(|node| assert_erased(&site.data(node)));
+    assert!(site.ask("GET", "/prefixes", &[])["donor"].is_null());
+
+    assert_eq!(site.put("prefixes", "text/turtle", "@prefix donor: <x:other/> .").status, 201);
+    assert_eq!(site.ask("GET", "/prefixes", &[])["donor"], "x:other/");
+}

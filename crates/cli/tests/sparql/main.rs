@@ -2,6 +2,7 @@
 
 mod clients;
 mod endpoint;
+mod first_questions;
 mod manifest;
 mod protocol;
 mod replicas;

@@ -108,6 +108,10 @@ impl HistoryFile {
     pub fn record(&mut self, replica: &Replica) -> io::Result<()> {
         let changes = records(replica.rank(), &self.catalog, &replica.catalog);
         self.at = changes.last().map(|record| record.at).or(self.at);
+        // The records that a purge supersedes hold prefixes, which it must erase.
+        if self.catalog.last_purge != replica.catalog.last_purge {
+            self.file = None;
+        }
         (self.catalog, self.is_in_doubt) = (replica.catalog.clone(), false);
         if !self.earlier.is_empty() && !self.catalog.is_incomplete() {
             (self.earlier, self.file) = (Vec::new(), None);

@@ -12,6 +12,7 @@ mod backup;
 mod content;
 mod content_hash;
 mod copies;
+mod prefixes;
 mod purge;
 mod upload;
 mod write;
@@ -28,7 +29,7 @@ use axum::{Extension, Json, Router};
 use serde::Deserialize;
 use tessera_api::{Batch, BatchKind, ListedBatch, Withdrawal};
 use tessera_catalog::{Command, Outcome};
-use tessera_rdf::{Budget, Chunk, Compression, Format, Piece, Pieces, Scope};
+use tessera_rdf::{Budget, Chunk, Compression, Format, Opening, Piece, Pieces, Scope};
 use tokio::sync::Semaphore;
 
 pub(crate) use self::backup::describe_history;
@@ -118,7 +119,7 @@ impl Intake {
             new.kind = BatchKind::Patch;
         }
         let pieces = Pieces::new(self.reader(body), format, compression, scope, &self.memory);
-        self.upload(new, pieces.map(|piece| Ok(piece?))).await
+        self.upload(new, pieces.opening.clone(), pieces.map(|piece| Ok(piece?))).await
     }
 
     /// The same for chunks, which are asked for on a thread that may block.
@@ -127,7 +128,7 @@ impl Intake {
         new: NewBatch,
         chunks: impl Iterator<Item = Result<Chunk, Problem>> + Send + 'static,
     ) -> Result<(bool, Batch), Problem> {
-        self.upload(new, self.pieces_of(chunks)).await
+        self.upload(new, Opening::default(), self.pieces_of(chunks)).await
     }
 
     fn pieces_of<I>(&self, chunks: I) -> impl Iterator<Item = Result<Piece, Problem>> + use<I>
@@ -145,6 +146,7 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
         .route("/batches", get(list))
         .route("/batches/{id}", put(save).get(look_up).delete(withdraw))
         .route("/batches/{id}/withdrawal", get(look_up_withdrawal))
+        .route("/prefixes", get(prefixes::list))
         .route("/admin/purge", post(purge::accept))
         .merge(backup::routes())
 }

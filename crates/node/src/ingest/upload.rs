@@ -13,7 +13,7 @@ use tessera_api::{Batch, BatchKind, Source};
 use tessera_catalog::{Command, FileId, JobId, NewChunk, NewFile, Outcome, Purpose, Refusal, Upload};
 use tessera_consensus::{Error, OpenJob};
 use tessera_faults::failpoint;
-use tessera_rdf::{Chunk, Piece};
+use tessera_rdf::{Chunk, Opening, Piece};
 use tokio::sync::{OwnedSemaphorePermit, SemaphorePermit};
 use tokio_util::io::{StreamReader, SyncIoBridge};
 use tokio_util::task::AbortOnDropHandle;
@@ -21,7 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::content::Content;
 use super::content_hash::ContentHash;
 use super::copies::{counted, too_few_machines};
-use super::{Intake, NewBatch};
+use super::{Intake, NewBatch, prefixes};
 use crate::files::label_of;
 use crate::http::Problem;
 
@@ -59,11 +59,12 @@ impl Intake {
     pub(super) async fn upload(
         self: &Arc<Self>,
         new: NewBatch,
+        opening: Opening,
         pieces: impl Iterator<Item = Result<Piece, Problem>> + Send + 'static,
     ) -> Result<(bool, Batch), Problem> {
         let content = Content::new(new.kind, new.scope()?.default_graph(), self.blank_memory.clone());
         let (_turn, job, underway) = self.begin(&new.id, content).await?;
-        let outcome = self.receive(new, pieces, underway).await;
+        let outcome = self.receive(new, opening, pieces, underway).await;
         // A purge spares the chunks of open jobs, and may be the next thing that the client asks for.
         if let Some(job) = job.filter(|_| outcome.as_ref().is_err_and(Problem::is_client_error)) {
             job.close().await;
@@ -74,11 +75,12 @@ impl Intake {
     async fn receive(
         self: &Arc<Self>,
         new: NewBatch,
+        opening: Opening,
         pieces: impl Iterator<Item = Result<Piece, Problem>> + Send + 'static,
         underway: Arc<Underway>,
     ) -> Result<(bool, Batch), Problem> {
         let NewBatch { id, kind, graph, sender, if_match, is_patient } = new;
-        let source = Source { kind, graph, sender, saved_ms: 0 };
+        let source = Source { kind, graph, sender, ..Source::default() };
         if underway.job.is_none() {
             let (sent, _) = self.digest_all(pieces, &underway, AS_IT_IS).await?;
             return self.repeat(&id, ContentHash::new(&source).followed_by(sent).to_bytes()).await;
@@ -88,8 +90,8 @@ impl Intake {
             return Err(Refusal::Purging.into());
         }
 
-        let opening = self.pieces_of(underway.content.opening().into_iter().map(Ok));
-        let (_, mut chunks) = self.digest_all(opening, &underway, AS_IT_IS).await?;
+        let first = self.pieces_of(underway.content.opening().into_iter().map(Ok));
+        let (_, mut chunks) = self.digest_all(first, &underway, AS_IT_IS).await?;
         let (sent, admitted) = self.digest_all(pieces, &underway, Content::admit).await?;
         chunks.extend(admitted);
         let shared = underway.clone();
@@ -100,7 +102,8 @@ impl Intake {
         drop(held);
 
         let content_hash = ContentHash::new(&source).followed_by(sent).to_bytes();
-        let source = Source { saved_ms: crate::run::now_ms(), ..source };
+        let prefixes = prefixes::new_in(&opening, &self.node.consensus.local());
+        let source = Source { saved_ms: crate::run::now_ms(), prefixes, ..source };
         self.save(underway.job, id, Upload { content_hash, chunks, source, if_match }, is_patient).await
     }
 

@@ -64,7 +64,7 @@ impl Admission {
             exports: places(EXPORTS_MAX),
             export_threads: places(config.memory().export_threads() as usize),
             audits: places(AUDITS_MAX),
-            turns: [light, light, config.workers.div_ceil(2), config.workers].map(places),
+            turns: [light, light, heavy_turns(config.workers), config.workers].map(places),
             query_memory_bytes: (config.memory().queries as usize / heavy).max(QUERY_MEMORY_BYTES_MIN),
         }
     }
@@ -106,6 +106,11 @@ impl Admission {
             .await
             .map_err(|_| Problem::retry("too many audits at once"))
     }
+}
+
+/// How many heavy requests an owner works on at once.
+pub(super) fn heavy_turns(workers: usize) -> usize {
+    workers.div_ceil(2)
 }
 
 async fn acquire(places: &Arc<Semaphore>) -> Permit {

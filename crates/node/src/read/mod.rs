@@ -29,7 +29,7 @@ use axum::{
 };
 use parking_lot::Mutex;
 use tessera_catalog::Catalog;
-use tessera_query::{CliqueCache, Closure, Error, LocalShards, Reply};
+use tessera_query::{AliasCounts, CliqueCache, Closure, Error, LocalShards, Reply};
 use tessera_store::{Layout, Partition};
 
 use self::shards::{Replicas, Routes};
@@ -92,6 +92,7 @@ struct Version {
     routes: Mutex<Arc<Routes>>,
     /// For each partition, what every node asks it at once when the version appears.
     hub_aliases: Vec<Mutex<Option<Reply>>>,
+    alias_counts: Vec<AliasCounts>,
 }
 
 impl Version {
@@ -104,6 +105,7 @@ impl Version {
         };
         let empty = (0..layout.partitions).map(|index| Partition { index, segments: Vec::new() }).collect();
         let hub_aliases = (0..layout.partitions).map(|_| Mutex::default()).collect();
+        let alias_counts = (0..layout.partitions).map(|_| AliasCounts::default()).collect();
         Arc::new(Self {
             number,
             closure: Closure::sharing(
@@ -113,6 +115,7 @@ impl Version {
             ),
             routes: Mutex::default(),
             hub_aliases,
+            alias_counts,
         })
     }
 

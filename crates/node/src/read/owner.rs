@@ -13,7 +13,7 @@ use tessera_peer::Call;
 use tessera_query::{Reply, Request};
 use tessera_store::{Partition, Segment};
 
-use super::Version;
+use super::{Version, shards::Replicas};
 use crate::{Node, files::FileError, priority::in_background};
 
 /// How long to wait for this node's catalog to learn of a version that a reader already knows.
@@ -75,14 +75,28 @@ pub(super) async fn answer<T: Send + 'static>(
         node.network.throttle.note_query();
     }
     let turn = node.reads.admission.owner_turn(weight).await;
+    let runtime = tokio::runtime::Handle::current();
     let work = move || {
-        let (catalog, _turn) = (node.consensus.local(), turn);
+        let catalog = node.consensus.local();
         let version =
             node.reads.version(&catalog, ask.version).ok_or("the node does not have the version")?;
         let reply = |request: &Arc<_>| answer_one(&node, &catalog, &version, request);
-        Ok(pack(
-            ask.requests.iter().map(|request| reply(request).map_err(|error| error.to_string())).collect(),
-        ))
+        let mut replies: Replies =
+            ask.requests.iter().map(|it| reply(it).map_err(|error| error.to_string())).collect();
+        if replies.iter().flatten().any(Reply::awaits_sizes) {
+            // Nodes that kept their turns while they asked each other could wait for ever.
+            drop(turn);
+            let _within = runtime.enter();
+            let replicas = Replicas::new(node.clone(), version.clone());
+            replicas.weigh(Weight::Wide);
+            let closure = version.read_through(Arc::new(replicas));
+            replies
+                .iter_mut()
+                .flatten()
+                .try_for_each(|it| closure.fold_ends(it))
+                .map_err(|it| it.to_string())?;
+        }
+        Ok(pack(replies))
     };
     let work = move || if weight == Weight::Light { work() } else { in_background(work) };
     tokio::task::spawn_blocking(work).await.map_err(|error| error.to_string())?
@@ -119,19 +133,22 @@ fn work_out(
     let own = files_of(version.number)?;
     let other = if let Request::Compare(other, _) = request { Some(files_of(*other)?) } else { None };
     let (here, there) = (partition(own)?, other.map(partition).transpose()?);
-    tessera_query::answer(version.closure.layout(), &here, there.as_ref(), request).map_err(|error| {
-        let (files, Segments(open)) =
-            (Vec::from_iter(own.iter().chain(other.into_iter().flatten())), &node.reads.segments);
-        // The file under that name may be a repaired one by now, so it is checked again before it is discarded.
-        files.iter().for_each(|&id| drop(open.write().remove(id)));
-        let (tessera_store::Error::Corrupt { path, .. }
-        | tessera_store::Error::Io { path, .. }
-        | tessera_store::Error::Format { path, .. }) = &error;
-        let failed = files.into_iter().find(|id| path.ends_with(id.to_string()));
-        failed
-            .and_then(|&id| node.files.store.verify(catalog.label(id)?).err())
-            .unwrap_or(FileError::Io(error.to_string()))
-    })
+    let aliases = &version.alias_counts[*index];
+    tessera_query::answer(version.closure.layout(), &here, there.as_ref(), aliases, request).map_err(
+        |error| {
+            let (files, Segments(open)) =
+                (Vec::from_iter(own.iter().chain(other.into_iter().flatten())), &node.reads.segments);
+            // The file under that name may be a repaired one by now, so it is checked again before it is discarded.
+            files.iter().for_each(|&id| drop(open.write().remove(id)));
+            let (tessera_store::Error::Corrupt { path, .. }
+            | tessera_store::Error::Io { path, .. }
+            | tessera_store::Error::Format { path, .. }) = &error;
+            let failed = files.into_iter().find(|id| path.ends_with(id.to_string()));
+            failed
+                .and_then(|&id| node.files.store.verify(catalog.label(id)?).err())
+                .unwrap_or(FileError::Io(error.to_string()))
+        },
+    )
 }
 
 fn open_segment(node: &Node, catalog: &Catalog, id: FileId) -> Result<Arc<Segment>, FileError> {

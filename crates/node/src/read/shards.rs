@@ -26,6 +26,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{
     Version,
+    admission::heavy_turns,
     owner::{self, Ask, Replies, Weight},
 };
 use crate::Node;
@@ -52,6 +53,7 @@ impl Patience {
 
 /// More requests than this at once are [`Weight::Wide`].
 const LIGHT_REQUESTS_MAX: usize = 32;
+const LONG_IS_SLOW_AFTER: Duration = Duration::from_secs(3);
 const AVOID_FOR: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// How often a look-up goes through all copies of a partition that refuse it, before it gives up early.
@@ -126,9 +128,17 @@ impl Replicas {
     }
 
     async fn gather(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error> {
-        let by_width = if requests.len() > LIGHT_REQUESTS_MAX { Weight::Wide } else { Weight::Light };
-        let weight = by_width.max(*self.weight.lock());
-        let patience = Patience::with(weight);
+        let are_long = requests.iter().any(|(_, request)| request.is_long());
+        let by_kind = match requests.len() {
+            _ if are_long => Weight::Heavy,
+            ..=LIGHT_REQUESTS_MAX => Weight::Light,
+            _ => Weight::Wide,
+        };
+        let weight = by_kind.max(*self.weight.lock());
+        let mut patience = Patience::with(weight);
+        if are_long {
+            patience.slow = patience.slow.max(LONG_IS_SLOW_AFTER);
+        }
         let errand =
             |request| Errand { request: Arc::new(request), reply: None, asked: Vec::new(), awaited: 0 };
         let mut errands: Vec<Errand> = requests.into_iter().map(errand).collect();
@@ -146,7 +156,7 @@ impl Replicas {
                     "cannot read partition {partition} of version {version}: {trouble}"
                 )));
             }
-            for (server, positions) in self.assign(&routes, &mut errands, awaited_max) {
+            for ((server, _), positions) in self.assign(&routes, &mut errands, awaited_max) {
                 let requests = positions.iter().map(|&position| errands[position].request.clone()).collect();
                 let ask = Ask { version: self.version.number, weight, requests };
                 let address = routes.catalog.nodes[&server].profile.address.clone();
@@ -186,14 +196,15 @@ impl Replicas {
         Ok(errands.into_iter().filter_map(|errand| errand.reply).collect())
     }
 
-    /// Picks one more server for each open errand that awaits no more than `awaited_max` replies.
+    /// Picks one more server for each open errand that awaits no more than `awaited_max` replies. Returns the errands of
+    /// each call. Long ones are dealt out to as many calls as a server has threads for, and this node is not preferred for them.
     fn assign(
         &self,
         routes: &Routes,
         errands: &mut [Errand],
         awaited_max: usize,
-    ) -> BTreeMap<NodeId, Vec<usize>> {
-        let mut assigned = BTreeMap::<NodeId, Vec<usize>>::new();
+    ) -> BTreeMap<(NodeId, usize), Vec<usize>> {
+        let (mut assigned, mut dealt) = (BTreeMap::<_, Vec<usize>>::new(), HashMap::<NodeId, usize>::new());
         let (me, now) = (self.node.consensus.holder().map(|holder| holder.node), Instant::now());
         let suspects = self.node.reads.suspects.0.lock().clone();
         // A slow node gains nothing by asking others for what it has.
@@ -202,17 +213,20 @@ impl Replicas {
         let is_avoided =
             |server| slow.contains(&server) || suspects.get(&server).is_some_and(|&until| until > now);
         let owed = self.node.reads.owed.replies();
-        let rank = |&server: &NodeId| {
-            (is_avoided(server), Some(server) != me, owed.get(&server).copied().unwrap_or(0))
-        };
+        let nearness = |server| (Some(server) != me, owed.get(&server).copied().unwrap_or(0));
         for (position, errand) in errands.iter_mut().enumerate() {
             if errand.reply.is_none() && errand.awaited <= awaited_max {
+                let is_long = errand.request.1.is_long();
+                let rank = |&server: &NodeId| (is_avoided(server), (!is_long).then(|| nearness(server)));
                 let servers = routes.servers(self.version.number, errand.request.0).iter().copied();
                 if let Some(server) = servers.filter(|server| !errand.asked.contains(server)).min_by_key(rank)
                 {
                     errand.asked.push(server);
                     errand.awaited += 1;
-                    assigned.entry(server).or_default().push(position);
+                    let dealt = dealt.entry(server).or_default();
+                    *dealt += usize::from(is_long);
+                    let threads = heavy_turns(routes.catalog.nodes[&server].profile.workers as usize);
+                    assigned.entry((server, *dealt % threads)).or_default().push(position);
                 }
             }
         }

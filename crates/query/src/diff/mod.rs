@@ -70,7 +70,7 @@ impl Comparison<'_> {
         let (form, partitions) = (Form::Canonical, self.from.1.all_partitions());
         let candidates = Candidates::find(self, form, COUNTING_THREADS)?;
         let stride = match candidates.are_all() {
-            true => 1 + self.from.1.count(form, 1)? as usize / partitions.len() / EXAMINED_MAX,
+            true => 1 + self.from.1.count(form)? as usize / partitions.len() / EXAMINED_MAX,
             false => 1,
         };
         let (missing, examined) = (Missing::new(self, form), AtomicUsize::new(0));

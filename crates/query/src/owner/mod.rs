@@ -2,6 +2,9 @@
 
 mod matching;
 mod scanner;
+mod totals;
+
+use std::sync::OnceLock;
 
 use tessera_rdf::{Kind, Terms};
 use tessera_store::{Entry, Flags, Id, Layout, Order, Partition, Reader, Run, Span, guarded};
@@ -15,6 +18,8 @@ use crate::{
 pub(crate) const SCAN_ENTRIES_MAX: usize = 1 << 17;
 const TERMS_MAX: u32 = 1 << 17;
 const TERMS_BYTES_MAX: usize = 16 << 20;
+/// For more cliques' sizes than this, it pays to have the [`AliasCounts`].
+const SIZES_LOOKED_UP_MAX: usize = 16;
 
 /// The entries whose predicate is an IRI, which are those that users see.
 pub(crate) fn visible() -> Span {
@@ -27,6 +32,7 @@ pub fn answer(
     layout: &Layout,
     partition: &Partition,
     other: Option<&Partition>,
+    aliases: &AliasCounts,
     request: &Request,
 ) -> Result<Reply, tessera_store::Error> {
     guarded(|| match request {
@@ -39,6 +45,11 @@ pub fn answer(
             Reply::Ids(ids, glimpses)
         }
         Request::Representatives(ids) => Reply::Representatives(partition.representatives(ids)),
+        Request::Sizes(ids) if ids.len() > SIZES_LOOKED_UP_MAX => {
+            let counts = aliases.of(partition);
+            let size = |id| counts.binary_search_by_key(id, |it| it.0).map_or(1, |at| 1 + counts[at].1);
+            Reply::Sizes(ids.iter().map(size).collect())
+        }
         Request::Sizes(ids) => {
             let mut cliques = CliqueSizes::new(partition);
             Reply::Sizes(ids.iter().map(|&id| cliques.of(id)).collect())
@@ -101,6 +112,8 @@ pub fn answer(
         Request::CountByObject(predicate) => Reply::CountByObject(count_by_object(partition, *predicate)),
         Request::Estimate(pattern) => Reply::Estimate(Estimate::within(partition, *pattern)),
         Request::Quads(request) => Reply::Quads(request.answer(partition)),
+        Request::Totals(request) => Reply::Totals(totals::page(layout, partition, aliases, request)),
+        Request::Labels(request) => Reply::Labels(request.answer(layout, partition)),
         Request::Search(request) => Reply::Search(matching::page(layout, partition, request)),
     })
 }
@@ -157,5 +170,28 @@ impl<'a> CliqueSizes<'a> {
             }
             _ => 1,
         }
+    }
+}
+
+/// How many aliases each representative has in one partition of one version. It is worked out when it is first needed,
+/// and an owner may keep it or not.
+#[derive(Debug, Default)]
+pub struct AliasCounts(OnceLock<Vec<(Id, u64)>>);
+
+impl AliasCounts {
+    /// In order.
+    fn of(&self, partition: &Partition) -> &[(Id, u64)] {
+        self.0.get_or_init(|| {
+            let mut counts = Vec::<(Id, u64)>::new();
+            partition.reader(Order::ByObject).for_each(Span::predicate(Id::ALIAS_OF), |entry| {
+                match counts.last_mut() {
+                    _ if !entry.is_live() => {}
+                    Some((representative, count)) if *representative == entry.key() => *count += 1,
+                    _ => counts.push((entry.key(), 1)),
+                }
+            });
+            counts.shrink_to_fit();
+            counts
+        })
     }
 }

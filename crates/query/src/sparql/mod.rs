@@ -12,6 +12,7 @@ mod compile;
 mod dataset;
 mod evaluate;
 mod function;
+mod hint;
 mod output;
 mod parse;
 mod plan;

@@ -19,15 +19,19 @@ use std::collections::HashMap;
 
 use oxiri::Iri;
 use oxrdf::vocab::xsd;
-use spargebra::{GraphUpdateOperation, SparqlParser};
+use spargebra::{GraphUpdateOperation, SparqlParser, SparqlSyntaxError};
+use tessera_api::Prefixes;
 
 use super::{
+    hint::{broken_rule, excerpt, hint},
     tokens::{Kind, Token, tokens},
     unicode::{encode_name, unescape},
     validate::{Cost, Total, check_length},
 };
 use crate::{Error, error::Result};
 
+/// Longer than any keyword.
+const GAP: &str = "                    ";
 const ESCAPABLE_IN_NAMES: fn(char) -> bool = |it| "_~.-!$&'()*+,;=/?#@%".contains(it);
 
 pub(super) struct Parsed {
@@ -50,7 +54,9 @@ pub(super) fn parse(query: &str, base_iri: Option<&str>) -> Result<Parsed> {
                 "this is an update: POST it as `update`, or as application/sparql-update".to_owned(),
             ))
         }
-        Err(error) => Err(respelled.syntax_error(&error.to_string())),
+        Err(error) => {
+            Err(respelled.syntax_error(&error, |text| parser(base_iri).ok()?.parse_query(text).err()))
+        }
     }
 }
 
@@ -81,9 +87,9 @@ pub(super) fn parse_update(update: &str, base_iri: Option<&str>) -> Result<Vec<S
         let origin = Origin { request: update, start, added: earlier.len() };
         let text = earlier + &update[start..last.start + last.text.len()];
         let respelled = Respelled::new(&text, base_iri, origin, &mut total)?;
-        let parsed = parser(base_iri)?
-            .parse_update(&respelled.text)
-            .map_err(|it| respelled.syntax_error(&it.to_string()))?;
+        let parsed = parser(base_iri)?.parse_update(&respelled.text).map_err(|it| {
+            respelled.syntax_error(&it, |text| parser(base_iri).ok()?.parse_update(text).err())
+        })?;
 
         let starts_with =
             |part: &[Token], word: &str| part.first().is_some_and(|it| it.text.eq_ignore_ascii_case(word));
@@ -150,7 +156,10 @@ impl<'a> Respelled<'a> {
                 Kind::PrefixedName => {
                     let prefix = token.text.split(':').next().unwrap_or_default();
                     if prologue.declaring.is_none() && !prologue.prefixes.contains_key(prefix) {
-                        let why = format!("the prefix `{prefix}:` is not declared");
+                        let namespace = Prefixes::well_known().0.remove(prefix).unwrap_or("IRI".to_owned());
+                        let why = format!(
+                            "the prefix `{prefix:.40}:` is not declared: start with PREFIX {prefix:.40}: <{namespace}>"
+                        );
                         return Err(respelled.error_at(token.start, &why));
                     }
                 }
@@ -176,17 +185,37 @@ impl<'a> Respelled<'a> {
         Ok(respelled)
     }
 
-    /// The parser's `message`, with the position that it has in the query as it was sent.
-    fn syntax_error(&self, message: &str) -> Error {
-        let located = || {
-            let (position, why) = message.strip_prefix("error at ")?.split_once(": ")?;
-            let (line, column) = position.split_once(':')?;
-            let (line, column): (usize, usize) = (line.parse().ok()?, column.parse().ok()?);
-            let start: usize = self.text.split_inclusive('\n').take(line - 1).map(str::len).sum();
-            let before = self.text[start..].chars().take(column - 1).map(char::len_utf8);
-            Some(self.error_at(self.offset_in_query(start + before.sum::<usize>()), why))
+    /// The parser reports the furthest place that it has looked at, which may be a keyword's length beyond the mistake. So
+    /// it must `parse` the text once more, with the tokens around that place set further apart than that.
+    fn syntax_error(
+        &self,
+        error: &SparqlSyntaxError,
+        parse: impl Fn(&str) -> Option<SparqlSyntaxError>,
+    ) -> Error {
+        let Some((furthest, expected)) = located(error, &self.text) else {
+            return Error::BadQuery(error.to_string());
         };
-        located().unwrap_or_else(|| Error::BadQuery(message.to_owned()))
+        let tokens = Vec::from_iter(tokens(&self.text).take_while(|it| it.start <= furthest + GAP.len()));
+        let (mut spaced, mut starts, mut copied) = (String::new(), Vec::new(), 0);
+        for token in &tokens {
+            spaced.push_str(&self.text[std::mem::replace(&mut copied, token.start)..token.start]);
+            // `&&`, `||` and `^^` are two tokens each.
+            let is_second = ["&", "|", "^"].contains(&token.text) && spaced.ends_with(token.text);
+            if token.start + 2 * GAP.len() >= furthest && !is_second {
+                spaced.push_str(GAP);
+            }
+            starts.push(spaced.len());
+        }
+        spaced.extend([&self.text[copied..], GAP]);
+        let (place, also_expected) = parse(&spaced).and_then(|it| located(&it, &spaced)).unwrap_or_default();
+        let position = starts.partition_point(|&start| start <= place).saturating_sub(1);
+        let position = if place == spaced.len() { tokens.len() } else { position };
+        let culprit = tokens.get(position).copied();
+        let why = match broken_rule(&expected).or(broken_rule(&also_expected)) {
+            Some(rule) => rule.to_owned(),
+            None => hint(&tokens[..position], culprit),
+        };
+        self.error_at(self.offset_in_query(culprit.map_or(self.text.trim_end().len(), |it| it.start)), &why)
     }
 
     /// A place inside a token that is spelled otherwise becomes a place in the original token.
@@ -198,15 +227,27 @@ impl<'a> Respelled<'a> {
 
     fn error_at(&self, offset: usize, why: &str) -> Error {
         let Origin { request, start, added } = self.origin;
-        let mut lines = request[..start + offset.saturating_sub(added)].rsplit('\n');
-        let (column, line) = (lines.next().unwrap_or_default().chars().count() + 1, lines.count() + 1);
-        let advice = self.doubtful_iri.map_or(String::new(), |iri| {
-            format!(
-                "`{iri:.40}` is read as an IRI: put a space after a `<` that compares. Read so, there is an "
-            )
-        });
-        Error::BadQuery(format!("{advice}error at {line}:{column}: {why}"))
+        let before = &request[..start + offset.saturating_sub(added)];
+        let line_start = before.rfind('\n').map_or(0, |end| end + 1);
+        let (line, column) = (before.matches('\n').count(), before[line_start..].chars().count());
+        let excerpt = excerpt(request[line_start..].lines().next().unwrap_or_default(), column);
+        let advice = self
+            .doubtful_iri
+            .map(|iri| format!("`{iri:.40}` is read as an IRI: put a space after a `<` that compares"));
+        let why = advice.as_deref().unwrap_or(why);
+        Error::BadQuery(format!("error at {}:{}: {why}\n{excerpt}", line + 1, column + 1))
     }
+}
+
+/// The offset in `text` that the parser's `error` names, and what it expected there.
+fn located(error: &SparqlSyntaxError, text: &str) -> Option<(usize, String)> {
+    let message = error.to_string();
+    let (position, expected) = message.strip_prefix("error at ")?.split_once(": ")?;
+    let (line, column) = position.split_once(':')?;
+    let (line, column): (usize, usize) = (line.parse().ok()?, column.parse().ok()?);
+    let start: usize = text.split_inclusive('\n').take(line - 1).map(str::len).sum();
+    let before = text[start..].chars().take(column - 1).map(char::len_utf8);
+    Some((start + before.sum::<usize>(), expected.to_owned()))
 }
 
 /// The declarations so far. Whether they are valid is left to the parser.

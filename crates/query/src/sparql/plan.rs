@@ -105,6 +105,19 @@ pub(super) enum Step {
     Source(Source),
 }
 
+impl Step {
+    /// The variables that it looks at, if it binds nothing and takes no notice of the others.
+    pub fn only_reads(&self) -> Option<Vec<Var>> {
+        let read = |input: &Input| if let Input::Read(variable, _) = input { Some(*variable) } else { None };
+        match self {
+            Self::Spell(variables) => Some(variables.clone()),
+            Self::RequireIri(variable) | Self::Sift { variable, .. } => Some(vec![*variable]),
+            Self::Filter(test) => test.inputs.iter().map(read).collect(),
+            _ => None,
+        }
+    }
+}
+
 pub(super) enum Source {
     /// The values that the [`Join`] around this plan wants rows for.
     Seeds(Vec<Var>),
@@ -142,6 +155,8 @@ pub(super) struct Match {
     pub folded: Vec<Var>,
     /// Whether their number matters.
     pub counted: bool,
+    /// If the query sorts groups of these matches by their size, and keeps so many of the largest.
+    pub largest: Option<usize>,
 }
 
 /// The inside of `GRAPH`.

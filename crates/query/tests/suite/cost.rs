@@ -93,8 +93,8 @@ fn a_giant_clique_is_counted_without_listing_its_pairs() {
             ("SELECT ?b { :x :binds ?b FILTER STRENDS(STR(?b), '4999') }", 5, "", 12, 4000),
         ],
     );
-    assert_eq!(shards.reader().count(Form::Expanded, 2).unwrap(), 2_500_100_000);
-    assert_eq!(shards.reader().count(Form::Canonical, 2).unwrap(), 50_002);
+    assert_eq!(shards.reader().count(Form::Expanded).unwrap(), 2_500_100_000);
+    assert_eq!(shards.reader().count(Form::Canonical).unwrap(), 50_002);
 }
 
 #[test]

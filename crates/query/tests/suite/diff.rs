@@ -29,8 +29,13 @@ impl Shards for Held {
             } else {
                 None
             };
-            let reply =
-                answer(&self.versions[self.number].layout, partition(self.number, index), other, &request)?;
+            let reply = answer(
+                &self.versions[self.number].layout,
+                partition(self.number, index),
+                other,
+                &Default::default(),
+                &request,
+            )?;
             self.work.fetch_add(1 + reply.work(), Relaxed);
             Ok(reply)
         };

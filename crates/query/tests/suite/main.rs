@@ -3,6 +3,7 @@
 mod changes;
 mod cost;
 mod diff;
+mod first_questions;
 mod fixture;
 mod hostile;
 mod ignored;

@@ -1,7 +1,7 @@
 //! Random queries and exports over random graphs with cliques, against plain evaluation over the graphs that the
 //! reference reasoner writes out.
 
-use oxrdf::{Dataset, GraphName};
+use oxrdf::Dataset;
 use sparesults::{QueryResultsFormat, QueryResultsSerializer};
 use spareval::{QueryEvaluator, QueryResults};
 use spargebra::SparqlParser;
@@ -24,6 +24,10 @@ fn many_more_answers_are_those_of_the_plain_graph() {
     (150..2000).for_each(check);
 }
 
+pub fn dataset_of(lines: &str) -> Dataset {
+    oxttl::NQuadsParser::new().for_slice(lines).map(Result::unwrap).collect()
+}
+
 fn check(seed: u64) {
     let mut draw = Draw(fastrand::Rng::with_seed(seed), Graphs::Never);
     let texts = [draw.triples() + ANCHORS, draw.triples(), draw.triples()];
@@ -32,10 +36,7 @@ fn check(seed: u64) {
     let closure = shards.reader();
     let graphs = check_exports(&closure, &nights, &format!("seed {seed}: {texts:?}"));
     for (view, queries, lines) in graphs {
-        let quads = oxttl::NTriplesParser::new()
-            .for_slice(&lines)
-            .map(|it| it.unwrap().in_graph(GraphName::DefaultGraph));
-        let dataset: Dataset = quads.collect();
+        let dataset = dataset_of(&lines);
         for query in (0..queries).map(|_| draw.query()) {
             let Some(mut expected) = plainly(&dataset, &query) else { continue };
             expected.sort();
@@ -81,8 +82,7 @@ fn check_with_graphs(seed: u64) {
     let views = check_exports(&closure, &nights, &format!("seed {seed}"))
         .map(|(view, queries, lines)| (view, queries, lines, "{"));
     for (view, queries, default, opening) in views.into_iter().chain([(View::Expanded, 15, merged, from)]) {
-        let dataset: Dataset =
-            oxttl::NQuadsParser::new().for_slice(&(default + &named)).map(Result::unwrap).collect();
+        let dataset = dataset_of(&(default + &named));
         for _ in 0..queries {
             let (defined, query) = (Draw(draw.0.clone(), Graphs::OneByOne).query(), draw.query());
             let Some(mut expected) =
@@ -101,7 +101,7 @@ fn check_with_graphs(seed: u64) {
 }
 
 /// Returns each view, how many queries to ask of it, and its graph.
-fn check_exports(closure: &Closure, nights: &[Chunk], case: &str) -> [(View, usize, String); 3] {
+pub fn check_exports(closure: &Closure, nights: &[Chunk], case: &str) -> [(View, usize, String); 3] {
     let reference = tessera_reference::Closure::of(&equality(), nights);
     assert_eq!(closure.fingerprint(&closure.all_partitions(), 2).unwrap(), reference.fingerprint(), "{case}");
     let forms = [
@@ -127,7 +127,7 @@ fn check_exports(closure: &Closure, nights: &[Chunk], case: &str) -> [(View, usi
             comparable(expected.iter().map(|line| line.trim_end()).collect()),
             "{case}"
         );
-        assert_eq!([count, closure.count(form, 2).unwrap()], [expected.len() as u64; 2], "{case}");
+        assert_eq!([count, closure.count(form).unwrap()], [expected.len() as u64; 2], "{case}");
         text
     });
     let line = |triple: [&[u8]; 3]| String::from_utf8(triple.join(&b' ')).unwrap() + " .\n";
@@ -136,7 +136,7 @@ fn check_exports(closure: &Closure, nights: &[Chunk], case: &str) -> [(View, usi
 }
 
 /// The answer by `spareval` alone, unless the query is invalid or the answer huge.
-fn plainly(dataset: &Dataset, query: &str) -> Option<Vec<String>> {
+pub fn plainly(dataset: &Dataset, query: &str) -> Option<Vec<String>> {
     let query = SparqlParser::new().parse_query(&format!("{PREFIXES}{query}")).ok()?;
     let lines: Vec<String> = match QueryEvaluator::new()
         .without_optimizations()

@@ -62,6 +62,20 @@ impl Draw {
         }
     }
 
+    /// One of the questions about a whole graph, which are answered without reading the matches.
+    pub fn count(&mut self) -> String {
+        let predicate = self.one_of(&["?p", "?p", "?p", ":p", ":q", "owl:sameAs", "?s"]);
+        let filter = self.one_of(&["", "", "", "FILTER isIRI(?o)", "FILTER(?p != :q)"]);
+        let (body, keys) =
+            (format!("{{ ?s {predicate} ?o {filter} }}"), self.one_of(&["?p", "?s", "?o", "?p ?o"]));
+        match self.0.u8(..6) {
+            0 | 1 => format!("SELECT (COUNT(*) AS ?n) {body}"),
+            2 => format!("SELECT DISTINCT {keys} {body}"),
+            3 => format!("SELECT {keys} {body}"),
+            _ => format!("SELECT {keys} (COUNT(*) AS ?n) {body} GROUP BY {keys}"),
+        }
+    }
+
     fn select(&mut self, depth: u8) -> String {
         let mut variables = VARIABLES;
         self.0.shuffle(&mut variables);

@@ -11,25 +11,27 @@ use spargebra::{
     term::GroundTerm,
 };
 
-use super::{Compiler, Line, Vars, graph::Active};
+use super::{Compiler, Line, Vars, graph::Active, search::Labels};
 use crate::{
     View,
     error::Result,
     sparql::{
-        algebra::{certain, in_scope, positions},
+        algebra::{certain, in_scope},
         plan::{Match, Place, Step},
     },
 };
 
-/// The rows expected of a subquery, and of a path from one term.
+/// The rows expected of a subquery, of a path from one term, and of a search.
 const SUBQUERY_ROWS: f64 = 1000.0;
 const PATH_ROWS: f64 = 20.0;
+const LABEL_ROWS: f64 = 100.0;
 /// The rows that drive a pattern are repeated for each combination of the terms that its filters allow.
 const COMBINATIONS_MAX: usize = 8;
 
 pub(super) enum Atom<'q> {
     Triple([Place; 3]),
     Path(&'q Path, [Place; 2]),
+    Labels(Labels),
     Other(&'q GraphPattern),
 }
 
@@ -48,6 +50,7 @@ impl Compiler<'_> {
             match atoms.remove(best) {
                 Atom::Triple(triple) => self.match_triple(line, triple, costs[best]),
                 Atom::Path(path, ends) => self.path(line, path, ends)?,
+                Atom::Labels(labels) => self.join_labels(line, labels)?,
                 Atom::Other(pattern) => self.append(line, pattern)?,
             }
             self.apply_ready_filters(line)?;
@@ -67,6 +70,7 @@ impl Compiler<'_> {
                 patterns: vec![(triple, rows)],
                 folded: Vec::new(),
                 counted: true,
+                largest: None,
             })),
         }
         line.binds(variables);
@@ -83,13 +87,7 @@ impl Compiler<'_> {
                 self.flatten(left, atoms);
                 self.flatten(right, atoms);
             }
-            GraphPattern::Bgp { patterns } => {
-                atoms.extend(
-                    patterns
-                        .iter()
-                        .map(|triple| Atom::Triple(positions(triple).map(|term| self.place(&term)))),
-                );
-            }
+            GraphPattern::Bgp { patterns } => atoms.extend(self.atoms_of(patterns)),
             GraphPattern::Path { subject, path, object } => {
                 atoms.push(Atom::Path(path, [subject, object].map(|term| self.place(term))));
             }
@@ -136,6 +134,7 @@ impl Compiler<'_> {
                 let known = ends.iter().filter(|end| end.variable().is_none_or(|end| bound.contains(&end)));
                 return [1e13, PATH_ROWS, 0.9][known.count()];
             }
+            Atom::Labels(_) => return LABEL_ROWS,
             Atom::Other(pattern) => *pattern,
         };
         let mut least = |pattern| {

@@ -11,6 +11,7 @@ mod facts;
 mod graph;
 mod modifiers;
 mod path;
+mod search;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 

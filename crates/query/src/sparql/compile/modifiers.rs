@@ -11,7 +11,8 @@ use crate::{
     error::Result,
     sparql::{
         algebra::in_scope,
-        plan::{Aggregate, Source, Step},
+        plan::{Aggregate, Match, Plan, Source, Step},
+        row::Var,
     },
 };
 
@@ -47,10 +48,14 @@ impl Compiler<'_> {
             }
             GraphPattern::Slice { inner, start, length } => {
                 line = self.alone(inner, true, seeds)?;
-                if let [Step::Source(Source::Sort { needed, .. })]
-                | [Step::Source(Source::Sort { needed, .. }), Step::Forget { .. }] = &mut line.steps[..]
+                if let [Step::Source(Source::Sort { input, keys, needed })]
+                | [Step::Source(Source::Sort { input, keys, needed }), Step::Forget { .. }] =
+                    &mut line.steps[..]
                 {
                     *needed = length.map(|length| length.saturating_add(*start));
+                    if let Some(counted) = self.sorted_by_count(input, keys) {
+                        counted.largest = *needed;
+                    }
                 }
                 line.spell(line.maybe.clone());
                 let slice = Source::Slice { input: take(&mut line.steps), offset: *start, limit: *length };
@@ -71,22 +76,42 @@ impl Compiler<'_> {
         Ok(Line { seeds: seeds.clone(), ..line })
     }
 
+    /// The match, if `plan` only groups its rows by one of its variables, and is sorted by falling `COUNT(*)`.
+    fn sorted_by_count<'p>(&self, plan: &'p mut Plan, order: &[(Var, bool)]) -> Option<&'p mut Match> {
+        let [Step::Source(Source::Group { input, keys, aggregates }), rest @ ..] = &mut plan[..] else {
+            return None;
+        };
+        let ([Step::Match(counted), Step::Forget { .. }], &[key], &[(first, true), ..]) =
+            (&mut input[..], &keys[..], order)
+        else {
+            return None;
+        };
+        let is_first = |count: Var| {
+            let copies = |step: &Step| matches!(step, Step::Bind(to, value) if *to == first && value.text == self.names[count]);
+            count == first || rest.iter().any(copies)
+        };
+        let counts = |it: &Aggregate| {
+            it.function == AggregateFunction::Count && it.arguments.is_empty() && !it.distinct
+        };
+        let is_so = aggregates.iter().any(|it| counts(it) && is_first(it.output))
+            && rest.iter().all(|step| matches!(step, Step::Bind(..) | Step::Spell(_)))
+            && counted.patterns[0].0.iter().any(|place| place.variable() == Some(key));
+        is_so.then_some(counted)
+    }
+
     pub(super) fn keep_only(line: &mut Line, kept: &Vars, counted: bool) {
         let forgotten = &line.maybe - kept;
         if forgotten.is_empty() {
             return;
         }
-        let last = match &mut line.steps[..] {
-            [.., Step::Match(last)] => Some((last, None)),
-            [.., Step::Match(last), Step::Spell(_), Step::RequireIri(predicate)] => {
-                Some((last, Some(*predicate)))
-            }
-            _ => None,
-        };
-        if let Some((last, still_needed)) = last {
+        // Steps that only test or spell out other variables may stand between the match and the forgetting.
+        let mut still_needed = Vars::new();
+        let last =
+            line.steps.iter_mut().rfind(|step| step.only_reads().map(|it| still_needed.extend(it)).is_none());
+        if let Some(Step::Match(last)) = last {
             let matched =
                 last.patterns.iter().flat_map(|(places, _)| places).filter_map(|place| place.variable());
-            let matched = matched.filter(|&variable| Some(variable) != still_needed);
+            let matched = matched.filter(|variable| !still_needed.contains(variable));
             last.counted = counted;
             last.folded = (&matched.collect::<Vars>() & &forgotten).into_iter().collect();
         }

@@ -55,6 +55,7 @@ impl Evaluator<'_> {
             folded,
             named,
             counted: step.counted,
+            largest: step.largest,
             matches_max,
             ..self.closure.search_for(self.view, patterns)?
         };

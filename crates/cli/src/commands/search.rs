@@ -1,0 +1,55 @@
+//! `tessera search`
+
+use std::{io::BufRead, time::Instant};
+
+use anyhow::Context;
+use tessera_client::{Form, Query};
+
+use super::query::{TSV, show_timed_from};
+use crate::connection::Connection;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Words, or parts of words, that a label or a synonym must all contain, in any case
+    #[arg(required = true)]
+    words: Vec<String>,
+    /// How many to show, the shortest first
+    #[arg(long, value_name = "N", default_value_t = 20)]
+    limit: u32,
+    /// The version to ask [default: the latest]
+    #[arg(long, value_name = "N")]
+    version: Option<u64>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+/// A million things may share a label, so the labels are found first, and then no more things for each than can be shown.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let (client, started) = (args.connection.client()?, Instant::now());
+    let canonical =
+        |query, version| Query { query, version, same_as: Some(Form::Canonical), ..Query::default() };
+    // A string of JSON is one of SPARQL too.
+    let (words, limit) = (serde_json::to_string(&args.words.join(" "))?, args.limit);
+    let labels = format!(
+        "SELECT ?name (GROUP_CONCAT(CONCAT('<', STR(?p), '>')) AS ?properties) \
+         {{ SELECT DISTINCT ?name ?p {{ ?thing <urn:tessera:search> ({words} ?name ?p) }} }} \
+         GROUP BY ?name ORDER BY STRLEN(?name) ?name LIMIT {limit}"
+    );
+    let labels = client.query(&canonical(labels, args.version), TSV)?;
+    let (version, mut things) = (labels.version(), Vec::new());
+    for line in labels.lines().skip(1) {
+        let line = line?;
+        let (name, properties) = line.split_once('\t').context("an answer without its second column")?;
+        let properties = properties.trim_matches('"');
+        things.push(format!(
+            "{{ SELECT ?thing ({name} AS ?name) ?p {{ VALUES ?p {{ {properties} }} ?thing ?p {name} }} LIMIT {} }}",
+            limit as usize * properties.split(' ').count()
+        ));
+    }
+    let things = if things.is_empty() { "VALUES ?thing {}".to_owned() } else { things.join(" UNION ") };
+    let query = format!(
+        "SELECT ?thing ?name (MAX(?p) AS ?as) {{ {things} }} \
+         GROUP BY ?thing ?name ORDER BY STRLEN(?name) ?name ?thing LIMIT {limit}"
+    );
+    show_timed_from(started, &client, &canonical(query, version))
+}

@@ -1,0 +1,148 @@
+//! One partition's share of the sums that make up a [count](crate::totals).
+
+use std::cmp::Reverse;
+
+use hashbrown::HashMap;
+use tessera_store::{Entry, Id, Layout, Partition, Reader, Span};
+
+use super::{AliasCounts, visible};
+use crate::totals::{Sum, Total, TotalsPage, TotalsRequest, Wanted};
+
+/// Entries read for one page: a few tenths of a second at most.
+const WORK_MAX: usize = 1 << 22;
+/// What a look-up costs, in entries.
+const LOOK_UP_WORK: usize = 8;
+/// The totals of a page that is reduced need not fit a wave.
+const REDUCED_TOTALS_MAX: usize = 1 << 18;
+
+pub(super) fn page(
+    layout: &Layout,
+    partition: &Partition,
+    aliases: &AliasCounts,
+    request: &TotalsRequest,
+) -> TotalsPage {
+    let mut reader = partition.reader(request.order);
+    let awaits_sizes = request.sum == Sum::AliasesTimesValue;
+    let totals_max = if request.is_reduced() { REDUCED_TOTALS_MAX } else { request.totals_max };
+    let mut tally = Tally { counts: HashMap::new(), totals_max, work: 0 };
+
+    let mut cliques = Vec::new();
+    if request.reads_cliques() {
+        cliques.extend(aliases.of(partition).iter().filter(|&&(id, _)| !layout.is_hub(id)));
+        cliques.extend_from_slice(&request.hubs);
+        cliques.sort();
+        cliques.dedup();
+    }
+    let span = request.predicate.map_or(visible(), Span::predicate);
+    let shows_aliases = request.aliases_as.is_some_and(|it| request.predicate.is_none_or(|only| only == it));
+    let mut predicates = reader.predicates(Span { end: span.end.min(visible().end), ..span });
+    predicates.extend(shows_aliases.then_some(Id::ALIAS_OF));
+
+    let next = predicates.into_iter().filter(|&it| it >= request.from.predicate()).find_map(|predicate| {
+        let mut span = Span::predicate(predicate);
+        span.start = span.start.max(request.from);
+        while !span.is_empty() && !tally.is_full() {
+            match request.sum {
+                Sum::Entries => tally.count_all(&mut reader, &mut span),
+                Sum::EntriesByKey => tally.count_by_key(&mut reader, &mut span),
+                sum => tally.add_aliases(&mut reader, &mut span, &cliques, sum),
+            }
+        }
+        (!span.is_empty()).then_some(span.start)
+    });
+    let total = |((stored, end), count)| {
+        let predicate = request.aliases_as.filter(|_| stored == Id::ALIAS_OF).unwrap_or(stored);
+        Total { predicate, end, count }
+    };
+    let (mut totals, mut left_out) = (Vec::from_iter(tally.counts.into_iter().map(total)), 0);
+    match &request.wanted {
+        &Wanted::Largest(sent) if totals.len() > sent => {
+            left_out = totals.select_nth_unstable_by_key(sent, |total| Reverse(total.count)).1.count;
+            totals.truncate(sent);
+        }
+        Wanted::Only(ends) => {
+            totals.retain(|total| total.end.is_some_and(|end| ends.binary_search(&end).is_ok()))
+        }
+        Wanted::All | Wanted::Largest(_) => {}
+    }
+    TotalsPage { totals, awaits_sizes, left_out, next, work: tally.work }
+}
+
+/// Each way of counting takes something off the start of a span, which is of one predicate.
+struct Tally {
+    counts: HashMap<(Id, Option<Id>), u64>,
+    totals_max: usize,
+    work: usize,
+}
+
+impl Tally {
+    fn is_full(&self) -> bool {
+        self.work >= WORK_MAX || self.counts.len() >= self.totals_max
+    }
+
+    fn add(&mut self, predicate: Id, end: Option<Id>, count: u64) {
+        if count > 0 {
+            *self.counts.entry((predicate, end)).or_default() += count;
+        }
+    }
+
+    fn count_all(&mut self, reader: &mut Reader, span: &mut Span) {
+        self.add(span.start.predicate(), None, reader.count(*span));
+        self.work += LOOK_UP_WORK;
+        span.start = span.end;
+    }
+
+    /// Reads some entries. Their last key may be a giant class, so its others are only counted.
+    fn count_by_key(&mut self, reader: &mut Reader, span: &mut Span) {
+        let (predicate, mut entries) = (span.start.predicate(), Vec::new());
+        reader.read(span, &mut entries);
+        self.work += entries.len();
+        for same in entries.chunk_by(|one, other| one.key() == other.key()) {
+            if self.counts.len() >= self.totals_max {
+                return span.start = same[0].bare();
+            }
+            self.add(predicate, Some(same[0].key()), same.iter().filter(|it| it.is_live()).count() as u64);
+        }
+        let Some(last) = entries.last() else { return span.start = span.end };
+        let rest = Span { start: span.start, end: Span::key(predicate, last.key()).end };
+        if !rest.is_empty() {
+            self.add(predicate, Some(last.key()), reader.count(rest));
+            span.start = rest.end;
+        }
+    }
+
+    /// Skips back and forth between the keys and the `cliques`, so that what is in only one of them costs little.
+    fn add_aliases(&mut self, reader: &mut Reader, span: &mut Span, mut cliques: &[(Id, u64)], sum: Sum) {
+        let (predicate, mut entries, mut without_end) = (span.start.predicate(), Vec::new(), 0);
+        while !span.is_empty() && !self.is_full() {
+            self.work += LOOK_UP_WORK;
+            let key = reader.first_from(span.start).filter(|&first| first < span.end).map(Entry::key);
+            cliques = key.map_or(&[], |key| from_key(cliques, key));
+            let Some(&(clique, aliases)) = cliques.first() else {
+                span.start = span.end;
+                break;
+            };
+            let mut own = Span::key(predicate, clique);
+            own.start = own.start.max(span.start);
+            reader.read(&mut own, &mut entries);
+            span.start = own.start;
+            self.work += entries.len();
+            for value in entries.iter().filter(|entry| entry.is_live()).map(|entry| entry.value()) {
+                match sum {
+                    Sum::AliasesByValue => self.add(predicate, Some(value), aliases),
+                    Sum::AliasesTimesValue if value.is_resource() => {
+                        self.add(predicate, Some(value), aliases)
+                    }
+                    _ => without_end += aliases,
+                }
+            }
+        }
+        self.add(predicate, None, without_end);
+    }
+}
+
+/// Those of the sorted `cliques` from `key` on, which is most often near their start.
+fn from_key(cliques: &[(Id, u64)], key: Id) -> &[(Id, u64)] {
+    let near = cliques.get(..4).filter(|near| near[3].0 >= key).unwrap_or(cliques);
+    &cliques[near.partition_point(|&(id, _)| id < key)..]
+}
