@@ -1,7 +1,7 @@
 // Requests to the node that served the page. The console only reads.
 
 /** Answers with the response, or fails with the problem's detail and status. */
-async function request(path, options = {}) {
+export async function request(path, options = {}) {
   const token = sessionStorage.getItem("token");
   const headers = { ...options.headers, ...(token && { Authorization: `Bearer ${token}` }) };
   const response = await fetch(path, { ...options, headers });
@@ -12,44 +12,52 @@ async function request(path, options = {}) {
 
 export const get = async (path) => (await request(path)).json();
 
-/**
- * The first `rowsMax` rows of a query's answer, each a list of terms as N-Triples writes them. The rest is never
- * fetched: closing the stream stops the query on every node.
- */
-export async function sparql(parameters, rowsMax, signal) {
-  const response = await request("sparql", {
-    method: "POST",
-    headers: { Accept: "text/tab-separated-values, application/n-triples" },
-    body: new URLSearchParams(parameters),
-    signal,
-  });
-  const lines = await firstLines(response, rowsMax + 2);
-  const isGraph = response.headers.get("Content-Type").includes("n-triples");
-  const headings = isGraph ? ["subject", "predicate", "object"] : lines.shift().split("\t");
-  const rows = lines.map(isGraph ? splitTriple : (line) => line.split("\t").map(inFull));
-  const version = response.headers.get("Tessera-Version");
-  return { version, headings, rows: rows.slice(0, rowsMax), hasMore: rows.length > rowsMax };
+/** The namespace of each prefix that the cluster knows. */
+export const prefixes = new Map();
+
+export async function learnPrefixes() {
+  for (const pair of Object.entries(await get("prefixes"))) prefixes.set(...pair);
+}
+
+/** `query`, after declarations of the prefixes that it uses. */
+export function declared(query) {
+  const used = new Set(query.replace(/<\S*>|"(\\.|[^"])*"/g, "").match(/\w+(?=:)/g));
+  return [...used].map((prefix) => `PREFIX ${prefix}: <${prefixes.get(prefix)}>\n`).join("") + query;
+}
+
+export const ASSERTED = { infer: false };
+export const CANONICAL = { "same-as": "canonical" };
+
+/** The rows of a SELECT, each a list of terms as N-Triples writes them, but for bare numbers and booleans. */
+export async function select(query, parameters = {}, signal = undefined) {
+  const body = new URLSearchParams({ query: declared(query), ...parameters });
+  const response = await request("sparql", { method: "POST", headers: { Accept: "text/tab-separated-values" }, body, signal });
+  return (await response.text()).split("\n").slice(1, -1).map((line) => line.split("\t"));
+}
+
+/** Gives `variable` each of some IRIs and blank nodes. */
+export const values = (variable, terms) =>
+  `VALUES ${variable} { ${terms.map((term) => term.replace(/^_:(.*)/, "<urn:tessera:blank:$1>")).join(" ")} }`;
+
+/** About the first `length` characters of a response. Closing the stream stops the work on every node. */
+export async function opening(response, length) {
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  let text = "";
+  while (text.length < length) {
+    const { value, done } = await reader.read();
+    if (done) return { text, isWhole: true };
+    text += value;
+  }
+  await reader.cancel();
+  return { text, isWhole: false };
 }
 
 export const splitTriple = (line) => line.match(/^(\S+) (\S+) (.*) \.$/s).slice(1);
 
-async function firstLines(response, count) {
-  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-  let [lines, unfinished] = [[], ""];
-  while (lines.length < count) {
-    const { value, done } = await reader.read();
-    if (done) return unfinished ? [...lines, unfinished] : lines;
-    lines = lines.concat((unfinished + value).split("\n"));
-    unfinished = lines.pop();
-  }
-  await reader.cancel();
-  return lines.slice(0, count);
-}
-
 const BARE_LITERALS = { boolean: /^(true|false)$/, integer: /^[+-]?\d+$/, decimal: /^[+-]?\d*\.\d+$/, double: /^[+\-.\d]/ };
 
-/** TSV writes numbers and booleans bare. */
-function inFull(term) {
+/** A term of a row, with its datatype even if it is a number or a boolean. */
+export function inFull(term) {
   const [type] = Object.entries(BARE_LITERALS).find(([, pattern]) => pattern.test(term)) ?? [];
   return type ? `"${term}"^^<http://www.w3.org/2001/XMLSchema#${type}>` : term;
 }

@@ -45,12 +45,14 @@ async function record(version) {
 export async function versionsPage(status) {
   const numbers = Array.from({ length: Math.min(VERSIONS_SHOWN, status.version) }, (_, age) => status.version - age);
   const [batches, ...versions] = await Promise.all([get("batches"), ...numbers.map(record)]);
+  const changes = ({ version }) =>
+    version > Math.max(1, status.version - status.versions_kept + 1) && html("a", { href: `#changes/${version}` }, "changes");
   const versionRows = versions.filter(Boolean)
-    .map((it) => [it.version, some(it.batches), some(it.withdrawn), some(it.rules), count(it.triples)]);
+    .map((it) => [it.version, some(it.batches), some(it.withdrawn), some(it.rules), count(it.triples), changes(it)]);
   const batchRows = batches.map((batch) => [batch.batch, standing(batch, status.version), count(batch.triples)]);
   return [
     card("Versions",
-      table(["version", "new batches", "withdrawn", "rules", "#triples"], versionRows, "None has been published."),
+      table(["version", "new batches", "withdrawn", "rules", "#triples", "#"], versionRows, "None has been published."),
       note(`The next will follow these rules: ${status.rules.join(", ")}.`)),
     card("Batches",
       table(["batch", "", "#triples"], batchRows),

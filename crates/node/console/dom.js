@@ -21,13 +21,22 @@ export const badge = (text, tone = "") => html("span", { class: `badge ${tone}` 
 export const card = (title, ...content) => html("section", {}, html("h2", {}, title), content);
 export const columns = (...cards) => html("div", { class: "columns" }, cards);
 
-/** A heading that starts with `#` is that of a column of figures. */
-export function table(headings, rows, ifEmpty = "None.") {
+/** A place for what a promise will give, or for its failure. */
+export function later(promise) {
+  const place = html("p", { class: "note waiting" }, "Asking…");
+  promise.catch(failure).then((content) => place.replaceWith(...[content].filter(Boolean)));
+  return html("div", { class: "later" }, place);
+}
+
+/** A heading that starts with `#` is that of a column of figures. Rows beyond `shown` come on demand. */
+export function table(headings, rows, ifEmpty = "None.", shown = Infinity) {
   if (rows.length === 0) return note(ifEmpty);
   const kind = (column) => ({ class: headings[column].startsWith("#") ? "figure" : "" });
   const head = headings.map((heading, column) => html("th", kind(column), heading.replace(/^#/, "")));
-  const body = rows.map((row) => html("tr", {}, row.map((cell, column) => html("td", kind(column), cell))));
-  return html("table", {}, html("thead", {}, html("tr", {}, head)), html("tbody", {}, body));
+  const lines = rows.map((row) => html("tr", {}, row.map((cell, column) => html("td", kind(column), cell))));
+  const showAll = html("button", { class: "link", onclick: () => last.replaceWith(...lines.slice(shown)) }, `show all ${count(rows.length)}`);
+  const last = rows.length > shown && html("tr", {}, html("td", { colspan: headings.length }, showAll));
+  return html("table", {}, html("thead", {}, html("tr", {}, head)), html("tbody", {}, lines.slice(0, shown), last));
 }
 
 export const count = (number) => number.toLocaleString("en");

@@ -1,12 +1,15 @@
 // Shows the page that the address names, keeps it fresh, and asks for a token when the cluster does.
 
-import { get } from "./api.js";
+import { get, learnPrefixes } from "./api.js";
 import { health, nodesPage, versionsPage } from "./cluster.js";
-import { html } from "./dom.js";
+import { browsePage, changesPage, contradictionsPage, graphsPage } from "./data.js";
+import { html, note } from "./dom.js";
+import { forgetNames } from "./names.js";
 import { queryPage } from "./query.js";
 import { runPage } from "./run.js";
+import { runSearchBox, searchPage } from "./search.js";
 import { termPage } from "./term.js";
-import { pageOf, typedIri } from "./terms.js";
+import { keepNaming } from "./terms.js";
 
 /** A page makes its elements from the cluster's status and the rest of the address. A live one is made again and again. */
 const PAGES = new Map([
@@ -15,6 +18,11 @@ const PAGES = new Map([
   ["versions", { make: versionsPage, isLive: true }],
   ["query", { make: queryPage }],
   ["term", { make: termPage }],
+  ["search", { make: searchPage }],
+  ["browse", { make: browsePage }],
+  ["graphs", { make: graphsPage }],
+  ["contradictions", { make: contradictionsPage }],
+  ["changes", { make: changesPage }],
 ]);
 
 const REFRESH_MS = { running: 400, idle: 2000 };
@@ -23,28 +31,36 @@ const [main, gist, trouble, signIn, find] =
   ["main", "#health", "#trouble", "#sign-in", "#find"].map((selector) => document.querySelector(selector));
 
 let visits = 0;
+/** The version from which the prefixes and labels are. */
+let named;
 
 async function visit() {
   const visit = ++visits;
-  const [name, argument = ""] = (location.hash.slice(1) || "run").split("/");
+  const [name, argument = ""] = (location.hash.slice(1) || "run").replace(/=.*/, "").split("/");
   const page = PAGES.get(name) ?? PAGES.get("run");
   for (const link of document.querySelectorAll("header nav a")) link.ariaCurrent = link.hash === `#${name}` ? "page" : null;
-  main.replaceChildren();
+  main.replaceChildren(note("Asking…"));
+  let isDrawn = false;
   while (visit === visits) {
     let status;
     try {
       status = await get("status");
       update(gist, health(status));
-      const isDue = page.isLive || !main.hasChildNodes();
-      const content = isDue && (await page.make(status, decodeURIComponent(argument)));
+      if (named !== status.version) {
+        await learnPrefixes();
+        forgetNames();
+        named = status.version;
+      }
+      const content = (page.isLive || !isDrawn) && (await page.make(status, decodeURIComponent(argument)));
       if (visit !== visits) return;
       if (content) update(main, content);
+      isDrawn = true;
       trouble.hidden = signIn.hidden = true;
     } catch (error) {
       if (visit !== visits) return;
       if (error.status === 401) return askForToken(error);
       complain(error.status ? error.message : `The node cannot be reached: ${error.message}`);
-      if (error.status && error.status !== 503) return;
+      if (error.status && error.status !== 503) return isDrawn || main.replaceChildren();
     }
     await new Promise((resolve) => setTimeout(resolve, status?.run ? REFRESH_MS.running : REFRESH_MS.idle));
   }
@@ -76,10 +92,7 @@ signIn.addEventListener("submit", (event) => {
   signIn.reset();
   visit();
 });
-find.addEventListener("submit", (event) => {
-  event.preventDefault();
-  location.hash = pageOf(typedIri(find.iri.value));
-  find.reset();
-});
+runSearchBox(find);
+keepNaming(main);
 addEventListener("hashchange", visit);
 visit();

@@ -1,11 +1,13 @@
-// SPARQL, in YASGUI's editor. The answer is drawn here rather than by YASGUI, so that terms lead to their pages
-// and never pass through HTML.
+// SPARQL, in YASGUI. Three of its parts are replaced: how a query is sent, how it is shared, and how a term is shown.
 
-import { sparql } from "./api.js";
-import { card, count, failure, html, note, seconds, table } from "./dom.js";
-import { PREFIXES, term } from "./terms.js";
+import { declared, opening, request } from "./api.js";
+import { card, html } from "./dom.js";
+import { labelOf, learnNames } from "./names.js";
+import { term } from "./terms.js";
 
-const ROWS_MAX = 1000;
+const ANSWER_CHARACTERS_MAX = 32 << 20;
+/** So many rows can be sorted and filtered by their labels. The others get theirs when they are shown. */
+const ROWS_NAMED = 1000;
 
 /** They suit any data. */
 const EXAMPLES = {
@@ -13,69 +15,114 @@ const EXAMPLES = {
   "The largest classes": "SELECT ?class (COUNT(*) AS ?members) {\n  ?thing a ?class\n}\nGROUP BY ?class\nORDER BY DESC(?members)\nLIMIT 20",
   "The class hierarchy": "SELECT ?class ?parent {\n  ?class rdfs:subClassOf ?parent\n  FILTER(?class != ?parent)\n}\nLIMIT 100",
   "Things with several names": "SELECT ?name ?alias {\n  ?name owl:sameAs ?alias\n  FILTER(?name != ?alias)\n}\nLIMIT 20",
+  "A search": 'SELECT ?thing ?label {\n  ?thing tessera:search ("blood" ?label)\n}\nORDER BY STRLEN(?label)\nLIMIT 20',
 };
 
 const VIEWS = {
-  "with all that is inferred": {},
-  "one name for each thing": { "same-as": "canonical" },
-  "only what is asserted": { infer: "false" },
+  "with all that is inferred": [],
+  "one name for each thing": [{ name: "same-as", value: "canonical" }],
+  "only what is asserted": [{ name: "infer", value: "false" }],
 };
 
-/** Made once, so that the query and its answer outlast a visit to a term. */
+export const queryLink = (text, query) => html("a", { href: `#query=${encodeURIComponent(declared(query))}` }, text);
+
+/** Kept, so that an answer outlasts a visit to a term. */
 let page;
 
-export function queryPage() {
+export async function queryPage() {
+  if (!window.Yasgui) await loadYasgui();
   page ??= create();
-  requestAnimationFrame(() => page.editor.refresh());
-  return page.content;
+  const link = new URLSearchParams(location.hash.slice(1));
+  if (link.get("query")) {
+    const args = Object.values(VIEWS).find(([arg]) => arg && link.get(arg.name) === arg.value);
+    page.open(link.get("tabTitle") ?? "Query", link.get("query"), args);
+    history.replaceState(null, "", "#query");
+  }
+  requestAnimationFrame(() => page.yasgui.getTab()?.getYasqe().refresh());
+  return [page.content];
+}
+
+async function loadYasgui() {
+  await new Promise((onload, onerror) => document.head.append(html("script", { src: "console/vendor/yasgui.min.js", onload, onerror })));
+  const { Yasqe, Yasr } = Yasgui;
+  Yasqe.prototype.query = send;
+  Yasgui.Tab.prototype.getShareableLink = function () {
+    const args = this.getRequestConfig().args.map(({ name, value }) => [name, value]);
+    return new URL(`#${new URLSearchParams([["query", this.getQuery()], ["tabTitle", this.getName()], ...args])}`, location).href;
+  };
+  const { getColumns } = Yasr.plugins.table.prototype;
+  Yasr.plugins.table.prototype.getColumns = function () {
+    return getColumns.call(this).map((column) => (column.name ? { ...column, render: cell } : column));
+  };
+  Yasr.defaults.errorRenderers = [async ({ text }) => html("pre", { class: "failure", role: "alert" }, text)];
+  // The other completers would send what is typed to a service elsewhere.
+  Yasqe.forkAutocompleter("prefixes", { name: "known", persistenceId: null, get: knownPrefixes });
+  Yasgui.defaults.yasqe.autocompleters = ["known", "variables"];
+}
+
+/** A cell's markup. For sorting and filtering it is only text, with the label before the IRI. */
+function cell(binding, purpose) {
+  if (!binding) return "";
+  if (purpose === "display") return html("div", {}, term(textOf(binding))).outerHTML;
+  return html("div", {}, [labelOf(textOf(binding)), binding.value].join(" ").trim()).innerHTML;
+}
+
+const knownPrefixes = async () => Object.entries(await (await request("prefixes")).json()).map(([prefix, iri]) => `${prefix}: <${iri}>`);
+
+/**
+ * YASGUI would put the token in links to share, let such a link choose the address or run an update, and take in an
+ * answer of any size. This only ever asks a query of this node.
+ */
+async function send() {
+  const [started, asking] = [Date.now(), new AbortController()];
+  const body = new URLSearchParams([["query", this.getValue()], ...this.config.requestConfig().args.map(({ name, value }) => [name, value])]);
+  this.abortQuery();
+  this.emit("query", body, asking);
+  try {
+    const accepted = { Accept: "application/sparql-results+json, text/turtle" };
+    const response = await request("sparql", { method: "POST", headers: accepted, body, signal: asking.signal });
+    const { text, isWhole } = await opening(response, ANSWER_CHARACTERS_MAX);
+    if (!isWhole) throw new Error("The answer is too large for a browser. Add a LIMIT, or use tessera query.");
+    const [contentType, duration] = [response.headers.get("Content-Type"), Date.now() - started];
+    const rows = (contentType.includes("json") && JSON.parse(text).results?.bindings) || [];
+    await learnNames(rows.slice(0, ROWS_NAMED).flatMap(Object.values).map(textOf)).catch(console.warn);
+    if (!asking.signal.aborted) this.emit("queryResponse", { data: text, contentType, status: 200 }, duration);
+  } catch (error) {
+    if (!asking.signal.aborted) this.emit("queryResponse", { error: { status: error.status ?? 422, text: error.message } }, Date.now() - started);
+  }
+}
+
+function textOf({ type, value, datatype, "xml:lang": language }) {
+  if (type === "uri") return `<${value}>`;
+  if (type === "bnode") return `_:${value}`;
+  return JSON.stringify(value) + (language ? `@${language}` : datatype && !/#(string|integer)$/.test(datatype) ? `^^<${datatype}>` : "");
 }
 
 function create() {
-  const [holder, answer] = [html("div", {}), html("div", { id: "answer" })];
-  const view = html("select", { "aria-label": "What to see" }, Object.keys(VIEWS).map((name) => html("option", {}, name)));
-  let asking;
-
-  async function run() {
-    asking?.abort();
-    const { signal } = (asking = new AbortController());
-    answer.replaceChildren(note("Asking…"));
-    const shown = await ask({ query: editor.getValue(), ...VIEWS[view.value] }, signal).catch(failure);
-    if (!signal.aborted) answer.replaceChildren(shown);
-  }
-
-  // The other completers would send what is typed to a service elsewhere.
-  Yasqe.defaults.autocompleters = ["prefixes", "variables"];
-  const editor = new Yasqe(holder, {
-    value: withPrefixes(EXAMPLES["Some facts"]),
-    editorHeight: "220px",
-    showQueryButton: false,
-    createShareableLink: null,
-    consumeShareLink: null,
-    persistenceId: null,
-    extraKeys: { "Ctrl-Enter": run, "Cmd-Enter": run },
+  const holder = html("div", {});
+  const yasgui = new Yasgui(holder, {
+    requestConfig: { endpoint: new URL("sparql", location).href },
+    populateFromUrl: false,
+    endpointCatalogueOptions: { getData: () => [] },
+    yasqe: { value: declared(EXAMPLES["Some facts"]), editorHeight: "220px" },
+    // Queries are kept in the browser, but no answers.
+    yasr: { maxPersistentResponseSize: 0 },
   });
-  const example = ([name, query]) =>
-    html("button", { class: "link", onclick: () => { editor.setValue(withPrefixes(query)); run(); } }, name);
-  const content = card("SPARQL",
-    html("p", { class: "bar" }, Object.entries(EXAMPLES).map(example)),
-    holder,
-    html("p", { class: "bar" }, html("button", { onclick: run, title: "Ctrl-Enter" }, "Run"), view),
-    answer);
-  return { editor, content: [content] };
-}
+  const view = html("select", { "aria-label": "What to see" }, Object.keys(VIEWS).map((name) => html("option", {}, name)));
+  view.addEventListener("change", () => yasgui.getTab()?.setRequestConfig({ args: VIEWS[view.value] }));
+  function showView(tab) {
+    const names = String(tab?.getRequestConfig().args.map(({ name }) => name));
+    view.selectedIndex = Math.max(0, Object.values(VIEWS).findIndex(([arg]) => arg?.name === names));
+  }
+  yasgui.on("tabSelect", (_, id) => showView(yasgui.getTab(id)));
+  showView(yasgui.getTab());
 
-function withPrefixes(query) {
-  const used = Object.entries(PREFIXES).filter(([prefix]) => query.includes(`${prefix}:`));
-  return used.map(([prefix, namespace]) => `PREFIX ${prefix}: <${namespace}>\n`).join("") + query;
-}
-
-async function ask(parameters, signal) {
-  const started = performance.now();
-  const { version, headings, rows, hasMore } = await sparql(parameters, ROWS_MAX, signal);
-  const source = `from version ${version}, in ${seconds((performance.now() - started) / 1000)}`;
-  // An ASK has its answer where a SELECT has its variables.
-  if (/^(true|false)$/.test(headings[0])) return note(html("strong", {}, headings[0]), `, ${source}`);
-  return html("div", {},
-    note(`${hasMore ? "The first " : ""}${count(rows.length)} ${rows.length === 1 ? "row" : "rows"}, ${source}`),
-    table(headings, rows.map((row) => row.map(term)), ""));
+  function open(name, value, args = []) {
+    const defaults = Yasgui.Tab.getDefaults(yasgui);
+    const tab = yasgui.addTab(true, { ...defaults, name, yasqe: { value }, requestConfig: { ...defaults.requestConfig, args } }, { avoidDuplicateTabs: true });
+    showView(tab);
+    tab.query();
+  }
+  const examples = Object.entries(EXAMPLES).map(([name, query]) => html("button", { class: "link", onclick: () => open(name, declared(query)) }, name));
+  return { yasgui, open, content: card("SPARQL", html("p", { class: "bar" }, examples, view), holder) };
 }

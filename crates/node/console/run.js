@@ -55,7 +55,7 @@ function figures(run) {
   return html("dl", {}, Object.entries(shown).map(figure));
 }
 
-function predicates({ changes, state }) {
+function predicates({ changes, state, version }) {
   if (!changes) return card("What changed", note(["failed", "cancelled"].includes(state) ? "Nothing." : "This is worked out after publication."));
   const rows = changes.predicates.slice(0, ROWS_MAX).map(({ predicate, added, triples }) =>
     [term(predicate), (added > 0 ? "+" : "") + count(added), count(triples)]);
@@ -63,7 +63,7 @@ function predicates({ changes, state }) {
   return card(`Changed since version ${changes.since}`,
     table(["predicate", "#added", "#triples"], rows, "Nothing."),
     changes.removed > 0 && note(`${changes.removed_is_estimate ? "About " : ""}${count(changes.removed)} triples were removed.`),
-    others > 0 && note(`And ${count(others)} more.`));
+    note(others > 0 && `And ${count(others)} more. `, changes.since > 0 && html("a", { href: `#changes/${version}` }, "See the triples.")));
 }
 
 function ignored(changes) {
@@ -76,7 +76,7 @@ function ignored(changes) {
 function contradictions(changes) {
   const rows = (changes?.contradictions ?? []).map((it) =>
     [it.rule, count(it.count), count(it.new), it.examples.flatMap((example) => [term(example), " "])]);
-  return rows.length ? [card("Contradictions", table(["rule", "#in all", "#new", "some of the new"], rows))] : [];
+  return rows.length ? [card(html("a", { href: "#contradictions" }, "Contradictions"), table(["rule", "#in all", "#new", "some of the new"], rows))] : [];
 }
 
 /** Those that grew suddenly first, since they are how a wrong link shows. */

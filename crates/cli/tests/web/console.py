@@ -26,6 +26,22 @@ LINKS = "".join(
     f"<http://example.org/tp53> <http://www.w3.org/2002/07/owl#sameAs> <http://example.org/alias{n}> .\n"
     for n in range(40)
 )
+ONTOLOGY = f"""
+@prefix b: <http://biobank.example/> .
+@prefix owl: <http://www.w3.org/2002/07/owl#> .
+@prefix rdfs: <http://www.w3.org/2000/01/rdf-schema#> .
+@prefix skos: <http://www.w3.org/2004/02/skos/core#> .
+b:C1 rdfs:label "material" ; owl:disjointWith b:C5 .
+b:C2 rdfs:label "specimen" ; rdfs:subClassOf b:C1 .
+b:C3 rdfs:label "blood" ; rdfs:subClassOf b:C1 .
+b:C4 rdfs:label "blood specimen" ; skos:altLabel "haematic sample" ; skos:definition "{MARKUP}" ;
+    rdfs:subClassOf b:C2, [ owl:onProperty b:P1 ; owl:someValuesFrom b:C3 ] .
+b:C5 rdfs:label "process" .
+b:P1 rdfs:label "part of" .
+b:tube a b:C4, b:C5 ; rdfs:label "tube 17" ; b:code 17 .
+b:vial b:code 17 .
+b:code a owl:InverseFunctionalProperty .
+"""
 
 
 def admin(page, method, path, data=None):
@@ -37,31 +53,43 @@ def admin(page, method, path, data=None):
 
 
 def row(page, *texts):
-    found = page.locator("main tbody > tr:not(.proof)")
+    found = page.locator("main tbody > tr:not(.reason)")
     for text in texts:
         found = found.filter(has_text=text)
     return found
 
 
-def look_up(page, iri):
-    page.get_by_label("Look up a term").fill(iri)
+def card(page, title):
+    return page.locator("section", has=page.get_by_role("heading", name=title, exact=True))
+
+
+def go_to(page, name):
+    page.locator("header").get_by_role("link", name=name, exact=True).click()
+
+
+def look_up(page, text):
+    page.locator("#find input").fill(text)
     page.keyboard.press("Enter")
 
 
 def ask(page, query):
-    page.locator(".CodeMirror").click()
+    page.locator(".tabPanel.active .yasqe .CodeMirror").click()
     page.keyboard.press("Control+A")
     page.keyboard.insert_text(query)
     page.keyboard.press("Control+Enter")
-    return page.locator("#answer")
+    return answer(page)
+
+
+def answer(page):
+    return page.locator(".tabPanel.active .yasr_results")
 
 
 def signing_in(page):
     page.goto(URL)
-    for token, answer in [("wrong", "the token is not valid"), (READ_TOKEN, "No run yet")]:
+    for token, reply in [("wrong", "the token is not valid"), (READ_TOKEN, "No run yet")]:
         page.get_by_label("Token").fill(token)
         page.get_by_role("button", name="Sign in").click()
-        expect(page.get_by_text(answer)).to_be_visible()
+        expect(page.get_by_text(reply)).to_be_visible()
     page.reload()
     expect(page.get_by_text("3 of 3 nodes up")).to_be_visible()
 
@@ -83,7 +111,7 @@ def the_next_run(page):
     expect(page.locator(".heading", has_text="Run 2")).to_contain_text("published")
     expect(page.get_by_role("img", name="Triples by round").locator("rect.new").first).to_be_visible()
     expect(page.get_by_role("img", name="Load by worker").locator("rect")).to_have_count(6)
-    expect(row(page, "owl:sameAs", "+41")).to_be_visible()
+    expect(row(page, "same as", "+41")).to_be_visible()
     expect(row(page, "grew suddenly", "41")).to_be_visible()
     expect(row(page, "fixpoint")).to_be_visible()
 
@@ -108,44 +136,125 @@ def versions(page):
 
 
 def queries(page):
-    page.get_by_role("link", name="Query").click()
+    go_to(page, "Query")
     page.get_by_role("button", name="Some facts").wait_for()
-    for example in page.locator("button.link").all():
+    for example in page.locator(".bar button").all():
         example.click()
-        expect(page.locator("#answer tbody tr").first).to_be_visible()
-    expect(ask(page, "ASK { ?x a <http://example.org/Locus> }")).to_contain_text("true, from version 2")
-    expect(ask(page, "SELECT * { ?s ?p ?o }")).to_contain_text("The first 1,000 rows")
-    expect(ask(page, "SELECT * { SERVICE ?g { ?s ?p ?o } }").get_by_role("alert")).to_contain_text("SERVICE is not supported")
+        expect(page.get_by_role("tab", selected=True)).to_contain_text(example.inner_text())
+        expect(answer(page).locator("tbody tr").first).to_be_visible()
+    expect(ask(page, "ASK { ?x a <http://example.org/Locus> }")).to_contain_text("True")
+    expect(ask(page, "SELCT * { ?s ?p ?o }").get_by_role("alert")).to_contain_text("did you mean SELECT?")
     # With its other completers the editor would now ask a service elsewhere.
     ask(page, "SELECT * { ?s <http://xmlns.com/foaf/0.1/na")
     page.keyboard.press("Control+Space")
     page.get_by_label("What to see").select_option("only what is asserted")
-    expect(ask(page, "ASK { ?x a <http://example.org/Locus> }")).to_contain_text("false")
-    expect(ask(page, "DESCRIBE <http://example.org/tp53>")).to_contain_text(MARKUP)
+    expect(ask(page, "ASK { ?x a <http://example.org/Locus> }")).to_contain_text("False")
+    expect(ask(page, "SELECT * { <http://example.org/tp53> ?p ?o FILTER isLiteral(?o) }")).to_contain_text(MARKUP)
+    with page.expect_download() as download:
+        page.locator(".tabPanel.active").get_by_role("button", name="Download results").click()
+    assert MARKUP in download.value.path().read_text()
+
+
+def a_shared_query(page):
+    ask(page, "SELECT ?class { <http://example.org/tp53> a ?class }")
+    page.locator(".tabPanel.active .yasqe_share").click()
+    link = page.locator(".yasqe_sharePopup input").input_value()
+    assert READ_TOKEN not in link
+    page.evaluate("localStorage.clear()")
+    page.goto("about:blank")
+    page.goto(link + "&endpoint=http://elsewhere.invalid/")
+    expect(answer(page).locator("tbody tr")).to_have_text(["1:Gene"])
+    expect(page.get_by_label("What to see")).to_have_value("only what is asserted")
+
+
+def the_editor_declares_prefixes(page):
+    ask(page, "")
+    page.keyboard.type("ASK { ?s rdfs:")
+    expect(page.locator(".tabPanel.active .yasqe")).to_contain_text("PREFIX rdfs: <http://www.w3.org/2000/01/rdf-schema#>")
 
 
 def a_term(page):
-    page.locator("#answer").get_by_role("link", name="tp53").first.click()
-    expect(row(page, "rdf:type", "Gene")).to_contain_text("asserted")
-    expect(row(page, "rdf:type", "Locus")).to_contain_text("inferred")
-    expect(row(page, "rdfs:label")).to_contain_text(MARKUP)
+    look_up(page, ":tp53")
+    expect(page.get_by_role("heading", level=1)).to_contain_text(MARKUP)
+    expect(row(page, "is a", "Gene")).to_contain_text("asserted")
+    expect(row(page, "is a", "Locus")).to_contain_text("inferred")
     row(page, SCRIPT_IRI).get_by_role("link").last.click()
-    expect(page.get_by_role("heading", level=1)).to_have_text(SCRIPT_IRI)
+    expect(page.locator(".heading")).to_contain_text(SCRIPT_IRI)
     look_up(page, MARKUP)
-    expect(page.get_by_text("This is not an IRI")).to_be_visible()
+    expect(card(page, f"Labels and synonyms with “{MARKUP}”").get_by_role("link", name=MARKUP)).to_be_visible()
 
 
 def proofs(page):
     look_up(page, "<http://example.org/alias7>")
     for fact in ["Locus", "exons", "rdfs:label"]:
         row(page, fact).get_by_role("button", name="why?").click()
-        proof = row(page, fact).locator("+ tr.proof")
-        expect(proof).to_contain_text("in batch links")
-        expect(proof).to_contain_text(f"in batch {MARKUP}")
-    expect(page.locator("tr.proof", has_text="by rdfs9")).to_be_visible()
+        proof = row(page, fact).locator("+ tr.reason")
+        expect(proof).to_contain_text("asserted in links")
+        expect(proof).to_contain_text(f"asserted in {MARKUP}")
+    expect(page.locator("tr.reason", has_text="rdfs9")).to_be_visible()
 
 
-STEPS = [signing_in, a_run_that_waits_for_a_node, the_next_run, an_earlier_run, nodes, versions, queries, a_term, proofs]
+def a_search(page):
+    admin(page, "PUT", "batches/ontology?graph=http://biobank.example/graph", ONTOLOGY)
+    admin(page, "POST", "runs")
+    expect(page.locator("#health")).to_contain_text("version 3")
+    page.locator("#find input").fill("SAMPLE haem")
+    page.locator("#suggestions").get_by_role("link", name="blood specimen").click()
+    expect(page.get_by_role("heading", level=1)).to_have_text("blood specimen")
+
+
+def a_class(page):
+    expect(page.locator(".definition")).to_have_text(MARKUP)
+    expect(row(page, "part of some blood")).to_contain_text("asserted")
+    expect(page.get_by_role("group", name="Neighbours").locator(".edge", has_text="part of")).to_be_visible()
+    tree = card(page, "Tree")
+    expect(tree.get_by_role("link")).to_have_text(["material", "specimen", "blood specimen"])
+    tree.get_by_title("Show the other children").first.click()
+    tree.get_by_role("link", name="blood", exact=True).click()
+    expect(card(page, "Used to describe")).to_contain_text("part of some blood")
+    page.get_by_role("link", name="some", exact=True).click()
+    expect(page.get_by_role("heading", level=1)).to_have_text("part of some blood")
+
+
+def a_clique(page):
+    look_up(page, "b:vial")
+    page.get_by_role("group", name="The links of the clique").locator(".edge text", has_text="rdfp2").click()
+    expect(page.locator(".proof")).to_contain_text("an inverse functional property")
+
+
+def browsing(page):
+    go_to(page, "Browse")
+    expect(page.locator(".tree").get_by_role("link", name="blood specimen")).to_be_visible()
+    expect(card(page, "The largest classes").locator("tr", has_text="process")).to_have_text("process1")
+
+
+def contradictions(page):
+    go_to(page, "Contradictions")
+    expect(page.get_by_role("heading", name="A member of two disjoint classes")).to_be_visible()
+    expect(page.locator(".proof")).to_contain_text("material disjoint with process")
+
+
+def graphs(page):
+    go_to(page, "Graphs")
+    page.get_by_role("link", name="http://biobank.example/graph").click()
+    expect(card(page, "Properties").locator("tr", has_text="subclass of")).to_have_text("subclass of4")
+    page.get_by_role("link", name="query it").click()
+    expect(answer(page)).to_contain_text("haematic sample")
+
+
+def changes(page):
+    go_to(page, "Versions")
+    page.get_by_role("link", name="changes").first.click()
+    page.get_by_label("Filter").fill("blood spec")
+    page.locator(".things summary small").click()
+    expect(row(page, "added", "subclass of", "material")).to_contain_text("inferred")
+    expect(row(page, "added", "part of some blood")).to_contain_text("asserted")
+
+
+STEPS = [
+    signing_in, a_run_that_waits_for_a_node, the_next_run, an_earlier_run, nodes, versions, queries, a_shared_query,
+    the_editor_declares_prefixes, a_term, proofs, a_search, a_class, a_clique, browsing, contradictions, graphs, changes,
+]
 
 
 def main():
@@ -161,7 +270,7 @@ def main():
         for step in STEPS:
             step(page)
             assert not mishaps, (step.__name__, mishaps)
-            assert page.locator("main img, main script, main a:not([href^='#'])").count() == 0, step.__name__
+            assert page.locator("main img, main script, main a:not([href^='#'], .yasr_btn)").count() == 0, step.__name__
             if folder := os.environ.get("TESSERA_SCREENSHOTS"):
                 page.screenshot(path=f"{folder}/{step.__name__}.png", full_page=True)
         # The second line of defence: markup that did get in would not run.

@@ -13,7 +13,7 @@ fn the_console_works_in_a_browser() {
         return;
     };
     let cluster = cluster_with_a_secret();
-    cluster.tessera(&["init", "--nodes", "3"]);
+    cluster.tessera(&["init", "--nodes", "3", "--rules", "owl-horst", "--rules", "consistency"]);
     let mut script = Command::new(python);
     script.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/web/console.py")).arg(chromium);
     script.args([cluster.url(1, "/"), token(&cluster, "read"), token(&cluster, "admin")]);

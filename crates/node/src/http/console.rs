@@ -14,8 +14,11 @@ use super::Problem;
 use crate::Node;
 
 /// Nothing inline and nothing from elsewhere, so markup could do no harm even if it got into the page.
-const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
-    connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+/// The hashes allow the style sheets that YASGUI inserts so that columns can be resized.
+const POLICY: &str = "default-src 'none'; script-src 'self'; img-src 'self'; \
+    connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
+    style-src 'self' 'sha256-zCK2EVMoPc04mRF/g5CotUvxbJPWS+8V0b+s9ptqQIk=' \
+    'sha256-c0O6TmFAkgpNbHxKAa1BrveWHHopjEtC47i0PzMudxg='";
 
 macro_rules! files {
     ($($name:literal),* $(,)?) => { &[$(($name, include_str!(concat!("../../console/", $name)))),*] };
@@ -26,16 +29,23 @@ const FILES: &[(&str, &str)] = files![
     "charts.js",
     "cluster.js",
     "console.css",
+    "data.js",
     "dom.js",
     "icon.svg",
     "main.js",
+    "names.js",
+    "pictures.js",
+    "proof.js",
     "query.js",
     "run.js",
+    "search.js",
     "term.js",
     "terms.js",
+    "tree.js",
     "vendor/LICENSES.txt",
-    "vendor/yasqe.min.css",
-    "vendor/yasqe.min.js",
+    "vendor/yasgui.min.css",
+    "vendor/yasgui.min.js",
+    "words.js",
 ];
 
 pub(super) fn routes() -> Router<Arc<Node>> {

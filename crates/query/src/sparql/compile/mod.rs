@@ -34,6 +34,8 @@ use super::{
 use crate::{Closure, Error, View, error::Result};
 
 const VARIABLES_MAX: usize = 2000;
+/// In `VALUES`, this and a label name a blank node of the data, which standard SPARQL cannot.
+const STORED_BLANK: &str = "urn:tessera:blank:";
 
 type Vars = BTreeSet<Var>;
 
@@ -335,7 +337,14 @@ impl<'a> Compiler<'a> {
     }
 
     fn values<'q>(&mut self, variables: &[Variable], bindings: &[Vec<Option<GroundTerm>>]) -> Line<'q> {
-        let term = |term: &GroundTerm| Term::new(&oxrdf::Term::from(term.clone()));
+        let term = |term: &GroundTerm| match term {
+            GroundTerm::NamedNode(iri)
+                if let Some(Ok(node)) = iri.as_str().strip_prefix(STORED_BLANK).map(BlankNode::new) =>
+            {
+                Term::new(&node)
+            }
+            _ => Term::new(&oxrdf::Term::from(term.clone())),
+        };
         let rows: Vec<Vec<_>> =
             bindings.iter().map(|row| row.iter().map(|cell| cell.as_ref().map(term)).collect()).collect();
         let variables: Vec<Var> = variables.iter().map(|variable| self.variable(variable)).collect();

@@ -1,0 +1,68 @@
+// Finding things by label, by synonym or by name: as one types, and on a page.
+
+import { CANONICAL, inFull, select, values } from "./api.js";
+import { card, html, note, table } from "./dom.js";
+import { DEFINITIONS, expand, labelOf, learnNames, literal } from "./names.js";
+import { id, pageOf, term } from "./terms.js";
+
+const [SUGGESTIONS_MAX, RESULTS_MAX, NAMESAKES_MAX] = [8, 50, 20];
+const PAUSE_MS = 250;
+
+/** Each thing once, with the shortest of its labels and synonyms that match. A million may share a label, so those are found first. */
+async function search(words, limit, signal) {
+  const matching = `SELECT DISTINCT ?name ?p { ?it tessera:search (${JSON.stringify(words)} ?name ?p) }`;
+  const labels = await select(`SELECT ?name ?p { ${matching} } ORDER BY STRLEN(?name) (?p != rdfs:label) ?name LIMIT ${3 * limit}`, CANONICAL, signal);
+  const bearers = labels.map(([name, p], rank) => `{ SELECT ?it (${rank} AS ?rank) { ?it ${p} ${inFull(name)} } LIMIT ${NAMESAKES_MAX} }`);
+  const rows = labels.length ? await select(`SELECT ?it ?rank { ${bearers.join(" UNION ")} } ORDER BY ?rank ?it`, CANONICAL, signal) : [];
+  const found = [...Map.groupBy(rows.map(([it, rank]) => [it, labels[rank][0]]), ([it]) => it).values()].slice(0, limit);
+  await learnNames(found.map(([[it]]) => it));
+  return found.map(([[it, name]]) => ({ it, synonym: literal(name).value !== labelOf(it) && literal(name).value }));
+}
+
+/** The term that a person means by `<iri>`, `http://…`, `owl:Thing` or `GO:0005634`. */
+const typedTerm = (typed) => (/^<\S+>$|^_:\S+$/.test(typed) ? typed : /^(\w+:\/\/|urn:)\S+$/.test(typed) ? `<${typed}>` : expand(typed));
+
+export async function searchPage(_, words) {
+  const found = await search(words, RESULTS_MAX);
+  const defined = await select(`SELECT ?it ?p ?text { ${values("?it", found.map(({ it }) => it))} VALUES ?p { ${DEFINITIONS.join(" ")} } ?it ?p ?text } LIMIT 10000`);
+  const definition = (it) => DEFINITIONS.flatMap((name) => defined.filter(([thing, p]) => thing === it && p === expand(name)))[0]?.[2];
+  const rows = found.map(({ it, synonym }) =>
+    [[term(it), synonym && html("small", {}, ` also called ${synonym}`), definition(it) && html("p", { class: "note excerpt" }, literal(definition(it)).value)], id(it)]);
+  return [card(`Labels and synonyms with “${words}”`,
+    table(["label", "#id"], rows, "None. An IRI is looked up if it is written in <>."),
+    rows.length >= NAMESAKES_MAX && note(`These are the closest, with at most ${NAMESAKES_MAX} things for each label. More words will narrow them down.`))];
+}
+
+export function runSearchBox(form) {
+  const [input, list] = [form.querySelector("input"), form.querySelector("#suggestions")];
+  let asking;
+  function close() {
+    asking?.abort();
+    list.replaceChildren();
+  }
+  input.addEventListener("input", async () => {
+    asking?.abort();
+    const [{ signal }, words] = [(asking = new AbortController()), input.value.trim()];
+    if (words.length < 3 || typedTerm(words)) return close();
+    await new Promise((resolve) => setTimeout(resolve, PAUSE_MS));
+    // The page of results says what is wrong, if anything is.
+    const found = await search(words, SUGGESTIONS_MAX, signal).catch(() => []);
+    const suggestion = ({ it, synonym }) =>
+      html("a", { href: pageOf(it) }, html("span", {}, labelOf(it), synonym && html("small", {}, ` ${synonym}`)), html("small", {}, id(it).textContent));
+    if (!signal.aborted) list.replaceChildren(...found.map(suggestion));
+  });
+  form.addEventListener("keydown", (event) => {
+    const [stops, step] = [[input, ...list.children], { ArrowDown: 1, ArrowUp: -1 }[event.key]];
+    if (event.key === "Escape") close();
+    if (!step) return;
+    event.preventDefault();
+    stops[stops.indexOf(event.target) + step]?.focus();
+  });
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    const typed = input.value.trim();
+    location.hash = typedTerm(typed) ? pageOf(typedTerm(typed)) : `#search/${encodeURIComponent(typed)}`;
+    close();
+  });
+  addEventListener("click", (event) => event.target !== input && close());
+}

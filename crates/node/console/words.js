@@ -1,0 +1,55 @@
+// Plain words for the vocabulary of RDF and OWL, and for the built-in rules.
+
+export const PREDICATES = new Map(Object.entries({
+  "rdf:type": "is a",
+  "rdfs:subClassOf": "subclass of",
+  "rdfs:subPropertyOf": "subproperty of",
+  "rdfs:domain": "has domain",
+  "rdfs:range": "has range",
+  "owl:equivalentClass": "equivalent to",
+  "owl:disjointWith": "disjoint with",
+  "owl:inverseOf": "inverse of",
+  "owl:propertyChainAxiom": "follows from the chain",
+  "owl:sameAs": "same as",
+  "owl:differentFrom": "different from",
+  "tessera:violates": "violates",
+}));
+
+/** Each text goes with the rules that are listed before it. */
+const byRule = (texts) => new Map(Object.entries(texts).flatMap(([rules, text]) => rules.split(" ").map((rule) => [rule, text])));
+
+export const REASONS = byRule({
+  "rdfs2 el-domain": "the property's domain",
+  "rdfs3": "the property's range",
+  "rdfs5": "subproperties in a row",
+  "rdfs7 el-subproperty": "from a subproperty",
+  "rdfs9": "from a subclass",
+  "rdfs11": "subclasses in a row",
+  "rdfp1": "a functional property",
+  "rdfp2": "an inverse functional property",
+  "rdfp3": "a symmetric property",
+  "rdfp4 el-transitive": "a transitive property",
+  "rdfp8a rdfp8b": "an inverse property",
+  "rdfp12ab el-equivalent": "equivalent classes",
+  "rdfp12c": "subclasses of each other",
+  "rdfp14a rdfp14b": "a required value",
+  "rdfp15 el-existential": "has some such value",
+  "rdfp16": "only such values are allowed",
+  "prp-spo2 el-chain": "a chain of properties",
+  "prp-key": "a shared key",
+  "cls-int1 el-intersection": "in all parts of an intersection",
+  "eq-sym": "sameness goes both ways",
+  "eq-rep-s eq-rep-p eq-rep-o": "under another name",
+});
+
+export const CONTRADICTIONS = byRule({
+  "cax-dw cax-adc": "A member of two disjoint classes",
+  "cls-com": "A member of a class and of its complement",
+  "cls-nothing2": "A member of owl:Nothing",
+  "cls-maxc1 cls-maxqc1 cls-maxqc2": "A value where there may be none",
+  "eq-diff1 eq-diff2": "The same as something that it is different from",
+  "prp-irp": "Related to itself by an irreflexive property",
+  "prp-asyp": "Related both ways by an asymmetric property",
+  "prp-pdw prp-adp": "Related by two disjoint properties",
+  "prp-npa": "Related in a way that is denied",
+});
