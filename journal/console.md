@@ -1,0 +1,24 @@
+# The console: a client like any other
+
+## The problem
+
+With a real ontology loaded, a term's page was bare ids and blank nodes that could not be clicked, and typing a label gave an error.
+
+## Options
+
+- **Routes of its own in the node**, such as one for a term's page. Not built: each would need roles, limits and a description, and only the console would use it.
+- **SPARQL from the browser** (chosen). A class of the Ontology for Biobanking takes 42 small queries and about a second.
+  The only addition is that `VALUES` can name a stored blank node, as `<urn:tessera:blank:LABEL>`. Without it a restriction cannot be fetched.
+
+## What only pictures showed
+
+- Aliases share their labels, so a proof read "tube 17 same as tube 17". Ids are now added wherever labels collide.
+- OWL writes the same expression as a new blank node each time, and the closure makes a class a subclass of every copy. Rows that read alike are shown once.
+- "Blank node, `owl:someValuesFrom`, this class" tells a curator nothing. The page now climbs to the class whose axiom that is.
+
+## YASGUI
+
+It is vendored unchanged, and three of its parts are replaced from outside. Its own links to share hold the endpoint and the request's settings, so a link
+could send a query, with the token, elsewhere. On starting it also clears the address's fragment, by which the console chooses its page.
+Its table passes each literal through an HTML parser to sort it. That ran nothing, but the browser test counts every report of the Content Security
+Policy as a failure, and so found it.
