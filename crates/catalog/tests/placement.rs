@@ -225,7 +225,7 @@ fn few_pairs_of_200_machines_share_a_partition_whatever_has_happened() {
 }
 
 #[test]
-fn voters_are_on_different_machines_and_keep_their_seats() {
+fn voters_are_on_different_machines_and_keep_their_votes() {
     let mut catalog = cluster(7, 2, &[1]);
     let none = BTreeSet::new();
     let ids = |ids: [u32; 5]| BTreeSet::from(ids.map(NodeId));

@@ -115,7 +115,7 @@ fn all_nodes_can_be_restarted_in_turn() {
         save(&cluster, node, &format!("before-{node}"));
         cluster.kill(node);
         check_known(&cluster, &format!("before-{node}"));
-        cluster.start_node(node, &[("TESSERA_FAILPOINTS", "seat-taken=crash")]);
+        cluster.start_node(node, &[("TESSERA_FAILPOINTS", "raft-instance-started=crash")]);
         cluster.wait_for_exit(node);
         cluster.start_all();
         cluster.wait_ready();

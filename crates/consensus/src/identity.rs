@@ -7,7 +7,8 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 use crate::recovery::Epoch;
-use crate::{checked, random, record_file};
+use crate::system::random;
+use crate::{checked, record_file};
 
 /// Kept twice, so that one flipped bit does not turn a full disk into an unknown one.
 const FILES: [&str; 2] = ["identity", "identity.copy"];

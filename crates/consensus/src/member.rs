@@ -1,6 +1,5 @@
 //! What every node does: follow the leader's pushes, join, check its files, and say when it is ready.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -8,59 +7,21 @@ use tessera_catalog::{Command, Holder, NodeId, policy};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::calls::Request;
-use crate::identity::Identity;
-use crate::recovery::{Epoch, SeatId};
-use crate::replica::{Applied, News, Position};
-use crate::slow::Fitness;
-use crate::{Consensus, Error, blocking, leader};
+use crate::heartbeat::{Heartbeat, HeartbeatReply};
+use crate::system::blocking;
+use crate::{Consensus, Error};
 
-/// A leader that has been silent for this long is looked for.
-const LEADER_RECENT: Duration = Duration::from_secs(1);
 /// A node that has heard from no leader for this long stops saying that it is ready, and turns readers away.
 const LEADER_LOST: Duration = Duration::from_secs(4);
 const PING_INTERVAL: Duration = Duration::from_millis(500);
 const PING_TIME_MAX: Duration = Duration::from_secs(2);
 const PAUSE: Duration = Duration::from_millis(100);
 
-/// A later leader is greater.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Leader {
-    pub epoch: Epoch,
-    pub term: u64,
-    pub address: String,
-}
+impl Request for Heartbeat {
+    const NAME: &'static str = "catalog.heartbeat";
+    type Reply = HeartbeatReply;
 
-/// The leader's heartbeat, with whatever it has committed that the node lacks and no relay will bring.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Push {
-    pub leader: Leader,
-    pub news: News,
-    /// How long ago a quorum last answered the leader.
-    pub quorum_silence: Duration,
-    pub slow: BTreeSet<NodeId>,
-}
-
-/// A node's answer to a push.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Pulse {
-    pub incarnation: u64,
-    pub position: Position,
-    /// Its live seat in the leader's group.
-    pub seat: Option<SeatId>,
-    /// It can be called by the leader, but cannot call it.
-    pub is_mute: bool,
-    /// Its disk hangs, so it is to be taken for dead.
-    pub disk_hangs: bool,
-    /// It gets the log from another node.
-    pub is_relayed: bool,
-    pub fitness: Fitness,
-}
-
-impl Request for Push {
-    const NAME: &'static str = "catalog.push";
-    type Reply = Pulse;
-
-    async fn answer(self, node: Consensus) -> Result<Pulse, Error> {
+    async fn answer(self, node: Consensus) -> Result<HeartbeatReply, Error> {
         let epoch = self.leader.epoch;
         let is_mute = node.0.unreachable_leader.lock().as_ref() == Some(&self.leader);
         node.follow(self.leader).await?;
@@ -68,11 +29,11 @@ impl Request for Push {
         *node.0.lost_at.lock() = Instant::now() + LEADER_LOST.saturating_sub(self.quorum_silence);
         *node.0.slow.lock() = self.slow;
         node.take_in(epoch, self.news);
-        let seat = node.seat().filter(|seat| seat.epoch == epoch).map(|seat| seat.id);
-        Ok(Pulse {
+        let instance = node.instance().filter(|instance| instance.epoch == epoch).map(|instance| instance.id);
+        Ok(HeartbeatReply {
             incarnation: node.0.profile.incarnation,
             position: node.position(),
-            seat,
+            instance,
             is_mute,
             disk_hangs: *node.0.disk_hangs.lock(),
             is_relayed: node.is_relayed(),
@@ -104,90 +65,6 @@ impl Consensus {
         }
     }
 
-    /// Brings this node's copy forward, by as much of the news from `epoch` as follows on from it.
-    pub(crate) fn take_in(&self, epoch: Epoch, news: News) {
-        self.0.copy.send_if_modified(|copy| {
-            let before = copy.replica.position();
-            match news {
-                News::Replica(whole) if whole.position() > before => *copy = Applied::new(whole),
-                News::Entries(entries) if epoch == before.epoch => {
-                    for entry in entries {
-                        if entry.log_id.index == copy.replica.position().index + 1 {
-                            copy.apply(entry);
-                        }
-                    }
-                }
-                _ => {}
-            }
-            let changed = copy.replica.position() != before;
-            if changed {
-                self.0.catalog.send_replace(copy.replica.catalog.clone());
-            }
-            changed
-        });
-    }
-
-    pub(crate) fn position(&self) -> Position {
-        self.0.copy.borrow().replica.position()
-    }
-
-    /// The leader, if it has just been heard from.
-    pub(crate) fn recent_leader(&self) -> Option<Leader> {
-        self.0.leader.borrow().clone().filter(|_| self.was_pushed_within(LEADER_RECENT))
-    }
-
-    fn was_pushed_within(&self, time: Duration) -> bool {
-        self.0.pushed_at.lock().is_some_and(|at| at.elapsed() < time)
-    }
-
-    /// Sends requests to this leader from now on, unless a later one is known.
-    pub(crate) async fn follow(&self, leader: Leader) -> Result<(), Error> {
-        self.belong_to(leader.epoch.cluster).await?;
-        let leader = Some(leader);
-        self.0.leader.send_if_modified(|known| {
-            let is_later = leader > *known;
-            if is_later {
-                known.clone_from(&leader);
-            }
-            is_later
-        });
-        if *self.0.leader.borrow() == leader {
-            Ok(())
-        } else {
-            Err(Error::unavailable("a later leader is known"))
-        }
-    }
-
-    pub(crate) fn identity(&self) -> Identity {
-        self.0.identity.lock().clone()
-    }
-
-    /// Changes the identity, on disk first.
-    pub(crate) async fn remember(&self, change: impl FnOnce(&mut Identity)) -> Result<(), Error> {
-        let _saving = self.0.saving_identity.lock().await;
-        let mut identity = self.identity();
-        change(&mut identity);
-        if identity != self.identity() {
-            let dir = self.0.config.dir.clone();
-            *self.0.identity.lock() = blocking(move || identity.save(&dir).map(|()| identity)).await??;
-        }
-        Ok(())
-    }
-
-    pub(crate) fn check_cluster(&self, cluster: u64) -> Result<(), Error> {
-        match self.0.identity.lock().cluster {
-            Some(own) if own != cluster => Err(Error::unavailable("the node belongs to another cluster")),
-            _ => Ok(()),
-        }
-    }
-
-    pub(crate) async fn belong_to(&self, cluster: u64) -> Result<(), Error> {
-        if self.0.identity.lock().cluster.is_none() {
-            self.remember(|identity| identity.cluster = identity.cluster.or(Some(cluster))).await?;
-        }
-        self.check_cluster(cluster)
-    }
-
     /// While its disk hangs this node is not ready, and the leader calls it down, and in time gone.
     pub fn set_disk_hangs(&self, hangs: bool) {
         if !std::mem::replace(&mut *self.0.disk_hangs.lock(), hangs) && hangs {
@@ -195,15 +72,6 @@ impl Consensus {
         }
         if hangs {
             self.wait_for("its disk, which hangs".into());
-        }
-    }
-
-    /// Says what stands between the node and being ready.
-    pub(crate) fn wait_for(&self, what: String) {
-        let mut waiting_for = self.0.waiting_for.lock();
-        if *waiting_for != what {
-            tracing::info!("waiting for {what}");
-            *waiting_for = what;
         }
     }
 
@@ -216,7 +84,7 @@ impl Consensus {
                 self.local().is_up(holder.node)
                     && !*self.0.disk_hangs.lock()
                     && self.was_pushed_within(LEADER_LOST)
-                    && (was_ready || self.has_due_seat(holder.node))
+                    && (was_ready || self.votes_if_due(holder.node))
             });
             was_ready |= ready.is_some();
             self.0.ready.send_if_modified(|before| std::mem::replace(before, ready) != ready);
@@ -229,12 +97,14 @@ impl Consensus {
     }
 
     /// A restarted voter is not ready before it votes again, so that nodes can be restarted in turn.
-    fn has_due_seat(&self, node: NodeId) -> bool {
+    fn votes_if_due(&self, node: NodeId) -> bool {
         let replica = self.0.copy.borrow().replica.clone();
-        let voters = replica.seating.membership().get_joint_config();
-        let votes = self.seat().is_some_and(|seat| matches!(&voters[..], [only] if only.contains(&seat.id)));
+        let voters = replica.membership.membership().get_joint_config();
+        let votes = self
+            .instance()
+            .is_some_and(|instance| matches!(&voters[..], [only] if only.contains(&instance.id)));
         votes
-            || !policy::voters(&replica.catalog, &leader::voters(&replica).into_keys().collect(), &[].into())
+            || !policy::voters(&replica.catalog, &replica.voters().into_keys().collect(), &[].into())
                 .contains(&node)
     }
 
@@ -272,14 +142,14 @@ impl Consensus {
     pub(crate) async fn keep_house(self) {
         loop {
             sleep(2 * PAUSE).await;
-            let seating = self.0.copy.borrow().replica.seating.clone();
-            let voters: Vec<_> = seating.membership().nodes().map(|(_, it)| it.address.clone()).collect();
+            let membership = self.0.copy.borrow().replica.membership.clone();
+            let voters: Vec<_> = membership.membership().nodes().map(|(_, it)| it.address.clone()).collect();
             if !voters.is_empty() {
                 // Only a hint for the next start, so a full disk may go without.
                 self.remember(|identity| identity.voters = voters).await.ok();
             }
-            if let Err(error) = self.tend_seat().await {
-                tracing::warn!(%error, "cannot tend the seat");
+            if let Err(error) = self.tend_instance().await {
+                tracing::warn!(%error, "cannot clean up after a Raft instance");
             }
         }
     }

@@ -1,7 +1,7 @@
 //! Lets many callers share one linearizable read.
 //!
-//! A read is good for a caller only if it began after the caller arrived. So those who find every lane
-//! busy all wait for the next read in one of them, and however many they are, one read for each lane is in flight.
+//! A read is good for a caller only if it began after the caller arrived. So those who find every slot
+//! busy all wait for the next read in one of them, and however many they are, one read for each slot is in flight.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -25,30 +25,30 @@ pub fn readable_version(catalog: &Catalog) -> Option<u64> {
     (catalog.check_serving().is_ok() && !catalog.is_restoring()).then(|| catalog.latest().version)
 }
 
-pub struct SharedRead(Vec<Lane>);
+pub struct SharedRead(Vec<Slot>);
 
 impl SharedRead {
-    pub fn new(lanes: usize) -> Self {
-        Self((0..lanes).map(|_| Lane::default()).collect())
+    pub fn new(slots: usize) -> Self {
+        Self((0..slots).map(|_| Slot::default()).collect())
     }
 
     pub async fn join(
         &self,
         read: impl Future<Output = Result<Committed, Error>>,
     ) -> Result<Committed, Error> {
-        let free = self.0.iter().find(|lane| lane.finished.try_lock().is_ok());
+        let free = self.0.iter().find(|slot| slot.finished.try_lock().is_ok());
         free.unwrap_or(&self.0[0]).join(read).await
     }
 }
 
 #[derive(Default)]
-struct Lane {
+struct Slot {
     begun: AtomicU64,
     /// The number and result of the last read that was finished.
     finished: Mutex<Option<(u64, Result<Committed, Error>)>>,
 }
 
-impl Lane {
+impl Slot {
     async fn join(&self, read: impl Future<Output = Result<Committed, Error>>) -> Result<Committed, Error> {
         let begun_before = self.begun.load(Ordering::SeqCst);
         let mut finished = self.finished.lock().await;
@@ -69,9 +69,9 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn those_who_find_every_lane_busy_share_the_next_read() {
-        for (lanes, expected) in [(1, [1, 2, 2, 2]), (2, [1, 2, 3, 3])] {
-            let (shared, reads) = (SharedRead::new(lanes), Cell::new(0));
+    async fn those_who_find_every_slot_busy_share_the_next_read() {
+        for (slots, expected) in [(1, [1, 2, 2, 2]), (2, [1, 2, 3, 3])] {
+            let (shared, reads) = (SharedRead::new(slots), Cell::new(0));
             let read = || async {
                 reads.set(reads.get() + 1);
                 let index = reads.get();

@@ -1,15 +1,15 @@
-//! The replicated state: the catalog, the seats, and enough history to apply each proposal only once.
+//! The replicated state: the catalog, the instances, and enough history to apply each proposal only once.
 
-use std::fmt;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use imbl::{OrdMap, Vector};
-use openraft::EntryPayload;
+use openraft::{EntryPayload, Membership};
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Catalog, Command, Outcome, Refusal};
+use tessera_catalog::{Catalog, Command, NodeId, Outcome, Refusal};
 
-use crate::recovery::{Epoch, Rank};
-use crate::seat::{Entry, LogId, Seating};
+use crate::entry::{Entry, LogId, Proposal, StoredMembership, Verdict};
+use crate::recovery::{Epoch, InstanceId, Location, LogEnd, Rank};
 
 /// For how many entries of the log a proposal is remembered, and may be repeated.
 const WINDOW: u64 = 4096;
@@ -24,36 +24,12 @@ pub struct Position {
     pub index: u64,
 }
 
-/// A command that can safely be sent again.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Proposal {
-    pub id: u64,
-    /// An index that had been committed before the proposal was first sent.
-    pub after: u64,
-    pub command: Arc<Command>,
-}
-
-impl Proposal {
-    pub fn new(after: u64, command: Command) -> Self {
-        Self { id: crate::random(), after, command: Arc::new(command) }
-    }
-}
-
-impl fmt::Display for Proposal {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "proposal {:x}", self.id)
-    }
-}
-
-/// What became of a proposal. `None` if it came too late to tell whether it is a repetition.
-pub type Verdict = Option<Result<Outcome, Refusal>>;
-
 /// Cheap to clone.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Replica {
     pub epoch: Epoch,
     pub applied: Option<LogId>,
-    pub seating: Seating,
+    pub membership: StoredMembership,
     pub catalog: Arc<Catalog>,
     #[serde(deserialize_with = "tessera_catalog::read_map")]
     verdicts: OrdMap<u64, Verdict>,
@@ -61,7 +37,35 @@ pub struct Replica {
     proposals: Vector<u64>,
 }
 
+impl LogEnd {
+    pub(crate) fn new(epoch: Epoch, last: LogId, instances: &Membership<InstanceId, Location>) -> Self {
+        let location = |id: &InstanceId| Some((*id, instances.get_node(id)?.clone()));
+        let voters = instances.get_joint_config().iter().map(|ids| ids.iter().filter_map(location).collect());
+        Self { epoch, last: (last.leader_id.term, last.index), voters: voters.collect() }
+    }
+
+    pub(crate) fn of(replica: &Replica) -> Self {
+        Self::new(
+            replica.epoch,
+            replica.applied.expect("a log starts with an entry"),
+            replica.membership.membership(),
+        )
+    }
+}
+
 impl Replica {
+    /// The members that vote, with their instances; during a change, the newer ones.
+    pub fn voters(&self) -> BTreeMap<NodeId, InstanceId> {
+        let (instances, nodes) = (self.membership.membership(), &self.catalog.nodes);
+        let member = |instance: &InstanceId| {
+            let location = instances.get_node(instance)?;
+            let (node, _) = (nodes.iter().find(|(_, node)| node.profile.disk == location.disk))
+                .or_else(|| nodes.iter().find(|(_, node)| node.profile.address == location.address))?;
+            Some((*node, *instance))
+        };
+        instances.get_joint_config().iter().flatten().filter_map(member).collect()
+    }
+
     pub fn position(&self) -> Position {
         Position { epoch: self.epoch, index: self.applied.map_or(0, |applied| applied.index) }
     }
@@ -77,8 +81,8 @@ impl Replica {
             EntryPayload::Blank => {
                 Some(self.command(&Command::Elected { term: entry.log_id.leader_id.term }))
             }
-            EntryPayload::Membership(seats) => {
-                self.seating = Seating::new(Some(entry.log_id), seats.clone());
+            EntryPayload::Membership(instances) => {
+                self.membership = StoredMembership::new(Some(entry.log_id), instances.clone());
                 None
             }
             EntryPayload::Normal(proposal) => self.apply_once(proposal, entry.log_id.index),

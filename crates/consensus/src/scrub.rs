@@ -2,52 +2,19 @@
 //!
 //! Only a restart reads these files. Without a scrub, damage would pile up unseen until every copy was bad.
 
-use std::io;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
 use crate::calls::Request;
-use crate::{Consensus, Error, blocking};
+use crate::system::blocking;
+use crate::{Consensus, Damage, Error, ScrubReport};
 
 const PAUSE_MIN: Duration = Duration::from_secs(2);
 /// A log takes no entries while it is read, so that must be a small share of the time.
 const PAUSE_OVER_PASS: u32 = 50;
 const PAUSE_MAX: Duration = Duration::from_secs(10);
 const CALL_TIME_MAX: Duration = Duration::from_secs(20);
-
-/// A file that was found damaged.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Damage {
-    /// What the file is for.
-    pub file: String,
-    /// Why it could not be written again, if it could not.
-    pub unrepaired: Option<String>,
-}
-
-impl Damage {
-    pub(crate) fn new(file: &str, repair: io::Result<()>) -> Self {
-        Self { file: file.to_owned(), unrepaired: repair.err().map(|error| error.to_string()) }
-    }
-}
-
-impl std::fmt::Display for Damage {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match &self.unrepaired {
-            None => write!(formatter, "{} was damaged, and has been written again", self.file),
-            Some(why) => write!(formatter, "{} is damaged, and cannot be written again: {why}", self.file),
-        }
-    }
-}
-
-/// What the scrubs of this process have found.
-#[derive(Clone, Debug, Default)]
-pub struct ScrubReport {
-    /// How many files were written again.
-    pub repairs: u64,
-    /// The files that were still damaged after the last scrub.
-    pub unrepaired: Vec<Damage>,
-}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Scrub;

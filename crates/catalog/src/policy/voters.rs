@@ -6,7 +6,7 @@ use crate::{Catalog, Health, NodeId};
 
 const VOTERS_MAX: usize = 5;
 
-/// Up to five voters on different machines. A voter keeps its seat until it is removed, or until it is
+/// Up to five voters on different machines. A voter keeps its vote until it is removed, or until it is
 /// gone, draining or `unfit` and a healthy node can take it: fewer voters would mean fewer copies of the
 /// catalog.
 pub fn voters(catalog: &Catalog, current: &BTreeSet<NodeId>, unfit: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {

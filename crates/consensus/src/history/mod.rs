@@ -9,6 +9,7 @@
 //!   reports the chunks on its disk of which neither they nor the catalog know.
 
 mod file;
+mod progress;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -22,10 +23,11 @@ use tokio::time::{sleep, timeout};
 
 pub(crate) use self::file::HistoryFile;
 pub use self::file::{Item, Record, read};
+pub(crate) use self::progress::Progress;
 use crate::calls::Request;
-use crate::recovery::{Epoch, Rank};
 use crate::replica::{Position, Replica};
-use crate::{Consensus, Damage, Error, blocking};
+use crate::system::blocking;
+use crate::{Consensus, Damage, Error};
 
 /// The name of the history file's copy, in the catalog's directory.
 pub const COPY: &str = "history.copy";
@@ -34,24 +36,6 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// While too few nodes have confirmed a record, one more is asked this often.
 const STAND_IN_EVERY: Duration = Duration::from_millis(200);
 const CONFIRM_TIME_MAX: Duration = Duration::from_secs(10);
-
-/// How far this node's history file has come.
-#[derive(Clone, Default)]
-pub(crate) struct Progress {
-    /// The group with whose catalog it has been compared, all that was lacking being on record there.
-    pub compared_with: Option<Epoch>,
-    /// The latest entry that it shows to have been committed.
-    pub committed: Option<Rank>,
-    durable: Position,
-    /// Why it cannot be written just now.
-    failure: Option<Error>,
-}
-
-impl Progress {
-    pub fn of(file: &HistoryFile) -> Self {
-        Self { committed: file.at, ..Self::default() }
-    }
-}
 
 /// Answered once the node's history file has all up to this position.
 #[derive(Clone, Serialize, Deserialize)]

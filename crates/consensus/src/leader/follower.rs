@@ -10,10 +10,11 @@ use tessera_catalog::{Command, Health, Holder, NodeId};
 use tessera_peer::PeerError;
 use tokio::time::{sleep, timeout};
 
-use super::{Reign, quorum_silence};
-use crate::member::{Pulse, Push};
-use crate::replica::{News, Position, Proposal};
-use crate::slow;
+use super::state::{LeaderState, quorum_silence};
+use crate::entry::Proposal;
+use crate::heartbeat::{Heartbeat, HeartbeatReply};
+use crate::replica::{News, Position};
+use crate::slow::verdict::verdict;
 
 const HEARTBEAT: Duration = Duration::from_millis(250);
 const PUSH_TIME_MAX: Duration = Duration::from_secs(4);
@@ -26,7 +27,7 @@ const TICKS_UNTIL_DOWN: u32 = 30;
 /// The leader before had been silent for about so long when the election began.
 const TICKS_OF_ELECTION: u32 = 20;
 
-impl Reign {
+impl LeaderState {
     /// Ends once the node has been removed.
     pub(super) async fn serve_follower(self: Arc<Self>, node: NodeId) {
         let silence = AtomicU32::new(0);
@@ -34,11 +35,11 @@ impl Reign {
             () = self.push(node, &silence) => {}
             () = self.judge(node, &silence) => {}
         }
-        self.set_pulse(node, None);
+        self.set_reply(node, None);
     }
 
     async fn push(&self, node: NodeId, silence: &AtomicU32) {
-        let mut applied = self.seat.applied.clone();
+        let mut applied = self.instance.applied.clone();
         let Some(mut member) = applied.borrow().replica.catalog.nodes.get(&node).cloned() else { return };
         if self.predecessor.as_ref() == Some(&member.profile.address) {
             silence.store(TICKS_OF_ELECTION, Relaxed);
@@ -53,28 +54,28 @@ impl Reign {
                 Some(entries) => (News::Entries(entries), PUSH_TIME_MAX),
                 None => (News::Replica(state.replica.clone()), REPLICA_TIME_MAX),
             };
-            let (quorum_silence, slow) = (quorum_silence(&self.seat), self.slow.lock().clone());
-            let push = Push { leader: self.leader.clone(), news, quorum_silence, slow };
+            let (quorum_silence, slow) = (quorum_silence(&self.instance), self.slow.lock().clone());
+            let push = Heartbeat { leader: self.leader.clone(), news, quorum_silence, slow };
             let answer = self.node.deliver(&member.profile.address, push, limit).await;
             let is_dead = match &answer {
-                Ok(Ok(pulse)) => {
-                    pulse.disk_hangs
-                        || (pulse.incarnation != member.profile.incarnation && member.health == Health::Up)
+                Ok(Ok(reply)) => {
+                    reply.disk_hangs
+                        || (reply.incarnation != member.profile.incarnation && member.health == Health::Up)
                 }
                 Err(PeerError::Unreachable(error)) => error.kind() == io::ErrorKind::ConnectionRefused,
                 _ => false,
             };
-            let pulse = answer.ok().and_then(Result::ok);
-            position = pulse.map(|pulse| pulse.position);
-            let pulse = pulse.filter(|pulse| pulse.incarnation == member.profile.incarnation);
-            self.set_pulse(node, pulse);
-            if pulse.is_some_and(|pulse| !pulse.is_mute && !pulse.disk_hangs) {
+            let reply = answer.ok().and_then(Result::ok);
+            position = reply.map(|reply| reply.position);
+            let reply = reply.filter(|reply| reply.incarnation == member.profile.incarnation);
+            self.set_reply(node, reply);
+            if reply.is_some_and(|reply| !reply.is_mute && !reply.disk_hangs) {
                 silence.store(0, Relaxed);
             } else if is_dead {
                 // A closed port, another process or a hung disk is no sign of mere slowness, so there is no need to wait.
                 silence.fetch_max(TICKS_UNTIL_DOWN, Relaxed);
             }
-            let keeps_up = pulse.is_some_and(|pulse| pulse.is_relayed && pulse.position >= due);
+            let keeps_up = reply.is_some_and(|reply| reply.is_relayed && reply.position >= due);
             due = state.replica.position();
             match position {
                 _ if keeps_up && current.is_some() => {
@@ -94,7 +95,7 @@ impl Reign {
         let mut judged: Option<Holder> = None;
         loop {
             sleep(TICK).await;
-            let catalog = self.seat.applied.borrow().replica.catalog.clone();
+            let catalog = self.instance.applied.borrow().replica.catalog.clone();
             let Some(holder) = catalog.holder(node) else { continue };
             // A new process does not answer for the silence of the last.
             if judged.replace(holder).is_some_and(|before| before != holder) {
@@ -111,7 +112,7 @@ impl Reign {
                 _ => continue,
             };
             tracing::warn!(%node, ?health, "a node does not answer");
-            // Through this seat alone: the verdict must not outlive the term.
+            // Through this instance alone: the verdict must not outlive the term.
             self.write(Command::Silent { holder, health }).await;
         }
     }
@@ -121,9 +122,15 @@ impl Reign {
         loop {
             sleep(HEARTBEAT).await;
             let (catalog, before) = (self.node.local(), self.slow.lock().clone());
-            let nodes: BTreeMap<_, _> =
-                self.node.0.pulses.borrow().iter().map(|(node, pulse)| (*node, pulse.fitness)).collect();
-            let mut slow = slow::verdict(&nodes, &before);
+            let nodes: BTreeMap<_, _> = self
+                .node
+                .0
+                .heartbeat_replies
+                .borrow()
+                .iter()
+                .map(|(node, reply)| (*node, reply.fitness))
+                .collect();
+            let mut slow = verdict(&nodes, &before);
             slow.extend(before.iter().filter(|node| !nodes.contains_key(node) && catalog.is_up(**node)));
             if slow != before {
                 tracing::warn!(?slow, "the nodes to work around have changed");
@@ -132,20 +139,20 @@ impl Reign {
         }
     }
 
-    fn set_pulse(&self, node: NodeId, pulse: Option<Pulse>) {
-        self.node.0.pulses.send_if_modified(|pulses| {
-            let before = match pulse {
-                Some(pulse) => pulses.insert(node, pulse),
-                None => pulses.remove(&node),
+    fn set_reply(&self, node: NodeId, reply: Option<HeartbeatReply>) {
+        self.node.0.heartbeat_replies.send_if_modified(|replies| {
+            let before = match reply {
+                Some(reply) => replies.insert(node, reply),
+                None => replies.remove(&node),
             };
-            before.map(|it| it.seat) != pulse.map(|it| it.seat)
+            before.map(|it| it.instance) != reply.map(|it| it.instance)
         });
     }
 
     async fn write(&self, command: Command) {
-        let after = self.seat.applied.borrow().replica.position().index;
+        let after = self.instance.applied.borrow().replica.position().index;
         let proposal = Proposal::new(after, command);
-        if let Err(error) = self.seat.raft.client_write(proposal).await {
+        if let Err(error) = self.instance.raft.client_write(proposal).await {
             tracing::debug!(%error, "the leader could not write");
         }
     }

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-/// Names a seat within its group.
-pub type SeatId = u64;
+/// Names an instance within its group.
+pub type InstanceId = u64;
 
 /// Names one Raft group. A group that succeeds another has a greater epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -21,9 +21,9 @@ pub struct Epoch {
 /// Orders the entries of all groups: the epoch, then the term and the index.
 pub type Rank = (Epoch, (u64, u64));
 
-/// Who has a seat.
+/// Where an instance runs.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Sitter {
+pub struct Location {
     /// The disk that holds its log.
     pub disk: u64,
     /// Where it is reached.
@@ -31,11 +31,11 @@ pub struct Sitter {
 }
 
 /// The voters of a group: one set, or two while they are being changed.
-pub type Voters = Vec<BTreeMap<SeatId, Sitter>>;
+pub type Voters = Vec<BTreeMap<InstanceId, Location>>;
 
 /// Where a log ends.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Standing {
+pub struct LogEnd {
     /// The group that it belongs to.
     pub epoch: Epoch,
     /// The term and index of its last entry. Term 0 means that the cluster has never had a leader.
@@ -44,7 +44,7 @@ pub struct Standing {
     pub voters: Voters,
 }
 
-impl Standing {
+impl LogEnd {
     /// Of two logs, the one of higher rank holds every committed entry of the other.
     pub fn rank(&self) -> Rank {
         (self.epoch, self.last)
@@ -55,27 +55,27 @@ impl Standing {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Witness {
     /// Who it is.
-    pub sitter: Sitter,
-    /// Names the process, and the seat that it will have if it becomes a founder.
+    pub location: Location,
+    /// Names the process, and the instance that it will have if it becomes a founder.
     pub incarnation: u64,
     /// The greatest epoch that it has been fenced for.
     pub promised: Epoch,
-    /// Its live seat.
-    pub seat: Option<(Epoch, SeatId)>,
+    /// Its live instance.
+    pub instance: Option<(Epoch, InstanceId)>,
     /// Its best log.
-    pub standing: Option<Standing>,
+    pub log_end: Option<LogEnd>,
     /// The latest entry that it knows to have been committed, which a node that never voted may know too.
     pub committed: Option<Rank>,
 }
 
-/// How a new group would be founded, given what some processes say.
+/// The configuration that a new group would start with, given what some processes say.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Charter {
+pub struct Bootstrap {
     /// The best log that any of them has.
-    pub best: Standing,
+    pub best: LogEnd,
     /// Those of them that stand for a voter of that log, in a fixed order.
     pub founders: Vec<Witness>,
-    /// The voters of the new group: the founders in new seats, and the absent in their old ones.
+    /// The voters of the new group: the founders in new instances, and the absent in their old ones.
     pub voters: Voters,
     /// How many more voters must answer before it is safe.
     pub missing: usize,
@@ -83,7 +83,7 @@ pub struct Charter {
     pub absent: usize,
     /// The latest entry that any of them knows to have been committed.
     pub committed: Option<Rank>,
-    /// Whether enough of the old seats are live to elect a leader, so that no new group is needed.
+    /// Whether enough of the old instances are live to elect a leader, so that no new group is needed.
     pub has_live_quorum: bool,
 }
 
@@ -97,26 +97,29 @@ fn majority(voters: usize) -> usize {
     voters / 2 + 1
 }
 
-impl Charter {
+impl Bootstrap {
     /// `None` if no witness has a log. `needed` is [`witnesses_needed`], except to show that less fails.
     pub fn new(witnesses: &[Witness], needed: fn(usize) -> usize) -> Option<Self> {
-        let best = witnesses.iter().filter_map(|it| it.standing.as_ref()).max_by_key(|it| it.rank())?.clone();
+        let best = witnesses.iter().filter_map(|it| it.log_end.as_ref()).max_by_key(|it| it.rank())?.clone();
         let (mut founders, mut voters) = (BTreeSet::new(), Voters::new());
         let (mut missing, mut absent, mut has_live_quorum) = (0, 0, true);
         for old in &best.voters {
             let (mut new, mut intact, mut emptied, mut live) = (BTreeMap::new(), 0, 0, 0);
             let stand_ins = stand_ins(old, witnesses);
-            for (id, sitter) in old {
+            for (id, location) in old {
                 let Some(witness) = stand_ins.get(id).copied() else {
-                    new.insert(*id, sitter.clone());
+                    new.insert(*id, location.clone());
                     continue;
                 };
                 // Before its first leader a voter has no log to lose.
-                let has_log = witness.standing.is_some() || best.last.0 == 0;
-                *(if has_log && witness.sitter.disk == sitter.disk { &mut intact } else { &mut emptied }) +=
-                    1;
-                live += usize::from(witness.seat == Some((best.epoch, *id)));
-                new.insert(witness.incarnation, witness.sitter.clone());
+                let has_log = witness.log_end.is_some() || best.last.0 == 0;
+                *(if has_log && witness.location.disk == location.disk {
+                    &mut intact
+                } else {
+                    &mut emptied
+                }) += 1;
+                live += usize::from(witness.instance == Some((best.epoch, *id)));
+                new.insert(witness.incarnation, witness.location.clone());
                 founders.insert(witness.clone());
             }
             // An emptied disk is known to be stale, and only one stale disk is allowed for.
@@ -148,7 +151,7 @@ impl Charter {
     }
 
     /// Whether `fenced`, made from what the founders said once they were fenced, allows the founding.
-    /// If the voters have changed since the survey, one may have a seat that it took after its fence.
+    /// If the voters have changed since the survey, one may have an instance that it started after its fence.
     pub fn is_confirmed_by(&self, fenced: &Self) -> bool {
         fenced.missing == 0
             && fenced.absent <= self.absent
@@ -157,18 +160,18 @@ impl Charter {
     }
 }
 
-/// For each seat, the witness that is its sitter; failing that, one that has its disk at a new address, or a
-/// new disk at its address. None stands for two seats, not even with a copy of another's disk.
+/// For each instance, the witness with its disk and address; failing that, one that has its disk at a new address, or a
+/// new disk at its address. None stands for two instances, not even with a copy of another's disk.
 fn stand_ins<'a>(
-    seats: &BTreeMap<SeatId, Sitter>,
+    instances: &BTreeMap<InstanceId, Location>,
     witnesses: &'a [Witness],
-) -> BTreeMap<SeatId, &'a Witness> {
-    let likenesses: [fn(&Sitter, &Sitter) -> bool; 3] =
+) -> BTreeMap<InstanceId, &'a Witness> {
+    let likenesses: [fn(&Location, &Location) -> bool; 3] =
         [|a, b| a == b, |a, b| a.disk == b.disk, |a, b| a.address == b.address];
     let (mut free, mut chosen) = (Vec::from_iter(witnesses), BTreeMap::new());
     for is_like in likenesses {
-        for (id, sitter) in seats {
-            if let Some(index) = free.iter().position(|witness| is_like(&witness.sitter, sitter)) {
+        for (id, location) in instances {
+            if let Some(index) = free.iter().position(|witness| is_like(&witness.location, location)) {
                 chosen.entry(*id).or_insert_with(|| free.remove(index));
             }
         }

@@ -1,15 +1,15 @@
-//! Founding a Raft group: the first, on `init`, and a successor when too few seats are left to elect a leader.
+//! Founding a Raft group: the first, on `init`, and a successor when too few instances are left to elect a leader.
 //!
 //! A founder *surveys* the voters, *fences* them for a new epoch, and *founds* the group on the best log that
 //! they show. This is one round of Paxos, with the epoch as its ballot and a larger quorum for reading.
 //! It loses nothing that was committed, **provided at most one disk is stale**:
 //!
-//! 1. A fenced seat never acts again, and no message for it reaches its successor. The fenced are more than
+//! 1. A fenced instance never acts again, and no message for it reaches its successor. The fenced are more than
 //!    a minority of the old group, so whatever that group commits, even later, one of them acknowledged first.
 //! 2. In fact two of them did, by [`witnesses_needed`], and at most one of the two has lost its log. So the
 //!    best log among them holds every committed entry, by the argument of Raft's own elections.
 //! 3. Witnesses are counted among the voters of that best log. Had the group moved on to other voters, the
-//!    change would be a committed entry, which by 2 is in that log. All its seats existed before the survey,
+//!    change would be a committed entry, which by 2 is in that log. All its instances existed before the survey,
 //!    so the fence has ended those of the witnesses.
 //! 4. The new group commits nothing until a majority of the same voters has stored its starting state, and
 //!    from then on 2 holds for it. Promises are durable, so a founder who comes later has a greater epoch.
@@ -30,13 +30,15 @@ use openraft::Membership;
 use tessera_catalog::{Command, Refusal, Rules, policy};
 use tokio::time::{Instant, sleep};
 
-pub use decide::{Charter, Epoch, Rank, SeatId, Sitter, Standing, Voters, Witness, witnesses_needed};
+pub use decide::{Bootstrap, Epoch, InstanceId, Location, LogEnd, Rank, Voters, Witness, witnesses_needed};
+use survey::Observation;
 pub(crate) use survey::Probe;
-use survey::Sighting;
 
+use crate::entry::{LogId, StoredMembership};
+use crate::keeper::{Fence, Found};
 use crate::replica::Replica;
-use crate::seat::{Fence, Found, LogId, Seating};
-use crate::{Consensus, Error, random};
+use crate::system::random;
+use crate::{Consensus, Error};
 
 const STEP_TIME_MAX: Duration = Duration::from_secs(10);
 const INIT_PATIENCE: Duration = Duration::from_secs(10);
@@ -44,59 +46,43 @@ const PAUSE: Duration = Duration::from_millis(100);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 /// Founders take turns, so that they seldom undo each other's work.
 const TURN: Duration = Duration::from_secs(2);
-/// Live seats that have elected nobody for this long are replaced all the same.
+/// Live instances that have elected nobody for this long are replaced all the same.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(15);
 /// Asking all the seeds each time would cost the square of the nodes.
 const SEEDS_ASKED: usize = 3;
 /// A group founded by force outranks any that the missing voters might found among themselves.
 const FORCED_EPOCHS: u64 = 1 << 32;
 
-impl Standing {
-    pub(crate) fn new(epoch: Epoch, last: LogId, seats: &Membership<SeatId, Sitter>) -> Self {
-        let sitter = |id: &SeatId| Some((*id, seats.get_node(id)?.clone()));
-        let voters = seats.get_joint_config().iter().map(|ids| ids.iter().filter_map(sitter).collect());
-        Self { epoch, last: (last.leader_id.term, last.index), voters: voters.collect() }
-    }
-
-    pub(crate) fn of(replica: &Replica) -> Self {
-        Self::new(
-            replica.epoch,
-            replica.applied.expect("a log starts with an entry"),
-            replica.seating.membership(),
-        )
-    }
-}
-
 impl Consensus {
     /// Creates the cluster from the nodes that have appeared, if there are at least so many and none of them
     /// has ever been part of one.
     pub async fn init(&self, nodes: usize, rules: Rules) -> Result<(), Error> {
         let started = Instant::now();
-        let mut sightings = loop {
-            let sightings = self.survey(Vec::new(), true).await;
-            if sightings.iter().any(|sighting| sighting.cluster.is_some()) {
+        let mut observations = loop {
+            let observations = self.survey(Vec::new(), true).await;
+            if observations.iter().any(|observation| observation.cluster.is_some()) {
                 return Err(Refusal::AlreadyCreated.into());
-            } else if let Some(orphan) = sightings.iter().find(|sighting| sighting.is_orphan) {
+            } else if let Some(orphan) = observations.iter().find(|observation| observation.is_orphan) {
                 return Err(Refusal::HasBatches(orphan.profile.address.clone()).into());
-            } else if sightings.len() >= nodes {
-                break sightings;
+            } else if observations.len() >= nodes {
+                break observations;
             } else if started.elapsed() > INIT_PATIENCE {
                 return Err(Error::unavailable(format!(
                     "{} of {nodes} nodes have appeared",
-                    sightings.len()
+                    observations.len()
                 )));
             }
             sleep(PAUSE).await;
         };
-        sightings.sort_by(|a, b| a.profile.address.cmp(&b.profile.address));
+        observations.sort_by(|a, b| a.profile.address.cmp(&b.profile.address));
         let mut replica = Replica::default();
         replica.applied = Some(LogId::new_term_index(0, 1));
         replica.command(&Command::Create {
-            nodes: sightings.iter().map(|it| it.profile.clone()).collect(),
+            nodes: observations.iter().map(|it| it.profile.clone()).collect(),
             rules,
         })?;
 
-        let everyone = witnesses(sightings);
+        let everyone = witnesses(observations);
         let promised = everyone.iter().map(|witness| witness.promised.count).max().unwrap_or(0);
         let epoch = Epoch { count: promised + 1, nonce: random(), cluster: random() };
         // Every node is fenced, so of two attempts at once that share a node, at most one goes ahead.
@@ -105,32 +91,35 @@ impl Consensus {
         }
         let voters = policy::voters(&replica.catalog, &[].into(), &[].into());
         let founders: Vec<_> = voters.iter().map(|node| everyone[node.0 as usize].clone()).collect();
-        self.found(replica, epoch, &vec![seats_of(&founders)], &founders).await?;
+        self.found(replica, epoch, &vec![instances_of(&founders)], &founders).await?;
         self.synchronise().await
     }
 
     /// An operator's override: goes on from the best log that can be reached, with only the voters that
     /// answer. Whatever only the others knew is lost, acknowledged or not. Does nothing if there is a leader.
     pub async fn force_recovery(&self) -> Result<(), Error> {
-        let sightings = self.survey(self.0.config.seeds.clone(), true).await;
-        if sightings.iter().any(|sighting| sighting.leader.is_some()) && self.synchronise().await.is_ok() {
+        let observations = self.survey(self.0.config.seeds.clone(), true).await;
+        if observations.iter().any(|observation| observation.leader.is_some())
+            && self.synchronise().await.is_ok()
+        {
             return Ok(());
         }
-        let witnesses = witnesses(sightings);
+        let witnesses = witnesses(observations);
         let no_log =
             || Error::unavailable("no node that answers has a log of the catalog; see `tessera salvage`");
-        let mut charter = Charter::new(&witnesses, witnesses_needed).ok_or_else(no_log)?;
+        let mut bootstrap = Bootstrap::new(&witnesses, witnesses_needed).ok_or_else(no_log)?;
         // The best log may be that of a node that no longer votes.
-        let has_best = witnesses.into_iter().find(|witness| witness.standing.as_ref() == Some(&charter.best));
-        charter.founders.extend(has_best.filter(|witness| !charter.founders.contains(witness)));
-        let mut epoch = charter.epoch(random());
+        let has_best =
+            witnesses.into_iter().find(|witness| witness.log_end.as_ref() == Some(&bootstrap.best));
+        bootstrap.founders.extend(has_best.filter(|witness| !bootstrap.founders.contains(witness)));
+        let mut epoch = bootstrap.epoch(random());
         epoch.count += FORCED_EPOCHS;
-        let (founders, best) = self.fence(&charter.founders, epoch).await;
+        let (founders, best) = self.fence(&bootstrap.founders, epoch).await;
         let mut replica = best.ok_or_else(no_log)?;
         replica.command(&recovered())?;
         replica.command(&Command::Overridden)?;
         tracing::warn!(voters = founders.len(), "recovering by force");
-        self.found(replica, epoch, &vec![seats_of(&founders)], &founders).await?;
+        self.found(replica, epoch, &vec![instances_of(&founders)], &founders).await?;
         self.synchronise().await
     }
 
@@ -142,17 +131,17 @@ impl Consensus {
             if self.recent_leader().is_some() {
                 (lost_at, possible_since, safe_since) = (Instant::now(), None, None);
                 *self.0.callers_committed.lock() = None;
-            } else if let Some(charter) = self.look_around(turn).await
+            } else if let Some(bootstrap) = self.look_around(turn).await
                 // A live majority has forgotten nothing, so then there is nobody to wait for.
-                && (charter.absent == 0
-                    || charter.has_live_quorum
+                && (bootstrap.absent == 0
+                    || bootstrap.has_live_quorum
                     || safe_since.get_or_insert_with(Instant::now).elapsed() >= self.0.config.wait_for_voters)
-                && (!charter.has_live_quorum || lost_at.elapsed() > ELECTION_PATIENCE)
+                && (!bootstrap.has_live_quorum || lost_at.elapsed() > ELECTION_PATIENCE)
                 && let Some(place) =
-                    charter.founders.iter().position(|it| it.sitter.disk == self.0.profile.disk)
+                    bootstrap.founders.iter().position(|it| it.location.disk == self.0.profile.disk)
             {
                 if possible_since.get_or_insert_with(Instant::now).elapsed() >= TURN * place as u32 {
-                    if let Err(error) = self.recover(&charter).await {
+                    if let Err(error) = self.recover(&bootstrap).await {
                         tracing::warn!(%error, "could not found a new group of voters");
                     }
                     (lost_at, possible_since) = (Instant::now(), None);
@@ -164,58 +153,58 @@ impl Consensus {
         }
     }
 
-    /// Follows any leader that the others know of. Failing that, returns a charter if it is safe.
-    async fn look_around(&self, turn: usize) -> Option<Charter> {
+    /// Follows any leader that the others know of. Failing that, returns the configuration of a new group, if founding one is safe.
+    async fn look_around(&self, turn: usize) -> Option<Bootstrap> {
         let seeds = &self.0.config.seeds;
         let asked = seeds.iter().take(SEEDS_ASKED).chain(seeds.get(turn % seeds.len().max(1)));
-        let sightings = self.survey(asked.cloned().collect(), false).await;
-        let is_created = sightings.iter().any(|sighting| sighting.cluster.is_some());
-        if let Some(leader) = sightings.iter().filter_map(|sighting| sighting.leader.clone()).max() {
+        let observations = self.survey(asked.cloned().collect(), false).await;
+        let is_created = observations.iter().any(|observation| observation.cluster.is_some());
+        if let Some(leader) = observations.iter().filter_map(|observation| observation.leader.clone()).max() {
             self.wait_for("the leader".into());
             self.follow(leader).await.ok();
             return None;
         }
-        let has_orphans = sightings.iter().any(|sighting| sighting.is_orphan);
-        let charter = Charter::new(&witnesses(sightings), witnesses_needed);
-        self.wait_for(match &charter {
+        let has_orphans = observations.iter().any(|observation| observation.is_orphan);
+        let bootstrap = Bootstrap::new(&witnesses(observations), witnesses_needed);
+        self.wait_for(match &bootstrap {
             None if has_orphans => "a node that has the catalog; if none has, see `tessera salvage`".into(),
             None if !is_created => "`tessera init`, or a seed that is part of a cluster".into(),
             None => "a voter with a log of the catalog; if none has one, see `tessera salvage`".into(),
-            Some(charter) if charter.has_live_quorum => "an election".into(),
-            Some(charter) if charter.missing > 0 => {
-                format!("{} more of the voters with their disks, or an operator's override", charter.missing)
+            Some(bootstrap) if bootstrap.has_live_quorum => "an election".into(),
+            Some(bootstrap) if bootstrap.missing > 0 => {
+                format!("{} more of the voters with their disks, or an operator's override", bootstrap.missing)
             }
-            Some(charter) if charter.is_behind() => {
+            Some(bootstrap) if bootstrap.is_behind() => {
                 "a voter with all that was committed, as those that answer have old disks; or an operator's override".into()
             }
-            Some(charter) if charter.absent > 0 => "the last voter, for a while".into(),
+            Some(bootstrap) if bootstrap.absent > 0 => "the last voter, for a while".into(),
             Some(_) => "an election".into(),
         });
-        charter.filter(Charter::is_safe)
+        bootstrap.filter(Bootstrap::is_safe)
     }
 
-    async fn recover(&self, charter: &Charter) -> Result<(), Error> {
-        let epoch = charter.epoch(random());
+    async fn recover(&self, bootstrap: &Bootstrap) -> Result<(), Error> {
+        let epoch = bootstrap.epoch(random());
         tracing::info!(
             epoch = epoch.count,
-            founders = charter.founders.len(),
+            founders = bootstrap.founders.len(),
             "founding a new group of voters"
         );
-        let (fenced, best) = self.fence(&charter.founders, epoch).await;
+        let (fenced, best) = self.fence(&bootstrap.founders, epoch).await;
         let confirmed =
-            Charter::new(&fenced, witnesses_needed).filter(|fenced| charter.is_confirmed_by(fenced));
-        let (charter, mut replica) =
+            Bootstrap::new(&fenced, witnesses_needed).filter(|fenced| bootstrap.is_confirmed_by(fenced));
+        let (bootstrap, mut replica) =
             confirmed.zip(best).ok_or(Error::unavailable("the voters changed meanwhile"))?;
         replica.command(&recovered())?;
-        self.found(replica, epoch, &charter.voters, &charter.founders).await
+        self.found(replica, epoch, &bootstrap.voters, &bootstrap.founders).await
     }
 
     /// Returns the witnesses that let themselves be fenced, as they stand now, and the best of their logs.
     async fn fence(&self, witnesses: &[Witness], epoch: Epoch) -> (Vec<Witness>, Option<Replica>) {
         let fence = async |witness: &Witness| {
             let fence = Fence { epoch, incarnation: witness.incarnation };
-            let log = self.call(&witness.sitter.address, fence, STEP_TIME_MAX).await.ok()?;
-            Some((Witness { seat: None, standing: log.as_ref().map(Standing::of), ..witness.clone() }, log))
+            let log = self.call(&witness.location.address, fence, STEP_TIME_MAX).await.ok()?;
+            Some((Witness { instance: None, log_end: log.as_ref().map(LogEnd::of), ..witness.clone() }, log))
         };
         let (fenced, logs): (Vec<_>, Vec<_>) =
             join_all(witnesses.iter().map(fence)).await.into_iter().flatten().unzip();
@@ -229,18 +218,20 @@ impl Consensus {
         voters: &Voters,
         founders: &[Witness],
     ) -> Result<(), Error> {
-        let ids = voters.iter().map(|seats| seats.keys().copied().collect()).collect();
-        let sitters: BTreeMap<_, _> =
-            voters.iter().flatten().map(|(id, sitter)| (*id, sitter.clone())).collect();
+        let ids = voters.iter().map(|instances| instances.keys().copied().collect()).collect();
+        let locations: BTreeMap<_, _> =
+            voters.iter().flatten().map(|(id, location)| (*id, location.clone())).collect();
         replica.epoch = epoch;
-        replica.seating =
-            Seating::new(replica.applied, Membership::new(ids, sitters).expect("all have sitters"));
+        replica.membership = StoredMembership::new(
+            replica.applied,
+            Membership::new(ids, locations).expect("all have locations"),
+        );
         let found =
-            founders.iter().map(|it| self.call(&it.sitter.address, Found(replica.clone()), STEP_TIME_MAX));
+            founders.iter().map(|it| self.call(&it.location.address, Found(replica.clone()), STEP_TIME_MAX));
         let results = join_all(found).await;
-        // Only a short cut: the seats would hold an election by themselves.
-        if let Some(seat) = self.seat() {
-            seat.raft.trigger().elect(false).await.ok();
+        // Only a short cut: the instances would hold an election by themselves.
+        if let Some(instance) = self.instance() {
+            instance.raft.trigger().elect(false).await.ok();
         }
         results.into_iter().collect()
     }
@@ -250,10 +241,10 @@ fn recovered() -> Command {
     Command::Recovered { jobs_skipped: (1 << 24) + random() % (1 << 32) }
 }
 
-fn witnesses(sightings: Vec<Sighting>) -> Vec<Witness> {
-    sightings.into_iter().map(|sighting| sighting.witness).collect()
+fn witnesses(observations: Vec<Observation>) -> Vec<Witness> {
+    observations.into_iter().map(|observation| observation.witness).collect()
 }
 
-fn seats_of(founders: &[Witness]) -> BTreeMap<SeatId, Sitter> {
-    founders.iter().map(|founder| (founder.incarnation, founder.sitter.clone())).collect()
+fn instances_of(founders: &[Witness]) -> BTreeMap<InstanceId, Location> {
+    founders.iter().map(|founder| (founder.incarnation, founder.location.clone())).collect()
 }

@@ -7,9 +7,9 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::Profile;
 
-use super::{Rank, Sitter, Witness};
+use super::decide::{Location, Rank, Witness};
 use crate::calls::Request;
-use crate::member::Leader;
+use crate::heartbeat::Leader;
 use crate::{Consensus, Error};
 
 const PROBE_TIME_MAX: Duration = Duration::from_secs(1);
@@ -27,7 +27,7 @@ pub struct Probe {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Sighting {
+pub struct Observation {
     pub profile: Profile,
     pub cluster: Option<u64>,
     pub witness: Witness,
@@ -41,12 +41,12 @@ pub struct Sighting {
 
 impl Request for Probe {
     const NAME: &'static str = "cluster.probe";
-    type Reply = Sighting;
+    type Reply = Observation;
 
-    async fn answer(self, node: Consensus) -> Result<Sighting, Error> {
-        let (standing, identity, profile) = (node.standing().await, node.identity(), node.0.profile.clone());
+    async fn answer(self, node: Consensus) -> Result<Observation, Error> {
+        let (log_end, identity, profile) = (node.log_end().await, node.identity(), node.0.profile.clone());
         let mut others = identity.voters;
-        let voters = standing.iter().flat_map(|it| &it.voters).flat_map(BTreeMap::values);
+        let voters = log_end.iter().flat_map(|it| &it.voters).flat_map(BTreeMap::values);
         others.extend(voters.map(|voter| voter.address.clone()));
         {
             let mut callers = node.0.callers.lock();
@@ -69,14 +69,14 @@ impl Request for Probe {
         };
         let is_orphan = identity.cluster.is_none() && node.with_history(|file| file.has_batches()).await?;
         let witness = Witness {
-            sitter: Sitter { disk: profile.disk, address: profile.address.clone() },
+            location: Location { disk: profile.disk, address: profile.address.clone() },
             incarnation: profile.incarnation,
             promised: identity.promised,
-            seat: node.seat().map(|seat| (seat.epoch, seat.id)),
-            standing,
+            instance: node.instance().map(|instance| (instance.epoch, instance.id)),
+            log_end,
             committed,
         };
-        Ok(Sighting {
+        Ok(Observation {
             profile,
             cluster: identity.cluster,
             witness,
@@ -93,7 +93,7 @@ impl Consensus {
     }
 
     /// Asks this node, `first`, and whoever their answers lead to. Nodes of other clusters are left out.
-    pub(super) async fn survey(&self, first: Vec<String>, everyone: bool) -> Vec<Sighting> {
+    pub(super) async fn survey(&self, first: Vec<String>, everyone: bool) -> Vec<Observation> {
         let mut cluster = self.identity().cluster;
         let probe = Probe {
             from: self.0.profile.address.clone(),
@@ -102,19 +102,19 @@ impl Consensus {
             everyone,
         };
         let mut next: BTreeSet<_> = first.into_iter().chain([probe.from.clone()]).collect();
-        let (mut asked, mut sightings) = (BTreeSet::new(), BTreeMap::new());
+        let (mut asked, mut observations) = (BTreeSet::new(), BTreeMap::new());
         while !next.is_empty() {
             let answers = join_all(next.iter().map(|to| self.call(to, probe.clone(), PROBE_TIME_MAX))).await;
             asked.append(&mut next);
-            for sighting in answers.into_iter().flatten() {
-                cluster = cluster.or(sighting.cluster);
-                if sighting.cluster.is_none() || sighting.cluster == cluster {
-                    next.extend(sighting.others.iter().filter(|other| !asked.contains(*other)).cloned());
+            for observation in answers.into_iter().flatten() {
+                cluster = cluster.or(observation.cluster);
+                if observation.cluster.is_none() || observation.cluster == cluster {
+                    next.extend(observation.others.iter().filter(|other| !asked.contains(*other)).cloned());
                     // A process may answer under several addresses.
-                    sightings.insert(sighting.profile.incarnation, sighting);
+                    observations.insert(observation.profile.incarnation, observation);
                 }
             }
         }
-        sightings.into_values().collect()
+        observations.into_values().collect()
     }
 }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tessera_peer::PeerError;
 use tokio::time::{Instant, sleep};
 
+use super::verdict::{LATE_SECONDS, Link};
 use crate::calls::Request;
 use crate::{Consensus, Error};
 
@@ -21,49 +22,6 @@ const ECHOES_KEPT: usize = 4;
 const PAUSES: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(15));
 /// However slow the link, measuring it takes no more than about this part of its time.
 const TIME_PART: f32 = 5.0;
-
-/// A slow link is this many times worse than the typical one.
-const RATIO: f32 = 8.0;
-/// An echo that takes this long is late. A link that is left out falls idle, so it has to beat the second to return.
-const LATE_SECONDS: (f32, f32) = (0.25, 0.025);
-/// Links that move more than this are all alike.
-const AMPLE_BYTES_PER_SECOND: f32 = 50e6;
-
-/// What echoes have shown of a link.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Link {
-    pub echo_seconds: f32,
-    /// All the traffic during an echo, in the busier direction.
-    pub bytes_per_second: f32,
-}
-
-impl Link {
-    pub fn typical(links: impl Iterator<Item = Self> + Clone) -> Option<Self> {
-        let median = |figure: fn(Self) -> f32| {
-            let mut figures = Vec::from_iter(links.clone().map(figure));
-            figures.sort_by(f32::total_cmp);
-            figures.get(figures.len() / 2).copied()
-        };
-        let bytes_per_second = median(|link| link.bytes_per_second)?.min(AMPLE_BYTES_PER_SECOND);
-        Some(Self { echo_seconds: median(|link| link.echo_seconds)?, bytes_per_second })
-    }
-
-    pub fn is_slow(self, typical: Self) -> bool {
-        self.echo_seconds > LATE_SECONDS.0.max(RATIO * typical.echo_seconds)
-            && RATIO * self.bytes_per_second < typical.bytes_per_second
-    }
-
-    pub fn stays_slow(self, typical: Self) -> bool {
-        self.echo_seconds > LATE_SECONDS.1.max(RATIO * typical.echo_seconds)
-    }
-
-    fn best(self, other: Self) -> Self {
-        Self {
-            echo_seconds: self.echo_seconds.min(other.echo_seconds),
-            bytes_per_second: self.bytes_per_second.max(other.bytes_per_second),
-        }
-    }
-}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Echo(Bytes);

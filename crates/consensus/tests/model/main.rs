@@ -9,16 +9,16 @@ mod raft;
 use std::rc::Rc;
 
 use fastrand::Rng;
-use raft::{Log, Seat};
-use tessera_consensus::recovery::{Charter, Epoch, Rank, Sitter, Witness, witnesses_needed};
+use raft::{Instance, Log};
+use tessera_consensus::recovery::{Bootstrap, Epoch, Location, Rank, Witness, witnesses_needed};
 
 const STEPS: usize = 3000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Bug {
     MajorityOfWitnesses,
-    SeatOutlivesFence,
-    SeatOutlivesRestart,
+    InstanceOutlivesFence,
+    InstanceOutlivesRestart,
     PromiseNotDurable,
     EarlierLogDeletedAtOnce,
     SurveyedLogIsUsed,
@@ -43,7 +43,7 @@ struct Disk {
     id: u64,
     promised: Epoch,
     earlier: Option<Log>,
-    seat: Option<Seat>,
+    instance: Option<Instance>,
     /// Where its history file ends.
     committed: Option<Rank>,
 }
@@ -51,7 +51,7 @@ struct Disk {
 #[derive(Default)]
 struct Node {
     disk: Disk,
-    /// A node that starts without a seat has, until it takes a backup, a blank disk with the id of node 0's.
+    /// A node that starts without an instance has, until it takes a backup, a blank disk with the id of node 0's.
     backup: Disk,
     incarnation: u64,
     fenced_for: Option<Epoch>,
@@ -59,29 +59,33 @@ struct Node {
 
 impl Node {
     fn best_log(&self) -> Option<Log> {
-        let live = self.disk.seat.iter().flat_map(|seat| &seat.log);
+        let live = self.disk.instance.iter().flat_map(|instance| &instance.log);
         self.disk.earlier.iter().chain(live).max_by_key(|log| log.rank()).cloned()
     }
 
-    fn vacate(&mut self) {
-        (self.disk.earlier, self.disk.seat) = (self.best_log(), None);
+    fn stop_instance(&mut self) {
+        (self.disk.earlier, self.disk.instance) = (self.best_log(), None);
     }
 
     fn latest_epoch(&self) -> Option<Epoch> {
-        self.disk.seat.as_ref().map(|seat| seat.epoch).max(self.disk.earlier.as_ref().map(|log| log.epoch))
+        self.disk
+            .instance
+            .as_ref()
+            .map(|instance| instance.epoch)
+            .max(self.disk.earlier.as_ref().map(|log| log.epoch))
     }
 
-    fn sit(&mut self, seat: Seat) {
-        self.vacate();
-        (self.disk.seat, self.fenced_for) = (Some(seat), None);
+    fn start_instance(&mut self, instance: Instance) {
+        self.stop_instance();
+        (self.disk.instance, self.fenced_for) = (Some(instance), None);
     }
 }
 
 /// One founder's progress. It deals with one node at a time, and anything may happen in between.
 enum Founder {
     Surveying { seen: Vec<Witness>, logs: Vec<Log> },
-    Fencing { charter: Charter, known: Option<Rank>, epoch: Epoch, fenced: Vec<Witness>, logs: Vec<Log> },
-    Founding { charter: Charter, log: Log },
+    Fencing { bootstrap: Bootstrap, known: Option<Rank>, epoch: Epoch, fenced: Vec<Witness>, logs: Vec<Log> },
+    Founding { bootstrap: Bootstrap, log: Log },
 }
 
 struct Model {
@@ -117,15 +121,15 @@ impl Model {
             groups,
             has_ignored_a_witness,
         };
-        let seats = (0..voters).map(|id| (id, model.witness(id as usize).sitter)).collect();
+        let instances = (0..voters).map(|id| (id, model.witness(id as usize).location)).collect();
         let log = Log {
             epoch: Epoch::default(),
             entries: Vec::new(),
-            voters: Rc::new(vec![seats]),
+            voters: Rc::new(vec![instances]),
             voters_since: 0,
         };
         for (id, node) in (0..voters).zip(&mut model.nodes) {
-            node.sit(Seat::new(log.epoch, id, Some(log.clone())));
+            node.start_instance(Instance::new(log.epoch, id, Some(log.clone())));
             node.backup = node.disk.clone();
         }
         model
@@ -134,11 +138,11 @@ impl Model {
     fn witness(&self, index: usize) -> Witness {
         let node = &self.nodes[index];
         Witness {
-            sitter: Sitter { disk: node.disk.id, address: index.to_string() },
+            location: Location { disk: node.disk.id, address: index.to_string() },
             incarnation: node.incarnation,
             promised: node.disk.promised,
-            seat: node.disk.seat.as_ref().map(|seat| (seat.epoch, seat.id)),
-            standing: node.best_log().as_ref().map(Log::standing),
+            instance: node.disk.instance.as_ref().map(|instance| (instance.epoch, instance.id)),
+            log_end: node.best_log().as_ref().map(Log::log_end),
             committed: node.disk.committed,
         }
     }
@@ -152,8 +156,12 @@ impl Model {
             let value = self.random.u64(100..);
             match events[self.random.usize(..events.len())] {
                 0 | 1 => self.send(node, other),
-                2 => self.nodes[node].disk.seat.iter_mut().for_each(Seat::campaign),
-                3 => self.nodes[node].disk.seat.iter_mut().for_each(|seat| seat.append(value, None)),
+                2 => self.nodes[node].disk.instance.iter_mut().for_each(Instance::campaign),
+                3 => self.nodes[node]
+                    .disk
+                    .instance
+                    .iter_mut()
+                    .for_each(|instance| instance.append(value, None)),
                 4 => drop(self.change_voters(node, other)),
                 5 => self.restart(node),
                 6 => self.nodes[node].backup = self.nodes[node].disk.clone(),
@@ -168,8 +176,8 @@ impl Model {
                 return Err(step);
             }
             let disk = &mut self.nodes[node].disk;
-            if let Some(seat) = &mut disk.seat
-                && let (epoch, Some(entries)) = (seat.epoch, seat.count(value))
+            if let Some(instance) = &mut disk.instance
+                && let (epoch, Some(entries)) = (instance.epoch, instance.count(value))
             {
                 if entries.iter().zip(&self.committed).any(|(new, old)| new != old) {
                     return if self.case == Case::TwoStaleDisks { Ok(()) } else { Err(step) };
@@ -185,7 +193,7 @@ impl Model {
     fn send(&mut self, from: usize, to: usize) {
         self.nodes[to].disk.committed = self.nodes[to].disk.committed.max(self.nodes[from].disk.committed);
         if let Ok([from, to]) = self.nodes.get_disjoint_mut([from, to])
-            && let (Some(from), Some(to)) = (&mut from.disk.seat, &mut to.disk.seat)
+            && let (Some(from), Some(to)) = (&mut from.disk.instance, &mut to.disk.instance)
         {
             from.send_to(to);
         }
@@ -199,36 +207,36 @@ impl Model {
             node.disk = if self.random.usize(..4) == 0 { empty } else { node.backup.clone() };
         }
         (node.incarnation, node.fenced_for) = (self.random.u64(100..), None);
-        match (self.bug, &mut node.disk.seat) {
-            (Some(Bug::SeatOutlivesRestart), Some(seat)) => seat.role = raft::Role::Follower,
-            _ => node.vacate(),
+        match (self.bug, &mut node.disk.instance) {
+            (Some(Bug::InstanceOutlivesRestart), Some(instance)) => instance.role = raft::Role::Follower,
+            _ => node.stop_instance(),
         }
         if self.bug == Some(Bug::PromiseNotDurable) {
             node.disk.promised = Epoch::default();
         }
     }
 
-    /// The leader finishes a change, or begins to seat a node: in its own place if it has one.
+    /// The leader finishes a change, or begins to add a node: in its own place if it has one.
     fn change_voters(&mut self, leader: usize, chosen: usize) -> Option<()> {
-        let seat = self.nodes[leader].disk.seat.as_ref()?;
-        let (mut voters, epoch, value) = (seat.settled_voters()?, seat.epoch, self.random.u64(100..));
+        let instance = self.nodes[leader].disk.instance.as_ref()?;
+        let (mut voters, epoch, value) = (instance.settled_voters()?, instance.epoch, self.random.u64(100..));
         if voters.len() == 2 {
             voters.remove(0);
         } else {
-            let (sitter, node) = (self.witness(chosen).sitter, &mut self.nodes[chosen]);
+            let (location, node) = (self.witness(chosen).location, &mut self.nodes[chosen]);
             (node.latest_epoch() <= Some(epoch)).then_some(())?;
-            if node.disk.seat.as_ref().is_none_or(|seat| seat.epoch != epoch) {
-                node.sit(Seat::new(epoch, value, None));
+            if node.disk.instance.as_ref().is_none_or(|instance| instance.epoch != epoch) {
+                node.start_instance(Instance::new(epoch, value, None));
                 node.disk.earlier.take_if(|_| self.bug == Some(Bug::EarlierLogDeletedAtOnce));
             }
-            let (id, mut seats) = (node.disk.seat.as_ref()?.id, voters[0].clone());
-            let own = seats.iter().find(|(_, it)| it.address == sitter.address).map(|(id, _)| *id);
+            let (id, mut instances) = (node.disk.instance.as_ref()?.id, voters[0].clone());
+            let own = instances.iter().find(|(_, it)| it.address == location.address).map(|(id, _)| *id);
             (own != Some(id)).then_some(())?;
-            seats.remove(&own.or(seats.keys().nth(self.random.usize(..seats.len())).copied())?);
-            seats.insert(id, sitter);
-            voters.push(seats);
+            instances.remove(&own.or(instances.keys().nth(self.random.usize(..instances.len())).copied())?);
+            instances.insert(id, location);
+            voters.push(instances);
         }
-        self.nodes[leader].disk.seat.as_mut()?.append(value, Some(voters));
+        self.nodes[leader].disk.instance.as_mut()?.append(value, Some(voters));
         Some(())
     }
 
@@ -251,26 +259,28 @@ impl Model {
 
     fn visit(&mut self, founder: &mut Founder, index: usize) {
         let (witness, node) = (self.witness(index), &mut self.nodes[index]);
-        let is_in = |charter: &Charter| {
-            charter.founders.iter().any(|founder| founder.incarnation == witness.incarnation)
+        let is_in = |bootstrap: &Bootstrap| {
+            bootstrap.founders.iter().any(|founder| founder.incarnation == witness.incarnation)
         };
         match founder {
             Founder::Surveying { seen, logs } => {
                 logs.extend(node.best_log());
                 seen.push(witness);
             }
-            Founder::Fencing { charter, epoch, fenced, logs, .. }
-                if is_in(charter) && node.latest_epoch().max(Some(node.disk.promised)) < Some(*epoch) =>
+            Founder::Fencing { bootstrap, epoch, fenced, logs, .. }
+                if is_in(bootstrap) && node.latest_epoch().max(Some(node.disk.promised)) < Some(*epoch) =>
             {
                 (node.disk.promised, node.fenced_for) = (*epoch, Some(*epoch));
-                if self.bug != Some(Bug::SeatOutlivesFence) {
-                    node.vacate();
+                if self.bug != Some(Bug::InstanceOutlivesFence) {
+                    node.stop_instance();
                 }
                 logs.extend(node.best_log().filter(|_| self.bug != Some(Bug::SurveyedLogIsUsed)));
-                fenced.push(Witness { seat: None, ..witness });
+                fenced.push(Witness { instance: None, ..witness });
             }
-            Founder::Founding { charter, log } if is_in(charter) && node.fenced_for == Some(log.epoch) => {
-                node.sit(Seat::new(log.epoch, node.incarnation, Some(log.clone())));
+            Founder::Founding { bootstrap, log }
+                if is_in(bootstrap) && node.fenced_for == Some(log.epoch) =>
+            {
+                node.start_instance(Instance::new(log.epoch, node.incarnation, Some(log.clone())));
             }
             _ => {}
         }
@@ -286,24 +296,24 @@ impl Model {
                 if self.case != Case::TwoStaleDisks || self.bug == Some(Bug::HistoryFilesIgnored) {
                     seen.iter_mut().for_each(|witness| witness.committed = None);
                 }
-                let charter = Charter::new(&seen, needed).filter(Charter::is_safe)?;
+                let bootstrap = Bootstrap::new(&seen, needed).filter(Bootstrap::is_safe)?;
                 let waits = self.case == Case::TwoStaleDisksAndAllAnswer
                     && self.bug != Some(Bug::LastVoterNotAwaited);
-                (charter.absent == 0 || !waits).then_some(())?;
+                (bootstrap.absent == 0 || !waits).then_some(())?;
                 // A real founder goes ahead despite a live quorum only when it has lost patience.
-                (!charter.has_live_quorum || self.random.usize(..4) == 0).then_some(())?;
+                (!bootstrap.has_live_quorum || self.random.usize(..4) == 0).then_some(())?;
                 logs.retain(|_| self.bug == Some(Bug::SurveyedLogIsUsed));
                 Some(Founder::Fencing {
-                    epoch: charter.epoch(self.random.u64(..)),
-                    charter,
+                    epoch: bootstrap.epoch(self.random.u64(..)),
+                    bootstrap,
                     known,
                     fenced: Vec::new(),
                     logs,
                 })
             }
-            Founder::Fencing { charter, known, epoch, fenced, logs } => {
-                let charter =
-                    Charter::new(&fenced, needed).filter(|fenced| charter.is_confirmed_by(fenced))?;
+            Founder::Fencing { bootstrap, known, epoch, fenced, logs } => {
+                let bootstrap =
+                    Bootstrap::new(&fenced, needed).filter(|fenced| bootstrap.is_confirmed_by(fenced))?;
                 let best = logs.into_iter().max_by_key(Log::rank)?;
                 if let Some((known_epoch, (_, length))) = known
                     && known_epoch >= best.epoch
@@ -313,8 +323,8 @@ impl Model {
                 }
                 self.groups += 1;
                 Some(Founder::Founding {
-                    log: Log { epoch, voters: Rc::new(charter.voters.clone()), ..best },
-                    charter,
+                    log: Log { epoch, voters: Rc::new(bootstrap.voters.clone()), ..best },
+                    bootstrap,
                 })
             }
             Founder::Founding { .. } => None,
@@ -354,8 +364,8 @@ fn each_precaution_is_needed() {
     use Bug::*;
     for bug in [
         MajorityOfWitnesses,
-        SeatOutlivesFence,
-        SeatOutlivesRestart,
+        InstanceOutlivesFence,
+        InstanceOutlivesRestart,
         EarlierLogDeletedAtOnce,
         SurveyedLogIsUsed,
         SecondStaleDisk,

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use tessera_consensus::recovery::{Epoch, SeatId, Standing, Voters};
+use tessera_consensus::recovery::{Epoch, InstanceId, LogEnd, Voters};
 
 #[derive(Clone)]
 pub struct Log {
@@ -17,48 +17,51 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn standing(&self) -> Standing {
-        Standing { epoch: self.epoch, last: self.rank().1, voters: Voters::clone(&self.voters) }
+    pub fn log_end(&self) -> LogEnd {
+        LogEnd { epoch: self.epoch, last: self.rank().1, voters: Voters::clone(&self.voters) }
     }
 
     pub fn rank(&self) -> (Epoch, (u64, u64)) {
         (self.epoch, (self.entries.last().map_or(0, |entry| entry.0), self.entries.len() as u64))
     }
 
-    fn is_quorum(&self, agrees: impl Fn(&SeatId) -> bool) -> bool {
-        self.voters.iter().all(|seats| 2 * seats.keys().filter(|id| agrees(id)).count() > seats.len())
+    fn is_quorum(&self, agrees: impl Fn(&InstanceId) -> bool) -> bool {
+        self.voters
+            .iter()
+            .all(|instances| 2 * instances.keys().filter(|id| agrees(id)).count() > instances.len())
     }
 }
 
 #[derive(Clone)]
 pub enum Role {
     Follower,
-    Candidate(BTreeSet<SeatId>),
-    Leader { matched: BTreeMap<SeatId, usize>, committed: usize },
+    Candidate(BTreeSet<InstanceId>),
+    Leader { matched: BTreeMap<InstanceId, usize>, committed: usize },
 }
 
 #[derive(Clone)]
-pub struct Seat {
+pub struct Instance {
     pub epoch: Epoch,
-    pub id: SeatId,
+    pub id: InstanceId,
     pub term: u64,
     pub role: Role,
     pub log: Option<Log>,
 }
 
-impl Seat {
-    pub fn new(epoch: Epoch, id: SeatId, log: Option<Log>) -> Self {
+impl Instance {
+    pub fn new(epoch: Epoch, id: InstanceId, log: Option<Log>) -> Self {
         Self { epoch, id, term: log.as_ref().map_or(0, |log| log.rank().1.0), role: Role::Follower, log }
     }
 
     pub fn campaign(&mut self) {
-        if self.log.iter().flat_map(|log| log.voters.iter()).any(|seats| seats.contains_key(&self.id)) {
+        if self.log.iter().flat_map(|log| log.voters.iter()).any(|instances| instances.contains_key(&self.id))
+        {
             (self.term, self.role) = (self.term + 1, Role::Candidate([self.id].into()));
         }
     }
 
     /// Asks for a vote, or replicates.
-    pub fn send_to(&mut self, other: &mut Seat) {
+    pub fn send_to(&mut self, other: &mut Instance) {
         let Some(log) = self.log.as_ref().filter(|_| self.epoch == other.epoch) else { return };
         match &mut self.role {
             Role::Candidate(votes) if other.term < self.term => {
@@ -99,7 +102,7 @@ impl Seat {
         Some(&log.entries[..*committed])
     }
 
-    /// The voters, if this seat leads and may change them.
+    /// The voters, if this instance leads and may change them.
     pub fn settled_voters(&self) -> Option<Voters> {
         let (Role::Leader { committed, .. }, Some(log)) = (&self.role, &self.log) else { return None };
         (*committed > 0 && *committed >= log.voters_since).then(|| Voters::clone(&log.voters))

@@ -1,7 +1,7 @@
-//! A seat's file: a snapshot and the changes to the log after it.
+//! An instance's file: a snapshot and the changes to the log after it.
 //!
 //! Writes reach the disk in the order in which they were queued, on a thread of their own, so a slow fsync
-//! holds up no heartbeat. Votes are not stored: a seat never votes again once its process has ended.
+//! holds up no heartbeat. Votes are not stored: an instance never votes again once its process has ended.
 //!
 //! All that is synced together is one record. So a crash can tear only the last, which nobody was told of.
 
@@ -14,7 +14,7 @@ use std::thread::JoinHandle;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::Entry;
+use crate::entry::Entry;
 use crate::record_file::{self, RecordFile};
 use crate::replica::Replica;
 
@@ -48,7 +48,7 @@ impl Writer {
         let file = Arc::new(Mutex::new(RecordFile::create::<Vec<Write>>(path, &[])?));
         let ((queue, writes), shared) = (mpsc::channel(), file.clone());
         let thread =
-            std::thread::Builder::new().name("seat".into()).spawn(move || serve(&shared, &writes))?;
+            std::thread::Builder::new().name("raft-log".into()).spawn(move || serve(&shared, &writes))?;
         Ok(Self { file, queue, thread })
     }
 
@@ -97,7 +97,7 @@ pub fn starts_after_purge(path: &Path, version: u64) -> bool {
     matches!(first, Some(Write::Replace(Some(replica), _)) if replica.catalog.last_purge.version >= version)
 }
 
-/// The state after every entry in the file, committed or not. `None` if the seat never had any.
+/// The state after every entry in the file, committed or not. `None` if the instance never had any.
 pub fn load(path: &Path) -> io::Result<Option<Replica>> {
     let damaged = |how| io::Error::new(io::ErrorKind::InvalidData, how);
     let mut records = record_file::read::<Vec<Write>>(path)?;

@@ -8,7 +8,8 @@ use openraft::alias::{SnapshotMetaOf, SnapshotOf};
 use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
 use tokio::sync::watch;
 
-use super::{Entry, Log, LogId, Seating, Types};
+use super::log::Log;
+use crate::entry::{Entry, LogId, StoredMembership, Types};
 use crate::replica::{Applied, Replica};
 
 #[derive(Clone)]
@@ -30,7 +31,7 @@ impl Machine {
 
 pub fn snapshot(replica: Replica) -> SnapshotOf<Types, Replica> {
     let meta =
-        SnapshotMetaOf::<Types> { last_log_id: replica.applied, last_membership: replica.seating.clone() };
+        SnapshotMetaOf::<Types> { last_log_id: replica.applied, last_membership: replica.membership.clone() };
     SnapshotOf::<Types, _> { meta, snapshot: replica }
 }
 
@@ -52,9 +53,9 @@ impl RaftStateMachine<Types> for Machine {
     type SnapshotData = Replica;
     type SnapshotBuilder = Self;
 
-    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Seating)> {
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
         let replica = &self.applied.borrow().replica;
-        Ok((replica.applied, replica.seating.clone()))
+        Ok((replica.applied, replica.membership.clone()))
     }
 
     async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
@@ -66,7 +67,7 @@ impl RaftStateMachine<Types> for Machine {
             let (before, may_quote) = (applied.replica.catalog.clone(), may_quote_terms(&entry));
             let verdict = applied.apply(entry);
             // Earlier entries may quote what a purge erases, and so may a report that comes too late. A snapshot takes
-            // their place before anyone hears of the purge, so that no new seat is sent them either.
+            // their place before anyone hears of the purge, so that no new instance is sent them either.
             let now = &applied.replica.catalog;
             let is_late = may_quote && now.revision == before.revision && now.last_purge.version > 0;
             if now.last_purge != before.last_purge || is_late {
@@ -106,7 +107,7 @@ mod tests {
     use tessera_catalog::Command;
 
     use super::*;
-    use crate::replica::Proposal;
+    use crate::entry::Proposal;
 
     struct Builder;
 

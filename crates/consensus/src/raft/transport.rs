@@ -1,6 +1,5 @@
-//! Raft's messages. Each is addressed to one seat of one group, so it can never reach that seat's successor.
+//! Raft's messages. Each is addressed to one instance of one group, so it can never reach that instance's successor.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::alias::SnapshotOf;
@@ -12,42 +11,53 @@ use openraft::raft::{
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tessera_peer::Network;
+use tessera_peer::{Call, Network};
 
-use super::{LogId, Seat, Types, Vote, machine};
-use crate::calls::{self, Request};
-use crate::recovery::{Epoch, SeatId, Sitter};
+use super::machine::{self, Machine};
+use crate::Error;
+use crate::entry::{LogId, Types, Vote};
+use crate::recovery::{Epoch, InstanceId, Location};
 use crate::replica::Replica;
-use crate::{Consensus, Error};
 
 /// Longer than openraft asks for: a late answer from a busy machine is better than none.
 const TIME_MAX: Duration = Duration::from_secs(3);
 
-pub fn serve(node: &Consensus) {
-    node.serve::<To<AppendEntriesRequest<Types>>>();
-    node.serve::<To<Canvass>>();
-    node.serve::<To<Install>>();
-    node.serve::<To<TransferLeaderRequest<Types>>>();
+pub type Raft = openraft::Raft<Types, Machine>;
+
+/// Answers Raft's messages. `find` gives the instance with that id, if it is this node's live one.
+pub fn serve(
+    network: &Network,
+    find: impl Fn((Epoch, InstanceId)) -> Option<Raft> + Clone + Send + Sync + 'static,
+) {
+    serve_one::<AppendEntriesRequest<Types>>(network, find.clone());
+    serve_one::<VoteCall>(network, find.clone());
+    serve_one::<Install>(network, find.clone());
+    serve_one::<TransferLeaderRequest<Types>>(network, find);
+}
+
+fn serve_one<M: Message>(
+    network: &Network,
+    find: impl Fn((Epoch, InstanceId)) -> Option<Raft> + Send + Sync + 'static,
+) {
+    network.handle(move |To(instance, message): To<M>| {
+        let raft = find(instance).ok_or(Error::unavailable("that instance has stopped"));
+        async move { message.receive(raft?).await }
+    });
 }
 
 trait Message: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
     const NAME: &'static str;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 
-    fn receive(self, seat: Arc<Seat>) -> impl Future<Output = Result<Self::Reply, Error>> + Send;
+    fn receive(self, raft: Raft) -> impl Future<Output = Result<Self::Reply, Error>> + Send;
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct To<M>((Epoch, SeatId), M);
+struct To<M>((Epoch, InstanceId), M);
 
-impl<M: Message> Request for To<M> {
+impl<M: Message> Call for To<M> {
     const NAME: &'static str = M::NAME;
-    type Reply = M::Reply;
-
-    async fn answer(self, node: Consensus) -> Result<M::Reply, Error> {
-        let seat = node.seat().filter(|seat| (seat.epoch, seat.id) == self.0);
-        self.1.receive(seat.ok_or(Error::unavailable("that seat is no more"))?).await
-    }
+    type Reply = Result<M::Reply, Error>;
 }
 
 #[derive(Serialize, Deserialize)]
@@ -61,8 +71,8 @@ impl Message for AppendEntriesRequest<Types> {
     const NAME: &'static str = "raft.append";
     type Reply = Appended;
 
-    async fn receive(self, seat: Arc<Seat>) -> Result<Appended, Error> {
-        Ok(match seat.raft.append_entries(self).await.map_err(Error::unavailable)? {
+    async fn receive(self, raft: Raft) -> Result<Appended, Error> {
+        Ok(match raft.append_entries(self).await.map_err(Error::unavailable)? {
             Ok(matching) => Appended::Matching(matching),
             Err(AppendError::Conflict { log_id, .. }) => Appended::Conflict(log_id),
             Err(AppendError::HigherVote(vote)) => Appended::HigherVote(vote),
@@ -71,19 +81,19 @@ impl Message for AppendEntriesRequest<Types> {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-enum Canvass {
+enum VoteCall {
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
 }
 
-impl Message for Canvass {
+impl Message for VoteCall {
     const NAME: &'static str = "raft.vote";
     type Reply = VoteResponse<Types>;
 
-    async fn receive(self, seat: Arc<Seat>) -> Result<Self::Reply, Error> {
+    async fn receive(self, raft: Raft) -> Result<Self::Reply, Error> {
         let response = match self {
-            Self::PreVote(request) => seat.raft.pre_vote(request).await,
-            Self::Vote(request) => seat.raft.vote(request).await,
+            Self::PreVote(request) => raft.pre_vote(request).await,
+            Self::Vote(request) => raft.vote(request).await,
         };
         response.map_err(Error::unavailable)
     }
@@ -96,8 +106,8 @@ impl Message for Install {
     const NAME: &'static str = "raft.snapshot";
     type Reply = SnapshotResponse<Types>;
 
-    async fn receive(self, seat: Arc<Seat>) -> Result<Self::Reply, Error> {
-        seat.raft.install_full_snapshot(self.0, machine::snapshot(self.1)).await.map_err(Error::unavailable)
+    async fn receive(self, raft: Raft) -> Result<Self::Reply, Error> {
+        raft.install_full_snapshot(self.0, machine::snapshot(self.1)).await.map_err(Error::unavailable)
     }
 }
 
@@ -105,8 +115,8 @@ impl Message for TransferLeaderRequest<Types> {
     const NAME: &'static str = "raft.transfer";
     type Reply = TransferLeaderResponse<Types>;
 
-    async fn receive(self, seat: Arc<Seat>) -> Result<Self::Reply, Error> {
-        seat.raft.handle_transfer_leader(self).await.map_err(Error::unavailable)
+    async fn receive(self, raft: Raft) -> Result<Self::Reply, Error> {
+        raft.handle_transfer_leader(self).await.map_err(Error::unavailable)
     }
 }
 
@@ -118,20 +128,24 @@ pub struct Transport {
 pub struct Link {
     network: Network,
     address: String,
-    seat: (Epoch, SeatId),
+    instance: (Epoch, InstanceId),
 }
 
 impl RaftNetworkFactory<Types> for Transport {
     type Network = Link;
 
-    async fn new_client(&mut self, target: SeatId, sitter: &Sitter) -> Link {
-        Link { network: self.network.clone(), address: sitter.address.clone(), seat: (self.epoch, target) }
+    async fn new_client(&mut self, target: InstanceId, location: &Location) -> Link {
+        Link {
+            network: self.network.clone(),
+            address: location.address.clone(),
+            instance: (self.epoch, target),
+        }
     }
 }
 
 impl Link {
     async fn send<M: Message>(&self, message: M, limit: Duration) -> Result<M::Reply, Unreachable<Types>> {
-        let reply = self.network.call(&self.address, &calls::Wire(To(self.seat, message)), limit).await;
+        let reply = self.network.call(&self.address, &To(self.instance, message), limit).await;
         reply.map_err(|error| Unreachable::new(&error))?.map_err(|error| Unreachable::new(&error))
     }
 }
@@ -154,11 +168,11 @@ impl RaftNetworkV2<Types> for Link {
     }
 
     async fn vote(&mut self, rpc: VoteRequest<Types>, _: RPCOption) -> Sent<VoteResponse<Types>> {
-        Ok(self.send(Canvass::Vote(rpc), TIME_MAX).await?)
+        Ok(self.send(VoteCall::Vote(rpc), TIME_MAX).await?)
     }
 
     async fn pre_vote(&mut self, rpc: VoteRequest<Types>, _: RPCOption) -> Sent<VoteResponse<Types>> {
-        Ok(self.send(Canvass::PreVote(rpc), TIME_MAX).await?)
+        Ok(self.send(VoteCall::PreVote(rpc), TIME_MAX).await?)
     }
 
     async fn full_snapshot(

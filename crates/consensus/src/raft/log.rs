@@ -13,10 +13,10 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::disk::{Done, Write, Writer};
-use super::{Entry, LogId, Types, Vote};
-use crate::blocking;
-use crate::recovery::{SeatId, Standing};
+use crate::entry::{Entry, LogId, Types, Vote};
+use crate::recovery::{InstanceId, LogEnd};
 use crate::replica::Replica;
+use crate::system::blocking;
 
 #[derive(Clone)]
 pub struct Log {
@@ -37,7 +37,7 @@ impl Contents {
     fn write(&self, write: Write, done: Done) {
         match &self.writer {
             Some(writer) => writer.write(write, done),
-            None => done(Err(io::Error::other("the seat has been given up"))),
+            None => done(Err(io::Error::other("the instance has been stopped"))),
         }
     }
 
@@ -64,7 +64,7 @@ impl Log {
     }
 
     /// Makes an empty log start after `replica`.
-    pub async fn found(&self, id: SeatId, replica: Replica) -> io::Result<()> {
+    pub async fn found(&self, id: InstanceId, replica: Replica) -> io::Result<()> {
         let term = replica.applied.map_or(0, |applied| applied.leader_id.term);
         self.contents.lock().vote = Some(Vote::new(term + 1, id));
         self.contents.lock().purged = replica.applied;
@@ -89,16 +89,16 @@ impl Log {
     }
 
     /// Where the log ends, including what is still on its way to the disk.
-    pub fn standing(&self) -> Option<Standing> {
+    pub fn log_end(&self) -> Option<LogEnd> {
         let contents = self.contents.lock();
         let snapshot = contents.snapshot.as_ref()?;
         let later = contents.entries.range(snapshot.applied.next_index()..).map(|(_, entry)| entry);
         let last = later.clone().next_back().map(|entry| entry.log_id).or(snapshot.applied)?;
-        let seats = later.rev().find_map(|entry| match &entry.payload {
-            EntryPayload::Membership(seats) => Some(seats),
+        let instances = later.rev().find_map(|entry| match &entry.payload {
+            EntryPayload::Membership(instances) => Some(instances),
             _ => None,
         });
-        Some(Standing::new(snapshot.epoch, last, seats.unwrap_or(snapshot.seating.membership())))
+        Some(LogEnd::new(snapshot.epoch, last, instances.unwrap_or(snapshot.membership.membership())))
     }
 
     /// The state after every entry, committed or not.

@@ -1,8 +1,8 @@
-//! A seat: one openraft node, which lives no longer than its process and whose id is never used again.
+//! A Raft instance: one openraft node, which lives no longer than its process and whose id is never used again.
 //! What it leaves on disk is read only by [`recovery`](crate::recovery).
 
 mod disk;
-mod keeper;
+pub mod earlier;
 mod log;
 mod machine;
 mod transport;
@@ -11,46 +11,31 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use openraft::{SnapshotPolicy, alias};
+use openraft::SnapshotPolicy;
 use tessera_peer::Network;
 use tokio::sync::watch;
 
-pub use keeper::{Fence, Found, Keeper, TakeSeat, Vacate};
 use log::Log;
 use machine::Machine;
 pub use transport::serve;
 
 use crate::Error;
-use crate::recovery::{Epoch, SeatId, Sitter};
-use crate::replica::{Applied, Proposal, Replica, Verdict};
+use crate::recovery::{Epoch, InstanceId};
+use crate::replica::{Applied, Replica};
 
-openraft::declare_raft_types!(
-    pub Types:
-        D = Proposal,
-        R = Verdict,
-        Node = Sitter,
-        // One leader a term, so that a term can name a coordinator.
-        LeaderId = openraft::impls::leader_id_std::LeaderId<u64, SeatId>,
-);
-
-pub type Entry = alias::EntryOf<Types>;
-pub type LogId = alias::LogIdOf<Types>;
-pub type Seating = alias::StoredMembershipOf<Types>;
-type Vote = alias::VoteOf<Types>;
-
-pub struct Seat {
+pub struct Instance {
     pub epoch: Epoch,
-    pub id: SeatId,
-    pub raft: openraft::Raft<Types, Machine>,
+    pub id: InstanceId,
+    pub raft: transport::Raft,
     pub applied: watch::Receiver<Applied>,
-    log: Log,
+    pub log: Log,
 }
 
-impl Seat {
-    /// A founder starts from the state that it is given. Any other seat starts empty, as a learner.
-    async fn start(
+impl Instance {
+    /// A founder starts from the state that it is given. Any other instance starts empty, as a learner.
+    pub async fn start(
         path: PathBuf,
-        (epoch, id): (Epoch, SeatId),
+        (epoch, id): (Epoch, InstanceId),
         founding: Option<Replica>,
         network: Network,
     ) -> Result<Self, Error> {
@@ -65,11 +50,11 @@ impl Seat {
         Ok(Self { epoch, id, raft: raft.map_err(io::Error::other)?, applied, log })
     }
 
-    /// Afterwards the seat acknowledges nothing, and all that it has acknowledged is in its file.
+    /// Afterwards the instance acknowledges nothing, and all that it has acknowledged is in its file.
     /// Says whether the rest of its log is there too.
-    async fn stop(&self) -> bool {
+    pub async fn stop(&self) -> bool {
         if let Err(error) = self.raft.shutdown().await {
-            tracing::warn!(%error, "a seat had failed");
+            tracing::warn!(%error, "an instance had failed");
         }
         self.log.close().await
     }

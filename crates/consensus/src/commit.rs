@@ -1,0 +1,136 @@
+//! The two requests that any node makes of the leader: to commit a proposal, and to say how far the log is committed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::ReadPolicy;
+use serde::{Deserialize, Serialize};
+use tessera_catalog::{Command, Outcome};
+use tokio::time::{sleep, timeout};
+
+use crate::Consensus;
+use crate::Error;
+use crate::calls::Request;
+use crate::entry::{Proposal, Verdict};
+use crate::heartbeat::Leader;
+use crate::raft::Instance;
+use crate::read::{Committed, readable_version};
+use crate::replica::{Position, Replica};
+
+/// Long enough to outlast an election.
+pub const PATIENCE: Duration = Duration::from_secs(5);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+fn instance_in(cluster: u64, node: &Consensus) -> Result<Arc<Instance>, Error> {
+    node.instance()
+        .filter(|instance| instance.epoch.cluster == cluster)
+        .ok_or(Error::unavailable("the leader has stepped down"))
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Propose {
+    pub cluster: u64,
+    pub proposal: Proposal,
+}
+
+impl Request for Propose {
+    const NAME: &'static str = "catalog.propose";
+    type Reply = (Position, Verdict);
+
+    async fn answer(self, node: Consensus) -> Result<Self::Reply, Error> {
+        let instance = instance_in(self.cluster, &node)?;
+        let written = instance.raft.client_write(self.proposal).await.map_err(Error::unavailable)?;
+        Ok((Position { epoch: instance.epoch, index: written.log_id.index }, written.data))
+    }
+}
+
+/// How far the log is committed, confirmed by a quorum after the request arrived. No lease is trusted.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReadIndex {
+    pub cluster: u64,
+}
+
+impl Request for ReadIndex {
+    const NAME: &'static str = "catalog.read";
+    type Reply = Committed;
+
+    async fn answer(self, node: Consensus) -> Result<Committed, Error> {
+        node.check_cluster(self.cluster)?;
+        let read = async {
+            let instance = instance_in(self.cluster, &node)?;
+            let read =
+                instance.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(Error::unavailable)?;
+            let position = Position { epoch: instance.epoch, index: read.index() };
+            let applied = &instance.applied.borrow().replica;
+            let version = readable_version(&applied.catalog).filter(|_| applied.position() >= position);
+            Ok(Committed { position, version })
+        };
+        node.0.reads_as_leader.join(read).await
+    }
+}
+
+impl Consensus {
+    pub(crate) async fn propose_after(&self, after: Position, command: Command) -> Result<Outcome, Error> {
+        let proposal = Proposal::new(after.index, command);
+        let is_join = matches!(*proposal.command, Command::Join { .. });
+        let (position, verdict) =
+            self.ask_leader(|cluster| Propose { cluster, proposal: proposal.clone() }).await?;
+        let result = verdict.ok_or(Error::unavailable("this node's copy is too far behind"))?;
+        // Nothing is pushed to a node that was turned away.
+        if !(is_join && result.is_err()) {
+            self.catch_up(position).await?;
+        }
+        Ok(result?)
+    }
+
+    pub(crate) fn waiting(&self) -> Error {
+        Error::unavailable(format!("waiting for {}", self.0.waiting_for.lock()))
+    }
+
+    /// Waits until this node's copy has all that is committed.
+    pub(crate) async fn synchronise(&self) -> Result<(), Error> {
+        self.catch_up(self.committed().await?.position).await
+    }
+
+    /// How far the log is committed.
+    pub(crate) async fn committed(&self) -> Result<Committed, Error> {
+        let read = self.0.reads.join(self.ask_leader(|cluster| ReadIndex { cluster }));
+        timeout(PATIENCE, read).await.unwrap_or_else(|_| Err(Error::unavailable("no leader answers")))
+    }
+
+    pub(crate) async fn wait_for_copy(&self, will_do: impl Fn(&Replica) -> bool) -> Result<(), Error> {
+        let mut copy = self.0.copy.subscribe();
+        let reached = timeout(PATIENCE, copy.wait_for(|copy| will_do(&copy.replica))).await;
+        reached.map(drop).map_err(|_| Error::unavailable("this node's copy is behind"))
+    }
+
+    async fn catch_up(&self, position: Position) -> Result<(), Error> {
+        self.wait_for_copy(|replica| replica.position() >= position).await
+    }
+
+    /// Repeats a request until a leader answers, turning to a new leader as soon as there is one.
+    async fn ask_leader<R: Request>(&self, request: impl Fn(u64) -> R) -> Result<R::Reply, Error> {
+        let (mut leaders, mut failure) = (self.0.leader.subscribe(), None);
+        let asking = async {
+            loop {
+                let leader = leaders.borrow_and_update().clone();
+                let attempt = async {
+                    if let Some(Leader { address, epoch, .. }) = leader {
+                        match self.call(&address, request(epoch.cluster), PATIENCE).await {
+                            Ok(reply) => return Some(reply),
+                            Err(error) => failure = Some(error),
+                        }
+                    }
+                    sleep(RETRY_PAUSE).await;
+                    None
+                };
+                tokio::select! {
+                    reply = attempt => if let Some(reply) = reply { return reply },
+                    _ = leaders.changed() => {}
+                }
+            }
+        };
+        let reply = timeout(PATIENCE, asking).await;
+        reply.map_err(|_| failure.unwrap_or_else(|| self.waiting()))
+    }
+}

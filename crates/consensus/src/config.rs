@@ -1,0 +1,34 @@
+//! The settings of one node.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tessera_catalog::{Catalog, FileId, Label};
+
+/// What a node must say to take part.
+#[derive(Clone)]
+pub struct Config {
+    /// A directory for this crate alone.
+    pub dir: PathBuf,
+    /// The [history](crate::history) file. It lies outside `dir`, so that it outlasts the loss of that, and has a copy inside.
+    pub history: PathBuf,
+    /// The advertised `HOST:PORT`.
+    pub address: String,
+    /// Where to look for the cluster.
+    pub seeds: Vec<String>,
+    /// The machine that the node is on.
+    pub machine: String,
+    /// How many reasoning threads it has.
+    pub workers: u32,
+    /// After how long a silence a node's copies and vote are given to others.
+    pub gone_after: Duration,
+    /// How long recovery waits for the last voters, once it could do without them.
+    pub wait_for_voters: Duration,
+    /// Whether the node's disk has that very file. May block.
+    pub holds: Arc<dyn Fn(Label) -> bool + Send + Sync>,
+    /// Lists the chunks on the node's disk whose jobs a catalog [never opened](Catalog::never_opened). May block.
+    pub unknown_chunks: Arc<ListChunks>,
+}
+
+type ListChunks = dyn Fn(&Catalog) -> std::io::Result<Vec<FileId>> + Send + Sync;

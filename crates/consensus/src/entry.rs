@@ -1,0 +1,49 @@
+//! What an entry of the Raft log holds, and openraft's types as this crate fills them in.
+
+use std::fmt;
+use std::sync::Arc;
+
+use openraft::alias;
+use serde::{Deserialize, Serialize};
+use tessera_catalog::{Command, Outcome, Refusal};
+
+use crate::recovery::{InstanceId, Location};
+use crate::system::random;
+
+/// A command that can safely be sent again.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Proposal {
+    pub id: u64,
+    /// An index that had been committed before the proposal was first sent.
+    pub after: u64,
+    pub command: Arc<Command>,
+}
+
+impl Proposal {
+    pub fn new(after: u64, command: Command) -> Self {
+        Self { id: random(), after, command: Arc::new(command) }
+    }
+}
+
+impl fmt::Display for Proposal {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "proposal {:x}", self.id)
+    }
+}
+
+/// What became of a proposal. `None` if it came too late to tell whether it is a repetition.
+pub type Verdict = Option<Result<Outcome, Refusal>>;
+
+openraft::declare_raft_types!(
+    pub Types:
+        D = Proposal,
+        R = Verdict,
+        Node = Location,
+        // One leader a term, so that a term can name a coordinator.
+        LeaderId = openraft::impls::leader_id_std::LeaderId<u64, InstanceId>,
+);
+
+pub type Entry = alias::EntryOf<Types>;
+pub type LogId = alias::LogIdOf<Types>;
+pub type StoredMembership = alias::StoredMembershipOf<Types>;
+pub type Vote = alias::VoteOf<Types>;

@@ -1,0 +1,45 @@
+//! What the leader sends to every node several times a second, and what each answers.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tessera_catalog::NodeId;
+
+use crate::recovery::{Epoch, InstanceId};
+use crate::replica::{News, Position};
+use crate::slow::verdict::Fitness;
+
+/// A later leader is greater.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Leader {
+    pub epoch: Epoch,
+    pub term: u64,
+    pub address: String,
+}
+
+/// The leader's heartbeat, with whatever it has committed that the node lacks and no relay will bring.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub leader: Leader,
+    pub news: News,
+    /// How long ago a quorum last answered the leader.
+    pub quorum_silence: Duration,
+    pub slow: BTreeSet<NodeId>,
+}
+
+/// A node's answer to a heartbeat.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct HeartbeatReply {
+    pub incarnation: u64,
+    pub position: Position,
+    /// Its live instance in the leader's group.
+    pub instance: Option<InstanceId>,
+    /// It can be called by the leader, but cannot call it.
+    pub is_mute: bool,
+    /// Its disk hangs, so it is to be taken for dead.
+    pub disk_hangs: bool,
+    /// It gets the log from another node.
+    pub is_relayed: bool,
+    pub fitness: Fitness,
+}

@@ -1,0 +1,24 @@
+//! What a node's tasks watch of its history file.
+
+use super::file::HistoryFile;
+use crate::Error;
+use crate::recovery::{Epoch, Rank};
+use crate::replica::Position;
+
+/// How far this node's history file has come.
+#[derive(Clone, Default)]
+pub struct Progress {
+    /// The group with whose catalog it has been compared, all that was lacking being on record there.
+    pub compared_with: Option<Epoch>,
+    /// The latest entry that it shows to have been committed.
+    pub committed: Option<Rank>,
+    pub durable: Position,
+    /// Why it cannot be written just now.
+    pub failure: Option<Error>,
+}
+
+impl Progress {
+    pub fn of(file: &HistoryFile) -> Self {
+        Self { committed: file.at, ..Self::default() }
+    }
+}

@@ -1,0 +1,231 @@
+//! Starts and stops this node's Raft instances, when the leader or [`recovery`](crate::recovery) asks.
+//!
+//! Invariants: a node has at most one live instance. The log of an earlier one is deleted only once the node
+//! has a later log on disk, so the best log that it can show never lacks what it helped to commit.
+
+use std::fs;
+use std::sync::Arc;
+
+use openraft::async_runtime::WatchReceiver;
+use serde::{Deserialize, Serialize};
+use tessera_faults::failpoint;
+
+use crate::calls::Request;
+use crate::raft::Instance;
+use crate::raft::earlier::{
+    Keeper, best_log, erase_earlier_log, instance_files, new_instance_file, scrub_earlier_log,
+};
+use crate::recovery::{Epoch, InstanceId, LogEnd};
+use crate::replica::Replica;
+use crate::system::{blocking, random};
+use crate::{Consensus, Damage, Error};
+
+impl Consensus {
+    /// Returns once this node's logs of the catalog quote nothing that the purge of `version` erased.
+    pub async fn erase_logs(&self, version: u64) -> Result<(), Error> {
+        let (mut keeper, instance) = (self.0.keeper.lock().await, self.instance());
+        if let Some(instance) = &instance {
+            if instance.log.snapshot().is_none_or(|snapshot| snapshot.catalog.last_purge.version < version) {
+                return Err(Error::unavailable("this node's log has not reached the purge"));
+            }
+            instance.log.flush().await?;
+        }
+        if let Some(earlier) = keeper.earlier.as_mut().filter(|it| it.catalog.last_purge.version < version) {
+            Arc::make_mut(&mut earlier.catalog).erase_reports();
+        }
+        let (dir, live) = (self.0.config.dir.clone(), instance.map(|instance| instance.log.path.clone()));
+        let earlier = keeper.earlier.clone();
+        Ok(blocking(move || erase_earlier_log(&dir, live, earlier, version)).await??)
+    }
+
+    /// The best log that this node has.
+    pub(crate) async fn log_end(&self) -> Option<LogEnd> {
+        self.best_log_end(&*self.0.keeper.lock().await)
+    }
+
+    /// Stops an instance that has failed or whose group has been succeeded, and deletes superseded logs.
+    pub(crate) async fn tend_instance(&self) -> Result<(), Error> {
+        let mut keeper = self.0.keeper.lock().await;
+        let Some(instance) = self.instance() else { return Ok(()) };
+        if instance.raft.metrics().borrow_watched().running_state.is_err()
+            || instance.epoch < self.position().epoch
+        {
+            return self.stop_instance(&mut keeper).await;
+        }
+        if !keeper.is_tidy
+            && let Some(log_end) = instance.log.log_end()
+            && keeper.earlier.as_ref().is_none_or(|earlier| LogEnd::of(earlier).rank() <= log_end.rank())
+        {
+            instance.log.flush().await?;
+            let others = instance_files(&self.0.config.dir)?
+                .into_iter()
+                .filter(move |path| *path != instance.log.path);
+            blocking(|| others.into_iter().try_for_each(fs::remove_file)).await??;
+            (keeper.earlier, keeper.is_stored, keeper.is_tidy) = (None, true, true);
+        }
+        Ok(())
+    }
+
+    /// Checks the files of the live instance and of the best earlier one.
+    pub(crate) async fn scrub_logs(&self) -> Vec<Damage> {
+        let mut repairs = Vec::new();
+        // Outside the lock, so that a slow disk does not keep a voter from answering a survey.
+        if let Some(instance) = self.instance() {
+            repairs.extend(instance.log.scrub().await);
+        }
+        let mut keeper = self.0.keeper.lock().await;
+        if let Some(earlier) = keeper.earlier.clone() {
+            let (dir, live) =
+                (self.0.config.dir.clone(), self.instance().map(|instance| instance.log.path.clone()));
+            let repair = blocking(move || scrub_earlier_log(&dir, live, earlier)).await.ok().flatten();
+            match keeper.is_stored {
+                true => repairs.extend(repair),
+                false => keeper.is_stored = repair.is_none_or(|written| written.is_ok()),
+            }
+        }
+        repairs.into_iter().map(|repair| Damage::new("the catalog's log", repair)).collect()
+    }
+
+    pub(crate) async fn leave_for_good(&self) {
+        let mut keeper = self.0.keeper.lock().await;
+        keeper.is_stopped = true;
+        if let Some(instance) = self.0.instance.send_replace(None) {
+            instance.stop().await;
+        }
+    }
+
+    fn best_log_end(&self, keeper: &Keeper) -> Option<LogEnd> {
+        let live = self.instance().and_then(|instance| instance.log.log_end());
+        keeper.earlier.iter().map(LogEnd::of).chain(live).max_by_key(LogEnd::rank)
+    }
+
+    /// The latest group in which this node has or had an instance.
+    fn latest_epoch(&self, keeper: &Keeper) -> Option<Epoch> {
+        self.instance()
+            .map(|instance| instance.epoch)
+            .max(keeper.earlier.as_ref().map(|earlier| earlier.epoch))
+    }
+
+    async fn stop_instance(&self, keeper: &mut Keeper) -> Result<(), Error> {
+        if keeper.is_stopped {
+            return Err(Error::unavailable("the node is stopping"));
+        }
+        if let Some(instance) = self.0.instance.send_replace(None) {
+            keeper.is_stored &= instance.stop().await;
+            // Memory holds all that the file does, and needs neither room nor a healthy disk to be read.
+            let logs = keeper.earlier.take().into_iter().chain(instance.log.replay());
+            keeper.earlier = logs.max_by_key(|replica| (replica.epoch, replica.applied));
+        }
+        Ok(())
+    }
+
+    async fn start_instance(
+        &self,
+        keeper: &mut Keeper,
+        instance: (Epoch, InstanceId),
+        state: Option<Replica>,
+    ) -> Result<(), Error> {
+        self.stop_instance(keeper).await?;
+        (keeper.fenced_for, keeper.is_tidy) = (None, false);
+        self.belong_to(instance.0.cluster).await?;
+        let dir = self.0.config.dir.clone();
+        let path = new_instance_file(&dir);
+        // Keeps the files of instances that fail one after another from piling up.
+        blocking(move || best_log(&dir)).await??;
+        let instance = Instance::start(path, instance, state, self.0.network.clone()).await?;
+        tracing::info!(epoch = instance.epoch.count, "started a Raft instance");
+        self.0.instance.send_replace(Some(Arc::new(instance)));
+        Ok(())
+    }
+}
+
+/// The leader asks a node for an instance in its group. The reply is the node's live instance, or a new, empty one.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct StartInstance {
+    pub epoch: Epoch,
+    /// The process that is meant, so that the instance is where the leader thinks.
+    pub incarnation: u64,
+}
+
+impl Request for StartInstance {
+    const NAME: &'static str = "raft.start";
+    type Reply = InstanceId;
+
+    async fn answer(self, node: Consensus) -> Result<InstanceId, Error> {
+        let mut keeper = node.0.keeper.lock().await;
+        node.check_cluster(self.epoch.cluster)?;
+        if self.incarnation != node.0.profile.incarnation || node.latest_epoch(&keeper) > Some(self.epoch) {
+            return Err(Error::unavailable("the request is out of date"));
+        }
+        if let Some(instance) = node.instance().filter(|instance| instance.epoch == self.epoch) {
+            return Ok(instance.id);
+        }
+        let id = random();
+        node.start_instance(&mut keeper, (self.epoch, id), None).await?;
+        failpoint("raft-instance-started");
+        Ok(id)
+    }
+}
+
+/// The leader has no more use for an instance.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct StopInstance(pub Epoch, pub InstanceId);
+
+impl Request for StopInstance {
+    const NAME: &'static str = "raft.stop";
+    type Reply = ();
+
+    async fn answer(self, node: Consensus) -> Result<(), Error> {
+        let mut keeper = node.0.keeper.lock().await;
+        if node.instance().is_some_and(|instance| (instance.epoch, instance.id) == (self.0, self.1)) {
+            node.stop_instance(&mut keeper).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Stop any instance, promise to found nothing below this epoch, and show your best log.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Fence {
+    pub epoch: Epoch,
+    /// The process that was surveyed.
+    pub incarnation: u64,
+}
+
+impl Request for Fence {
+    const NAME: &'static str = "raft.fence";
+    type Reply = Option<Replica>;
+
+    async fn answer(self, node: Consensus) -> Result<Self::Reply, Error> {
+        let mut keeper = node.0.keeper.lock().await;
+        node.check_cluster(self.epoch.cluster)?;
+        let bound = node.latest_epoch(&keeper).max(Some(node.identity().promised));
+        if self.incarnation != node.0.profile.incarnation || bound >= Some(self.epoch) {
+            return Err(Error::unavailable("another node is founding the group"));
+        }
+        node.remember(|identity| identity.promised = self.epoch).await?;
+        node.stop_instance(&mut keeper).await?;
+        keeper.fenced_for = Some(self.epoch);
+        failpoint("recovery-fenced");
+        Ok(keeper.earlier.clone())
+    }
+}
+
+/// Start an instance in the group that you were fenced for, starting from this state.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Found(pub Replica);
+
+impl Request for Found {
+    const NAME: &'static str = "raft.found";
+    type Reply = ();
+
+    async fn answer(self, node: Consensus) -> Result<(), Error> {
+        let mut keeper = node.0.keeper.lock().await;
+        if keeper.fenced_for != Some(self.0.epoch) {
+            return Err(Error::unavailable("another node is founding the group"));
+        }
+        node.start_instance(&mut keeper, (self.0.epoch, node.0.profile.incarnation), Some(self.0)).await?;
+        failpoint("recovery-founded");
+        Ok(())
+    }
+}

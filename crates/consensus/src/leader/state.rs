@@ -1,0 +1,36 @@
+//! What the leader's tasks share.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::Instant;
+use openraft::async_runtime::WatchReceiver;
+use parking_lot::Mutex;
+use tessera_catalog::NodeId;
+
+use crate::Consensus;
+use crate::heartbeat::Leader;
+use crate::raft::Instance;
+
+pub const QUORUM_SILENCE_MAX: Duration = Duration::from_secs(2);
+
+/// What the leader keeps during one term.
+pub struct LeaderState {
+    pub node: Consensus,
+    pub instance: Arc<Instance>,
+    pub leader: Leader,
+    /// The leader before, whose silence caused the election.
+    pub predecessor: Option<String>,
+    pub slow: Mutex<BTreeSet<NodeId>>,
+    pub changing: tokio::sync::Mutex<()>,
+}
+
+pub fn quorum_silence(instance: &Instance) -> Duration {
+    let metrics = instance.raft.metrics();
+    let metrics = metrics.borrow_watched();
+    match metrics.membership_config.voter_ids().eq([instance.id]) {
+        true => Duration::ZERO,
+        false => metrics.last_quorum_acked.map_or(QUORUM_SILENCE_MAX, |at| at.elapsed()),
+    }
+}

@@ -1,0 +1,139 @@
+//! Keeps a live instance on each node that should vote. A new instance is a learner until it has caught up, and
+//! then replaces the old one by Raft's joint consensus.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use openraft::ChangeMembers;
+use openraft::async_runtime::WatchReceiver;
+use tessera_catalog::{NodeId, Profile, policy};
+use tokio::time::{sleep, timeout};
+
+use super::state::LeaderState;
+use crate::Error;
+use crate::heartbeat::HeartbeatReply;
+use crate::keeper::{StartInstance, StopInstance};
+use crate::recovery::{InstanceId, Location};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+const STEP_TIME_MAX: Duration = Duration::from_secs(5);
+
+/// A node that could not store an instance, as on a full or broken disk, is not offered another for this long.
+const UNFIT_FOR: Duration = Duration::from_secs(10);
+
+impl LeaderState {
+    pub(super) async fn keep_voters(&self) {
+        let (mut replies, mut unfit) = (self.node.0.heartbeat_replies.subscribe(), BTreeMap::new());
+        loop {
+            replies.mark_unchanged();
+            if let Err(error) = self.update_voters(&mut unfit).await {
+                tracing::warn!(%error, "cannot change the voters yet");
+                sleep(RETRY_PAUSE).await;
+            }
+            timeout(CHECK_INTERVAL, replies.changed()).await.ok();
+        }
+    }
+
+    async fn update_voters(&self, unfit: &mut BTreeMap<NodeId, Instant>) -> Result<(), Error> {
+        let replica = self.instance.applied.borrow().replica.clone();
+        let (current, replies) = (replica.voters(), self.node.0.heartbeat_replies.borrow().clone());
+        let profile = |node: &NodeId| &replica.catalog.nodes[node].profile;
+        unfit.retain(|_, since| since.elapsed() < UNFIT_FOR);
+        let (voting, passed_over) = (current.keys().copied().collect(), unfit.keys().copied().collect());
+        let wanted = policy::voters(&replica.catalog, &voting, &passed_over);
+
+        if let Some(successor) = self.successor(&current, &replies) {
+            self.instance.raft.trigger().transfer_leader(successor).await.map_err(Error::unavailable)?;
+            return Err(Error::unavailable("the leader is slow or cannot be called, and hands over"));
+        }
+
+        let instance_for = async |node: &NodeId| match (current.get(node), replies.get(node)) {
+            (instance, Some(reply)) if instance.is_none() || reply.instance.as_ref() != instance => {
+                self.new_instance(profile(node)).await
+            }
+            (Some(instance), _) => Ok(*instance),
+            (None, _) => Err(Error::unavailable(format!("node {node} does not answer"))),
+        };
+        let (mut instances, mut failure) = (BTreeSet::new(), None);
+        for (node, instance) in wanted.iter().zip(join_all(wanted.iter().map(instance_for)).await) {
+            if matches!(instance, Err(Error::Storage(_))) {
+                unfit.insert(*node, Instant::now());
+            }
+            // One node that cannot start an instance must not keep the others from theirs.
+            instances
+                .extend(instance.map_err(|error| failure = Some(error)).ok().or(current.get(node).copied()));
+        }
+        if instances.len() < wanted.len() {
+            let staying = current.iter().filter(|(node, _)| !wanted.contains(node));
+            instances.extend(staying.map(|(_, instance)| *instance).take(wanted.len() - instances.len()));
+        }
+
+        let membership = replica.membership.membership();
+        let idle: BTreeSet<_> = membership.non_write_voter_ids().collect();
+        if *membership.get_joint_config() != [instances.clone()] && !instances.is_empty() {
+            tracing::info!(voters = ?wanted, "changing the voters");
+            self.change(ChangeMembers::ReplaceAllVoters(instances)).await?;
+        } else if !idle.is_empty() {
+            self.change(ChangeMembers::RemoveNodes(idle)).await?;
+        } else {
+            for (node, reply) in replies.iter().filter(|(node, _)| replica.catalog.nodes.contains_key(*node))
+            {
+                if let Some(instance) =
+                    reply.instance.filter(|instance| !wanted.contains(node) && !instances.contains(instance))
+                {
+                    self.node
+                        .call(
+                            &profile(node).address,
+                            StopInstance(self.instance.epoch, instance),
+                            STEP_TIME_MAX,
+                        )
+                        .await?;
+                }
+            }
+        }
+        failure.map_or(Ok(()), Err)
+    }
+
+    /// Who should lead instead, if this node is slow or most voters cannot call it.
+    fn successor(
+        &self,
+        voters: &BTreeMap<NodeId, InstanceId>,
+        replies: &BTreeMap<NodeId, HeartbeatReply>,
+    ) -> Option<InstanceId> {
+        let others = voters.iter().filter(|(_, instance)| **instance != self.instance.id);
+        let others = others.filter_map(|(node, instance)| {
+            Some((node, replies.get(node).filter(|it| it.instance == Some(*instance))?))
+        });
+        let is_unfit = 2 * others.clone().filter(|(_, reply)| reply.is_mute).count() > voters.len()
+            || self.node.is_slow();
+        let slow = self.node.slow_nodes();
+        let fit = others.filter(|(node, _)| is_unfit && !slow.contains(node));
+        fit.max_by_key(|(_, reply)| reply.position)?.1.instance
+    }
+
+    /// Returns once the instance has everything that was committed when it was started.
+    async fn new_instance(&self, profile: &Profile) -> Result<InstanceId, Error> {
+        let take = StartInstance { epoch: self.instance.epoch, incarnation: profile.incarnation };
+        let id = self.node.call(&profile.address, take, STEP_TIME_MAX).await?;
+        let location = Location { disk: profile.disk, address: profile.address.clone() };
+        let index = self.change(ChangeMembers::AddNodes([(id, location)].into())).await?;
+        let mut metrics = self.instance.raft.metrics();
+        let caught_up = metrics.wait_until(|metrics| {
+            let matched = metrics.replication.as_ref().and_then(|all| *all.get(&id)?);
+            matched.is_some_and(|matched| matched.index >= index)
+        });
+        match timeout(STEP_TIME_MAX, caught_up).await {
+            Ok(Ok(_)) => Ok(id),
+            _ => Err(Error::unavailable(format!("{} has not caught up", profile.address))),
+        }
+    }
+
+    /// Returns the index of the change. Raft allows one at a time.
+    async fn change(&self, change: ChangeMembers<InstanceId, Location>) -> Result<u64, Error> {
+        let _changing = self.changing.lock().await;
+        let changed = self.instance.raft.change_membership(change, false).await;
+        Ok(changed.map_err(Error::unavailable)?.log_id.index)
+    }
+}

@@ -1,0 +1,130 @@
+//! Loads what is on the disk, and starts the tasks and the handlers of calls.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tessera_catalog::Profile;
+use tessera_peer::Network;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use crate::commit::{PATIENCE, Propose, ReadIndex};
+use crate::heartbeat::Heartbeat;
+use crate::history::Confirm;
+use crate::history::{self, HistoryFile};
+use crate::identity::Identity;
+use crate::keeper::{Fence, Found, StartInstance, StopInstance};
+use crate::member::Ping;
+use crate::raft::earlier::Keeper;
+use crate::raft::{self};
+use crate::read::SharedRead;
+use crate::recovery::Probe;
+use crate::relay::Relay;
+use crate::scrub::Scrub;
+use crate::slow::link::Echo;
+use crate::state::{Consensus, Shared};
+use crate::system::{blocking, random};
+use crate::{Config, Error};
+
+/// A read takes as long as a small query, which would take twice that if it had to wait for another's read first.
+const READS_IN_FLIGHT_MAX: usize = 3;
+
+impl Consensus {
+    /// Starts taking part, and returns without waiting for any other node.
+    pub async fn start(config: Config, network: Network) -> Result<Self, Error> {
+        let (dir, history) = (config.dir.clone(), config.history.clone());
+        let load = move || {
+            let identity = Identity::load_or_create(&dir)?;
+            let history = HistoryFile::load([history, dir.join(history::COPY)], identity.cluster)?;
+            Ok::<_, Error>((identity, Keeper::load(&dir)?, history))
+        };
+        let (identity, keeper, history) = blocking(load).await??;
+        let profile = Profile {
+            address: config.address.clone(),
+            machine: config.machine.clone(),
+            workers: config.workers,
+            disk: identity.disk,
+            incarnation: random(),
+        };
+        let node = Self(Arc::new(Shared {
+            config,
+            profile,
+            network,
+            identity: identity.into(),
+            saving_identity: Default::default(),
+            callers: Default::default(),
+            callers_committed: Default::default(),
+            history_progress: watch::Sender::new(history::Progress::of(&history)),
+            history: Arc::new(history.into()),
+            keeper: keeper.into(),
+            scrub_report: Default::default(),
+            instance: Default::default(),
+            leadership: Default::default(),
+            reads_as_leader: SharedRead::new(1),
+            leader: Default::default(),
+            started_at: Instant::now(),
+            pushed_at: Default::default(),
+            lost_at: (Instant::now() + PATIENCE).into(),
+            unreachable_leader: Default::default(),
+            fitness: Default::default(),
+            disk_hangs: Default::default(),
+            slow: Default::default(),
+            heartbeat_replies: Default::default(),
+            working_relay: Default::default(),
+            copy: Default::default(),
+            catalog: Default::default(),
+            ready: Default::default(),
+            waiting_for: Mutex::new("the leader".into()),
+            reads: SharedRead::new(READS_IN_FLIGHT_MAX),
+            held_jobs: Default::default(),
+            opening_jobs: Default::default(),
+            tasks: Default::default(),
+        }));
+        node.serve_peers();
+        let mut tasks = JoinSet::new();
+        tasks.spawn(node.clone().seek_leader());
+        tasks.spawn(node.clone().ping_leader());
+        tasks.spawn(node.clone().follow_relay());
+        tasks.spawn(node.clone().watch_for_stalls());
+        tasks.spawn(node.clone().measure_link());
+        tasks.spawn(node.clone().take_part());
+        tasks.spawn(node.clone().keep_house());
+        tasks.spawn(node.clone().keep_history());
+        tasks.spawn(node.clone().keep_scrubbing());
+        tasks.spawn(node.clone().close_dropped_jobs());
+        tasks.spawn(node.clone().lead_when_elected());
+        *node.0.tasks.lock() = tasks;
+        Ok(node)
+    }
+
+    fn serve_peers(&self) {
+        self.serve::<Probe>();
+        self.serve::<Ping>();
+        self.serve::<Echo>();
+        self.serve::<Heartbeat>();
+        self.serve::<Relay>();
+        self.serve::<Propose>();
+        self.serve::<ReadIndex>();
+        self.serve::<StartInstance>();
+        self.serve::<StopInstance>();
+        self.serve::<Fence>();
+        self.serve::<Found>();
+        self.serve::<Scrub>();
+        self.serve::<Confirm>();
+        let node = Arc::downgrade(&self.0);
+        raft::serve(&self.0.network, move |id| {
+            let instance = Consensus(node.upgrade()?).instance();
+            instance.filter(|it| (it.epoch, it.id) == id).map(|it| it.raft.clone())
+        });
+    }
+
+    /// Stops taking part. To the others this looks like a crash.
+    pub async fn shutdown(&self) {
+        let mut tasks = std::mem::take(&mut *self.0.tasks.lock());
+        tasks.shutdown().await;
+        self.leave_for_good().await;
+        self.0.leadership.send_replace(None);
+        self.0.ready.send_replace(None);
+    }
+}

@@ -1,0 +1,216 @@
+//! All that the tasks of one node share, and the ways to read and change it that call no other node.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tessera_catalog::{Catalog, Holder, JobId, NodeId, Profile};
+use tessera_peer::Network;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use crate::heartbeat::{HeartbeatReply, Leader};
+use crate::history::{HistoryFile, Progress};
+use crate::identity::Identity;
+use crate::raft::Instance;
+use crate::raft::earlier::Keeper;
+use crate::read::SharedRead;
+use crate::recovery::{Epoch, Rank};
+use crate::replica::{Applied, News, Position};
+use crate::slow::verdict::Fitness;
+use crate::system::blocking;
+use crate::{Config, Error, ScrubReport};
+
+/// A leader that has been silent for this long is looked for.
+const LEADER_RECENT: Duration = Duration::from_secs(1);
+
+/// One node's access to the catalog. Clones share it.
+#[derive(Clone)]
+pub struct Consensus(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub config: Config,
+    pub profile: Profile,
+    pub network: Network,
+    pub identity: Mutex<Identity>,
+    pub saving_identity: tokio::sync::Mutex<()>,
+    /// Who has probed this node, and whether as a member of a cluster.
+    pub callers: Mutex<BTreeMap<String, bool>>,
+    /// The latest committed entry that any of them has told of, since this node last had a leader.
+    pub callers_committed: Mutex<Option<Rank>>,
+
+    pub history: Arc<Mutex<HistoryFile>>,
+    pub history_progress: watch::Sender<Progress>,
+
+    pub keeper: tokio::sync::Mutex<Keeper>,
+    pub scrub_report: Mutex<ScrubReport>,
+    pub instance: watch::Sender<Option<Arc<Instance>>>,
+    pub leadership: watch::Sender<Option<u64>>,
+    pub reads_as_leader: SharedRead,
+    /// While leading, the last answer of each node that is answering.
+    pub heartbeat_replies: watch::Sender<BTreeMap<NodeId, HeartbeatReply>>,
+
+    pub leader: watch::Sender<Option<Leader>>,
+    pub started_at: Instant,
+    pub pushed_at: Mutex<Option<Instant>>,
+    /// When reads stop waiting, unless a leader with a quorum is heard from before.
+    pub lost_at: Mutex<Instant>,
+    pub unreachable_leader: Mutex<Option<Leader>>,
+    pub fitness: Mutex<Fitness>,
+    pub disk_hangs: Mutex<bool>,
+    pub slow: Mutex<BTreeSet<NodeId>>,
+    pub working_relay: Mutex<Option<String>>,
+    pub copy: watch::Sender<Applied>,
+    /// The catalog of `copy`, and never older than it.
+    pub catalog: watch::Sender<Arc<Catalog>>,
+    pub ready: watch::Sender<Option<Holder>>,
+    pub waiting_for: Mutex<String>,
+    pub reads: SharedRead,
+
+    pub held_jobs: Mutex<BTreeSet<JobId>>,
+    pub opening_jobs: tokio::sync::RwLock<()>,
+    pub tasks: Mutex<JoinSet<()>>,
+}
+
+impl Consensus {
+    /// This node's copy of the catalog, which may lag. Until the node has heard from a leader it is not
+    /// [created](Catalog::is_created).
+    pub fn local(&self) -> Arc<Catalog> {
+        self.0.catalog.borrow().clone()
+    }
+
+    /// This node's copy, as it changes.
+    pub fn watch(&self) -> watch::Receiver<Arc<Catalog>> {
+        self.0.catalog.subscribe()
+    }
+
+    /// The term, while this node leads, has lately heard from a quorum, and has that term in its copy.
+    pub fn leadership(&self) -> watch::Receiver<Option<u64>> {
+        self.0.leadership.subscribe()
+    }
+
+    /// The nodes that answer, but keep being stopped or have a very slow link, as the leader last said.
+    pub fn slow_nodes(&self) -> BTreeSet<NodeId> {
+        self.0.slow.lock().clone()
+    }
+
+    pub(crate) fn is_slow(&self) -> bool {
+        self.holder().is_some_and(|me| self.0.slow.lock().contains(&me.node))
+    }
+
+    /// The address of the latest leader that this node knows of.
+    pub fn leader_address(&self) -> Option<String> {
+        self.0.leader.borrow().as_ref().map(|leader| leader.address.clone())
+    }
+
+    /// This process as the catalog knows it, once it has joined.
+    pub fn holder(&self) -> Option<Holder> {
+        let (catalog, incarnation) = (self.local(), self.0.profile.incarnation);
+        // This is asked all the time, so the search is made only while the node is not ready.
+        if let Some(holder) = self.0.ready.borrow().filter(|it| catalog.holder(it.node) == Some(*it)) {
+            return Some(holder);
+        }
+        let (node, _) = catalog.nodes.iter().find(|(_, node)| node.profile.incarnation == incarnation)?;
+        Some(Holder { node: *node, incarnation })
+    }
+
+    /// The live instance.
+    pub(crate) fn instance(&self) -> Option<Arc<Instance>> {
+        self.0.instance.borrow().clone()
+    }
+
+    /// Brings this node's copy forward, by as much of the news from `epoch` as follows on from it.
+    pub(crate) fn take_in(&self, epoch: Epoch, news: News) {
+        self.0.copy.send_if_modified(|copy| {
+            let before = copy.replica.position();
+            match news {
+                News::Replica(whole) if whole.position() > before => *copy = Applied::new(whole),
+                News::Entries(entries) if epoch == before.epoch => {
+                    for entry in entries {
+                        if entry.log_id.index == copy.replica.position().index + 1 {
+                            copy.apply(entry);
+                        }
+                    }
+                }
+                _ => {}
+            }
+            let changed = copy.replica.position() != before;
+            if changed {
+                self.0.catalog.send_replace(copy.replica.catalog.clone());
+            }
+            changed
+        });
+    }
+
+    pub(crate) fn position(&self) -> Position {
+        self.0.copy.borrow().replica.position()
+    }
+
+    /// The leader, if it has just been heard from.
+    pub(crate) fn recent_leader(&self) -> Option<Leader> {
+        self.0.leader.borrow().clone().filter(|_| self.was_pushed_within(LEADER_RECENT))
+    }
+
+    pub(crate) fn was_pushed_within(&self, time: Duration) -> bool {
+        self.0.pushed_at.lock().is_some_and(|at| at.elapsed() < time)
+    }
+
+    /// Sends requests to this leader from now on, unless a later one is known.
+    pub(crate) async fn follow(&self, leader: Leader) -> Result<(), Error> {
+        self.belong_to(leader.epoch.cluster).await?;
+        let leader = Some(leader);
+        self.0.leader.send_if_modified(|known| {
+            let is_later = leader > *known;
+            if is_later {
+                known.clone_from(&leader);
+            }
+            is_later
+        });
+        if *self.0.leader.borrow() == leader {
+            Ok(())
+        } else {
+            Err(Error::unavailable("a later leader is known"))
+        }
+    }
+
+    pub(crate) fn identity(&self) -> Identity {
+        self.0.identity.lock().clone()
+    }
+
+    /// Changes the identity, on disk first.
+    pub(crate) async fn remember(&self, change: impl FnOnce(&mut Identity)) -> Result<(), Error> {
+        let _saving = self.0.saving_identity.lock().await;
+        let mut identity = self.identity();
+        change(&mut identity);
+        if identity != self.identity() {
+            let dir = self.0.config.dir.clone();
+            *self.0.identity.lock() = blocking(move || identity.save(&dir).map(|()| identity)).await??;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn check_cluster(&self, cluster: u64) -> Result<(), Error> {
+        match self.0.identity.lock().cluster {
+            Some(own) if own != cluster => Err(Error::unavailable("the node belongs to another cluster")),
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) async fn belong_to(&self, cluster: u64) -> Result<(), Error> {
+        if self.0.identity.lock().cluster.is_none() {
+            self.remember(|identity| identity.cluster = identity.cluster.or(Some(cluster))).await?;
+        }
+        self.check_cluster(cluster)
+    }
+
+    /// Says what stands between the node and being ready.
+    pub(crate) fn wait_for(&self, what: String) {
+        let mut waiting_for = self.0.waiting_for.lock();
+        if *waiting_for != what {
+            tracing::info!("waiting for {what}");
+            *waiting_for = what;
+        }
+    }
+}
