@@ -82,9 +82,9 @@ class Record:
         listed = (batch for n in range(self.known) for batch in self.versions[n]["batches"])
         self.position = {batch: position for position, batch in enumerate(listed)}
 
-        sightings = sorted((event for event in events if shown(event) is not None), key=lambda event: event["end"])
-        self._ends = [event["end"] for event in sightings]
-        self._highest = list(itertools.accumulate(sightings, lambda a, b: max(a, b, key=shown)))
+        observations = sorted((event for event in events if shown(event) is not None), key=lambda event: event["end"])
+        self._ends = [event["end"] for event in observations]
+        self._highest = list(itertools.accumulate(observations, lambda a, b: max(a, b, key=shown)))
         reads = sorted(filter(asks_for_latest, events), key=lambda event: event["start"])
         self._starts = [event["start"] for event in reads]
         self._lowest = list(itertools.accumulate(reversed(reads), lambda a, b: min(a, b, key=shown)))[::-1]
@@ -286,9 +286,9 @@ def records_are_kept(record):
             if not record.possible_contents(batch):
                 yield f"{batch} is listed, but was never sent whole", [body, *record.puts[batch]]
             listed[batch] = body
-    highest, sightings = record.floor(math.inf)
+    highest, observations = record.floor(math.inf)
     if highest >= record.known:
-        yield f"there is no record of version {record.known}", sightings
+        yield f"there is no record of version {record.known}", observations
 
 
 def versions_only_rise(record):

@@ -72,7 +72,7 @@ pub enum RunState {
     Cancelled,
 }
 
-/// The figures of one round, summed over the workers.
+/// The statistics of one round, summed over the workers.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Round {

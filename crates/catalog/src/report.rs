@@ -29,7 +29,7 @@ pub struct Report {
     pub rounds: Vector<Round>,
     /// Its attempts; of very many, the latest.
     pub attempts: Vector<AttemptReport>,
-    /// Further figures, as the JSON that came with the publication.
+    /// Further statistics, as the JSON that came with the publication.
     pub details: String,
     /// What each rule did in the rounds up to its checkpoint.
     pub by_rule: BTreeMap<String, RuleCounts>,
@@ -57,7 +57,7 @@ pub enum RunState {
     Cancelled,
 }
 
-/// The figures of one round, summed over all workers.
+/// The statistics of one round, summed over all workers.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Round {
     /// Its number within the run.

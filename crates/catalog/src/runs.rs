@@ -76,7 +76,7 @@ pub struct Checkpoint {
     pub header: Patch,
     /// The partitions that changed.
     pub changes: Vec<Change>,
-    /// The figures of the rounds since the checkpoint before.
+    /// The statistics of the rounds since the checkpoint before.
     pub rounds: Vec<Round>,
     /// What each rule derived in those rounds, duplicates included, and how much of it was new.
     pub by_rule: Vec<(String, RuleCounts)>,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tessera_catalog::Command::{self, *};
-use tessera_catalog::coordinator::{Coordinator, Sight, Step};
+use tessera_catalog::coordinator::{Coordinator, Observation, Step};
 use tessera_catalog::{
     Batch, Catalog, Change, Event, FileId, Guard, Health, History, Holder, JobId, Label, NewChunk, NewFile,
     NodeId, Outcome, Placement, Profile, Purpose, Refusal, Rules, RulesId, Upload, Version,
@@ -263,7 +263,7 @@ fn the_coordinator_lifts_a_guard_later_after_each_setback() {
         let mut step_after = |minutes| {
             catalog.apply(&start_attempt(0)).unwrap();
             let now = now + Duration::from_mins(minutes);
-            coordinator.next(&catalog, &Sight { now, at_ms: 0, slow: [].into(), straggler: None })
+            coordinator.next(&catalog, &Observation { now, at_ms: 0, slow: [].into(), straggler: None })
         };
         assert!(matches!([step_after(0), step_after(minutes - 1)], [Step::Wait(_), Step::Wait(_)]));
         let Step::Propose(lift @ LiftGuard { .. }) = step_after(minutes) else { panic!("the guard stays") };

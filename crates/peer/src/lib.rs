@@ -11,19 +11,19 @@ mod channel;
 mod error;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
-mod lobby;
 mod network;
 mod pool;
-mod ration;
+mod quota;
 mod secret;
 mod throttle;
+mod unauthenticated;
 mod wire;
 
 pub use blocking::BlockingStream;
 pub use channel::{Channel, Receiver, Sender};
 pub use error::PeerError;
-pub use lobby::{Lobby, STRANGERS_MAX, Stranger};
 pub use network::{Call, Network, offset_port};
 pub use secret::{Secret, crypto_provider};
 pub use throttle::Throttle;
+pub use unauthenticated::{PendingConnection, UNAUTHENTICATED_MAX, Unauthenticated};
 pub use wire::FRAME_BYTES_MAX;

@@ -20,10 +20,10 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use crate::pool::Pool;
-use crate::ration::{FREE_BYTES, Ration};
+use crate::quota::{FREE_BYTES, Quota};
 use crate::secret::Tls;
 use crate::wire::{self, Connection, Side};
-use crate::{Channel, Lobby, PeerError, Secret, Stranger, Throttle};
+use crate::{Channel, PeerError, PendingConnection, Secret, Throttle, Unauthenticated};
 
 /// So much of any frame is sent without waiting for a turn, which is all of most.
 const UNTHROTTLED_BYTES: usize = 64 << 10;
@@ -59,15 +59,15 @@ pub struct Network {
     pub throttle: Arc<Throttle>,
     pool: Arc<Pool>,
     handlers: Arc<RwLock<HashMap<&'static str, Handler>>>,
-    rations: Arc<RwLock<HashMap<&'static str, Arc<Ration>>>>,
+    quotas: Arc<RwLock<HashMap<&'static str, Arc<Quota>>>>,
 }
 
 impl Network {
     /// Without a secret, connections are neither authenticated nor encrypted.
     pub fn new(secret: Option<&Secret>) -> Self {
         let tls = secret.map(|secret| Arc::new(Tls::new(secret)));
-        let (throttle, pool, handlers, rations) = Default::default();
-        Self { tls, throttle, pool, handlers, rations }
+        let (throttle, pool, handlers, quotas) = Default::default();
+        Self { tls, throttle, pool, handlers, quotas }
     }
 
     /// Calls the node that advertises `address` (`HOST:PORT`); it listens for peers on PORT + 1.
@@ -101,8 +101,8 @@ impl Network {
 
     /// Makes large calls of type `C` wait while `bytes` of them are being answered. Their handler must not wait for
     /// other such calls.
-    pub fn ration<C: Call>(&self, bytes: u64) {
-        self.rations.write().insert(C::NAME, Arc::new(Ration::new(bytes)));
+    pub fn set_quota<C: Call>(&self, bytes: u64) {
+        self.quotas.write().insert(C::NAME, Arc::new(Quota::new(bytes)));
     }
 
     /// Opens a channel to the service `name` of the node that advertises `address`.
@@ -128,16 +128,16 @@ impl Network {
 
     /// Answers peers on `listener`. Dropping the future closes it and all its connections.
     pub async fn serve(self, listener: TcpListener) {
-        let (mut connections, lobby) = (tokio::task::JoinSet::new(), Lobby::default());
+        let (mut connections, unauthenticated) = (tokio::task::JoinSet::new(), Unauthenticated::default());
         let quiet_until = Arc::new(Mutex::new(Instant::now()));
         loop {
             match listener.accept().await {
                 Ok((socket, from)) => {
                     let (network, evicted) = (self.clone(), Arc::new(Notify::new()));
                     let (eviction, quiet_until) = (evicted.clone(), quiet_until.clone());
-                    let stranger = lobby.enter(from.ip(), move || eviction.notify_one());
+                    let pending = unauthenticated.enter(from.ip(), move || eviction.notify_one());
                     connections.spawn(async move {
-                        match network.answer(socket, stranger, &evicted).await {
+                        match network.answer(socket, pending, &evicted).await {
                             Err(PeerError::Refused(why)) if Instant::now() >= *quiet_until.lock() => {
                                 *quiet_until.lock() = Instant::now() + WARNING_GAP_MIN;
                                 tracing::warn!(%from, why, "refused");
@@ -189,22 +189,27 @@ impl Network {
         timeout(HANDSHAKE_TIME_MAX, connect).await.map_err(late)?
     }
 
-    async fn answer(&self, socket: TcpStream, stranger: Stranger, evicted: &Notify) -> Result<(), PeerError> {
+    async fn answer(
+        &self,
+        socket: TcpStream,
+        pending: PendingConnection,
+        evicted: &Notify,
+    ) -> Result<(), PeerError> {
         let handshake = wire::handshake(socket, self.tls.as_deref(), Side::Accepting);
         let mut connection = tokio::select! {
             shaken = timeout(HANDSHAKE_TIME_MAX, handshake) => shaken.map_err(|_| PeerError::TimedOut)??,
             () = evicted.notified() => return Err(PeerError::TimedOut),
         };
-        drop(stranger);
+        drop(pending);
         loop {
             let (mut message, bytes) = wire::read_start(&mut connection, FREE_BYTES).await?;
             let (name, request) = postcard::take_from_bytes::<&str>(&message).map_err(io::Error::other)?;
             let start = message.len() - request.len();
             let handler = self.handlers.read().get(name).cloned();
-            let ration = (bytes > FREE_BYTES).then(|| self.rations.read().get(name).cloned()).flatten();
+            let quota = (bytes > FREE_BYTES).then(|| self.quotas.read().get(name).cloned()).flatten();
             let arrival = wire::read_rest(&mut connection, &mut message, bytes);
-            let room = match &ration {
-                Some(ration) => Some(ration.admit(bytes, arrival).await?),
+            let room = match &quota {
+                Some(quota) => Some(quota.admit(bytes, arrival).await?),
                 None => arrival.await.map(|()| None)?,
             };
             let reply = match handler {

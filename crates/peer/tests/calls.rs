@@ -130,7 +130,7 @@ async fn a_channel_ends_with_its_handler() {
 }
 
 #[tokio::test]
-async fn large_calls_keep_to_their_ration_and_a_stalled_one_keeps_nobody_out() {
+async fn large_calls_keep_to_their_quota_and_a_stalled_one_keeps_nobody_out() {
     let (server, client) = (network(None), network(None));
     let address = echoing(&server).await;
     let alone = std::sync::Arc::new(tokio::sync::Mutex::new(()));
@@ -141,7 +141,7 @@ async fn large_calls_keep_to_their_ration_and_a_stalled_one_keeps_nobody_out() {
             turn.map(|_| bytes).unwrap_or_default()
         }
     });
-    server.ration::<Echo>(1 << 20);
+    server.set_quota::<Echo>(1 << 20);
 
     let mut stalled =
         tokio::net::TcpStream::connect(tessera_peer::offset_port(&address, 1).unwrap()).await.unwrap();

@@ -22,12 +22,12 @@ pub struct Budget(Arc<Pool>);
 #[derive(Debug)]
 struct Pool {
     bytes: usize,
-    ledger: Mutex<Ledger>,
+    usage: Mutex<Usage>,
     changed: Condvar,
 }
 
 #[derive(Debug, Default)]
-struct Ledger {
+struct Usage {
     held_bytes: usize,
     /// The part of that which may yet grow. Without the favoured stream's, it is within what is shared.
     growing_bytes: usize,
@@ -50,7 +50,7 @@ pub struct Room {
 impl Budget {
     /// One stream may take three quarters of `bytes`, and is refused if it needs more.
     pub fn new(bytes: usize) -> Self {
-        Self(Arc::new(Pool { bytes, ledger: Mutex::default(), changed: Condvar::new() }))
+        Self(Arc::new(Pool { bytes, usage: Mutex::default(), changed: Condvar::new() }))
     }
 
     /// For input that the user chose.
@@ -73,8 +73,8 @@ impl Pool {
         self.bytes - self.shared_bytes()
     }
 
-    fn lock(&self) -> MutexGuard<'_, Ledger> {
-        self.ledger.lock().expect("no panic while counting")
+    fn lock(&self) -> MutexGuard<'_, Usage> {
+        self.usage.lock().expect("no panic while counting")
     }
 }
 
@@ -109,18 +109,18 @@ impl Room {
                 pool.stream_bytes_max() >> 20
             )));
         }
-        let must_wait = |ledger: &mut Ledger| {
-            let needs_favour = ledger.growing_bytes + more > pool.shared_bytes();
-            (needs_favour && !Arc::ptr_eq(ledger.favoured.get_or_insert_with(|| stream.clone()), stream))
-                || ledger.held_bytes + more > pool.bytes
+        let must_wait = |usage: &mut Usage| {
+            let needs_favour = usage.growing_bytes + more > pool.shared_bytes();
+            (needs_favour && !Arc::ptr_eq(usage.favoured.get_or_insert_with(|| stream.clone()), stream))
+                || usage.held_bytes + more > pool.bytes
         };
         let waited = pool.changed.wait_timeout_while(pool.lock(), WAIT_TIME_MAX, must_wait);
-        let (mut ledger, wait) = waited.expect("no panic while counting");
+        let (mut usage, wait) = waited.expect("no panic while counting");
         if wait.timed_out() {
             return Err(io::Error::other("the node's memory is taken by other uploads").into());
         }
-        ledger.held_bytes += more;
-        ledger.growing_bytes += more;
+        usage.held_bytes += more;
+        usage.growing_bytes += more;
         stream.fetch_add(more, Relaxed);
         self.bytes += more;
         Ok(())
@@ -141,11 +141,11 @@ impl Room {
 
     fn give_back(&self, held_bytes: usize, growing_bytes: usize) {
         self.stream.fetch_sub(growing_bytes, Relaxed);
-        let mut ledger = self.pool.lock();
-        ledger.held_bytes -= held_bytes;
-        ledger.growing_bytes -= growing_bytes;
-        if ledger.growing_bytes <= self.pool.shared_bytes() {
-            ledger.favoured = None;
+        let mut usage = self.pool.lock();
+        usage.held_bytes -= held_bytes;
+        usage.growing_bytes -= growing_bytes;
+        if usage.growing_bytes <= self.pool.shared_bytes() {
+            usage.favoured = None;
         }
         self.pool.changed.notify_all();
     }

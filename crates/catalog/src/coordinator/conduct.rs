@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use super::runaway::{self, DiskUse};
 use super::shares::{Shares, share_out};
 use super::suspects::Suspects;
-use super::{Fault, LOOK_EVERY, Saved, Share, Sight, Step};
+use super::{Fault, LOOK_EVERY, Observation, Saved, Share, Step};
 use crate::{Attempt, Catalog, Checkpoint, Command, JobId, NodeId, Refusal, planted};
 
 /// One failure breaks every link. After the first report, the one that names the cause is awaited this long.
@@ -108,13 +108,13 @@ impl Conduct {
     pub(super) fn next(
         &mut self,
         catalog: &Catalog,
-        sight: &Sight,
+        observed: &Observation,
         answering: Option<BTreeSet<NodeId>>,
         suspects: &mut Suspects,
     ) -> Step {
         let ending = match self.ending.take() {
             Some(ending) => ending,
-            None => match self.go_on(catalog, sight, answering, suspects) {
+            None => match self.go_on(catalog, observed, answering, suspects) {
                 Ok(step) => return step,
                 Err(ending) => ending,
             },
@@ -126,7 +126,7 @@ impl Conduct {
     fn go_on(
         &mut self,
         catalog: &Catalog,
-        sight: &Sight,
+        observed: &Observation,
         answering: Option<BTreeSet<NodeId>>,
         suspects: &mut Suspects,
     ) -> Result<Step, Ending> {
@@ -143,24 +143,24 @@ impl Conduct {
         if is_finished
             && (catalog.partition_short_of_copies(closure).is_none()
                 || catalog.is_unreachable(closure)
-                || sight.now - *self.finished_since.get_or_insert(sight.now) >= COPIES_TIME_MAX)
+                || observed.now - *self.finished_since.get_or_insert(observed.now) >= COPIES_TIME_MAX)
         {
             let (triples, details) = (self.lines, String::new());
-            return Ok(Step::Propose(Command::Publish { attempt, triples, details, at_ms: sight.at_ms }));
+            return Ok(Step::Propose(Command::Publish { attempt, triples, details, at_ms: observed.at_ms }));
         }
         if !is_finished && let Some(reason) = self.runaway(catalog) {
-            return Ok(Step::Propose(Command::StopRunaway { attempt, reason, at_ms: sight.at_ms }));
+            return Ok(Step::Propose(Command::StopRunaway { attempt, reason, at_ms: observed.at_ms }));
         }
         if !self.faults.is_empty() {
-            return self.find_cause(catalog, sight.now, answering, suspects);
+            return self.find_cause(catalog, observed.now, answering, suspects);
         }
-        if !is_finished && let Some(slow) = self.slow_member(catalog, sight, suspects) {
+        if !is_finished && let Some(slow) = self.slow_member(catalog, observed, suspects) {
             return Err(Ending { reason: format!("{} is too slow", catalog.name(slow)), is_explained: true });
         }
-        Ok(Step::Wait(sight.now + LOOK_EVERY))
+        Ok(Step::Wait(observed.now + LOOK_EVERY))
     }
 
-    /// The checkpoint after the catalog's last, if all have saved its round. Its figures are the driver's to add.
+    /// The checkpoint after the catalog's last, if all have saved its round. Its statistics are the driver's to add.
     fn checkpoint(&mut self, catalog: &Catalog, open: &Attempt) -> Result<Option<Checkpoint>, Ending> {
         let round = catalog.next_round();
         self.waiting = self.waiting.split_off(&round);
@@ -200,15 +200,20 @@ impl Conduct {
     }
 
     /// A member that holds the others up, if they can do without it.
-    fn slow_member(&self, catalog: &Catalog, sight: &Sight, suspects: &mut Suspects) -> Option<NodeId> {
+    fn slow_member(
+        &self,
+        catalog: &Catalog,
+        observed: &Observation,
+        suspects: &mut Suspects,
+    ) -> Option<NodeId> {
         let can_go = |leaves: &dyn Fn(&NodeId) -> bool| {
             catalog.machines_up(self.members.iter().copied().filter(|it| !leaves(it)))
                 >= catalog.copies.segment
         };
-        let slow = sight.slow.iter().copied().find(|node| self.members.binary_search(node).is_ok());
-        slow.filter(|_| can_go(&|member| sight.slow.contains(member))).or_else(|| {
-            let straggler = sight.straggler.filter(|straggler| can_go(&|member| member == straggler))?;
-            suspects.add_slow(straggler, self.members.len(), sight.now).then_some(straggler)
+        let slow = observed.slow.iter().copied().find(|node| self.members.binary_search(node).is_ok());
+        slow.filter(|_| can_go(&|member| observed.slow.contains(member))).or_else(|| {
+            let straggler = observed.straggler.filter(|straggler| can_go(&|member| member == straggler))?;
+            suspects.add_slow(straggler, self.members.len(), observed.now).then_some(straggler)
         })
     }
 

@@ -46,7 +46,7 @@ const PAUSE_AFTER_STOP: Duration = Duration::from_secs(15);
 const GUARD_TIME: Duration = Duration::from_secs(600);
 
 /// What the driver knows beside the catalog.
-pub struct Sight {
+pub struct Observation {
     /// The time.
     pub now: Instant,
     /// The same in Unix time, for reports only.
@@ -127,28 +127,30 @@ impl Coordinator {
     }
 
     /// What to do now. `catalog` may lag, but must never be older than the one before.
-    pub fn next(&mut self, catalog: &Catalog, sight: &Sight) -> Step {
-        self.follow(catalog, sight.now);
-        if let Some(guard) = self.expired_guard(catalog, sight.now) {
+    pub fn next(&mut self, catalog: &Catalog, observed: &Observation) -> Step {
+        self.follow(catalog, observed.now);
+        if let Some(guard) = self.expired_guard(catalog, observed.now) {
             return Step::Propose(Command::LiftGuard { guard });
         }
         let answering = self.answering.take();
         if let Some(conduct) = &mut self.conduct {
-            return conduct.next(catalog, sight, answering, &mut self.suspects);
+            return conduct.next(catalog, observed, answering, &mut self.suspects);
         }
-        if sight.now < self.not_before {
+        if observed.now < self.not_before {
             return Step::Wait(self.not_before);
         }
         let (command, pause) = match (&catalog.run, answering) {
-            (None, _) => (self.chore(catalog, sight), LOOK_EVERY),
+            (None, _) => (self.chore(catalog, observed), LOOK_EVERY),
             (Some(run), _) if let Some(reason) = self.tries.failure.take() => {
-                (Some(Command::FailRun { run: run.id, reason, at_ms: sight.at_ms }), PAUSES.0)
+                (Some(Command::FailRun { run: run.id, reason, at_ms: observed.at_ms }), PAUSES.0)
             }
             (Some(_), _) if catalog.check_remains().is_err() => (None, LOOK_EVERY / 5),
             (Some(_), None) => return Step::CallRoll,
-            (Some(run), Some(answering)) => (self.attempt(catalog, run, &answering, sight), LOOK_EVERY / 5),
+            (Some(run), Some(answering)) => {
+                (self.attempt(catalog, run, &answering, observed), LOOK_EVERY / 5)
+            }
         };
-        self.not_before = sight.now + pause;
+        self.not_before = observed.now + pause;
         command.map_or(Step::Wait(self.not_before), Step::Propose)
     }
 
@@ -177,8 +179,8 @@ impl Coordinator {
     }
 
     /// What to do when no run is in progress.
-    fn chore(&mut self, catalog: &Catalog, sight: &Sight) -> Option<Command> {
-        let (idle, at_ms) = (sight.now - self.idle_since, sight.at_ms);
+    fn chore(&mut self, catalog: &Catalog, observed: &Observation) -> Option<Command> {
+        let (idle, at_ms) = (observed.now - self.idle_since, observed.at_ms);
         if !catalog.is_created() || catalog.is_incomplete() {
             return None;
         }
@@ -195,7 +197,7 @@ impl Coordinator {
         {
             return Some(Command::StartRun { rebuild: last.rebuild, at_ms });
         }
-        policy::rebalance(catalog, &(&self.suspects.all(sight.now) | &sight.slow))
+        policy::rebalance(catalog, &(&self.suspects.all(observed.now) | &observed.slow))
     }
 
     /// The command that starts an attempt, or `None` if the run has to wait for nodes.
@@ -204,22 +206,22 @@ impl Coordinator {
         catalog: &Catalog,
         run: &Run,
         answering: &BTreeSet<NodeId>,
-        sight: &Sight,
+        observed: &Observation,
     ) -> Option<Command> {
         let present = answering & &catalog.usable_nodes();
         let has_machines =
             |nodes: &BTreeSet<_>| catalog.machines(nodes.iter().copied()) >= catalog.copies.segment;
-        let brisk = &present - &sight.slow;
+        let brisk = &present - &observed.slow;
         let present = if has_machines(&brisk) { brisk } else { present };
-        let nodes = self.suspects.choose(present, has_machines, sight.now);
+        let nodes = self.suspects.choose(present, has_machines, observed.now);
 
         let may_return = catalog.nodes.values().any(|node| node.health == Health::Down);
         if !run.closure.as_ref().is_some_and(|closure| may_return && catalog.is_unreachable(closure)) {
             self.tries.unreachable_since = None;
-        } else if sight.now - *self.tries.unreachable_since.get_or_insert(sight.now) < PATIENCE {
+        } else if observed.now - *self.tries.unreachable_since.get_or_insert(observed.now) < PATIENCE {
             return None;
         }
-        policy::next_attempt(catalog, &nodes, sight.at_ms)
+        policy::next_attempt(catalog, &nodes, observed.at_ms)
             .filter(|_| catalog.term == self.term && has_its_input(catalog, run))
     }
 }

@@ -34,7 +34,7 @@ pub fn next_attempt(catalog: &Catalog, nodes: &BTreeSet<NodeId>, at_ms: u64) -> 
     Some(Command::StartAttempt { term: catalog.term, run: run.id, placement, afresh, at_ms })
 }
 
-/// Moving a partition takes longer than a night's work on it. So an attempt uses the nodes that hold a
+/// Moving a partition takes longer than an incremental run's work on it. So an attempt uses the nodes that hold a
 /// partition whole before any that would have to fetch it, and leaves balance to [`rebalance`].
 fn stay_with_the_files(
     catalog: &Catalog,

@@ -5,52 +5,52 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use super::world::{World, give_way};
-use crate::coordinator::{Conduct, Coordinator, Share, Sight, Step};
+use crate::coordinator::{Conduct, Coordinator, Observation, Share, Step};
 use crate::{Catalog, Command, JobId, NodeId};
 
 /// The coordinator of the latest term, with its copy of the catalog.
-pub type Desk = Rc<RefCell<(Coordinator, Catalog)>>;
+pub type CoordinatorHandle = Rc<RefCell<(Coordinator, Catalog)>>;
 
 /// Its copy of the catalog lags, so it learns late that it has been replaced.
 pub async fn coordinate(world: World, term: u64) {
     world.apply(Command::Elected { term }).unwrap();
     let coordinator = Coordinator::new(term, Some(Duration::ZERO), &world.catalog(), world.now());
-    let desk = Rc::new(RefCell::new((coordinator, world.catalog())));
+    let handle = Rc::new(RefCell::new((coordinator, world.catalog())));
     if world.catalog().term == term {
-        world.state().desk = Some(desk.clone());
+        world.state().coordinator = Some(handle.clone());
     }
-    while desk.borrow().1.term == term {
+    while handle.borrow().1.term == term {
         let step = {
-            let (coordinator, view) = &mut *desk.borrow_mut();
+            let (coordinator, view) = &mut *handle.borrow_mut();
             let anyone =
                 || world.pick(view.nodes.keys().copied()).filter(|_| world.has_faults() && world.one_in(200));
-            let sight = Sight {
+            let observed = Observation {
                 now: world.now(),
                 at_ms: 0,
                 slow: anyone().into_iter().collect(),
                 straggler: anyone(),
             };
-            coordinator.next(view, &sight)
+            coordinator.next(view, &observed)
         };
         let mut is_up_to_date = !world.one_in(3);
         match step {
             Step::Propose(command) => {
                 let answer = world.send(command).await;
                 is_up_to_date |= answer.is_some();
-                if let (Some(Err(refusal)), Some(conduct)) = (answer, desk.borrow_mut().0.conduct()) {
+                if let (Some(Err(refusal)), Some(conduct)) = (answer, handle.borrow_mut().0.conduct()) {
                     conduct.refused(&refusal);
                 }
             }
             Step::CallRoll => {
                 let nodes = world.catalog().nodes;
                 let running = nodes.keys().copied().filter(|node| world.computer(*node).is_running).collect();
-                desk.borrow_mut().0.answering(running);
+                handle.borrow_mut().0.answering(running);
                 give_way().await;
             }
             Step::Wait(_) => give_way().await,
         }
         if is_up_to_date {
-            desk.borrow_mut().1 = world.catalog();
+            handle.borrow_mut().1 = world.catalog();
         }
     }
 }
@@ -62,9 +62,9 @@ pub async fn ask<T>(
     call: impl FnOnce(&mut Conduct, &Catalog) -> T,
 ) -> Option<T> {
     loop {
-        let desk = world.state().desk.clone()?;
+        let handle = world.state().coordinator.clone()?;
         {
-            let (coordinator, view) = &mut *desk.borrow_mut();
+            let (coordinator, view) = &mut *handle.borrow_mut();
             if let Some(conduct) = coordinator.conduct().filter(|conduct| conduct.attempt() == attempt) {
                 return Some(call(conduct, view));
             }

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
-use super::leader::Desk;
+use super::leader::CoordinatorHandle;
 use super::purge::Purges;
 use super::{node, outside, planted, promises};
 use crate::{Catalog, Command, FileId, Holder, JobId, NodeId, Outcome, Profile, Refusal, Rules};
@@ -54,7 +54,7 @@ pub struct State {
     pub exploding: BTreeSet<String>,
     pub has_purges: bool,
     pub purges: Purges,
-    pub desk: Option<Desk>,
+    pub coordinator: Option<CoordinatorHandle>,
     spawned: Vec<Task>,
 }
 

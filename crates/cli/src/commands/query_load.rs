@@ -190,14 +190,12 @@ fn report(args: &Args, samples: &[Sample], exported_bytes: u64) -> anyhow::Resul
     let small: Vec<&Sample> =
         samples.iter().filter(|sample| !matches!(sample.kind, HEAVY | "export")).collect();
     if args.timeline {
-        let second =
-            |second: u64| figures(second, small.iter().copied().filter(|it| it.due.as_secs() == second));
+        let second = |second: u64| row(second, small.iter().copied().filter(|it| it.due.as_secs() == second));
         print(table(&headings("second"), (0..args.seconds.into()).map(second)))?;
     }
     let kinds: std::collections::BTreeSet<_> = samples.iter().map(|sample| sample.kind).collect();
-    let by_kind =
-        kinds.iter().map(|kind| figures(kind, samples.iter().filter(|sample| sample.kind == *kind)));
-    print(table(&headings("query"), by_kind.chain([figures("all small queries", small.iter().copied())])))?;
+    let by_kind = kinds.iter().map(|kind| row(kind, samples.iter().filter(|sample| sample.kind == *kind)));
+    print(table(&headings("query"), by_kind.chain([row("all small queries", small.iter().copied())])))?;
     print(format!("exported {}/s meanwhile", size(exported_bytes / u64::from(args.seconds.max(1)))))?;
 
     let reasons = samples.iter().filter_map(|sample| match &sample.outcome {
@@ -215,7 +213,7 @@ fn report(args: &Args, samples: &[Sample], exported_bytes: u64) -> anyhow::Resul
     Ok(())
 }
 
-fn figures<'a>(name: impl ToString, samples: impl Iterator<Item = &'a Sample>) -> Vec<String> {
+fn row<'a>(name: impl ToString, samples: impl Iterator<Item = &'a Sample>) -> Vec<String> {
     let mut samples: Vec<&Sample> = samples.collect();
     samples.sort_by_key(|sample| sample.latency);
     let milliseconds = |per_mille: usize| {

@@ -14,7 +14,7 @@ use tessera_rdf::Source;
 use tessera_rules::RuleSet;
 use tessera_store::{Layout, PARTITIONS_MAX, Partition};
 
-use super::problem::Problem;
+use super::inputs::Inputs;
 use super::report::rule_table;
 use crate::contradictions;
 use crate::host;
@@ -34,7 +34,7 @@ const CONTRADICTIONS_NAMED: usize = 1000;
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    problem: Problem,
+    inputs: Inputs,
     /// Reasoning threads [default: one for each core, as far as the memory goes]
     #[arg(long, value_name = "N")]
     workers: Option<NonZeroUsize>,
@@ -56,31 +56,31 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     host::fit_allocator(args.memory)?;
     // Each part of a segment that does not fit the memory is an open file.
     rlimit::increase_nofile_limit(u64::MAX)?;
-    if args.fail_on_contradiction && !args.problem.rules.iter().any(|set| set == "owl-el") {
-        args.problem.rules.push("consistency".to_owned());
+    if args.fail_on_contradiction && !args.inputs.rules.iter().any(|set| set == "owl-el") {
+        args.inputs.rules.push("consistency".to_owned());
     }
-    let problem = &args.problem;
+    let inputs = &args.inputs;
     let cores = host::cores();
     let affordable = args.memory.map_or(cores, |bytes| (bytes / WORKER_BYTES_MIN).max(1) as usize);
     let workers = host::workers(args.workers, cores.min(affordable));
-    let mut output = Output::create(&problem.output)?;
+    let mut output = Output::create(&inputs.output)?;
     let report_file = args.report.as_deref().map(Output::create).transpose()?;
 
-    let rules = problem.rules()?;
+    let rules = inputs.rules()?;
     let (Closure { header, partitions }, mut report) = close(&args, &rules, workers)?;
     let closure = tessera_query::Closure::local(header.layout, partitions);
     let ignored_constructs = closure.ignored_constructs(&rules)?;
     if let Some(table) = super::report::ignored_table(&ignored_constructs) {
         Progress::start().line(table);
     }
-    let form = if problem.canonical { Form::Canonical } else { Form::Expanded };
-    if problem.count {
+    let form = if inputs.canonical { Form::Canonical } else { Form::Expanded };
+    if inputs.count {
         writeln!(output, "{}", closure.count(form)?)?;
     }
-    if problem.fingerprint {
+    if inputs.fingerprint {
         writeln!(output, "{}", closure.fingerprint(&closure.all_partitions(), workers)?)?;
     }
-    if !problem.count && !problem.fingerprint {
+    if !inputs.count && !inputs.fingerprint {
         closure.export(form, workers, &mut output)?;
     }
     output.finish()?;
@@ -103,8 +103,8 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
 }
 
 fn close(args: &Args, rules: &RuleSet, workers: usize) -> anyhow::Result<(Closure, Run)> {
-    let (problem, memory_bytes, describe_plans) = (&args.problem, args.memory, args.plan);
-    let (source, progress) = (problem.source()?, Progress::start());
+    let (inputs, memory_bytes, describe_plans) = (&args.inputs, args.memory, args.plan);
+    let (source, progress) = (inputs.source()?, Progress::start());
     let partitions = if memory_bytes.is_some() { PARTITIONS_WITHIN_BUDGET } else { PARTITIONS };
     let partitions = partitions.next_multiple_of(workers).min(PARTITIONS_MAX);
     let piece_bytes =

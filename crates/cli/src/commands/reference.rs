@@ -4,7 +4,7 @@ use std::io::Write;
 
 use tessera_reference::{Closure, Form, Reasoner};
 
-use super::problem::Problem;
+use super::inputs::Inputs;
 use crate::exit::bad_input;
 use crate::output::Output;
 use crate::progress::Progress;
@@ -13,20 +13,20 @@ use crate::units::count;
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    problem: Problem,
+    inputs: Inputs,
 }
 
-pub fn run(Args { problem }: Args) -> anyhow::Result<()> {
-    let mut output = Output::create(&problem.output)?;
-    let closure = close(&problem)?;
-    let form = if problem.canonical { Form::Canonical } else { Form::Expanded };
-    if problem.count {
+pub fn run(Args { inputs }: Args) -> anyhow::Result<()> {
+    let mut output = Output::create(&inputs.output)?;
+    let closure = close(&inputs)?;
+    let form = if inputs.canonical { Form::Canonical } else { Form::Expanded };
+    if inputs.count {
         writeln!(output, "{}", closure.count(form))?;
     }
-    if problem.fingerprint {
+    if inputs.fingerprint {
         writeln!(output, "{}", closure.fingerprint())?;
     }
-    if !problem.count && !problem.fingerprint {
+    if !inputs.count && !inputs.fingerprint {
         closure.try_for_each(form, |[subject, predicate, object]| {
             [subject, b" ", predicate, b" ", object, b" .\n"]
                 .iter()
@@ -36,9 +36,9 @@ pub fn run(Args { problem }: Args) -> anyhow::Result<()> {
     output.finish()
 }
 
-fn close(problem: &Problem) -> anyhow::Result<Closure> {
+fn close(inputs: &Inputs) -> anyhow::Result<Closure> {
     let (mut reasoner, source) =
-        (Reasoner::for_files(&problem.rule_files()?).map_err(bad_input)?, problem.source()?);
+        (Reasoner::for_files(&inputs.rule_files()?).map_err(bad_input)?, inputs.source()?);
     let progress = Progress::start();
     let mut triples = 0;
     while let Some(chunk) = source.next_chunk()? {

@@ -165,7 +165,7 @@ fn strangers_cannot_hold_a_port() {
     assert_eq!(ask(&mut reader, "/nowhere", token).unwrap(), "404");
     let mut crowd = Vec::new();
     for (path, status) in
-        [("/healthz", "200"), ("/status", "401")].repeat(tessera_peer::STRANGERS_MAX / 2 + 1)
+        [("/healthz", "200"), ("/status", "401")].repeat(tessera_peer::UNAUTHENTICATED_MAX / 2 + 1)
     {
         crowd.push(connect(&address));
         assert_eq!(ask(crowd.last_mut().unwrap(), path, "forged").unwrap(), status);

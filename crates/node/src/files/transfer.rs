@@ -49,7 +49,7 @@ impl Call for Verify {
 impl Files {
     /// Answers other nodes' requests for this node's files.
     pub(super) fn serve(&self, copies_bytes: u64) {
-        self.network.ration::<Write>(copies_bytes);
+        self.network.set_quota::<Write>(copies_bytes);
         self.answer(|store, Write(parts)| store.write(&parts));
         self.answer(|store, Read { id, offset, transfer }| store.read_part(id, offset, transfer));
         let files = self.clone();

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tessera_peer::Secret;
 
 use super::Problem;
-use super::visit::Visit;
+use super::connection::ClientConnection;
 
 const KEY_PURPOSE: &str = "client tokens";
 
@@ -97,14 +97,14 @@ pub(super) fn role_needed(method: &Method, path: &str) -> Option<Role> {
 
 pub(super) async fn guard(
     State(gate): State<Arc<Gate>>,
-    Extension(visit): Extension<Visit>,
+    Extension(client): Extension<ClientConnection>,
     mut request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
     if let Some(needed) = role_needed(request.method(), request.uri().path()) {
         let (role, token) = gate.role_of(&request)?;
         role.require(needed)?;
-        visit.admit(token)?;
+        client.admit(token)?;
         request.extensions_mut().insert(role);
     }
     Ok(next.run(request).await)

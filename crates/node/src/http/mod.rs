@@ -4,12 +4,12 @@ mod access;
 mod admin;
 mod bad_head;
 mod body;
+mod connection;
 mod console;
 mod metrics;
 mod problem;
 mod server;
 mod status;
-mod visit;
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -24,10 +24,10 @@ use axum::routing::{delete, get, post, put};
 use tessera_peer::Secret;
 
 pub use self::access::{Role, issue_token};
+pub(crate) use self::connection::ClientConnection;
 pub use self::problem::Problem;
 pub(crate) use self::server::{serve, tls_acceptor};
 pub(crate) use self::status::find_version;
-pub(crate) use self::visit::Visit;
 use crate::Node;
 
 pub(crate) fn routes() -> Router<Arc<Node>> {
@@ -75,8 +75,9 @@ async fn log(State(node): State<Arc<Node>>, request: Request, next: Next) -> Res
     node.counters.requests.add(1);
     node.counters.retry_answers.add((status == StatusCode::SERVICE_UNAVAILABLE).into());
     // What anybody can cause must not fill the log.
-    let is_strangers = status == StatusCode::UNAUTHORIZED || access::role_needed(&method, path).is_none();
-    if method.is_safe() || path == "/sparql" || is_strangers {
+    let is_unauthenticated =
+        status == StatusCode::UNAUTHORIZED || access::role_needed(&method, path).is_none();
+    if method.is_safe() || path == "/sparql" || is_unauthenticated {
         tracing::debug!(%method, path, status, seconds, "answered");
     } else {
         tracing::info!(%method, path, status, seconds, "answered");

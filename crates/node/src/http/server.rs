@@ -14,7 +14,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tessera_peer::Lobby;
+use tessera_peer::Unauthenticated;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
@@ -24,10 +24,10 @@ use tokio_util::task::TaskTracker;
 
 use super::bad_head::{Stream, Turns};
 use super::body::Paced;
-use super::visit::{Seats, Visit};
+use super::connection::{ClientConnection, Slots};
 use crate::TlsFiles;
 
-/// Of clients that have shown a token. Strangers are counted apart.
+/// Of clients that have shown a token. Unauthenticated ones are counted apart.
 const CONNECTIONS_MAX: usize = 4096;
 /// The longest head, and the most that a connection buffers. A URL may have 64 KiB.
 const BUFFER_BYTES_MAX: usize = 96 << 10;
@@ -52,22 +52,25 @@ pub(crate) async fn serve(
     routes: Router,
     stop: CancellationToken,
 ) {
-    let (connections, lobby) = (TaskTracker::new(), Lobby::default());
-    let seats = Seats::new(CONNECTIONS_MAX);
+    let (connections, unauthenticated) = (TaskTracker::new(), Unauthenticated::default());
+    let slots = Slots::new(CONNECTIONS_MAX);
     while let Some(accepted) = stop.run_until_cancelled(listener.accept()).await {
         match accepted {
             Ok((socket, from)) => {
                 let evicted = CancellationToken::new();
                 let eviction = evicted.clone();
-                let visit =
-                    Visit::new(from.ip(), lobby.enter(from.ip(), move || eviction.cancel()), seats.clone());
-                let served = serve_client(socket, tls.clone(), routes.clone(), visit, stop.clone());
+                let client = ClientConnection::new(
+                    from.ip(),
+                    unauthenticated.enter(from.ip(), move || eviction.cancel()),
+                    slots.clone(),
+                );
+                let served = serve_client(socket, tls.clone(), routes.clone(), client, stop.clone());
                 connections.spawn(evicted.run_until_cancelled_owned(async move {
                     if let Err(error) = served.await {
                         tracing::debug!(%from, %error, "a client's connection broke");
                     }
                 }));
-                // So that a burst of clients is heard before it fills the lobby.
+                // So that a burst of clients is heard before it reaches the limit on unauthenticated connections.
                 tokio::task::yield_now().await;
             }
             Err(error) => {
@@ -85,7 +88,7 @@ async fn serve_client(
     socket: TcpStream,
     tls: Option<TlsAcceptor>,
     routes: Router,
-    visit: Visit,
+    client: ClientConnection,
     stop: CancellationToken,
 ) -> anyhow::Result<()> {
     socket.set_nodelay(true)?;
@@ -98,7 +101,7 @@ async fn serve_client(
     let (routes, turns) = (TowerToHyperService::new(routes), Turns::default());
     let mut stream = Stream::new(stream, turns.clone());
     let service = service_fn(move |mut request: Request<Incoming>| {
-        request.extensions_mut().insert(visit.clone());
+        request.extensions_mut().insert(client.clone());
         let turn = turns.begin();
         // Unlike the other adapters, `map_err` keeps a body's length.
         let keep_turn = move |error| {
@@ -114,7 +117,7 @@ async fn serve_client(
         .max_buf_size(BUFFER_BYTES_MAX)
         .serve_connection(TokioIo::new(&mut stream), service);
     if let Some(ended) = stop.run_until_cancelled(&mut connection).await {
-        // The visit must keep its place in the lobby meanwhile.
+        // The connection must still count against its limit meanwhile.
         let _service = connection.into_parts().service;
         stop.run_until_cancelled(timeout(IDLE_TIME_MAX, stream.finish())).await;
         return Ok(ended?);

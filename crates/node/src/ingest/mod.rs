@@ -36,7 +36,7 @@ pub(crate) use self::backup::describe_history;
 use self::copies::Laggards;
 pub(crate) use self::write::Write;
 use crate::Node;
-use crate::http::{Problem, Visit};
+use crate::http::{ClientConnection, Problem};
 
 const ID_BYTES_MAX: usize = 255;
 const GRAPH_BYTES_MAX: usize = 2048;
@@ -162,7 +162,7 @@ struct Target {
 
 async fn save(
     Extension(intake): Extension<Arc<Intake>>,
-    Extension(visit): Extension<Visit>,
+    Extension(client): Extension<ClientConnection>,
     Path(id): Path<String>,
     Query(Target { graph, replace }): Query<Target>,
     headers: HeaderMap,
@@ -174,7 +174,7 @@ async fn save(
     // An empty name is refused later: it is more likely a slip than a wish to replace the unnamed graph.
     let graph = graph.filter(|iri| iri.is_empty() || !tessera_rdf::means_unnamed_graph(iri));
     let kind = if replace { BatchKind::Replace } else { BatchKind::Add };
-    let new = NewBatch { id, kind, graph, sender: visit.sender(), if_match: None, is_patient: false };
+    let new = NewBatch { id, kind, graph, sender: client.sender(), if_match: None, is_patient: false };
     let (created, batch) = intake.save_body(new, &headers, body).await?;
     Ok((if created { StatusCode::CREATED } else { StatusCode::OK }, Json(batch)))
 }

@@ -15,7 +15,7 @@ use tokio::time::timeout;
 
 use super::{Intake, NewBatch, check_id};
 use crate::Node;
-use crate::http::{Problem, Role, Visit};
+use crate::http::{ClientConnection, Problem, Role};
 use crate::run::start_run;
 
 /// A node that has been cut off would wait for ever, so it asks the leader this often.
@@ -49,7 +49,7 @@ impl Write {
         Ok(Self {
             intake: head.extensions.get::<Arc<Intake>>().ok_or_else(missing)?.clone(),
             id,
-            sender: head.extensions.get::<Visit>().ok_or_else(missing)?.sender(),
+            sender: head.extensions.get::<ClientConnection>().ok_or_else(missing)?.sender(),
             if_match: head.headers.get(IF_MATCH).map(text).map(version).transpose()?,
             wait,
         })

@@ -19,7 +19,7 @@ use crate::http::Problem;
 
 const WAIT_MAX: Duration = Duration::from_secs(60);
 
-/// After this long a report goes out without the figures that only the coordinator has.
+/// After this long a report goes out without the statistics that only the coordinator has.
 const DETAILS_TIME_MAX: Duration = Duration::from_millis(250);
 
 pub fn routes() -> Router<Arc<Node>> {

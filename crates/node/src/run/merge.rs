@@ -1,4 +1,4 @@
-//! Merges the segments of the latest version, so that night 100 reads as few as night 2.
+//! Merges the segments of the latest version, so that the hundredth incremental run reads as few as the second.
 //!
 //! Each node merges the partitions that it works on, one at a time and at low priority. A merge changes
 //! how a partition is filed and never what it holds, so it may be given up at any moment.
@@ -126,19 +126,19 @@ fn write_merged(config: &Config, store: &FileStore, parts: &[Label], id: FileId)
 }
 
 #[test]
-fn a_thousand_nights_keep_the_stack_short_and_rewrite_little() {
-    const NIGHT: [u64; 8] = [9_000, 2_000, 900, 300, 200, 50, 30, 20];
+fn a_thousand_runs_keep_the_stack_short_and_rewrite_little() {
+    const ADDED_BY_A_RUN: [u64; 8] = [9_000, 2_000, 900, 300, 200, 50, 30, 20];
     let (mut stack, mut rewritten) = (vec![1_000_000], 0);
-    for night in 1..=1_000 {
-        stack.extend(NIGHT);
+    for run in 1..=1_000 {
+        stack.extend(ADDED_BY_A_RUN);
         while let Some(range) = worth_merging(&stack, u64::MAX) {
             let merged: u64 = stack.drain(range).sum();
             stack.push(merged);
             rewritten += merged;
         }
-        assert!(stack.len() <= 7, "night {night} leaves {stack:?}");
+        assert!(stack.len() <= 7, "run {run} leaves {stack:?}");
     }
-    let added = 1_000 * NIGHT.iter().sum::<u64>();
+    let added = 1_000 * ADDED_BY_A_RUN.iter().sum::<u64>();
     assert!(rewritten < 12 * added, "{rewritten} bytes were rewritten for {added} added");
 }
 

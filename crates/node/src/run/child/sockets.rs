@@ -10,7 +10,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use socket2::{SockRef, TcpKeepalive};
-use tessera_peer::{BlockingStream, Lobby, Network, offset_port};
+use tessera_peer::{BlockingStream, Network, Unauthenticated, offset_port};
 
 use super::parent::Parent;
 use crate::run::calls::Fault;
@@ -64,14 +64,14 @@ fn listen(address: &str) -> io::Result<TcpListener> {
 }
 
 fn accept(listener: &TcpListener, network: &Network, me: Name, found: &Sender<(usize, BlockingStream)>) {
-    let lobby = Lobby::default();
+    let unauthenticated = Unauthenticated::default();
     for socket in listener.incoming().flatten() {
         let (Ok(from), Ok(handle)) = (socket.peer_addr(), socket.try_clone()) else { continue };
-        let stranger = lobby.enter(from.ip(), move || drop(handle.shutdown(Shutdown::Both)));
+        let pending = unauthenticated.enter(from.ip(), move || drop(handle.shutdown(Shutdown::Both)));
         let (network, found) = (network.clone(), found.clone());
         thread::spawn(move || {
             let (process, link) = greet(network.accepted_stream(socket).ok()?, me).ok()?;
-            drop(stranger);
+            drop(pending);
             found.send((process, link)).ok()
         });
     }

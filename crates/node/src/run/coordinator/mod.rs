@@ -1,8 +1,8 @@
 //! Carries out the decisions of the catalog's [`Coordinator`] whenever this node leads.
 
 mod causes;
-mod desk;
-mod ledger;
+mod handle;
+mod statistics;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use tessera_consensus::Error;
 use tessera_faults::failpoint;
 use tokio::time::{sleep, sleep_until};
 
-use self::desk::Desk;
+use self::handle::CoordinatorHandle;
 use super::calls::Ping;
 use crate::Node;
 
@@ -26,48 +26,48 @@ const PROPOSE_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 /// Answers members from now on. The future coordinates whenever this node leads.
 pub fn start(node: &Arc<Node>) -> impl Future<Output = ()> + use<> {
-    let (node, desk) = (node.clone(), Desk::open(node));
+    let (node, handle) = (node.clone(), CoordinatorHandle::new(node));
     causes::answer_calls(&node);
     async move {
         let mut leadership = node.consensus.leadership();
         while let Ok(Some(term)) = leadership.wait_for(Option::is_some).await.map(|term| *term) {
             let catalog = node.consensus.local();
-            desk.seat(Some(Coordinator::new(term, node.config.run_every, &catalog, Instant::now())));
+            handle.set(Some(Coordinator::new(term, node.config.run_every, &catalog, Instant::now())));
             tokio::select! {
-                () = coordinate(&node, &desk) => {}
+                () = coordinate(&node, &handle) => {}
                 () = async { _ = leadership.wait_for(|now| *now != Some(term)).await } => {}
             }
-            desk.seat(None);
+            handle.set(None);
         }
     }
 }
 
-async fn coordinate(node: &Node, desk: &Desk) {
+async fn coordinate(node: &Node, handle: &CoordinatorHandle) {
     let (mut catalogs, mut roll_calls) = (node.consensus.watch(), 0);
     loop {
         let catalog = catalogs.borrow_and_update().clone();
-        match desk.next(node, &catalog) {
+        match handle.next(node, &catalog) {
             Step::Propose(command) => {
                 roll_calls = 0;
-                propose(node, desk, command).await;
+                propose(node, handle, command).await;
             }
             Step::CallRoll => {
                 roll_calls += 1;
                 if roll_calls == 3 {
                     tracing::warn!("the run waits for enough machines, or for those that hold its files");
                 }
-                desk.answering(roll_call(node).await);
+                handle.answering(roll_call(node).await);
             }
             Step::Wait(until) => tokio::select! {
                 () = sleep_until(until.into()) => {}
-                () = desk.news.notified() => {}
+                () = handle.news.notified() => {}
                 Ok(()) = catalogs.changed() => {}
             },
         }
     }
 }
 
-async fn propose(node: &Node, desk: &Desk, mut command: Command) {
+async fn propose(node: &Node, handle: &CoordinatorHandle, mut command: Command) {
     let is_checkpoint = matches!(command, Command::Checkpoint { .. });
     match &mut command {
         Command::Checkpoint { .. } => failpoint("checkpoint-before-commit"),
@@ -82,7 +82,7 @@ async fn propose(node: &Node, desk: &Desk, mut command: Command) {
         Command::StopRunaway { attempt, reason, .. } => {
             *reason = format!(
                 "{reason}. {}",
-                causes::describe(node, *attempt, desk.most_derived(), &desk.names()).await
+                causes::describe(node, *attempt, handle.most_derived(), &handle.names()).await
             );
             tracing::error!(reason, "stopping the run");
         }
@@ -102,7 +102,7 @@ async fn propose(node: &Node, desk: &Desk, mut command: Command) {
         Err(error) => {
             tracing::warn!(%error, "the coordinator is held up");
             match error {
-                Error::Refused(refusal) => desk.refused(&refusal),
+                Error::Refused(refusal) => handle.refused(&refusal),
                 _ => sleep(PROPOSE_AGAIN_AFTER).await,
             }
         }

@@ -1,7 +1,7 @@
-//! Keeps strangers from taking a port away from those who hold a secret or a token.
+//! Limits the connections to a port that have not yet shown a secret or a token.
 //!
-//! A connection is a stranger's until it has proved itself. Newcomers are never kept waiting, for then a
-//! crowd could block the door. Instead, one too many ends the oldest from the address that has most.
+//! If new connections had to wait at the limit, an attacker could keep everyone out by holding idle ones. So a new one
+//! is always accepted, and the oldest from the address that has the most is closed to make room.
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::IpAddr;
@@ -10,13 +10,13 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 /// Enough for every node of a large cluster, or a load generator, to be shaking hands at once.
-pub const STRANGERS_MAX: usize = 1024;
+pub const UNAUTHENTICATED_MAX: usize = 1024;
 
 type Evict = Box<dyn FnOnce() + Send>;
 
-/// The connections to one port that have not proved themselves.
+/// The connections to one port that have not yet authenticated.
 #[derive(Default)]
-pub struct Lobby(Arc<Mutex<Waiting>>);
+pub struct Unauthenticated(Arc<Mutex<Waiting>>);
 
 #[derive(Default)]
 struct Waiting {
@@ -26,18 +26,18 @@ struct Waiting {
     arrivals: u64,
 }
 
-/// A place in the [`Lobby`]. Dropping it leaves the connection be.
-pub struct Stranger {
+/// One of the [`Unauthenticated`] connections. Dropping this takes it off the list, and leaves it open.
+pub struct PendingConnection {
     waiting: Arc<Mutex<Waiting>>,
     address: IpAddr,
     number: u64,
 }
 
-impl Lobby {
+impl Unauthenticated {
     /// Takes in a connection, which `evict` must end. It may be called until the result is dropped.
-    pub fn enter(&self, address: IpAddr, evict: impl FnOnce() + Send + 'static) -> Stranger {
+    pub fn enter(&self, address: IpAddr, evict: impl FnOnce() + Send + 'static) -> PendingConnection {
         let mut waiting = self.0.lock();
-        let evicted = (waiting.count == STRANGERS_MAX).then(|| waiting.take_first_of_crowd()).flatten();
+        let evicted = (waiting.count == UNAUTHENTICATED_MAX).then(|| waiting.take_first_of_crowd()).flatten();
         let number = waiting.arrivals;
         waiting.by_address.entry(address).or_default().insert(number, Box::new(evict));
         waiting.arrivals += 1;
@@ -46,7 +46,7 @@ impl Lobby {
         if let Some(evict) = evicted {
             evict();
         }
-        Stranger { waiting: self.0.clone(), address, number }
+        PendingConnection { waiting: self.0.clone(), address, number }
     }
 }
 
@@ -70,7 +70,7 @@ impl Waiting {
     }
 }
 
-impl Drop for Stranger {
+impl Drop for PendingConnection {
     fn drop(&mut self) {
         self.waiting.lock().take(self.address, self.number);
     }
@@ -78,13 +78,13 @@ impl Drop for Stranger {
 
 #[test]
 fn a_crowd_evicts_its_own_oldest_and_nobody_who_has_left() {
-    let (lobby, (sender, evicted)) = (Lobby::default(), std::sync::mpsc::channel());
+    let (unauthenticated, (sender, evicted)) = (Unauthenticated::default(), std::sync::mpsc::channel());
     let enter = |host: u8, number: usize| {
         let sender = sender.clone();
-        lobby.enter([10, 0, 0, host].into(), move || sender.send(number).unwrap())
+        unauthenticated.enter([10, 0, 0, host].into(), move || sender.send(number).unwrap())
     };
     let _alone = enter(1, 0);
     drop(enter(2, 1));
-    let _crowd: Vec<_> = (2..STRANGERS_MAX + 3).map(|number| enter(2, number)).collect();
+    let _crowd: Vec<_> = (2..UNAUTHENTICATED_MAX + 3).map(|number| enter(2, number)).collect();
     assert_eq!(Vec::from_iter(evicted.try_iter()), [2, 3]);
 }

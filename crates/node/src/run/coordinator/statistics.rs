@@ -15,7 +15,7 @@ const STRAGGLER_RATIO: f64 = 4.0;
 /// ... and that has cost more than starting another attempt would.
 const STRAGGLER_SECONDS: f64 = 10.0;
 
-pub struct Ledger {
+pub struct AttemptStatistics {
     /// A member that has been much slower than the others.
     pub straggler: Option<NodeId>,
     /// What each member has derived most, in the rounds that have not ended too.
@@ -36,7 +36,7 @@ pub struct Ledger {
     peak_memory_bytes: u64,
 }
 
-impl Ledger {
+impl AttemptStatistics {
     pub fn new(catalog: &Catalog) -> Self {
         let rules = RuleSet::parse(&catalog.rules).unwrap_or_default().rules;
         Self {
@@ -181,13 +181,13 @@ fn only_a_member_that_is_slow_in_itself_is_a_straggler() {
         ("not worth a new start", |member, _| if member == 2 { 8.0 } else { 1.0 }, quick, false),
     ];
     for (case, busy, saving, is_straggler) in cases {
-        let mut ledger = Ledger::new(&Catalog::default());
+        let mut statistics = AttemptStatistics::new(&Catalog::default());
         for member in 0..3 {
             let busy_seconds = (0..4).map(|worker| busy(member, worker)).collect();
             let save_seconds = (0..3).map(|to| (NodeId(to), saving(member, to))).collect();
-            ledger.add(0, NodeId(member), Costs { busy_seconds, save_seconds, ..Costs::default() });
+            statistics.add(0, NodeId(member), Costs { busy_seconds, save_seconds, ..Costs::default() });
         }
-        ledger.fill_in(&mut Checkpoint::default());
-        assert_eq!(ledger.straggler, is_straggler.then_some(NodeId(2)), "{case}");
+        statistics.fill_in(&mut Checkpoint::default());
+        assert_eq!(statistics.straggler, is_straggler.then_some(NodeId(2)), "{case}");
     }
 }

@@ -9,11 +9,11 @@ use crate::exit::bad_input;
 use crate::imports;
 
 #[derive(clap::Args)]
-pub struct Problem {
+pub struct Inputs {
     /// Files (.nt, .ttl, .nq, .trig, .rdf, .jsonld, .owl, .ofn, .owx or .obo, perhaps .gz or .zst), or - for
     /// N-Triples on stdin
     #[arg(required = true, value_name = "INPUT")]
-    inputs: Vec<PathBuf>,
+    paths: Vec<PathBuf>,
     /// Where to write the closure, as N-Triples
     #[arg(short, long, value_name = "FILE", default_value = "-")]
     pub output: PathBuf,
@@ -37,7 +37,7 @@ pub struct Problem {
     imports: imports::Options,
 }
 
-impl Problem {
+impl Inputs {
     pub fn rules(&self) -> anyhow::Result<RuleSet> {
         RuleSet::parse(&self.rule_files()?).map_err(bad_input)
     }
@@ -47,8 +47,8 @@ impl Problem {
     }
 
     pub fn source(&self) -> anyhow::Result<Source> {
-        let imported = self.imports.follow(&self.inputs)?.into_iter().map(|(_, file)| file);
-        let files = Vec::from_iter(self.inputs.iter().cloned().chain(imported));
+        let imported = self.imports.follow(&self.paths)?.into_iter().map(|(_, file)| file);
+        let files = Vec::from_iter(self.paths.iter().cloned().chain(imported));
         Ok(Source::open(&files, if self.skip_bad_lines { BadLines::Skip } else { BadLines::Refuse })?
             .without_patches()?)
     }

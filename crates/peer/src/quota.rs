@@ -1,7 +1,7 @@
 //! Bounds the memory that large requests of one kind take, however many peers send them at once.
 //!
 //! A request waits in its socket until there is room for it. A sender that then stalls must not keep the others out,
-//! so it loses its room, and waits for it again once the request has arrived. Only such requests exceed the ration.
+//! so it loses its room, and waits for it again once the request has arrived. Only such requests exceed the quota.
 
 use std::io;
 use std::pin::pin;
@@ -14,12 +14,12 @@ use tokio::time::timeout;
 pub(crate) const FREE_BYTES: usize = 64 << 10;
 const ARRIVAL_TIME_MAX: Duration = Duration::from_secs(1);
 
-pub(crate) struct Ration {
+pub(crate) struct Quota {
     room: Semaphore,
     bytes: u32,
 }
 
-impl Ration {
+impl Quota {
     pub fn new(bytes: u64) -> Self {
         let bytes = bytes.try_into().unwrap_or(u32::MAX);
         Self { room: Semaphore::new(bytes as usize), bytes }
