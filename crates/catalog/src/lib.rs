@@ -28,7 +28,7 @@ mod versions;
 #[cfg(test)]
 use simulation::planted;
 #[cfg(not(test))]
-use tessera_faults::planted;
+use tessera_failpoints::planted;
 
 pub use batches::{Batch, Chunk, NewChunk, Upload};
 pub use command::{Command, Outcome};

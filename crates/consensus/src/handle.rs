@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tessera_catalog::{Catalog, Command, Holder, NodeId, Outcome, Refusal, Run};
-use tessera_faults::planted;
+use tessera_failpoints::planted;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Consensus;

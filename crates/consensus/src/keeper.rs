@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
-use tessera_faults::failpoint;
+use tessera_failpoints::failpoint;
 
 use crate::calls::Request;
 use crate::raft::Instance;

@@ -77,7 +77,7 @@ fn serve(file: &Mutex<RecordFile>, queue: &mpsc::Receiver<(Write, Done)>) -> boo
 }
 
 fn commit(file: &mut RecordFile, writes: &[Write]) -> io::Result<()> {
-    tessera_faults::failpoint("catalog-before-sync");
+    tessera_failpoints::failpoint("catalog-before-sync");
     match writes.iter().rposition(|write| matches!(write, Write::Replace(..))) {
         Some(start) => *file = RecordFile::create(file.path(), &[&writes[start..]])?,
         None => file.append(&[writes])?,

@@ -18,7 +18,7 @@ mod terms;
 
 use std::{collections::BTreeMap, mem};
 
-use tessera_faults::planted;
+use tessera_failpoints::planted;
 use tessera_store::{Entry, Flags, Id, Order, Partition, Reader, Run, Span};
 
 pub(crate) use self::input::{reassert, retract};

@@ -23,7 +23,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tessera_faults::planted;
+use tessera_failpoints::planted;
 
 use self::{
     inbox::SpillBuffer,

@@ -35,7 +35,7 @@ pub(super) async fn keep_collecting(node: Arc<Node>) {
         let me = node.consensus.ready().await.node;
         let _collecting = node.files.collecting.lock().await;
         let (Some(catalog), delay) = (node.consensus.compared(), node.config.collect_after) else { continue };
-        if tessera_faults::planted("unerased-old-disk") && catalog.last_purge.version > 0 {
+        if tessera_failpoints::planted("unerased-old-disk") && catalog.last_purge.version > 0 {
             continue;
         }
         let collected = node.files.on_disk(move |store| collect(store, &catalog, me, &condemned, delay));

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tessera_catalog::Command;
-use tessera_faults::{failpoint, planted};
+use tessera_failpoints::{failpoint, planted};
 
 use super::collect::{Condemned, collect};
 use crate::Node;

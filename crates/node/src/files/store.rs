@@ -346,7 +346,7 @@ pub(super) fn is_damage(error: &io::Error) -> bool {
 type Syncing = fn(&File) -> io::Result<()>;
 
 pub(super) fn sync_file(file: &File) -> io::Result<()> {
-    tessera_faults::failpoint("file-before-sync");
+    tessera_failpoints::failpoint("file-before-sync");
     file.sync_data()
 }
 

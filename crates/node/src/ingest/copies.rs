@@ -53,7 +53,7 @@ impl Intake {
         let (label, content) = (file.label, &content);
         let mut untried = candidates.iter().map(|&node| async move {
             let put = self.node.files.put(&catalog.nodes[&node].profile.address, label, content.clone());
-            if tessera_faults::planted("early-acknowledgement")
+            if tessera_failpoints::planted("early-acknowledgement")
                 && catalog.machine(node) != self.node.config.machine
             {
                 return (node, Ok(()));

@@ -17,7 +17,7 @@ use tessera_api::RunStarted;
 use tessera_catalog::{
     Catalog, Command, FileId, JobId, NewChunk, NewFile, Outcome, Purge, Purpose, Remaining,
 };
-use tessera_faults::failpoint;
+use tessera_failpoints::failpoint;
 use tessera_rdf::{Chunk, Removals};
 
 use super::Intake;

@@ -12,7 +12,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use tessera_api::{Batch, BatchKind, Source};
 use tessera_catalog::{Command, FileId, JobId, NewChunk, NewFile, Outcome, Purpose, Refusal, Upload};
 use tessera_consensus::{Error, OpenJob};
-use tessera_faults::failpoint;
+use tessera_failpoints::failpoint;
 use tessera_rdf::{Chunk, Opening, Piece};
 use tokio::sync::{OwnedSemaphorePermit, SemaphorePermit};
 use tokio_util::io::{StreamReader, SyncIoBridge};

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use tessera_catalog::{Catalog, Command, FileId, Label, NewFile, NodeId, Purpose};
-use tessera_faults::failpoint;
+use tessera_failpoints::failpoint;
 use tessera_store::{Segment, guarded, segments_to_merge};
 use tokio::sync::oneshot;
 use tokio::time::sleep;

@@ -59,7 +59,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let copied = copied?;
     let (new_batches, new_bytes) = (copied.len(), copied.values().flatten().map(|it| it.bytes).sum());
 
-    tessera_faults::failpoint("backup-before-manifest");
+    tessera_failpoints::failpoint("backup-before-manifest");
     // A chunk counts only once it has been read back.
     in_parallel(&Vec::from_iter(copied.values().flatten()), TRANSFERS_AT_ONCE, |chunk| {
         progress.show("checking the new chunks", None);

@@ -59,7 +59,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let stored = chunks.get(batch).with_context(|| format!("the backup lacks the batch {batch}"))?;
         let read = |chunk| archive.chunk(chunk).map_err(|error| io::Error::other(format!("{error:#}")));
         client.restore_batch(batch, || stored.iter().map(read)).with_context(|| format!("batch {batch}"))?;
-        tessera_faults::failpoint("restore-after-batch");
+        tessera_failpoints::failpoint("restore-after-batch");
         progress
             .show("sending batches", Some((done.fetch_add(1, Relaxed) + 1) as f64 / awaited.len() as f64));
         Ok(())

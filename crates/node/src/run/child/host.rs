@@ -11,7 +11,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use tessera_catalog::Label;
 use tessera_engine::{Host, HostError, RoundEnd};
-use tessera_faults::failpoint;
+use tessera_failpoints::failpoint;
 use tessera_rdf::Chunk;
 use tessera_store::{Id, Segment};
 

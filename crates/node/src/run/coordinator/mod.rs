@@ -12,7 +12,7 @@ use futures::future::join_all;
 use tessera_catalog::coordinator::{Coordinator, Step};
 use tessera_catalog::{Command, NodeId, Outcome};
 use tessera_consensus::Error;
-use tessera_faults::failpoint;
+use tessera_failpoints::failpoint;
 use tokio::time::{sleep, sleep_until};
 
 use self::handle::CoordinatorHandle;

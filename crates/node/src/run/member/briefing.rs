@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use tessera_catalog::{Catalog, Closure, NodeId};
 use tessera_engine::Header;
-use tessera_faults::planted;
+use tessera_failpoints::planted;
 
 use crate::Node;
 use crate::run::calls::Fault;

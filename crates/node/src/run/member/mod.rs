@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tessera_catalog::{Catalog, Command, JobId, NodeId, Placement};
-use tessera_faults::failpoint;
+use tessera_failpoints::failpoint;
 use tessera_peer::Call;
 use tokio::sync::mpsc::{self, UnboundedSender};
 use tokio::sync::watch;

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use futures::future::try_join_all;
 use futures::{TryStreamExt, stream};
 use tessera_catalog::{Catalog, FileId, Label, NodeId};
-use tessera_faults::failpoint;
+use tessera_failpoints::failpoint;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::Member;
