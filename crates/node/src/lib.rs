@@ -7,6 +7,7 @@
 mod config;
 mod counters;
 mod data_directory;
+mod error;
 pub mod files;
 pub mod http;
 mod ingest;
@@ -19,6 +20,7 @@ mod run;
 pub mod salvage;
 
 pub use config::{Config, TlsFiles};
+pub use error::Error;
 pub use life::run_until;
 pub use memory::peak_memory_bytes;
 pub use node::Node;

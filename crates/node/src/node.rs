@@ -10,9 +10,9 @@ use tessera_peer::Network;
 use tokio_util::sync::CancellationToken;
 
 use crate::Config;
+use crate::Error;
 use crate::counters::Counters;
 use crate::files::{FileError, Files};
-use crate::http::Problem;
 use crate::read::Reads;
 
 /// A running node.
@@ -44,14 +44,14 @@ impl Node {
     }
 
     /// The catalog, with everything that was agreed anywhere before this call.
-    pub async fn catalog(&self) -> Result<Arc<Catalog>, Problem> {
+    pub async fn catalog(&self) -> Result<Arc<Catalog>, Error> {
         let catalog = self.consensus.read().await?;
         catalog.check_serving()?;
         Ok(catalog)
     }
 
     /// Changes the catalog.
-    pub async fn propose(&self, command: Command) -> Result<Outcome, Problem> {
+    pub async fn propose(&self, command: Command) -> Result<Outcome, Error> {
         Ok(self.consensus.propose(command).await?)
     }
 

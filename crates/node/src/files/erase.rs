@@ -10,8 +10,7 @@ use tessera_catalog::Command;
 use tessera_failpoints::{failpoint, planted};
 
 use super::collect::{Condemned, collect};
-use crate::Node;
-use crate::http::Problem;
+use crate::{Error, Node};
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
@@ -23,14 +22,14 @@ pub(super) async fn keep_erasing(node: Arc<Node>) {
             || node.consensus.holder().is_none_or(|me| !catalog.must_erase(me.node))
         {
             _ = catalogs.changed().await;
-        } else if let Err(problem) = erase(&node).await {
-            tracing::warn!(%problem, "cannot erase what was purged yet");
+        } else if let Err(error) = erase(&node).await {
+            tracing::warn!(%error, "cannot erase what was purged yet");
             tokio::time::sleep(RETRY_AFTER).await;
         }
     }
 }
 
-async fn erase(node: &Node) -> Result<(), Problem> {
+async fn erase(node: &Node) -> Result<(), Error> {
     failpoint("purge-before-erasing");
     let collecting = node.files.collecting.lock().await;
     let catalog = node.consensus.until_recorded().await?;

@@ -12,12 +12,10 @@ use bytes::Bytes;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use tessera_catalog::{Catalog, Command, FileId, Holder, Label, NodeId, Purpose, policy};
-use tessera_consensus::Error;
 use tokio::sync::Semaphore;
 
 use super::{FileError, stored::PART_BYTES_MAX};
-use crate::Node;
-use crate::http::Problem;
+use crate::{Error, Node};
 
 /// A look lists this node's files, so it is not taken at every change.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -36,8 +34,8 @@ pub(super) async fn keep_repairing(node: Arc<Node>) {
     let watch = Arc::new(Mutex::new(policy::Watch::new(node.consensus.ready().await.node)));
     loop {
         let me = node.consensus.ready().await;
-        if let Err(problem) = repair(&node, me, watch.clone(), &mut in_line).await {
-            tracing::warn!(%problem, "repair is held up");
+        if let Err(error) = repair(&node, me, watch.clone(), &mut in_line).await {
+            tracing::warn!(%error, "repair is held up");
             tokio::time::sleep(2 * LOOK_EVERY).await;
         }
         tokio::time::sleep(LOOK_EVERY).await;
@@ -49,7 +47,7 @@ async fn repair(
     me: Holder,
     watch: Arc<Mutex<policy::Watch>>,
     in_line: &mut InLine,
-) -> Result<(), Problem> {
+) -> Result<(), Error> {
     // The catalog is read before the disk, so whatever it says is here had arrived by then.
     let catalog = node.consensus.local();
     let look = node.files.on_disk(move |store| {
@@ -98,8 +96,8 @@ fn rediscovered(catalog: &Catalog, me: Holder, present: &HashSet<FileId>) -> Vec
 impl Node {
     /// Makes this node a holder of the files, on its disk and in the catalog. If some cannot be had,
     /// the others are still recorded. A file that the catalog has dropped meanwhile is passed over.
-    pub async fn fetch_copies(&self, mut ids: Vec<FileId>) -> Result<(), Problem> {
-        let me = self.consensus.holder().ok_or_else(|| Error::Unavailable("this node is starting".into()))?;
+    pub async fn fetch_copies(&self, mut ids: Vec<FileId>) -> Result<(), Error> {
+        let me = self.consensus.holder().ok_or_else(|| Error::unavailable("this node is starting"))?;
         let catalog = self.consensus.local();
         let is_held = |id: &FileId| catalog.files.get(id).is_none_or(|file| file.holders.contains(&me.node));
         ids.retain(|id| !(is_held(id) && self.files.store.has(*id)));

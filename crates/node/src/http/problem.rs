@@ -8,8 +8,9 @@ use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use tessera_catalog::Refusal;
+use tessera_query::Error as QueryError;
 
-use crate::files::FileError;
+use crate::Error;
 
 const MEDIA_TYPE: &str = "application/problem+json";
 /// A message may quote a term of many megabytes.
@@ -61,19 +62,13 @@ impl Problem {
 
     /// 500: a bug.
     pub fn internal(detail: impl Display) -> Self {
-        tracing::error!(%detail, "internal error");
-        Self::new(StatusCode::INTERNAL_SERVER_ERROR, detail)
+        Error::internal(detail).into()
     }
 
     /// Says where in the request's text the mistake is, counting from 1.
     #[must_use]
     pub fn at(self, line: u64, column: u64) -> Self {
         Self { line_and_column: Some((line, column)), ..self }
-    }
-
-    /// Whether the request itself is at fault, so that it has certainly had no effect.
-    pub fn is_client_error(&self) -> bool {
-        self.status.is_client_error()
     }
 
     /// The whole of an answer in HTTP/1.1, after which the connection is closed.
@@ -102,33 +97,33 @@ impl Problem {
     }
 }
 
-impl From<FileError> for Problem {
-    fn from(error: FileError) -> Self {
-        Self::retry(error)
+impl<E: Into<Error>> From<E> for Problem {
+    fn from(error: E) -> Self {
+        let error = error.into();
+        let line_and_column = match error {
+            Error::BadInput { line_and_column, .. } => line_and_column,
+            _ => None,
+        };
+        Self { line_and_column, ..Self::new(status_of(&error), error) }
     }
 }
 
-impl From<Refusal> for Problem {
-    fn from(refusal: Refusal) -> Self {
-        match refusal {
-            _ if refusal.retry_may_help() => Self::retry(refusal),
-            Refusal::UnknownBatch(_) | Refusal::UnknownRun(_) | Refusal::UnknownNode(_) => {
-                Self::not_found(refusal)
-            }
-            Refusal::VersionDropped(_) => Self::gone(refusal),
-            Refusal::Changed(_) => Self::new(StatusCode::PRECONDITION_FAILED, refusal),
-            Refusal::Invalid(_) => Self::bad_request(refusal),
-            _ => Self::conflict(refusal),
+fn status_of(error: &Error) -> StatusCode {
+    match error {
+        Error::Refused(refusal) if refusal.retry_may_help() => StatusCode::SERVICE_UNAVAILABLE,
+        Error::Refused(Refusal::UnknownBatch(_) | Refusal::UnknownRun(_) | Refusal::UnknownNode(_)) => {
+            StatusCode::NOT_FOUND
         }
-    }
-}
-
-impl From<tessera_consensus::Error> for Problem {
-    fn from(error: tessera_consensus::Error) -> Self {
-        match error {
-            tessera_consensus::Error::Refused(refusal) => refusal.into(),
-            other => Self::retry(other),
-        }
+        Error::Refused(Refusal::VersionDropped(_)) => StatusCode::GONE,
+        Error::Refused(Refusal::Changed(_)) => StatusCode::PRECONDITION_FAILED,
+        Error::BadInput { .. }
+        | Error::Refused(Refusal::Invalid(_))
+        | Error::Query(QueryError::BadQuery(_)) => StatusCode::BAD_REQUEST,
+        Error::Refused(_) => StatusCode::CONFLICT,
+        Error::Query(QueryError::OverLimit(_)) => StatusCode::UNPROCESSABLE_ENTITY,
+        Error::Query(QueryError::Unwritable(_)) => StatusCode::NOT_ACCEPTABLE,
+        Error::Query(_) | Error::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
+        Error::Internal(_) => StatusCode::INTERNAL_SERVER_ERROR,
     }
 }
 

@@ -18,8 +18,8 @@ use tessera_rdf::Chunk;
 use tessera_rules::RuleFile;
 
 use super::Intake;
-use crate::Node;
 use crate::http::Problem;
+use crate::{Error, Node};
 
 /// Room for about 300,000 batches.
 const HISTORY_BYTES_MAX: usize = 64 << 20;
@@ -121,8 +121,8 @@ async fn restore_batch(
     Ok(Json(intake.upload_restored(id, record, pieces).await?.1))
 }
 
-fn read_chunk(body: &mut impl BufRead) -> Result<Option<Chunk>, Problem> {
-    let broken = |error: io::Error| Problem::retry(format!("the upload broke off: {error}"));
+fn read_chunk(body: &mut impl BufRead) -> Result<Option<Chunk>, Error> {
+    let broken = |error: io::Error| Error::unavailable(format!("the upload broke off: {error}"));
     if body.fill_buf().map_err(broken)?.is_empty() {
         return Ok(None);
     }
@@ -131,7 +131,7 @@ fn read_chunk(body: &mut impl BufRead) -> Result<Option<Chunk>, Problem> {
     body.take(u32::from_be_bytes(length).min(CHUNK_BYTES_MAX).into())
         .read_to_end(&mut bytes)
         .map_err(broken)?;
-    Ok(Some(Chunk::decode(&bytes).map_err(Problem::bad_request)?))
+    Ok(Some(Chunk::decode(&bytes).map_err(Error::bad_input)?))
 }
 
 fn rule_sets(rules: &Rules) -> Vec<api::RuleSet> {

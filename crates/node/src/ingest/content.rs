@@ -11,7 +11,7 @@ use tessera_api::BatchKind;
 use tessera_rdf::{Action, Chunk, ChunkBuilder, label_by_component};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::http::Problem;
+use crate::Error;
 
 /// What labelling takes for each term and for each triple, beside two copies of the text.
 const LABELLING_BYTES: usize = 96;
@@ -46,14 +46,14 @@ impl Content {
     }
 
     /// Checks that a chunk that was sent suits its batch, and returns what is to be saved of it now.
-    pub fn admit(&self, chunk: Chunk) -> Result<Chunk, Problem> {
+    pub fn admit(&self, chunk: Chunk) -> Result<Chunk, Error> {
         for (action, graph, _) in chunk.changes() {
             if self.kind != BatchKind::Patch && action != Action::Add {
-                return Err(Problem::bad_request("only a patch may delete"));
+                return Err(Error::bad_input("only a patch may delete"));
             }
             if self.kind == BatchKind::Replace && chunk.graph(graph) != self.graph.as_deref() {
                 let other = chunk.graph(graph).map_or("the unnamed graph".into(), String::from_utf8_lossy);
-                return Err(Problem::bad_request(format!(
+                return Err(Error::bad_input(format!(
                     "a replacement is of one graph, but has a quad in {other}"
                 )));
             }

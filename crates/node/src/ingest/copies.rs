@@ -11,7 +11,7 @@ use tessera_catalog::{Catalog, Holder, NewFile, NodeId, policy};
 use tokio::time::timeout;
 
 use super::Intake;
-use crate::http::Problem;
+use crate::Error;
 
 /// A copy that takes this much longer than thrice the others is raced by a stand-in.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -41,7 +41,7 @@ pub(super) fn counted(catalog: &Catalog, file: &NewFile) -> Vec<Holder> {
 
 impl Intake {
     /// Adds holders to `file` until it is synced on as many machines as a batch needs.
-    pub(super) async fn complete_copies(&self, file: &mut NewFile, content: Bytes) -> Result<(), Problem> {
+    pub(super) async fn complete_copies(&self, file: &mut NewFile, content: Bytes) -> Result<(), Error> {
         let catalog = &self.node.consensus.local();
         file.holders = counted(catalog, file);
         let mut nodes = catalog.usable_nodes();
@@ -85,7 +85,7 @@ impl Intake {
     }
 }
 
-pub(super) fn too_few_machines(catalog: &Catalog, failure: Option<String>) -> Problem {
+pub(super) fn too_few_machines(catalog: &Catalog, failure: Option<String>) -> Error {
     let reason = failure.unwrap_or_else(|| "too few are up".to_owned());
-    Problem::retry(format!("a batch must be saved on {} machines, but {reason}", catalog.copies.batch))
+    Error::unavailable(format!("a batch must be saved on {} machines, but {reason}", catalog.copies.batch))
 }

@@ -27,7 +27,7 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{get, post, put};
 use axum::{Extension, Json, Router};
 use serde::Deserialize;
-use tessera_api::{Batch, BatchKind, ListedBatch, Withdrawal};
+use tessera_api::{Batch, BatchKind, ListedBatch, RunStarted, Withdrawal};
 use tessera_catalog::{Command, Outcome};
 use tessera_rdf::{Budget, Chunk, Compression, Format, Opening, Piece, Pieces, Scope};
 use tokio::sync::Semaphore;
@@ -35,8 +35,9 @@ use tokio::sync::Semaphore;
 pub(crate) use self::backup::describe_history;
 use self::copies::Laggards;
 pub(crate) use self::write::Write;
-use crate::Node;
 use crate::http::{ClientConnection, Problem};
+use crate::run::now_ms;
+use crate::{Error, Node};
 
 const ID_BYTES_MAX: usize = 255;
 const GRAPH_BYTES_MAX: usize = 2048;
@@ -78,10 +79,10 @@ pub(crate) struct NewBatch {
 
 impl NewBatch {
     /// Checks the id and the graph.
-    fn scope(&self) -> Result<Scope, Problem> {
+    fn scope(&self) -> Result<Scope, Error> {
         check_id(&self.id)?;
         if self.graph.as_ref().is_some_and(|graph| graph.len() > GRAPH_BYTES_MAX) {
-            return Err(Problem::bad_request(format!("`graph` has at most {GRAPH_BYTES_MAX} bytes")));
+            return Err(Error::bad_input(format!("`graph` has at most {GRAPH_BYTES_MAX} bytes")));
         }
         Ok(Scope::of_batch(&self.id).in_graph(self.graph.as_deref())?)
     }
@@ -119,21 +120,21 @@ impl Intake {
             new.kind = BatchKind::Patch;
         }
         let pieces = Pieces::new(self.reader(body), format, compression, scope, &self.memory);
-        self.upload(new, pieces.opening.clone(), pieces.map(|piece| Ok(piece?))).await
+        Ok(self.upload(new, pieces.opening.clone(), pieces.map(|piece| Ok(piece?))).await?)
     }
 
     /// The same for chunks, which are asked for on a thread that may block.
     pub async fn save_chunks(
         self: &Arc<Self>,
         new: NewBatch,
-        chunks: impl Iterator<Item = Result<Chunk, Problem>> + Send + 'static,
+        chunks: impl Iterator<Item = Result<Chunk, Error>> + Send + 'static,
     ) -> Result<(bool, Batch), Problem> {
-        self.upload(new, Opening::default(), self.pieces_of(chunks)).await
+        Ok(self.upload(new, Opening::default(), self.pieces_of(chunks)).await?)
     }
 
-    fn pieces_of<I>(&self, chunks: I) -> impl Iterator<Item = Result<Piece, Problem>> + use<I>
+    fn pieces_of<I>(&self, chunks: I) -> impl Iterator<Item = Result<Piece, Error>> + use<I>
     where
-        I: Iterator<Item = Result<Chunk, Problem>>,
+        I: Iterator<Item = Result<Chunk, Error>>,
     {
         let memory = self.memory.clone();
         chunks.map(move |chunk| Ok(Piece::of_chunk(chunk?, &memory)?))
@@ -147,7 +148,7 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
         .route("/batches/{id}", put(save).get(look_up).delete(withdraw))
         .route("/batches/{id}/withdrawal", get(look_up_withdrawal))
         .route("/prefixes", get(prefixes::list))
-        .route("/admin/purge", post(purge::accept))
+        .route("/admin/purge", post(start_purge))
         .merge(backup::routes())
 }
 
@@ -180,12 +181,12 @@ async fn save(
 }
 
 /// An id never becomes a file's name. But it is shown to people, and clients must be able to put it in a URL.
-fn check_id(id: &str) -> Result<(), Problem> {
+fn check_id(id: &str) -> Result<(), Error> {
     if id.len() > ID_BYTES_MAX || id.contains(char::is_control) || matches!(id, "" | "." | "..") {
         let rule = format!(
             "a batch's id has 1 to {ID_BYTES_MAX} bytes and no control characters, and is not . or .."
         );
-        return Err(Problem::bad_request(rule));
+        return Err(Error::bad_input(rule));
     }
     Ok(())
 }
@@ -242,14 +243,9 @@ async fn withdraw(
     }
 }
 
-impl From<tessera_rdf::Error> for Problem {
-    fn from(error: tessera_rdf::Error) -> Self {
-        match error.in_file("batch") {
-            error @ tessera_rdf::Error::Syntax { line, column, .. } => {
-                Self::bad_request(error).at(line, column)
-            }
-            error if error.is_bad_input() => Self::bad_request(error),
-            error => Self::retry(error),
-        }
+async fn start_purge(State(node): State<Arc<Node>>) -> Result<(StatusCode, Json<RunStarted>), Problem> {
+    match node.propose(Command::Purge { at_ms: now_ms() }).await? {
+        Outcome::Run(run) => Ok((StatusCode::ACCEPTED, Json(RunStarted { run }))),
+        other => Err(Problem::internal(format!("a purge yielded {other:?}"))),
     }
 }

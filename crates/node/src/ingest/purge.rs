@@ -1,4 +1,4 @@
-//! `POST /admin/purge`, and the first step of a purge: the leader rewrites the batches before it.
+//! The first step of a purge: the leader rewrites the batches before it.
 //!
 //! A row stays if it adds a triple to a graph and no later row deletes it there or clears the graph. What stays is copied
 //! as it is, blank node labels included, and in its own batch. So replaying the rewritten batches gives the same graphs, with
@@ -9,33 +9,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use axum::Json;
-use axum::extract::State;
-use axum::http::StatusCode;
 use futures::{StreamExt, TryStreamExt, stream};
-use tessera_api::RunStarted;
-use tessera_catalog::{
-    Catalog, Command, FileId, JobId, NewChunk, NewFile, Outcome, Purge, Purpose, Remaining,
-};
+use tessera_catalog::{Catalog, Command, FileId, JobId, NewChunk, NewFile, Purge, Purpose, Remaining};
 use tessera_failpoints::failpoint;
 use tessera_rdf::{Chunk, Removals};
 
 use super::Intake;
-use crate::Node;
+use crate::Error;
 use crate::files::label_of;
-use crate::http::Problem;
 use crate::priority::in_background;
-use crate::run::now_ms;
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const CHUNKS_AT_ONCE_MAX: usize = 8;
-
-pub(super) async fn accept(State(node): State<Arc<Node>>) -> Result<(StatusCode, Json<RunStarted>), Problem> {
-    match node.propose(Command::Purge { at_ms: now_ms() }).await? {
-        Outcome::Run(run) => Ok((StatusCode::ACCEPTED, Json(RunStarted { run }))),
-        other => Err(Problem::internal(format!("a purge yielded {other:?}"))),
-    }
-}
 
 /// What is due is read off the catalog, so a new leader simply starts again.
 pub(super) async fn keep_rewriting(intake: Arc<Intake>) {
@@ -51,8 +36,8 @@ pub(super) async fn keep_rewriting(intake: Arc<Intake>) {
             () = async { _ = catalogs.wait_for(|now| now.purge_to_rewrite() != Some(purge)).await } => Ok(()),
             () = async { _ = leadership.wait_for(Option::is_none).await } => Ok(()),
         };
-        if let Err(problem) = rewritten {
-            tracing::warn!(run = purge.run, %problem, "cannot rewrite the batches of a purge yet");
+        if let Err(error) = rewritten {
+            tracing::warn!(run = purge.run, %error, "cannot rewrite the batches of a purge yet");
             tokio::time::sleep(RETRY_AFTER).await;
         }
     }
@@ -74,7 +59,7 @@ struct Rewriter<'a> {
     files_made: AtomicU64,
 }
 
-async fn rewrite(intake: &Intake, catalog: &Catalog, purge: &Purge) -> Result<(), Problem> {
+async fn rewrite(intake: &Intake, catalog: &Catalog, purge: &Purge) -> Result<(), Error> {
     let job = intake.node.consensus.open(Purpose::Write).await?;
     let rewriter = Rewriter { intake, job: job.id(), files_made: AtomicU64::new(0) };
     let mut parts = parts(catalog, purge);
@@ -119,7 +104,7 @@ fn parts(catalog: &Catalog, purge: &Purge) -> Vec<Part> {
 
 impl Rewriter<'_> {
     /// All the removals in the first few parts, and how many parts that is.
-    async fn gather_removals(&self, parts: &[Part]) -> Result<(Removals, usize), Problem> {
+    async fn gather_removals(&self, parts: &[Part]) -> Result<(Removals, usize), Error> {
         let (mut removals, mut end) = (Removals::new(fastrand::u64(..)), 0);
         // No attempt runs before the batches are rewritten, so the memory for reasoning is free.
         let node = &self.intake.node;
@@ -138,7 +123,7 @@ impl Rewriter<'_> {
         Ok((removals, end))
     }
 
-    async fn apply(&self, removals: &Arc<Removals>, at: u32, part: &mut Part) -> Result<(), Problem> {
+    async fn apply(&self, removals: &Arc<Removals>, at: u32, part: &mut Part) -> Result<(), Error> {
         part.may_remove = false;
         let Some(stored) = &part.chunk else { return Ok(()) };
         let (removals, id) =
@@ -164,7 +149,7 @@ impl Rewriter<'_> {
         &self,
         stored: &Remaining,
         work: impl FnOnce(Chunk) -> T + Send + 'static,
-    ) -> Result<T, Problem> {
+    ) -> Result<T, Error> {
         let node = &self.intake.node;
         let bytes = match stored {
             Remaining::Kept(chunk) => node.read_file(chunk.file).await?,
@@ -172,6 +157,6 @@ impl Rewriter<'_> {
         };
         let done =
             tokio::task::spawn_blocking(move || in_background(move || Chunk::decode(&bytes).map(work)));
-        done.await.map_err(Problem::internal)?.map_err(Problem::internal)
+        done.await.map_err(Error::internal)?.map_err(Error::internal)
     }
 }

@@ -11,7 +11,7 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use tessera_api::{Batch, BatchKind, Source};
 use tessera_catalog::{Command, FileId, JobId, NewChunk, NewFile, Outcome, Purpose, Refusal, Upload};
-use tessera_consensus::{Error, OpenJob};
+use tessera_consensus::{Error as ConsensusError, OpenJob};
 use tessera_failpoints::failpoint;
 use tessera_rdf::{Chunk, Opening, Piece};
 use tokio::sync::{OwnedSemaphorePermit, SemaphorePermit};
@@ -22,8 +22,8 @@ use super::content::Content;
 use super::content_hash::ContentHash;
 use super::copies::{counted, too_few_machines};
 use super::{Intake, NewBatch, prefixes};
+use crate::Error;
 use crate::files::label_of;
-use crate::http::Problem;
 
 /// How long to wait for a turn among the uploads.
 const QUEUE_TIME_MAX: Duration = Duration::from_secs(30);
@@ -41,7 +41,7 @@ struct Underway {
 }
 
 /// Turns a parsed chunk into the one to save.
-type Admit = fn(&Content, Chunk) -> Result<Chunk, Problem>;
+type Admit = fn(&Content, Chunk) -> Result<Chunk, Error>;
 
 const AS_IT_IS: Admit = |_, chunk| Ok(chunk);
 
@@ -60,13 +60,13 @@ impl Intake {
         self: &Arc<Self>,
         new: NewBatch,
         opening: Opening,
-        pieces: impl Iterator<Item = Result<Piece, Problem>> + Send + 'static,
-    ) -> Result<(bool, Batch), Problem> {
+        pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
+    ) -> Result<(bool, Batch), Error> {
         let content = Content::new(new.kind, new.scope()?.default_graph(), self.blank_memory.clone());
         let (_turn, job, underway) = self.begin(&new.id, content).await?;
         let outcome = self.receive(new, opening, pieces, underway).await;
         // A purge spares the chunks of open jobs, and may be the next thing that the client asks for.
-        if let Some(job) = job.filter(|_| outcome.as_ref().is_err_and(Problem::is_client_error)) {
+        if let Some(job) = job.filter(|_| outcome.as_ref().is_err_and(Error::is_rejection)) {
             job.close().await;
         }
         outcome
@@ -76,9 +76,9 @@ impl Intake {
         self: &Arc<Self>,
         new: NewBatch,
         opening: Opening,
-        pieces: impl Iterator<Item = Result<Piece, Problem>> + Send + 'static,
+        pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
         underway: Arc<Underway>,
-    ) -> Result<(bool, Batch), Problem> {
+    ) -> Result<(bool, Batch), Error> {
         let NewBatch { id, kind, graph, sender, if_match, is_patient } = new;
         let source = Source { kind, graph, sender, ..Source::default() };
         if underway.job.is_none() {
@@ -96,7 +96,7 @@ impl Intake {
         chunks.extend(admitted);
         let shared = underway.clone();
         let mut held =
-            tokio::task::spawn_blocking(move || shared.content.closing()).await.map_err(Problem::internal)?;
+            tokio::task::spawn_blocking(move || shared.content.closing()).await.map_err(Error::internal)?;
         let closing = self.pieces_of(std::mem::take(&mut held.chunks).into_iter().map(Ok));
         chunks.extend(self.digest_all(closing, &underway, AS_IT_IS).await?.1);
         drop(held);
@@ -112,8 +112,8 @@ impl Intake {
         self: &Arc<Self>,
         id: String,
         record: tessera_catalog::Batch,
-        pieces: impl Iterator<Item = Result<Piece, Problem>> + Send + 'static,
-    ) -> Result<(bool, Batch), Problem> {
+        pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
+    ) -> Result<(bool, Batch), Error> {
         let tessera_catalog::Batch { source, content_hash: recorded, purged, .. } = record;
         let (_turn, _job, underway) =
             self.begin(&id, Content::new(source.kind, None, self.blank_memory.clone())).await?;
@@ -134,9 +134,9 @@ impl Intake {
         &self,
         id: &str,
         content: Content,
-    ) -> Result<(SemaphorePermit<'_>, Option<OpenJob>, Arc<Underway>), Problem> {
+    ) -> Result<(SemaphorePermit<'_>, Option<OpenJob>, Arc<Underway>), Error> {
         let turn = tokio::time::timeout(QUEUE_TIME_MAX, self.uploads.acquire()).await;
-        let turn = turn.map_err(|_| Problem::retry("this node is busy with other uploads"))?;
+        let turn = turn.map_err(|_| Error::unavailable("this node is busy with other uploads"))?;
         let catalog = self.node.catalog().await?;
         let job = if catalog.batches.contains_key(id) {
             None
@@ -147,11 +147,11 @@ impl Intake {
         };
         let underway =
             Underway { content, job: job.as_ref().map(OpenJob::id), files_made: AtomicU64::new(0) };
-        Ok((turn.map_err(Problem::internal)?, job, Arc::new(underway)))
+        Ok((turn.map_err(Error::internal)?, job, Arc::new(underway)))
     }
 
     /// The outcome for a batch that was saved before.
-    async fn repeat(&self, id: &str, content_hash: [u8; 32]) -> Result<(bool, Batch), Problem> {
+    async fn repeat(&self, id: &str, content_hash: [u8; 32]) -> Result<(bool, Batch), Error> {
         let catalog = self.node.consensus.local();
         let saved = catalog.batch(id)?;
         if content_hash != saved.content_hash {
@@ -166,10 +166,10 @@ impl Intake {
     /// text wins.
     async fn digest_all(
         self: &Arc<Self>,
-        pieces: impl Iterator<Item = Result<Piece, Problem>> + Send + 'static,
+        pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
         underway: &Arc<Underway>,
         admit: Admit,
-    ) -> Result<(ContentHash, Vec<NewChunk>), Problem> {
+    ) -> Result<(ContentHash, Vec<NewChunk>), Error> {
         let tasks = cut(pieces).then(|piece| {
             let (intake, underway) = (self.clone(), underway.clone());
             let file =
@@ -183,14 +183,14 @@ impl Intake {
                     let admit = move |chunk| {
                         Ok((ContentHash::of(&chunk, underway.content.kind), admit(&underway.content, chunk)?))
                     };
-                    intake.digest(piece?, core.map_err(Problem::internal)?, admit, file).await
+                    intake.digest(piece?, core.map_err(Error::internal)?, admit, file).await
                 }))
             })
         });
         let mut digested = std::pin::pin!(tasks.buffered(PIECES_AHEAD_MAX));
         let (mut whole, mut chunks) = (ContentHash::new(&Source::default()), Vec::new());
         while let Some(piece) = digested.next().await {
-            let (hash, chunk) = piece.map_err(Problem::internal)??;
+            let (hash, chunk) = piece.map_err(Error::internal)??;
             whole = whole.followed_by(hash);
             chunks.extend(chunk);
         }
@@ -202,9 +202,9 @@ impl Intake {
         &self,
         mut piece: Piece,
         core: OwnedSemaphorePermit,
-        admit: impl FnOnce(Chunk) -> Result<(ContentHash, Chunk), Problem> + Send + 'static,
+        admit: impl FnOnce(Chunk) -> Result<(ContentHash, Chunk), Error> + Send + 'static,
         file: Option<FileId>,
-    ) -> Result<(ContentHash, Option<NewChunk>), Problem> {
+    ) -> Result<(ContentHash, Option<NewChunk>), Error> {
         let parse = tokio::task::spawn_blocking(move || {
             let (_core, room) = (core, piece.take_room());
             let (hash, chunk) = admit(piece.parse()?)?;
@@ -212,9 +212,9 @@ impl Intake {
                 let content = chunk.encode();
                 (label_of(id, &content), content)
             });
-            Ok::<_, Problem>((hash, chunk.triples.len() as u64, encoded, room))
+            Ok::<_, Error>((hash, chunk.triples.len() as u64, encoded, room))
         });
-        let (hash, triples, encoded, mut room) = parse.await.map_err(Problem::internal)??;
+        let (hash, triples, encoded, mut room) = parse.await.map_err(Error::internal)??;
         self.node.counters.parsed_triples.add(triples);
         let Some((label, content)) = encoded else { return Ok((hash, None)) };
         // The chunk, and a message to each holder.
@@ -231,7 +231,7 @@ impl Intake {
         id: String,
         mut upload: Upload,
         is_patient: bool,
-    ) -> Result<(bool, Batch), Problem> {
+    ) -> Result<(bool, Batch), Error> {
         let Some(job) = job else { return self.repeat(&id, upload.content_hash).await };
         failpoint("upload-before-save");
         let (started, mut may_be_saved) = (Instant::now(), false);
@@ -249,11 +249,12 @@ impl Intake {
                             && self.node.consensus.local().batches.get(&id).is_some_and(is_ours));
                     return Ok((created, Batch { batch: id, triples, version, sequence }));
                 }
-                Ok(other) => return Err(Problem::internal(format!("saving yielded {other:?}"))),
+                Ok(other) => return Err(Error::internal(format!("saving yielded {other:?}"))),
                 Err(error) if started.elapsed() > SAVE_TIME_MAX => return Err(error.into()),
-                Err(Error::Unavailable(_)) => may_be_saved = true,
-                Err(Error::Refused(Refusal::ShortOfCopies(_))) => {}
-                Err(Error::Refused(Refusal::Sealed | Refusal::Guarded | Refusal::Purging)) if is_patient => {}
+                Err(ConsensusError::Unavailable(_)) => may_be_saved = true,
+                Err(ConsensusError::Refused(Refusal::ShortOfCopies(_))) => {}
+                Err(ConsensusError::Refused(Refusal::Sealed | Refusal::Guarded | Refusal::Purging))
+                    if is_patient => {}
                 Err(error) => return Err(error.into()),
             }
             tokio::time::sleep(Duration::from_millis(100)).await;
@@ -261,7 +262,7 @@ impl Intake {
     }
 
     /// Makes up for holders that have failed since the upload began.
-    pub(super) async fn replace_lost_copies(&self, files: Vec<&mut NewFile>) -> Result<(), Problem> {
+    pub(super) async fn replace_lost_copies(&self, files: Vec<&mut NewFile>) -> Result<(), Error> {
         let catalog = &self.node.consensus.local();
         let short = files.into_iter().filter(|file| counted(catalog, file).len() < catalog.copies.batch);
         let replacements: Vec<_> = short
@@ -274,7 +275,7 @@ impl Intake {
     }
 
     /// The content of a file that is not on record yet.
-    pub(super) async fn read_new(&self, file: &NewFile) -> Result<Bytes, Problem> {
+    pub(super) async fn read_new(&self, file: &NewFile) -> Result<Bytes, Error> {
         let catalog = self.node.consensus.local();
         let up = file.holders.iter().map(|holder| holder.node).filter(|node| catalog.is_up(*node));
         Ok(self.node.read_from(&catalog, file.label, up.collect()).await?)
@@ -283,11 +284,11 @@ impl Intake {
 
 /// Reads a piece whenever one is asked for, on a thread that may block.
 fn cut(
-    pieces: impl Iterator<Item = Result<Piece, Problem>> + Send + 'static,
-) -> BoxStream<'static, Result<Piece, Problem>> {
+    pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
+) -> BoxStream<'static, Result<Piece, Error>> {
     futures::stream::try_unfold(pieces, async |mut pieces| {
         let read = tokio::task::spawn_blocking(move || (pieces.next(), pieces));
-        let (piece, pieces) = read.await.map_err(Problem::internal)?;
+        let (piece, pieces) = read.await.map_err(Error::internal)?;
         Ok(piece.transpose()?.map(|piece| (piece, pieces)))
     })
     .boxed()

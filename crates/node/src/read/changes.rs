@@ -71,7 +71,7 @@ async fn note(node: &Arc<Node>, catalog: &Catalog, run: u64, version: u64) -> Re
         discount(&mut changes.contradictions, counts.clone(), key);
     }
     let changes = serde_json::to_string(&changes).expect("changes are JSON");
-    node.propose(Command::NoteChanges { run, changes, contradictions }).await.map(drop)
+    Ok(node.propose(Command::NoteChanges { run, changes, contradictions }).await.map(drop)?)
 }
 
 /// Takes as many contradictions for old as the version before had, given only its `counts`.

@@ -24,7 +24,6 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use axum::{
     Router,
-    http::StatusCode,
     routing::{get, post},
 };
 use parking_lot::Mutex;
@@ -200,17 +199,4 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
         .route("/versions/{version}/changes", get(export::changes))
         .route("/versions/{version}/verify", post(verify::endpoint))
         .route("/explain", get(explain::endpoint))
-}
-
-impl From<Error> for Problem {
-    fn from(error: Error) -> Self {
-        match error {
-            Error::BadQuery(_) => Self::bad_request(error),
-            Error::OverLimit(_) => Self::new(StatusCode::UNPROCESSABLE_ENTITY, error),
-            Error::Unwritable(_) => Self::new(StatusCode::NOT_ACCEPTABLE, error),
-            Error::Unavailable(_) | Error::Cancelled | Error::Store(_) | Error::Output(_) => {
-                Self::retry(error)
-            }
-        }
-    }
 }

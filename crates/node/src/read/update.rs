@@ -83,7 +83,7 @@ async fn evaluate(
     reading: Reading,
     request: Arc<Request>,
     scope: Scope,
-) -> Result<impl Iterator<Item = Result<Chunk, Problem>>, Problem> {
+) -> Result<impl Iterator<Item = Result<Chunk, crate::Error>>, Problem> {
     let permit = node.reads.admission.look_up().await?;
     let (chunks, mut received) = mpsc::channel(CHUNKS_QUEUED_MAX);
     spawn_blocking(move || {
@@ -96,6 +96,6 @@ async fn evaluate(
         let failure = request.update().changes(&reading.closure, limits, &scope, send).err();
         drop(chunks.blocking_send(failure.map(|error| Err(error.into()))));
     });
-    let stopped = || Some(Err(Problem::internal("the update stopped without a reason")));
+    let stopped = || Some(Err(crate::Error::internal("the update stopped without a reason")));
     Ok(std::iter::from_fn(move || received.blocking_recv().unwrap_or_else(stopped)).fuse())
 }

@@ -16,8 +16,8 @@ use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use super::{file_error, stage};
+use crate::Error;
 use crate::files::{FileError, FileStore};
-use crate::http::Problem;
 use crate::{Config, Node};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -50,8 +50,8 @@ pub async fn keep_merging(node: Arc<Node>) {
         match next_merge(&node.consensus.local(), me) {
             None => sleep(LOOK_EVERY).await,
             Some(merge) => {
-                if let Err(problem) = carry_out(&node, me, merge).await {
-                    tracing::warn!(%problem, "a merge was given up");
+                if let Err(error) = carry_out(&node, me, merge).await {
+                    tracing::warn!(%error, "a merge was given up");
                     sleep(TRY_AGAIN_AFTER).await;
                 }
                 sleep(REST_PER_NODE * node.consensus.local().nodes.len() as u32).await;
@@ -84,7 +84,7 @@ fn worth_merging(sizes: &[u64], bytes_max: u64) -> Option<Range<usize>> {
     Some(tail.into_iter().chain(tier).min()?..sizes.len()).filter(|range| range.len() > 1)
 }
 
-async fn carry_out(node: &Node, me: NodeId, Merge { replaced, backups }: Merge) -> Result<(), Problem> {
+async fn carry_out(node: &Node, me: NodeId, Merge { replaced, backups }: Merge) -> Result<(), Error> {
     let job = node.consensus.open(Purpose::Merge).await?;
     let (catalog, id) = (node.consensus.local(), FileId { job: job.id(), number: 0 });
     // Named before the copies are made, so that a node which restarts meanwhile does not count.
@@ -98,7 +98,7 @@ async fn carry_out(node: &Node, me: NodeId, Merge { replaced, backups }: Merge) 
         crate::priority::lower();
         done.send(write_merged(&config, &store, &parts, id))
     });
-    let label = written.await.map_err(Problem::internal)??;
+    let label = written.await.map_err(Error::internal)??;
     failpoint("merge-before-copies");
     let copy = async |backup: &NodeId| {
         let address = &catalog.nodes.get(backup).ok_or(FileError::Missing(id))?.profile.address;

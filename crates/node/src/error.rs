@@ -1,0 +1,87 @@
+//! Why some work of a node failed. Only `http` knows which status a client gets for it.
+
+use std::fmt::Display;
+
+use tessera_catalog::Refusal;
+use tessera_query::Error as QueryError;
+
+/// Why some work of a node failed.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The catalog said no, and nothing was changed.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// What a client sent cannot be accepted, however often it is sent.
+    #[error("{detail}")]
+    BadInput {
+        /// What is wrong with it.
+        detail: String,
+        /// Where in its text, counting from 1.
+        line_and_column: Option<(u64, u64)>,
+    },
+    /// A query or an update could not be evaluated.
+    #[error(transparent)]
+    Query(#[from] QueryError),
+    /// A disk, the network or another node failed, or was busy. Trying again may help.
+    #[error("{0}")]
+    Unavailable(String),
+    /// A bug.
+    #[error("{0}")]
+    Internal(String),
+}
+
+impl Error {
+    pub(crate) fn bad_input(detail: impl Display) -> Self {
+        Self::BadInput { detail: detail.to_string(), line_and_column: None }
+    }
+
+    pub(crate) fn unavailable(detail: impl Display) -> Self {
+        Self::Unavailable(detail.to_string())
+    }
+
+    /// Also logs it, as nobody may be waiting for the result.
+    pub(crate) fn internal(detail: impl Display) -> Self {
+        tracing::error!(%detail, "internal error");
+        Self::Internal(detail.to_string())
+    }
+
+    /// Whether the request itself is at fault, so that it has certainly had no effect.
+    pub(crate) fn is_rejection(&self) -> bool {
+        match self {
+            Self::Refused(refusal) => !refusal.retry_may_help(),
+            Self::BadInput { .. } => true,
+            Self::Query(error) => matches!(
+                error,
+                QueryError::BadQuery(_) | QueryError::OverLimit(_) | QueryError::Unwritable(_)
+            ),
+            Self::Unavailable(_) | Self::Internal(_) => false,
+        }
+    }
+}
+
+impl From<tessera_consensus::Error> for Error {
+    fn from(error: tessera_consensus::Error) -> Self {
+        match error {
+            tessera_consensus::Error::Refused(refusal) => refusal.into(),
+            other => Self::unavailable(other),
+        }
+    }
+}
+
+impl From<tessera_rdf::Error> for Error {
+    fn from(error: tessera_rdf::Error) -> Self {
+        match error.in_file("batch") {
+            error @ tessera_rdf::Error::Syntax { line, column, .. } => {
+                Self::BadInput { detail: error.to_string(), line_and_column: Some((line, column)) }
+            }
+            error if error.is_bad_input() => Self::bad_input(error),
+            error => Self::unavailable(error),
+        }
+    }
+}
+
+impl From<crate::files::FileError> for Error {
+    fn from(error: crate::files::FileError) -> Self {
+        Self::unavailable(error)
+    }
+}
