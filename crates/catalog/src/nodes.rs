@@ -183,6 +183,7 @@ impl Catalog {
 
     pub(crate) fn drain(&mut self, node: NodeId, draining: bool) -> Result<(), Refusal> {
         self.node_mut(node)?.draining = draining;
+        self.drop_old_versions();
         if draining { self.check_enough_machines() } else { Ok(()) }
     }
 

@@ -225,13 +225,23 @@ impl Catalog {
     pub(crate) fn drop_old_versions(&mut self) {
         let latest = self.latest().version;
         for (version, closure) in self.closures.clone().range(..latest) {
-            if (latest - version >= self.versions_kept || self.is_lost(closure))
+            if (latest - version >= self.versions_kept || self.is_beyond_repair(closure))
                 && self.jobs.values().all(|job| job.purpose != Purpose::Read(*version))
             {
                 let closure = self.closures.remove(version);
                 self.drop_closure(closure);
             }
         }
+    }
+
+    /// Whether some segment of a closure is on no node, or only on gone nodes of which an operator is removing one.
+    /// To be gone is not enough: a node that was only cut off comes back with its copies.
+    fn is_beyond_repair(&self, closure: &Closure) -> bool {
+        closure.partitions.iter().flatten().any(|id| {
+            let holders = &self.files[id].holders;
+            self.is_any_lost(&[*id])
+                && (holders.is_empty() || holders.iter().any(|node| self.nodes[node].draining))
+        })
     }
 
     /// Whether some segment of a closure is on no node, or only on nodes that are gone.

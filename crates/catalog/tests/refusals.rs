@@ -345,3 +345,28 @@ fn a_lost_version_takes_no_new_reader_and_is_recomputed_though_nothing_waits() {
     catalog.apply(&run).unwrap();
     assert!(catalog.run.is_some());
 }
+
+#[test]
+fn an_earlier_version_is_kept_while_its_holders_may_return() {
+    let mut catalog = running();
+    let gone = |node| Silent { holder: holder(node), health: Health::Gone };
+    let join = |node| Join { profile: Profile { machine: format!("new-{node}"), ..profile(node, 0) } };
+    let ready = Ready { holder: holder(4), missing: Vec::new() };
+    let run = StartRun { rebuild: false, at_ms: 0 };
+    for command in [checkpoint(true, &[0, 1]), publish(), join(4), join(5), ready, gone(0), gone(1), run] {
+        catalog.apply(&command).unwrap();
+    }
+    let placement = Placement { homes: vec![vec![NodeId(2), NodeId(4)]] };
+    catalog.apply(&StartAttempt { term: 0, run: 2, placement, afresh: true, at_ms: 0 }).unwrap();
+    let attempt = catalog.attempt().unwrap().id;
+    catalog.apply(&checkpoint_of(attempt, true, &[2, 4])).unwrap();
+    catalog.apply(&Publish { attempt, triples: 9, details: String::new(), at_ms: 0 }).unwrap();
+    assert!(catalog.closures.keys().eq(&[1, 2]));
+
+    let lost = |node| Lost { holder: holder(node), files: vec![file(ATTEMPT.0)] };
+    for commands in [vec![Drain { node: NodeId(0), draining: true }], vec![lost(0), lost(1)]] {
+        let mut catalog = catalog.clone();
+        commands.iter().for_each(|command| drop(catalog.apply(command).unwrap()));
+        assert!(catalog.closures.keys().eq(&[2]), "{commands:?}");
+    }
+}
