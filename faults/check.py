@@ -24,7 +24,8 @@ STATUSES = {
     "version": {200, 404},
     "export": {200, 404, 410},
     "changes": {200, 404, 410},
-    "update": {200, 202, 412},
+    "update": {200, 201, 202, 412},
+    "graph": {200, 404},
     "query": {200, 404, 410},
     "status": {200},
     "explain": {200, 404, 422},
@@ -43,18 +44,20 @@ class Violation:
 
 def shown(event):
     """The version that an answer shows to have been published, if any."""
-    if event.get("status") != 200:
-        return None
     kind, body = event["kind"], event.get("body", {})
+    if event.get("status") != 200:
+        # A graph that is created, or is not there, is so in some version.
+        return event.get("version") if kind in ("update", "graph") else None
     if kind in ("version", "status") or kind == "run" and body["state"] == "published":
         return body["version"]
-    if kind in ("query", "explain", "update"):
+    if kind in ("query", "explain", "update", "graph"):
         return event.get("version")
     return event["pinned"] if kind in ("export", "changes") else None
 
 
 def asks_for_latest(event):
-    return event["kind"] in ("version", "query", "explain") and event["pinned"] is None and shown(event) is not None
+    is_a_read = event["kind"] in ("version", "query", "explain", "graph")
+    return is_a_read and event["pinned"] is None and shown(event) is not None
 
 
 class Record:
@@ -105,7 +108,10 @@ class Record:
         return (shown(self._lowest[i]), [self._lowest[i]]) if i < len(self._starts) else (math.inf, [])
 
     def acknowledgements(self, batch):
-        return [put for put in self.puts[batch] if put["status"] in (200, 201)]
+        return [it for it in self.sendings(batch) if it["status"] in (200, 201, 202)]
+
+    def sendings(self, batch):
+        return self.updates.get(batch) or self.puts[batch]
 
     def contents(self, version):
         """Those of its batches, in order. None if one is in doubt.
@@ -239,7 +245,7 @@ def purges_make_batches_final(record):
         return [it for it in told if it["batch"] == batch] + listed
 
     for refused in record.of("withdraw", 409):
-        sent = min((put["start"] for put in record.puts[refused["batch"]]), default=math.inf)
+        sent = min((put["start"] for put in record.sendings(refused["batch"])), default=math.inf)
         # A purge that got no answer may have taken effect at any later time.
         if not any(it["start"] < refused["end"] and (sent < it["end"] or it["status"] != 202) for it in purges):
             yield "a withdrawal was refused without a purge", [refused]
@@ -407,6 +413,8 @@ def check(events, expected):
         ("saved", check_updates.updates_stand(record)),
         ("in order", check_updates.updates_are_in_order(record)),
         ("exact", check_updates.changes_are_exact(record, expected)),
+        ("exact", check_updates.graphs_are_exact(record, expected)),
+        ("rising", check_updates.graphs_only_rise(record)),
         ("kept", check_updates.changes_are_kept(record)),
         ("rising", versions_only_rise(record)),
         ("idempotent", uploads_are_idempotent(record)),

@@ -1,14 +1,16 @@
-"""The checks of `check` that concern SPARQL updates and the feed of changes."""
+"""The checks of `check` that concern SPARQL updates, the graph store and the feed of changes."""
 
 import itertools
 from collections import defaultdict
 
-from .reference import ChangesSince
+from .reference import ChangesSince, NamedGraph
+
+TAKEN = (200, 201, 202)
 
 
 def updates_stand(record):
     for batch, sent in record.updates.items():
-        taken = [update for update in sent if update["status"] in (200, 202)]
+        taken = [update for update in sent if update["status"] in TAKEN]
         refused = [update for update in sent if update["status"] == 412]
         if refused and (taken or batch in record.position):
             yield "an update was refused, and took effect", sent
@@ -16,18 +18,20 @@ def updates_stand(record):
             yield "an update without a condition was refused", refused
         for update in taken:
             version = update["body"]["version"]
-            if update["body"] != taken[0]["body"] or update["body"]["batch"] != batch:
+            if update["status"] == 201 and update.get("method") not in ("PUT", "POST"):
+                yield "an update that can create no graph got 201", [update]
+            elif update["body"] != taken[0]["body"] or update["body"]["batch"] != batch:
                 yield "an update's acknowledgement changed", taken
             elif version < record.known and batch not in record.versions[version]["batches"]:
                 yield f"a saved update is not in version {version}", [update, record.versions[version]]
-            elif update["status"] == 200 and update.get("version", -1) < version:
+            elif update["status"] != 202 and update.get("version", -1) < version:
                 yield "an update was answered before a version held it", [update]
 
 
 def updates_are_in_order(record):
     """Versions list them by their sequence numbers, which follow real time, and none has jumped its condition."""
     listed = sorted(record.updates.keys() & record.position.keys(), key=record.position.get)
-    taken = {batch: [it for it in record.updates[batch] if it["status"] in (200, 202)] for batch in listed}
+    taken = {batch: [it for it in record.updates[batch] if it["status"] in TAKEN] for batch in listed}
     answers = [taken[batch][0] for batch in listed if taken[batch]]
     for earlier, later in itertools.pairwise(answers):
         if earlier["body"]["sequence"] >= later["body"]["sequence"]:
@@ -59,9 +63,39 @@ def changes_are_exact(record, expected):
 
 
 def changes_are_kept(record):
+    purges = record.of("purge")
     for event in record.of("changes", 404, 410):
         (floor, before), (ceiling, after) = record.floor(event["start"]), record.ceiling(event["end"])
         if event["status"] == 404 and event["pinned"] <= floor:
             yield "the changes of a published version were denied", [*before, event]
         elif event["status"] == 410 and event["since"] >= ceiling - 1:
-            yield "the version before the latest was dropped", [event, *after]
+            # A purge drops that too, if its own version is the latest.
+            if event["since"] >= ceiling or not any(may_have_made(record, purge, ceiling) for purge in purges):
+                yield "the version before the latest was dropped", [event, *after]
+
+
+def may_have_made(record, purge, version):
+    told = [run["body"] for run in record.of("run", 200) if purge["status"] == 202 and run["run"] == purge["body"]["run"]]
+    published = [report["version"] for report in told if report["state"] == "published"]
+    return version in published if published else record.floor(purge["start"])[0] < version
+
+
+def graphs_are_exact(record, expected):
+    """`GET /store` gives what the graph asserts in the version named, and 404 exactly if that is nothing."""
+    answers = defaultdict(list)
+    for event in record.of("graph", 200, 404):
+        if event.get("version") in range(record.known) and record.contents(event["version"]) is not None:
+            answers[event["version"]].append(event)
+    tasks = [(record.contents(n), [], {NamedGraph(event["graph"]) for event in asked}) for n, asked in answers.items()]
+    for asked, digests in zip(answers.values(), expected(tasks)):
+        for event in asked:
+            due = digests[NamedGraph(event["graph"])]
+            if event.get("digest") != (None if due.startswith("0-") else due):
+                yield f"a graph is not what its writes leave there: expected {due}", [event]
+
+
+def graphs_only_rise(record):
+    for event in record.of("graph", 200, 404):
+        floor, before = record.floor(event["start"])
+        if event.get("version", -1) < floor:
+            yield f"a graph was served without a version, or with one before {floor}", [*before, event]

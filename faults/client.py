@@ -60,6 +60,21 @@ class Client:
         path = "/sparql" if wait else "/sparql?wait=false"
         return self._request("update", node, "POST", path, fields, body=updates.sparql(operations), headers=headers)
 
+    def store(self, node, batch, method, graph, lines, wait):
+        """A write by the Graph Store Protocol. To the checker it is the update that has the same effect."""
+        operations = [["clear", graph, None]] * (method != "POST") + [["insert", graph, line] for line in lines]
+        content = self.history.keep_sent(json.dumps(operations).encode())
+        fields = dict(batch=batch, content=content, if_match=None, method=method)
+        headers = {"Content-Type": "application/n-triples", "Tessera-Batch": batch}
+        path = "/store?" + urlencode({"graph": graph[1:-1], "wait": json.dumps(wait)})
+        body = "".join(line + "\n" for line in lines).encode()
+        return self._request("update", node, method, path, fields, body=body, headers=headers)
+
+    def graph(self, node, graph):
+        path, headers = "/store?" + urlencode({"graph": graph[1:-1]}), {"Accept": "application/n-triples"}
+        fields = dict(graph=graph, pinned=None)
+        return self._request("graph", node, "GET", path, fields, headers=headers, lines=lambda text: text)
+
     def batch(self, node, batch):
         return self._request("batch", node, "GET", f"/batches/{batch}", dict(batch=batch))
 

@@ -19,6 +19,13 @@ class ChangesSince:
     rules: tuple
 
 
+@dataclass(frozen=True)
+class NamedGraph:
+    """Asks for what one graph asserts."""
+
+    name: str
+
+
 def closure(binary, folder, contents, rules, graph):
     """`graph` is "asserted" or a form of export. Updates touch only graphs of their own, so they are replayed apart."""
     sent = [(path := Path(folder) / "sent" / f"{content}.nt", path.read_bytes()) for content in contents]
@@ -33,7 +40,7 @@ def closure(binary, folder, contents, rules, graph):
 
 
 def expected(binary, folder, contents, rules, questions):
-    """Maps each question (a form of export, a query's name, a look-up or `ChangesSince`) to the digest of its answer.
+    """Maps each question (a form of export, a query's name, a look-up, or one of the classes above) to its answer's digest.
 
     A question may also be a pair, of a graph and a line: whether that is in it.
     """
@@ -59,6 +66,9 @@ def expected(binary, folder, contents, rules, questions):
             old = set(closure(binary, folder, question.contents, question.rules, question.form).splitlines())
             new = set(text(question.form).splitlines())
             return digest(b"\n".join([b"A " + line for line in new - old] + [b"D " + line for line in old - new]))
+        if isinstance(question, NamedGraph):
+            sent = ((Path(folder) / "sent" / f"{content}.nt").read_bytes() for content in contents)
+            return digest(updates.replay(filter(updates.is_update, sent), question.name))
         if isinstance(question, tuple):
             graph, line = question
             return BLANK.sub(b"_:b", line.encode()) in lines(graph)

@@ -47,6 +47,8 @@ def play(binary, folder, name, seed):
             trial.workload.pester()
         if scenario.updates:
             trial.workload.edit()
+        if scenario.graph_store:
+            trial.workload.store()
         for fault in trial.rng.sample(scenario.faults, len(scenario.faults)):
             fault(trial)
         scenario.ending(trial)

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from .kinds import (
+    arranged,
     backups,
     catalogs,
     clauses,
@@ -29,6 +30,7 @@ class Scenario:
     inquiries: bool = False
     look_ups: bool = False
     updates: bool = False
+    graph_store: bool = False
     beginning: object = Trial.begin
     ending: object = Trial.conclude
     triples: int = 4000
@@ -151,6 +153,22 @@ SUITE = {
         updates=True,
         ending=Trial.conclude_updates,
     ),
+    "graph-store": Scenario(
+        5,
+        [processes.kill, processes.storm, partitions.partition, purges.away_and_old],
+        load=False,
+        graph_store=True,
+        ending=Trial.conclude_graph_store,
+    ),
+    "wide-rounds": Scenario(3, [arranged.wide_rounds], load=False),
+    "unfinished-attempt": Scenario(3, [arranged.unfinished_attempt], load=False),
+    "batch-in-the-midst": Scenario(3, [arranged.batch_in_the_midst], load=False),
+    "opposite-batches": Scenario(3, [arranged.opposite_batches], load=False),
+    "last-reasons": Scenario(3, [arranged.last_reasons], load=False),
+    "crash-amid-suspects": Scenario(3, [arranged.crash_amid_suspects], load=False),
+    "copies-when-acknowledged": Scenario(3, [arranged.copies_when_acknowledged], load=False),
+    "disk-from-before-a-purge": Scenario(3, [arranged.disk_from_before_a_purge], load=False),
+    "both-holders-away": Scenario(5, [arranged.both_holders_away], load=False),
     "shares": Scenario(5, [shares.paced_links, shares.crowd_of_exports], load=False),
     "guard": Scenario(5, [shares.guard_between_attempts], load=False),
     "restore-smaller": Scenario(5, [processes.storm], ending=backups.back_up_and_restore(3)),
@@ -206,12 +224,17 @@ SCENARIOS |= {
 SCENARIOS["relays"] = Scenario(13, PROCESSES + PARTITIONS + [partitions.flapping] * 3, look_ups=True)
 
 # Each planted bug, the scenario that should expose it, and the promises of which one must then be found broken.
+# The scenario must arrange the moment at which the bug acts, and not leave that to its clients.
 PLANTED = {
-    "message-in-flight": ("calm", {"exact"}),
+    "message-in-flight": ("wide-rounds", {"exact"}),
     "stale-read": ("left-behind", {"rising"}),
-    "superseded-publication": ("deposed", {"exact"}),
-    "early-acknowledgement": ("durable", {"saved"}),
-    "resume-without-delta": ("round-30", {"exact"}),
-    "unerased-old-disk": ("purge-old-disk", {"erased"}),
-    "omitted-batch": ("calm", {"exact", "saved"}),
+    "superseded-publication": ("unfinished-attempt", {"exact"}),
+    "early-acknowledgement": ("copies-when-acknowledged", {"saved"}),
+    "resume-without-delta": ("unfinished-attempt", {"exact"}),
+    "unerased-old-disk": ("disk-from-before-a-purge", {"erased"}),
+    "omitted-batch": ("batch-in-the-midst", {"exact"}),
+    "deleted-fact-survives": ("last-reasons", {"exact"}),
+    "clique-stays-whole": ("last-reasons", {"exact"}),
+    "resume-without-suspects": ("crash-amid-suspects", {"exact"}),
+    "swapped-batches": ("opposite-batches", {"exact"}),
 }

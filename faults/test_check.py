@@ -7,7 +7,7 @@ import unittest
 from .check import check
 from .history import digest
 from .queries import QUERIES, from_results
-from .reference import ChangesSince
+from .reference import ChangesSince, NamedGraph
 from .updates import NEXT, replay
 
 
@@ -21,6 +21,8 @@ def expected(tasks):
     def answer(asked, contents):
         if isinstance(asked, ChangesSince):
             return f"{closure(*asked.contents)} to {closure(*contents)}"
+        if isinstance(asked, NamedGraph):
+            return closure(*(content for content in contents if content == asked.name))
         return asked[1] in contents if isinstance(asked, tuple) else closure(*contents)
 
     return [{asked: answer(asked, contents) for asked in questions} for contents, _, questions in tasks]
@@ -87,6 +89,8 @@ def good_history():
         "v3": version(3, ["z", "y"], [], 3),
         "changes": dict(kind="changes", since=2, pinned=3, question="expanded", status=200, digest="1-B to 3-B+Z+Y"),
         "old changes": dict(kind="changes", since=0, pinned=3, question="expanded", status=410),
+        "graph": dict(kind="graph", graph="Y", pinned=None, status=200, version=3, digest=closure("Y")),
+        "no graph": dict(kind="graph", graph="X", pinned=None, status=404, version=3),
         "v3 again": version(3, ["z", "y"], [], 3),
         "demand": dict(kind="demand", what="it works", met=True),
     }
@@ -127,8 +131,16 @@ DOCTORED = [
     ("in order", "sent later", {name: {"body": {"batches": ["y", "z"]}} for name in V3}),
     ("in order", "lacked an earlier batch", {"update y": {"if_match": 2}}),
     ("exact", "changes are not", {"changes": {"digest": "1-B to 3-B+Y+Z"}}),
+    ("exact", "graph is not what", {"graph": {"digest": closure("Z")}}),
+    ("exact", "graph is not what", {"no graph": {"graph": "Y"}}),
+    ("exact", "graph is not what", {"no graph": {"status": 200, "digest": closure()}}),
+    ("rising", "graph was served", {"no graph": {"version": 2}}),
+    ("saved", "create no graph", {"update y": {"status": 201}}),
+    ("saved", "before a version held it", {"update y": {"status": 201, "method": "PUT", "version": 2}}),
     ("kept", "denied", {"old changes": {"status": 404}}),
-    ("kept", "before the latest", {"old changes": {"since": 2}}),
+    ("kept", "before the latest", {"old changes": {"since": 2}, "purge": {"start": 99, "end": 100}}),
+    ("kept", "before the latest", {"old changes": {"since": 2}, "purge": {"body": {"run": 2}}}),
+    ("kept", "before the latest", {"old changes": {"since": 3}}),
     ("rising", "served after", {"v3": version(2, [], ["a"], 1)}),
     ("explained", "another fact", {"proof": {"body": {"triple": "A"}}}),
     ("explained", "does not hold", {"proof": {"body": {"leaves": [["A", "a"]]}}}),
@@ -193,6 +205,9 @@ class Checker(unittest.TestCase):
 
     def test_an_unanswered_withdrawal_may_take_effect(self):
         self.assertEqual(findings({"withdraw": {"status": None}}), [])
+
+    def test_a_purge_may_drop_the_version_before_its_own(self):
+        self.assertEqual(findings({"old changes": {"since": 2}}), [])
 
     def test_each_doctored_history_is_caught(self):
         for promise, words, changes in DOCTORED:

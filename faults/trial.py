@@ -66,6 +66,17 @@ class Trial:
         self.progress.demand("updates are published, and their changes read", [None], has_each_kind)
         self.conclude()
 
+    def conclude_graph_store(self):
+        """As above: each method must have got through, a graph must have been read, and a write withdrawn."""
+
+        def has_each_kind(_):
+            done = [event for event in list(self.history.events) if event.get("status") in (200, 201, 202)]
+            kinds = {it.get("method", it["kind"]) for it in done if it.get("batch", "write-").startswith("write-")}
+            return kinds >= {"PUT", "POST", "DELETE", "graph", "changes", "withdraw"}
+
+        self.progress.demand("graphs are written and read, and writes withdrawn", [None], has_each_kind)
+        self.conclude()
+
     def read_records(self):
         """A restored cluster is not the one whose history this is."""
         if not self.cluster.replaced:

@@ -28,6 +28,12 @@ def draw(rng):
     return [[verb, rng.choice(GRAPHS), rng.choice(TRIPLES)] for verb in verbs]
 
 
+def draw_write(rng):
+    """A method of the Graph Store Protocol, a graph, and the lines of the body."""
+    (method,) = rng.choices(["PUT", "POST", "DELETE"], [3, 2, 1])
+    return method, rng.choice(GRAPHS), [] if method == "DELETE" else rng.sample(TRIPLES, rng.randint(1, 10))
+
+
 def reversal(rng):
     """Turns a graph's links round. Its WHERE sees all earlier batches only if it is sent with If-Match."""
     return [["reverse", rng.choice(GRAPHS), None]]
@@ -51,8 +57,8 @@ def is_update(content):
     return content.startswith(b"[")
 
 
-def replay(contents):
-    """What the graphs assert together after these updates, as N-Triples."""
+def replay(contents, only=None):
+    """What the graphs assert together after these updates, or `only` one of them, as N-Triples."""
     graphs = defaultdict(set)
     for verb, graph, line in (operation for content in contents for operation in json.loads(content)):
         if verb == "insert":
@@ -64,4 +70,5 @@ def replay(contents):
         else:
             triples = [line.split()[:3] for line in graphs[graph]]
             graphs[graph] = {f"{o} {p} {s} ." if p == NEXT else f"{s} {p} {o} ." for s, p, o in triples}
-    return "".join(line + "\n" for line in sorted(set().union(*graphs.values()))).encode()
+    lines = graphs[only] if only else set().union(*graphs.values())
+    return "".join(line + "\n" for line in sorted(lines)).encode()

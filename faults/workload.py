@@ -73,6 +73,12 @@ class Workload:
         for client, pause in [(self.update, 0.6)] * 3 + [(self.follow, 0.2), (self.audit, 0.2)]:
             self._repeat(client, pause)
 
+    def store(self):
+        """Adds clients of the Graph Store Protocol, one that withdraws their writes, and the same readers of changes."""
+        readers = [(self.read_graph, 0.2), (self.follow, 0.2), (self.audit, 0.2)]
+        for client, pause in [(self.write_graph, 0.6)] * 3 + [(self.withdraw, 3)] + readers:
+            self._repeat(client, pause)
+
     def watch(self, node):
         """Each node has a reader of its own, so that a request is waiting whenever a paused node wakes."""
         self._repeat(lambda rng: self.read(rng, node), 0.2)
@@ -138,6 +144,21 @@ class Workload:
             else:
                 answers_wanted -= 1
         self.client.query(rng.choice(self.nodes), "reached")
+
+    def write_graph(self, rng):
+        """Retries under the same id, and then reads the graph. A write that is known to be published may be withdrawn."""
+        batch, write = f"write-{next(self._numbers)}", updates.draw_write(rng)
+        wait, answers_wanted = rng.random() < 0.7, rng.choice([1, 1, 2])
+        while answers_wanted and not self._stopping.is_set():
+            status = self.client.store(rng.choice(self.nodes), batch, *write, wait)["status"]
+            if status in (None, 503):
+                self._stopping.wait(0.3)
+            elif not (answers_wanted := answers_wanted - 1) and status in (200, 201):
+                self.saved.append(batch)
+        self.client.graph(rng.choice(self.nodes), write[1])
+
+    def read_graph(self, rng):
+        self.client.graph(rng.choice(self.nodes), rng.choice(updates.GRAPHS))
 
     def follow(self, rng):
         pinned = max(0, self.latest + rng.choice([-1, 0, 0, 0, 1]))

@@ -254,3 +254,34 @@ asks a node that is cut off after the others have published. In one run of CI at
 *rising* never, and the run failed. Accepting *saved* too would have asked less of the checker. Instead the new scenario `left-behind`
 arranges the moment: it cuts a node off, has the others publish, and then asks that node. With the bug it broke both promises, once for a
 follower and once for the coordinator, on each of three seeds. `partitions` stays in the suite as it was.
+
+## Every planted bug gets its moment
+After that miss I asked the same of the other six: does the scenario make the bug act, or only make it likely?
+
+| bug | was in | what was left to chance | now |
+|---|---|---|---|
+| `message-in-flight` | `calm` | that the last envelope of an exchange held a candidate with no other derivation | 500 chains, so that every envelope does |
+| `superseded-publication` | `deposed` | that the attempt was short of its fixpoint when it was frozen | the coordinator crashes at a failpoint after the first checkpoint of forty rounds |
+| `resume-without-delta` | `round-30` | that a kill sent on seeing round 30 landed before the last round | the same failpoint |
+| `omitted-batch` | `calm` | that an upload fell between an attempt's start and its seal | uploads until the reports show that one did; only *exact* counts now, no longer *saved* too |
+| `early-acknowledgement` | `durable` | that no scrub made the missing copies before the look at the disks | scrubbing is off |
+| `unerased-old-disk` | `purge-old-disk` | that the node's copy of the term was not collected just before its disk was copied | three nodes, so that each holds the batch; the test checks that the old disk has the term |
+
+The old scenarios all stay in the suite unchanged. They look for what nobody has thought of, which arranged ones cannot. Four more bugs came with
+deletion and order, and got arranged scenarios from the start. The deleting ones first add 80,000 unrelated facts and require that the run was no
+rebuild, because a rebuild is right whatever is wrong with deletion.
+
+The other way would have been to keep the random scenarios and repeat a miss with new seeds. That hides a checker that has become half blind.
+
+## A version that a partition took away
+The new scenario `graph-store` failed on its first run: the changes since the version before the latest answered 410, with no purge near. Two of five nodes
+had been cut off for longer than `--gone-after`, and they held both copies of a partition. The others recomputed the closure and published it, and the catalog
+then dropped the older version as beyond repair. Seconds later both nodes were back with their files. So a partition cost a follower of the changes its
+place for good, where it should cost only time. `updates` has the same ingredients and would have failed now and then.
+
+The check was right, so the catalog changed. An earlier version is now dropped before its time only if a segment has no copy left, or an operator drains
+one of the gone nodes that hold it; otherwise it answers 503. Without the second clause its partitions could not move, and `admin remove` would wait until
+the version had aged out. The price is that its files count as short of copies meanwhile, which is true. `both-holders-away` arranges the moment, and fails without the fix.
+
+`changes_are_kept` itself was loosened in one place, as the interface says: a 410 for the version before the latest is allowed if a purge may have
+published the latest. No scenario had both before. Three doctored histories check that no other 410 gets through with it.

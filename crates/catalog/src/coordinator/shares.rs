@@ -6,14 +6,15 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use crate::{Catalog, FileId, NodeId};
+use crate::{Catalog, FileId, NodeId, planted};
 
 /// The chunks of each member, with their positions in the feed.
 pub type Shares = BTreeMap<NodeId, Vec<(u32, FileId)>>;
 
 /// A share for every member. Each chunk of `batches` is in exactly one.
 pub fn share_out(catalog: &Catalog, members: &[NodeId], batches: &[String]) -> Shares {
-    let chunks = batches.iter().flat_map(|batch| catalog.chunks_to_load(batch));
+    let (late, early) = batches.split_at(usize::from(planted("swapped-batches") && batches.len() == 2));
+    let chunks = early.iter().chain(late).flat_map(|batch| catalog.chunks_to_load(batch));
     let chunks = (0..)
         .zip(chunks)
         .map(|(at, chunk)| ((at, chunk.file), chunk.triples, catalog.files[&chunk.file].holders.as_slice()));
