@@ -1,8 +1,8 @@
 //! Decides which stored triples to look behind next.
 //!
 //! It keeps a graph of the triples met so far and the ways in which they follow from each other. Each wave picks
-//! the most hopeful proof in it, the one with the fewest leaves not yet looked behind, and looks behind those.
-//! That dives straight down a long derivation, and a cycle is never hopeful. Each wave also takes some of the
+//! the cheapest proof in it, the one with the fewest leaves not yet looked behind, and looks behind those.
+//! That dives straight down a long derivation, and a cycle is never the cheapest. Each wave also takes some of the
 //! oldest open triples, so a dive that leads nowhere hides nothing for ever. Where a triple has only one way, as along a list,
 //! there is nothing to choose, and the wave goes on behind its premises.
 //!
@@ -45,9 +45,9 @@ struct Way {
     premises: Vec<usize>,
 }
 
-/// The best hope for a node.
+/// The last step of a node's cheapest proof.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Hope {
+enum LastStep {
     Asserted,
     Way(usize),
     Open,
@@ -80,13 +80,13 @@ impl<'a, 'b> Search<'a, 'b> {
         self.nodes[0].spellings = self.backward.asserted(&[self.goal])?.remove(0);
         let (mut failures, mut tries_left) = (0, TRIES_MAX);
         for wave in 0..WAVES_MAX {
-            let hopes = self.hopes();
-            if hopes[0].is_none() {
+            let estimates = self.estimates();
+            if estimates[0].is_none() {
                 return Ok(None);
             }
-            let hopeful = self.hopeful_proofs(&hopes);
-            let mut wanted = hopeful.clone();
-            wanted.retain(|&node| matches!(hopes[node], Some((_, Hope::Open))));
+            let cheapest = self.cheapest_proofs(&estimates);
+            let mut wanted = cheapest.clone();
+            wanted.retain(|&node| matches!(estimates[node], Some((_, LastStep::Open))));
             let is_complete = wanted.is_empty();
             // A root that is hard to prove may turn out not to be needed, so do not always wait for all.
             if is_complete || self.roots.len() > 1 && wave.is_power_of_two() {
@@ -98,14 +98,14 @@ impl<'a, 'b> Search<'a, 'b> {
                 if tries_left == 0 {
                     break;
                 }
-                wanted.extend(self.want_links(&hopeful, &forward.unproved_cliques()));
+                wanted.extend(self.want_links(&cheapest, &forward.unproved_cliques()));
             }
             let open = (0..self.nodes.len()).filter(|&node| self.nodes[node].limit.is_some());
             let mut open: Vec<usize> = open.collect();
             open.sort_by_key(|&node| self.nodes[node].limit);
             if !wanted.is_empty() {
                 let is_unproved =
-                    |node: &usize| hopes.get(*node).is_some_and(|hope| !matches!(hope, Some((0, _))));
+                    |node: &usize| estimates.get(*node).is_some_and(|cost| !matches!(cost, Some((0, _))));
                 wanted.extend(open.into_iter().filter(is_unproved).take(wave / 4));
             } else if open.is_empty() {
                 return Ok(None);
@@ -131,27 +131,29 @@ impl<'a, 'b> Search<'a, 'b> {
         )))
     }
 
-    /// For each node that has any, its best hope and the open leaves in that, by Dijkstra's algorithm on a
+    /// For each node that has any, the number of open leaves in its cheapest proof and the last step of that, by Dijkstra's algorithm on a
     /// graph whose edges have several sources (Knuth, 1977). Among equals the newest leaf wins.
-    fn hopes(&self) -> Vec<Option<(u64, Hope)>> {
+    fn estimates(&self) -> Vec<Option<(u64, LastStep)>> {
         let mut queue = BinaryHeap::new();
         for (number, node) in self.nodes.iter().enumerate() {
             if !node.spellings.is_empty() {
-                queue.push((Reverse(0), 0, number, Hope::Asserted));
+                queue.push((Reverse(0), 0, number, LastStep::Asserted));
             } else if let Some(limit) = node.limit {
-                queue.push((Reverse((limit / FIRST_LIMIT) as u64), number, number, Hope::Open));
+                queue.push((Reverse((limit / FIRST_LIMIT) as u64), number, number, LastStep::Open));
             }
         }
         let unconditional = self.ways.iter().enumerate().filter(|(_, way)| way.premises.is_empty());
-        queue.extend(unconditional.map(|(number, way)| (Reverse(0), 0, way.conclusion, Hope::Way(number))));
+        queue.extend(
+            unconditional.map(|(number, way)| (Reverse(0), 0, way.conclusion, LastStep::Way(number))),
+        );
 
-        let (mut hopes, mut best_offers) = (vec![None; self.nodes.len()], vec![None; self.nodes.len()]);
+        let (mut estimates, mut best_offers) = (vec![None; self.nodes.len()], vec![None; self.nodes.len()]);
         let mut sums: Vec<(usize, u64)> = self.ways.iter().map(|way| (way.premises.len(), 0)).collect();
-        while let Some((Reverse(leaves), newest, node, hope)) = queue.pop() {
-            if hopes[node].is_some() {
+        while let Some((Reverse(leaves), newest, node, last_step)) = queue.pop() {
+            if estimates[node].is_some() {
                 continue;
             }
-            hopes[node] = Some((leaves, hope));
+            estimates[node] = Some((leaves, last_step));
             for &way in &self.nodes[node].premise_of {
                 let (waiting, sum) = &mut sums[way];
                 (*waiting, *sum) = (*waiting - 1, sum.saturating_add(leaves));
@@ -160,21 +162,21 @@ impl<'a, 'b> Search<'a, 'b> {
                 }
                 // A node may have thousands of ways, and only one that beats the others needs to queue.
                 let conclusion = self.ways[way].conclusion;
-                let offer = (Reverse(*sum), newest, conclusion, Hope::Way(way));
-                if hopes[conclusion].is_none() && best_offers[conclusion] < Some(offer) {
+                let offer = (Reverse(*sum), newest, conclusion, LastStep::Way(way));
+                if estimates[conclusion].is_none() && best_offers[conclusion] < Some(offer) {
                     best_offers[conclusion] = Some(offer);
                     queue.push(offer);
                 }
             }
         }
-        hopes
+        estimates
     }
 
-    /// The nodes in the most hopeful proof of each root.
-    fn hopeful_proofs(&self, hopes: &[Option<(u64, Hope)>]) -> BTreeSet<usize> {
+    /// The nodes in the cheapest proof of each root.
+    fn cheapest_proofs(&self, estimates: &[Option<(u64, LastStep)>]) -> BTreeSet<usize> {
         let (mut nodes, mut waiting) = (BTreeSet::new(), Vec::from_iter(self.roots.iter().copied()));
         while let Some(node) = waiting.pop() {
-            if let (true, Some((_, Hope::Way(way)))) = (nodes.insert(node), hopes[node]) {
+            if let (true, Some((_, LastStep::Way(way)))) = (nodes.insert(node), estimates[node]) {
                 waiting.extend(&self.ways[way].premises);
             }
         }
@@ -196,9 +198,9 @@ impl<'a, 'b> Search<'a, 'b> {
         Ok(Forward::run(self.rules, representatives, relevant, literals, asserted, self.goal, tries_left))
     }
 
-    /// Goes one level further in search of what links the members of the `unproved` cliques that the `hopeful`
+    /// Goes one level further in search of what links the members of the `unproved` cliques that the `cheapest`
     /// proofs rely on. Returns the nodes to look behind.
-    fn want_links(&mut self, hopeful: &BTreeSet<usize>, unproved: &HashSet<Id>) -> Vec<usize> {
+    fn want_links(&mut self, cheapest: &BTreeSet<usize>, unproved: &HashSet<Id>) -> Vec<usize> {
         let Some(same_as) = self.rules.same_as.map(|id| self.rules.representatives[&id]) else {
             return Vec::new();
         };
@@ -209,7 +211,7 @@ impl<'a, 'b> Search<'a, 'b> {
         let new_roots: Vec<usize> =
             premises.into_iter().filter(|&premise| self.roots.insert(premise)).collect();
 
-        let relied_on: HashSet<Id> = hopeful.iter().flat_map(|&node| self.nodes[node].triple).collect();
+        let relied_on: HashSet<Id> = cheapest.iter().flat_map(|&node| self.nodes[node].triple).collect();
         for &clique in BTreeSet::from_iter(unproved) {
             let link = self.node([clique, same_as, clique]);
             self.links.extend(relied_on.contains(&clique).then_some(link));
