@@ -273,13 +273,15 @@ rebuild, because a rebuild is right whatever is wrong with deletion.
 
 The other way would have been to keep the random scenarios and repeat a miss with new seeds. That hides a checker that has become half blind.
 
+With e53a950's scenarios all eleven bugs were caught with each of five seeds, 55 of 55, on 32 cores under a load average of 100 to 140.
+
 ## A version that a partition took away
 The new scenario `graph-store` failed on its first run: the changes since the version before the latest answered 410, with no purge near. Two of five nodes
 had been cut off for longer than `--gone-after`, and they held both copies of a partition. The others recomputed the closure and published it, and the catalog
 then dropped the older version as beyond repair. Seconds later both nodes were back with their files. So a partition cost a follower of the changes its
 place for good, where it should cost only time. `updates` has the same ingredients and would have failed now and then.
 
-The check was right, so the catalog changed. An earlier version is now dropped before its time only if a segment has no copy left, or an operator drains
+The check was right, so the catalog changed (3af4d5d). An earlier version is now dropped before its time only if a segment has no copy left, or an operator drains
 one of the gone nodes that hold it; otherwise it answers 503. Without the second clause its partitions could not move, and `admin remove` would wait until
 the version had aged out. The price is that its files count as short of copies meanwhile, which is true. `both-holders-away` arranges the moment, and fails without the fix.
 

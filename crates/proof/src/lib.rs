@@ -1,8 +1,8 @@
 //! Finds out why a fact is in a closure, and [`audit`]s whole closures. Shares no code with the engine, and needs no record from it.
 //!
 //! A closure says what holds, but not what came first, so following rules backwards can go round in circles.
-//! The work is therefore split. The [`search`] goes backwards through the closure and only *guesses* which
-//! asserted triples matter. A small reasoner then goes [`forward`] from just those, recording each step.
+//! The work is therefore split. The `search` goes backwards through the closure and only *guesses* which
+//! asserted triples matter. A small reasoner then goes `forward` from just those, recording each step.
 //! Whatever is wrong with the closure or the guess, a proof that comes out is a real one.
 
 pub mod audit;

@@ -1,7 +1,7 @@
-//! SPARQL 1.1 Query over one version, and [Update](update).
+//! SPARQL 1.1 Query over one version, and Update.
 //!
-//! Text is [`validate`]d, [`parse`]d by `spargebra`, [`compile`]d into a [`plan`] and [`evaluate`]d on batches of
-//! [`row`]s, in which a clique stays one value until something needs to tell its members apart.
+//! Text is validated, parsed by `spargebra`, compiled into a plan and evaluated on batches of
+//! rows, in which a clique stays one value until something needs to tell its members apart.
 //! `spareval` evaluates expressions and `sparesults` writes results.
 
 mod algebra;
