@@ -45,6 +45,16 @@ A second round, from empty corpora, on a machine with a load average of 100 to 2
 Both finds aborted the process on a huge allocation, and are fixed in d4144e1; the counts are of the runs after that. A replica's table of
 verdicts had the catalog's old flaw (141,324 executions), and a compressed parcel was believed about its size (382,619).
 
+## The syntaxes of OWL
+`rdf` now gives each input to ten formats, and `imports` is new. `rdf` had a dictionary of the readers' keywords, and small files of RO among its seeds.
+
+| target | minutes | executions | finds |
+|---|---:|---:|---:|
+| `rdf`, with inputs of up to 4 KiB; of up to 1,500 bytes | 31; 25 | 1,940,835; 2,250,256 | 0 |
+| `imports`: an XML catalog | 5 | 139,843 | 0 |
+
+The coverage of `rdf` was still growing slowly. Documents written by hand [found more](syntaxes.md#a-second-look).
+
 ## What fuzzing could not find
 Inputs of 4 KiB cannot show what happens when something long is copied many times. So 23 requests of that and the usual kinds
 were written by hand and sent to a real node, which was stopped at 2 GB or 15 s. The bounds on lines, nesting, heads, bodies and

@@ -45,3 +45,23 @@ Turtle are taken at their word.
 ## Imports
 Noticing `owl:imports` while the data is loaded would save a pass. But the order of the files, and so the labels of their blank nodes, would
 depend on the threads, and `ingest` does not parse at all. So there is a pass of its own, which reads only the start of a file unless a catalog lies beside it.
+
+## A second look
+Someone who had not written the readers then tried them on other files.
+
+| tried | outcome |
+|---|---|
+| 172 files of ENVO, which the readers had never met | 166 read. 4 are in Manchester syntax and 2 are not UTF-8, and each is told so |
+| 412 of the W3C's cases from JSON-LD to RDF that need no options | 376 as expected. 11 are refused for a remote context or a bad base, and 25 differ: see below |
+| 36 documents of up to 120 MB, written to nest, repeat or expand | no crash and at most 305 MB, but 4 took from 5 to over 16 CPU seconds |
+| libFuzzer, with a dictionary of the syntaxes' keywords | [nothing](fuzzing.md#the-syntaxes-of-owl) |
+
+Two things were wrong, and neither could have been found by fuzzing.
+
+- **JSON-LD lost triples without a word.** With no base, the standard has a parser leave out whatever has a relative IRI, and the guide said that this was an
+  error, as it is in Turtle. That was 16 of the 25. The parser now gets a base of our own, and any IRI that has it refuses the file.
+- **An XML entity could burn time.** A million blanks, used between elements or in an attribute that nobody reads, give no term, and only terms were counted. A few megabytes
+  could have kept a core busy for minutes. Now all expanded text counts towards the limit of 500 times.
+
+Of the other 9 we looked at four. Two differ by what `owl:sameAs` implies, which is our comparison's fault. Two are the parser's, and are left: it keeps `./` in a base, and in a
+`@type` map it does not apply the type's own context (case c013), which gives a wrong predicate.

@@ -18,6 +18,7 @@ fn owl() -> Vec<(String, &'static str)> {
     let nested = |depth| format!("{}<e:A>{}", "ObjectComplementOf(".repeat(depth), ")".repeat(depth));
     let laughs = numbered(40, |n| format!("<!ENTITY e{} '&e{n};&e{n};'>", n + 1));
     let annotations = "Annotation(<e:p> <e:o>)".repeat(3000);
+    let blanks = format!("<!DOCTYPE r [<!ENTITY e '{}'>]>", " ".repeat(60_000));
     vec![
         (format!("Ontology({})", "SubClassOf(<e:A> ObjectHasSelf(<e:p>))".repeat(200_000)), ""),
         (format!("Ontology(SubClassOf(<e:A> {}))", nested(99)), ""),
@@ -30,6 +31,14 @@ fn owl() -> Vec<(String, &'static str)> {
         (format!("<Ontology>{}", "<ObjectComplementOf>".repeat(100_000)), "nest"),
         (format!("<Ontology><HasKey>{}", "<A/>".repeat(2_000_000)), "expand"),
         (format!("<!DOCTYPE r [<!ENTITY e0 'ha'>{laughs}]><Ontology/>"), "expand"),
+        (
+            format!(
+                "{blanks}<Ontology>{}",
+                "&e;<Declaration><Class IRI='e:a'/></Declaration>".repeat(20_000)
+            ),
+            "500 times",
+        ),
+        (format!("{blanks}<e:a xmlns:e='e:'>{}", "&e;<e:p/>".repeat(20_000)), "500 times"),
         ("<!DOCTYPE r [<!ENTITY e SYSTEM '/etc/passwd'>]><Ontology><Import>&e;</Import>".into(), "entity"),
         (numbered(100_000, |n| format!("[Term]\nid: A:{n}\nis_a: A:0\n")), ""),
         (format!("[Term]\nid: A:{long}\n{}", "is_a: A:0\n".repeat(1000)), "expand"),

@@ -7,12 +7,15 @@ use std::io::{Cursor, Read};
 
 use hashbrown::HashSet;
 use oxjsonld::{JsonLdErrorCode, JsonLdParseError, JsonLdParser};
+use oxrdf::{GraphName, Quad, TermRef};
 use serde_json::{Map, Value};
 
 use super::{EXPANSION_FREE_BYTES, EXPANSION_MAX, Quads, read_whole};
 use crate::{Error, Room};
 
 const WHAT: &str = "a JSON-LD document, which is held whole,";
+/// Without any base, the parser would silently leave out every triple that has a relative IRI.
+const NO_BASE: &str = "no-base:/";
 const DEPTH_MAX: u64 = 64;
 /// How many terms in scope may be defined by way of another term, and serve to define a third.
 const LINKS_MAX: u64 = 32;
@@ -41,11 +44,28 @@ pub fn quads<'a>(text: impl Read, mut room: Room) -> Result<Quads<'a>, Error> {
     let held_bytes = weigh(&document, bytes_max)?;
     room.grow_to(3 * text.len() + held_bytes as usize, WHAT)?;
     // Written anew, so that the parser sees just what was weighed: of a repeated key, only the last.
-    let quads = JsonLdParser::new().for_reader(Cursor::new(document.to_string()));
+    let parser = JsonLdParser::new().with_base_iri(NO_BASE).expect("an absolute IRI");
+    let quads = parser.for_reader(Cursor::new(document.to_string()));
     Ok(Box::new(quads.map(move |quad| {
         let _held = &room;
-        quad.map_err(explain)
+        quad.map_err(explain).and_then(check_absolute)
     })))
+}
+
+fn check_absolute(quad: Quad) -> Result<Quad, Error> {
+    let graph = if let GraphName::NamedNode(iri) = &quad.graph_name { Some(iri.into()) } else { None };
+    let terms = [quad.subject.as_ref().into(), (&quad.predicate).into(), quad.object.as_ref()];
+    let relative = terms.into_iter().chain(graph).find_map(|term| match term {
+        TermRef::NamedNode(iri) => iri.as_str().strip_prefix(NO_BASE),
+        TermRef::Literal(literal) => literal.datatype().as_str().strip_prefix(NO_BASE),
+        TermRef::BlankNode(_) => None,
+    });
+    match relative {
+        Some(iri) => {
+            Err(Error::unusable(format!("the IRI `{iri:.100}` is relative. Add @base to the context")))
+        }
+        None => Ok(quad),
+    }
 }
 
 fn explain(error: JsonLdParseError) -> Error {

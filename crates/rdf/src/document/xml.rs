@@ -12,7 +12,10 @@ use oxrdf::GraphName;
 use oxrdfxml::{RdfXmlParseError, RdfXmlParser};
 use quick_xml::events::{BytesStart, Event};
 
-use super::{COPIED_BYTES_MAX, DEPTH_MAX, ENTRY_BYTES, Position, Quads, TERM_COPIES};
+use super::{
+    COPIED_BYTES_MAX, DEPTH_MAX, ENTRY_BYTES, EXPANSION_FREE_BYTES, EXPANSION_MAX, Position, Quads,
+    TERM_COPIES,
+};
 use crate::{Error, LINE_BYTES_MAX, Room};
 
 pub fn quads<'a>(text: impl Read + Send + 'a, room: Room) -> Quads<'a> {
@@ -108,6 +111,8 @@ pub struct Guard<R> {
     /// At least what each entity expands to.
     entity_bytes: HashMap<Vec<u8>, usize>,
     declared_bytes: usize,
+    /// All the text so far, with entities expanded. That takes time even where it gives no term.
+    expanded_bytes: u64,
     /// The parser keeps every `rdf:ID`, to refuse one that comes twice.
     id_bytes: usize,
     room: Room,
@@ -125,6 +130,7 @@ impl<R: Read> Guard<R> {
             open: Vec::new(),
             entity_bytes: HashMap::new(),
             declared_bytes: 0,
+            expanded_bytes: 0,
             id_bytes: 0,
             room,
             shared: shared.clone(),
@@ -174,7 +180,12 @@ impl<R: Read> Guard<R> {
             }
             Err(error) => return refuse(error.to_string()),
         }
-        let held = reading.bytes_since_triple + expanded_bytes(&self.event, &self.entity_bytes);
+        let event_bytes = expanded_bytes(&self.event, &self.entity_bytes);
+        self.expanded_bytes += event_bytes as u64;
+        if self.expanded_bytes > EXPANSION_FREE_BYTES + EXPANSION_MAX * self.events.buffer_position() {
+            return refuse(format!("the document expands over {EXPANSION_MAX} times"));
+        }
+        let held = reading.bytes_since_triple + event_bytes;
         if held > LINE_BYTES_MAX {
             return refuse(too_long());
         }

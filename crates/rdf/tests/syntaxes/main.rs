@@ -64,13 +64,14 @@ fn a_document_that_is_cut_short_is_refused() {
 
 #[test]
 fn refusals_say_what_is_wrong() {
-    let cases: [(&[u8], &str); 12] = [
+    let cases: [(&[u8], &str); 13] = [
         (b"Prefix: rdf: <e:>\nOntology: <e:o>", "Manchester syntax"),
         (b"<!DOCTYPE html><html><body>Not found", "web page"),
         (b"version https://git-lfs.github.com/spec/v1\n", "Git LFS"),
         (b"\xff\xfe<\0", "UTF-16"),
         (br#"{"graphs": [{"nodes": []}]}"#, "OBO Graphs"),
         (br#"{"@context": "http://127.0.0.1:1/context", "@id": "e:s"}"#, "nothing is ever fetched"),
+        (br#"{"@id": "e:s", "e:p": {"@id": "near"}}"#, "`near` is relative"),
         (b"{\n\"@id\": }", ":2:8: expected value"),
         (b"Ontology(\nSubClassOf(x:A x:B))", ":2:15: the prefix x: is not declared"),
         (b"Ontology(\n\nSubClassOf(<e:A>))", ":3:18: `SubClassOf` is unknown here, or has the wrong"),
