@@ -7,6 +7,7 @@ info:
     Every node of a cluster answers the same. Whatever may succeed later, on this node or another, is a 503 with
     Retry-After. If the cluster has a secret, requests need a token from `tessera token`, with the role that the
     operation names: `admin` includes `write`, and that `read`.
+    A client that knows only Basic authentication may send the token as its password, with any user name.
 security: [token: [read]]
 
 paths:
@@ -618,7 +619,7 @@ components:
       properties:
         kind: { enum: [add, replace, patch] }
         graph: { type: [string, "null"], description: The one that the request named. }
-        sender: { type: string, description: The address that it came from. Empty if it was saved by 0.1. }
+        sender: { type: string, description: The name in its token if any and the address that it came from. Empty if it was saved by 0.1. }
         saved_ms: { type: integer, description: Unix time. }
         prefixes: { type: object, additionalProperties: { type: string }, description: Those that it was the first to declare. }
     ListedBatch:

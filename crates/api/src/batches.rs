@@ -38,7 +38,7 @@ pub struct Source {
     pub kind: BatchKind,
     /// The IRI of the graph that the request named, if it named one.
     pub graph: Option<String>,
-    /// The address that the request came from.
+    /// The address that the request came from, as in `alice at 10.0.0.7` if its token has a name.
     pub sender: String,
     /// When it was saved, in Unix time.
     pub saved_ms: u64,

@@ -16,7 +16,7 @@ pub enum Refusal {
     UnknownNode(NodeId),
     #[error("this disk was removed from the cluster; empty it to join as a new node")]
     Removed,
-    #[error("node {0} is running on this data directory, or on a copy of it")]
+    #[error("node {0} is running on this data directory, or on a copy of it; stop it, or use an empty one")]
     DiskInUse(NodeId),
     #[error("node {0} is down or has restarted")]
     NodeLost(NodeId),

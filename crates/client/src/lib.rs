@@ -15,8 +15,8 @@ use std::time::Duration;
 
 pub use calls::{Form, Query};
 pub use error::Error;
-pub use reqwest::Method;
-use reqwest::{Certificate, RequestBuilder, Url};
+use reqwest::{Certificate, RequestBuilder};
+pub use reqwest::{Method, Url};
 pub use stream::Stream;
 use tokio::runtime::Runtime;
 pub use upload::{Saved, Target, ZSTD_LEVEL};

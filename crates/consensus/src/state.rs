@@ -193,7 +193,9 @@ impl Consensus {
 
     pub(crate) fn check_cluster(&self, cluster: u64) -> Result<(), Error> {
         match self.0.identity.lock().cluster {
-            Some(own) if own != cluster => Err(Error::unavailable("the node belongs to another cluster")),
+            Some(own) if own != cluster => Err(Error::unavailable(
+                "the node belongs to another cluster: give it that one's --seeds, or an empty --data to join this one",
+            )),
             _ => Ok(()),
         }
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::{CommandFactory, FromArgMatches};
 use humantime::parse_duration;
+use tessera_client::Url;
 use tessera_node::{Config, TlsFiles};
 use tessera_query::sparql::THREAD_STACK_BYTES;
 use tracing_subscriber::EnvFilter;
@@ -62,6 +63,9 @@ pub struct Args {
     /// The private key of --tls-cert (PEM)
     #[arg(long, env = "TESSERA_TLS_KEY", value_name = "FILE")]
     tls_key: Option<PathBuf>,
+    /// Let the web pages of these origins use the API, such as https://example.org
+    #[arg(long, env = "TESSERA_CORS_ORIGINS", value_name = "ORIGIN,...", value_delimiter = ',', value_parser = parse_origin)]
+    cors_origins: Vec<String>,
     /// Start a run at this interval, such as 24h, if there is anything new
     #[arg(long, env = "TESSERA_RUN_EVERY", value_name = "TIME", value_parser = parse_duration)]
     run_every: Option<Duration>,
@@ -178,6 +182,7 @@ impl Args {
             link_bytes_per_second: link_mbit.map(|mbit| u64::from(mbit) * 1_000_000 / 8),
             secret_file: self.secret_file,
             tls,
+            cors_origins: self.cors_origins,
             disk_reserve_bytes: self.disk_reserve,
             gone_after: self.gone_after,
             wait_for_voters: self.wait_for_voters,
@@ -194,4 +199,10 @@ fn is_loopback(address: &str) -> bool {
 
 fn parse_address(text: &str) -> io::Result<String> {
     tessera_peer::offset_port(text, 9).map(|_| text.to_owned())
+}
+
+fn parse_origin(text: &str) -> Result<String, &'static str> {
+    let url = Url::parse(text).ok().filter(|url| url.origin().is_tuple() && url.path() == "/");
+    let origin = url.filter(|_| !text.contains('*')).map(|url| url.origin().ascii_serialization());
+    origin.ok_or("expected SCHEME://HOST or SCHEME://HOST:PORT, with no path and no wildcard")
 }

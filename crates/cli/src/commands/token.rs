@@ -18,6 +18,9 @@ pub struct Args {
     /// What the token allows
     #[arg(long)]
     role: Role,
+    /// Whose it is, for the audit log and the list of batches [default: a random name]
+    #[arg(long, value_parser = parse_name)]
+    name: Option<String>,
     /// How long it is accepted, such as 12h or 90d
     #[arg(long, value_name = "TIME", default_value = "30d", value_parser = humantime::parse_duration)]
     expires_in: Duration,
@@ -27,6 +30,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let secret = Secret::read(&args.secret_file)
         .map_err(|error| bad_input(format!("{}: {error}", args.secret_file.display())))?;
     let mut output = Output::stdout();
-    writeln!(output, "{}", issue_token(&secret, args.role, args.expires_in))?;
+    writeln!(output, "{}", issue_token(&secret, args.role, args.name, args.expires_in))?;
     output.finish()
+}
+
+fn parse_name(text: &str) -> Result<String, &'static str> {
+    let is_plain = (1..=64).contains(&text.len()) && !text.contains(char::is_control);
+    is_plain.then(|| text.to_owned()).ok_or("a name has 1 to 64 bytes, and no control characters")
 }

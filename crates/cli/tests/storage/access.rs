@@ -1,7 +1,9 @@
-//! Tokens, secrets and TLS.
+//! Tokens, secrets, TLS, pages of other origins, and the audit log.
 
 use std::fs;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde_json::{Value, json};
 use tessera_testkit::cluster::{Cluster, request, retried, wait_until};
 
 use crate::TESSERA;
@@ -86,4 +88,88 @@ fn clients_can_use_tls() {
     let url = format!("https://{}", cluster.address(0));
     cluster.tessera(&["init", "--nodes", "1", "--url", &url, "--ca-file", &certificate]);
     assert_eq!(cluster.get(0, "/healthz").status, 0, "plain HTTP is not served");
+}
+
+/// A cluster of one node that has a secret and logs JSON, and a token of alice's with each role.
+fn guarded_cluster() -> (Cluster, [String; 3]) {
+    let mut cluster = Cluster::stopped(TESSERA, 1);
+    let secret = cluster.directory().join("secret");
+    fs::write(&secret, "the right secret, at length").unwrap();
+    cluster.environment.push(("TESSERA_SECRET_FILE".into(), secret.to_str().unwrap().into()));
+    let tokens = ["read", "write", "admin"]
+        .map(|role| cluster.tessera(&["token", "--name", "alice", "--role", role]).trim().to_owned());
+    cluster.environment.push(("TESSERA_TOKEN".into(), tokens[2].clone()));
+    cluster
+        .start_node(0, &[("TESSERA_LOG_JSON", "true"), ("TESSERA_CORS_ORIGINS", "https://Friend.example/")]);
+    cluster.tessera(&["init", "--nodes", "1"]);
+    (cluster, tokens)
+}
+
+fn basic(password: &str) -> String {
+    format!("Basic {}", BASE64_STANDARD.encode(format!("mallory:{password}")))
+}
+
+#[test]
+fn a_token_may_be_a_password_and_each_change_is_logged_under_its_name() {
+    let (cluster, [read, write, _]) = guarded_cluster();
+    let send = |method, path, password: &str, (name, value), body: &str| {
+        let media_type = if path == "/sparql" { "application/x-www-form-urlencoded" } else { "text/turtle" };
+        let headers = [("authorization", &*basic(password)), ("content-type", media_type), (name, value)];
+        retried(|| request(method, &cluster.url(0, path), &headers, body.as_bytes()))
+    };
+    let (tool, update) = (("user-agent", "curl"), "update=INSERT DATA { <a:s> <a:p> 'private' }");
+    let challenges = |agent| {
+        let headers = send("GET", "/status", "wrong", ("user-agent", agent), "").headers;
+        Vec::from_iter(headers.get_all("www-authenticate").iter().map(|it| it.to_str().unwrap().to_owned()))
+    };
+    assert_eq!(challenges("curl"), [r#"Basic realm="tessera""#, "Bearer"]);
+    assert_eq!(challenges("Mozilla/5.0"), ["Bearer"]);
+    assert_eq!(send("PUT", "/batches/a", "wrong", tool, "").status, 401);
+    assert_eq!(send("POST", "/sparql", &read, tool, "query=ASK {}").status, 200);
+    assert_eq!(send("POST", "/sparql", &read, ("tessera-batch", "refused"), update).status, 403);
+    assert_eq!(send("POST", "/sparql", &write, ("tessera-batch", "u"), update).status, 200);
+    assert_eq!(send("PUT", "/batches/a?graph=a:g", &write, tool, "").status, 201);
+    assert_eq!(send("DELETE", "/batches/a", &write, ("origin", "https://foe.example"), "").status, 403);
+    cluster.tessera(&["admin", "rules", "rdfs"]);
+    assert_eq!(send("GET", "/batches", &read, tool, "").json()[0]["sender"], "alice at 127.0.0.1");
+
+    let log = cluster.log(0);
+    let lines = log.lines().flat_map(serde_json::from_str::<Value>);
+    let changes = lines.filter(|line| line["target"] == "tessera::audit" && line["fields"]["status"] != 503);
+    let fields = ["who", "role", "method", "uri", "change", "status"];
+    let expected = json!([
+        ["alice", "admin", "POST", "/admin/init", null, 200],
+        ["alice", "read", "POST", "/sparql", "batch refused", 403],
+        ["alice", "write", "POST", "/sparql", "batch u", 200],
+        ["alice", "write", "PUT", "/batches/a?graph=a:g", null, 201],
+        ["alice", "read", "DELETE", "/batches/a", null, 403],
+        ["alice", "admin", "PUT", "/admin/rules", "rdfs", 200],
+    ]);
+    assert_eq!(Value::from_iter(changes.map(|line| json!(fields.map(|it| &line["fields"][it])))), expected);
+    assert!(!log.contains("private") && !log.contains(&write));
+}
+
+#[test]
+fn only_pages_of_named_origins_may_read_answers() {
+    let (cluster, [read, ..]) = guarded_cluster();
+    let (url, bearer) = (cluster.url(0, "/sparql?query=ASK%7B%7D"), format!("Bearer {read}"));
+    for (origin, is_allowed) in [("https://friend.example", true), ("https://friend.example.foe", false)] {
+        let preflight =
+            [("access-control-request-method", "POST"), ("access-control-request-headers", "authorization")];
+        let cases = [
+            ("OPTIONS", &preflight[..], 200),
+            ("GET", &[("authorization", &bearer)], 200),
+            ("GET", &[], 401),
+        ];
+        for (method, headers, status) in cases {
+            let answer = retried(|| request(method, &url, &[headers, &[("origin", origin)]].concat(), &[]));
+            let allowed = answer.headers.get("access-control-allow-origin").map(|it| it.to_str().unwrap());
+            assert_eq!((answer.status, allowed), (status, is_allowed.then_some(origin)), "{method}");
+            assert!(method == "GET" || answer.headers["access-control-allow-headers"] == "authorization");
+        }
+    }
+    for origin in ["*", "https://*.example", "friend.example", "https://friend.example/page"] {
+        let refused = cluster.command(&["node", "--cors-origins", origin]).output().unwrap();
+        assert!(String::from_utf8_lossy(&refused.stderr).contains("no wildcard"), "{origin}");
+    }
 }

@@ -140,6 +140,34 @@ fn other_formats_on_disk_and_on_the_wire_are_refused_by_name() {
 }
 
 #[test]
+fn each_query_is_timed_once() {
+    let cluster = Cluster::start(TESSERA, 1);
+    assert_eq!(retried(|| cluster.put_batch(0, "a", lines(0..20_000))).status, 201);
+    cluster.tessera(&["run"]);
+    let mut statuses = Vec::new();
+    // The second answer is long enough to be streamed.
+    for query in ["ASK {}", "SELECT * { ?s ?p ?o }", "oops"] {
+        retried(|| {
+            let answer = cluster.send(0, "POST", "/sparql", "application/sparql-query", query);
+            statuses.push(answer.status);
+            answer
+        });
+    }
+    let metrics = cluster.get(0, "/metrics").text;
+    for (outcome, count) in [("answered", 2), ("failed", statuses.len() - 2)] {
+        for sample in [
+            format!(r#"count{{outcome="{outcome}"}}"#),
+            format!(r#"bucket{{outcome="{outcome}",le="+Inf"}}"#),
+        ] {
+            assert!(
+                metrics.contains(&format!("tessera_query_duration_seconds_{sample} {count}\n")),
+                "{metrics}"
+            );
+        }
+    }
+}
+
+#[test]
 fn the_example_alerts_name_metrics_that_exist() {
     let cluster = Cluster::start(TESSERA, 1);
     let metrics = cluster.get(0, "/metrics").text;

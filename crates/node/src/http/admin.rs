@@ -2,17 +2,18 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::{Path, State};
+use axum::{Extension, Json};
 use tessera_api::{CopyCounts, Init, RuleSet, Status};
 use tessera_catalog::{Command, Copies, NodeId, Refusal, Rules};
 use tessera_consensus::Error;
 use tessera_rules::RuleFile;
 
-use super::Problem;
 use super::status::describe;
+use super::{Caller, Problem};
 use crate::Node;
 
+type By = Extension<Arc<Caller>>;
 type Answer = Result<Json<Status>, Problem>;
 
 pub(super) async fn init(State(node): State<Arc<Node>>, Json(init): Json<Init>) -> Answer {
@@ -41,16 +42,31 @@ pub(super) async fn init(State(node): State<Arc<Node>>, Json(init): Json<Init>) 
     }
 }
 
-pub(super) async fn set_rules(State(node): State<Arc<Node>>, Json(sets): Json<Vec<RuleSet>>) -> Answer {
+pub(super) async fn set_rules(
+    State(node): State<Arc<Node>>,
+    caller: By,
+    Json(sets): Json<Vec<RuleSet>>,
+) -> Answer {
+    caller.changes(Vec::from_iter(sets.iter().map(|set| set.name.as_str())).join(", "));
     change(&node, Command::SetRules { rules: resolve(sets).await? }).await
 }
 
-pub(super) async fn set_copies(State(node): State<Arc<Node>>, Json(counts): Json<CopyCounts>) -> Answer {
+pub(super) async fn set_copies(
+    State(node): State<Arc<Node>>,
+    caller: By,
+    Json(counts): Json<CopyCounts>,
+) -> Answer {
     let copies = copies(node.catalog().await?.copies, counts);
+    caller.changes(format!("{} copies of a batch, {} of a segment", copies.batch, copies.segment));
     change(&node, Command::SetCopies { copies }).await
 }
 
-pub(super) async fn keep_versions(State(node): State<Arc<Node>>, Json(count): Json<u64>) -> Answer {
+pub(super) async fn keep_versions(
+    State(node): State<Arc<Node>>,
+    caller: By,
+    Json(count): Json<u64>,
+) -> Answer {
+    caller.changes(format!("{count} versions"));
     change(&node, Command::KeepVersions { count }).await
 }
 

@@ -57,7 +57,7 @@ impl Drop for Slot {
 
 /// The connection that a request came on.
 #[derive(Clone)]
-pub(crate) struct ClientConnection {
+pub(super) struct ClientConnection {
     from: IpAddr,
     admission: Arc<Mutex<Admission>>,
     slots: Arc<Mutex<Slots>>,
@@ -73,9 +73,8 @@ impl ClientConnection {
         Self { from, admission: Arc::new(Mutex::new(Admission::Pending { _pending: pending })), slots }
     }
 
-    /// Who is at the other end, as a batch records it.
-    pub fn sender(&self) -> String {
-        self.from.to_string()
+    pub fn address(&self) -> IpAddr {
+        self.from
     }
 
     /// From now on, no newcomer can end the connection.

@@ -2,14 +2,18 @@
 //! still answers when the cluster cannot.
 
 use std::sync::Arc;
+use std::time::Instant;
 
+use axum::body::{Body, HttpBody};
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
+use futures::{TryStreamExt, stream};
 use tessera_catalog::Catalog;
 
 use super::status::describe;
 use crate::Node;
+use crate::counters::Counters;
 
 /// A name, what it means, and its value. Counters are those whose name ends in `_total`.
 type Metric = (&'static str, &'static str, u64);
@@ -24,7 +28,51 @@ pub(super) async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse 
         let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
         format!("# HELP tessera_{name} {help}\n# TYPE tessera_{name} {kind}\ntessera_{name} {value}\n")
     });
-    ([(CONTENT_TYPE, "text/plain; version=0.0.4")], lines.collect::<String>())
+    ([(CONTENT_TYPE, "text/plain; version=0.0.4")], lines.collect::<String>() + &query_durations(&node))
+}
+
+fn query_durations(node: &Node) -> String {
+    let name = "tessera_query_duration_seconds";
+    format!(
+        "# HELP {name} From a query's arrival to the end of its answer.\n# TYPE {name} histogram\n{}{}",
+        node.counters.answered_queries.samples(name, r#"outcome="answered""#),
+        node.counters.failed_queries.samples(name, r#"outcome="failed""#),
+    )
+}
+
+/// Observes the duration of a query when it is dropped.
+pub(crate) struct QueryTimer {
+    node: Arc<Node>,
+    started: Instant,
+    is_answered: bool,
+}
+
+impl QueryTimer {
+    pub fn start(node: &Arc<Node>) -> Self {
+        Self { node: node.clone(), started: Instant::now(), is_answered: false }
+    }
+
+    /// Keeps running until the body of `response` has been sent.
+    pub fn until_sent(mut self, response: Response) -> Response {
+        if response.body().size_hint().exact().is_some() {
+            self.is_answered = true;
+            return response;
+        }
+        let (head, body) = response.into_parts();
+        let pieces = stream::try_unfold((body.into_data_stream(), self), async |(mut rest, mut timer)| {
+            let piece = rest.try_next().await?;
+            timer.is_answered = piece.is_none();
+            Ok::<_, axum::Error>(piece.map(|piece| (piece, (rest, timer))))
+        });
+        Response::from_parts(head, Body::from_stream(pieces))
+    }
+}
+
+impl Drop for QueryTimer {
+    fn drop(&mut self) {
+        let Counters { answered_queries, failed_queries, .. } = &self.node.counters;
+        if self.is_answered { answered_queries } else { failed_queries }.observe(self.started.elapsed());
+    }
 }
 
 fn of_node(node: &Node) -> Vec<Metric> {

@@ -2,6 +2,7 @@
 
 mod access;
 mod admin;
+mod audit;
 mod bad_head;
 mod body;
 mod connection;
@@ -24,7 +25,8 @@ use axum::routing::{delete, get, post, put};
 use tessera_peer::Secret;
 
 pub use self::access::{Role, issue_token};
-pub(crate) use self::connection::ClientConnection;
+pub(crate) use self::audit::Caller;
+pub(crate) use self::metrics::QueryTimer;
 pub use self::problem::Problem;
 pub(crate) use self::server::{serve, tls_acceptor};
 pub(crate) use self::status::find_version;
@@ -50,16 +52,18 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
 
 /// Puts all routes behind the check of tokens, and logs what they answer.
 pub(crate) fn guarded(routes: Router<Arc<Node>>, node: &Arc<Node>, secret: Option<&Secret>) -> Router {
-    routes
+    let origins = &node.config.cors_origins;
+    let routes = routes
         .layer(middleware::from_fn_with_state(
             body::room_for_queries(node.config.memory().query_bodies()),
             body::make_room,
         ))
-        .layer(middleware::from_fn_with_state(access::Gate::new(secret), access::guard))
+        .layer(middleware::from_fn_with_state(access::Gate::new(secret, origins), access::guard))
         .layer(middleware::map_response(problem::dress_plain_errors))
         .layer(middleware::map_response(forbid_sniffing))
         .layer(middleware::from_fn_with_state(node.clone(), log))
-        .with_state(node.clone())
+        .with_state(node.clone());
+    if origins.is_empty() { routes } else { routes.layer(access::cors(origins)) }
 }
 
 /// Answers hold other people's terms, which a browser must not take for a page or a script of ours.
@@ -74,13 +78,6 @@ async fn log(State(node): State<Arc<Node>>, request: Request, next: Next) -> Res
     let (path, status, seconds) = (uri.path(), response.status().as_u16(), started.elapsed().as_secs_f32());
     node.counters.requests.add(1);
     node.counters.retry_answers.add((status == StatusCode::SERVICE_UNAVAILABLE).into());
-    // What anybody can cause must not fill the log.
-    let is_unauthenticated =
-        status == StatusCode::UNAUTHORIZED || access::role_needed(&method, path).is_none();
-    if method.is_safe() || path == "/sparql" || is_unauthenticated {
-        tracing::debug!(%method, path, status, seconds, "answered");
-    } else {
-        tracing::info!(%method, path, status, seconds, "answered");
-    }
+    tracing::debug!(%method, path, status, seconds, "answered");
     response
 }

@@ -35,7 +35,7 @@ use tokio::sync::Semaphore;
 pub(crate) use self::backup::describe_history;
 use self::copies::Laggards;
 pub(crate) use self::write::Write;
-use crate::http::{ClientConnection, Problem};
+use crate::http::{Caller, Problem};
 use crate::run::now_ms;
 use crate::{Error, Node};
 
@@ -163,7 +163,7 @@ struct Target {
 
 async fn save(
     Extension(intake): Extension<Arc<Intake>>,
-    Extension(client): Extension<ClientConnection>,
+    Extension(caller): Extension<Arc<Caller>>,
     Path(id): Path<String>,
     Query(Target { graph, replace }): Query<Target>,
     headers: HeaderMap,
@@ -175,7 +175,7 @@ async fn save(
     // An empty name is refused later: it is more likely a slip than a wish to replace the unnamed graph.
     let graph = graph.filter(|iri| iri.is_empty() || !tessera_rdf::means_unnamed_graph(iri));
     let kind = if replace { BatchKind::Replace } else { BatchKind::Add };
-    let new = NewBatch { id, kind, graph, sender: client.sender(), if_match: None, is_patient: false };
+    let new = NewBatch { id, kind, graph, sender: caller.sender(), if_match: None, is_patient: false };
     let (created, batch) = intake.save_body(new, &headers, body).await?;
     Ok((if created { StatusCode::CREATED } else { StatusCode::OK }, Json(batch)))
 }

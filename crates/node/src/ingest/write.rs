@@ -15,7 +15,7 @@ use tokio::time::timeout;
 
 use super::{Intake, NewBatch, check_id};
 use crate::Node;
-use crate::http::{ClientConnection, Problem, Role};
+use crate::http::{Caller, Problem, Role};
 use crate::run::start_run;
 
 /// A node that has been cut off would wait for ever, so it asks the leader this often.
@@ -35,13 +35,15 @@ pub(crate) struct Write {
 impl Write {
     pub fn new(head: &Parts, wait: bool) -> Result<Self, Problem> {
         let missing = || Problem::internal("the request has bypassed a layer");
-        head.extensions.get::<Role>().ok_or_else(missing)?.require(Role::Write)?;
+        let caller = head.extensions.get::<Arc<Caller>>().ok_or_else(missing)?;
         let text = |value: &HeaderValue| String::from_utf8_lossy(value.as_bytes()).into_owned();
         let id = head
             .headers
             .get(BATCH_HEADER)
             .map_or_else(|| format!("update-{}", oxrdf::BlankNode::default().as_str()), text);
         check_id(&id)?;
+        caller.changes(format!("batch {id}"));
+        caller.role.require(Role::Write)?;
         let version = |tag: String| {
             let number = tag.trim_start_matches("W/").trim_matches('"').parse();
             number.map_err(|_| Problem::bad_request("If-Match must name one version, as in \"7\""))
@@ -49,7 +51,7 @@ impl Write {
         Ok(Self {
             intake: head.extensions.get::<Arc<Intake>>().ok_or_else(missing)?.clone(),
             id,
-            sender: head.extensions.get::<ClientConnection>().ok_or_else(missing)?.sender(),
+            sender: caller.sender(),
             if_match: head.headers.get(IF_MATCH).map(text).map(version).transpose()?,
             wait,
         })

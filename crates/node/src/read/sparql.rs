@@ -30,7 +30,10 @@ use super::{
     parameters::{Parameters, header},
     stream, update,
 };
-use crate::{Node, http::Problem};
+use crate::{
+    Node,
+    http::{Problem, QueryTimer},
+};
 
 const DESCRIPTION: &str = r#"@prefix sd: <http://www.w3.org/ns/sparql-service-description#> .
 @prefix formats: <http://www.w3.org/ns/formats/> .
@@ -63,11 +66,21 @@ pub(super) async fn endpoint(
             _ => Ok(([(CONTENT_TYPE, "text/turtle")], DESCRIPTION).into_response()),
         };
     };
-    let answer = |reading| answer(node.clone(), reading, &head, text.clone(), &parameters);
-    let mut confirmed = pin!(open(&node, parameters.version));
+    let timer = QueryTimer::start(&node);
+    Ok(timer.until_sent(answer_when_confirmed(&node, &head, text, &parameters).await?))
+}
+
+async fn answer_when_confirmed(
+    node: &Arc<Node>,
+    head: &Parts,
+    text: &str,
+    parameters: &Parameters,
+) -> Result<Response, Problem> {
+    let answer = |reading| answer(node.clone(), reading, head, text.to_owned(), parameters);
+    let mut confirmed = pin!(open(node, parameters.version));
     // Asking the leader takes as long as a look-up, so both are done at once. Nothing is sent until it has agreed.
     let local = node.consensus.is_ready().then(|| node.consensus.local());
-    let Some(guess) = local.and_then(|catalog| Reading::new(&node, &catalog, parameters.version).ok()) else {
+    let Some(guess) = local.and_then(|catalog| Reading::new(node, &catalog, parameters.version).ok()) else {
         return answer(confirmed.await?).await;
     };
     let guessed = guess.version;

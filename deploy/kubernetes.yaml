@@ -1,0 +1,111 @@
+# Four nodes on four machines, so that batches are taken while one is away. See "Containers" in docs/operations.md.
+apiVersion: v1
+kind: Service
+metadata:
+  name: tessera
+spec:
+  selector: { app: tessera }
+  ports: [{ name: http, port: 7400 }]
+---
+# Gives each pod a name. Nodes must find each other before any is ready.
+apiVersion: v1
+kind: Service
+metadata:
+  name: tessera-nodes
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: { app: tessera }
+  ports: [{ name: http, port: 7400 }]
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: tessera
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: { app: tessera }
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: tessera
+spec:
+  replicas: 4
+  serviceName: tessera-nodes
+  # No node becomes ready alone.
+  podManagementPolicy: Parallel
+  selector:
+    matchLabels: { app: tessera }
+  template:
+    metadata:
+      labels: { app: tessera }
+    spec:
+      # A pod counts as a machine when copies are placed, so two must not share one.
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: { app: tessera }
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      securityContext:
+        runAsNonRoot: true
+        fsGroup: 10001
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: { type: RuntimeDefault }
+      containers:
+        - name: tessera
+          image: tessera # as you have pushed it
+          env:
+            - name: POD
+              valueFrom:
+                fieldRef: { fieldPath: metadata.name }
+            - { name: TESSERA_ADVERTISE, value: "$(POD).tessera-nodes:7400" }
+            - name: TESSERA_SEEDS
+              value: tessera-0.tessera-nodes:7400,tessera-1.tessera-nodes:7400,tessera-2.tessera-nodes:7400
+            - { name: TESSERA_SECRET_FILE, value: /etc/tessera/secret }
+            - { name: TESSERA_LOG_JSON, value: "true" }
+            # Without a limit on the CPU, it would count all the machine's cores.
+            - name: TESSERA_WORKERS
+              valueFrom:
+                resourceFieldRef: { resource: requests.cpu }
+          ports: [{ name: http, containerPort: 7400 }]
+          readinessProbe:
+            httpGet: { path: /readyz, port: http }
+            periodSeconds: 2
+            timeoutSeconds: 5
+          # The port opens before the node has read its disk, so a start may take long.
+          startupProbe:
+            httpGet: { path: /healthz, port: http }
+            periodSeconds: 2
+            failureThreshold: 300
+          livenessProbe:
+            httpGet: { path: /healthz, port: http }
+            timeoutSeconds: 10
+            failureThreshold: 6
+          resources:
+            requests: { cpu: "4", memory: 16Gi }
+            limits: { memory: 16Gi }
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: { drop: [ALL] }
+          volumeMounts:
+            - { name: data, mountPath: /var/lib/tessera }
+            - { name: secret, mountPath: /etc/tessera, readOnly: true }
+            - { name: tmp, mountPath: /tmp }
+      volumes:
+        - name: secret
+          secret: { secretName: tessera }
+        - name: tmp
+          emptyDir: {}
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: { storage: 100Gi }
