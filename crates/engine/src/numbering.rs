@@ -11,28 +11,55 @@ use tessera_rdf::{Chunk, Interner, Kind, Operation, Terms};
 use tessera_store::{Dictionary, Id, Layout, Segment};
 
 use crate::{
-    exchange::{Address, Channel, Delivery, Exchange, Item, Payload, hand_over},
+    exchange::{Address, Channel, Delivery, Exchange, Outbox, Payload},
     job::Error,
     plan::Constants,
     store::{Owned, Store},
 };
 
-/// Marks an id that is followed by that of its representative.
-const ALIASED: u64 = 1 << 63;
 /// What numbering a term takes beside its text.
 const TERM_BYTES: usize = 64;
 
 /// Terms that need ids, one to a line.
 pub(crate) const TERMS: Channel<Vec<u8>> = Channel::new("terms");
-const IDS: Channel<Vec<u64>> = Channel::new("ids");
+const IDS: Channel<Ids> = Channel::new("ids");
 
-impl Item for u64 {
-    fn encode(words: &mut Vec<Self>) -> Vec<u8> {
-        u8::encode(&mut words.iter().flat_map(|word| word.to_le_bytes()).collect())
+/// The answer to a message of terms. Their ids are all of one partition, and most are new and so consecutive.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Ids {
+    /// For each term, four times the step from the last one's sequence number to its own, plus its kind.
+    steps: Vec<i32>,
+    /// The positions of the terms that another represents, each with the id of that one.
+    representatives: Vec<(usize, Id)>,
+}
+
+impl Ids {
+    fn new(numbered: impl ExactSizeIterator<Item = Numbered>) -> Self {
+        let (mut last, mut representatives) = (0, Vec::new());
+        let step = |(position, (id, representative)): (usize, Numbered)| {
+            if id != representative {
+                representatives.push((position, representative));
+            }
+            let sequence = id.sequence() as i32;
+            4 * (sequence - mem::replace(&mut last, sequence)) + id.kind() as i32
+        };
+        Self { steps: numbered.enumerate().map(step).collect(), representatives }
     }
 
-    fn decode(bytes: &[u8]) -> Vec<Self> {
-        u8::decode(bytes).as_chunks().0.iter().map(|&word| Self::from_le_bytes(word)).collect()
+    fn numbered(self, partition: usize) -> impl Iterator<Item = Numbered> {
+        let (mut sequence, mut representatives) = (0, self.representatives.into_iter().peekable());
+        self.steps.into_iter().enumerate().map(move |(position, step)| {
+            sequence += step >> 2;
+            let kind = [Kind::Iri, Kind::Blank, Kind::Literal][step as usize % 4];
+            let id = Id::new(kind, partition, sequence as u32);
+            (id, representatives.next_if(|it| it.0 == position).map_or(id, |it| it.1))
+        })
+    }
+}
+
+impl Payload for Ids {
+    fn bytes(&self) -> usize {
+        size_of_val(&self.steps[..]) + size_of_val(&self.representatives[..])
     }
 }
 
@@ -71,12 +98,16 @@ pub(crate) fn number<I: Fn() -> Result<Option<Chunk>, Error>>(
     exchange: &mut Exchange,
     work: &mut u64,
 ) -> Result<impl Iterator<Item = NumberedChunk> + use<I>, Error> {
-    let mut requests = Requests { by_partition: vec![Vec::new(); store.layout.partitions], bytes: 0 };
-    let of_rules =
-        requests.push(Chunk { terms: constants.terms(), ..Chunk::default() }, &store.layout, exchange);
+    let mut requests = Outbox::new(TERMS, exchange);
+    let of_rules = request(
+        &mut requests,
+        Chunk { terms: constants.terms(), ..Chunk::default() },
+        &store.layout,
+        exchange,
+    );
     let mut waiting = Vec::new();
     while let Some(chunk) = input()? {
-        waiting.push(requests.push(chunk, &store.layout, exchange));
+        waiting.push(request(&mut requests, chunk, &store.layout, exchange));
     }
     requests.flush(exchange);
     drop(requests);
@@ -85,6 +116,8 @@ pub(crate) fn number<I: Fn() -> Result<Option<Chunk>, Error>>(
     for place in 0..store.partitions.len() {
         let mut requests =
             inbox.take(TERMS, Address::Partition(store.partitions[place].stored.index)).into_iter();
+        let text_bytes = requests.as_slice().iter().map(|request| request.items).sum::<usize>();
+        distinct.reserve_text(text_bytes.min(exchange.budget.portion_bytes));
         // In portions, since one partition's terms may be more than fit.
         while requests.len() > 0 {
             *work += answer_some(place, &mut requests, &mut distinct, store, exchange) as u64;
@@ -93,51 +126,39 @@ pub(crate) fn number<I: Fn() -> Result<Option<Chunk>, Error>>(
     }
 
     let mut inbox = exchange.receive_all();
-    let answers = |partition| Answers::new(inbox.take(IDS, Address::Partition(partition)));
+    let answers = |partition| {
+        let messages = inbox.take(IDS, Address::Partition(partition));
+        messages.into_iter().flat_map(move |message| message.open().numbered(partition))
+    };
     let mut answers: Vec<_> = (0..store.layout.partitions).map(answers).collect();
     let ids = of_rules.open().with_ids(&mut answers).ids;
     constants.set(ids.into_iter().map(|(_, representative)| representative).collect());
     Ok(waiting.into_iter().map(move |chunk| chunk.open().with_ids(&mut answers)))
 }
 
-/// Terms that are about to go to their owners.
-struct Requests {
-    by_partition: Vec<Vec<u8>>,
-    bytes: usize,
-}
-
-impl Requests {
-    /// Sends the chunk's terms to their owners, and keeps the rest within the worker's budget.
-    fn push(&mut self, chunk: Chunk, layout: &Layout, exchange: &mut Exchange) -> Delivery<Waiting> {
-        let request = |term: &[u8]| {
-            let partition = layout.partition_of(term);
-            self.by_partition[partition].extend_from_slice(term);
-            self.by_partition[partition].push(b'\n');
-            partition as u16
-        };
-        let owners = chunk.terms.iter().map(request).collect();
-        // Each position is written and read as four bytes, of which the next overlaps those that are not needed.
-        let (positions, width) = (chunk.triples.as_flattened(), position_bytes(chunk.terms.len()));
-        let mut triples = vec![0; width * positions.len() + 4];
-        for (index, position) in positions.iter().enumerate() {
-            triples[width * index..][..4].copy_from_slice(&position.to_le_bytes());
-        }
-        self.bytes += chunk.terms.text_bytes();
-        if self.bytes >= exchange.budget.wave_bytes {
-            self.flush(exchange);
-        }
-        exchange.keep(Waiting { owners, triples, operations: chunk.operations, position: chunk.position })
+/// Sends the chunk's terms to their owners, and keeps the rest within the worker's budget.
+fn request(
+    requests: &mut Outbox<u8>,
+    chunk: Chunk,
+    layout: &Layout,
+    exchange: &mut Exchange,
+) -> Delivery<Waiting> {
+    let request = |term: &[u8]| {
+        let partition = layout.partition_of(term);
+        requests.append(exchange, partition, |lines| {
+            lines.extend_from_slice(term);
+            lines.push(b'\n');
+        });
+        partition as u16
+    };
+    let owners = chunk.terms.iter().map(request).collect();
+    // Each position is written and read as four bytes, of which the next overlaps those that are not needed.
+    let (positions, width) = (chunk.triples.as_flattened(), position_bytes(chunk.terms.len()));
+    let mut triples = vec![0; width * positions.len() + 4];
+    for (index, position) in positions.iter().enumerate() {
+        triples[width * index..][..4].copy_from_slice(&position.to_le_bytes());
     }
-
-    fn flush(&mut self, exchange: &mut Exchange) {
-        let share = exchange.budget.wave_bytes / self.by_partition.len();
-        for (partition, lines) in
-            self.by_partition.iter_mut().enumerate().filter(|(_, lines)| !lines.is_empty())
-        {
-            exchange.send(TERMS, Address::Partition(partition), hand_over(lines, share));
-        }
-        self.bytes = 0;
-    }
+    exchange.keep(Waiting { owners, triples, operations: chunk.operations, position: chunk.position })
 }
 
 /// Answers as many requests to the partition at `place` as fit the budget. Returns how many terms they had.
@@ -154,23 +175,14 @@ fn answer_some(
     while held_bytes(distinct.terms(), asked) < exchange.budget.portion_bytes
         && let Some(request) = waiting.next()
     {
-        let (from, lines, mut start) = (request.from, request.open(), 0);
-        let positions = memchr::memchr_iter(b'\n', &lines)
-            .map(|end| distinct.intern(&lines[mem::replace(&mut start, end + 1)..end]));
-        let positions: Vec<u32> = positions.collect();
+        let (from, positions) = (request.from, distinct.intern_lines(&request.open()));
         asked += positions.len();
         requests.push((from, positions));
     }
     let numbered = number_terms(place, distinct.terms(), store);
     for (from, positions) in requests {
-        let mut words = Vec::with_capacity(positions.len());
-        for position in positions {
-            match numbered[position as usize] {
-                (id, representative) if id == representative => words.push(id.bits()),
-                (id, representative) => words.extend([id.bits() | ALIASED, representative.bits()]),
-            }
-        }
-        exchange.send_to_worker(from, IDS, Address::Partition(store.partitions[place].stored.index), words);
+        let ids = Ids::new(positions.into_iter().map(|position| numbered[position as usize]));
+        exchange.send_to_worker(from, IDS, Address::Partition(store.partitions[place].stored.index), ids);
     }
     asked
 }
@@ -201,31 +213,8 @@ fn number_terms(place: usize, terms: &Terms, store: &mut Store) -> Vec<Numbered>
     numbered
 }
 
-/// The ids that one partition sent back, opened a message at a time.
-struct Answers {
-    messages: vec::IntoIter<Delivery<Vec<u64>>>,
-    words: vec::IntoIter<u64>,
-}
-
-impl Answers {
-    fn new(messages: Vec<Delivery<Vec<u64>>>) -> Self {
-        Self { messages: messages.into_iter(), words: vec::IntoIter::default() }
-    }
-
-    #[inline]
-    fn next(&mut self) -> Numbered {
-        if self.words.len() == 0 {
-            self.words = self.messages.next().expect("an answer to each request").open().into_iter();
-        }
-        let id = self.words.next().expect("an id for each term");
-        let representative =
-            if id & ALIASED == 0 { id } else { self.words.next().expect("a representative") };
-        (Id::from_bits(id), Id::from_bits(representative))
-    }
-}
-
 impl Waiting {
-    fn with_ids(self, answers: &mut [Answers]) -> NumberedChunk {
+    fn with_ids(self, answers: &mut [impl Iterator<Item = Numbered>]) -> NumberedChunk {
         let Self { owners, triples, operations, position } = self;
         let width = position_bytes(owners.len());
         let at = |index: usize| {
@@ -234,7 +223,10 @@ impl Waiting {
         };
         let triples =
             (0..(triples.len() - 4) / width / 3).map(|n| [at(3 * n), at(3 * n + 1), at(3 * n + 2)]).collect();
-        let ids = owners.into_iter().map(|owner| answers[usize::from(owner)].next()).collect();
+        let ids = owners
+            .into_iter()
+            .map(|owner| answers[usize::from(owner)].next().expect("an id for each term"))
+            .collect();
         NumberedChunk { ids, chunk: Chunk { terms: Terms::default(), triples, operations, position } }
     }
 }

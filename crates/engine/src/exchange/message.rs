@@ -117,6 +117,8 @@ impl Item for u8 {
     }
 }
 
+impl Item for u64 {}
+
 impl Item for Id {}
 
 impl<A: Item, B: Item> Item for (A, B) {}

@@ -34,7 +34,7 @@ use self::{
 pub(crate) use self::{
     inbox::{Delivery, Inbox},
     message::{Address, Channel, Item, Payload, decode, encode},
-    outbox::{Outbox, hand_over},
+    outbox::Outbox,
     router::route,
     tally::Votes,
     transport::Envelope,

@@ -5,28 +5,38 @@ use std::mem;
 use super::{Address, Channel, Exchange, Item};
 
 /// Items on their way out through one channel. It must be flushed before the next barrier.
+///
+/// A list leaves when it has its share of a wave. So lists are all of one size however skewed the items are, and need
+/// neither to grow nor to be copied.
 pub(crate) struct Outbox<T> {
     channel: Channel<Vec<T>>,
     /// One list for each partition, and then one for everyone. Empty until the first item comes.
     lists: Vec<Vec<T>>,
-    held: usize,
-    held_max: usize,
+    share: usize,
 }
 
 impl<T: Item> Outbox<T> {
     pub fn new(channel: Channel<Vec<T>>, exchange: &Exchange) -> Self {
-        Self { channel, lists: Vec::new(), held: 0, held_max: exchange.budget.wave_bytes / size_of::<T>() }
+        let share = exchange.budget.wave_bytes / size_of::<T>() / exchange.job.owners.len();
+        Self { channel, lists: Vec::new(), share }
     }
 
     #[inline]
     pub fn push(&mut self, exchange: &mut Exchange, partition: usize, item: T) {
+        self.append(exchange, partition, |list| list.push(item));
+    }
+
+    /// Has `add` append some items, which stay together in one message.
+    #[inline]
+    pub fn append(&mut self, exchange: &mut Exchange, partition: usize, add: impl FnOnce(&mut Vec<T>)) {
         if self.lists.is_empty() {
             self.lists.resize_with(exchange.job.owners.len() + 1, Vec::new);
         }
-        self.lists[partition].push(item);
-        self.held += 1;
-        if self.held >= self.held_max {
-            self.flush(exchange);
+        let list = &mut self.lists[partition];
+        add(list);
+        // What is added at once should seldom overshoot the room.
+        if list.len() >= self.share - self.share / 32 {
+            self.send(exchange, partition, self.share);
         }
     }
 
@@ -34,14 +44,19 @@ impl<T: Item> Outbox<T> {
         self.push(exchange, exchange.job.owners.len(), item);
     }
 
-    #[cold]
     pub fn flush(&mut self, exchange: &mut Exchange) {
-        let partitions = exchange.job.owners.len();
-        let addresses = (0..partitions).map(Address::Partition).chain([Address::Everyone]);
-        for (address, items) in addresses.zip(&mut self.lists).filter(|(_, items)| !items.is_empty()) {
-            exchange.send(self.channel, address, hand_over(items, self.held_max / partitions));
+        (0..self.lists.len()).for_each(|list| self.send(exchange, list, 0));
+    }
+
+    /// Sends a list, and begins the next with `room` for so many items.
+    #[cold]
+    fn send(&mut self, exchange: &mut Exchange, list: usize, room: usize) {
+        let mut items = mem::replace(&mut self.lists[list], Vec::with_capacity(room));
+        let address = if list + 1 < self.lists.len() { Address::Partition(list) } else { Address::Everyone };
+        if !items.is_empty() {
+            items.shrink_to_fit();
+            exchange.send(self.channel, address, items);
         }
-        self.held = 0;
     }
 }
 
@@ -64,22 +79,10 @@ impl Exchange<'_> {
     }
 }
 
-/// Empties a buffer that is usually filled to `share`. A copy takes no more memory than it needs, and the buffer
-/// need not grow again. But one that has grown far beyond its share must not be kept.
-pub(crate) fn hand_over<T: Copy>(buffer: &mut Vec<T>, share: usize) -> Vec<T> {
-    if buffer.capacity() > 4 * share {
-        buffer.shrink_to_fit();
-        return mem::take(buffer);
-    }
-    let contents = buffer.clone();
-    buffer.clear();
-    contents
-}
-
 impl<T> Drop for Outbox<T> {
     fn drop(&mut self) {
         assert!(
-            self.held == 0 || std::thread::panicking(),
+            self.lists.iter().all(Vec::is_empty) || std::thread::panicking(),
             "{} were left unsent",
             std::any::type_name::<T>()
         );
