@@ -17,6 +17,7 @@ use crate::{
     exchange::{Address, Channel, Exchange, Payload},
     plan::Step,
     sets::{Packer, Set, Sets},
+    sort::sort_by_bits,
 };
 
 const IDS_PER_CELL: usize = 3;
@@ -129,7 +130,7 @@ pub(super) fn unpack_set(step: &Step, group: &[u128], sets: &Sets, values: &mut 
 pub(super) fn sort(cells: &mut Vec<u128>, width: usize) {
     match width {
         1 => {
-            cells.sort_unstable();
+            sort_by_bits(cells, |&cell| cell);
             cells.dedup();
         }
         2 => {
