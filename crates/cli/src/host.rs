@@ -36,7 +36,7 @@ pub fn memory_budget_bytes() -> u64 {
     system.total_memory().min(limit) / 4 * 3
 }
 
-/// Starts this process anew with an allocator that keeps little to itself if the budget is small, or much if there is none.
+/// Starts this process anew with an allocator that keeps little to itself if the budget is small, or else much.
 ///
 /// By default it keeps what was freed for a second, and takes huge pages for each thread. That is faster,
 /// and costs several hundred megabytes. Keeping it for longer is faster still. It reads its settings before `main`.
@@ -45,9 +45,8 @@ pub fn fit_allocator(budget_bytes: Option<u64>) -> io::Result<()> {
     const FRUGAL: [(&str, &str); 2] = [("MIMALLOC_PURGE_DELAY", "10"), ("MIMALLOC_ALLOW_THP", "0")];
     let settings = match budget_bytes {
         _ if FRUGAL.iter().any(|(name, _)| std::env::var_os(name).is_some()) => return Ok(()),
-        Some(SMALL_BYTES..) => return Ok(()),
-        Some(_) => FRUGAL.to_vec(),
-        None => vec![("MIMALLOC_PURGE_DELAY", "10000")],
+        Some(..SMALL_BYTES) => FRUGAL.to_vec(),
+        _ => vec![("MIMALLOC_PURGE_DELAY", "10000")],
     };
     Err(Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).envs(settings).exec())
 }

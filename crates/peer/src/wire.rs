@@ -3,6 +3,7 @@
 use std::io;
 use std::time::Duration;
 
+use postcard::ser_flavors::Size;
 use serde::Serialize;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -91,10 +92,11 @@ pub(crate) async fn handshake(
 
 /// A frame: the length of the encoded message, then the message.
 pub(crate) fn encode_frame(message: &impl Serialize) -> io::Result<Vec<u8>> {
-    let mut frame = postcard::to_io(message, vec![0; 4]).map_err(io::Error::other)?;
-    let length = bounded(frame.len() - 4)? as u32;
-    frame[..4].copy_from_slice(&length.to_be_bytes());
-    Ok(frame)
+    // A frame that grew would copy the parts of files in it, and into fresh memory.
+    let length = postcard::serialize_with_flavor(message, Size::default()).map_err(io::Error::other)?;
+    let mut frame = Vec::with_capacity(4 + bounded(length)?);
+    frame.extend((length as u32).to_be_bytes());
+    postcard::to_io(message, frame).map_err(io::Error::other)
 }
 
 pub(crate) async fn write(connection: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {

@@ -43,6 +43,8 @@ use crate::job::{Budget, Job};
 
 /// A timestamp is the exchange, followed by this many bits for the wave.
 const WAVE_BITS: u32 = 28;
+/// So much for other processes leaves before its wave is full. Then the network is busy while the workers are.
+const OUTBOUND_BYTES_MAX: usize = 1 << 20;
 /// How often a waiting worker looks whether another of its process has failed.
 const ABANDON_CHECK: Duration = Duration::from_millis(50);
 
@@ -77,6 +79,8 @@ pub(crate) struct Exchange<'a> {
     /// The next wave, by recipient.
     wave: Vec<Vec<Message>>,
     wave_bytes: usize,
+    /// How much of it waits here for other processes.
+    outbound_bytes: usize,
     buffer: SpillBuffer<'a>,
     /// This exchange and the next, which a faster worker may already have begun.
     open: [(Inbox, Tally); 2],
@@ -110,6 +114,7 @@ impl<'a> Exchange<'a> {
             number: 0,
             wave: (0..workers).map(|_| Vec::new()).collect(),
             wave_bytes: 0,
+            outbound_bytes: 0,
             buffer: SpillBuffer::new(&job.tuning.scratch, budget.inbox_bytes),
             open: [(); 2].map(|()| (Inbox::default(), Tally::new(workers))),
             traffic: Traffic::default(),
@@ -194,6 +199,7 @@ impl<'a> Exchange<'a> {
     fn enqueue(&mut self, to: usize, message: Message) {
         if !self.is_local(to) {
             self.traffic.bytes_shipped += message.body.bytes() as u64;
+            self.outbound_bytes += message.body.bytes();
         }
         self.wave_bytes += message.body.bytes();
         self.wave[to].push(message);
@@ -202,10 +208,12 @@ impl<'a> Exchange<'a> {
             assert_eq!(next >> WAVE_BITS, self.number, "too many waves in one exchange");
             self.ship(None, next);
             self.wait_for(next.saturating_sub(self.budget.waves_ahead));
+        } else if self.outbound_bytes >= OUTBOUND_BYTES_MAX {
+            self.ship(None, self.outward.time());
         }
     }
 
-    /// Sends the wave, and moves on to the time `next`.
+    /// Sends what there is of the wave, and moves on to the time `next`.
     fn ship(&mut self, votes: Option<Votes>, next: u64) {
         let mut envelopes = Vec::new();
         for (to, messages) in self.wave.iter_mut().map(mem::take).enumerate() {
@@ -214,8 +222,11 @@ impl<'a> Exchange<'a> {
                 envelopes.push(Envelope { from: self.index, to, exchange: self.number, messages, closing });
             }
         }
+        if next > self.outward.time() {
+            self.wave_bytes = 0;
+        }
         self.outward.send(envelopes, |envelope| if self.inward.is_some() { 0 } else { envelope.to }, next);
-        self.wave_bytes = 0;
+        self.outbound_bytes = 0;
     }
 
     /// Takes in what arrives until nothing before `time` can.

@@ -75,8 +75,9 @@ impl Member {
             while let Some(chunk) = chunks.next().await {
                 let chunk = chunk.expect("reading does not panic");
                 let (position, chunk) = chunk.map_err(|error| Fault::Lacks(error.to_string()))?;
-                chunks_wanted.recv().await;
+                // One ahead, so that no worker waits for the pipe.
                 self.order(Order::Chunk(position, chunk));
+                chunks_wanted.recv().await;
             }
         }
         Ok(())
