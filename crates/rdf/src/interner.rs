@@ -1,7 +1,7 @@
 //! Numbers distinct terms in the order in which they first appear.
 //!
-//! The table is our own so that the slots of many terms can be fetched before the first is needed. A partition's terms
-//! are far more than a core's cache holds, and waiting for memory was most of the cost.
+//! The table is our own so that the slots of many terms can be fetched before the first is needed. The terms of a chunk or
+//! a partition are more than a core's cache holds, and waiting for memory was most of the cost.
 
 use std::{hint::black_box, mem};
 
@@ -9,7 +9,7 @@ use crate::{Terms, term_hash};
 
 const SLOTS_MIN: usize = 64;
 /// How many terms wait for memory together.
-const TERMS_AT_ONCE: usize = 32;
+pub(crate) const TERMS_AT_ONCE: usize = 48;
 
 /// Half of a term's hash, which spares reading its text when the table grows, and one more than its position.
 #[derive(Clone, Copy, Debug, Default)]
@@ -33,17 +33,26 @@ impl Default for Interner {
     }
 }
 
-/// The upper half of the hash picks the partition, so within a partition only the lower varies.
-#[inline]
-fn tag_of(term: &[u8]) -> u32 {
-    term_hash(term) as u32
+/// A term that is ready to be looked up.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Tagged<'a> {
+    pub text: &'a [u8],
+    tag: u32,
+}
+
+impl<'a> Tagged<'a> {
+    #[inline]
+    pub fn new(text: &'a [u8]) -> Self {
+        // The upper half of the hash picks the partition, so within a partition only the lower varies.
+        Self { text, tag: term_hash(text) as u32 }
+    }
 }
 
 impl Interner {
     /// The position of `term`, which is added if it is new.
     #[inline]
     pub fn intern(&mut self, term: &[u8]) -> u32 {
-        self.intern_if(term, |_| true).expect("every term is admitted")
+        self.intern_if(Tagged::new(term), |_| true).expect("every term is admitted")
     }
 
     /// The same for terms that each end in a line feed, and quicker when the table is large.
@@ -51,36 +60,33 @@ impl Interner {
         let mut start = 0;
         let terms =
             memchr::memchr_iter(b'\n', lines).map(|end| &lines[mem::replace(&mut start, end + 1)..end]);
-        let terms = Vec::from_iter(terms.map(|term| (term, tag_of(term))));
+        let terms = Vec::from_iter(terms.map(Tagged::new));
         let mut positions = Vec::with_capacity(terms.len());
         for terms in terms.chunks(TERMS_AT_ONCE) {
-            self.fetch(terms);
-            positions.extend(terms.iter().filter_map(|&(term, tag)| self.find_or_add(term, tag, |_| true)));
+            self.prefetch(terms.iter());
+            positions.extend(terms.iter().filter_map(|&term| self.intern_if(term, |_| true)));
         }
         positions
     }
 
-    /// The position of `term`. If it is new, it is added only if `admit` says so.
+    /// Brings into the cache the first slot of up to [`TERMS_AT_ONCE`] terms, and the text that each is likely to be compared with.
     #[inline]
-    pub(crate) fn intern_if(&mut self, term: &[u8], admit: impl FnOnce(&[u8]) -> bool) -> Option<u32> {
-        self.find_or_add(term, tag_of(term), admit)
-    }
-
-    /// Brings into the cache the first slot of each term, and the text that it is likely to be compared with.
-    fn fetch(&self, terms: &[(&[u8], u32)]) {
+    pub(crate) fn prefetch<'a>(&self, terms: impl Iterator<Item = &'a Tagged<'a>>) {
         let (mut likely, mut count) = ([0; TERMS_AT_ONCE], 0);
         // Free of branches, which would each wait for their miss.
-        for &(_, tag) in terms {
+        terms.for_each(|&Tagged { tag, .. }| {
             let slot = self.slots[tag as usize & (self.slots.len() - 1)];
             likely[count] = slot.number as usize;
             count += usize::from((slot.tag == tag) & (slot.number > 0));
-        }
+        });
         let last_bytes = likely[..count].iter().map(|number| self.terms.get(number - 1).last());
         black_box(last_bytes.flatten().fold(0, |all, byte| all | byte));
     }
 
+    /// The position of `term`. If it is new, it is added only if `admit` says so.
     #[inline]
-    fn find_or_add(&mut self, term: &[u8], tag: u32, admit: impl FnOnce(&[u8]) -> bool) -> Option<u32> {
+    pub(crate) fn intern_if(&mut self, term: Tagged, admit: impl FnOnce(&[u8]) -> bool) -> Option<u32> {
+        let Tagged { text: term, tag } = term;
         let place =
             self.probe(tag, |slot| slot.tag == tag && self.terms.get(slot.number as usize - 1) == term);
         if let Some(position) = self.slots[place].number.checked_sub(1) {
@@ -148,7 +154,10 @@ fn terms_keep_the_position_of_their_first_appearance() {
     let mut interner = Interner::default();
     assert!(interner.intern_lines(&lines).into_iter().eq((0..300_000).chain(0..200_000)));
     assert!((0..300_000).all(|number| interner.intern(&term(number)) == number));
-    assert_eq!((interner.intern_if(b"<new>", |_| false), interner.terms().len()), (None, 300_000));
+    assert_eq!(
+        (interner.intern_if(Tagged::new(b"<new>"), |_| false), interner.terms().len()),
+        (None, 300_000)
+    );
     interner.clear();
     assert_eq!(interner.intern(&term(7)), 0);
 }

@@ -9,11 +9,13 @@ mod patch;
 mod plain;
 
 use std::io::{BufRead, Read};
+use std::mem;
 
 use memchr::{memchr, memrchr};
 use oxrdf::{GraphName, Quad, TermRef};
 use oxttl::{NQuadsParser, NTriplesParser, TurtleSyntaxError};
 
+use crate::interner::{TERMS_AT_ONCE, Tagged};
 use crate::text::write_text;
 use crate::{Action, BYTE_ORDER_MARK, Chunk, ChunkBuilder, Error, Format, LINE_BYTES_MAX, Scope};
 
@@ -26,26 +28,20 @@ pub fn parse(
     mut on_bad_line: impl FnMut(Error) -> Result<(), Error>,
 ) -> Result<Chunk, Error> {
     let mut parser = Parser::new(format, scope);
-    let mut lines_before = 0;
-    let mut take = |line: &[u8]| {
-        lines_before += 1;
-        parser.line(line).or_else(|error| on_bad_line(error.after_lines(lines_before - 1)))
-    };
     let mut straddling = Vec::new();
     loop {
         // Whole lines are parsed where they lie, and only the one across the buffer's end is copied.
-        let buffer = text.fill_buf()?;
-        let mut start = 0;
-        for end in memchr::memchr_iter(b'\n', buffer) {
-            take(&buffer[start..end])?;
-            start = end + 1;
-        }
+        let (buffer, mut start) = (text.fill_buf()?, 0);
+        let lines =
+            memchr::memchr_iter(b'\n', buffer).map(|end| &buffer[mem::replace(&mut start, end + 1)..end]);
+        parser.lines(lines, &mut on_bad_line)?;
         text.consume(start);
         straddling.clear();
         if finish_line(&mut text, &mut straddling)? == 0 {
             return Ok(parser.chunk.finish());
         }
-        take(straddling.strip_suffix(b"\n").unwrap_or(&straddling))?;
+        parser
+            .lines([straddling.strip_suffix(b"\n").unwrap_or(&straddling)].into_iter(), &mut on_bad_line)?;
     }
 }
 
@@ -75,15 +71,58 @@ struct Parser<'a> {
     /// The last graph name that was found valid.
     graph: Vec<u8>,
     scratch: Vec<u8>,
+    lines_before: u64,
+}
+
+/// The parts of a line, of which only the graph has been checked.
+struct Words<'l> {
+    terms: [Tagged<'l>; 3],
+    graph: Option<&'l [u8]>,
+    repeats_subject: bool,
 }
 
 impl<'a> Parser<'a> {
     fn new(format: Format, scope: &'a Scope) -> Self {
         let (chunk, graph, scratch) = Default::default();
-        Self { format, scope, chunk, graph, scratch }
+        Self { format, scope, chunk, graph, scratch, lines_before: 0 }
     }
 
-    #[inline]
+    /// Cuts several lines before it takes any, so that their terms wait for memory together.
+    fn lines<'l>(
+        &mut self,
+        mut lines: impl Iterator<Item = &'l [u8]>,
+        on_bad_line: &mut impl FnMut(Error) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let mut batch = Vec::new();
+        // The subject of the line above, as it was cut and as it was taken.
+        let (mut subject, mut position) = (None, None);
+        loop {
+            for line in lines.by_ref().take(TERMS_AT_ONCE / 3) {
+                let may_be_plain = self.format != Format::Patch && line.len() <= LINE_BYTES_MAX;
+                let words = if may_be_plain { self.cut(line, subject) } else { None };
+                subject = words.as_ref().map(|words| words.terms[0]);
+                batch.push((line, words));
+            }
+            if batch.is_empty() {
+                return Ok(());
+            }
+            // Predicates are few, and stay in the cache.
+            let terms = batch
+                .iter()
+                .flat_map(|(_, words)| words)
+                .flat_map(|words| [&words.terms[0], &words.terms[2]]);
+            self.chunk.terms.prefetch(terms);
+            for (line, words) in &batch {
+                position = words.as_ref().and_then(|words| self.take(Action::Add, words, position));
+                if position.is_none() {
+                    self.line(line).or_else(|error| on_bad_line(error.after_lines(self.lines_before)))?;
+                }
+                self.lines_before += 1;
+            }
+            batch.clear();
+        }
+    }
+
     fn line(&mut self, line: &[u8]) -> Result<(), Error> {
         if line.len() > LINE_BYTES_MAX {
             return Err(Error::syntax(1, 1, format!("the line is longer than {} MiB", LINE_BYTES_MAX >> 20)));
@@ -94,7 +133,7 @@ impl<'a> Parser<'a> {
             // A carriage return ends a row too.
             return line.split(|&byte| byte == b'\r').try_for_each(|row| self.row(row));
         }
-        self.plain_line(Action::Add, line).map_or_else(|| self.any_line(Action::Add, line), Ok)
+        self.any_line(Action::Add, line)
     }
 
     fn row(&mut self, row: &[u8]) -> Result<(), Error> {
@@ -112,38 +151,42 @@ impl<'a> Parser<'a> {
     }
 
     /// Takes the line's triple, unless the line needs the full parser.
-    #[inline]
     fn plain_line(&mut self, action: Action, line: &[u8]) -> Option<()> {
+        let words = self.cut(line, None)?;
+        self.take(action, &words, None).map(drop)
+    }
+
+    /// Cuts a line at its spaces, unless it plainly needs the full parser. Most lines repeat the subject `above`.
+    #[inline(always)]
+    fn cut<'l>(&mut self, line: &'l [u8], above: Option<Tagged<'l>>) -> Option<Words<'l>> {
         let line = line.strip_suffix(b".").or_else(|| line.strip_suffix(b".\r"))?;
         let line = line.strip_suffix(b" ").unwrap_or(line);
-        let (subject, rest) = match self.subject_above(line) {
-            Some(found) => found,
-            None => {
-                let (subject, rest) = first_word(line).filter(|(word, _)| !word.starts_with(b"\""))?;
-                (self.term(subject)?, rest)
-            }
+        let repeated = above.filter(|it| line.get(it.text.len()) == Some(&b' ') && line.starts_with(it.text));
+        let subject = match repeated {
+            Some(subject) => subject,
+            None => Tagged::new(first_word(line).filter(|(word, _)| !word.starts_with(b"\""))?.0),
         };
-        let (predicate, rest) = first_word(rest).filter(|(word, _)| word.starts_with(b"<"))?;
+        let (predicate, rest) =
+            first_word(&line[subject.text.len() + 1..]).filter(|(word, _)| word.starts_with(b"<"))?;
         let (object, graph) =
             if self.format == Format::NTriples { (rest, None) } else { self.split_graph(rest) };
-        let triple = [subject, self.term(predicate)?, self.term(plain::without_xsd_string(object))?];
-        self.chunk.push_positions(action, graph.or(self.scope.default_graph()), triple);
-        Some(())
+        let terms = [subject, Tagged::new(predicate), Tagged::new(plain::without_xsd_string(object))];
+        Some(Words { terms, graph, repeats_subject: repeated.is_some() })
     }
 
-    /// If `line` starts with the IRI that the last triple started with: its position, and what follows it.
-    #[inline]
-    fn subject_above<'l>(&self, line: &'l [u8]) -> Option<(u32, &'l [u8])> {
-        let subject = self.chunk.triples.last()?[0];
-        let text = self.chunk.terms.terms().get(subject as usize);
-        // A blank node's stored label is not the one that the file uses for it.
-        let same = line.get(text.len()) == Some(&b' ') && text[0] == b'<' && line.starts_with(text);
-        same.then(|| (subject, &line[text.len() + 1..]))
+    /// Takes a triple if its terms are canonical, and returns its subject's position, which may be known from the line `above`.
+    #[inline(always)]
+    fn take(&mut self, action: Action, words: &Words, above: Option<u32>) -> Option<u32> {
+        let [subject, predicate, object] = words.terms;
+        let subject = above.filter(|_| words.repeats_subject).or_else(|| self.term(subject))?;
+        let triple = [subject, self.term(predicate)?, self.term(object)?];
+        self.chunk.push_positions(action, words.graph.or(self.scope.default_graph()), triple);
+        Some(subject)
     }
 
     #[inline]
-    fn term(&mut self, word: &[u8]) -> Option<u32> {
-        let Some(label) = word.strip_prefix(b"_:") else {
+    fn term(&mut self, word: Tagged) -> Option<u32> {
+        let Some(label) = word.text.strip_prefix(b"_:") else {
             return self.chunk.terms.intern_if(word, plain::is_iri_or_literal);
         };
         plain::is_label(label).then(|| self.blank_node(label))
