@@ -22,6 +22,12 @@ pub enum Error {
     /// A query or an update could not be evaluated.
     #[error(transparent)]
     Query(#[from] QueryError),
+    /// What was asked for does not exist yet.
+    #[error("{0}")]
+    NotFound(String),
+    /// It has existed, and is not kept.
+    #[error("{0}")]
+    Gone(String),
     /// A disk, the network or another node failed, or was busy. Trying again may help.
     #[error("{0}")]
     Unavailable(String),
@@ -49,7 +55,7 @@ impl Error {
     pub(crate) fn is_rejection(&self) -> bool {
         match self {
             Self::Refused(refusal) => !refusal.retry_may_help(),
-            Self::BadInput { .. } => true,
+            Self::BadInput { .. } | Self::NotFound(_) | Self::Gone(_) => true,
             Self::Query(error) => matches!(
                 error,
                 QueryError::BadQuery(_) | QueryError::OverLimit(_) | QueryError::Unwritable(_)

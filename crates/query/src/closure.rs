@@ -13,7 +13,7 @@ use tessera_store::{Entry, Id, Layout, Order, Partition, Span};
 use crate::{
     CliqueCache, LocalShards, Reply, Request, Shards,
     error::Result,
-    recent::{Glances, Recent, TERM_BYTES_MAX},
+    recent::{Prefetch, Recent, TERM_BYTES_MAX},
     shards::expect_reply,
     statistics::Estimate,
 };
@@ -22,7 +22,7 @@ const CLIQUE_CACHE_BYTES: u64 = 64 << 20;
 const NAMES_BYTES_MAX: usize = 32 << 20;
 const TERMS_CACHED: usize = 1 << 15;
 /// A query with more constants than this is not a small one.
-const GLANCES_MAX: usize = 32;
+const PREFETCHED_PATTERNS_MAX: usize = 32;
 
 /// A graph that can be read out of the stored triples. In each, a term has a *key*: the id under which its
 /// triples are found.
@@ -167,7 +167,7 @@ impl Closure {
             }
         }
         let aliases_as = if patterns.is_empty() { None } else { self.aliases_as(view)? };
-        let glance = |&[subject, predicate, object]: &[Option<usize>; 3], positions: &[usize]| {
+        let to_prefetch = |&[subject, predicate, object]: &[Option<usize>; 3], positions: &[usize]| {
             let (term, order) = subject.zip(Some(Order::BySubject)).or(object.zip(Some(Order::ByObject)))?;
             // A predicate that is new to this reader is too late for this query.
             let predicate = match predicate {
@@ -177,14 +177,17 @@ impl Closure {
             Some((positions.binary_search(&term).ok()?, order, predicate))
         };
         let request = |(owner, (terms, positions)): (usize, (Terms, Vec<usize>))| {
-            let patterns =
-                patterns.iter().take(GLANCES_MAX).filter_map(|it| glance(it, &positions)).collect();
-            ((owner, Request::Ids(terms, Glances { view, aliases_as, patterns })), positions)
+            let patterns = patterns
+                .iter()
+                .take(PREFETCHED_PATTERNS_MAX)
+                .filter_map(|it| to_prefetch(it, &positions))
+                .collect();
+            ((owner, Request::Ids(terms, Prefetch { view, aliases_as, patterns })), positions)
         };
         let (requests, positions): (Vec<_>, Vec<_>) = wanted.into_iter().map(request).unzip();
         for (positions, reply) in positions.into_iter().zip(self.ask(requests)?) {
-            let (ids, glimpses) = expect_reply!(reply, Reply::Ids(ids, glimpses) => (ids, glimpses));
-            glimpses.into_iter().for_each(|glimpse| self.memory.recent.note_matches(view, glimpse));
+            let (ids, prefetched) = expect_reply!(reply, Reply::Ids(ids, prefetched) => (ids, prefetched));
+            prefetched.into_iter().for_each(|matches| self.memory.recent.note_matches(view, matches));
             for (position, ids) in positions.into_iter().zip(ids) {
                 found[position] = ids;
                 if caches && terms[position].len() <= TERM_BYTES_MAX {

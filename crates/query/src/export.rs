@@ -88,7 +88,7 @@ impl Closure {
     /// The number of lines that [`Closure::export`] would write.
     pub fn count(&self, form: Form) -> Result<u64> {
         if form == Form::Canonical {
-            return self.census().map(|(facts, aliases)| facts + aliases);
+            return self.stored_counts().map(|(facts, aliases)| facts + aliases);
         }
         let everything =
             Counting { view: View::Expanded, predicate: None, by: None, is_exact: true, largest: None };

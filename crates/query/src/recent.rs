@@ -24,7 +24,7 @@ const TEXTS_KEPT: usize = 1 << 14;
 
 /// Patterns that an owner is to match as soon as it has the ids of some terms.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Glances {
+pub struct Prefetch {
     pub(crate) view: View,
     /// The predicate under which the records of cliques show, if they do.
     pub(crate) aliases_as: Option<Id>,
@@ -34,7 +34,7 @@ pub struct Glances {
 
 /// All the matches of a pattern that has one end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Glimpse {
+pub struct Prefetched {
     pub(crate) pattern: [Option<Id>; 3],
     pub(crate) triples: Vec<[Id; 3]>,
 }
@@ -52,7 +52,7 @@ impl Recent {
         Self { matches: Cache::new(PATTERNS_KEPT), texts: Cache::new(TEXTS_KEPT) }
     }
 
-    pub fn note_matches(&self, view: View, Glimpse { pattern, triples }: Glimpse) {
+    pub fn note_matches(&self, view: View, Prefetched { pattern, triples }: Prefetched) {
         self.matches.insert((view, pattern), triples.into());
     }
 

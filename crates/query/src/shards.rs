@@ -11,9 +11,9 @@ use crate::{
     graphs::{QuadPage, QuadRequest},
     labels::{LabelsPage, LabelsRequest},
     names::Texts,
-    recent::{Glances, Glimpse},
+    recent::{Prefetch, Prefetched},
     search::{Page, PageRequest},
-    sparql::Sieve,
+    sparql::PushedFilter,
     statistics::Estimate,
     totals::{TotalsPage, TotalsRequest},
 };
@@ -28,7 +28,7 @@ pub trait Shards: Send + Sync {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
     /// The ids of some terms, and the matches of some patterns with them, if they are few and here.
-    Ids(Terms, Glances),
+    Ids(Terms, Prefetch),
     /// The representatives of some terms.
     Representatives(Vec<Id>),
     /// For some representatives, one more than their aliases here, which is all of them unless it is a hub.
@@ -38,7 +38,7 @@ pub enum Request {
     /// The text of some terms, and which of them a view names by their cliques; as many as fit so many bytes.
     Texts(View, Vec<Id>, usize),
     /// Which of some terms pass a test, as a view names them.
-    Sift(View, Sieve, Vec<Id>),
+    Filter(View, PushedFilter, Vec<Id>),
     /// The first page of some entries.
     Scan(Order, Span),
     /// The same by subject, but only those that are live and are not in the version of this number, which has the
@@ -55,7 +55,7 @@ pub enum Request {
     /// The sizes of some graphs, among a page of the quads from this triple on.
     GraphSizes(GraphSizes, Entry),
     /// How many live triples there are.
-    Census,
+    StoredCounts,
     /// How many triples each predicate has, and which cliques are largest.
     Survey,
     /// How many triples the first few objects of a predicate have.
@@ -84,7 +84,7 @@ impl Request {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
     /// For each term that the closure has, its id and its representative.
-    Ids(Vec<Option<(Id, Id)>>, Vec<Glimpse>),
+    Ids(Vec<Option<(Id, Id)>>, Vec<Prefetched>),
     /// One for each term.
     Representatives(Vec<Id>),
     /// One for each representative.
@@ -94,7 +94,7 @@ pub enum Reply {
     /// Those that fit.
     Texts(Texts),
     /// The verdict on the terms that are alone in their cliques, and not too long together.
-    Sift(Vec<(Id, bool)>),
+    Filter(Vec<(Id, bool)>),
     /// The entries, live or not, and what is left of the span.
     Scan(Vec<Entry>, Span),
     /// In order.
@@ -108,7 +108,7 @@ pub enum Reply {
     /// The counts, and where to go on if there is more.
     GraphSizes(GraphSizes, Option<Entry>),
     /// Counts for the subjects of this partition.
-    Census {
+    StoredCounts {
         /// The triples whose predicate is an IRI.
         visible: u64,
         /// The terms that another one represents.
@@ -139,19 +139,19 @@ impl Reply {
     /// About how many entries and terms the owner had to look at.
     pub fn work(&self) -> usize {
         match self {
-            Self::Ids(items, glimpses) => {
-                items.len() + glimpses.iter().map(|it| it.triples.len()).sum::<usize>()
+            Self::Ids(items, prefetched) => {
+                items.len() + prefetched.iter().map(|it| it.triples.len()).sum::<usize>()
             }
             Self::Representatives(items) | Self::Predicates(items) => items.len(),
             Self::Sizes(items) => items.len(),
             Self::HubAliases(items) | Self::CountByObject(items) => items.len(),
             Self::Texts((_, items)) => items.len(),
-            Self::Sift(items) => items.len(),
+            Self::Filter(items) => items.len(),
             Self::Scan(items, _) | Self::Lacking(items) => items.len(),
             Self::Values(counts, values) => counts.len() + values.len(),
             Self::GraphSizes(counted, _) => counted.sizes.values().sum::<u64>() as usize,
             Self::Terms(terms) => terms.len(),
-            Self::Census { .. } | Self::Estimate(_) => 1,
+            Self::StoredCounts { .. } | Self::Estimate(_) => 1,
             Self::Survey(survey) => survey.triples.len() + survey.aliases.len(),
             Self::Search(page) => page.work,
             Self::Quads(page) => page.work,

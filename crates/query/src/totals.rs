@@ -152,7 +152,7 @@ impl Closure {
             by.map_or((Sum::Entries, Order::BySubject), |order| (Sum::EntriesByKey, order)),
             Arc::default(),
         )?;
-        if view != View::Expanded || !is_exact || self.census()?.1 == 0 {
+        if view != View::Expanded || !is_exact || self.stored_counts()?.1 == 0 {
             return Ok(());
         }
         let of_cliques: &[_] = match by {
@@ -214,10 +214,10 @@ impl Closure {
     }
 
     /// How many stored triples users see, and how many terms another one represents.
-    pub(crate) fn census(&self) -> Result<(u64, u64)> {
-        let requests = self.all_partitions().into_iter().map(|partition| (partition, Request::Census));
+    pub(crate) fn stored_counts(&self) -> Result<(u64, u64)> {
+        let requests = self.all_partitions().into_iter().map(|partition| (partition, Request::StoredCounts));
         Ok(self.ask(requests.collect())?.into_iter().fold((0, 0), |(triples, terms), reply| {
-            expect_reply!(reply, Reply::Census { visible, aliases } => (triples + visible, terms + aliases))
+            expect_reply!(reply, Reply::StoredCounts { visible, aliases } => (triples + visible, terms + aliases))
         }))
     }
 

@@ -29,7 +29,6 @@ pub(crate) use self::audit::Caller;
 pub(crate) use self::metrics::QueryTimer;
 pub use self::problem::Problem;
 pub(crate) use self::server::{serve, tls_acceptor};
-pub(crate) use self::status::find_version;
 use crate::Node;
 
 pub(crate) fn routes() -> Router<Arc<Node>> {

@@ -123,6 +123,8 @@ fn status_of(error: &Error) -> StatusCode {
         Error::Query(QueryError::OverLimit(_)) => StatusCode::UNPROCESSABLE_ENTITY,
         Error::Query(QueryError::Unwritable(_)) => StatusCode::NOT_ACCEPTABLE,
         Error::Query(_) | Error::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
+        Error::NotFound(_) => StatusCode::NOT_FOUND,
+        Error::Gone(_) => StatusCode::GONE,
         Error::Internal(_) => StatusCode::INTERNAL_SERVER_ERROR,
     }
 }

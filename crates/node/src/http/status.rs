@@ -6,10 +6,10 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, State};
 use tessera_api::{Changes, NodeStatus, Status, Version};
-use tessera_catalog::{Catalog, Health, NodeId, Refusal, Rules};
+use tessera_catalog::{Catalog, Health, NodeId, Rules};
 
 use super::Problem;
-use crate::Node;
+use crate::{Node, read::find_version};
 
 /// Ready means caught up, with its files checked, and in touch with a quorum at this moment. The chunks that it came
 /// back without have been copied again too, so that an operator may go on to the next disk.
@@ -95,22 +95,6 @@ pub(super) async fn version(
     Path(number): Path<u64>,
 ) -> Result<Json<Version>, Problem> {
     record(&*node.catalog().await?, Some(number))
-}
-
-/// The record of the version that a client asks for, by default the latest.
-pub(crate) fn find_version(
-    catalog: &Catalog,
-    number: Option<u64>,
-) -> Result<&tessera_catalog::Version, Problem> {
-    let Some(number) = number else {
-        return if catalog.is_restoring() { Err(Refusal::Restoring.into()) } else { Ok(catalog.latest()) };
-    };
-    catalog.version(number).ok_or_else(|| match &catalog.restore {
-        Some(restore) if number <= restore.last_seen => Problem::gone(format!(
-            "version {number} is not in the backup that this cluster was restored from"
-        )),
-        _ => Problem::not_found(format!("version {number} has not been published")),
-    })
 }
 
 fn record(catalog: &Catalog, number: Option<u64>) -> Result<Json<Version>, Problem> {

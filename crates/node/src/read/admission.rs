@@ -22,7 +22,7 @@ use tokio::{
 };
 
 use super::{Reading, owner::Weight, stream::QUEUED_BYTES_MAX};
-use crate::{Config, Node, http::Problem};
+use crate::{Config, Node};
 
 /// Each has a thread, which mostly waits for the network.
 const LOOK_UPS_MAX: usize = 128;
@@ -73,23 +73,26 @@ impl Admission {
         acquire(&self.turns[weight as usize]).await
     }
 
-    pub async fn look_up(&self) -> Result<Permit, Problem> {
+    pub async fn look_up(&self) -> Result<Permit, Error> {
         timeout(QUEUE_TIME_MAX, acquire(&self.look_ups))
             .await
-            .map_err(|_| Problem::retry("too many queries at once"))
+            .map_err(|_| Error::Unavailable("too many queries at once".into()))
     }
 
-    pub async fn export(&self) -> Result<Permit, Problem> {
+    pub async fn export(&self) -> Result<Permit, Error> {
         timeout(QUEUE_TIME_MAX, acquire(&self.exports))
             .await
-            .map_err(|_| Problem::retry("too many exports at once"))
+            .map_err(|_| Error::Unavailable("too many exports at once".into()))
     }
 
     /// One permit for each thread that an export may have: at most `wanted`, and half of those that are free.
-    pub async fn export_threads(&self, wanted: usize) -> Result<Permit, Problem> {
+    pub async fn export_threads(&self, wanted: usize) -> Result<Permit, Error> {
         let threads = (self.export_threads.available_permits() / 2).clamp(1, wanted);
         let permits = timeout(QUEUE_TIME_MAX, self.export_threads.clone().acquire_many_owned(threads as u32));
-        Ok(permits.await.map_err(|_| Problem::retry("too many exports at once"))?.expect("nobody closes it"))
+        Ok(permits
+            .await
+            .map_err(|_| Error::Unavailable("too many exports at once".into()))?
+            .expect("nobody closes it"))
     }
 
     pub fn are_heavy_queries_waiting(&self) -> bool {
@@ -101,10 +104,10 @@ impl Admission {
         AUDITS_MAX - self.audits.available_permits()
     }
 
-    pub async fn audit(&self) -> Result<Permit, Problem> {
+    pub async fn audit(&self) -> Result<Permit, Error> {
         timeout(QUEUE_TIME_MAX, acquire(&self.audits))
             .await
-            .map_err(|_| Problem::retry("too many audits at once"))
+            .map_err(|_| Error::Unavailable("too many audits at once".into()))
     }
 }
 

@@ -15,7 +15,7 @@ use tessera_query::{Closure, Comparison};
 use tessera_rules::RuleSet;
 
 use super::open;
-use crate::{Node, http::Problem};
+use crate::{Error, Node};
 
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 /// Also limits how many changed cliques are followed up before what was removed is estimated instead.
@@ -43,7 +43,7 @@ fn unnoted(catalog: &Catalog) -> Option<(u64, u64)> {
     kept.find(|(_, report)| report.changes.is_none()).map(|(run, report)| (*run, report.version))
 }
 
-async fn note(node: &Arc<Node>, catalog: &Catalog, run: u64, version: u64) -> Result<(), Problem> {
+async fn note(node: &Arc<Node>, catalog: &Catalog, run: u64, version: u64) -> Result<(), Error> {
     let since = catalog.closures.range(..version).next_back().map_or(0, |(since, _)| *since);
     let (earlier, later) = (open(node, Some(since)).await?, open(node, Some(version)).await?);
     earlier.mark_heavy();
@@ -51,7 +51,7 @@ async fn note(node: &Arc<Node>, catalog: &Catalog, run: u64, version: u64) -> Re
     let same_ids = catalog.have_same_ids(since, version);
     let _stop = earlier.replicas.cancelled.clone().drop_guard();
     let names_bytes = node.config.memory().export_names().min(NAMES_BYTES_MAX) as usize;
-    let rules = RuleSet::parse(catalog.rules_of(&catalog.versions[&version])).map_err(Problem::internal)?;
+    let rules = RuleSet::parse(catalog.rules_of(&catalog.versions[&version])).map_err(Error::internal)?;
     let labels = BTreeSet::from_iter(rules.rules.iter().map(|rule| rule.name.clone()));
     let compare = move |later: &Closure| {
         let [earlier, later] = [&earlier.closure, later].map(|closure| closure.naming_within(names_bytes));
@@ -71,7 +71,7 @@ async fn note(node: &Arc<Node>, catalog: &Catalog, run: u64, version: u64) -> Re
         discount(&mut changes.contradictions, counts.clone(), key);
     }
     let changes = serde_json::to_string(&changes).expect("changes are JSON");
-    Ok(node.propose(Command::NoteChanges { run, changes, contradictions }).await.map(drop)?)
+    node.propose(Command::NoteChanges { run, changes, contradictions }).await.map(drop)
 }
 
 /// Takes as many contradictions for old as the version before had, given only its `counts`.

@@ -72,7 +72,7 @@ pub(super) async fn changes(
 
 async fn open_named(node: &Arc<Node>, version: &str) -> Result<Reading, Problem> {
     let unknown = |_| Problem::not_found(format!("{version} is neither a version number nor `latest`"));
-    open(node, (version != "latest").then(|| version.parse()).transpose().map_err(unknown)?).await
+    Ok(open(node, (version != "latest").then(|| version.parse()).transpose().map_err(unknown)?).await?)
 }
 
 /// Answers, in the name of the first of `readings`, with what `write` makes of them on so many threads.

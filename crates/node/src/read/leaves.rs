@@ -19,11 +19,12 @@ use tessera_proof::{
     Fact,
     sources::{Mention, Summary, Wanted, earliest_in_force},
 };
+use tessera_query::Error;
 use tessera_rdf::Chunk;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::owner::Weight;
-use crate::{Node, files::FileError, http::Problem, priority::in_background};
+use crate::{Node, files::FileError, priority::in_background};
 
 const TIME_MAX: Duration = Duration::from_secs(3600);
 /// Summaries must not take the last of a disk.
@@ -59,7 +60,7 @@ pub(super) async fn batches(
     node: &Node,
     version: u64,
     facts: Arc<[Fact]>,
-) -> Result<HashMap<Fact, String>, Problem> {
+) -> Result<HashMap<Fact, String>, Error> {
     if facts.is_empty() {
         return Ok(HashMap::new());
     }
@@ -70,7 +71,7 @@ pub(super) async fn batches(
     let only_adds = chunks.iter().all(|(batch, _)| catalog.batches[*batch].source.kind == BatchKind::Add);
     for (position, &(batch, file)) in chunks.iter().enumerate() {
         let holder = finder(&catalog, file)
-            .ok_or_else(|| Problem::retry(format!("no node that is up has all of batch {batch}")))?;
+            .ok_or_else(|| Error::Unavailable(format!("no node that is up has all of batch {batch}")))?;
         let (positions, files) = shares.entry(holder).or_default();
         positions.push(position);
         files.push(file);
@@ -80,8 +81,12 @@ pub(super) async fn batches(
         let call = node.network.call(&catalog.nodes[&holder].profile.address, &request, TIME_MAX);
         Ok::<_, FileError>(positions.into_iter().zip(node.while_up(holder, call).await???))
     });
-    let mut found: Vec<_> =
-        try_join_all(searches).await.map_err(Problem::retry)?.into_iter().flatten().collect();
+    let mut found: Vec<_> = try_join_all(searches)
+        .await
+        .map_err(|it| Error::Unavailable(it.to_string()))?
+        .into_iter()
+        .flatten()
+        .collect();
     found.sort_by_key(|&(position, _)| position);
     let mentions =
         found.into_iter().flat_map(|(position, mentions)| repeat(chunks[position].0).zip(mentions));
@@ -92,9 +97,9 @@ pub(super) async fn batches(
 }
 
 /// After a purge the batches no longer have what an earlier version asserted.
-pub(super) fn check_kept(catalog: &Catalog, version: u64) -> Result<(), Problem> {
+pub(super) fn check_kept(catalog: &Catalog, version: u64) -> Result<(), Error> {
     if (1..catalog.last_purge.version).contains(&version) {
-        return Err(Problem::retry(Refusal::VersionDropped(version)));
+        return Err(Error::Unavailable(Refusal::VersionDropped(version).to_string()));
     }
     Ok(())
 }

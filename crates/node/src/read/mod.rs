@@ -27,16 +27,12 @@ use axum::{
     routing::{get, post},
 };
 use parking_lot::Mutex;
-use tessera_catalog::Catalog;
-use tessera_query::{AliasCounts, CliqueCache, Closure, Error, LocalShards, Reply};
+use tessera_catalog::{Catalog, Refusal};
+use tessera_query::{AliasCounts, CliqueCache, Closure, LocalShards, Reply};
 use tessera_store::{Layout, Partition};
 
 use self::shards::{Replicas, Routes};
-use crate::{
-    Config, Node,
-    http::{Problem, find_version},
-    priority::in_background,
-};
+use crate::{Config, Error, Node, priority::in_background};
 
 const WARM_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
@@ -133,7 +129,7 @@ pub struct Reading {
 }
 
 /// Opens `version`, or the latest that any client can have seen.
-pub async fn open(node: &Arc<Node>, version: Option<u64>) -> Result<Reading, Problem> {
+pub async fn open(node: &Arc<Node>, version: Option<u64>) -> Result<Reading, Error> {
     let catalog = match version {
         Some(_) => node.consensus.read().await?,
         None => node.consensus.read_latest_version().await?,
@@ -142,10 +138,26 @@ pub async fn open(node: &Arc<Node>, version: Option<u64>) -> Result<Reading, Pro
     Reading::new(node, &catalog, version)
 }
 
+/// The record of the version that a client asks for, by default the latest.
+pub(crate) fn find_version(
+    catalog: &Catalog,
+    number: Option<u64>,
+) -> Result<&tessera_catalog::Version, Error> {
+    let Some(number) = number else {
+        return if catalog.is_restoring() { Err(Refusal::Restoring.into()) } else { Ok(catalog.latest()) };
+    };
+    catalog.version(number).ok_or_else(|| match &catalog.restore {
+        Some(restore) if number <= restore.last_seen => {
+            Error::Gone(format!("version {number} is not in the backup that this cluster was restored from"))
+        }
+        _ => Error::NotFound(format!("version {number} has not been published")),
+    })
+}
+
 impl Reading {
-    fn new(node: &Arc<Node>, catalog: &Catalog, version: Option<u64>) -> Result<Self, Problem> {
+    fn new(node: &Arc<Node>, catalog: &Catalog, version: Option<u64>) -> Result<Self, Error> {
         let number = find_version(catalog, version)?.version;
-        let dropped = || Problem::gone(format!("version {number} has been dropped"));
+        let dropped = || Error::Gone(format!("version {number} has been dropped"));
         let version = node.reads.version(catalog, number).ok_or_else(dropped)?;
         let replicas = Arc::new(Replicas::new(node.clone(), version.clone()));
         Ok(Self { version: number, closure: version.read_through(replicas.clone()), replicas })
@@ -159,11 +171,11 @@ impl Reading {
     /// Runs blocking `work` on the contents, yielding to look-ups. Dropping the future stops it at its next look-up.
     async fn run<T: Send + 'static>(
         self,
-        work: impl FnOnce(&Closure) -> Result<T, Error> + Send + 'static,
-    ) -> Result<T, Problem> {
+        work: impl FnOnce(&Closure) -> Result<T, tessera_query::Error> + Send + 'static,
+    ) -> Result<T, Error> {
         let _stop = self.replicas.cancelled.clone().drop_guard();
         let work = move || in_background(move || work(&self.closure));
-        Ok(tokio::task::spawn_blocking(work).await.map_err(Problem::internal)??)
+        Ok(tokio::task::spawn_blocking(work).await.map_err(Error::internal)??)
     }
 }
 

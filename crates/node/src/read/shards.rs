@@ -99,7 +99,7 @@ pub(super) struct Replicas {
 }
 
 /// One request on its way.
-struct Errand {
+struct Task {
     request: Arc<(usize, Request)>,
     reply: Option<Reply>,
     asked: Vec<NodeId>,
@@ -139,13 +139,12 @@ impl Replicas {
         if are_long {
             patience.slow = patience.slow.max(LONG_IS_SLOW_AFTER);
         }
-        let errand =
-            |request| Errand { request: Arc::new(request), reply: None, asked: Vec::new(), awaited: 0 };
-        let mut errands: Vec<Errand> = requests.into_iter().map(errand).collect();
+        let task = |request| Task { request: Arc::new(request), reply: None, asked: Vec::new(), awaited: 0 };
+        let mut tasks: Vec<Task> = requests.into_iter().map(task).collect();
         let (started, mut calls) = (Instant::now(), FuturesUnordered::new());
         let (mut overdue_at, mut awaited_max, mut tries) = (started + patience.slow, 0, 0);
         let mut trouble = "no node that is up holds it".to_owned();
-        while let Some(open) = errands.iter().find(|errand| errand.reply.is_none()) {
+        while let Some(open) = tasks.iter().find(|task| task.reply.is_none()) {
             let (routes, partition, version) = (self.routes()?, open.request.0, self.version.number);
             let is_lost =
                 || routes.catalog.is_any_lost(&routes.catalog.closures[&version].partitions[partition]);
@@ -156,8 +155,8 @@ impl Replicas {
                     "cannot read partition {partition} of version {version}: {trouble}"
                 )));
             }
-            for ((server, _), positions) in self.assign(&routes, &mut errands, awaited_max) {
-                let requests = positions.iter().map(|&position| errands[position].request.clone()).collect();
+            for ((server, _), positions) in self.assign(&routes, &mut tasks, awaited_max) {
+                let requests = positions.iter().map(|&position| tasks[position].request.clone()).collect();
                 let ask = Ask { version: self.version.number, weight, requests };
                 let address = routes.catalog.nodes[&server].profile.address.clone();
                 let replies = call(self.node.clone(), address, ask, patience.limit);
@@ -170,22 +169,22 @@ impl Replicas {
             awaited_max = 0;
             if calls.is_empty() {
                 sleep(RETRY_AFTER).await;
-                errands.iter_mut().for_each(|errand| errand.asked.clear());
+                tasks.iter_mut().for_each(|task| task.asked.clear());
                 tries += 1;
                 continue;
             }
             tokio::select! {
                 Some((server, positions, replies)) = calls.next() => {
-                    if let Err(why) = deliver(&mut errands, &positions, replies) {
+                    if let Err(why) = deliver(&mut tasks, &positions, replies) {
                         self.suspect([server]);
                         trouble = format!("{}: {why}", routes.catalog.name(server));
                     }
                 }
                 () = sleep_until(overdue_at) => {
-                    let open = errands.iter().filter(|errand| errand.reply.is_none());
-                    self.suspect(open.filter_map(|errand| errand.asked.first().copied()));
+                    let open = tasks.iter().filter(|task| task.reply.is_none());
+                    self.suspect(open.filter_map(|task| task.asked.first().copied()));
                     (overdue_at, awaited_max) = (Instant::now() + patience.slow * 4, usize::MAX);
-                    errands.iter_mut().filter(|errand| errand.awaited == 0).for_each(|errand| errand.asked.clear());
+                    tasks.iter_mut().filter(|task| task.awaited == 0).for_each(|task| task.asked.clear());
                 }
             }
         }
@@ -193,15 +192,15 @@ impl Replicas {
         if weight == Weight::Light && !calls.is_empty() {
             self.runtime.spawn(calls.count());
         }
-        Ok(errands.into_iter().filter_map(|errand| errand.reply).collect())
+        Ok(tasks.into_iter().filter_map(|task| task.reply).collect())
     }
 
-    /// Picks one more server for each open errand that awaits no more than `awaited_max` replies. Returns the errands of
+    /// Picks one more server for each open task that awaits no more than `awaited_max` replies. Returns the tasks of
     /// each call. Long ones are dealt out to as many calls as a server has threads for, and this node is not preferred for them.
     fn assign(
         &self,
         routes: &Routes,
-        errands: &mut [Errand],
+        tasks: &mut [Task],
         awaited_max: usize,
     ) -> BTreeMap<(NodeId, usize), Vec<usize>> {
         let (mut assigned, mut dealt) = (BTreeMap::<_, Vec<usize>>::new(), HashMap::<NodeId, usize>::new());
@@ -214,15 +213,14 @@ impl Replicas {
             |server| slow.contains(&server) || suspects.get(&server).is_some_and(|&until| until > now);
         let owed = self.node.reads.owed.replies();
         let nearness = |server| (Some(server) != me, owed.get(&server).copied().unwrap_or(0));
-        for (position, errand) in errands.iter_mut().enumerate() {
-            if errand.reply.is_none() && errand.awaited <= awaited_max {
-                let is_long = errand.request.1.is_long();
+        for (position, task) in tasks.iter_mut().enumerate() {
+            if task.reply.is_none() && task.awaited <= awaited_max {
+                let is_long = task.request.1.is_long();
                 let rank = |&server: &NodeId| (is_avoided(server), (!is_long).then(|| nearness(server)));
-                let servers = routes.servers(self.version.number, errand.request.0).iter().copied();
-                if let Some(server) = servers.filter(|server| !errand.asked.contains(server)).min_by_key(rank)
-                {
-                    errand.asked.push(server);
-                    errand.awaited += 1;
+                let servers = routes.servers(self.version.number, task.request.0).iter().copied();
+                if let Some(server) = servers.filter(|server| !task.asked.contains(server)).min_by_key(rank) {
+                    task.asked.push(server);
+                    task.awaited += 1;
                     let dealt = dealt.entry(server).or_default();
                     *dealt += usize::from(is_long);
                     let threads = heavy_turns(routes.catalog.nodes[&server].profile.workers as usize);
@@ -267,16 +265,12 @@ async fn call(node: Arc<Node>, address: String, ask: Ask, time_limit: Duration) 
 }
 
 /// Files the replies of one call. Fails if any is missing.
-fn deliver(
-    errands: &mut [Errand],
-    positions: &[usize],
-    replies: Result<Replies, String>,
-) -> Result<(), String> {
-    positions.iter().for_each(|&position| errands[position].awaited -= 1);
+fn deliver(tasks: &mut [Task], positions: &[usize], replies: Result<Replies, String>) -> Result<(), String> {
+    positions.iter().for_each(|&position| tasks[position].awaited -= 1);
     let mut outcome = Ok(());
     for (&position, reply) in positions.iter().zip(replies?) {
         match reply {
-            Ok(reply) => errands[position].reply = Some(reply),
+            Ok(reply) => tasks[position].reply = Some(reply),
             Err(why) => outcome = Err(why),
         }
     }

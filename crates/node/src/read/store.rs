@@ -81,5 +81,5 @@ pub(super) async fn write(
 async fn exists(node: &Node, reading: Reading, graph: Option<String>) -> Result<bool, Problem> {
     let Some(iri) = graph else { return Ok(true) };
     let _permit = node.reads.admission.look_up().await?;
-    reading.run(move |closure| closure.has_named_graph(&iri)).await
+    Ok(reading.run(move |closure| closure.has_named_graph(&iri)).await?)
 }

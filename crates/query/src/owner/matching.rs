@@ -13,7 +13,7 @@ use super::{CliqueSizes, scanner::Scanner, texts};
 use crate::{
     View,
     names::Texts,
-    recent::{Glances, Glimpse, TERM_BYTES_MAX, UNASKED_MAX},
+    recent::{Prefetch, Prefetched, TERM_BYTES_MAX, UNASKED_MAX},
     search::{Binding, Found, Page, PageRequest, Search, route},
 };
 
@@ -23,21 +23,21 @@ const WORK_RANGE: (usize, usize) = (1 << 10, 1 << 16);
 /// A later pattern with more matches than this for one binding gets pages of its own.
 const FAN_OUT_MAX: usize = 256;
 
-/// The matches of those `glances` that have few, all of them here. `ids` are those of the request's terms.
-pub(super) fn glimpses(
+/// The matches of those patterns of `prefetch` that have few, all of them here. `ids` are those of the request's terms.
+pub(super) fn prefetched(
     layout: &Layout,
     partition: &Partition,
-    glances: &Glances,
+    prefetch: &Prefetch,
     ids: &[Option<(Id, Id)>],
-) -> Vec<Glimpse> {
-    let mut scanner = Scanner::new(partition, glances.view, glances.aliases_as);
-    let glimpse = |&(term, order, predicate): &(usize, Order, Option<Id>)| {
-        let key = Some(glances.view.likely_key(ids[term]?));
+) -> Vec<Prefetched> {
+    let mut scanner = Scanner::new(partition, prefetch.view, prefetch.aliases_as);
+    let matches = |&(term, order, predicate): &(usize, Order, Option<Id>)| {
+        let key = Some(prefetch.view.likely_key(ids[term]?));
         let pattern = if order == Order::BySubject { [key, predicate, None] } else { [None, predicate, key] };
         route(layout, pattern).0.filter(|&owner| owner == partition.index)?;
-        Some(Glimpse { pattern, triples: scanner.gather(order, pattern, UNASKED_MAX, &mut 0)? })
+        Some(Prefetched { pattern, triples: scanner.gather(order, pattern, UNASKED_MAX, &mut 0)? })
     };
-    glances.patterns.iter().filter_map(glimpse).collect()
+    prefetch.patterns.iter().filter_map(matches).collect()
 }
 
 pub(super) fn page(layout: &Layout, partition: &Partition, request: &PageRequest) -> Page {

@@ -36,13 +36,13 @@ pub fn answer(
     request: &Request,
 ) -> Result<Reply, tessera_store::Error> {
     guarded(|| match request {
-        Request::Ids(terms, glances) => {
+        Request::Ids(terms, prefetch) => {
             let ids = partition.ids(terms);
             let known: Vec<Id> = ids.iter().flatten().copied().collect();
             let mut representatives = partition.representatives(&known).into_iter();
             let ids = Vec::from_iter(ids.into_iter().map(|id| Some((id?, representatives.next()?))));
-            let glimpses = matching::glimpses(layout, partition, glances, &ids);
-            Reply::Ids(ids, glimpses)
+            let prefetched = matching::prefetched(layout, partition, prefetch, &ids);
+            Reply::Ids(ids, prefetched)
         }
         Request::Representatives(ids) => Reply::Representatives(partition.representatives(ids)),
         Request::Sizes(ids) if ids.len() > SIZES_LOOKED_UP_MAX => {
@@ -62,10 +62,10 @@ pub fn answer(
         Request::Texts(view, ids, bytes_max) => {
             Reply::Texts(texts(layout, partition, *view, ids, *bytes_max))
         }
-        Request::Sift(view, sieve, ids) => {
-            let (texts, terms) = texts(layout, partition, *view, ids, sieve.bytes_max);
-            let verdicts = terms.into_iter().zip(sieve.apply(texts.iter()));
-            Reply::Sift(
+        Request::Filter(view, pushed, ids) => {
+            let (texts, terms) = texts(layout, partition, *view, ids, pushed.bytes_max);
+            let verdicts = terms.into_iter().zip(pushed.apply(texts.iter()));
+            Reply::Filter(
                 verdicts
                     .filter(|((_, clique), _)| clique.is_none())
                     .map(|((id, _), passes)| (id, passes))
@@ -103,10 +103,10 @@ pub fn answer(
             Reply::Terms(terms)
         }
         Request::GraphSizes(sizes, start) => sizes.clone().count(partition, *start),
-        Request::Census => {
+        Request::StoredCounts => {
             let mut reader = partition.reader(Order::BySubject);
             let visible = reader.count(visible());
-            Reply::Census { visible, aliases: reader.count(Span::predicate(Id::ALIAS_OF)) }
+            Reply::StoredCounts { visible, aliases: reader.count(Span::predicate(Id::ALIAS_OF)) }
         }
         Request::Survey => Reply::Survey(Survey::of(layout, partition)),
         Request::CountByObject(predicate) => Reply::CountByObject(count_by_object(partition, *predicate)),

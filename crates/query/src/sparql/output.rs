@@ -175,10 +175,10 @@ fn has_distinct_rows(plan: &Plan) -> bool {
     plan.iter().all(|step| match step {
         Step::Match(_)
         | Step::MatchQuad(..)
-        | Step::Spell(_)
+        | Step::Decode(_)
         | Step::RequireIri(_)
         | Step::Filter(_)
-        | Step::Sift { .. } => true,
+        | Step::FilterAtOwners { .. } => true,
         Step::Source(Source::Distinct { .. }) => true,
         Step::Source(Source::Slice { input, .. }) => has_distinct_rows(input),
         _ => false,

@@ -11,8 +11,8 @@ use tessera_store::Id;
 use super::{
     dataset::Sources,
     function::{Aspect, Formula},
+    pushed_filter::PushedFilter,
     row::{Row, Term, Value, Var},
-    sieve::Sieve,
 };
 use crate::View;
 
@@ -85,15 +85,15 @@ pub(super) enum Step {
     Without(Plan),
     Filter(Computation),
     /// A filter on one variable, for the owners of its terms. `otherwise` does the same here.
-    Sift {
+    FilterAtOwners {
         variable: Var,
-        sieve: Sieve,
+        pushed: PushedFilter,
         otherwise: Plan,
     },
     Bind(Var, Computation),
     /// Replaces the keys of these variables by each of their terms.
-    Spell(Vec<Var>),
-    /// Drops the rows in which this spelled-out variable is no IRI.
+    Decode(Vec<Var>),
+    /// Drops the rows in which this decoded variable is no IRI.
     RequireIri(Var),
     /// Repeats each row as often as it counts.
     Repeat,
@@ -110,8 +110,8 @@ impl Step {
     pub fn only_reads(&self) -> Option<Vec<Var>> {
         let read = |input: &Input| if let Input::Read(variable, _) = input { Some(*variable) } else { None };
         match self {
-            Self::Spell(variables) => Some(variables.clone()),
-            Self::RequireIri(variable) | Self::Sift { variable, .. } => Some(vec![*variable]),
+            Self::Decode(variables) => Some(variables.clone()),
+            Self::RequireIri(variable) | Self::FilterAtOwners { variable, .. } => Some(vec![*variable]),
             Self::Filter(test) => test.inputs.iter().map(read).collect(),
             _ => None,
         }
@@ -311,13 +311,13 @@ impl Program {
             Step::Optional(plan) => return ("optionally".to_owned(), vec![plan]),
             Step::Without(plan) => return ("unless".to_owned(), vec![plan]),
             Step::Filter(test) => return (format!("filter {}", test.text), test.plans()),
-            Step::Sift { otherwise, .. } => {
+            Step::FilterAtOwners { otherwise, .. } => {
                 return ("at the owners of the terms, if they are many".to_owned(), vec![otherwise]);
             }
             Step::Bind(to, value) => {
                 return (format!("bind {} to {}", list(&[*to]), value.text), value.plans());
             }
-            Step::Spell(variables) => format!("fetch the terms of {}", list(variables)),
+            Step::Decode(variables) => format!("fetch the terms of {}", list(variables)),
             Step::RequireIri(variable) => format!("keep only IRIs for {}", list(&[*variable])),
             Step::Repeat => "take solutions one by one".to_owned(),
             Step::Forget { variables, .. } => format!("forget {}", list(variables)),

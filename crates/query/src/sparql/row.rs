@@ -70,11 +70,11 @@ impl Value {
         }
     }
 
-    /// The term of a value that has been spelled out, if it is bound.
+    /// The term of a value that has been decoded, if it is bound.
     pub fn term(&self) -> Option<&Term> {
         match self {
             Self::Unbound => None,
-            Self::Key(_) => unreachable!("the plan spells values out before it uses them"),
+            Self::Key(_) => unreachable!("the plan decodes values before it uses them"),
             Self::Term(term) => Some(term),
         }
     }

@@ -23,14 +23,14 @@ use crate::read::{
     open,
     owner::Weight,
 };
-use crate::{Node, http::Problem, priority::in_background};
+use crate::{Node, priority::in_background};
 
 pub(super) const SERVICE: &str = "read.audit";
 const CONSULT_TIME_MAX: Duration = Duration::from_secs(120);
 
 /// The first message. Each later one is a list of [`Check`]s, and each of those is answered with its findings.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Brief {
+pub(super) struct AuditSpec {
     pub id: u64,
     pub version: u64,
     /// For each partition.
@@ -62,7 +62,7 @@ pub(in crate::read) struct Audits(Mutex<HashMap<u64, Weak<Auditor>>>);
 
 struct Auditor {
     node: Arc<Node>,
-    brief: Brief,
+    spec: AuditSpec,
     reading: Reading,
     rules: RuleSet,
     tables: Tables,
@@ -84,14 +84,14 @@ pub(in crate::read) fn start(node: &Arc<Node>) {
 }
 
 async fn serve(node: Arc<Node>, Channel { mut sender, mut receiver }: Channel) -> Result<(), PeerError> {
-    let auditor = Auditor::new(&node, receiver.receive().await?).await.map_err(|problem| problem.to_string());
+    let auditor = Auditor::new(&node, receiver.receive().await?).await.map_err(|error| error.to_string());
     let _stop = auditor.as_ref().map(|auditor| auditor.reading.replicas.cancelled.clone().drop_guard());
     let mut checks: Vec<Check> = receiver.receive().await?;
     loop {
         let work = async {
             let check = |check| {
                 let auditor = auditor.clone();
-                async move { auditor?.check(check).await.map_err(|problem| problem.to_string()) }
+                async move { auditor?.check(check).await.map_err(|error| error.to_string()) }
             };
             let affordable =
                 if is_reasoning(&node) { 1 } else { node.config.memory().audit_checks() as usize };
@@ -125,24 +125,24 @@ async fn consult(node: Arc<Node>, Consult { audit, questions }: Consult) -> <Con
 }
 
 impl Auditor {
-    async fn new(node: &Arc<Node>, brief: Brief) -> Result<Arc<Self>, Problem> {
+    async fn new(node: &Arc<Node>, spec: AuditSpec) -> Result<Arc<Self>, crate::Error> {
         let _place = node.reads.admission.audit().await?;
-        let reading = open(node, Some(brief.version)).await?;
+        let reading = open(node, Some(spec.version)).await?;
         reading.replicas.weigh(Weight::Audit);
         let catalog = node.consensus.local();
-        let rules =
-            RuleSet::parse(catalog.rules_of(&catalog.versions[&brief.version])).map_err(Problem::internal)?;
+        let rules = RuleSet::parse(catalog.rules_of(&catalog.versions[&spec.version]))
+            .map_err(crate::Error::internal)?;
         let table_bytes = if is_reasoning(node) { 0 } else { node.config.memory().audit_tables() };
-        let tables = Tables::new(brief.owners.len(), table_bytes, node.config.data.clone());
+        let tables = Tables::new(spec.owners.len(), table_bytes, node.config.data.clone());
         let catalog = node.consensus.local();
-        let chunks = chunks(&catalog, brief.version);
+        let chunks = chunks(&catalog, spec.version);
         let removing =
             chunks.iter().enumerate().filter(|(_, (id, file))| catalog.batches[*id].may_remove_in(*file));
         let auditor = Arc::new(Self {
             positions: chunks.iter().map(|(_, file)| *file).zip(0..).collect(),
             removing: removing.map(|(position, (_, file))| (position, *file)).collect(),
             node: node.clone(),
-            brief,
+            spec,
             reading,
             rules,
             tables,
@@ -151,15 +151,15 @@ impl Auditor {
         });
         let mut audits = node.reads.audits.0.lock();
         audits.retain(|_, earlier| earlier.strong_count() > 0);
-        audits.insert(auditor.brief.id, Arc::downgrade(&auditor));
+        audits.insert(auditor.spec.id, Arc::downgrade(&auditor));
         Ok(auditor)
     }
 
-    async fn check(self: Arc<Self>, check: Check) -> Result<Findings, Problem> {
+    async fn check(self: Arc<Self>, check: Check) -> Result<Findings, crate::Error> {
         let work = move || {
-            let Self { reading, rules, tables, brief, .. } = &*self;
+            let Self { reading, rules, tables, spec, .. } = &*self;
             let audit =
-                Audit { closure: &reading.closure, rules, sample: brief.sample, tables, peers: &*self };
+                Audit { closure: &reading.closure, rules, sample: spec.sample, tables, peers: &*self };
             Ok(match check {
                 Check::Terms(partition) => audit.hash_terms(partition)?,
                 Check::Triples(partition) => audit.check_partition(partition)?,
@@ -172,7 +172,7 @@ impl Auditor {
                 }
             })
         };
-        tokio::task::spawn_blocking(|| in_background(work)).await.map_err(Problem::internal)?
+        tokio::task::spawn_blocking(|| in_background(work)).await.map_err(crate::Error::internal)?
     }
 }
 
@@ -181,12 +181,12 @@ impl Peers for Auditor {
         let mut answers = vec![Vec::new(); questions.len()];
         let mut shares = BTreeMap::<&str, (Vec<usize>, Vec<_>)>::new();
         for (position, question) in questions.into_iter().enumerate() {
-            let (positions, share) = shares.entry(&self.brief.owners[question.0]).or_default();
+            let (positions, share) = shares.entry(&self.spec.owners[question.0]).or_default();
             positions.push(position);
             share.push(question);
         }
         let calls = shares.into_iter().map(async |(address, (positions, questions))| {
-            let consult = Consult { audit: self.brief.id, questions };
+            let consult = Consult { audit: self.spec.id, questions };
             let reply = self.node.network.call(address, &consult, CONSULT_TIME_MAX).await;
             let reply = reply.unwrap_or_else(|error| Err(error.to_string()));
             Ok::<_, Error>(

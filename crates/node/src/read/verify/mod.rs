@@ -24,7 +24,7 @@ use tessera_peer::Channel;
 use tessera_proof::audit::Findings;
 use tokio::sync::watch;
 
-use self::auditor::{Brief, Check};
+use self::auditor::{AuditSpec, Check};
 use super::leaves::{self, chunks, holders_up};
 use super::open;
 use crate::{Node, files::FileError, http::Problem};
@@ -63,7 +63,8 @@ pub(super) async fn endpoint(
             Audit { node: node.clone(), catalog, closure, version, progress, findings: Mutex::default() };
         let found = audit.run(sample).await;
         // What a purge has erased meanwhile is no damage.
-        leaves::check_kept(&*node.catalog().await?, version).and(found)
+        leaves::check_kept(&*node.catalog().await?, version)?;
+        found
     };
     if !options.progress {
         return Ok(Json(verification.await?).into_response());
@@ -187,14 +188,14 @@ impl Audit {
         let partitions = self.closure.partitions.len();
         let servers = (0..partitions).map(|index| self.catalog.servers(&self.closure, index as u32));
         let owners = share_out(&auditors, servers, |_, position| position);
-        let brief = Brief {
+        let spec = AuditSpec {
             id: fastrand::u64(..),
             version: self.version,
             sample: sample.map(|sample| sample.div_ceil(partitions.max(1))),
             owners: owners.iter().map(|&owner| self.address(owner).to_owned()).collect(),
         };
         for channel in auditors.values_mut() {
-            channel.sender.send(&brief).await.map_err(Problem::retry)?;
+            channel.sender.send(&spec).await.map_err(Problem::retry)?;
         }
         let of_partitions =
             |check: fn(usize) -> Check| owners.iter().copied().zip((0..).map(check)).collect();

@@ -76,7 +76,7 @@ impl Compiler<'_> {
         line.binds(variables);
         // A predicate's clique may have blank members, whose triples users do not see.
         if let (Some(predicate), View::Expanded) = (predicate, self.facts.view) {
-            line.spell([predicate].into());
+            line.decode([predicate].into());
             line.steps.push(Step::RequireIri(predicate));
         }
     }

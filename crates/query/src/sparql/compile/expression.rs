@@ -11,19 +11,19 @@ use crate::{
         comparison::{is_repeatable, is_rewritten},
         function::{Aspect, Formula, PATTERN_BYTES_MAX, input},
         plan::{Computation, Input, Step},
+        pushed_filter::PushedFilter,
         row::Var,
-        sieve::Sieve,
     },
 };
 
 /// A formula compiles all its regular expressions at once, so further ones are computed one by one.
 const PATTERNS_PER_FORMULA_MAX: usize = 4;
 
-/// The inputs of one formula, and the variables that must be spelled out for them.
+/// The inputs of one formula, and the variables that must be decoded for them.
 #[derive(Default)]
 struct Needs {
     inputs: Vec<Input>,
-    spelled: Vars,
+    decoded: Vars,
     patterns: usize,
 }
 
@@ -31,14 +31,14 @@ impl Compiler<'_> {
     pub(super) fn filter(&mut self, line: &mut Line, test: &Expression) -> Result<()> {
         let [yes, no] = [true, false].map(|value| Box::new(Literal::from(value).into()));
         let truth = Expression::If(Box::new(test.clone()), yes, no);
-        let (steps_before, spelled_before) = (line.steps.len(), line.spelled.clone());
+        let (steps_before, decoded_before) = (line.steps.len(), line.decoded.clone());
         let computation = Computation { text: test.to_string(), ..self.prepare(line, &truth)? };
-        let sieve = Sieve::of(&computation).filter(|_| line.steps.len() > steps_before);
+        let pushed = PushedFilter::of(&computation).filter(|_| line.steps.len() > steps_before);
         line.steps.push(Step::Filter(computation));
-        if let Some((variable, sieve)) = sieve {
+        if let Some((variable, pushed)) = pushed {
             let otherwise = line.steps.split_off(steps_before);
-            line.steps.push(Step::Sift { variable, sieve, otherwise });
-            line.spelled = spelled_before;
+            line.steps.push(Step::FilterAtOwners { variable, pushed, otherwise });
+            line.decoded = decoded_before;
         }
         Ok(())
     }
@@ -48,7 +48,7 @@ impl Compiler<'_> {
         line.steps.push(Step::Bind(variable, computation));
         line.maybe.insert(variable);
         line.told_apart.insert(variable);
-        line.spelled.insert(variable);
+        line.decoded.insert(variable);
         if matches!(value, Expression::NamedNode(_) | Expression::Literal(_)) {
             line.certain.insert(variable);
         }
@@ -75,13 +75,13 @@ impl Compiler<'_> {
 
     /// Appends the steps that must come before `expression`.
     fn prepare(&mut self, line: &mut Line, expression: &Expression) -> Result<Computation> {
-        let mut spelled = Vars::new();
-        let computation = self.computation(line, expression.clone(), &mut spelled)?;
+        let mut decoded = Vars::new();
+        let computation = self.computation(line, expression.clone(), &mut decoded)?;
         if Part::Expression(expression).is_volatile() {
-            line.spell(line.maybe.clone());
+            line.decode(line.maybe.clone());
             line.steps.push(Step::Repeat);
         }
-        line.spell(spelled);
+        line.decode(decoded);
         Ok(computation)
     }
 
@@ -89,7 +89,7 @@ impl Compiler<'_> {
         &mut self,
         line: &Line,
         mut expression: Expression,
-        spelled: &mut Vars,
+        decoded: &mut Vars,
     ) -> Result<Computation> {
         self.budget.proceed()?;
         let mut needs = Needs::default();
@@ -108,7 +108,7 @@ impl Compiler<'_> {
             }
             expression => self.extract_inputs(line, expression, &mut needs)?,
         }
-        spelled.extend(needs.spelled);
+        decoded.extend(needs.decoded);
         let formula = Formula::new(expression, needs.inputs.len(), self.base_iri.clone())?;
         Ok(Computation { inputs: needs.inputs, formula, text: String::new() })
     }
@@ -117,7 +117,7 @@ impl Compiler<'_> {
     fn extract_inputs(&mut self, line: &Line, expression: &mut Expression, needs: &mut Needs) -> Result<()> {
         let mut read = |variable, aspect| {
             let variable = self.variable(variable);
-            needs.spelled.insert(variable);
+            needs.decoded.insert(variable);
             Input::Read(variable, aspect)
         };
         let input = match &mut *expression {
@@ -126,7 +126,7 @@ impl Compiler<'_> {
             Expression::Exists(pattern) => {
                 let mut inner = Line { substituted: line.maybe.clone(), ..line.branch() };
                 self.append(&mut inner, pattern)?;
-                needs.spelled.extend(inner.told_apart);
+                needs.decoded.extend(inner.told_apart);
                 Input::Exists(inner.steps)
             }
             Expression::FunctionCall(function, arguments) => match (function, &mut arguments[..]) {
@@ -200,7 +200,7 @@ impl Compiler<'_> {
         needs: &mut Needs,
     ) -> Result<()> {
         let inner = std::mem::replace(expression, input(needs.inputs.len()).into());
-        let computation = self.computation(line, inner, &mut needs.spelled)?;
+        let computation = self.computation(line, inner, &mut needs.decoded)?;
         needs.inputs.push(Input::Computed(Box::new(computation), aspect));
         Ok(())
     }

@@ -47,7 +47,7 @@ impl Compiler<'_> {
         // The variables whose keys must not pass from one view to the other.
         let crossing = if Part::Pattern(pattern).is_volatile() { &own | &line.maybe } else { own };
         if changes_view {
-            line.spell(crossing.clone());
+            line.decode(crossing.clone());
         }
 
         let needs_a_triple = always_needs_a_triple(pattern);
@@ -60,14 +60,14 @@ impl Compiler<'_> {
         let mut last = Line { steps: Vec::new(), ..inner.branch() };
         if changes_view {
             Self::keep_only(&mut last, &(&line.maybe | &crossing), true);
-            last.spell(crossing.clone());
+            last.decode(crossing.clone());
         }
         self.swap_facts_if(changes_view);
 
         line.may_bind(&last.maybe);
         line.certain = last.certain;
         line.told_apart.extend(&(&inner.told_apart | &last.told_apart) & &last.maybe);
-        line.spelled.extend(last.spelled);
+        line.decoded.extend(last.decoded);
         line.steps.push(Step::Graph(Box::new(Graph {
             name: fourth_place.is_none().then_some(name),
             needs_a_triple,

@@ -3,7 +3,7 @@
 //! SPARQL is defined bottom-up, but evaluating a part alone may fetch a whole predicate. So each part is given
 //! the rows so far wherever that cannot change its meaning, and is hash-joined otherwise. A subquery still
 //! starts from the values that it will be joined on. The compiler also tracks which variables some step tells
-//! the members of a clique apart by, and spells out only those.
+//! the members of a clique apart by, and decodes only those.
 
 mod conjunction;
 mod expression;
@@ -85,7 +85,7 @@ pub(super) fn compile(
         Query::Describe { .. } => compiler.describe(&mut line),
     };
     if !matches!(output, Output::Ask) {
-        line.spell(line.maybe.clone());
+        line.decode(line.maybe.clone());
     }
     if compiler.names.len() > VARIABLES_MAX {
         return Err(Error::BadQuery(format!("the query has more than {VARIABLES_MAX} variables")));
@@ -114,10 +114,10 @@ struct Line<'q> {
     driven: bool,
     maybe: Vars,
     certain: Vars,
-    /// Variables whose values these steps may spell out, or bind to particular terms.
+    /// Variables whose values these steps may decode, or bind to particular terms.
     told_apart: Vars,
     /// Variables that hold no key.
-    spelled: Vars,
+    decoded: Vars,
     /// Variables from outside an EXISTS, which all of its parts are meant to see.
     substituted: Vars,
     /// Variables whose values it starts from, and which the join that it is the other side of provides.
@@ -142,18 +142,18 @@ impl Line<'_> {
         !self.driven && self.steps.is_empty()
     }
 
-    fn spell(&mut self, variables: Vars) {
-        let variables = &(&variables & &self.maybe) - &self.spelled;
+    fn decode(&mut self, variables: Vars) {
+        let variables = &(&variables & &self.maybe) - &self.decoded;
         if !variables.is_empty() {
-            self.steps.push(Step::Spell(variables.iter().copied().collect()));
+            self.steps.push(Step::Decode(variables.iter().copied().collect()));
             self.told_apart.extend(&variables);
-            self.spelled.extend(variables);
+            self.decoded.extend(variables);
         }
     }
 
     /// Notes that the last step may have bound `variables` to keys.
     fn may_bind(&mut self, variables: &Vars) {
-        self.spelled = &self.spelled - &(variables - &self.certain);
+        self.decoded = &self.decoded - &(variables - &self.certain);
         self.maybe.extend(variables);
     }
 
@@ -214,7 +214,7 @@ impl<'a> Compiler<'a> {
                 self.append(line, left)?;
                 let mut optional = line.branch();
                 self.filtered(&mut optional, right, expression.as_ref())?;
-                line.spell(optional.told_apart.clone());
+                line.decode(optional.told_apart.clone());
                 line.steps.push(Step::Optional(optional.steps));
                 line.may_bind(&optional.maybe);
                 line.told_apart.extend(optional.told_apart);
@@ -231,7 +231,7 @@ impl<'a> Compiler<'a> {
                     let other = self.alone(right, false, &Vars::new())?;
                     self.join(&mut removed, other, Some(shared));
                 }
-                line.spell(removed.told_apart);
+                line.decode(removed.told_apart);
                 line.steps.push(Step::Without(removed.steps));
             }
             GraphPattern::Union { left, right } => {
@@ -315,7 +315,7 @@ impl<'a> Compiler<'a> {
     /// Appends a join with a plan that does not see the rows of `line`.
     fn join(&mut self, line: &mut Line, other: Line, overlap: Option<Vars>) {
         if line.is_at_start() {
-            (line.steps, line.spelled) = (other.steps, other.spelled);
+            (line.steps, line.decoded) = (other.steps, other.decoded);
         } else {
             let keys = (&line.certain & &other.certain).into_iter().collect();
             let shared = (&line.maybe & &other.maybe).into_iter().collect();
@@ -355,7 +355,7 @@ impl<'a> Compiler<'a> {
             steps: vec![Step::Source(Source::Values { variables, rows })],
             maybe: all.clone(),
             told_apart: all.clone(),
-            spelled: all,
+            decoded: all,
             ..Line::default()
         }
     }
@@ -380,7 +380,7 @@ impl<'a> Compiler<'a> {
     /// The description of a resource is the triples that have it as subject.
     fn describe(&mut self, line: &mut Line) -> Output {
         let triple = [(); 3].map(|()| self.fresh());
-        line.spell(line.maybe.clone());
+        line.decode(line.maybe.clone());
         let copy = |&variable: &Var| vec![Step::Bind(triple[0], self.copy(variable))];
         line.steps.push(Step::Union(line.maybe.iter().map(copy).collect()));
         line.steps.push(Step::Filter(self.is_bound(triple[0])));

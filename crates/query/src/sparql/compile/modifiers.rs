@@ -42,7 +42,7 @@ impl Compiler<'_> {
                 for order @ (OrderExpression::Asc(key) | OrderExpression::Desc(key)) in expression {
                     keys.push((self.operand(&mut line, key)?, matches!(order, OrderExpression::Desc(_))));
                 }
-                line.spell(keys.iter().map(|&(key, _)| key).collect());
+                line.decode(keys.iter().map(|&(key, _)| key).collect());
                 line.steps =
                     vec![Step::Source(Source::Sort { input: take(&mut line.steps), keys, needed: None })];
             }
@@ -57,7 +57,7 @@ impl Compiler<'_> {
                         counted.largest = *needed;
                     }
                 }
-                line.spell(line.maybe.clone());
+                line.decode(line.maybe.clone());
                 let slice = Source::Slice { input: take(&mut line.steps), offset: *start, limit: *length };
                 line.steps = vec![Step::Source(slice)];
             }
@@ -94,7 +94,7 @@ impl Compiler<'_> {
             it.function == AggregateFunction::Count && it.arguments.is_empty() && !it.distinct
         };
         let is_so = aggregates.iter().any(|it| counts(it) && is_first(it.output))
-            && rest.iter().all(|step| matches!(step, Step::Bind(..) | Step::Spell(_)))
+            && rest.iter().all(|step| matches!(step, Step::Bind(..) | Step::Decode(_)))
             && counted.patterns[0].0.iter().any(|place| place.variable() == Some(key));
         is_so.then_some(counted)
     }
@@ -104,7 +104,7 @@ impl Compiler<'_> {
         if forgotten.is_empty() {
             return;
         }
-        // Steps that only test or spell out other variables may stand between the match and the forgetting.
+        // Steps that only test or decode other variables may stand between the match and the forgetting.
         let mut still_needed = Vars::new();
         let last =
             line.steps.iter_mut().rfind(|step| step.only_reads().map(|it| still_needed.extend(it)).is_none());
@@ -116,15 +116,15 @@ impl Compiler<'_> {
             last.folded = (&matched.collect::<Vars>() & &forgotten).into_iter().collect();
         }
         line.steps.push(Step::Forget { variables: forgotten.into_iter().collect(), counted });
-        for known in [&mut line.maybe, &mut line.certain, &mut line.told_apart, &mut line.spelled] {
+        for known in [&mut line.maybe, &mut line.certain, &mut line.told_apart, &mut line.decoded] {
             known.retain(|variable| kept.contains(variable));
         }
     }
 
     /// Two keys stand for the same terms or for none in common, so only a variable that may hold a key in one
-    /// row and a term in another needs spelling out.
+    /// row and a term in another needs decoding.
     pub(super) fn distinct(line: &mut Line) {
-        line.spell(line.told_apart.clone());
+        line.decode(line.told_apart.clone());
         let variables = line.maybe.iter().copied().collect();
         line.steps = vec![Step::Source(Source::Distinct { input: take(&mut line.steps), variables })];
     }
@@ -173,7 +173,7 @@ impl Compiler<'_> {
         let arguments: Vars = aggregates.iter().flat_map(|aggregate| aggregate.arguments.clone()).collect();
         let by_size = aggregates.iter().all(|it| it.distinct && it.function == AggregateFunction::Count);
         Self::keep_only(&mut line, &(&keys | &arguments), !by_size);
-        line.spell(&line.told_apart | &if by_size { &arguments & &keys } else { arguments });
+        line.decode(&line.told_apart | &if by_size { &arguments & &keys } else { arguments });
 
         let outputs: Vars = aggregates.iter().map(|aggregate| aggregate.output).collect();
         let group = Source::Group { input: line.steps, keys: keys.iter().copied().collect(), aggregates };
@@ -182,7 +182,7 @@ impl Compiler<'_> {
             maybe: &(&line.maybe & &keys) | &outputs,
             certain: &line.certain & &keys,
             told_apart: &(&line.told_apart & &keys) | &outputs,
-            spelled: &(&line.spelled & &keys) | &outputs,
+            decoded: &(&line.decoded & &keys) | &outputs,
             ..Line::default()
         })
     }

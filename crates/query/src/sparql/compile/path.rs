@@ -57,7 +57,7 @@ impl Compiler<'_> {
                 let variables: Vars = [&from, &to].into_iter().filter_map(Place::variable).collect();
                 // The empty path leads from a term to itself, not to the rest of its clique.
                 if automata[0].nullable {
-                    line.spell(variables.clone());
+                    line.decode(variables.clone());
                     line.told_apart.extend(&variables);
                 }
                 line.steps.push(Step::Path(Box::new(Path {

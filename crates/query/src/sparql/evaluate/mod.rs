@@ -135,7 +135,9 @@ impl<'a> Evaluator<'a> {
                 rows.retain(|_| results.next().flatten() == Some(oxrdf::Literal::from(true).into()));
                 next(rows)
             }
-            Step::Sift { variable, sieve, otherwise } => self.sift(*variable, sieve, otherwise, rows, next),
+            Step::FilterAtOwners { variable, pushed, otherwise } => {
+                self.filter_at_owners(*variable, pushed, otherwise, rows, next)
+            }
             Step::Bind(variable, value) => {
                 let results = self.compute(value, &rows)?.0;
                 for (row, result) in rows.iter_mut().zip(results) {
@@ -143,7 +145,7 @@ impl<'a> Evaluator<'a> {
                 }
                 next(rows)
             }
-            Step::Spell(variables) => self.spell(variables, rows, next),
+            Step::Decode(variables) => self.decode(variables, rows, next),
             Step::RequireIri(variable) => {
                 rows.retain(|row| {
                     row.values[*variable].term().is_some_and(|term| Kind::of(&term.text) == Kind::Iri)

@@ -34,8 +34,8 @@ impl Evaluator<'_> {
 
         let automaton = &path.automata[0];
         let onwards = &mut |rows| self.walk_from(path, 0, rows, sink);
-        let spelled = if automaton.nullable { &[start][..] } else { &[] };
-        self.batched(&mut |rows| self.spell(spelled, rows, onwards), |out| {
+        let decoded = if automaton.nullable { &[start][..] } else { &[] };
+        self.batched(&mut |rows| self.decode(decoded, rows, onwards), |out| {
             self.for_each_start(automaton, |node| {
                 open.iter().cloned().try_for_each(|mut row| {
                     row.values[start] = Value::Key(node);

@@ -9,14 +9,14 @@ use super::{Batcher, Evaluator, Sink};
 use crate::{
     error::Result,
     sparql::{
-        Sieve,
+        PushedFilter,
         plan::Plan,
         row::{Row, Term, Value, Var},
     },
 };
 
 /// For fewer, sending their text costs an owner less than compiling a filter.
-const SIFTED_PER_OWNER_MIN: usize = 8;
+const FILTERED_PER_OWNER_MIN: usize = 8;
 const NAMES_BYTES_MAX: usize = 4 << 20;
 
 impl Evaluator<'_> {
@@ -44,7 +44,7 @@ impl Evaluator<'_> {
     }
 
     /// Passes on one row for each choice of terms for the keys that `variables` hold, in order.
-    pub(super) fn spell(&self, variables: &[Var], rows: Vec<Row>, sink: Sink) -> Result<()> {
+    pub(super) fn decode(&self, variables: &[Var], rows: Vec<Row>, sink: Sink) -> Result<()> {
         let keys: Vec<Vec<Id>> = rows
             .iter()
             .map(|row| variables.iter().filter_map(|&at| bare_key(&row.values[at])).collect())
@@ -65,21 +65,21 @@ impl Evaluator<'_> {
         })
     }
 
-    /// Filters by asking the owners, except about cliques and terms that are already spelled out.
-    pub(super) fn sift(
+    /// Filters by asking the owners, except about cliques and terms that are already decoded.
+    pub(super) fn filter_at_owners(
         &self,
         variable: Var,
-        sieve: &Sieve,
+        pushed: &PushedFilter,
         otherwise: &Plan,
         rows: Vec<Row>,
         sink: Sink,
     ) -> Result<()> {
         let keys: Vec<Id> = cells(&[variable], &rows).filter_map(bare_key).collect();
         let owners: HashSet<usize> = keys.iter().map(|key| key.partition()).collect();
-        if keys.len() <= SIFTED_PER_OWNER_MIN * owners.len() {
+        if keys.len() <= FILTERED_PER_OWNER_MIN * owners.len() {
             return self.run(otherwise, rows, sink);
         }
-        let verdicts = self.closure.sift(self.view, keys, sieve)?;
+        let verdicts = self.closure.filter_at_owners(self.view, keys, pushed)?;
         let verdict = |row: &Row| verdicts.get(&bare_key(&row.values[variable])?).copied();
         let (mut decided, undecided): (Vec<_>, Vec<_>) =
             rows.into_iter().partition(|row| verdict(row).is_some());
@@ -121,7 +121,7 @@ fn cells<'r>(variables: &'r [Var], rows: &'r [Row]) -> impl Iterator<Item = &'r 
     rows.iter().flat_map(|row| variables.iter().map(|&variable| &row.values[variable]))
 }
 
-/// The key of a value that has not been spelled out.
+/// The key of a value that has not been decoded.
 pub(super) fn bare_key(value: &Value) -> Option<Id> {
     if let Value::Key(key) = value { Some(*key) } else { None }
 }

@@ -26,7 +26,7 @@ const BYTES_MAX: usize = 4 << 20;
 
 /// A test of single terms.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Sieve {
+pub struct PushedFilter {
     /// In SPARQL, over one input for each aspect.
     test: String,
     aspects: Vec<Aspect>,
@@ -34,8 +34,8 @@ pub struct Sieve {
     pub(crate) bytes_max: usize,
 }
 
-impl Sieve {
-    /// The one variable that `test` reads, and the test as a sieve, if it can be one.
+impl PushedFilter {
+    /// The one variable that `test` reads, and the test as a pushed-down filter, if it can be one.
     pub(super) fn of(test: &Computation) -> Option<(Var, Self)> {
         let read = |input: &Input| {
             if let Input::Read(variable, aspect) = input { Some((*variable, *aspect)) } else { None }
@@ -50,8 +50,8 @@ impl Sieve {
             && Part::Expression(expression).descendants().enumerate().all(fits)
             && !Part::Expression(expression).is_volatile();
         let bytes_max = BYTES_MAX.min(test.formula.searched_bytes_max() / SHARE_OF_A_SEARCH);
-        let sieve = portable.then(|| Self { test: expression.to_string(), aspects, bytes_max })?;
-        (sieve.parse().as_ref() == Some(expression)).then_some((variable, sieve))
+        let pushed = portable.then(|| Self { test: expression.to_string(), aspects, bytes_max })?;
+        (pushed.parse().as_ref() == Some(expression)).then_some((variable, pushed))
     }
 
     /// Whether each of `terms` passes.
