@@ -167,17 +167,14 @@ impl Audit {
         }
         let now = self.node.catalog().await?;
         for id in files {
-            let (file, found) = (&self.catalog.files[&id], machines.get(&id).map_or(0, BTreeSet::len));
-            // A file that was merged away or moved meanwhile has not been lost.
-            let is_replaced = now
-                .files
-                .get(&id)
-                .is_none_or(|now| now.holders.iter().any(|new| !file.holders.contains(new)));
-            if found < self.catalog.copies_needed(file) && !is_replaced {
-                self.report(format!(
-                    "file {id} has {found} of its {} copies",
-                    self.catalog.copies_needed(file)
-                ));
+            // A file that was merged away meanwhile has not been lost, and a copy that was made meanwhile counts.
+            let (file, Some(later)) = (&self.catalog.files[&id], now.files.get(&id)) else { continue };
+            let mut found = machines.remove(&id).unwrap_or_default();
+            let new = later.holders.iter().filter(|holder| !file.holders.contains(holder));
+            found.extend(new.map(|holder| &now.nodes[holder].profile.machine));
+            let (found, needed) = (found.len(), self.catalog.copies_needed(file));
+            if found < needed {
+                self.report(format!("file {id} has {found} of its {needed} copies"));
             }
         }
         Ok(good)
