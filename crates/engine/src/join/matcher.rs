@@ -50,23 +50,21 @@ fn count_before(entries: &[Entry], end: Entry) -> usize {
     reach / 2 + entries[reach / 2..reach.min(entries.len())].partition_point(|&entry| entry < end)
 }
 
-/// What the steps from some position on tell those before them.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Outcome {
-    GoOn,
-    /// Nothing else with the trigger's present key can match.
-    SkipKey,
-    /// They have derived the head, and took none of its terms from their own matches. So more matches would only repeat it.
-    Concluded,
-}
+/// The furthest position that a match has got to, here or by being shipped there.
+type Reached = usize;
+/// In place of that: nothing else with the trigger's present key can match. It ends the loops of all steps.
+const SKIP_KEY: Reached = usize::MAX;
 
-impl Outcome {
-    /// What ends the loop over the matches of `step`, if this outcome of one of them does.
-    #[inline(always)]
-    fn ends(self, step: &Step, once: bool) -> Option<Self> {
-        let own = if self == Self::Concluded && step.binds_head { Self::GoOn } else { self };
-        (once || own != Self::GoOn).then_some(own)
+/// Goes on with one match after the other, until one has got [far enough](Step::enough).
+#[inline(always)]
+fn until_enough(step: &Step, mut furthest: Reached, matches: impl Iterator<Item = Reached>) -> Reached {
+    for reached in matches {
+        furthest = furthest.max(reached);
+        if furthest >= step.enough {
+            break;
+        }
     }
+    furthest
 }
 
 pub(super) struct Matcher<'a> {
@@ -134,10 +132,8 @@ impl<'a> Matcher<'a> {
                     }
                 }
                 match is_due.then(|| self.search.extend(0, &mut self.lookups, sink)) {
-                    Some(Outcome::SkipKey) => {
-                        self.done_before = self.done_before.max(self.next_key_to_try(key))
-                    }
-                    Some(Outcome::Concluded) if !trigger.binds_head => {
+                    Some(SKIP_KEY) => self.done_before = self.done_before.max(self.next_key_to_try(key)),
+                    Some(reached) if reached >= trigger.enough => {
                         self.done_before = self.done_before.max(key.end)
                     }
                     _ => {}
@@ -211,10 +207,10 @@ impl<'a> Matcher<'a> {
 impl<'a> Search<'a> {
     /// Carries out the steps from `position` on, which are those that `lookups` belong to.
     #[inline(always)]
-    fn extend(&mut self, position: usize, lookups: &mut [Lookup<'a>], sink: &mut impl Sink) -> Outcome {
+    fn extend(&mut self, position: usize, lookups: &mut [Lookup<'a>], sink: &mut impl Sink) -> Reached {
         if lookups.is_empty() {
             self.conclude(sink);
-            return Outcome::Concluded;
+            return position;
         }
         self.step(position, lookups, false, sink)
     }
@@ -225,32 +221,34 @@ impl<'a> Search<'a> {
         lookups: &mut [Lookup<'a>],
         has_arrived: bool,
         sink: &mut impl Sink,
-    ) -> Outcome {
+    ) -> Reached {
         let step = &self.plan.steps[position];
         let (lookup, later) = lookups.split_first_mut().expect("a step is left");
-        let nothing = if step.is_per_key { Outcome::SkipKey } else { Outcome::GoOn };
+        let nothing = if step.is_per_key { SKIP_KEY } else { position };
         match &step.action {
             Action::Lookup(probe) => {
+                if step.collects && !has_arrived && !self.collect() {
+                    return position;
+                }
                 if !self.prepare(position, probe, lookup, has_arrived, sink) {
-                    return Outcome::GoOn;
+                    return position;
                 }
                 let later = &mut later[step.next - position - 1..];
                 if lookup.matches().is_empty() {
                     nothing
                 } else {
-                    self.try_all(step, probe, lookup, later, sink)
+                    self.try_all(position, probe, lookup, later, sink)
                 }
             }
             Action::Table(index) => {
                 index.find(&self.registers, &mut lookup.group);
-                for row in lookup.group.rows.clone() {
+                let go_on = |row: usize| {
                     let outputs = index.outputs.iter().zip(index.cells(row..row + 1));
                     outputs.for_each(|(&register, &id)| self.registers[register] = id);
-                    if let Some(outcome) = self.extend(step.next, later, sink).ends(step, false) {
-                        return outcome;
-                    }
-                }
-                if lookup.group.rows.is_empty() { nothing } else { Outcome::GoOn }
+                    self.extend(step.next, later, sink)
+                };
+                let rows = lookup.group.rows.clone();
+                if rows.is_empty() { nothing } else { until_enough(step, position, rows.map(go_on)) }
             }
             Action::Test(condition) if condition.holds(&self.registers) => {
                 self.extend(step.next, later, sink)
@@ -263,13 +261,13 @@ impl<'a> Search<'a> {
                 let later = &mut later[after - position - 1..];
                 let go_on = |value| {
                     self.registers[probes[0].registers[2]] = value;
-                    self.extend(*after, later, sink).ends(step, probes[0].once)
+                    self.extend(*after, later, sink)
                 };
-                lookup.values().find_map(go_on).unwrap_or(Outcome::GoOn)
+                until_enough(step, position, lookup.values().map(go_on))
             }
             Action::Count { probe, branch, fewest } => {
                 let Some(matches) = self.count(position, probe, lookup, has_arrived, sink) else {
-                    return Outcome::GoOn;
+                    return position;
                 };
                 let noted = Id::from_bits(matches << BRANCH_BITS | *branch as u64);
                 self.registers[*fewest] =
@@ -350,25 +348,27 @@ impl<'a> Search<'a> {
     #[inline(always)]
     fn try_all(
         &mut self,
-        step: &Step,
+        position: usize,
         probe: &Probe,
         lookup: &mut Lookup<'a>,
         later: &mut [Lookup<'a>],
         sink: &mut impl Sink,
-    ) -> Outcome {
+    ) -> Reached {
         let allowed = probe.allowed.as_ref().map(|index| {
             index.find(&self.registers, &mut lookup.group);
             index.cells(lookup.group.rows.clone())
         });
+        let (step, mut furthest) = (&self.plan.steps[position], position);
         loop {
             if probe.is_set {
                 self.replace_values(lookup.values());
             }
             let is_empty_set = probe.is_set && self.values.is_empty();
             let mut go_on = |entry: &Entry| {
-                bind(probe, *entry, &mut self.registers)
-                    .then(|| self.extend(step.next, later, sink))?
-                    .ends(step, probe.once)
+                if bind(probe, *entry, &mut self.registers) {
+                    furthest = furthest.max(self.extend(step.next, later, sink));
+                }
+                (furthest >= step.enough).then_some(())
             };
             let matches = lookup.matches();
             let end = match allowed {
@@ -383,7 +383,7 @@ impl<'a> Search<'a> {
                 }
             };
             if end.is_some() || !lookup.has_more() {
-                return end.unwrap_or(Outcome::GoOn);
+                return furthest;
             }
             lookup.fetch_more(self.site, probe);
             self.product
@@ -393,17 +393,24 @@ impl<'a> Search<'a> {
         }
     }
 
-    fn ship_to_literal(&mut self, position: usize, register: usize, sink: &mut impl Sink) -> Outcome {
+    fn ship_to_literal(&mut self, position: usize, register: usize, sink: &mut impl Sink) -> Reached {
         let term = self.registers[register];
         if !term.is_resource() {
             self.ship(position, Address::Partition(term.partition()), sink);
         }
-        Outcome::GoOn
+        position
     }
 
     #[inline]
     fn ship(&mut self, step: usize, to: Address, sink: &mut impl Sink) {
         sink.ship(Stage { plan: self.number, step }, to, &mut self.registers, &mut self.values);
+    }
+
+    /// Makes the set variable's one value a set. Returns false if it is not in the slice.
+    fn collect(&mut self) -> bool {
+        let value = self.plan.set.map(|(variable, _)| self.registers[variable]);
+        self.replace_values(value.into_iter());
+        !self.values.is_empty()
     }
 
     #[inline]

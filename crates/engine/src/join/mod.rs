@@ -286,8 +286,10 @@ impl Sink for Join<'_, '_, '_> {
         match step.row.last().filter(|_| step.has_set) {
             None => self.rows.push(stage, step, to, registers, partitions),
             Some(&set) if values.members().len() >= self.store.job.tuning.set_members_min => {
-                registers[set] = self.rows.refer_to(values.shared());
+                // The steps before the one that collects it still need the value.
+                let value = mem::replace(&mut registers[set], self.rows.refer_to(values.shared()));
                 self.rows.push(stage, step, to, registers, partitions);
+                registers[set] = value;
             }
             Some(&set) => {
                 for &value in values.members() {

@@ -28,9 +28,10 @@ pub(super) fn compile(instance: &Instance, variant: &Variant, order: Option<&Joi
         conditions: form.conditions.clone(),
     };
     let mut trigger = order.map(|order| compiler.trigger(order));
-    let mut leading_steps = 0;
+    let (mut leading_steps, mut collected) = (0, None);
     for stage in order.iter().flat_map(|order| &order.stages) {
         compiler.stage(stage);
+        collected = collected.or(stage.collects.map(|variable| (compiler.steps.len() - 1, variable)));
         if stage.operation.atoms().iter().any(|&(atom, _)| atom < form.leading_atoms()) {
             leading_steps = compiler.steps.len();
         }
@@ -41,15 +42,15 @@ pub(super) fn compile(instance: &Instance, variant: &Variant, order: Option<&Joi
         .consult_table(concluded.iter().copied().chain(form.conditions.iter().flat_map(|it| it.registers())));
 
     let mut steps = compiler.steps;
-    let needed = mark_needs(&mut steps, &concluded, instance);
+    let needed = mark_needs(&mut steps, concluded, instance);
     let factor = mark_factor(&mut steps, instance);
     let (mut set, mut leapfrog_step) = (None, None);
     if let Some(trigger) = &mut trigger {
-        trigger.grouping = grouping(&trigger.probe, &steps, &needed, instance);
-        trigger.binds_head = concluded.contains(&trigger.probe.registers[2]);
+        trigger.grouping = grouping(&trigger.probe, &steps, &needed[0], instance);
+        trigger.enough = enough(vec![trigger.probe.registers[2]], 0, &steps, &needed);
         match form.shape {
             Shape::SharedKey { first, .. } => mark_shared_key(first, trigger, &mut steps, leading_steps),
-            _ => set = mark_set(trigger, &mut steps, instance),
+            _ => set = mark_set(trigger, collected, &mut steps, instance),
         }
         leapfrog_step = mark_per_key(&mut steps, &trigger.probe, instance);
     }
@@ -95,7 +96,7 @@ impl Compiler<'_> {
             predicates,
             keys: is_keyed.then(|| self.instance.values(key)),
             grouping: Grouping::Each,
-            binds_head: true,
+            enough: usize::MAX,
         }
     }
 
@@ -181,9 +182,10 @@ impl Compiler<'_> {
             action,
             next,
             is_per_key: false,
-            binds_head: true,
+            enough: usize::MAX,
             row: Vec::new(),
             may_repeat: false,
+            collects: false,
             has_set: false,
             needs_one_row: false,
         })
@@ -210,7 +212,6 @@ impl Compiler<'_> {
             checked,
             flags,
             allowed,
-            once: false,
             is_factor: false,
             is_set: false,
             gathers: false,
@@ -269,28 +270,46 @@ fn is_fixed(instance: &Instance, register: Register) -> bool {
     instance.sources.get(register) == Some(&Source::Fixed)
 }
 
-/// Works out, from the head backwards, which registers each step needs. Returns those that the trigger must give.
-fn mark_needs(steps: &mut [Step], concluded: &Registers, instance: &Instance) -> Registers {
+/// Works out, from the head backwards, which registers each step needs. Returns those, and last the head's.
+fn mark_needs(steps: &mut [Step], concluded: Registers, instance: &Instance) -> Vec<Registers> {
     let mut needed = vec![Registers::new(); steps.len()];
-    needed.push(concluded.clone());
+    needed.push(concluded);
     for (position, step) in steps.iter_mut().enumerate().rev() {
         let (reads, writes) = reads_and_writes(&step.action);
         let mut later = needed[step.next].clone();
-        match &mut step.action {
-            Action::Branch { steps, .. } => steps.iter().for_each(|&branch| later.extend(&needed[branch])),
-            Action::Lookup(probe) => probe.once = writes.iter().all(|register| !later.contains(register)),
-            Action::Intersect { probes, after } => probes[0].once = !needed[*after].contains(&writes[0]),
-            _ => {}
+        if let Action::Branch { steps, .. } = &step.action {
+            steps.iter().for_each(|&branch| later.extend(&needed[branch]));
         }
         later.retain(|register| !writes.contains(register));
-        step.binds_head = writes.iter().any(|register| concluded.contains(register));
         for register in reads.into_iter().chain(later) {
             if !is_fixed(instance, register) && needed[position].insert(register) {
                 step.row.push(register);
             }
         }
     }
-    needed.swap_remove(0)
+    for position in 0..steps.len() {
+        let step = &steps[position];
+        steps[position].enough = enough(reads_and_writes(&step.action).1, after(step), steps, &needed);
+    }
+    needed
+}
+
+/// The position at which a match goes on from `step`, or from the whole intersection that it begins.
+fn after(step: &Step) -> usize {
+    if let Action::Intersect { after, .. } = step.action { after } else { step.next }
+}
+
+/// The first position from `from` on that needs neither the `bound` registers nor any that the steps on the way bind.
+fn enough(mut bound: Vec<Register>, mut from: usize, steps: &[Step], needed: &[Registers]) -> usize {
+    while bound.iter().any(|register| needed[from].contains(register)) {
+        // Beyond a branch, a position does not tell which steps a match has come through.
+        let Some(step) = steps.get(from).filter(|step| !matches!(step.action, Action::Branch { .. })) else {
+            return usize::MAX;
+        };
+        bound.extend(reads_and_writes(&step.action).1);
+        from = after(step);
+    }
+    from
 }
 
 /// The side of the head that `value` goes to, if none of `steps` and nothing else in the head uses it.
@@ -335,13 +354,25 @@ fn grouping(trigger: &Probe, steps: &[Step], needed: &Registers, instance: &Inst
     }
 }
 
-/// The set variable is the first that the trigger or a look-up binds to a list of values that only the head uses.
-fn mark_set(trigger: &Trigger, steps: &mut [Step], instance: &Instance) -> Option<(Register, Side)> {
+/// The set variable is the first that the trigger or a look-up binds to a list of values that only the head uses, or
+/// that is `collected` at a position from which only the head does.
+fn mark_set(
+    trigger: &Trigger,
+    collected: Option<(usize, Register)>,
+    steps: &mut [Step],
+    instance: &Instance,
+) -> Option<(Register, Side)> {
     let set_of = |probe: &Probe, steps: &[Step]| {
         Some((probe.registers[2], only_side(probe.registers[2], steps, instance)?))
     };
     let mut set = set_of(&trigger.probe, steps).filter(|_| trigger.grouping == Grouping::SetPerKey);
+    let mut from = 0;
     for position in 0..steps.len() {
+        if let Some((_, variable)) = collected.filter(|&(at, _)| at == position && set.is_none())
+            && let Some(side) = only_side(variable, &steps[position..], instance)
+        {
+            (set, from, steps[position].collects) = (Some((variable, side)), position, true);
+        }
         // What an intersection binds is checked by its other atoms, so it is never only for the head.
         let Action::Lookup(probe) = &steps[position].action else { continue };
         let found = set_of(probe, steps).filter(|_| set.is_none() && is_list(probe) && !probe.is_factor);
@@ -349,7 +380,7 @@ fn mark_set(trigger: &Trigger, steps: &mut [Step], instance: &Instance) -> Optio
             (probe.is_set, set) = (found.is_some(), set.or(found));
         }
     }
-    for step in steps {
+    for step in &mut steps[from..] {
         if let Some(place) = step.row.iter().position(|&register| Some(register) == set.map(|set| set.0)) {
             step.row[place..].rotate_left(1);
             step.has_set = true;

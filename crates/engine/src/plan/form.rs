@@ -147,12 +147,13 @@ pub(super) struct Form {
 /// The forms of all `rules`.
 pub(super) fn forms<'a>(rules: &'a RuleSet, constants: &mut Constants<'a>) -> Vec<Form> {
     let (mut forms, mut alike) = (Vec::<Form>::new(), HashMap::new());
-    for (number, rule) in rules.rules.iter().enumerate() {
-        let Some(mut form) = Form::of(number, rule, constants) else { continue };
+    let all = rules.rules.iter().enumerate();
+    for (number, rule, head) in
+        all.flat_map(|(number, rule)| heads(rule).map(move |head| (number, rule, head)))
+    {
+        let Some(mut form) = Form::of(number, rule, head, constants) else { continue };
         form.separate_schema();
-        form.recognise_shape(
-            rules.equality && matches!(&rule.head[..], [[_, Slot::Constant(p), _]] if p == SAME_AS),
-        );
+        form.recognise_shape(rules.equality && matches!(head, [[_, Slot::Constant(p), _]] if p == SAME_AS));
         if form.shape != Shape::Plain || !form.schema.is_empty() {
             forms.push(form);
             continue;
@@ -179,9 +180,20 @@ pub(super) fn forms<'a>(rules: &'a RuleSet, constants: &mut Constants<'a>) -> Ve
     forms
 }
 
+/// A body that needs a join is joined for each atom of the head apart. That may take as many times as long, but it lets each
+/// plan project away all that its own atom does not use, which can save any factor.
+fn heads(rule: &Rule) -> impl Iterator<Item = &[[Slot; 3]]> {
+    rule.head.chunks(if rule.body.len() > 1 { 1 } else { usize::MAX })
+}
+
 impl Form {
     /// `None` if a test between constants fails. How the rule orders its body or names its variables leaves no trace.
-    fn of<'a>(number: usize, rule: &'a Rule, all_constants: &mut Constants<'a>) -> Option<Self> {
+    fn of<'a>(
+        number: usize,
+        rule: &'a Rule,
+        head: &'a [[Slot; 3]],
+        all_constants: &mut Constants<'a>,
+    ) -> Option<Self> {
         let mut body: Vec<_> = rule.body.iter().collect();
         body.sort_by_key(|atom| match &atom[1] {
             Slot::Constant(text) => {
@@ -216,8 +228,7 @@ impl Form {
             };
             Atom { subject, predicate, object, kind }
         };
-        let (data, head) =
-            (body.into_iter().map(&mut atom).collect(), rule.head.iter().map(&mut atom).collect());
+        let (data, head) = (body.into_iter().map(&mut atom).collect(), head.iter().map(&mut atom).collect());
 
         let variable =
             |variable: &usize| variables.iter().position(|known| known == variable).expect("a safe rule");

@@ -27,6 +27,9 @@ const DERIVE: f64 = 3.0;
 const IN_SET: f64 = 0.2;
 /// Smaller sets are shipped value by value.
 const SET_SIZE_MIN: f64 = 4.0;
+/// Estimates of how many rows are alike can be wrong by any factor. So rows that may be are gathered if what is left
+/// to do costs this many times more than that.
+const GATHERING_MARGIN: f64 = 8.0;
 /// The share of rows that a test on values is supposed to let through.
 const COMPARISON_SELECTIVITY: f64 = 0.3;
 /// How many times cheaper a plan must seem in order to start from something other than the delta, whose cost is
@@ -71,6 +74,10 @@ pub(super) struct Stage {
     pub may_repeat: bool,
     /// Whether so many rows are expected to be alike that they should be gathered even if the look-up is local.
     pub gathers: bool,
+    /// The variable that becomes the set variable here, since only the head needs it from now on.
+    pub collects: Option<Register>,
+    /// If rows may be alike: beyond what cost of the whole order they are gathered, whatever the estimates say of that.
+    gathers_beyond: Option<f64>,
 }
 
 #[derive(Clone, Debug)]
@@ -237,7 +244,11 @@ impl<'a> Search<'a> {
             .unwrap_or(1.0);
         let each = if objects < SET_SIZE_MIN { DERIVE } else { DERIVE / objects + IN_SET };
         let each = each * if head.map(|head| head.subject) == self.here { 0.9 } else { 1.0 };
-        JoinOrder { cost: self.order.cost + each * self.rows, ..self.order }
+        let cost = self.order.cost + each * self.rows;
+        for stage in &mut self.order.stages {
+            stage.gathers |= stage.gathers_beyond.is_some_and(|limit| cost > limit);
+        }
+        JoinOrder { cost, ..self.order }
     }
 
     /// The atoms that may come next.
@@ -277,12 +288,26 @@ impl<'a> Search<'a> {
     /// Whether one end of `atom` gives values that only the head uses.
     fn is_only_for_head(&self, atom: usize, value: Register) -> bool {
         let form = &self.instance.form;
-        let uses = |atom: &Atom| atom.registers().iter().filter(|&&register| register == value).count();
         !self.is_known(value)
-            && !self.is_needed_by_body(value)
-            && uses(&form.data[atom]) == 1
+            && self.is_left_to_head(value)
+            && form.data[atom].registers().iter().filter(|&&register| register == value).count() == 1
             && form.conditions.iter().all(|condition| !condition.registers().contains(&value))
-            && matches!(&form.head[..], [head] if uses(head) == 1 && head.predicate != value)
+    }
+
+    /// Whether all that still needs the variable is one end of the head.
+    fn is_left_to_head(&self, variable: Register) -> bool {
+        let is_one_end = |head: &Atom| (head.subject == variable) != (head.object == variable);
+        self.instance.sources[variable] == Source::Data
+            && !self.is_needed_by_body(variable)
+            && matches!(&self.instance.form.head[..], [head] if is_one_end(head) && head.predicate != variable)
+    }
+
+    /// Whether the head is known, and the rows are alternative ways to it. The first that succeeds then spares the
+    /// others, unless they have been shipped.
+    fn rows_are_alternatives(&self) -> bool {
+        let head = || self.instance.form.head.iter().flat_map(|atom| atom.registers());
+        head().all(|it| self.is_known(it))
+            && self.carried.iter().any(|&carried| head().all(|it| it != carried))
     }
 
     /// Better by a variable than by a constant, which all rows would share, and better here than elsewhere.
@@ -399,7 +424,18 @@ impl<'a> Search<'a> {
         }
         let is_local = key.is_some() && key == self.here;
         let gathers = self.may_repeat && 4.0 * self.distinct_rows() < self.rows;
+        let may_gather = matches!(operation, Operation::Lookup(_))
+            && self.atoms_left.len() > 1
+            && self.instance.form.shape == Shape::Plain
+            && !self.rows_are_alternatives();
+        let may_collect = may_gather && !is_local && self.set.is_none();
+        let collects = self.carried.iter().copied().find(|&it| may_collect && self.is_left_to_head(it));
+        self.set = self.set.or(collects);
+        let gathers_beyond = (may_gather && (self.may_repeat || collects.is_some()))
+            .then(|| self.order.cost + GATHERING_MARGIN * self.shipping());
         self.order.stages.push(Stage {
+            collects,
+            gathers_beyond,
             operation: operation.clone(),
             rows: self.rows,
             shipments: if is_local { 0.0 } else { self.rows },

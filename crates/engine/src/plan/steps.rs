@@ -36,8 +36,6 @@ pub(crate) struct Probe {
     pub flags: Flags,
     /// The values that the rule's table allows.
     pub allowed: Option<Rc<Index>>,
-    /// Whether nothing uses what it binds, so that one entry does for all.
-    pub once: bool,
     /// Whether its values go only to the plan's [factor](Plan::factor), so that they are taken as one set.
     pub is_factor: bool,
     /// The same for the plan's [set variable](Plan::set).
@@ -53,8 +51,8 @@ pub(crate) struct Trigger {
     pub predicates: Option<Rc<[Id]>>,
     pub keys: Option<Vec<Id>>,
     pub grouping: Grouping,
-    /// Whether the head uses the value. If not, a key need not go on once that has been concluded.
-    pub binds_head: bool,
+    /// As for a [step](Step::enough), for the entries of one key.
+    pub enough: usize,
 }
 
 /// How many of a trigger's entries the steps are carried out for.
@@ -111,11 +109,14 @@ pub(crate) struct Step {
     /// Whether it depends only on the trigger's predicate and key, so that if it finds nothing, it will find nothing for
     /// the rest of that key.
     pub is_per_key: bool,
-    /// Whether it gives a value to a register of the head. If not, it need not go on once that has been concluded.
-    pub binds_head: bool,
+    /// Once one of its matches has got as far as this position, it need not try the others: from there on nothing uses
+    /// what has been bound since, so they could only repeat that. The head's position follows the last step's.
+    pub enough: usize,
     /// The registers that a row shipped to this step holds, in the order in which rows are sorted.
     pub row: Vec<Register>,
-    /// Whether the last of those is the plan's set variable.
+    /// Whether the plan's set variable, which earlier steps have read, becomes a set of its one value here.
+    pub collects: bool,
+    /// Whether the last of the row is the plan's set variable.
     pub has_set: bool,
     /// Whether, of the rows that differ only in the last, one does for all.
     pub needs_one_row: bool,
