@@ -130,10 +130,14 @@ impl Source {
         }
     }
 
+    /// The size of the files, unless some of the input comes from a pipe.
+    pub fn bytes(&self) -> Option<u64> {
+        self.inputs.iter().map(|input| input.bytes).sum()
+    }
+
     /// How much of the input has been read, unless some of it comes from a pipe.
     pub fn fraction_read(&self) -> Option<f64> {
-        let bytes: u64 = self.inputs.iter().map(|input| input.bytes).sum::<Option<_>>()?;
-        Some(self.bytes_read.load(Relaxed) as f64 / bytes.max(1) as f64)
+        Some(self.bytes_read.load(Relaxed) as f64 / self.bytes()?.max(1) as f64)
     }
 
     /// What the user must be told, once all is read: the lines that were skipped.

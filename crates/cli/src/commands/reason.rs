@@ -22,8 +22,10 @@ use crate::output::Output;
 use crate::progress::Progress;
 use crate::units::{count, parse_size};
 
-/// Small partitions are sorted within a core's cache.
-const PARTITIONS: usize = 64;
+/// Small partitions are numbered and sorted within a core's cache, but each costs every round a segment. So the number
+/// follows the size of the input, within this range.
+const PARTITIONS: [u64; 2] = [16, 64];
+const INPUT_BYTES_PER_PARTITION: u64 = 4 << 20;
 /// Each worker has one partition's candidates in memory at a time, whatever the budget.
 const PARTITIONS_WITHIN_BUDGET: usize = 512;
 /// What a worker needs for parsing and for its buffers.
@@ -105,7 +107,9 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
 fn close(args: &Args, rules: &RuleSet, workers: usize) -> anyhow::Result<(Closure, Run)> {
     let (inputs, memory_bytes, describe_plans) = (&args.inputs, args.memory, args.plan);
     let (source, progress) = (inputs.source()?, Progress::start());
-    let partitions = if memory_bytes.is_some() { PARTITIONS_WITHIN_BUDGET } else { PARTITIONS };
+    let for_input = source.bytes().unwrap_or(u64::MAX) / INPUT_BYTES_PER_PARTITION;
+    let for_input = for_input.clamp(PARTITIONS[0], PARTITIONS[1]).next_power_of_two() as usize;
+    let partitions = if memory_bytes.is_some() { PARTITIONS_WITHIN_BUDGET } else { for_input };
     let partitions = partitions.next_multiple_of(workers).min(PARTITIONS_MAX);
     let piece_bytes =
         memory_bytes.map(|bytes| (bytes / workers as u64 / 16).clamp(1 << 20, 32 << 20) as usize);
