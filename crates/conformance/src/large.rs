@@ -189,6 +189,8 @@ impl Draft {
     fn add_dense_paths(&mut self) {
         self.add_rule("?x <p:0> ?a . ?a <p:0> ?b . ?b <p:1> ?y", "?x <o:near> ?y");
         self.add_rule("?x <p:1> ?a . ?b <p:0> ?a . ?b <p:1> ?c . ?c <p:0> ?y", "?y <o:far> ?x");
+        // The body uses both ends twice, so neither is left to the head at once.
+        self.add_rule("?x <p:2> ?u . ?x <p:0> ?a . ?a <p:0> ?b . ?b <p:1> ?y . ?y a ?c", "?x <o:typed> ?y");
     }
 
     /// The atoms of a body, each as the two variables that it connects.

@@ -136,6 +136,42 @@ fn the_first_match_ends_the_search_for_a_head_whose_terms_are_known() {
     assert!(joins.new == SPOKES + 1 && joins.derived < 10 * SPOKES, "{joins:?}");
 }
 
+/// Six layers of 200 nodes, each with edges to 8 of the next, have 6.5 million paths and 40,000 pairs of ends.
+#[test]
+fn a_path_costs_its_pairs_of_ends_though_those_have_types_or_the_head_has_more_atoms() {
+    const WIDTH: u64 = 200;
+    let edge = |layer: u64, n: u64| format!(":n{layer}_{} :hop{layer} :n{}_{}", n / 8, layer + 1, n % WIDTH);
+    let edges = lines(5 * 8 * WIDTH, |n| edge(n % 5, n / 5));
+    let input = graph(&[edges, lines(WIDTH, |n| format!(":n0_{n} a :End . :n5_{n} a :End"))]);
+    let path = "?a :hop0 ?b . ?b :hop1 ?c . ?c :hop2 ?d . ?d :hop3 ?e . ?e :hop4 ?f";
+    let work = |more: &str, head: &str, heads: u64| {
+        let joins =
+            Run::new(&format!("{{ {path} {more} }} => {{ {head} }} ."), &input, &setting(FOUR_PROCESSES))
+                .joins;
+        assert_eq!(joins.new, heads * WIDTH * WIDTH);
+        joins.rules[&0].work + joins.rows_shipped
+    };
+    let plain = work("", "?a :to ?f", 1);
+    let typed = work(". ?a a :End . ?f a :End", "?a :to ?f", 1);
+    let two_heads = work("", "?a :to ?f . ?f :from ?a", 2);
+    assert!(typed < 3 * plain && two_heads < 3 * plain, "{plain}, {typed} and {two_heads}");
+}
+
+/// Each hub lies on 1,000 triangles, so the edge between them has a million matches.
+#[test]
+fn two_cycles_with_an_edge_between_them_are_not_multiplied() {
+    const SPOKES: u64 = 1000;
+    let triangle = |hub: u64, n| {
+        format!(":hub{hub} :to :a{hub}_{n} . :a{hub}_{n} :to :b{hub}_{n} . :b{hub}_{n} :to :hub{hub}")
+    };
+    let input = graph(&[lines(2 * SPOKES, |n| triangle(n % 2, n / 2)), ":hub0 :to :hub1".into()]);
+    let rule = "{ ?a :to ?b . ?b :to ?c . ?c :to ?a . ?a :to ?d . ?d :to ?e . ?e :to ?f . ?f :to ?d } => { ?a :joins ?d } .";
+    for shape in [(1, 1), FOUR_PROCESSES] {
+        let joins = Run::new(rule, &input, &setting(shape)).joins;
+        assert!(joins.new == 6 * SPOKES + 1 && joins.work < 50 * 6 * SPOKES, "{shape:?}: {joins:?}");
+    }
+}
+
 /// Any two of the atoms have 9 million matches, which all go through the hub.
 #[test]
 fn triangles_over_a_hub_cost_their_edges() {
