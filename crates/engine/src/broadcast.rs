@@ -78,8 +78,8 @@ pub(crate) struct Broadcast {
     hubs_in_layout: usize,
     /// How many more triples this worker may send, for each [`Purpose`].
     allowances: [usize; 2],
-    /// The predicates whose tables have changed since this was last taken.
-    pub changed: HashSet<Id>,
+    /// The tables that have changed since this was last taken.
+    pub changed: BTreeSet<Selection>,
 }
 
 impl Broadcast {
@@ -287,7 +287,7 @@ impl Broadcast {
         for updates in updates.chunk_by(|a, b| group(a).is_some() && group(a) == group(b)) {
             let (Update::Change { table, .. } | Update::Drop { table, .. }) = updates[0];
             let table = &mut self.tables[table as usize];
-            self.changed.insert(table.selection.predicate);
+            self.changed.insert(table.selection);
             table.apply(updates);
         }
         updates.len()

@@ -102,7 +102,7 @@ impl<'a> Program<'a> {
     pub fn update(&mut self, broadcast: &mut Broadcast) {
         let changed = mem::take(&mut broadcast.changed);
         let is_changed = |&it: &usize| {
-            self.selections(&self.states[it].form).iter().any(|it| changed.contains(&it.predicate))
+            self.selections(&self.states[it].form).iter().any(|it| changed.contains(it))
         };
         let due: Vec<usize> = match self.constants.renamed {
             true => (0..self.states.len()).collect(),
