@@ -21,6 +21,10 @@ NONLINEAR_CLOSURE = """
 path(x, y) :- edge(x, y).
 path(x, z) :- path(x, y), path(y, z).
 """
+RIGHT_LINEAR_CLOSURE = """
+path(x, y) :- edge(x, y).
+path(x, z) :- path(y, z), edge(x, y).
+"""
 SAME_GENERATION = """
 same(x, y) :- parent(x, p), parent(y, p).
 same(x, y) :- [same(a, b), parent(x, a)], parent(y, b).
@@ -49,6 +53,7 @@ TRIANGLE = "inCycle(a, b) :- edge(a, b), edge(b, c), edge(c, a)."
 CYCLE_4 = "inCycle(a, b) :- edge(a, b), edge(b, c), [edge(c, d), edge(d, a)]."
 CYCLE_5 = "inCycle(a, b) :- edge(a, b), [edge(b, c), edge(c, d)], [edge(d, e), edge(e, a)]."
 CLIQUE_4 = "inClique(a, b) :- edge(a, b), edge(b, c), edge(a, c), edge(c, d), edge(b, d), edge(a, d)."
+BARBELL = "bridge(a, d) :- edge(a, d), [edge(a, b), edge(b, c), edge(c, a)], [edge(d, e), edge(e, f), edge(f, d)]."
 PATH_6 = "ends(a, g) :- [[[[hop5(f, g), hop4(e, f)], hop3(d, e)], hop2(c, d)], hop1(b, c)], hop0(a, b)."
 PATH_9 = """ends(a, j) :- [[[hop3(d, e), hop2(c, d)], hop1(b, c)], hop0(a, b)],
     [[[[hop4(e, f), hop5(f, g)], hop6(g, h)], hop7(h, i)], hop8(i, j)]."""
@@ -95,6 +100,7 @@ WORKLOADS = {
     "closure-nonlinear": Workload(random_graph, NONLINEAR_CLOSURE, 8_315_037),
     "closure-idle-rules": Workload(random_graph, CLOSURE + IDLE, 8_315_037),
     "closure-grid": Workload(partial(graphs.grid, side=80), CLOSURE, 10_242_308),
+    "closure-right": Workload(partial(graphs.grid, side=60), RIGHT_LINEAR_CLOSURE, 3_261_260),
     "same-generation": Workload(partial(graphs.generations, depth=10, width=3000), SAME_GENERATION, 5_258_962),
     "cspa": Workload(c_program, CSPA, 1_814_161),
     "andersen": Workload(pointers, ANDERSEN, 2_764_659),
@@ -104,6 +110,7 @@ WORKLOADS = {
     "cycle-4": Workload(partial(graphs.power_law, nodes=100_000, edges=300_000, skew=2.0), CYCLE_4, 306_103),
     "cycle-5": Workload(partial(graphs.power_law, nodes=50_000, edges=100_000, skew=2.0), CYCLE_5, 104_531),
     "clique-4": Workload(partial(graphs.power_law, nodes=50_000, edges=300_000, skew=2.6), CLIQUE_4, 305_392),
+    "barbell": Workload(partial(graphs.power_law, nodes=50_000, edges=300_000, skew=2.6), BARBELL, 365_309),
     "path-6": Workload(partial(graphs.layers, widths=[30_000] * 6 + [30], degree=4), PATH_6, 1_572_279, reverse=True),
     "path-9": Workload(hourglass, PATH_9, 1_522_296),
     "star": Workload(partial(graphs.stars, centres=200_000, arms=6, size=400_000), STAR, 3_163_064, reverse=True),

@@ -14,6 +14,9 @@ use tessera_store::{Id, Order, Span};
 
 use super::constants::Constants;
 
+/// A head with more atoms than this is planned in groups of several.
+const HEAD_PARTS_MAX: usize = 16;
+
 /// Where a value is kept while a rule is matched: first its variables, then its constants, then the rule's number.
 pub(crate) type Register = usize;
 
@@ -183,7 +186,11 @@ pub(super) fn forms<'a>(rules: &'a RuleSet, constants: &mut Constants<'a>) -> Ve
 /// A body that needs a join is joined for each atom of the head apart. That may take as many times as long, but it lets each
 /// plan project away all that its own atom does not use, which can save any factor.
 fn heads(rule: &Rule) -> impl Iterator<Item = &[[Slot; 3]]> {
-    rule.head.chunks(if rule.body.len() > 1 { 1 } else { usize::MAX })
+    rule.head.chunks(if rule.body.len() > 1 {
+        rule.head.len().div_ceil(HEAD_PARTS_MAX).max(1)
+    } else {
+        usize::MAX
+    })
 }
 
 impl Form {

@@ -101,9 +101,8 @@ impl<'a> Program<'a> {
     /// Brings the tables up to date.
     pub fn update(&mut self, broadcast: &mut Broadcast) {
         let changed = mem::take(&mut broadcast.changed);
-        let is_changed = |&it: &usize| {
-            self.selections(&self.states[it].form).iter().any(|it| changed.contains(it))
-        };
+        let is_changed =
+            |&it: &usize| self.selections(&self.states[it].form).iter().any(|it| changed.contains(it));
         let due: Vec<usize> = match self.constants.renamed {
             true => (0..self.states.len()).collect(),
             false if changed.is_empty() => return,

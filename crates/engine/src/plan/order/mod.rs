@@ -1,0 +1,131 @@
+//! Chooses the order in which a variant joins its atoms, by estimated cost.
+//!
+//! From each possible start it goes on greedily with the atom that leaves the fewest rows, and the cheapest outcome
+//! wins. Four things shape the cost:
+//! - A look-up by the term whose partition the row is in needs no message. Any other is several times dearer.
+//! - A variable that nothing later uses is projected away, and rows that then look alike become one.
+//! - Rows that differ only in a variable of the head travel as one, with a set of values.
+//! - If several atoms constrain the next variable, the body has a cycle. Then each row takes its values from the atom that
+//!   has the fewest for it, and the others check them, which keeps the work within the worst-case size of the result.
+//!
+//! The arithmetic is exactly rounded, so all workers come to the same order.
+
+mod rows;
+mod search;
+
+use tessera_store::Order;
+
+use self::search::Search;
+use super::{
+    estimate::Estimate,
+    form::{Atom, Register, Shape},
+    instance::{Instance, Variant},
+};
+use crate::store::Age;
+
+/// How many times cheaper a plan must seem in order to start from something other than the delta, whose cost is
+/// known best: with and without measured degrees.
+const MARGINS: [f64; 2] = [1.5, 16.0];
+/// The atoms that are tried as a start: the delta, and this many of the smallest.
+const STARTS_MAX: usize = 8;
+/// A long body gets fewer, so that their number times its atoms stays within this.
+const START_ATOMS_MAX: usize = 96;
+
+/// An atom, and the order in which it is read.
+pub(super) type Access = (usize, Order);
+
+#[derive(Clone, Debug)]
+pub(super) enum Operation {
+    Lookup(Access),
+    /// Atoms that each have one end bound, and the same variable at the other.
+    Intersect(Vec<Access>),
+    /// The comparison at this position.
+    Compare(usize),
+}
+
+impl Operation {
+    pub fn atoms(&self) -> &[Access] {
+        match self {
+            Self::Lookup(access) => std::slice::from_ref(access),
+            Self::Intersect(group) => group,
+            Self::Compare(_) => &[],
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Stage {
+    pub operation: Operation,
+    /// How many rows are expected to come to it.
+    pub rows: f64,
+    /// How many it is expected to ship, unless its atoms are broadcast.
+    pub shipments: f64,
+    pub is_local: bool,
+    /// Whether a variable has been projected away since rows were last shipped.
+    pub may_repeat: bool,
+    /// Whether so many rows are expected to be alike that they should be gathered even if the look-up is local.
+    pub gathers: bool,
+    /// The variable that becomes the set variable here, since only the head needs it from now on.
+    pub collects: Option<Register>,
+    /// If rows may be alike: beyond what cost of the whole order they are gathered, whatever the estimates say of that.
+    gathers_beyond: Option<f64>,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct JoinOrder {
+    pub start: Access,
+    pub stages: Vec<Stage>,
+    /// The most cells that rows with a set variable are expected to take, where duplicates should meet.
+    pub peak_cells: f64,
+    cost: f64,
+}
+
+/// `None` if there is no data atom. A cycle is joined like any other body if a key has at most `plain_matches_max`.
+pub(super) fn choose(
+    instance: &Instance,
+    variant: &Variant,
+    estimates: &[Estimate],
+    plain_matches_max: f64,
+) -> Option<JoinOrder> {
+    let (form, mut starts) = (&instance.form, Vec::from_iter(0..instance.form.leading_atoms()));
+    let matches =
+        |atom: &usize| estimates[*atom].ends.iter().fold(estimates[*atom].triples, |n, end| n * end.share);
+    starts.sort_by(|a, b| {
+        (Some(*a) != variant.delta).cmp(&(Some(*b) != variant.delta)).then(matches(a).total_cmp(&matches(b)))
+    });
+    starts.truncate(1 + (START_ATOMS_MAX / form.data.len().max(1)).clamp(1, STARTS_MAX));
+    if variant.starts_with_delta || matches!(form.shape, Shape::Chain { .. }) {
+        starts.retain(|&atom| atom == variant.delta.unwrap_or(0));
+    }
+    let is_all_new = variant.delta.is_none_or(|delta| variant.ages[delta] == Age::All);
+    let mut best: Option<JoinOrder> = None;
+    for atom in starts {
+        let margin = if is_all_new || Some(atom) == variant.delta {
+            1.0
+        } else {
+            MARGINS[usize::from(estimates.len() <= 2)]
+        };
+        for order in start_orders(instance, form.data[atom]) {
+            let mut found =
+                Search::start((instance, variant), estimates, plain_matches_max, (atom, order)).finish();
+            found.cost *= margin;
+            best = best.filter(|best| best.cost <= found.cost).or(Some(found));
+        }
+    }
+    best
+}
+
+/// An atom is read under its constants if it has any, so that it costs only its matches. The exception is a schema's
+/// table of objects in a join: such rules are few, and so can afford to scan in order to stay where the subjects are.
+fn start_orders(instance: &Instance, atom: Atom) -> Vec<Order> {
+    let form = &instance.form;
+    let is_listed =
+        |register| instance.is_column(register) && (form.schema.is_empty() || form.data.len() == 1);
+    match () {
+        () if instance.is_fixed(atom.subject) => vec![Order::BySubject],
+        () if instance.is_fixed(atom.object) => vec![Order::ByObject],
+        () if is_listed(atom.subject) => vec![Order::BySubject],
+        () if is_listed(atom.object) => vec![Order::ByObject],
+        () => vec![Order::BySubject, Order::ByObject],
+    }
+}

@@ -1,0 +1,283 @@
+//! Builds one join order from a given start, a step at a time, and adds up its cost.
+
+use tessera_store::Order;
+
+use super::{Access, JoinOrder, Operation, Stage, rows::TermCounts};
+use crate::{
+    plan::{
+        estimate::Estimate,
+        form::{Atom, Register, Shape},
+        instance::{Instance, Source, Variant},
+    },
+    store::Age,
+};
+
+/// Costs, in units of one look-up that needs no message.
+const SCAN: f64 = 0.3;
+const SHIP: f64 = 5.0;
+const DERIVE: f64 = 3.0;
+/// For a triple that is derived as part of a set, or a value that is shipped as part of one.
+const IN_SET: f64 = 0.2;
+/// Smaller sets are shipped value by value.
+const SET_SIZE_MIN: f64 = 4.0;
+/// Estimates of how many rows are alike can be wrong by any factor. So rows that may be are gathered if what is left
+/// to do costs this many times more than that.
+const GATHERING_MARGIN: f64 = 8.0;
+/// The share of rows that a test on values is supposed to let through.
+const COMPARISON_SELECTIVITY: f64 = 0.3;
+
+/// A join order that is being built.
+#[derive(Clone)]
+pub(super) struct Search<'a> {
+    pub instance: &'a Instance,
+    pub variant: &'a Variant,
+    pub estimates: &'a [Estimate],
+    pub plain_matches_max: f64,
+    pub order: JoinOrder,
+    pub atoms_left: Vec<usize>,
+    pub comparisons_left: Vec<usize>,
+    /// The set variable, and how many of its values the steps treat at once.
+    pub set: Option<Register>,
+    pub set_size: f64,
+    pub bound: Vec<Option<TermCounts>>,
+    /// The variables that rows carry.
+    pub carried: Vec<Register>,
+    pub may_repeat: bool,
+    /// The variable in whose partition the rows are.
+    pub here: Option<Register>,
+    pub rows: f64,
+    /// If the last look-up gives values that only the head uses: their variable, and how many there are for a row.
+    pub factor: Option<(Register, f64)>,
+}
+
+impl<'a> Search<'a> {
+    pub fn start(
+        (instance, variant): (&'a Instance, &'a Variant),
+        estimates: &'a [Estimate],
+        plain_matches_max: f64,
+        start: Access,
+    ) -> Self {
+        let ((atom, order), form) = (start, &instance.form);
+        let [key, value] = form.data[atom].ends(order);
+        let mut search = Self {
+            instance,
+            variant,
+            estimates,
+            plain_matches_max,
+            order: JoinOrder { start, stages: Vec::new(), peak_cells: 0.0, cost: 0.0 },
+            atoms_left: (0..form.data.len()).filter(|&other| other != atom).collect(),
+            comparisons_left: (0..form.comparisons.len()).collect(),
+            set: None,
+            set_size: 1.0,
+            bound: vec![None; instance.sources.len()],
+            carried: Vec::new(),
+            may_repeat: false,
+            here: Some(key),
+            rows: 1.0,
+            factor: None,
+        };
+        let (estimate, is_keyed) = (&estimates[atom], instance.sources[key] != Source::Data);
+        search.rows = search.matches(atom);
+        search.order.cost = SCAN * if is_keyed { search.rows } else { estimate.triples };
+        let keys = search.rows.min(estimate.ends[order as usize].keys);
+        if !search.is_needed(value) && instance.sources[value] == Source::Data {
+            search.rows = keys;
+        } else if search.is_only_for_head(atom, value) && !search.atoms_left.is_empty() {
+            (search.set, search.set_size) = (Some(value), (search.rows / keys).max(1.0));
+        }
+        search.order.cost += search.rows / search.set_size;
+        search.bind(atom);
+        search
+    }
+
+    pub fn finish(mut self) -> JoinOrder {
+        let (form, is_connected) = (&self.instance.form, self.instance.connected_to_head());
+        loop {
+            // A part of the body that only needs a match leaves one row. Later it would be matched for each row of the rest.
+            let has_separate_part = self.atoms_due().any(|atom| !is_connected[atom]);
+            let may_wait = |atom: usize| {
+                is_connected[atom] && !form.data[atom].registers().iter().any(|&it| self.is_joined(it))
+            };
+            let atoms = self.atoms_due().filter(|&atom| !(has_separate_part && may_wait(atom)));
+            let lookups = atoms.map(|atom| self.operation(atom));
+            let is_ready = |&&it: &&usize| {
+                self.instance.form.comparisons[it].sides.iter().flatten().all(|&side| self.is_known(side))
+            };
+            let comparisons = self.comparisons_left.iter().filter(is_ready).map(|&it| Operation::Compare(it));
+            let outcomes = lookups.chain(comparisons).map(|operation| self.clone().then(operation));
+            let outlook = |search: &Self| {
+                search.order.cost + search.shipping() * (search.distinct_rows() / search.rows).min(1.0)
+            };
+            match outcomes.min_by(|a, b| outlook(a).total_cmp(&outlook(b))) {
+                Some(best) => self = best,
+                None => break,
+            }
+        }
+        let head = self.instance.form.head.first();
+        let sets = [self.factor, self.set.map(|set| (set, self.set_size))].into_iter().flatten();
+        let objects = sets
+            .filter(|set| Some(set.0) == head.map(|head| head.object))
+            .map(|set| set.1)
+            .next()
+            .unwrap_or(1.0);
+        let each = if objects < SET_SIZE_MIN { DERIVE } else { DERIVE / objects + IN_SET };
+        let each = each * if head.map(|head| head.subject) == self.here { 0.9 } else { 1.0 };
+        let cost = self.order.cost + each * self.rows;
+        for stage in &mut self.order.stages {
+            stage.gathers |= stage.gathers_beyond.is_some_and(|limit| cost > limit);
+        }
+        JoinOrder { cost, ..self.order }
+    }
+
+    /// The atoms that may come next.
+    fn atoms_due(&self) -> impl Iterator<Item = usize> {
+        let is_leading = |atom: &usize| *atom < self.instance.form.leading_atoms();
+        let any_leading = self.atoms_left.iter().any(is_leading);
+        self.atoms_left.iter().copied().filter(move |atom| is_leading(atom) == any_leading)
+    }
+
+    /// Better by a variable than by a constant, which all rows would share, and better here than elsewhere.
+    fn access(&self, atom: usize) -> Access {
+        let Atom { subject, object, .. } = self.instance.form.data[atom];
+        let merit =
+            |key| (self.is_joined(key), Some(key) == self.here && self.is_joined(key), self.is_known(key));
+        (atom, if merit(object) > merit(subject) { Order::ByObject } else { Order::BySubject })
+    }
+
+    /// The look-up of `atom`, or the intersection that it is part of. A delta is never part of one. Under a hub it is not
+    /// counted but taken to be long, so an old list would propose, and be read again in every round.
+    fn operation(&self, atom: usize) -> Operation {
+        let data = &self.instance.form.data;
+        let proposes = |(atom, order): Access| {
+            let ([key, value], predicate) = (data[atom].ends(order), data[atom].predicate);
+            let has_predicate = self.is_joined(predicate) || self.instance.is_fixed(predicate);
+            let is_delta = self.variant.ages[atom] == Age::Delta;
+            (self.is_joined(key) && has_predicate && !self.is_known(value) && !is_delta).then_some(value)
+        };
+        let own = self.access(atom);
+        let others = self.atoms_due().map(|other| self.access(other));
+        let mut group: Vec<Access> =
+            others.filter(|&other| proposes(own).is_some() && proposes(other) == proposes(own)).collect();
+        let key = |&(atom, order): &Access| data[atom].ends(order)[0];
+        let has_long_lists = |&(atom, order): &Access| {
+            let (estimate, end) = (&self.estimates[atom], self.estimates[atom].ends[order as usize]);
+            estimate.triples / end.keys * end.skew > self.plain_matches_max
+        };
+        if group.iter().all(|access| key(access) == key(&own)) || !group.iter().all(has_long_lists) {
+            return Operation::Lookup(own);
+        }
+        group.sort_by_key(|access| (Some(key(access)) != self.here, key(access)));
+        Operation::Intersect(group)
+    }
+
+    /// What it would cost to ship the rows.
+    fn shipping(&self) -> f64 {
+        self.rows * if self.set_size < SET_SIZE_MIN { SHIP } else { SHIP / self.set_size + IN_SET }
+    }
+
+    /// Ships the rows. Duplicates then meet, and so do rows that differ only in the set variable.
+    fn ship(&mut self) {
+        self.order.cost += self.shipping();
+        let (shipped, may_repeat) =
+            (self.rows / if self.set_size < SET_SIZE_MIN { 1.0 } else { self.set_size }, self.may_repeat);
+        if std::mem::take(&mut self.may_repeat) {
+            self.rows = self.rows.min(self.distinct_rows());
+        }
+        if let Some(set) = self.set.and_then(|set| self.bound[set]) {
+            let groups = (self.distinct_rows() / set.distinct).min(shipped).max(1.0);
+            self.set_size = (self.rows / groups).max(1.0);
+            self.order.peak_cells =
+                self.order.peak_cells.max(if may_repeat { shipped + self.rows / 2.0 } else { 0.0 });
+        }
+    }
+
+    fn then(mut self, operation: Operation) -> Self {
+        let data = &self.instance.form.data;
+        let key = match &operation {
+            Operation::Lookup((atom, order)) => {
+                self.is_known(data[*atom].predicate).then(|| data[*atom].ends(*order)[0])
+            }
+            Operation::Intersect(_) | Operation::Compare(_) => None,
+        };
+        if matches!(operation, Operation::Compare(_)) {
+            self.rows *= self.rules_per_row();
+        }
+        let is_local = key.is_some() && key == self.here;
+        let gathers = self.may_repeat && 4.0 * self.distinct_rows() < self.rows;
+        let may_gather = matches!(operation, Operation::Lookup(_))
+            && self.atoms_left.len() > 1
+            && self.instance.form.shape == Shape::Plain
+            && !self.rows_are_alternatives();
+        let may_collect = may_gather && !is_local && self.set.is_none();
+        let collects = self.carried.iter().copied().find(|&it| may_collect && self.is_left_to_head(it));
+        self.set = self.set.or(collects);
+        let gathers_beyond = (may_gather && (self.may_repeat || collects.is_some()))
+            .then(|| self.order.cost + GATHERING_MARGIN * self.shipping());
+        self.order.stages.push(Stage {
+            collects,
+            gathers_beyond,
+            operation: operation.clone(),
+            rows: self.rows,
+            shipments: if is_local { 0.0 } else { self.rows },
+            is_local,
+            may_repeat: self.may_repeat,
+            gathers,
+        });
+        if gathers || !is_local {
+            self.ship();
+        } else {
+            self.order.cost += self.rows / self.set_size;
+        }
+        self.factor = None;
+        match operation {
+            Operation::Lookup(access) => self.look_up(access),
+            Operation::Intersect(group) => self.intersect(&group),
+            Operation::Compare(comparison) => {
+                self.comparisons_left.retain(|&other| other != comparison);
+                (self.rows, self.here) = (self.rows * COMPARISON_SELECTIVITY, None);
+                self.project();
+            }
+        }
+        self
+    }
+
+    fn look_up(&mut self, (atom, order): Access) {
+        let data = self.instance.form.data[atom];
+        let ([key, value], matches) = (data.ends(order), self.matches(atom));
+        self.atoms_left.retain(|&other| other != atom);
+        let is_open = |register| !self.is_joined(register) && !self.instance.is_fixed(register);
+        let multiplies =
+            data.registers().iter().any(|&register| is_open(register) && self.is_needed(register));
+        if !self.is_known(key) {
+            self.order.cost += self.estimates[atom].triples * SCAN;
+        }
+        let is_list = self.is_known(key) && self.is_only_for_head(atom, value);
+        self.factor = (is_list && self.atoms_left.is_empty()).then_some((value, matches));
+        self.rows *= if multiplies { matches } else { matches.min(1.0) };
+        if is_list && self.set.is_none() && self.factor.is_none() {
+            (self.set, self.set_size) = (Some(value), matches.max(1.0));
+        }
+        self.order.cost += if self.factor.is_some() { 0.0 } else { self.rows / self.set_size };
+        self.here = Some(key);
+        self.bind(atom);
+    }
+
+    fn intersect(&mut self, group: &[Access]) {
+        let mean = |&(atom, order): &Access| {
+            self.matches(atom) / self.estimates[atom].ends[order as usize].skew.sqrt()
+        };
+        let fewest = group.iter().min_by(|a, b| mean(a).total_cmp(&mean(b))).expect("two atoms or more");
+        let proposals = self.rows * mean(fewest);
+        let hops = (group.len() - 1) as f64 + mean(fewest);
+        self.order.cost += self.shipping() * hops;
+        self.order.stages.last_mut().expect("it has been pushed").shipments += self.rows * hops;
+        self.rows = proposals;
+        self.bind(fewest.0);
+        for &(atom, _) in group.iter().filter(|&access| access != fewest) {
+            self.rows *= self.matches(atom).min(1.0);
+        }
+        self.atoms_left.retain(|atom| group.iter().all(|access| access.0 != *atom));
+        self.here = None;
+        self.project();
+    }
+}
