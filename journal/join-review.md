@@ -34,6 +34,9 @@ To learn what the 36 cases of the default suite reach, bugs were planted one at 
 | 5,000 idle transitive rules, 300 rounds | every round searched them for equivalences | 2.6 times the time | 1.2 times |
 
 ## Not mended
+Tests on values when running ahead, the first match of a known head, both kinds of idle rules, the counting of a hub's lists and
+rounds of many passes were [mended later](join-costs.md).
+
 | shape | cost |
 |---|---|
 | `?x a :R . ?x :to ?y . ?y :v ?v . ?v math:greaterThan 0 => ?y a :R` on a path | one round an edge: running ahead drops a row at a test on values |
