@@ -51,6 +51,7 @@ verdicts had the catalog's old flaw (141,324 executions), and a compressed parce
 | target | minutes | executions | finds |
 |---|---:|---:|---:|
 | `rdf`, with inputs of up to 4 KiB; of up to 1,500 bytes | 31; 25 | 1,940,835; 2,250,256 | 0 |
+| `rdf`, after 797f3c5 | 13 | 758,677 | 0 |
 | `imports`: an XML catalog | 5 | 139,843 | 0 |
 
 The coverage of `rdf` was still growing slowly. Documents written by hand [found more](syntaxes.md#a-second-look).

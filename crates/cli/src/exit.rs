@@ -1,6 +1,5 @@
 //! Turns a command's outcome into a message and an exit status: 0 done, 1 failed, 2 bad usage or bad input.
 
-use std::error::Error;
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::process::ExitCode;
@@ -17,13 +16,16 @@ pub fn report(outcome: anyhow::Result<()>) -> ExitCode {
         return ExitCode::SUCCESS;
     }
     let _ = writeln!(io::stderr(), "error: {error:#}");
-    ExitCode::from(if error.chain().any(is_bad_input) { 2 } else { 1 })
+    ExitCode::from(if is_bad_input(&error) { 2 } else { 1 })
 }
 
-fn is_bad_input(error: &(dyn Error + 'static)) -> bool {
-    error.is::<BadInput>()
-        || error.downcast_ref().is_some_and(tessera_rdf::Error::is_bad_input)
-        || error.downcast_ref().is_some_and(tessera_client::Error::is_bad_input)
+/// Whether the user must mend something before trying again.
+pub fn is_bad_input(error: &anyhow::Error) -> bool {
+    error.chain().any(|cause| {
+        cause.is::<BadInput>()
+            || cause.downcast_ref().is_some_and(tessera_rdf::Error::is_bad_input)
+            || cause.downcast_ref().is_some_and(tessera_client::Error::is_bad_input)
+    })
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -1,6 +1,9 @@
 //! What the engine is asked to do, and what it needs from the process that it runs in.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{
+    path::PathBuf,
+    sync::{Arc, atomic::AtomicBool},
+};
 
 use serde::{Deserialize, Serialize};
 use tessera_rdf::Chunk;
@@ -222,6 +225,11 @@ pub trait Host: Sync {
 
     /// The text of a predicate that may grow in the very round that loads it, before any checkpoint has the term.
     fn named(&self, _predicate: Id, _text: &[u8]) {}
+
+    /// A flag that stops the job soon after it is set, for a host that cannot just end its process. A failure sets it too.
+    fn stop_flag(&self) -> Option<&AtomicBool> {
+        None
+    }
 
     /// One worker has finished a round. The same round from all workers is a checkpoint, which holds
     /// every feed opened so far.

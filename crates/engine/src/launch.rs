@@ -60,7 +60,8 @@ pub fn run<S: Stream + 'static>(job: &Job, host: &dyn Host, peers: Peers<S>) -> 
         initialize_networking_from_sockets(allocators(1), peers.sockets, process, 1, hooks)
             .map_err(|error| Error::Stopped(error.to_string()))?;
 
-    let (abandoned, shared) = (&AtomicBool::new(false), &Shared::default());
+    let (unset, shared) = (AtomicBool::new(false), &Shared::default());
+    let abandoned = host.stop_flag().unwrap_or(&unset);
     let failure = thread::scope(|scope| {
         let mut threads = Vec::from_iter(routers.into_iter().zip(global).map(|(router, global)| {
             spawn(scope, "router", abandoned, || {
@@ -81,7 +82,8 @@ pub fn run<S: Stream + 'static>(job: &Job, host: &dyn Host, peers: Peers<S>) -> 
             .filter_map(|thread| thread.join().expect("panics are caught"))
             .reduce(|first, _| first)
     });
-    match failure {
+    let stopped = || abandoned.load(Ordering::Relaxed).then(|| Error::Stopped("it was told to".into()));
+    match failure.or_else(stopped) {
         // Dropping the connections waits for the peers to finish, which now they never will.
         Some(error) => {
             mem::forget(connections);

@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, atomic::AtomicBool},
 };
 
 use tessera_rdf::Chunk;
@@ -41,18 +41,32 @@ impl Closure {
         input: impl Fn() -> Result<Option<Chunk>, HostError> + Sync,
         report: impl FnMut(u32, &[Statistics], &Self) + Send,
     ) -> Result<Self, Error> {
+        self.extend_until(&AtomicBool::new(false), rules, workers, tuning, input, report)
+    }
+
+    /// As [`Closure::extend`], but fails soon after `stop` is set.
+    pub fn extend_until(
+        self,
+        stop: &AtomicBool,
+        rules: &RuleSet,
+        workers: usize,
+        tuning: Tuning,
+        input: impl Fn() -> Result<Option<Chunk>, HostError> + Sync,
+        report: impl FnMut(u32, &[Statistics], &Self) + Send,
+    ) -> Result<Self, Error> {
         let owners = (0..self.partitions.len()).map(|partition| partition % workers).collect();
         let job =
             Job { rules: rules.clone(), start: self.header.clone(), first_round: 0, workers, owners, tuning };
         let state = Mutex::new(State { closure: self, report, unfinished: BTreeMap::new() });
-        let host = Solo { workers, input, state };
+        let host = Solo { workers, stop, input, state };
         run_alone(&job, &host)?;
         Ok(host.state.into_inner().expect("no worker panicked").closure)
     }
 }
 
-struct Solo<I, R> {
+struct Solo<'a, I, R> {
     workers: usize,
+    stop: &'a AtomicBool,
     input: I,
     state: Mutex<State<R>>,
 }
@@ -64,7 +78,7 @@ struct State<R> {
     unfinished: BTreeMap<u32, Vec<RoundEnd>>,
 }
 
-impl<I, R> Host for Solo<I, R>
+impl<I, R> Host for Solo<'_, I, R>
 where
     I: Fn() -> Result<Option<Chunk>, HostError> + Sync,
     R: FnMut(u32, &[Statistics], &Closure) + Send,
@@ -79,6 +93,10 @@ where
 
     fn next_chunk(&self) -> Result<Option<Chunk>, HostError> {
         (self.input)()
+    }
+
+    fn stop_flag(&self) -> Option<&AtomicBool> {
+        Some(self.stop)
     }
 
     fn round_ended(&self, end: RoundEnd) -> Result<(), HostError> {

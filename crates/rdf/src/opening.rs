@@ -2,10 +2,14 @@
 //!
 //! They only serve to show terms to people, so a look at the text is enough, and it is the same for every syntax.
 
+use std::fs::File;
 use std::io::{self, Read};
+use std::path::Path;
 use std::sync::{Arc, LazyLock, Mutex};
 
 use regex::bytes::Regex;
+
+use crate::{Error, Format};
 
 const OPENING_BYTES: usize = 64 << 10;
 
@@ -27,6 +31,16 @@ static DECLARATION: LazyLock<Regex> = LazyLock::new(|| {
 pub struct Opening(Arc<Mutex<Vec<u8>>>);
 
 impl Opening {
+    /// The start of the file at `path`.
+    pub fn of_file(path: &Path) -> Result<Self, Error> {
+        let (opening, (_, compression)) = (Self::default(), Format::of_path(path)?);
+        io::copy(
+            &mut opening.of(compression.unpack(File::open(path)?)).take(OPENING_BYTES as u64),
+            &mut io::sink(),
+        )?;
+        Ok(opening)
+    }
+
     /// Each prefix that has been read so far, with its namespace.
     pub fn prefixes(&self) -> Vec<(String, String)> {
         let text = self.0.lock().expect("no reader panicked");

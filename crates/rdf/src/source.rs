@@ -87,6 +87,15 @@ impl Source {
         })
     }
 
+    /// Keeps the blank nodes apart from those of so many `earlier` files. It must come before [`Source::in_graph`].
+    #[must_use]
+    pub fn after_files(mut self, earlier: usize) -> Self {
+        for (input, index) in self.inputs.iter_mut().zip(earlier..) {
+            input.scope = Scope::of_file(index);
+        }
+        self
+    }
+
     /// Puts the triples that name no graph in this one.
     pub fn in_graph(mut self, iri: Option<&str>) -> Result<Self, Error> {
         for input in &mut self.inputs {

@@ -62,8 +62,9 @@ fn parse_prefix(text: &str) -> Result<(String, String), &'static str> {
     Ok((name.trim_end_matches(':').to_owned(), iri.trim_matches(['<', '>']).to_owned()))
 }
 
-/// `a:b` could be an IRI too, but to guess so would turn a mistyped prefix into a fact that does not hold.
-fn in_n_triples(term: &str, prefixes: &Prefixes) -> anyhow::Result<String> {
+/// A term that a person has typed. `a:b` could be an IRI too, but to guess so would turn a mistyped prefix into
+/// a fact that does not hold.
+pub fn in_n_triples(term: &str, prefixes: &Prefixes) -> anyhow::Result<String> {
     if term.starts_with(['<', '"']) || term.starts_with("_:") {
         return Ok(term.to_owned());
     }

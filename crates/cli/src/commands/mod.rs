@@ -28,6 +28,8 @@ mod up;
 mod verify;
 mod withdraw;
 
+pub use explain::in_n_triples;
+
 /// A distributed reasoner: computes every fact that a rule set implies over an RDF graph.
 #[derive(clap::Parser)]
 #[command(name = "tessera", version)]

@@ -51,7 +51,8 @@ const ABANDON_CHECK: Duration = Duration::from_millis(50);
 /// What a worker unwinds with when another of its process has failed.
 pub(crate) struct Abandoned;
 
-fn unwind_if(abandoned: &AtomicBool) {
+#[inline]
+pub(crate) fn unwind_if(abandoned: &AtomicBool) {
     if abandoned.load(Ordering::Relaxed) {
         panic::resume_unwind(Box::new(Abandoned));
     }
@@ -69,7 +70,7 @@ pub(crate) struct Traffic {
 pub(crate) struct Exchange<'a> {
     pub job: &'a Job,
     pub budget: Budget,
-    abandoned: &'a AtomicBool,
+    pub abandoned: &'a AtomicBool,
     index: usize,
     timely: timely::worker::Worker,
     outward: Transport,

@@ -99,9 +99,17 @@ impl RunAhead {
             return;
         }
         let (partitions, work, broadcast) = (shared().clone(), &Cell::new(0), &replicated.broadcast);
-        let slice = &Cell::new(Slice::first_of(1.0));
-        let site =
-            |index| partitions.get(&index).map(|partition| Site { partition, store, broadcast, work, slice });
+        let (slice, abandoned) = (&Cell::new(Slice::first_of(1.0)), exchange.abandoned);
+        let site = |index| {
+            partitions.get(&index).map(|partition| Site {
+                partition,
+                store,
+                broadcast,
+                work,
+                slice,
+                abandoned,
+            })
+        };
         let sites: Vec<Option<Site>> = (0..store.layout.partitions).map(site).collect();
         let credit =
             (CREDIT_MIN + CREDIT_PER_TRIPLE * self.found).min(CREDIT_MAX).min(exchange.budget.sorted_entries);

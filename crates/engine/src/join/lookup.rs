@@ -1,6 +1,6 @@
 //! Finds the entries that match one atom, or says which partitions have them.
 
-use std::cell::Cell;
+use std::{cell::Cell, sync::atomic::AtomicBool};
 
 use hashbrown::HashMap;
 use tessera_store::{Entry, Flags, Id, Order, Partition, Reader, Span};
@@ -8,7 +8,7 @@ use tessera_store::{Entry, Flags, Id, Order, Partition, Reader, Span};
 use super::values::Slice;
 use crate::{
     broadcast::Broadcast,
-    exchange::Address,
+    exchange::{Address, unwind_if},
     leapfrog::for_each_key,
     plan::{Group, Probe},
     store::{Age, Store},
@@ -22,12 +22,15 @@ pub(super) struct Site<'a> {
     /// Entries read, look-ups made and rows taken up.
     pub work: &'a Cell<u64>,
     pub slice: &'a Cell<Slice>,
+    /// A join that finds nothing may go on for hours without an exchange, so it looks at this too.
+    pub abandoned: &'a AtomicBool,
 }
 
 impl<'a> Site<'a> {
     #[inline]
     pub fn count(&self, work: usize) {
         self.work.update(|sum| sum + work as u64);
+        unwind_if(self.abandoned);
     }
 
     pub fn reader(&self, order: Order, age: Age) -> Reader<'a> {

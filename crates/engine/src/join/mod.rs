@@ -64,10 +64,12 @@ pub(crate) fn join(
     exchange: &mut Exchange,
     statistics: &mut Statistics,
 ) -> Candidates {
-    let (work, broadcast) = (&Cell::new(0), &replicated.broadcast);
+    let (work, broadcast, abandoned) = (&Cell::new(0), &replicated.broadcast, exchange.abandoned);
     let slice = &Cell::new(Slice::first_of(plans.iter().map(|plan| plan.slices).fold(1.0, f64::max)));
-    let sites: Vec<Site> =
-        store.stored().map(|partition| Site { partition, store, broadcast, work, slice }).collect();
+    let sites: Vec<Site> = store
+        .stored()
+        .map(|partition| Site { partition, store, broadcast, work, slice, abandoned })
+        .collect();
     let (job, budget) = (exchange.job, exchange.budget);
     // A barrier between machines is dear, so there the quota is at least a wave.
     let floor = job.tuning.join_cells_min / if exchange.is_distributed() { 1 } else { job.workers };

@@ -1,0 +1,178 @@
+//! `tessera._native`: a closure in the memory of a Python process.
+//!
+//! It answers in the formats of the command line, so that `python/tessera` reads a cluster's answers with the same code.
+#![cfg(feature = "wheel")]
+
+mod interrupt;
+
+use std::collections::HashMap;
+use std::num::NonZero;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::bail;
+use pyo3::prelude::*;
+use tessera_api::Prefixes;
+use tessera_cli::commands::in_n_triples;
+use tessera_cli::exit::bad_input;
+use tessera_cli::host;
+use tessera_cli::output::Output;
+use tessera_engine::Tuning;
+use tessera_proof::{Fact, Origin, Prover, Verdict};
+use tessera_query::sparql::{Dataset, Limits, Query, Shape};
+use tessera_query::{Form, View};
+use tessera_rdf::{BadLines, Imports, Opening, Source};
+use tessera_rules::{RuleFile, RuleSet};
+
+use crate::interrupt::{Stop, interruptible};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const PARTITIONS: usize = 64;
+/// A round costs the square of the workers, so a small input gets only a few, and one more for so many bytes.
+const WORKERS_MIN: usize = 4;
+const BYTES_PER_WORKER: u64 = 4 << 20;
+
+#[pymodule]
+mod _native {
+    #[pymodule_export]
+    use super::{Closure, imports};
+    #[pymodule_export]
+    use crate::interrupt::{Error, InputError};
+}
+
+/// The files that `files` import, and a message for each import that was not found.
+#[pyfunction]
+fn imports(py: Python, files: Vec<PathBuf>) -> PyResult<(Vec<PathBuf>, Vec<String>)> {
+    let Imports { found, missing } = interruptible(py, move |_| Ok(Imports::of(&files)?))?;
+    let message = |(iri, importer): (_, PathBuf)| {
+        format!("not found, and left out: <{iri}>, which {} imports", importer.display())
+    };
+    Ok((found.into_iter().map(|(_, file)| file).collect(), missing.into_iter().map(message).collect()))
+}
+
+/// A complete closure, which never changes.
+#[pyclass(frozen)]
+#[derive(Clone)]
+struct Closure {
+    stored: tessera_engine::Closure,
+    rules: Arc<RuleSet>,
+    prefixes: Arc<Prefixes>,
+    workers: Option<NonZero<usize>>,
+    files_read: usize,
+    bytes_read: u64,
+}
+
+#[pymethods]
+impl Closure {
+    #[new]
+    fn empty(py: Python, rules: Vec<String>, workers: Option<NonZero<usize>>) -> PyResult<Self> {
+        interruptible(py, move |_| {
+            let files = RuleFile::resolve_all(&rules).map_err(bad_input)?;
+            let rules = Arc::new(RuleSet::parse(&files).map_err(bad_input)?);
+            let stored = tessera_engine::Closure::empty(PARTITIONS);
+            let prefixes = Arc::new(Prefixes::well_known());
+            Ok(Self { stored, rules, prefixes, workers, files_read: 0, bytes_read: 0 })
+        })
+    }
+
+    /// The closure of this one and `files`. The two share what they have in common.
+    fn extended(&self, py: Python, files: Vec<PathBuf>, graph: Option<String>) -> PyResult<Self> {
+        self.with(py, move |mut this, stop| {
+            let source = Source::open(&files, BadLines::Refuse)?.without_patches()?;
+            let source = source.after_files(this.files_read).in_graph(graph.as_deref())?;
+            this.note(&files);
+            let tuning = Tuning { compress_terms: false, ..Tuning::default() };
+            let input = || Ok(if stop.load(Relaxed) { None } else { source.next_chunk()? });
+            let workers = this.workers();
+            match this.stored.extend_until(stop, &this.rules, workers, tuning, input, |_, _, _| {}) {
+                Ok(stored) => Ok(Self { stored, ..this }),
+                Err(tessera_engine::Error::Host(error)) => Err(bad_input(error)),
+                Err(error) => Err(error.into()),
+            }
+        })
+    }
+
+    /// The answer as tab-separated values, or as N-Triples if it is a graph.
+    fn query(&self, py: Python, text: String, infer: bool) -> PyResult<String> {
+        self.with(py, move |this, stop| {
+            let view = if infer { View::Expanded } else { View::Asserted };
+            let query = Query { text: &text, base_iri: None, view, dataset: &Dataset::default() };
+            let memory_bytes = host::memory_budget_bytes() as usize;
+            let choose = |shape: Shape| {
+                let is_wanted = |name| matches!(name, "text/tab-separated-values" | "application/n-triples");
+                Ok(shape.formats().iter().find(|(name, _)| is_wanted(name)).expect("each shape has one").1)
+            };
+            let (limits, mut answer) = (Limits { memory_bytes, proceed: &|| stop.check() }, Vec::new());
+            match query.answer(&this.reader(stop), limits, choose, &mut answer) {
+                Err(tessera_query::Error::BadQuery(why)) => Err(bad_input(why)),
+                outcome => Ok(outcome.map(|()| String::from_utf8(answer))??),
+            }
+        })
+    }
+
+    /// The proof as JSON.
+    fn explain(&self, py: Python, terms: [String; 3]) -> PyResult<String> {
+        self.with(py, move |this, stop| {
+            let [subject, predicate, object] = terms.each_ref().map(|term| this.canonical(term));
+            let (fact, closure) = ([subject?, predicate?, object?], this.reader(stop));
+            let proof = match Prover::new(&closure, &this.rules)?.prove(&fact)? {
+                // Facts with a blank predicate serve as premises, but are not part of what users see.
+                Verdict::Proved(proof) if fact[1].starts_with('<') => proof,
+                Verdict::Unfounded => bail!("the closure has the fact, but it has no proof"),
+                _ => return Err(bad_input("the fact does not hold")),
+            };
+            let leaves = Vec::from_iter(proof.leaves().map(|fact| fact.each_ref().map(String::as_bytes)));
+            let origins =
+                closure.graphs_holding(&leaves)?.into_iter().map(|graphs| Origin { batch: None, graphs });
+            Ok(proof.to_json(&HashMap::<Fact, _>::from_iter(proof.leaves().cloned().zip(origins))))
+        })
+    }
+
+    fn export(&self, py: Python, path: PathBuf, canonical: bool) -> PyResult<()> {
+        self.with(py, move |this, stop| {
+            let form = if canonical { Form::Canonical } else { Form::Expanded };
+            let mut output = Output::create(&path)?;
+            this.reader(stop).export(form, this.workers(), &mut stop.watch(&mut output))?;
+            output.finish()
+        })
+    }
+}
+
+impl Closure {
+    fn with<T: Send + 'static>(
+        &self,
+        py: Python,
+        work: impl FnOnce(Self, &Stop) -> anyhow::Result<T> + Send + 'static,
+    ) -> PyResult<T> {
+        let this = self.clone();
+        interruptible(py, move |stop| work(this, stop))
+    }
+
+    /// What is wrong with a file shows when it is parsed.
+    fn note(&mut self, files: &[PathBuf]) {
+        self.files_read += files.len();
+        for file in files.iter().filter(|file| file.is_file()) {
+            self.bytes_read += file.metadata().map_or(0, |found| found.len());
+            for (prefix, namespace) in Opening::of_file(file).unwrap_or_default().prefixes() {
+                Arc::make_mut(&mut self.prefixes).0.entry(prefix).or_insert(namespace);
+            }
+        }
+    }
+
+    fn workers(&self) -> usize {
+        let useful = WORKERS_MIN + (self.bytes_read / BYTES_PER_WORKER) as usize;
+        self.workers.map_or(host::cores().min(useful), NonZero::get).min(PARTITIONS)
+    }
+
+    fn reader(&self, stop: &Stop) -> tessera_query::Closure {
+        stop.reader_of(self.stored.clone())
+    }
+
+    fn canonical(&self, term: &str) -> anyhow::Result<String> {
+        let parsed = in_n_triples(term, &self.prefixes)?.parse::<oxrdf::Term>();
+        Ok(parsed.map_err(|error| bad_input(format!("{term} is not a term: {error}")))?.to_string())
+    }
+}

@@ -1,0 +1,66 @@
+"""Turns the text of an answer into Python's values."""
+
+import json
+from functools import cache, lru_cache
+
+import pandas
+import rdflib
+
+XSD = "http://www.w3.org/2001/XMLSchema#"
+
+
+def to_frame(answer: str, raw: bool) -> pandas.DataFrame:
+    """`answer` is tab-separated values, a truth value, or N-Triples."""
+    if answer.strip() in ("true", "false"):
+        return pandas.DataFrame({"ask": [answer.strip() == "true"]})
+    lines = answer.split("\n")[:-1]
+    if answer.startswith("\n"):
+        return pandas.DataFrame(index=range(len(lines) - 1))
+    if answer.startswith("?"):
+        names, rows = lines[0].replace("?", "").split("\t"), (line.split("\t") for line in lines[1:])
+    else:
+        names, rows = ["subject", "predicate", "object"], (line[:-2].split(" ", 2) for line in lines)
+    convert = cache(_in_full if raw else _to_value)
+    columns = list(zip(*rows)) or [()] * len(names)
+    return pandas.DataFrame({name: _to_column(list(map(convert, terms))) for name, terms in zip(names, columns)})
+
+
+@lru_cache(maxsize=1 << 16)
+def to_rdflib_term(term: str) -> rdflib.term.Identifier:
+    """`term` is as in N-Triples."""
+    if term.startswith("<"):
+        return rdflib.URIRef(term[1:-1])
+    if term.startswith("_:"):
+        return rdflib.BNode(term[2:])
+    quoted, _, suffix = term.rpartition('"')
+    # tessera writes only escapes that JSON has too.
+    text = json.loads(quoted + '"', strict=False)
+    if suffix.startswith("@"):
+        return rdflib.Literal(text, lang=suffix[1:])
+    return rdflib.Literal(text, datatype=suffix[3:-1] or None, normalize=False)
+
+
+def _in_full(term: str) -> str | None:
+    """Tab-separated values have numbers and booleans bare, and nothing for a variable that is not bound."""
+    if not term or term[0] in '<"_':
+        return term or None
+    if term in ("true", "false"):
+        return f'"{term}"^^<{XSD}boolean>'
+    datatype = "double" if "e" in term.lower() else "decimal" if "." in term else "integer"
+    return f'"{term}"^^<{XSD}{datatype}>'
+
+
+def _to_value(term: str) -> object:
+    text = _in_full(term)
+    if text is None or text.startswith("_:"):
+        return text
+    if text.startswith("<"):
+        return text[1:-1]
+    value = to_rdflib_term(text).toPython()  # type: ignore[attr-defined]
+    return str(value) if isinstance(value, rdflib.Literal) else value
+
+
+def _to_column(values: list[object]) -> "pandas.Series[object]":  # type: ignore[type-var]
+    # Left to itself, pandas would round integers to floats wherever one is missing.
+    kinds = set(map(type, values))
+    return pandas.Series(values, dtype=object if int in kinds and len(kinds) > 1 else None)

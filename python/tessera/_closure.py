@@ -1,0 +1,114 @@
+"""What a closure offers, wherever it is."""
+
+import os
+from abc import ABC, abstractmethod
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from tempfile import TemporaryDirectory
+from typing import TypeAlias
+
+import pandas
+import rdflib
+
+from ._answers import to_frame, to_rdflib_term
+from ._native import InputError
+from ._proof import Proof
+
+Path: TypeAlias = str | os.PathLike[str]
+Data: TypeAlias = Path | rdflib.Graph | Iterable[Path | rdflib.Graph]
+"""A file in any syntax that tessera reads, an rdflib graph or dataset, or several of those."""
+
+
+class Closure(ABC):
+    """Some triples and all that the rules derive from them. `reason` and `connect` give one."""
+
+    def query(self, sparql: str, *, infer: bool = True, raw: bool = False) -> pandas.DataFrame:
+        """The answer, with a column for each variable; for a graph, `subject`, `predicate` and `object`.
+
+        IRIs and text are strings; numbers, booleans, dates and times are Python's. With `raw`, each term is a string as
+        in N-Triples, which loses nothing. Without `infer`, only asserted triples are seen.
+        """
+        return to_frame(self._query(sparql, infer), raw)
+
+    def ask(self, sparql: str, *, infer: bool = True) -> bool:
+        """The answer to an ASK query."""
+        answer = self._query(sparql, infer).strip()
+        if answer not in ("true", "false"):
+            raise InputError("that is no ASK query: use query()")
+        return answer == "true"
+
+    def explain(self, subject: str, predicate: str, object: str) -> Proof:
+        """Why a fact holds. Raises `InputError` if it does not.
+
+        Each term is an IRI, a name whose prefix is well known or was in a file, a term as in N-Triples,
+        or one of rdflib's.
+        """
+        return Proof.from_json(self._explain([_to_text(term) for term in (subject, predicate, object)]))
+
+    def extend(self, data: Data, *, graph: str | None = None, imports: bool = True) -> None:
+        """Adds `data`, and derives only what is new.
+
+        Triples that name no graph go in `graph`. With `imports`, `owl:imports` is followed through local catalogs.
+        """
+        items = [data] if isinstance(data, (str, os.PathLike, rdflib.Graph)) else list(data)
+        with TemporaryDirectory() as folder:
+            files = [_to_file(item, os.path.join(folder, f"rdflib-{index}")) for index, item in enumerate(items)]
+            self._extend(files, None if graph is None else str(graph), imports)
+
+    def export(self, path: Path, *, canonical: bool = False) -> None:
+        """Writes N-Triples, compressed if `path` ends in .gz or .zst. With `canonical`, equal terms are written as one."""
+        self._export(os.path.abspath(path), canonical)
+
+    def to_rdflib(self, *, canonical: bool = False) -> rdflib.Graph:
+        """What `export` would write, as a graph."""
+        graph = rdflib.Graph()
+        with self._exported(canonical) as lines:
+            for line in lines:
+                subject, predicate, object = map(to_rdflib_term, line[:-3].split(" ", 2))
+                graph.add((subject, predicate, object))
+        return graph
+
+    def __len__(self) -> int:
+        """The number of triples."""
+        return int(self.query("SELECT (COUNT(*) AS ?triples) { ?s ?p ?o }")["triples"][0])
+
+    @contextmanager
+    def _exported(self, canonical: bool) -> Iterator[Iterable[str]]:
+        with TemporaryDirectory() as folder:
+            path = os.path.join(folder, "closure.nt")
+            self._export(path, canonical)
+            with open(path, encoding="utf-8", newline="\n") as lines:
+                yield lines
+
+    @abstractmethod
+    def _query(self, sparql: str, infer: bool) -> str:
+        """The answer as tab-separated values, or as N-Triples if it is a graph."""
+
+    @abstractmethod
+    def _explain(self, terms: list[str]) -> str:
+        """The proof as JSON."""
+
+    @abstractmethod
+    def _extend(self, files: list[str], graph: str | None, imports: bool) -> None: ...
+
+    @abstractmethod
+    def _export(self, path: str, canonical: bool) -> None: ...
+
+
+def _to_file(item: Path | rdflib.Graph, stem: str) -> str:
+    if not isinstance(item, rdflib.Graph):
+        return os.path.abspath(item)
+    syntax, path = ("nquads", f"{stem}.nq") if item.context_aware else ("nt", f"{stem}.nt")
+    # In order, so that a cluster knows the same graph when it is sent again.
+    lines = sorted(item.serialize(format=syntax, encoding="utf-8").splitlines(keepends=True))
+    with open(path, "wb") as file:
+        file.writelines(lines)
+    return path
+
+
+def _to_text(term: str) -> str:
+    if isinstance(term, rdflib.Literal):
+        # Its own n3() may write Turtle's long strings.
+        graph = rdflib.Graph().add((rdflib.RDF.nil, rdflib.RDF.value, term))
+        return graph.serialize(format="nt").split(" ", 2)[2].rstrip("\n")[:-2]
+    return term.n3() if isinstance(term, rdflib.term.Node) else term

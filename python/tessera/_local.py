@@ -1,0 +1,53 @@
+"""A closure in the memory of this process."""
+
+import os
+import threading
+import warnings
+from collections.abc import Iterable
+
+from . import _native
+from ._closure import Closure, Data, Path
+
+
+def reason(
+    data: Data = (),
+    rules: Path | Iterable[Path] = "owl-horst",
+    *,
+    imports: bool = True,
+    workers: int | None = None,
+) -> Closure:
+    """The closure of `data`, computed in this process. Ctrl-C stops it.
+
+    Each of `rules` is a built-in set, such as rdfs, owl-horst, owl-rl or owl-el, or a file in Notation3. With `imports`,
+    `owl:imports` is followed through local catalogs. By default there are 4 `workers`, and more for large files, up
+    to one for each core.
+    """
+    names = [rules] if isinstance(rules, (str, os.PathLike)) else rules
+    closure = _Local(_native.Closure([os.fspath(name) for name in names], workers))
+    closure.extend(data, imports=imports)
+    return closure
+
+
+class _Local(Closure):
+    def __init__(self, native: _native.Closure) -> None:
+        self._native = native
+        self._extending = threading.Lock()
+
+    def __repr__(self) -> str:
+        return "<tessera.Closure in this process>"
+
+    def _query(self, sparql: str, infer: bool) -> str:
+        return self._native.query(sparql, infer)
+
+    def _explain(self, terms: list[str]) -> str:
+        return self._native.explain(terms)
+
+    def _extend(self, files: list[str], graph: str | None, imports: bool) -> None:
+        imported, complaints = _native.imports(files) if imports else ([], [])
+        for complaint in complaints:
+            warnings.warn(complaint, stacklevel=3)
+        with self._extending:
+            self._native = self._native.extended([*files, *map(str, imported)], graph)
+
+    def _export(self, path: str, canonical: bool) -> None:
+        self._native.export(path, canonical)

@@ -1,0 +1,145 @@
+"""What is asked of a closure here is asked of one in this process and of one on a cluster."""
+
+import datetime
+import gzip
+import json
+import subprocess
+from collections.abc import Callable
+from decimal import Decimal
+from pathlib import Path
+
+import nbclient
+import nbformat
+import pytest
+import rdflib
+from conftest import COMMAND, EXAMPLES, RULES
+from rdflib.compare import isomorphic
+
+import tessera
+
+EX = rdflib.Namespace("http://example.org/")
+DRUGS = EXAMPLES / "drugs.ttl"
+
+
+def turtle(text: str) -> rdflib.Graph:
+    return rdflib.Graph().parse(data=f"@prefix : <{EX}> . @prefix xsd: <{rdflib.XSD}> . {text}", format="turtle")
+
+
+def test_query_explain_extend_and_export(closure: tessera.Closure, tmp_path: Path) -> None:
+    treatments = f"SELECT * {{ ?drug <{EX.mayTreat}> ?disease }} ORDER BY ?drug"
+    assert len(closure) == 0 and list(closure.query(treatments).columns) == ["drug", "disease"]
+    closure.extend(DRUGS)
+    assert closure.query(treatments).values.tolist() == [[str(EX[it]), str(EX.cml)] for it in ("glivec", "imatinib")]
+    assert closure.query(treatments, infer=False).empty
+    assert closure.ask(f"ASK {{ <{EX.glivec}> a <{EX.Drug}> }}") and not closure.ask("ASK { ?s ?s ?s }")
+
+    proof = closure.explain(EX.imatinib, str(EX.mayTreat), f"<{EX.cml}>")
+    assert proof.rule == "repurposing" and len(proof.premises) == 3
+    assert len(proof.asserted()) == 5 and str(proof).count("\n") == 7
+    assert closure.explain(":imatinib", "rdf:type", EX.Drug).rule == "rdfs2"
+
+    more = tmp_path / "more.nt"
+    more.write_text(f"<{EX.dasatinib}> <{EX.inhibits}> <{EX['bcr-abl-kinase']}> .\n")
+    closure.extend([more])
+    assert len(closure.query(treatments)) == 3
+    closure.export(tmp_path / "closure.nt.gz")
+    exported = sorted(gzip.decompress((tmp_path / "closure.nt.gz").read_bytes()).splitlines())
+    reference: list[str | Path] = [COMMAND, "reference", DRUGS, more, *(f"--rules={name}" for name in RULES)]
+    assert exported == sorted(subprocess.check_output(reference).splitlines())
+    assert len(closure) == len(exported) == len(closure.to_rdflib()) > len(closure.to_rdflib(canonical=True))
+
+
+def test_terms_come_back_as_they_went_in(closure: tessera.Closure) -> None:
+    awkward = 'a\t"b" \\ {c}\r\n\u2028\x85\x01 é😀 .'
+    values = [
+        (json.dumps(awkward, ensure_ascii=False), awkward),
+        ('"chat"@fr', "chat"),
+        ('""', ""),
+        ("9007199254740993", 9007199254740993),
+        ("1.5", Decimal("1.5")),
+        ("1e3", 1000.0),
+        ("true", True),
+        ('"2020-02-29"^^xsd:date', datetime.date(2020, 2, 29)),
+        ('"x"^^:unknown', "x"),
+        (":a", str(EX.a)),
+    ]
+    graph = turtle("".join(f":s :p{index} {term} ." for index, (term, _) in enumerate(values)) + "[] :q [] .")
+    closure.extend(graph)
+    answer = closure.query(f"SELECT ?o ?unbound {{ <{EX.s}> ?p ?o }} ORDER BY ?p")
+    assert [(it, type(it)) for it in answer.o] == [(value, type(value)) for _, value in values]
+    assert answer.unbound.isna().all()
+    with_gap = closure.query(f"SELECT ?o {{ {{}} UNION {{ ?s <{EX.p3}> ?o }} }} ORDER BY ?o")
+    assert with_gap.o.tolist() == [None, 9007199254740993]
+    assert closure.query("SELECT * {}").shape == (1, 0)
+    assert isomorphic(closure.to_rdflib(), graph)
+
+    raw = closure.query("SELECT * { ?s ?p ?o }", raw=True).values.tolist()
+    assert len(closure.query("CONSTRUCT WHERE { ?s ?p ?o }").object) == len(raw) == len(graph)
+    for triple in [*raw, *graph.triples((EX.s, None, None))]:
+        assert closure.explain(*triple).rule is None
+
+
+def test_blank_nodes_belong_to_their_files(closure: tessera.Closure, tmp_path: Path) -> None:
+    for name in ("a", "b"):
+        (tmp_path / f"{name}.nt").write_text("_:x <e:p> <e:o> .\n")
+        closure.extend(tmp_path / f"{name}.nt")
+    assert len(closure) == 2
+
+
+def test_graphs_are_kept(closure: tessera.Closure) -> None:
+    closure.extend(rdflib.Dataset().parse(data="<e:a> <e:p> 1 . <e:g> { <e:b> <e:p> 2 }", format="trig"))
+    closure.extend(turtle("<e:c> <e:p> 3 ."), graph="e:h")
+    named = closure.query("SELECT ?g ?o { GRAPH ?g { ?s ?p ?o } FILTER (?o > 1) } ORDER BY ?o")
+    assert named.values.tolist() == [["e:g", 2], ["e:h", 3]] and len(closure) == 3
+    assert closure.explain("<e:a>", "<e:p>", rdflib.Literal(1)).graphs == [None]
+
+
+def test_imports_are_followed_or_warned_of(closure: tessera.Closure, tmp_path: Path) -> None:
+    (tmp_path / "a.owl").write_text("Ontology(<e:a> Import(<e:b>) Import(<e:lost>) ClassAssertion(<e:A> <e:x>))")
+    (tmp_path / "b.owl").write_text("Ontology(<e:b> SubClassOf(<e:A> <e:B>))")
+    (tmp_path / "catalog-v001.xml").write_text('<catalog><uri name="e:b" uri="b.owl"/></catalog>')
+    closure.extend(tmp_path / "a.owl", imports=False)
+    assert not closure.ask("ASK { <e:x> a <e:B> }")
+    with pytest.warns(UserWarning, match="e:lost"):
+        closure.extend(tmp_path / "a.owl")
+    assert closure.ask("ASK { <e:x> a <e:B> }")
+
+
+def test_mistakes_are_named_and_change_nothing(closure: tessera.Closure, tmp_path: Path) -> None:
+    (tmp_path / "bad.nt").write_text("<e:s> <e:p> <e:o> .\noops\n")
+    mistakes: dict[str, Callable[[], object]] = {
+        "bad.nt:2": lambda: closure.extend(tmp_path / "bad.nt"),
+        "cannot open": lambda: closure.extend("missing.ttl"),
+        "error at 1": lambda: closure.query("SELECT oops"),
+        "no ASK": lambda: closure.ask("SELECT * {}"),
+        "does not hold": lambda: closure.explain(EX.a, EX.b, EX.c),
+        "not known": lambda: closure.explain("no:a", EX.b, EX.c),
+        "nonsense": lambda: tessera.reason(DRUGS, rules="nonsense"),
+    }
+    for message, mistake in mistakes.items():
+        with pytest.raises(tessera.InputError, match=message):
+            mistake()
+    assert len(closure) == 0
+
+
+def test_a_version_stays_as_it_was(url: str) -> None:
+    cluster = tessera.connect([url])
+    for number in (1, 2, 2):
+        cluster.extend(turtle(f":s :p {number}, 0 ."))
+    assert (len(tessera.connect(url, version=1)), len(cluster)) == (2, 3)
+    assert cluster.command("batches").count("rdflib-0") == 2
+    with pytest.raises(tessera.InputError, match="never changes"):
+        tessera.connect(url, version=1).extend(DRUGS)
+
+
+def test_a_proof_may_be_deeper_than_the_stack() -> None:
+    step = '{"triple":"<e:s> <e:p> \\"}{\\" .",'
+    leaf = step + '"batch":"b","graphs":[null]}'
+    proof = tessera.Proof.from_json((step + f'"rule":"r","premises":[{leaf},') * 2000 + leaf + "]}" * 2000)
+    assert str(proof).splitlines()[-1] == "  " * 2000 + '<e:s> <e:p> "}{" .  # in batch b'
+
+
+def test_the_notebook_runs() -> None:
+    notebook = nbformat.read(EXAMPLES / "drugs.ipynb", as_version=4)  # type: ignore[no-untyped-call]
+    nbclient.NotebookClient(notebook, resources={"metadata": {"path": EXAMPLES}}).execute()
+    assert "dasatinib" in json.dumps([cell.get("outputs") for cell in notebook.cells])
