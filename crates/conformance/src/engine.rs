@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 
 use fastrand::Rng;
-use tessera_engine::{Header, Host, HostError, Job, Peers, RoundEnd, Statistics, Tuning};
+use tessera_engine::{Grid, Header, Host, HostError, Job, Neighbour, Peers, RoundEnd, Statistics, Tuning};
 use tessera_query::{Closure, Form};
 use tessera_rdf::Chunk;
 use tessera_rules::{RuleSet, SAME_AS};
@@ -149,7 +149,8 @@ impl Setting {
         feeds: &[Vec<Chunk>],
     ) -> Result<Rounds, tessera_engine::Error> {
         let (sender, outcomes) = mpsc::channel();
-        for (process, sockets) in connect(self.processes).into_iter().enumerate() {
+        let grid = [Grid::one_column, Grid::square][self.placement as usize % 2](self.processes);
+        for (process, sockets) in connect(grid, self.processes).into_iter().enumerate() {
             let share =
                 |chunks: &Vec<Chunk>| chunks.iter().skip(process).step_by(self.processes).cloned().collect();
             let host = Recorder {
@@ -159,7 +160,7 @@ impl Setting {
             };
             let (job, sender) = (job.clone(), sender.clone());
             thread::spawn(move || {
-                let outcome = tessera_engine::run(&job, &host, Peers { process, sockets });
+                let outcome = tessera_engine::run(&job, &host, Peers { process, grid, sockets });
                 let _ = sender.send(outcome.map(|()| host.record.into_inner().expect("no panic").rounds));
             });
         }
@@ -195,15 +196,17 @@ pub fn with_least_labels(canonical: &[String]) -> Vec<String> {
     lines(facts().map(|fact| fact.map(|term| *swaps.get(term).unwrap_or(&term))))
 }
 
-/// For each process, its connection to each other.
-fn connect(processes: usize) -> Vec<Vec<Option<TcpStream>>> {
-    let mut sockets: Vec<Vec<_>> = (0..processes).map(|_| (0..processes).map(|_| None).collect()).collect();
-    for (a, b) in (0..processes).flat_map(|a| (0..a).map(move |b| (a, b))) {
+/// For each process, its connection to each neighbour.
+fn connect(grid: Grid, processes: usize) -> Vec<BTreeMap<Neighbour, TcpStream>> {
+    let mut sockets: Vec<_> = (0..processes).map(|_| BTreeMap::new()).collect();
+    let pairs = (0..processes).flat_map(|a| grid.neighbours(a).map(move |(hop, b)| (hop, a, b)));
+    for (hop, a, b) in pairs.filter(|(_, a, b)| a < b) {
         let listener = TcpListener::bind("127.0.0.1:0").expect("a free port");
         let near = TcpStream::connect(listener.local_addr().expect("it is bound")).expect("a connection");
         let (far, _) = listener.accept().expect("that connection");
         [&near, &far].iter().for_each(|end| end.set_nodelay(true).expect("an open socket"));
-        (sockets[a][b], sockets[b][a]) = (Some(near), Some(far));
+        sockets[a].insert((hop, b), near);
+        sockets[b].insert((hop, a), far);
     }
     sockets
 }

@@ -4,14 +4,14 @@ use crate::{
     broadcast::UPDATES,
     candidates::{ANNOUNCED_SETS, CANDIDATES, PRODUCTS},
     cardinalities::COUNTS,
-    exchange::{Channel, Envelope, Payload},
+    exchange::{Channel, Mail, Payload},
     join::ROWS,
     numbering::TERMS,
 };
 
 /// The part of a message that is ours; timely puts a header before it.
 #[derive(serde::Deserialize)]
-pub struct Envelopes(Vec<Envelope>);
+pub struct Envelopes(Mail);
 
 impl Envelopes {
     /// Decodes every message as its receiver would, for a channel of each encoding.
@@ -19,7 +19,7 @@ impl Envelopes {
         fn decode<T: Payload>(_: Channel<T>, bytes: &[u8]) {
             T::decode(bytes);
         }
-        for (channel, bytes) in self.0.into_iter().flat_map(Envelope::into_encoded) {
+        for (channel, bytes) in self.0.into_encoded() {
             match channel % 7 {
                 0 => decode(CANDIDATES, &bytes),
                 1 => decode(PRODUCTS, &bytes),

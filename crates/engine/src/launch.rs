@@ -2,11 +2,13 @@
 
 use std::{
     any::Any,
+    collections::BTreeMap,
     mem,
     net::TcpStream,
     panic::{self, AssertUnwindSafe},
     sync::atomic::{AtomicBool, Ordering},
     thread::{self, Scope, ScopedJoinHandle},
+    time::Instant,
 };
 
 use timely::communication::{
@@ -18,7 +20,7 @@ use timely::communication::{
 };
 
 use crate::{
-    exchange::{Abandoned, Exchange, route},
+    exchange::{Abandoned, Cork, Exchange, Grid, Neighbour, route},
     job::{Error, Host, Job},
     worker::{Shared, Worker},
 };
@@ -28,13 +30,15 @@ use crate::{
 pub struct Peers<S> {
     /// Which process this is.
     pub process: usize,
-    /// A blocking stream to each process, and `None` at this one's own place.
-    pub sockets: Vec<Option<S>>,
+    /// The same in every process.
+    pub grid: Grid,
+    /// A blocking stream to each of its [neighbours](Grid::neighbours).
+    pub sockets: BTreeMap<Neighbour, S>,
 }
 
 /// Runs a job in this process alone.
 pub fn run_alone(job: &Job, host: &dyn Host) -> Result<(), Error> {
-    run(job, host, Peers::<TcpStream> { process: 0, sockets: vec![None] })
+    run(job, host, Peers::<TcpStream> { process: 0, grid: Grid::one_column(1), sockets: BTreeMap::new() })
 }
 
 /// Runs this process's part of a job, until the host has no more input at a fixpoint.
@@ -43,38 +47,45 @@ pub fn run_alone(job: &Job, host: &dyn Host) -> Result<(), Error> {
 /// up. After an error the connections stay open, so the process should end.
 pub fn run<S: Stream + 'static>(job: &Job, host: &dyn Host, peers: Peers<S>) -> Result<(), Error> {
     assert_eq!(job.owners.len(), job.start.layout.partitions, "each partition has an owner");
-    assert!(
-        job.owners.iter().all(|&owner| owner < job.workers * peers.sockets.len()),
-        "each owner is a worker"
-    );
+    let Peers { process, grid, mut sockets } = peers;
+    let processes = grid.processes;
+    assert!(job.owners.iter().all(|&owner| owner < job.workers * processes), "each owner is a worker");
 
-    let mut hooks = Hooks::default();
-    hooks.refill.limit = Some(1);
-    let allocators = |threads| ProcessBuilder::new_typed_vector(threads, hooks.refill.clone(), None);
-    let (process, processes) = (peers.process, peers.sockets.len());
-    // The workers and the router share one timely computation, and the routers of all processes another.
+    let allocators = |threads| ProcessBuilder::new_typed_vector(threads, hooks().refill, None);
+    // The workers and the router share one timely computation, and the routers of each row or column another.
     // A process that is alone needs no router.
     let mut local = allocators(job.workers + usize::from(processes > 1));
-    let routers = local.split_off(job.workers);
-    let (global, connections) =
-        initialize_networking_from_sockets(allocators(1), peers.sockets, process, 1, hooks)
-            .map_err(|error| Error::Stopped(error.to_string()))?;
+    let router = local.split_off(job.workers).pop();
+    let (cork, mut remote, mut connections) = (&Cork::default(), Vec::new(), Vec::new());
+    for hop in grid.hops() {
+        let members = grid.members(hop, process);
+        let sockets = members.iter().map(|&member| sockets.remove(&(hop, member)).map(|it| cork.put_on(it)));
+        let position = members.binary_search(&process).expect("a process is in its own row and column");
+        let (builders, guard) =
+            initialize_networking_from_sockets(allocators(1), sockets.collect(), position, 1, hooks())
+                .map_err(|error| Error::Stopped(error.to_string()))?;
+        remote.extend(builders.into_iter().map(|builder| (hop, builder)));
+        connections.push(guard);
+    }
 
     let (unset, shared) = (AtomicBool::new(false), &Shared::default());
     let abandoned = host.stop_flag().unwrap_or(&unset);
     let failure = thread::scope(|scope| {
-        let mut threads = Vec::from_iter(routers.into_iter().zip(global).map(|(router, global)| {
-            spawn(scope, "router", abandoned, || {
-                let [local, global] = [Allocator::Process(router.build()), Allocator::Tcp(global.build())];
-                route(timely_worker(local), timely_worker(global), job, abandoned);
+        let mut threads = Vec::from_iter(router.map(|router| {
+            spawn(scope, "router", abandoned, move || {
+                let local = timely_worker(Allocator::Process(router.build()));
+                let remote =
+                    remote.into_iter().map(|(hop, it)| (hop, timely_worker(Allocator::Tcp(it.build()))));
+                route(local, remote.collect(), (grid, process), job, cork, abandoned);
                 Ok(())
             })
         }));
         threads.extend(local.into_iter().map(|builder| {
             spawn(scope, "worker", abandoned, move || {
+                let started = Instant::now();
                 let timely = timely_worker(Allocator::Process(builder.build()));
                 let exchange = Exchange::new(timely, process, processes, job, abandoned);
-                Worker::start(exchange, host, shared)?.run()
+                Worker::start(exchange, host, shared, started)?.run()
             })
         }));
         threads
@@ -94,9 +105,15 @@ pub fn run<S: Stream + 'static>(job: &Job, host: &dyn Host, peers: Peers<S>) -> 
     }
 }
 
+fn hooks() -> Hooks {
+    let mut hooks = Hooks::default();
+    hooks.refill.limit = Some(1);
+    hooks
+}
+
 fn timely_worker(allocator: Allocator) -> timely::worker::Worker {
     // Without a clock, timely never parks a waiting worker but lets it spin.
-    timely::worker::Worker::new(timely::WorkerConfig::default(), allocator, Some(std::time::Instant::now()))
+    timely::worker::Worker::new(timely::WorkerConfig::default(), allocator, Some(Instant::now()))
 }
 
 /// Starts a thread that sets `abandoned` if it fails, and ends with the reason.

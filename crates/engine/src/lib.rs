@@ -43,6 +43,7 @@ mod store;
 mod union;
 mod worker;
 
+pub use exchange::{Grid, Hop, Neighbour};
 #[cfg(feature = "fuzzing")]
 pub use fuzzing::Envelopes;
 pub use job::{Error, Header, Host, HostError, Job, RoundEnd, Tuning};

@@ -69,6 +69,8 @@ impl RuleStatistics {
 /// Seconds spent in each phase of a round, waiting included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Phases {
+    /// Before a job's first round, and not part of its `seconds`: waiting for the last process, and fetching counts and schema.
+    pub prepare: f64,
     /// Reading chunks and numbering their terms.
     pub load: f64,
     /// Joining the delta and shipping what follows.
@@ -83,9 +85,16 @@ pub struct Phases {
 
 impl Phases {
     /// Each phase with its name.
-    pub fn named(self) -> [(&'static str, f64); 5] {
-        let Self { load, join, absorb, equality, upkeep } = self;
-        [("load", load), ("join", join), ("absorb", absorb), ("equality", equality), ("upkeep", upkeep)]
+    pub fn named(self) -> [(&'static str, f64); 6] {
+        let Self { prepare, load, join, absorb, equality, upkeep } = self;
+        [
+            ("prepare", prepare),
+            ("load", load),
+            ("join", join),
+            ("absorb", absorb),
+            ("equality", equality),
+            ("upkeep", upkeep),
+        ]
     }
 }
 

@@ -65,7 +65,12 @@ pub(crate) struct Worker<'a> {
 }
 
 impl<'a> Worker<'a> {
-    pub fn start(mut exchange: Exchange<'a>, host: &'a dyn Host, shared: &'a Shared) -> Result<Self, Error> {
+    pub fn start(
+        mut exchange: Exchange<'a>,
+        host: &'a dyn Host,
+        shared: &'a Shared,
+        started: Instant,
+    ) -> Result<Self, Error> {
         let job = exchange.job;
         let (whole, program) = (Store::open(job, exchange.index(), host)?, Program::new(&job.rules));
         // While a deletion retires triples, the rules keep to the closure as it was before.
@@ -104,6 +109,7 @@ impl<'a> Worker<'a> {
         }
         worker.deletion = Deletion::of(&whole, &worker.program, &mut worker.exchange);
         worker.store = whole;
+        worker.statistics.phases.prepare = started.elapsed().as_secs_f64();
         Ok(worker)
     }
 

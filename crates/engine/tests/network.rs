@@ -3,6 +3,7 @@
 mod common;
 
 use std::{
+    collections::BTreeMap,
     io::{Read, Write},
     net::{Shutdown, TcpListener, TcpStream},
     sync::{Arc, Mutex},
@@ -11,7 +12,7 @@ use std::{
 };
 
 use common::{assert_exact, owl_horst, turtle};
-use tessera_engine::{Closure, Header, Host, HostError, Job, Peers, RoundEnd, Tuning, run};
+use tessera_engine::{Closure, Grid, Header, Hop, Host, HostError, Job, Peers, RoundEnd, Tuning, run};
 use tessera_rdf::Chunk;
 use tessera_store::Segment;
 
@@ -75,10 +76,11 @@ fn delayed_connection(delay: Duration) -> (TcpStream, TcpStream) {
 
 /// The closure of one chunk for each process. The link between the first two processes is slow by `delay`.
 fn close(chunks: &[Chunk; PROCESSES], delay: Duration) -> Closure {
-    let mut sockets: [[Option<TcpStream>; PROCESSES]; PROCESSES] = Default::default();
+    let mut sockets: [BTreeMap<_, _>; PROCESSES] = Default::default();
     for (a, b) in [(0, 1), (0, 2), (1, 2)] {
         let ends = if (a, b) == (0, 1) { delayed_connection(delay) } else { connection() };
-        (sockets[a][b], sockets[b][a]) = (Some(ends.0), Some(ends.1));
+        sockets[a].insert((Hop::Column, b), ends.0);
+        sockets[b].insert((Hop::Column, a), ends.1);
     }
     let job = &Job {
         rules: owl_horst(),
@@ -92,7 +94,9 @@ fn close(chunks: &[Chunk; PROCESSES], delay: Duration) -> Closure {
     thread::scope(|scope| {
         for (process, (sockets, chunk)) in sockets.into_iter().zip(chunks).enumerate() {
             let host = Process { input: Mutex::new(Some(chunk.clone())), closure: &closure };
-            scope.spawn(move || run(job, &host, Peers { process, sockets: sockets.into() }).unwrap());
+            scope.spawn(move || {
+                run(job, &host, Peers { process, grid: Grid::one_column(PROCESSES), sockets }).unwrap()
+            });
         }
     });
     closure.into_inner().unwrap()
@@ -163,7 +167,8 @@ fn a_process_that_fails_tells_why_and_leaves_its_transport_running() {
         tuning: Tuning::default(),
     };
     let (ours, theirs) = connection();
-    let error = run(&job, &Failing, Peers { process: 0, sockets: vec![None, Some(ours)] }).unwrap_err();
+    let peers = Peers { process: 0, grid: Grid::one_column(2), sockets: [((Hop::Column, 1), ours)].into() };
+    let error = run(&job, &Failing, peers).unwrap_err();
     assert!(error.to_string().contains("the real cause"), "{error}");
     assert_eq!(panics.recv_timeout(Duration::from_secs(1)).ok(), None);
     // Closing it would make the transport panic after all.

@@ -156,11 +156,16 @@ fn decompress(packed: &[u8]) -> Vec<u8> {
 /// A payload whose type only its channel knows.
 pub(super) trait AnyPayload: Any + Send {
     fn encode(&mut self) -> Vec<u8>;
+    fn copy(&self) -> Body;
 }
 
 impl<T: Payload> AnyPayload for T {
     fn encode(&mut self) -> Vec<u8> {
         Payload::encode(self)
+    }
+
+    fn copy(&self) -> Body {
+        Body::plain(self.clone())
     }
 }
 
@@ -170,6 +175,15 @@ pub(super) enum Body {
     /// With its size. It never leaves the process.
     #[serde(skip)]
     Plain(Box<dyn AnyPayload>, usize),
+}
+
+impl Clone for Body {
+    fn clone(&self) -> Self {
+        match self {
+            Self::Encoded(bytes) => Self::Encoded(bytes.clone()),
+            Self::Plain(payload, _) => payload.copy(),
+        }
+    }
 }
 
 impl Body {
@@ -202,7 +216,7 @@ impl Body {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Message {
     pub channel: u32,
     pub address: Address,

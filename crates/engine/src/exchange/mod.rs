@@ -10,6 +10,8 @@
 //! Timely has no back-pressure, so messages leave in waves, each with its own timestamp, and a worker waits
 //! when it is more waves ahead of the slowest than its budget allows.
 
+mod cork;
+mod grid;
 mod inbox;
 mod message;
 mod outbox;
@@ -25,19 +27,21 @@ use std::{
 
 use tessera_failpoints::planted;
 
-use self::{
-    inbox::SpillBuffer,
-    message::{Body, Message},
-    tally::Tally,
-    transport::{END, Transport},
-};
+pub use self::grid::{Grid, Hop, Neighbour};
 pub(crate) use self::{
+    cork::Cork,
     inbox::{Delivery, Inbox},
     message::{Address, Channel, Item, Payload, decode, encode},
     outbox::Outbox,
     router::route,
     tally::Votes,
-    transport::Envelope,
+    transport::Mail,
+};
+use self::{
+    inbox::SpillBuffer,
+    message::{Body, Message},
+    tally::Tally,
+    transport::{END, Envelope, Recipient, Transport},
 };
 use crate::job::{Budget, Job};
 
@@ -79,6 +83,8 @@ pub(crate) struct Exchange<'a> {
     number: u64,
     /// The next wave, by recipient.
     wave: Vec<Vec<Message>>,
+    /// Its part for all workers, which is copied only where their ways part.
+    wave_for_all: Vec<Message>,
     wave_bytes: usize,
     /// How much of it waits here for other processes.
     outbound_bytes: usize,
@@ -114,10 +120,11 @@ impl<'a> Exchange<'a> {
             inward,
             number: 0,
             wave: (0..workers).map(|_| Vec::new()).collect(),
+            wave_for_all: Vec::new(),
             wave_bytes: 0,
             outbound_bytes: 0,
             buffer: SpillBuffer::new(&job.tuning.scratch, budget.inbox_bytes),
-            open: [(); 2].map(|()| (Inbox::default(), Tally::new(workers))),
+            open: Default::default(),
             traffic: Traffic::default(),
         }
     }
@@ -134,19 +141,8 @@ impl<'a> Exchange<'a> {
 
     /// Sends `payload` to whoever is at `address`. May wait for slower workers.
     pub fn send<T: Payload>(&mut self, channel: Channel<T>, address: Address, payload: T) {
-        let Address::Partition(partition) = address else {
-            let encoded = if self.is_distributed() { payload.clone().encode() } else { Vec::new() };
-            for to in 0..self.wave.len() {
-                let body = if self.is_local(to) {
-                    Body::plain(payload.clone())
-                } else {
-                    Body::Encoded(encoded.clone())
-                };
-                self.enqueue(to, Message { channel: channel.id, address, items: payload.items(), body });
-            }
-            return;
-        };
-        self.send_to_worker(self.job.owners[partition], channel, address, payload);
+        let to = if let Address::Partition(index) = address { Some(self.job.owners[index]) } else { None };
+        self.enqueue(to, channel, address, payload);
     }
 
     /// Sends `payload` to a worker, whoever owns the `address` under which it will wait there.
@@ -155,11 +151,9 @@ impl<'a> Exchange<'a> {
         to: usize,
         channel: Channel<T>,
         address: Address,
-        mut payload: T,
+        payload: T,
     ) {
-        let items = payload.items();
-        let body = if self.is_local(to) { Body::plain(payload) } else { Body::Encoded(payload.encode()) };
-        self.enqueue(to, Message { channel: channel.id, address, items, body });
+        self.enqueue(Some(to), channel, address, payload);
     }
 
     /// Keeps `payload` for later, in a file if the memory for messages is used up.
@@ -176,8 +170,9 @@ impl<'a> Exchange<'a> {
         self.number += 1;
         self.traffic.exchanges += 1;
         self.open.swap(0, 1);
-        let (inbox, tally) = mem::replace(&mut self.open[1], (Inbox::default(), Tally::new(self.wave.len())));
-        (inbox, tally.close().unwrap_or_else(|mismatch| panic!("the frontier passed, but {mismatch}")))
+        let (inbox, tally) = mem::take(&mut self.open[1]);
+        let votes = tally.close(self.index, self.wave.len());
+        (inbox, votes.unwrap_or_else(|mismatch| panic!("the frontier passed, but {mismatch}")))
     }
 
     /// A [barrier](Self::barrier) without votes.
@@ -193,17 +188,17 @@ impl<'a> Exchange<'a> {
         }
     }
 
-    fn is_local(&self, worker: usize) -> bool {
-        worker / self.job.workers == self.index / self.job.workers
-    }
-
-    fn enqueue(&mut self, to: usize, message: Message) {
-        if !self.is_local(to) {
-            self.traffic.bytes_shipped += message.body.bytes() as u64;
-            self.outbound_bytes += message.body.bytes();
-        }
-        self.wave_bytes += message.body.bytes();
-        self.wave[to].push(message);
+    fn enqueue<T: Payload>(&mut self, to: Recipient, channel: Channel<T>, address: Address, mut payload: T) {
+        let (workers, items) = (self.job.workers, payload.items());
+        let (wave, recipients, other_processes) = match to {
+            Some(to) => (&mut self.wave[to], 1, usize::from(to / workers != self.index / workers)),
+            None => (&mut self.wave_for_all, self.wave.len(), self.wave.len() / workers - 1),
+        };
+        let body = if other_processes == 0 { Body::plain(payload) } else { Body::Encoded(payload.encode()) };
+        self.traffic.bytes_shipped += (body.bytes() * other_processes) as u64;
+        self.outbound_bytes += body.bytes() * other_processes;
+        self.wave_bytes += body.bytes() * recipients;
+        wave.push(Message { channel: channel.id, address, items, body });
         if self.wave_bytes >= self.budget.wave_bytes {
             let next = self.outward.time() + 1;
             assert_eq!(next >> WAVE_BITS, self.number, "too many waves in one exchange");
@@ -216,17 +211,19 @@ impl<'a> Exchange<'a> {
 
     /// Sends what there is of the wave, and moves on to the time `next`.
     fn ship(&mut self, votes: Option<Votes>, next: u64) {
-        let mut envelopes = Vec::new();
-        for (to, messages) in self.wave.iter_mut().map(mem::take).enumerate() {
-            let closing = self.open[0].1.count_sent(to, &messages, votes);
-            if closing.is_some() || !messages.is_empty() {
-                envelopes.push(Envelope { from: self.index, to, exchange: self.number, messages, closing });
-            }
+        let (mut mail, tally) = (Mail::default(), &mut self.open[0].1);
+        let waves = (0..).map(Some).zip(&mut self.wave).chain([(None, &mut self.wave_for_all)]);
+        for (to, messages) in waves.filter(|(_, messages)| !messages.is_empty()) {
+            tally.count_sent(to, messages);
+            let (from, exchange, messages) = (self.index, self.number, mem::take(messages));
+            mail.envelopes.push(Envelope { from, to, exchange, messages });
         }
+        mail.closings.extend(votes.map(|votes| (self.number, tally.closing(votes))));
+        let route = |to| if self.inward.is_some() { 0..1 } else { router::among(self.job.workers, to) };
         if next > self.outward.time() {
             self.wave_bytes = 0;
         }
-        self.outward.send(envelopes, |envelope| if self.inward.is_some() { 0 } else { envelope.to }, next);
+        self.outward.send(mail, route, next);
         self.outbound_bytes = 0;
     }
 
@@ -238,7 +235,7 @@ impl<'a> Exchange<'a> {
             self.timely.step_or_park(Some(patience));
             self.traffic.waited += started.elapsed();
             let (arrived, frontier) = self.inward.as_mut().unwrap_or(&mut self.outward).receive();
-            arrived.into_iter().for_each(|envelope| self.receive(envelope));
+            self.receive(arrived);
             unwind_if(self.abandoned);
             if frontier >= time {
                 return;
@@ -247,15 +244,23 @@ impl<'a> Exchange<'a> {
         }
     }
 
-    fn receive(&mut self, Envelope { from, exchange, mut messages, closing, .. }: Envelope) {
-        let ahead = exchange.checked_sub(self.number).expect("nothing arrives behind the frontier");
-        let (inbox, tally) = &mut self.open[ahead as usize];
-        tally.count_received(from, &messages, closing);
-        if planted("message-in-flight") && self.number > 12 && tally.is_complete() {
-            // As if the round had been ended without waiting for its last envelope.
-            let lost = [Channel::<()>::new("candidates").id, Channel::<()>::new("candidate products").id];
-            messages.retain(|message| !lost.contains(&message.channel));
+    fn receive(&mut self, Mail { envelopes, closings }: Mail) {
+        let ahead = |exchange: u64| {
+            exchange.checked_sub(self.number).expect("nothing arrives behind the frontier") as usize
+        };
+        for (exchange, closing) in closings {
+            self.open[ahead(exchange)].1.closings.add(&closing);
         }
-        messages.into_iter().for_each(|message| inbox.insert(from, message, &mut self.buffer));
+        for Envelope { from, exchange, mut messages, .. } in envelopes {
+            let (inbox, tally) = &mut self.open[ahead(exchange)];
+            tally.count_received(&messages);
+            if planted("message-in-flight") && self.number > 12 && from == (self.index + 1) % self.wave.len()
+            {
+                // As if the round had been ended without waiting for one worker's envelope.
+                let lost = [Channel::<()>::new("candidates").id, Channel::<()>::new("candidate products").id];
+                messages.retain(|message| !lost.contains(&message.channel));
+            }
+            messages.into_iter().for_each(|message| inbox.insert(from, message, &mut self.buffer));
+        }
     }
 }

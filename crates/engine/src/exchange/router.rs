@@ -1,12 +1,15 @@
-//! Carries the envelopes of all a process's workers, so that two processes trade one message and not one for
-//! each pair of their workers.
+//! Carries mail between the workers of one process and the other processes.
 //!
-//! An envelope takes three hops: out to its router, across to the recipient's router, and in to the recipient.
-//! A router's time on each hop follows the frontier of the hop before, and only after it has passed on all
-//! that came by that. So when a worker's frontier has passed a time, nothing older is on its way to it.
+//! Between machines an exchange costs by the message, not by the byte. So only the routers are connected, and each
+//! passes on what it has in one piece, with the closings added up.
+//!
+//! Mail goes through a chain of transports: from the workers, over each hop of the [`Grid`], and to the workers. The router
+//! never advances one of them past the frontier of the one before. So the frontier that a worker sees is still a promise
+//! about every worker's mail.
 
 use std::{
     mem::{self, ManuallyDrop},
+    ops::Range,
     sync::atomic::AtomicBool,
     time::Duration,
 };
@@ -14,45 +17,92 @@ use std::{
 use timely::worker::Worker;
 
 use super::{
-    ABANDON_CHECK,
-    transport::{END, Envelope, Transport},
+    ABANDON_CHECK, Cork,
+    grid::{Grid, Hop},
+    transport::{END, Mail, Recipient, Transport},
     unwind_if,
 };
 use crate::job::Job;
 
+/// Mail waits for the frontier, so that its receivers are woken once and not for each sender, unless there is more than this.
+const HELD_BYTES_MAX: usize = 1 << 20;
+
 /// The transports out and in. Within a process the router is the timely worker after those that reason.
 pub(super) fn local_transports(timely: &mut Worker) -> (Transport, Transport) {
     let router = timely.peers() - 1;
-    let [workers, router] = [0..router, router..router + 1];
-    (Transport::new(timely, workers.clone(), router.clone()), Transport::new(timely, router, workers))
+    let outward = Transport::new(timely, 0..router, router..router + 1);
+    (outward, Transport::new(timely, router..router + 1, 0..router))
 }
 
-/// Works among this process's workers as `local`, and among the routers as `global`, until all have finished.
-pub(crate) fn route(mut local: Worker, global: Worker, job: &Job, abandoned: &AtomicBool) {
-    // Dropped while unwinding, these would make the transport panic, and that would hide the failure's cause.
-    let mut global = ManuallyDrop::new(global);
-    let (mut outward, mut inward) = local_transports(&mut local);
-    let routers = 0..global.peers();
-    let mut across = ManuallyDrop::new(Transport::new(&mut global, routers.clone(), routers));
-    let mut held = Vec::new();
-    while local.has_dataflows() || global.has_dataflows() {
-        // Both wake the same thread, so it is enough to park in one of them.
-        let is_busy = global.activations().borrow().empty_for() == Some(Duration::ZERO);
-        local.step_or_park(Some(if is_busy { Duration::ZERO } else { ABANDON_CHECK }));
-        let (envelopes, frontier) = outward.receive();
-        // A full wave leaves at once. The end of an exchange waits for the other workers'.
-        let is_urgent = envelopes.iter().any(|envelope: &Envelope| envelope.closing.is_none());
-        held.extend(envelopes);
-        if is_urgent || frontier > across.time() {
-            across.send(mem::take(&mut held), |envelope| envelope.to / job.workers, frontier);
-        }
+/// A transport, and the mail that waits for it.
+struct Relay {
+    transport: Transport,
+    held: Mail,
+    held_bytes: usize,
+}
 
-        global.step();
-        let (envelopes, frontier) = across.receive();
-        if inward.time() < END && (frontier > inward.time() || !envelopes.is_empty()) {
-            inward.send(envelopes, |envelope| envelope.to % job.workers, frontier);
+impl Relay {
+    fn new(transport: Transport) -> Self {
+        Self { transport, held: Mail::default(), held_bytes: 0 }
+    }
+
+    /// Takes what the transport before has brought, and says whether it is time to [send](Self::send).
+    fn hold(&mut self, mail: Mail, frontier: u64) -> bool {
+        self.held_bytes += mail.bytes();
+        self.held.add(mail);
+        self.transport.time() < END && (frontier > self.transport.time() || self.held_bytes > HELD_BYTES_MAX)
+    }
+
+    fn send(&mut self, route: impl Fn(Recipient) -> Range<usize>, frontier: u64) {
+        self.held_bytes = 0;
+        self.transport.send(mem::take(&mut self.held), route, frontier);
+    }
+}
+
+/// Works among this process's workers as `local`, and among the routers of its row and column as `remote`, until all have finished.
+pub(crate) fn route(
+    mut local: Worker,
+    remote: Vec<(Hop, Worker)>,
+    (grid, process): (Grid, usize),
+    job: &Job,
+    cork: &Cork,
+    abandoned: &AtomicBool,
+) {
+    let (mut outward, inward) = local_transports(&mut local);
+    let mut inward = Relay::new(inward);
+    let join = |(hop, mut timely): (Hop, Worker)| {
+        let members = grid.members(hop, process);
+        let relay = Relay::new(Transport::new(&mut timely, 0..members.len(), 0..members.len()));
+        (hop, members, relay, timely)
+    };
+    // Dropped while unwinding, these would make the transport panic, and that would hide the failure's cause.
+    let mut hops = ManuallyDrop::new(Vec::from_iter(remote.into_iter().map(join)));
+    while local.has_dataflows() || hops.iter().any(|(.., timely)| timely.has_dataflows()) {
+        // All wake the same thread, so it is enough to park in one of them.
+        let is_busy =
+            hops.iter().any(|(.., timely)| timely.activations().borrow().empty_for() == Some(Duration::ZERO));
+        local.step_or_park(Some(if is_busy { Duration::ZERO } else { ABANDON_CHECK }));
+        let (mut mail, mut frontier) = outward.receive();
+        for (hop, members, relay, timely) in hops.iter_mut() {
+            if relay.hold(mail, frontier) {
+                cork.hold_during(|| {
+                    let process_of = |to: Recipient| to.map(|worker| worker / job.workers);
+                    relay.send(|to| grid.next(*hop, members, process_of(to)), frontier);
+                    timely.step();
+                });
+            }
+            timely.step();
+            (mail, frontier) = relay.transport.receive();
+        }
+        if inward.hold(mail, frontier) {
+            inward.send(|to| among(job.workers, to), frontier);
         }
         unwind_if(abandoned);
     }
-    drop((ManuallyDrop::into_inner(across), ManuallyDrop::into_inner(global)));
+    drop(ManuallyDrop::into_inner(hops));
+}
+
+/// Which of the `workers` of its own process a recipient is.
+pub(super) fn among(workers: usize, to: Recipient) -> Range<usize> {
+    to.map_or(0..workers, |worker| worker % workers..worker % workers + 1)
 }

@@ -1,12 +1,14 @@
 //! The second, independent check that an exchange is over. It only counts.
 //!
-//! Each worker closes an exchange by telling every other how much it sent there. The exchange may end only
-//! if all have closed and each count equals what was received. Since votes travel with those closings, every
-//! worker sees the same sums, and all take the same decisions.
+//! Each worker closes an exchange by saying how much it sent to each. These closings are added up on their way to all
+//! workers. The exchange may end only if the sum is of all workers, and equals what was received. Since votes travel in
+//! the closings, every worker sees the same sums, and all take the same decisions.
+
+use std::{mem, num::Wrapping};
 
 use serde::{Deserialize, Serialize};
 
-use super::message::Message;
+use super::{message::Message, transport::Recipient};
 
 /// What a worker knows that all must know. Summed over the workers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,72 +29,81 @@ pub(crate) struct Votes {
     pub lost: u64,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Count {
-    messages: u64,
-    bytes: u64,
-}
-
-impl Count {
-    fn add(&mut self, messages: &[Message]) {
-        self.messages += messages.len() as u64;
-        self.bytes += messages.iter().map(|message| message.body.bytes() as u64).sum::<u64>();
+impl Votes {
+    fn add(&mut self, other: Self) {
+        self.changed += other.changed;
+        self.links += other.links;
+        self.links_left += other.links_left;
+        self.pending += other.pending;
+        self.paused += other.paused;
+        self.floods += other.floods;
+        self.lost += other.lost;
     }
 }
 
-/// A worker's last word to another in one exchange.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// The bytes of some messages, and one more for each message. It wraps around.
+type Count = Wrapping<u32>;
+
+fn count(messages: &[Message]) -> Count {
+    messages.iter().map(|message| Wrapping((message.body.bytes() + 1) as u32)).sum()
+}
+
+/// The last word of some workers in one exchange.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Closing {
-    sent: Count,
+    workers: usize,
+    /// By recipient. Those at the end that were sent nothing are left out.
+    sent: Vec<Count>,
+    sent_to_all: Count,
     votes: Votes,
 }
 
-/// One worker's books for one exchange, by the other worker.
-#[derive(Debug)]
+impl Closing {
+    pub fn add(&mut self, other: &Self) {
+        self.workers += other.workers;
+        self.sent.resize(self.sent.len().max(other.sent.len()), Count::default());
+        self.sent.iter_mut().zip(&other.sent).for_each(|(sum, more)| *sum += more);
+        self.sent_to_all += other.sent_to_all;
+        self.votes.add(other.votes);
+    }
+}
+
+/// One worker's books for one exchange.
+#[derive(Debug, Default)]
 pub(super) struct Tally {
-    sent: Vec<Count>,
-    received: Vec<Count>,
-    closings: Vec<Option<Closing>>,
+    own: Closing,
+    received: Count,
+    /// The sum of the closings that have arrived.
+    pub closings: Closing,
 }
 
 impl Tally {
-    pub fn new(workers: usize) -> Self {
-        let nothing = vec![Count::default(); workers];
-        Self { sent: nothing.clone(), received: nothing, closings: vec![None; workers] }
+    pub fn count_sent(&mut self, to: Recipient, messages: &[Message]) {
+        let Some(to) = to else { return self.own.sent_to_all += count(messages) };
+        self.own.sent.resize(self.own.sent.len().max(to + 1), Count::default());
+        self.own.sent[to] += count(messages);
     }
 
-    /// With `votes`, these are the last messages, and the closing that goes with them is returned.
-    pub fn count_sent(&mut self, to: usize, messages: &[Message], votes: Option<Votes>) -> Option<Closing> {
-        self.sent[to].add(messages);
-        votes.map(|votes| Closing { sent: self.sent[to], votes })
+    /// This worker's closing, once it has sent its last messages.
+    pub fn closing(&mut self, votes: Votes) -> Closing {
+        Closing { workers: 1, votes, ..mem::take(&mut self.own) }
     }
 
-    pub fn count_received(&mut self, from: usize, messages: &[Message], closing: Option<Closing>) {
-        self.received[from].add(messages);
-        self.closings[from] = self.closings[from].or(closing);
+    pub fn count_received(&mut self, messages: &[Message]) {
+        self.received += count(messages);
     }
 
-    pub fn is_complete(&self) -> bool {
-        self.closings.iter().all(Option::is_some)
-    }
-
-    /// The sum of the votes, or what does not add up.
-    pub fn close(self) -> Result<Votes, String> {
-        let mut sum = Votes::default();
-        for (worker, (closing, received)) in self.closings.into_iter().zip(self.received).enumerate() {
-            let Closing { sent, votes } = closing.ok_or_else(|| format!("worker {worker} has not closed"))?;
-            if sent != received {
-                return Err(format!("worker {worker} sent {sent:?} and {received:?} arrived"));
-            }
-            sum.changed += votes.changed;
-            sum.links += votes.links;
-            sum.links_left += votes.links_left;
-            sum.pending += votes.pending;
-            sum.paused += votes.paused;
-            sum.floods += votes.floods;
-            sum.lost += votes.lost;
+    /// The sum of the votes, or what does not add up for `worker`, which is one of so many `workers`.
+    pub fn close(self, worker: usize, workers: usize) -> Result<Votes, String> {
+        let Self { closings, received, .. } = self;
+        let sent = closings.sent_to_all + closings.sent.get(worker).copied().unwrap_or_default();
+        if closings.workers != workers {
+            Err(format!("{} of {workers} workers have closed", closings.workers))
+        } else if sent != received {
+            Err(format!("worker {worker} was sent {sent} bytes and {received} arrived"))
+        } else {
+            Ok(closings.votes)
         }
-        Ok(sum)
     }
 }
 
@@ -104,21 +115,25 @@ mod tests {
     #[test]
     fn an_exchange_closes_only_when_all_that_was_sent_has_arrived() {
         let message =
-            [Message { channel: 0, address: Address::Everyone, items: 1, body: Body::Encoded(vec![1]) }];
+            [Message { channel: 0, address: Address::Everyone, items: 1, body: Body::Encoded(Vec::new()) }];
         let votes = Votes { changed: 3, ..Votes::default() };
-        // (case, copies of the message that arrive, whether the closing does, the outcome)
+        // (case, copies of the message that arrive, copies of the closing that do, the outcome)
         let cases = [
-            ("all there", 1, true, Some(votes)),
-            ("message in flight", 0, true, None),
-            ("message repeated", 2, true, None),
-            ("a silent worker", 0, false, None),
+            ("all there", 1, 1, Some(votes)),
+            ("message in flight", 0, 1, None),
+            ("message repeated", 2, 1, None),
+            ("both repeated", 2, 2, None),
+            ("a silent worker", 0, 0, None),
         ];
-        for (case, copies, closed, expected) in cases {
-            let mut tally = Tally::new(1);
-            let closing = tally.count_sent(0, &message, Some(votes));
-            (0..copies).for_each(|_| tally.count_received(0, &message, None));
-            tally.count_received(0, &[], closing.filter(|_| closed));
-            assert_eq!(tally.close().ok(), expected, "{case}");
+        for (case, copies, closings, expected) in cases {
+            for to in [Some(0), None] {
+                let mut tally = Tally::default();
+                tally.count_sent(to, &message);
+                let closing = tally.closing(votes);
+                (0..copies).for_each(|_| tally.count_received(&message));
+                (0..closings).for_each(|_| tally.closings.add(&closing));
+                assert_eq!(tally.close(0, 1).ok(), expected, "{case}, to {to:?}");
+            }
         }
     }
 }

@@ -5,7 +5,7 @@
 //! the envelopes inside the dataflow, each receiver would have to tell all others that it has consumed them,
 //! which is a second trip over the network. The tally would notice if the order did not hold.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, iter, ops::Range};
 
 use serde::{Deserialize, Serialize};
 use timely::{
@@ -23,31 +23,49 @@ use super::{message::Message, tally::Closing};
 /// The time after all others.
 pub(super) const END: u64 = u64::MAX;
 
-/// What one worker has for another in one wave. Both are numbered among the workers of all processes.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Envelope {
+/// A worker, by its number among those of all processes, or `None` for all of them.
+pub(super) type Recipient = Option<usize>;
+
+/// What one worker has for a recipient in one wave.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Envelope {
     pub from: usize,
-    pub to: usize,
+    pub to: Recipient,
     pub exchange: u64,
-    pub(super) messages: Vec<Message>,
-    /// Present on the last envelope of an exchange.
-    pub(super) closing: Option<Closing>,
+    pub messages: Vec<Message>,
 }
 
-#[cfg(feature = "fuzzing")]
-impl Envelope {
+/// All that goes the same way at the same time.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Mail {
+    pub(super) envelopes: Vec<Envelope>,
+    /// For all workers, by exchange.
+    pub(super) closings: BTreeMap<u64, Closing>,
+}
+
+impl Mail {
+    pub(super) fn add(&mut self, later: Self) {
+        self.envelopes.extend(later.envelopes);
+        for (exchange, closing) in later.closings {
+            self.closings.entry(exchange).or_default().add(&closing);
+        }
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.envelopes.iter().flat_map(|envelope| &envelope.messages).map(|it| it.body.bytes()).sum()
+    }
+
+    #[cfg(feature = "fuzzing")]
     pub fn into_encoded(self) -> impl Iterator<Item = (u32, Vec<u8>)> {
-        self.messages.into_iter().map(|message| (message.channel, message.body.into_encoded()))
+        let messages = self.envelopes.into_iter().flat_map(|envelope| envelope.messages);
+        messages.map(|message| (message.channel, message.body.into_encoded()))
     }
 }
 
-/// The envelopes that go the same way at the same time.
-type Envelopes = Bincode<Vec<Envelope>>;
-
 /// One timely worker's end of the channel. All the workers of an allocator must make theirs in the same order.
 pub(super) struct Transport {
-    receivers: Vec<Box<dyn Push<Envelopes>>>,
-    arrivals: Box<dyn Pull<Envelopes>>,
+    receivers: Vec<Box<dyn Push<Bincode<Mail>>>>,
+    arrivals: Box<dyn Pull<Bincode<Mail>>>,
     /// Held by each sender until the [`END`].
     clock: Option<InputHandleVec<u64, ()>>,
     probe: ProbeHandle<u64>,
@@ -71,25 +89,30 @@ impl Transport {
         self.clock.as_ref().map_or(END, |clock| *clock.time())
     }
 
-    /// Sends each envelope to the receiver that `route` counts off, and moves on to the time `next`.
-    pub fn send(&mut self, envelopes: Vec<Envelope>, route: impl Fn(&Envelope) -> usize, next: u64) {
-        let mut shares: Vec<_> = self.receivers.iter().map(|_| Vec::new()).collect();
-        envelopes.into_iter().for_each(|envelope| shares[route(&envelope)].push(envelope));
-        for (receiver, share) in self.receivers.iter_mut().zip(shares).filter(|(_, share)| !share.is_empty())
-        {
-            receiver.send(share.into());
-            receiver.done();
+    /// Sends each part of `mail` to the receivers that `route` counts off, and moves on to the time `next`.
+    pub fn send(&mut self, mail: Mail, route: impl Fn(Recipient) -> Range<usize>, next: u64) {
+        let mut shares: Vec<_> = self.receivers.iter().map(|_| Mail::default()).collect();
+        for envelope in mail.envelopes {
+            let shares = &mut shares[route(envelope.to)];
+            let copies = iter::repeat_n(envelope, shares.len());
+            shares.iter_mut().zip(copies).for_each(|(share, copy)| share.envelopes.push(copy));
+        }
+        shares[route(None)].iter_mut().for_each(|share| share.closings.clone_from(&mail.closings));
+        for (receiver, share) in self.receivers.iter_mut().zip(shares) {
+            if !share.envelopes.is_empty() || !share.closings.is_empty() {
+                receiver.send(share.into());
+                receiver.done();
+            }
         }
         self.clock.as_mut().expect("only a sender sends, and not after the end").advance_to(next);
         self.clock.take_if(|_| next == END);
     }
 
     /// What has arrived, and the time before which nothing more can.
-    pub fn receive(&mut self) -> (Vec<Envelope>, u64) {
+    pub fn receive(&mut self) -> (Mail, u64) {
         let frontier = self.probe.with_frontier(|frontier| frontier.first().copied().unwrap_or(END));
-        (
-            std::iter::from_fn(|| self.arrivals.recv()).flat_map(|envelopes| envelopes.payload).collect(),
-            frontier,
-        )
+        let mut mail = Mail::default();
+        iter::from_fn(|| self.arrivals.recv()).for_each(|arrival| mail.add(arrival.payload));
+        (mail, frontier)
     }
 }

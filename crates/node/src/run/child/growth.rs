@@ -20,6 +20,8 @@ use crate::run::most_derived;
 use crate::run::pipe::{Event, Measurement};
 
 const MEASURE_EVERY: Duration = Duration::from_millis(100);
+/// Finding the scratch files takes a call for each open file. So it waits until the disk's room has changed by one part in so many.
+const ROOM_PARTS: u64 = 256;
 
 pub struct Meter {
     member: NodeId,
@@ -40,8 +42,13 @@ impl Meter {
         let meter = Arc::new(Self { member, parent, store, segment_bytes, scratch_bytes, derived, names });
         let running = meter.clone();
         thread::spawn(move || {
+            let mut room_then = u64::MAX;
             loop {
-                running.scratch_bytes.store(unnamed_bytes(), Relaxed);
+                let room = running.store.room_bytes().unwrap_or(0);
+                if room.abs_diff(room_then) >= room / ROOM_PARTS {
+                    running.scratch_bytes.store(unnamed_bytes(), Relaxed);
+                    room_then = room;
+                }
                 running.measure();
                 thread::sleep(MEASURE_EVERY);
             }

@@ -13,7 +13,7 @@ mod writer;
 
 use std::{io, panic, thread};
 
-use tessera_engine::{Job, Peers, Tuning};
+use tessera_engine::{Job, Tuning};
 use tessera_peer::Network;
 use tessera_rules::RuleSet;
 
@@ -68,20 +68,23 @@ fn reason(briefing: &Briefing, parent: &Parent) -> Result<(), Fault> {
             ..Tuning::default()
         },
     };
-    let sockets = sockets::connect(briefing, &network, parent)?;
-    parent.wait_to_begin();
-    let host = ClusterHost::new(briefing, parent, &store)?;
+    let (sockets, host) = thread::scope(|scope| {
+        // Either may fail while the other still waits, so a failure is told at once.
+        let told = |fault: &Fault| parent.tell(&Event::Failed(fault.clone()));
+        let network = &network;
+        let sockets = scope.spawn(move || sockets::connect(briefing, network, parent).inspect_err(told));
+        parent.wait_to_begin();
+        let host = ClusterHost::new(briefing, parent, &store).inspect_err(told);
+        (sockets.join().expect("connecting does not panic"), host)
+    });
+    let (sockets, host) = (sockets?, host?);
 
     // Threads inherit this. Those that talk to the node and write segments have been started already.
     crate::priority::lower();
     parent.tell(&Event::Reached(briefing.first_round));
-    tessera_engine::run(&job, &host, Peers { process: briefing.process, sockets }).map_err(
-        |error| match error {
-            tessera_engine::Error::Store(error) => {
-                fault_of_files(briefing.member(), &file_error(&store, &error))
-            }
-            tessera_engine::Error::NeedsRebuild => Fault::NeedsRebuild,
-            other => Fault::Stopped(other.to_string()),
-        },
-    )
+    tessera_engine::run(&job, &host, sockets).map_err(|error| match error {
+        tessera_engine::Error::Store(error) => fault_of_files(briefing.member(), &file_error(&store, &error)),
+        tessera_engine::Error::NeedsRebuild => Fault::NeedsRebuild,
+        other => Fault::Stopped(other.to_string()),
+    })
 }
