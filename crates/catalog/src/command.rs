@@ -71,8 +71,8 @@ pub enum Command {
     Release { node: NodeId, files: Vec<FileId> },
     /// Gives the partitions of a layout new homes, between attempts. Repair then moves the files.
     Place { layout: LayoutId, placement: Placement },
-    /// Replaces consecutive segments by their merge in every version that has them. Closes the job.
-    Merge { job: JobId, replaced: Vec<FileId>, merged: NewFile },
+    /// Replaces each list of consecutive segments by its merge, in every version that has it. Closes the job.
+    Merge { job: JobId, merges: Vec<(Vec<FileId>, NewFile)> },
 
     /// Starts a run, or names the one in progress. Yields [`Outcome::Run`].
     StartRun { rebuild: bool, at_ms: u64 },

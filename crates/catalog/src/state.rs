@@ -130,7 +130,10 @@ impl Catalog {
             C::Lost { holder, files } => self.lost(*holder, files)?,
             C::Release { node, files } => self.release(*node, files),
             C::Place { layout, placement } => self.place(*layout, placement)?,
-            C::Merge { job, replaced, merged } => self.merge(*job, replaced, merged)?,
+            C::Merge { job, merges } => {
+                self.finish(*job)?;
+                merges.iter().try_for_each(|(replaced, merged)| self.merge(*job, replaced, merged))?
+            }
             C::StartRun { .. } if self.awaits_any() => return Err(Refusal::Restoring),
             C::StartRun { rebuild, at_ms } => return Ok(Outcome::Run(self.start_run(*rebuild, *at_ms))),
             C::StartAttempt { term, run, placement, afresh, at_ms } => {

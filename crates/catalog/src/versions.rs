@@ -197,7 +197,6 @@ impl Catalog {
 
     /// Leaves the run's checkpoint alone: the attempt's changes count positions in its lists.
     pub(crate) fn merge(&mut self, job: JobId, replaced: &[FileId], merged: &NewFile) -> Result<(), Refusal> {
-        self.finish(job)?;
         let content = replaced.first().and_then(|id| self.files.get(id)).map(|file| file.content);
         let Some(content @ Content::Segment { layout, partition }) = content else {
             return Err(Refusal::Superseded);

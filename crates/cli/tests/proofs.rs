@@ -181,7 +181,7 @@ async fn forge_inferred_triples(cluster: &Cluster, forge: fn(Entry) -> Vec<Entry
         let label = store.stage(FileId { job, number: 0 }, 0, |mut out| forged.write_to(&mut out)).unwrap();
         store.adopt(&[label]).unwrap();
         let merged = NewFile { label, holders: vec![me] };
-        consensus.propose(Command::Merge { job, replaced: vec![id], merged }).await.unwrap();
+        consensus.propose(Command::Merge { job, merges: vec![(vec![id], merged)] }).await.unwrap();
     }
     consensus.shutdown().await;
 }

@@ -167,7 +167,7 @@ impl Process {
             let facts = replaced.iter().flat_map(|id| world.state().contents[id].clone()).collect();
             world.state().contents.insert(id, facts);
             let merged = self.spread(id, view.homes(&view.files[&replaced[0]])).await;
-            self.propose(Command::Merge { job, replaced: replaced.clone(), merged }).await
+            self.propose(Command::Merge { job, merges: vec![(replaced.clone(), merged)] }).await
         };
         self.with_job(Purpose::Merge, work).await
     }

@@ -79,7 +79,7 @@ pub struct Args {
     #[arg(long, env = "TESSERA_WAIT_FOR_VOTERS", value_name = "TIME", default_value = "30s", value_parser = parse_duration)]
     wait_for_voters: Duration,
     /// How long a file stays after it has ceased to be needed
-    #[arg(long, env = "TESSERA_COLLECT_AFTER", value_name = "TIME", default_value = "10s", value_parser = parse_duration)]
+    #[arg(long, env = "TESSERA_COLLECT_AFTER", value_name = "TIME", default_value = "2s", value_parser = parse_duration)]
     collect_after: Duration,
     /// The least pause between two checks of all files on the disk
     #[arg(long, env = "TESSERA_SCRUB_EVERY", value_name = "TIME", default_value = "1m", value_parser = parse_duration)]

@@ -1,0 +1,155 @@
+//! Which segments a node should merge next. Reads nothing but the catalog.
+
+use std::cmp::Reverse;
+use std::ops::Range;
+
+use tessera_catalog::{Catalog, FileId, NodeId};
+use tessera_store::segments_to_merge;
+
+/// A look-up visits every segment, however small. So the newest are always merged, as far back as they
+/// add up to no more than this part of their partition.
+const TAIL_PART: u64 = 64;
+
+/// Merging waits for a run to end, unless runs follow so closely that a stack has grown to this.
+const URGENT_SEGMENTS: usize = 32;
+
+/// A merge takes twice its size on the disk, and keeps the others waiting.
+const MERGE_BYTES_MAX: u64 = 3 << 30;
+const URGENT_BYTES_MAX: u64 = 256 << 20;
+
+/// How much of `bytes` may be on the disk twice for a while.
+fn spare_bytes(bytes: u64) -> u64 {
+    (bytes / 8).max(1 << 20)
+}
+
+/// Some consecutive segments of a partition.
+pub struct Merge {
+    pub replaced: Vec<FileId>,
+    pub backups: Vec<NodeId>,
+    /// Whether it goes ahead during a run.
+    pub is_urgent: bool,
+}
+
+/// The merges that shorten this node's stacks the most: one, and as many more as there is spare disk for.
+pub fn next_merges(catalog: &Catalog, me: NodeId) -> Vec<Merge> {
+    let bytes_max = if catalog.run.is_some() { URGENT_BYTES_MAX } else { MERGE_BYTES_MAX };
+    let mut closures = catalog.closures.values().rev();
+    let Some(latest) = closures.next() else { return Vec::new() };
+    let older = Vec::from_iter(closures.filter(|closure| closure.layout == latest.layout));
+    let sizes = |ids: &[FileId]| Vec::from_iter(ids.iter().map(|id| catalog.files[id].bytes));
+    let bytes = |ids: &[FileId]| sizes(ids).iter().sum::<u64>();
+    let partitions = latest.partitions.iter().zip(&catalog.layouts[&latest.layout].homes).enumerate();
+    let own = partitions.filter(|(_, (_, homes))| homes[0] == me);
+
+    let mut merges = Vec::from_iter(own.clone().filter_map(|(partition, (segments, homes))| {
+        let shared = |other: &[FileId]| other.iter().zip(segments).take_while(|(a, b)| a == b).count();
+        let ends = Vec::from_iter(older.iter().map(|closure| shared(&closure.partitions[partition])));
+        let range = between_versions(&sizes(segments), 0..segments.len(), &ends, bytes_max)?;
+        let (replaced, is_urgent) = (segments[range].to_vec(), segments.len() >= URGENT_SEGMENTS);
+        let is_here = replaced.iter().all(|id| catalog.files[id].holders.contains(&me));
+        let has_homes = catalog.machines_up(homes.iter().copied()) == homes.len();
+        let is_due = (catalog.run.is_none() || is_urgent) && is_here && has_homes;
+        is_due.then(|| Merge { replaced, backups: homes[1..].to_vec(), is_urgent })
+    }));
+    merges.sort_by_key(|merge| Reverse(merge.replaced.len()));
+    let (spare, mut taken) = (spare_bytes(own.map(|(_, (segments, _))| bytes(segments)).sum()), 0);
+    merges.retain(|merge| {
+        let is_first = taken == 0;
+        taken += bytes(&merge.replaced);
+        is_first || taken <= spare
+    });
+    merges
+}
+
+/// What to merge `within` a stack, of which each older version has the segments up to one of `ends`.
+///
+/// A version that has only some of a merge's parts must keep those. If they are large, the two sides are merged apart, and
+/// together only once that version has been dropped.
+fn between_versions(
+    sizes: &[u64],
+    within: Range<usize>,
+    ends: &[usize],
+    bytes_max: u64,
+) -> Option<Range<usize>> {
+    let range = worth_merging(sizes, within.clone(), bytes_max)?;
+    let spare = spare_bytes(sizes.iter().sum());
+    let keeps_much =
+        |end: &&usize| range.contains(end) && sizes[range.start..**end].iter().sum::<u64>() > spare;
+    let Some(&end) = ends.iter().find(keeps_much) else { return Some(range) };
+    let mut sides = [end..within.end, within.start..end].into_iter();
+    sides.find_map(|side| between_versions(sizes, side, ends, bytes_max))
+}
+
+fn worth_merging(sizes: &[u64], within: Range<usize>, bytes_max: u64) -> Option<Range<usize>> {
+    let end = within.end;
+    let newest_within = |bytes| within.clone().find(|start| sizes[*start..end].iter().sum::<u64>() <= bytes);
+    let first = newest_within(bytes_max)?;
+    let tail = newest_within(sizes.iter().sum::<u64>().min(bytes_max) / TAIL_PART);
+    let tier = segments_to_merge(&sizes[first..end], 2).map(|range| first + range.start);
+    Some(tail.into_iter().chain(tier).min()?..end).filter(|range| range.len() > 1)
+}
+
+/// The nights begin before the first version has been merged, and three versions are kept.
+#[test]
+fn older_versions_add_little_to_the_disk() {
+    const NIGHT: [u64; 5] = [9, 2, 1, 1, 1];
+    let mut sizes = vec![400 << 20, 300 << 20, 200 << 20, 50 << 20, 50 << 20];
+    let mut versions = vec![Vec::from_iter(0..sizes.len())];
+    for night in 1..=200 {
+        let new = sizes.len()..sizes.len() + NIGHT.len();
+        sizes.extend(NIGHT.map(|mebibytes| mebibytes << 20));
+        versions.insert(0, versions[0].iter().copied().chain(new).collect());
+        versions.truncate(3);
+        loop {
+            let (latest, older) = (&versions[0], &versions[1..]);
+            let stack = Vec::from_iter(latest.iter().map(|&file| sizes[file]));
+            let shared = |other: &Vec<usize>| other.iter().zip(latest).take_while(|(a, b)| a == b).count();
+            let ends = Vec::from_iter(older.iter().map(shared));
+            let Some(range) = between_versions(&stack, 0..stack.len(), &ends, u64::MAX) else { break };
+            let parts = latest[range.clone()].to_vec();
+            for version in &mut versions {
+                if let Some(start) = version.windows(parts.len()).position(|window| window == parts) {
+                    version.splice(start..start + parts.len(), [sizes.len()]);
+                }
+            }
+            sizes.push(stack[range].iter().sum());
+        }
+        let bytes = |files: &[usize]| {
+            std::collections::BTreeSet::from_iter(files).into_iter().map(|&it| sizes[it]).sum::<u64>() as f64
+        };
+        let ratio = bytes(&versions.concat()) / bytes(&versions[0]);
+        assert!(ratio < 1.15 && versions[0].len() <= 9, "night {night} takes {ratio} with {:?}", versions[0]);
+    }
+}
+
+#[test]
+fn a_thousand_nights_keep_the_stack_short_and_rewrite_little() {
+    const NIGHT: [u64; 8] = [9_000, 2_000, 900, 300, 200, 50, 30, 20];
+    let (mut stack, mut rewritten) = (vec![1_000_000], 0);
+    for night in 1..=1_000 {
+        stack.extend(NIGHT);
+        while let Some(range) = worth_merging(&stack, 0..stack.len(), u64::MAX) {
+            let merged: u64 = stack.drain(range).sum();
+            stack.push(merged);
+            rewritten += merged;
+        }
+        assert!(stack.len() <= 7, "night {night} leaves {stack:?}");
+    }
+    let added = 1_000 * NIGHT.iter().sum::<u64>();
+    assert!(rewritten < 12 * added, "{rewritten} bytes were rewritten for {added} added");
+}
+
+#[test]
+fn no_merge_outgrows_its_limit_and_the_stack_stays_near_what_that_allows() {
+    const BYTES_MAX: u64 = 1_000_000;
+    let mut stack = Vec::new();
+    for _ in 0..1_000 {
+        stack.extend([9_000, 700, 300]);
+        while let Some(range) = worth_merging(&stack, 0..stack.len(), BYTES_MAX) {
+            let merged: u64 = stack.drain(range).sum();
+            assert!(merged <= BYTES_MAX);
+            stack.push(merged);
+        }
+    }
+    assert!(stack.len() <= 30, "ten times the limit lies in {stack:?}");
+}
