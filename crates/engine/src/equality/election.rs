@@ -3,16 +3,18 @@
 //! A few links are known to all workers, who each work out every replacement. Of many, nearly all are pairs and
 //! stars, which elect at their centres. The rest are usually few, and else need a search for their components.
 
+use std::{cmp::Reverse, collections::BTreeSet};
+
 use serde::{Deserialize, Serialize};
 use tessera_rdf::Kind;
-use tessera_store::{Id, Order};
+use tessera_store::{Id, Order, Span};
 
 use super::{Replacements, mentioning};
 use crate::{
     cardinalities::Cardinalities,
     components::{self, Known, Link, Links, union_find},
     exchange::{Channel, Exchange, Item, Outbox},
-    leapfrog::for_each_key,
+    leapfrog::{find_keys, for_each_key},
     plan::Constants,
     store::Store,
 };
@@ -22,6 +24,10 @@ const BALLOTS: Channel<Vec<Ballot>> = Channel::new("ballots");
 const WINNERS: Channel<Vec<(Id, Id)>> = Channel::new("winners");
 /// A term, and the one that replaces it.
 const REPLACEMENTS: Channel<Vec<(Id, Id)>> = Channel::new("replacements");
+
+/// To count a term's triples takes a look under every predicate. So only one in so many of a partition's terms gets that, but
+/// no fewer than so many. For the others, only those predicates count that the sample has.
+const SAMPLED: usize = 16;
 
 /// Bits of a rank, from the most telling down. Below them is the number of triples that mention the term.
 mod rank {
@@ -50,8 +56,9 @@ fn cliques(ballots: &[Ballot]) -> impl Iterator<Item = &[Ballot]> {
     ballots.chunk_by(|a, b| a.root == b.root)
 }
 
+/// Of equals it is the older, which is dearer to look up.
 fn best(clique: &[Ballot]) -> Ballot {
-    *clique.iter().max_by_key(|ballot| ballot.rank).expect("a clique has members")
+    *clique.iter().max_by_key(|ballot| (ballot.rank, Reverse(ballot.member))).expect("a clique has members")
 }
 
 /// Each ballot that loses, with the member that wins.
@@ -179,17 +186,20 @@ impl Election<'_, '_> {
     fn ranks(&self, terms: &[Id]) -> Vec<u64> {
         let stored = self.store.partition(terms[0].partition()).expect("members come to their owners");
         let (mut mentions, mut entries) = (vec![0; terms.len()], Vec::new());
+        let sample = Vec::from_iter(terms.iter().copied().step_by((terms.len() / SAMPLED).clamp(1, SAMPLED)));
         for order in [Order::BySubject, Order::ByObject] {
-            // One read is enough to tell a large side from a small one.
-            for_each_key(
-                &mut stored.reader(order),
-                mentioning(order),
-                terms,
-                |reader, position, mut span| {
+            let sampled = find_keys(stored, order, mentioning(order), &sample).into_iter().map(|it| it.0);
+            // Aliases always count, so that a large clique is not moved again and again.
+            let predicates =
+                BTreeSet::from_iter(sampled.chain((order == Order::ByObject).then_some(Id::ALIAS_OF)));
+            let mut reader = stored.reader(order);
+            for predicate in predicates {
+                // One read is enough to tell a large side from a small one.
+                for_each_key(&mut reader, Span::predicate(predicate), terms, |reader, position, mut span| {
                     reader.read(&mut span, &mut entries);
                     mentions[position] += entries.iter().filter(|entry| entry.is_live()).count() as u64;
-                },
-            );
+                });
+            }
         }
         let rank = |(&term, mentions): (&Id, u64)| {
             let is_hub =

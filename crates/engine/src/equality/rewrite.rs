@@ -9,7 +9,7 @@ use super::{Replacements, mentioning};
 use crate::{
     candidates::{CandidateOutbox, Candidates},
     exchange::{Address, Channel, Exchange, Inbox, Outbox},
-    leapfrog::for_each_key,
+    leapfrog::find_keys,
     statistics::Statistics,
     store::Store,
 };
@@ -141,10 +141,11 @@ fn directness(entry: Entry) -> Flags {
 
 /// Hands over the live entries that have one of the sorted representatives as their key.
 pub(crate) fn for_each_live(stored: &Partition, order: Order, keys: &[Id], mut take: impl FnMut(Entry)) {
-    let mut entries = Vec::new();
-    for_each_key(&mut stored.reader(order), mentioning(order), keys, |reader, _, mut span| {
+    let (mut reader, mut entries) = (stored.reader(order), Vec::new());
+    for (predicate, key) in find_keys(stored, order, mentioning(order), keys) {
+        let mut span = Span::key(predicate, key);
         while reader.read(&mut span, &mut entries) {
             entries.iter().copied().filter(|entry| entry.is_live()).for_each(&mut take);
         }
-    });
+    }
 }

@@ -43,6 +43,13 @@ impl Header {
             && ((record_bits * usize::from(self.entries)).div_ceil(8) + PADDING_BYTES) as u64 == bytes
     }
 
+    /// True only if the whole block, which begins with `first`, lies before `target`. That must not be before `first`.
+    #[inline]
+    pub fn ends_before(&self, first: Entry, target: Entry) -> bool {
+        target.predicate() != first.predicate()
+            || (target.key().bits() - first.key().bits()) >> (self.widths[0] + self.shifts[0]) > 0
+    }
+
     /// False only if no entry of the block has all of `flags`.
     pub fn may_have(&self, flags: Flags) -> bool {
         let varying = if self.widths[2] == 0 { 0 } else { u8::MAX << self.shifts[2] };

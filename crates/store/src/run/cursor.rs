@@ -67,8 +67,9 @@ impl<'a> Cursor<'a> {
         } else {
             gallop(self.blocks_begun, firsts.len(), |block| firsts[block] <= target)
         };
-        if begun != self.blocks_begun {
-            self.enter(begun);
+        if begun != self.blocks_begun || self.block.entries == 0 {
+            let is_passed = |last: usize| self.run.headers[last].ends_before(firsts[last], target);
+            self.enter(begun, !begun.checked_sub(1).is_some_and(is_passed));
         }
         self.index = self.block.find(self.index, target);
         self.floor = target;
@@ -79,8 +80,11 @@ impl<'a> Cursor<'a> {
         }
     }
 
-    fn enter(&mut self, blocks_begun: usize) {
-        let wanted = blocks_begun.checked_sub(1).filter(|&last| self.run.headers[last].may_have(self.needed));
+    /// A block that is not wanted is not read, and seems empty.
+    fn enter(&mut self, blocks_begun: usize, is_wanted: bool) {
+        let wanted = blocks_begun
+            .checked_sub(1)
+            .filter(|&last| is_wanted && self.run.headers[last].may_have(self.needed));
         self.block = wanted.map(|last| Block::open(self.run, last)).unwrap_or_default();
         (self.blocks_begun, self.index, self.searches) = (blocks_begun, 0, 0);
         self.unpacked.clear();
@@ -134,7 +138,7 @@ impl<'a> Cursor<'a> {
         let start = all.len();
         while self.head < end {
             if self.index == self.block.entries {
-                self.enter(self.blocks_begun + 1);
+                self.enter(self.blocks_begun + 1, true);
             } else if self.horizon(0) <= end {
                 // The next block starts before `end`, so all the rest of this one is wanted.
                 self.block.unpack_into(self.index, all);
