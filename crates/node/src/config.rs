@@ -42,6 +42,8 @@ pub struct Config {
     pub wait_for_voters: Duration,
     /// How long a file stays after it has ceased to be needed.
     pub collect_after: Duration,
+    /// With fewer nodes than this, a packet for every other costs a run less than a second trip over the network.
+    pub grid_from: usize,
     /// The least pause between two checks of all local files.
     pub scrub_every: Duration,
     /// Starts a run this long after the last one, if there is anything to do.

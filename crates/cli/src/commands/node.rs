@@ -81,6 +81,10 @@ pub struct Args {
     /// How long a file stays after it has ceased to be needed
     #[arg(long, env = "TESSERA_COLLECT_AFTER", value_name = "TIME", default_value = "2s", value_parser = parse_duration)]
     collect_after: Duration,
+    /// From how many nodes on a run that adds to a closure sends its messages through rows and columns. It must be the
+    /// same on all nodes
+    #[arg(long, env = "TESSERA_GRID_FROM", value_name = "N", default_value_t = 32)]
+    grid_from: usize,
     /// The least pause between two checks of all files on the disk
     #[arg(long, env = "TESSERA_SCRUB_EVERY", value_name = "TIME", default_value = "1m", value_parser = parse_duration)]
     scrub_every: Duration,
@@ -187,6 +191,7 @@ impl Args {
             gone_after: self.gone_after,
             wait_for_voters: self.wait_for_voters,
             collect_after: self.collect_after,
+            grid_from: self.grid_from,
             scrub_every: self.scrub_every,
             run_every: self.run_every,
         })

@@ -27,9 +27,6 @@ const DIAL_TIME_MIN: Duration = Duration::from_millis(50);
 /// The member notices a cut of this port much sooner. This is for the loss of a single connection.
 const SILENCE_MAX: Duration = Duration::from_secs(30);
 
-/// Below this, a packet for every other process costs less than a second trip over the network.
-const GRID_PROCESSES_MIN: usize = 32;
-
 /// A socket to another process of the attempt.
 pub struct Link(BlockingStream, Parent);
 
@@ -39,7 +36,7 @@ type Name = (u64, usize);
 /// A run that adds to a closure has many small exchanges. One that builds it has large ones, which should cross only once.
 fn grid(briefing: &Briefing) -> Grid {
     let processes = briefing.members.len();
-    let is_worth_it = processes >= GRID_PROCESSES_MIN && briefing.start.generation > 0;
+    let is_worth_it = processes >= briefing.config.grid_from && briefing.start.generation > 0;
     if is_worth_it { Grid::square(processes) } else { Grid::one_column(processes) }
 }
 
