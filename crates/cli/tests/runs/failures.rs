@@ -297,3 +297,15 @@ fn a_power_loss_that_tears_the_unsynced_segments_costs_no_checkpoint() {
     assert!(!report.rebuild && report.attempts.last().unwrap().from_round >= 28, "{:?}", report.attempts);
     site.assert_exact(2, 2);
 }
+
+/// Five nodes make two rows of two with one left over, and four a square.
+#[test]
+fn a_night_goes_through_rows_and_columns_and_survives_a_crash_there() {
+    let mut site = Site::before_a_night(5);
+    site.cluster.environment.push(("TESSERA_GRID_FROM".into(), "4".into()));
+    site.restart(|_| Vec::new());
+    restart_a_member(&mut site, (FAILPOINTS, "round-30=crash"));
+    let run = site.start_run(false);
+    assert_few_rounds_redone(&site.await_publication(run));
+    site.assert_exact(2, 2);
+}
