@@ -235,13 +235,14 @@ impl Catalog {
                 change.holders.iter().all(|node| attempt.participants.binary_search(node).is_ok()),
                 "participants",
             )?;
-            replaced.extend(self.change_partition(id, &mut closure, change)?);
+            replaced.push((change.partition as usize, self.change_partition(id, &mut closure, change)?));
         }
+        let layout = closure.layout;
         self.run_mut().closure = Some(Arc::new(closure));
         self.run_mut().round = Some(checkpoint.round);
         self.attempt_mut().checkpoints += 1;
         self.attempt_mut().feeds_taken = checkpoint.feeds_taken;
-        self.drop_unused_segments(replaced);
+        replaced.iter().for_each(|(partition, ids)| self.drop_unused_segments(layout, *partition, ids));
         self.report_mut().add_checkpoint(checkpoint);
         self.note_round(id, checkpoint.round);
         Ok(())

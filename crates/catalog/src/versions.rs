@@ -105,16 +105,50 @@ impl Catalog {
         homes.iter().chain(others).copied().filter(serves).collect()
     }
 
+    /// The [servers](Self::servers) of each partition of a closure that is in use.
+    pub(crate) fn all_servers(&self, closure: &Closure) -> Vec<Vec<NodeId>> {
+        let mut servers = self.layouts[&closure.layout].homes.clone();
+        for partition in self.irregular_partitions(closure.layout) {
+            servers[partition] = self.servers(closure, partition as u32);
+        }
+        servers
+    }
+
+    /// The partitions with a home that is not up, or with a segment that is not on exactly their homes. Usually there is none.
+    ///
+    /// Going through all files once is several times quicker than looking up a closure's, and a publication waits for that.
+    fn irregular_partitions(&self, layout: LayoutId) -> BTreeSet<usize> {
+        let Some(Placement { homes }) = self.layouts.get(&layout).map(Arc::as_ref) else {
+            return BTreeSet::new();
+        };
+        let is_down = |partition: &usize| !homes[*partition].iter().all(|home| self.is_up(*home));
+        let astray = self.files.values().filter_map(|file| match file.content {
+            Content::Segment { layout: its, partition } if its == layout => {
+                let homes = &homes[partition as usize];
+                let is_at_home =
+                    homes.len() == file.holders.len() && homes.iter().all(|it| file.holders.contains(it));
+                (!is_at_home).then_some(partition as usize)
+            }
+            _ => None,
+        });
+        (0..homes.len()).filter(is_down).chain(astray).collect()
+    }
+
+    /// The lists of segments that may not be on their homes.
+    fn irregular_segments<'c>(&self, closure: &'c Closure) -> impl Iterator<Item = &'c Vec<FileId>> {
+        self.irregular_partitions(closure.layout).into_iter().filter_map(|it| closure.partitions.get(it))
+    }
+
     /// Whether some segment of a closure is on no node that is up.
     pub fn is_unreachable(&self, closure: &Closure) -> bool {
         let reachable = |id| self.files.get(id).is_some_and(|it| it.holders.iter().any(|n| self.is_up(*n)));
-        !closure.partitions.iter().flatten().all(reachable)
+        !self.irregular_segments(closure).flatten().all(reachable)
     }
 
     /// A partition that is whole on fewer machines than a publication needs.
     pub fn partition_short_of_copies(&self, closure: &Closure) -> Option<u32> {
-        (0..closure.partitions.len() as u32)
-            .find(|partition| self.machines(self.servers(closure, *partition)) < self.copies.segment)
+        let is_short = |servers: Vec<NodeId>| self.machines(servers) < self.copies.segment;
+        self.all_servers(closure).into_iter().position(is_short).map(|partition| partition as u32)
     }
 
     pub(crate) fn next_version(&self) -> u64 {
@@ -209,7 +243,7 @@ impl Catalog {
                 segments.splice(start..start + replaced.len(), [merged.label.id]);
             }
         }
-        self.drop_unused_segments(replaced.iter().copied().chain([merged.label.id]));
+        self.drop_unused_segments(layout, partition as usize, &[replaced, &[merged.label.id]].concat());
         Ok(())
     }
 
@@ -245,7 +279,7 @@ impl Catalog {
 
     /// Whether some segment of a closure is on no node, or only on nodes that are gone.
     pub(crate) fn is_lost(&self, closure: &Closure) -> bool {
-        closure.partitions.iter().any(|segments| self.is_any_lost(segments))
+        self.irregular_segments(closure).any(|segments| self.is_any_lost(segments))
     }
 
     /// Whether one of these segments is on no node, or only on nodes that are gone.
@@ -257,19 +291,22 @@ impl Catalog {
     /// Forgets whatever only this closure, which has been taken out of the catalog, referred to.
     pub(crate) fn drop_closure(&mut self, closure: Option<Arc<Closure>>) {
         let Some(closure) = closure else { return };
-        self.drop_unused_segments(closure.partitions.iter().flatten().copied());
+        for (partition, segments) in closure.partitions.iter().enumerate() {
+            self.drop_unused_segments(closure.layout, partition, segments);
+        }
         if self.closures_in_use().all(|other| other.layout != closure.layout) {
             self.layouts.remove(&closure.layout);
         }
     }
 
-    pub(crate) fn drop_unused_segments(&mut self, candidates: impl IntoIterator<Item = FileId>) {
+    /// Forgets those of the `candidates`, if they are segments of this partition, that no closure has.
+    pub(crate) fn drop_unused_segments(&mut self, layout: LayoutId, partition: usize, candidates: &[FileId]) {
+        let content = Content::Segment { layout, partition: partition as u32 };
         for id in candidates {
-            if let Some(Content::Segment { layout, partition }) = self.files.get(&id).map(|file| file.content)
-                && !(self.closures_in_use())
-                    .any(|it| it.layout == layout && it.partitions[partition as usize].contains(&id))
+            if !self.closures_in_use().any(|it| it.layout == layout && it.partitions[partition].contains(id))
+                && self.files.get(id).is_some_and(|file| file.content == content)
             {
-                self.files.remove(&id);
+                self.files.remove(id);
             }
         }
     }

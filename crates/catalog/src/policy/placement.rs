@@ -44,8 +44,7 @@ fn stay_with_the_files(
 ) -> Placement {
     let mut shares = Shares::new(catalog, nodes, placement.homes.len());
     placement.homes.iter().for_each(|homes| shares.add(homes[0], 1.0));
-    let holders = |(homes, partition): (&Vec<NodeId>, u32)| {
-        let mut holders = catalog.servers(closure, partition);
+    let holders = |(homes, mut holders): (&Vec<NodeId>, Vec<NodeId>)| {
         holders.retain(|node| nodes.contains(node));
         shares.add(homes[0], -1.0);
         holders.sort_by_key(|node| (*node != homes[0], shares.load(*node)));
@@ -58,7 +57,7 @@ fn stay_with_the_files(
         shares.add(holders[0], 1.0);
         holders
     };
-    let holders = Vec::from_iter(placement.homes.iter().zip(0..).map(holders));
+    let holders = Vec::from_iter(placement.homes.iter().zip(catalog.all_servers(closure)).map(holders));
     Backups::new(catalog, nodes, &Partners::new(catalog, nodes), &holders, &placement.homes).finish()
 }
 
@@ -117,9 +116,9 @@ pub(super) fn best_apart(catalog: &Catalog, key: u64, nodes: impl Iterator<Item 
 
 /// For each partition, its present homes and then any other nodes that hold it.
 fn preferred_homes(catalog: &Catalog, closure: &Closure, nodes: &BTreeSet<NodeId>) -> Vec<Vec<NodeId>> {
-    let preferred = |(partition, homes): (usize, &Vec<NodeId>)| {
-        let others = catalog.servers(closure, partition as u32).into_iter().filter(|it| !homes.contains(it));
+    let preferred = |(homes, servers): (&Vec<NodeId>, Vec<NodeId>)| {
+        let others = servers.into_iter().filter(|it| !homes.contains(it));
         homes.iter().copied().chain(others).filter(|node| nodes.contains(node)).collect()
     };
-    catalog.layouts[&closure.layout].homes.iter().enumerate().map(preferred).collect()
+    catalog.layouts[&closure.layout].homes.iter().zip(catalog.all_servers(closure)).map(preferred).collect()
 }
