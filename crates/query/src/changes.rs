@@ -106,9 +106,17 @@ impl Comparison<'_> {
         if triples_before.is_empty() {
             cliques.clear();
         }
+        let mut cliques_before = before.cliques();
+        if self.same_ids {
+            // Nearly all have kept their representatives, and so need not be looked up by their text.
+            for (cliques, other) in [(&mut cliques, &before), (&mut cliques_before, &now)] {
+                for clique in cliques {
+                    clique.members_there += other.aliases.get(&clique.representative).unwrap_or(&0);
+                }
+            }
+        }
         let grown = later.most_larger_than_in((earlier, &before), cliques, Sizes::is_sudden)?;
-        let split =
-            earlier.most_larger_than_in((later, &now), before.cliques(), |sizes| sizes.excess() > 0)?;
+        let split = earlier.most_larger_than_in((later, &now), cliques_before, |sizes| sizes.excess() > 0)?;
         let backwards = |it: Clique| Clique { members: it.members_before, members_before: it.members, ..it };
         Ok(Changes {
             since,
