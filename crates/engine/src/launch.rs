@@ -82,6 +82,7 @@ pub fn run<S: Stream + 'static>(job: &Job, host: &dyn Host, peers: Peers<S>) -> 
         }));
         threads.extend(local.into_iter().map(|builder| {
             spawn(scope, "worker", abandoned, move || {
+                host.worker_started();
                 let started = Instant::now();
                 let timely = timely_worker(Allocator::Process(builder.build()));
                 let exchange = Exchange::new(timely, process, processes, job, abandoned);

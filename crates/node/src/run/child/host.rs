@@ -88,6 +88,11 @@ fn open_segments(briefing: &Briefing, store: &FileStore) -> Result<Vec<Vec<Arc<S
 }
 
 impl Host for ClusterHost {
+    /// The threads that carry messages keep their priority, since all workers everywhere may be waiting for them.
+    fn worker_started(&self) {
+        crate::priority::lower();
+    }
+
     fn segments(&self, partition: usize) -> Result<Vec<Arc<Segment>>, HostError> {
         Ok(self.start[partition].clone())
     }

@@ -79,8 +79,6 @@ fn reason(briefing: &Briefing, parent: &Parent) -> Result<(), Fault> {
     });
     let (sockets, host) = (sockets?, host?);
 
-    // Threads inherit this. Those that talk to the node and write segments have been started already.
-    crate::priority::lower();
     parent.tell(&Event::Reached(briefing.first_round));
     tessera_engine::run(&job, &host, sockets).map_err(|error| match error {
         tessera_engine::Error::Store(error) => fault_of_files(briefing.member(), &file_error(&store, &error)),
