@@ -5,7 +5,7 @@
 //! Small files that come together share their sync: see [`bundle`](super::bundle).
 //! Any number of processes may open the directory at once.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::FileExt;
@@ -105,6 +105,15 @@ impl FileStore {
             self.sync_names()?;
         }
         Ok(())
+    }
+
+    /// The checked contents of those of the staged files that are small enough for a bundle.
+    pub fn read_small_staged(&self, labels: &[Label]) -> Result<HashMap<FileId, Bytes>, FileError> {
+        let read = |label: &Label| match fs::read(self.path(STAGING, label.id))? {
+            content if label_of(label.id, &content) == *label => Ok((label.id, content.into())),
+            _ => Err(FileError::Corrupt(label.id).blaming_the_disk()),
+        };
+        labels.iter().filter(|label| label.bytes <= BUNDLED_BYTES_MAX).map(read).collect()
     }
 
     /// Opens a segment, which checks each block as it is read. A corrupt or foreign file is discarded.

@@ -6,12 +6,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
-use futures::{TryStreamExt, stream};
+use futures::{FutureExt, TryStreamExt, stream};
 use tessera_catalog::{Catalog, FileId, Label, NodeId};
 use tessera_failpoints::failpoint;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::Member;
+use crate::files::{FileError, FileStore};
 use crate::run::calls::{Costs, Fault, RoundState, Saved, SavedRound, fault_of_files};
 use crate::run::pipe::{Order, Written};
 
@@ -39,23 +40,7 @@ impl Member {
 
     async fn save_round(&self, mut parts: Vec<Written>) -> Result<(), Fault> {
         parts.sort_by_key(|part| part.worker);
-        let mut by_backup = BTreeMap::<NodeId, Vec<Label>>::new();
-        for &(partition, label) in parts.iter().flat_map(|part| &part.new) {
-            for backup in &self.placement.homes[partition as usize][1..] {
-                by_backup.entry(*backup).or_default().push(label);
-            }
-        }
-        let (started, labels) =
-            (Instant::now(), Vec::from_iter(parts.iter().flat_map(|it| &it.new).map(|new| new.1)));
-        if !labels.is_empty() {
-            self.adopt(labels).await?;
-        }
-        let write_seconds = parts.iter().map(|part| part.write_seconds).fold(0.0, f64::max);
-        let own = (self.id, write_seconds + started.elapsed().as_secs_f64());
-        failpoint("checkpoint-before-copies");
-        let mut copies =
-            try_join_all(by_backup.into_iter().map(|(backup, labels)| self.copy(backup, labels))).await?;
-        copies.push(own);
+        let copies = self.make_durable(&parts).await?;
         failpoint("checkpoint-after-copies");
 
         let (round, state) = (parts[0].round, parts[0].state.clone());
@@ -73,29 +58,66 @@ impl Member {
         Ok(())
     }
 
-    /// Nobody else would notice a disk that hangs here. It is waited for only if the run needs this node.
-    async fn adopt(&self, labels: Vec<Label>) -> Result<(), Fault> {
-        let bytes: u64 = labels.iter().map(|label| label.bytes).sum();
-        let others = self.placement.nodes().into_iter().filter(|node| *node != self.id);
-        let can_go = self.catalog.machines(others) >= self.catalog.copies.segment;
-        let limit = SYNC_TIME_MAX + Duration::from_secs(bytes / SYNC_BYTES_PER_SECOND_MIN);
-        tokio::select! {
-            adopted = self.node.files.on_disk(move |store| store.adopt(&labels)) => {
-                adopted.map_err(|error| fault_of_files(self.id, &error))
-            }
-            () = tokio::time::sleep(limit), if can_go => Err(Fault::Disk(self.id, "it hangs".into())),
+    /// Has every home sync the new segments, and returns how long each took. Small ones are sent while this node syncs
+    /// its own, since short rounds go no faster than their checkpoints.
+    async fn make_durable(&self, parts: &[Written]) -> Result<Vec<(NodeId, f64)>, Fault> {
+        let (started, new) = (Instant::now(), parts.iter().flat_map(|part| &part.new));
+        let write_seconds = parts.iter().map(|part| part.write_seconds).fold(0.0, f64::max);
+        let labels = Vec::from_iter(new.clone().map(|(_, label)| *label));
+        if labels.is_empty() {
+            return Ok(vec![(self.id, write_seconds)]);
         }
+        let mut by_backup = BTreeMap::<NodeId, Vec<Label>>::new();
+        for &(partition, label) in new {
+            for backup in &self.placement.homes[partition as usize][1..] {
+                by_backup.entry(*backup).or_default().push(label);
+            }
+        }
+        let small = &self.on_own_disk(labels.clone(), FileStore::read_small_staged).await?;
+        let adopted = async {
+            self.on_own_disk(labels, FileStore::adopt).await?;
+            failpoint("checkpoint-before-copies");
+            Ok((self.id, write_seconds + started.elapsed().as_secs_f64()))
+        };
+        let (adopted, files) = (&adopted.shared(), &self.node.files);
+        let copy = async |(backup, labels): (NodeId, Vec<Label>)| {
+            let contents = labels.iter().map(|label| Some((*label, small.get(&label.id)?.clone())));
+            let (address, contents) = (self.address(backup), contents.collect::<Option<Vec<_>>>());
+            if contents.is_none() {
+                adopted.clone().await?;
+            }
+            let started = Instant::now();
+            let copied = match contents {
+                Some(contents) => files.put_small(address, contents).await,
+                None => files.copy(address, labels).await,
+            };
+            copied.map_err(|error| fault_of_files(backup, &error))?;
+            Ok((backup, started.elapsed().as_secs_f64()))
+        };
+        let (own, mut homes) =
+            tokio::try_join!(adopted.clone(), try_join_all(by_backup.into_iter().map(copy)))?;
+        homes.push(own);
+        Ok(homes)
     }
 
-    /// Returns how long the backup took.
-    async fn copy(&self, backup: NodeId, labels: Vec<Label>) -> Result<(NodeId, f64), Fault> {
-        let started = Instant::now();
-        self.node
-            .files
-            .copy(self.address(backup), labels)
-            .await
-            .map_err(|error| fault_of_files(backup, &error))?;
-        Ok((backup, started.elapsed().as_secs_f64()))
+    /// Nobody else would notice a disk that hangs here. It is waited for only if the run needs this node.
+    async fn on_own_disk<T: Send + 'static>(
+        &self,
+        labels: Vec<Label>,
+        work: fn(&FileStore, &[Label]) -> Result<T, FileError>,
+    ) -> Result<T, Fault> {
+        let bytes: u64 = labels.iter().map(|label| label.bytes).sum();
+        let hangs = async {
+            tokio::time::sleep(SYNC_TIME_MAX + Duration::from_secs(bytes / SYNC_BYTES_PER_SECOND_MIN)).await;
+            let others = self.placement.nodes().into_iter().filter(|node| *node != self.id);
+            self.catalog.machines(others) >= self.catalog.copies.segment
+        };
+        tokio::select! {
+            done = self.node.files.on_disk(move |store| work(store, &labels)) => {
+                done.map_err(|error| fault_of_files(self.id, &error))
+            }
+            true = hangs => Err(Fault::Disk(self.id, "it hangs".into())),
+        }
     }
 
     fn costs(&self, parts: &[Written], save_seconds: Vec<(NodeId, f64)>) -> Costs {
