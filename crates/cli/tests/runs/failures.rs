@@ -300,7 +300,7 @@ fn a_power_loss_that_tears_the_unsynced_segments_costs_no_checkpoint() {
 
 /// Five nodes make two rows of two with one left over, and four a square.
 #[test]
-fn a_night_goes_through_rows_and_columns_and_survives_a_crash_there() {
+fn an_incremental_run_goes_through_rows_and_columns_and_survives_a_crash_there() {
     let mut site = Site::before_a_night(5);
     site.cluster.environment.push(("TESSERA_GRID_FROM".into(), "4".into()));
     site.restart(|_| Vec::new());

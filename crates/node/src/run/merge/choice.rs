@@ -89,15 +89,15 @@ fn worth_merging(sizes: &[u64], within: Range<usize>, bytes_max: u64) -> Option<
     Some(tail.into_iter().chain(tier).min()?..end).filter(|range| range.len() > 1)
 }
 
-/// The nights begin before the first version has been merged, and three versions are kept.
+/// The runs begin before the first version has been merged, and three versions are kept.
 #[test]
 fn older_versions_add_little_to_the_disk() {
-    const NIGHT: [u64; 5] = [9, 2, 1, 1, 1];
+    const ADDED_BY_A_RUN: [u64; 5] = [9, 2, 1, 1, 1];
     let mut sizes = vec![400 << 20, 300 << 20, 200 << 20, 50 << 20, 50 << 20];
     let mut versions = vec![Vec::from_iter(0..sizes.len())];
-    for night in 1..=200 {
-        let new = sizes.len()..sizes.len() + NIGHT.len();
-        sizes.extend(NIGHT.map(|mebibytes| mebibytes << 20));
+    for run in 1..=200 {
+        let new = sizes.len()..sizes.len() + ADDED_BY_A_RUN.len();
+        sizes.extend(ADDED_BY_A_RUN.map(|mebibytes| mebibytes << 20));
         versions.insert(0, versions[0].iter().copied().chain(new).collect());
         versions.truncate(3);
         loop {
@@ -118,24 +118,24 @@ fn older_versions_add_little_to_the_disk() {
             std::collections::BTreeSet::from_iter(files).into_iter().map(|&it| sizes[it]).sum::<u64>() as f64
         };
         let ratio = bytes(&versions.concat()) / bytes(&versions[0]);
-        assert!(ratio < 1.15 && versions[0].len() <= 9, "night {night} takes {ratio} with {:?}", versions[0]);
+        assert!(ratio < 1.15 && versions[0].len() <= 9, "run {run} takes {ratio} with {:?}", versions[0]);
     }
 }
 
 #[test]
-fn a_thousand_nights_keep_the_stack_short_and_rewrite_little() {
-    const NIGHT: [u64; 8] = [9_000, 2_000, 900, 300, 200, 50, 30, 20];
+fn a_thousand_runs_keep_the_stack_short_and_rewrite_little() {
+    const ADDED_BY_A_RUN: [u64; 8] = [9_000, 2_000, 900, 300, 200, 50, 30, 20];
     let (mut stack, mut rewritten) = (vec![1_000_000], 0);
-    for night in 1..=1_000 {
-        stack.extend(NIGHT);
+    for run in 1..=1_000 {
+        stack.extend(ADDED_BY_A_RUN);
         while let Some(range) = worth_merging(&stack, 0..stack.len(), u64::MAX) {
             let merged: u64 = stack.drain(range).sum();
             stack.push(merged);
             rewritten += merged;
         }
-        assert!(stack.len() <= 7, "night {night} leaves {stack:?}");
+        assert!(stack.len() <= 7, "run {run} leaves {stack:?}");
     }
-    let added = 1_000 * NIGHT.iter().sum::<u64>();
+    let added = 1_000 * ADDED_BY_A_RUN.iter().sum::<u64>();
     assert!(rewritten < 12 * added, "{rewritten} bytes were rewritten for {added} added");
 }
 
