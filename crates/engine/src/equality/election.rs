@@ -25,9 +25,10 @@ const WINNERS: Channel<Vec<(Id, Id)>> = Channel::new("winners");
 /// A term, and the one that replaces it.
 const REPLACEMENTS: Channel<Vec<(Id, Id)>> = Channel::new("replacements");
 
-/// To count a term's triples takes a look under every predicate. So only one in so many of a partition's terms gets that, but
-/// no fewer than so many. For the others, only those predicates count that the sample has.
-const SAMPLED: usize = 16;
+/// To count a term's triples takes a look under every predicate. So only a sample of a partition's terms gets that, and for
+/// the others only those predicates count that the sample has.
+const SAMPLED_TERMS_MIN: usize = 4;
+const SAMPLE_STRIDE_MAX: usize = 16;
 
 /// Bits of a rank, from the most telling down. Below them is the number of triples that mention the term.
 mod rank {
@@ -186,7 +187,9 @@ impl Election<'_, '_> {
     fn ranks(&self, terms: &[Id]) -> Vec<u64> {
         let stored = self.store.partition(terms[0].partition()).expect("members come to their owners");
         let (mut mentions, mut entries) = (vec![0; terms.len()], Vec::new());
-        let sample = Vec::from_iter(terms.iter().copied().step_by((terms.len() / SAMPLED).clamp(1, SAMPLED)));
+        let sample = Vec::from_iter(
+            terms.iter().copied().step_by((terms.len() / SAMPLED_TERMS_MIN).clamp(1, SAMPLE_STRIDE_MAX)),
+        );
         for order in [Order::BySubject, Order::ByObject] {
             let sampled = find_keys(stored, order, mentioning(order), &sample).into_iter().map(|it| it.0);
             // Aliases always count, so that a large clique is not moved again and again.
