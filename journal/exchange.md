@@ -37,3 +37,5 @@ processor time to other tenants, and a round waits for the unluckiest twice. We 
   build without that, and needed a third more memory.
 - *It is the header.* It lists 3,000 hubs, 21 KB, and went from every member to the leader and back to every node in each round.
   Only its changed end does now (fdea33d), which spares the leader 2 MB a round. No gain in time showed.
+
+Later: [rows and columns](grid.md), and what a fair trial of timely's own exchange would need.

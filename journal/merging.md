@@ -35,3 +35,17 @@ starts at once reads the unmerged stacks.
 version is merged, so what the two older ones hold depends on timing: eight trials settled at 97 to 174 files, and at 14 to 22 once
 two runs without news had displaced them. The test now does that, with the same bound of seven for each partition. Someone else
 checked the change, and saw the test fail with merging switched off.
+
+## The disk at its fullest, and fewer commands (@MERGE@)
+On 16 machines a node's disk grew by 43% in twelve nights that added 15%. Reading the code gave two causes. A merge replaces its parts only in
+the versions that have them all, so when a night came before a rebuild had been merged, the version before it kept a second copy of nearly everything.
+And replaced files stayed for ten seconds, in which a node merges gigabytes.
+
+Now a merge that would leave over an eighth of a partition behind is split where the older version ends, and files stay for two seconds. In a model of 30
+nights with three kept versions (the test in `run/merge/choice.rs`), all versions together took at most 1.09 times the latest, against 1.99 before.
+The price is a stack of up to 7 segments instead of 5, for a night or two. A sixteenth gave 1.04, and stacks that were half a segment taller on average.
+**Thirty nights on real disks have not been measured**, and the model leaves out the merge under way.
+
+A node also records all its small merges with one command. At 200 machines a night's 3,200 merges took 32 s at the permitted hundred a second, and every
+node applied 6,400 commands meanwhile. It is now 400. We suspect those commands in the p99 of 341 ms that queries had just after the nights on 120 machines,
+and the comparison of 65,000 cliques by their text, which the leader made after every run and now spares where ids are the same. Neither has been confirmed.
