@@ -28,6 +28,8 @@ static CALLS: LazyLock<Vec<Decoder>> = LazyLock::new(|| {
         disk_reserve_bytes: None,
         gone_after: never,
         collect_after: never,
+        grid_from: 32,
+        cors_origins: Vec::new(),
         scrub_every: never,
         wait_for_voters: never,
         run_every: None,
