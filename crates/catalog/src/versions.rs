@@ -270,7 +270,7 @@ impl Catalog {
     /// Whether some segment of a closure is on no node, or only on gone nodes of which an operator is removing one.
     /// To be gone is not enough: a node that was only cut off comes back with its copies.
     fn is_beyond_repair(&self, closure: &Closure) -> bool {
-        closure.partitions.iter().flatten().any(|id| {
+        self.irregular_segments(closure).flatten().any(|id| {
             let holders = &self.files[id].holders;
             self.is_any_lost(&[*id])
                 && (holders.is_empty() || holders.iter().any(|node| self.nodes[node].draining))
