@@ -50,12 +50,12 @@ input varies between such runs. **None of this has been timed on separate machin
 Equalities that depend on one another take a round each. 200 of them in a row (`shapes.py dependent-equalities`) took 17 s of CPU for
 a million merges. On 50 machines each such round would take about a fifth of a second.
 
-## Fewer look-ups for each merge (@EQ@)
+## Fewer look-ups for each merge (a0f7ec8)
 With dependent equalities throughout, a merge cost about 100 µs in a rebuild on 50 machines and over 1 ms in a night, far more than the exchanges explain.
 Entries sort by predicate first. So to rank both terms and to rewrite one took six searches under every predicate, in every segment.
 
 - A segment is asked only about terms that had been numbered when it was made. The loser is mostly new, and of equals the older term now stays.
-- Ranks are only a guide. So one term in 16 is counted under all predicates, and the others under those that the sample has. The same number of triples was
+- Ranks are only a guide. So one term in 16, and at least four, are counted under all predicates, and the others under those that the sample has. The same number of triples was
   rewritten in a generated rebuild. A term whose many triples are all under a rare predicate may now lose; its aliases always count.
 - A look-up no longer reads a block that, by its header, ends before the key. That serves joins too.
 
@@ -66,6 +66,6 @@ Eight nodes of four workers on a quiet machine, 40 million triples with `--depen
 | 0.1 | 7.3 to 7.8 | 1.53 to 1.91 | 1.00 to 1.06 |
 | with these and [the other changes](grid.md) | 8.2 to 8.4 | 1.09 to 1.20 | 0.51 to 0.57 |
 
-A night there has so few merges in each partition that the sample is all of them, so a larger one should gain more. **The rebuild was to be 1.5 times quicker, and
+The sample then had at least 16 terms, which in those nights was all of them, and ranking was three quarters of a merge. It has been four since 2c9a88c, which was not timed. **The rebuild was to be 1.5 times quicker, and
 is not.** A step still takes five to seven exchanges. Ranking by the size of cliques alone would need no look-up, but would move a protein to its alias half of the time.
 An index from a term to its predicates would spare the rest, at a few bytes for each term. Neither was built.

@@ -11,12 +11,12 @@ workers. Between those machines a packet passes through a program, and it wakes 
 - **Closings are added up on their way.** A worker writes one, with a count for each recipient, instead of one for each. A lost or repeated
   message still shows. The sender can no longer be named, and a loss would be hidden by a repetition of the same length.
 - **A broadcast is copied where its ways part**, and not by its sender.
-- **Rows and columns** (@GRID@). Each row and each column is a timely computation of its own, and the router hands the frontier from one to the
+- **Rows and columns** (dab0798). Each row and each column is a timely computation of its own, and the router hands the frontier from one to the
   next. Of 200 machines each has 26 to 28 connections and not 199. Every byte crosses twice, so a run that starts from nothing goes without, and so do
   fewer than 32 machines. That limit is a guess: no separate machines have been timed with and without. `TESSERA_GRID_FROM` moves it.
 
 32 nodes of one worker, each confined to one core of a quiet machine, with their files in memory and no delay between them. 8 million triples,
-seed 911, three runs in turn with two nights each. 0.1 is adaa883, and the others are @SAVE@ before it was rebased:
+seed 911, three runs in turn with two nights each. 0.1 is adaa883, and the others are 3a10136 before it was rebased:
 
 | | nights, s | a small round, ms | one triple, first byte to published, s |
 |---|---|---|---|
@@ -28,7 +28,7 @@ So the first three changes together gained little there, and the grid 1.7 times.
 
 ## The catalog at 200 machines
 Before an attempt and before a publication, the leader looked up every segment of the closure several times, and at the publication so did
-each relay in turn. One pass over all files now finds the few partitions that are not simply on their homes (@CATALOG@). A catalog of 200 nodes
+each relay in turn. One pass over all files now finds the few partitions that are not simply on their homes (bf48686). A catalog of 200 nodes
 and 48,000 segments on a busy machine, the best of three, in ms: placing an attempt 59 → 23, seeing that it may publish 22 → 4, and publishing 66 → 22.
 
 ## Tried on eight nodes
@@ -42,7 +42,7 @@ Each had four workers and four cores of a quiet machine, and all shared one disk
 | no huge pages in the reasoning process | 8.4, 8.4, 8.3 | 0.83 to 1.29 | no |
 
 A third of those nights went to waiting for checkpoints, against a quarter in 0.1, whose nights took 0.82 to 1.29 s. So **with eight nodes nothing was
-gained**. Small segments now go to their backups while their own disk syncs them (@SAVE@), which takes one sync out of that wait. That has not been timed on disks.
+gained**. Small segments now go to their backups while their own disk syncs them (3a10136), which takes one sync out of that wait. That has not been timed on disks.
 
 ## What is left
 - **Checkpoints.** On 8 separate machines an empty round took 7 ms with no checkpoint under way, and 18 ms beside one. A node makes 32 files and 9 bundles in

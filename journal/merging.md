@@ -36,7 +36,7 @@ version is merged, so what the two older ones hold depends on timing: eight tria
 two runs without news had displaced them. The test now does that, with the same bound of seven for each partition. Someone else
 checked the change, and saw the test fail with merging switched off.
 
-## The disk at its fullest, and fewer commands (@MERGE@)
+## The disk at its fullest, and fewer commands (bf3d29b)
 On 16 machines a node's disk grew by 43% in twelve nights that added 15%. Reading the code gave two causes. A merge replaces its parts only in
 the versions that have them all, so when a night came before a rebuild had been merged, the version before it kept a second copy of nearly everything.
 And replaced files stayed for ten seconds, in which a node merges gigabytes.
