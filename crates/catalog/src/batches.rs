@@ -199,14 +199,14 @@ impl Catalog {
         let version = self.next_version();
         let batch = Batch { withdrawn: Some(version), ..Batch::clone(batch) };
         self.batches.insert(id.to_owned(), Arc::new(batch));
-        self.set_back_if_outdated("a batch was withdrawn")?;
+        self.set_back_for_withdrawal(id)?;
         Ok(version)
     }
 
     pub(crate) fn set_rules(&mut self, rules: &Rules) -> Result<u64, Refusal> {
         self.check_unsealed()?;
         self.rules = rules.clone();
-        self.set_back_if_outdated("the rules were changed")?;
+        self.set_back_for_rules()?;
         Ok(self.next_version())
     }
 

@@ -8,6 +8,7 @@
 mod batches;
 mod command;
 pub mod coordinator;
+mod feeds;
 mod files;
 mod ids;
 mod jobs;
@@ -32,6 +33,7 @@ use tessera_failpoints::planted;
 
 pub use batches::{Batch, Chunk, NewChunk, Upload};
 pub use command::{Command, Outcome};
+pub use feeds::Feed;
 pub use files::{Checksums, Content, File, Label, NewFile};
 pub use ids::{FileId, Holder, JobId, LayoutId, NodeId};
 pub use jobs::{Job, Purpose};

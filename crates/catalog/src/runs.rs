@@ -1,18 +1,17 @@
 //! Runs, their attempts, feeds and checkpoints.
 //!
 //! Invariants: at most one attempt is open, and only it can record anything. It ends as soon as one of its
-//! nodes restarts or falls silent, or its leader is replaced. The run's checkpoint holds no withdrawn
-//! batch and follows the current rules, so any attempt may go on from it.
+//! nodes restarts or falls silent, or its leader is replaced. The run's checkpoint follows the current
+//! rules, so any attempt may go on from it. Its first feed takes back the withdrawn batches.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::refusal::require;
 use crate::{
-    AttemptReport, Catalog, Closure, Content, FileId, JobId, Label, LayoutId, NodeId, Placement, Refusal,
-    Report, Round, RuleCounts, RunState, planted, policy,
+    AttemptReport, Catalog, Closure, Content, Feed, FileId, JobId, Label, LayoutId, NodeId, Placement,
+    Refusal, Report, Round, RuleCounts, RunState, planted, policy,
 };
 
 /// The log is sealed with an attempt's third feed, so a steady stream of batches cannot keep it going.
@@ -51,8 +50,8 @@ pub struct Attempt {
     pub id: JobId,
     /// The homes of its partitions, in the order of their processes.
     pub participants: Vec<NodeId>,
-    /// The batches that it has been given. The first feed is known from the start, and may be empty.
-    pub feeds: Vec<Vec<String>>,
+    /// What it has been given. The first feed is known from the start, and may be empty.
+    pub feeds: Vec<Feed>,
     /// Whether it has been given its last feed.
     pub sealed: bool,
     /// How many checkpoints it has recorded.
@@ -150,8 +149,7 @@ impl Catalog {
         if !rebuild && !self.has_news() && !policy::needs_recomputing(self) {
             return self.add_idle_report(at_ms);
         }
-        let latest = self.closures.get(&self.latest().version);
-        let closure = latest.filter(|closure| !rebuild && !self.is_outdated(closure)).cloned();
+        let closure = self.extensible_version().filter(|_| !rebuild);
         let id = self.add_report(Report {
             version: self.next_version(),
             rebuild: closure.is_none(),
@@ -198,7 +196,7 @@ impl Catalog {
         let report =
             AttemptReport { id, started_ms: at_ms, from_round, last_round: from_round, ended_by: None };
         self.report_mut().add_attempt(report);
-        let feeds = vec![self.unfed_batches()];
+        let feeds = vec![self.unfed_changes()];
         let attempt = Attempt { id, participants, feeds, sealed: false, checkpoints: 0, feeds_taken: 0 };
         self.run_mut().attempt = Some(Arc::new(attempt));
         Ok(id)
@@ -208,12 +206,12 @@ impl Catalog {
         let (attempt, feed) = (self.open_attempt(id)?, feed as usize);
         require(feed <= attempt.feeds.len(), "feeds to be asked for in order")?;
         if feed == attempt.feeds.len() && !attempt.sealed {
-            let batches = if planted("omitted-batch") { Vec::new() } else { self.unfed_batches() };
+            let next = if planted("omitted-batch") { Feed::default() } else { self.unfed_changes() };
             let attempt = self.attempt_mut();
-            attempt.sealed = batches.is_empty() || feed + 1 == FEEDS_MAX;
-            attempt.feeds.extend((!batches.is_empty()).then_some(batches));
+            attempt.sealed = next.is_empty() || feed + 1 == FEEDS_MAX;
+            attempt.feeds.extend((!next.is_empty()).then_some(next));
         }
-        Ok(self.open_attempt(id)?.feeds.get(feed).cloned())
+        Ok(self.open_attempt(id)?.feeds.get(feed).map(|feed| feed.batches.clone()))
     }
 
     pub(crate) fn checkpoint(&mut self, id: JobId, checkpoint: &Checkpoint) -> Result<(), Refusal> {
@@ -226,7 +224,7 @@ impl Catalog {
         require(taken.is_some(), "only feeds that were given")?;
 
         let mut closure = self.checkpointed().clone();
-        closure.batches.extend(taken.into_iter().flatten().flatten().cloned());
+        taken.into_iter().flatten().for_each(|feed| feed.apply_to(&mut closure));
         closure.header = checkpoint.header.applied_to(&closure.header)?;
         closure.fixpoint = checkpoint.fixpoint;
         let mut replaced = Vec::new();
@@ -329,21 +327,41 @@ impl Catalog {
         }
     }
 
-    /// Derived triples cannot be taken back, so a closure with too much in it is of no use, and nor is an attempt
-    /// that has been fed too much. If every such change could undo the run, a stream of them would keep it from ending.
-    pub(crate) fn set_back_if_outdated(&mut self, reason: &str) -> Result<(), Refusal> {
+    /// The closure of the latest version, unless it follows other rules.
+    fn extensible_version(&self) -> Option<Arc<Closure>> {
+        self.closures.get(&self.latest().version).filter(|closure| closure.rules == self.rules).cloned()
+    }
+
+    /// A batch may be withdrawn because the run has got out of hand. So the run does not carry on with what it has made of
+    /// the batch, but goes back to where it began.
+    pub(crate) fn set_back_for_withdrawal(&mut self, id: &str) -> Result<(), Refusal> {
         let Some(run) = &self.run else { return Ok(()) };
-        let is_outdated = run.closure.as_ref().is_some_and(|closure| self.is_outdated(closure));
-        let mut fed = run.attempt.iter().flat_map(|attempt| attempt.feeds.iter().flatten());
-        if !is_outdated && fed.all(|id| self.batches[id].withdrawn.is_none()) {
-            return Ok(());
+        let is_held = run.closure.as_ref().is_some_and(|closure| closure.batches.contains(id));
+        let mut fed = run.attempt.iter().flat_map(|attempt| &attempt.feeds).flat_map(|feed| &feed.batches);
+        let is_lost = is_held && run.round.is_some();
+        if is_lost || (is_held && run.attempt.is_some()) || fed.any(|fed| fed == id) {
+            self.set_back("a batch was withdrawn")?;
         }
+        if is_lost {
+            let start = self.extensible_version().filter(|_| !self.report_mut().rebuild);
+            self.go_back_to(start);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn set_back_for_rules(&mut self) -> Result<(), Refusal> {
+        if self.run.as_ref().and_then(|run| run.closure.as_ref()).is_some_and(|it| it.rules != self.rules) {
+            self.set_back("the rules were changed")?;
+            self.discard_checkpoint();
+        }
+        Ok(())
+    }
+
+    /// If every change could undo the run, a stream of them would keep it from ending.
+    fn set_back(&mut self, reason: &str) -> Result<(), Refusal> {
         self.check_unguarded()?;
         self.note_setback();
         self.end_attempt(reason);
-        if is_outdated {
-            self.discard_checkpoint();
-        }
         Ok(())
     }
 
@@ -380,17 +398,21 @@ impl Catalog {
     }
 
     pub(crate) fn discard_checkpoint(&mut self) {
-        let closure = self.run_mut().closure.take();
+        self.go_back_to(None);
+    }
+
+    fn go_back_to(&mut self, start: Option<Arc<Closure>>) {
+        self.report_mut().rebuild = start.is_none();
+        let closure = std::mem::replace(&mut self.run_mut().closure, start);
         self.run_mut().round = None;
-        self.report_mut().rebuild = true;
         self.drop_closure(closure);
     }
 
-    /// The live batches that are neither in the checkpoint nor in a feed of the open attempt, in order.
-    fn unfed_batches(&self) -> Vec<String> {
-        let fed: BTreeSet<_> = self.attempt().iter().flat_map(|it| it.feeds.iter().flatten()).collect();
-        let held = &self.checkpointed().batches;
-        self.in_sequence(self.live_batches().filter(|id| !held.contains(*id) && !fed.contains(id)))
+    /// The changes that are neither in the checkpoint nor in a feed of the open attempt.
+    fn unfed_changes(&self) -> Feed {
+        let mut closure = self.checkpointed().clone();
+        self.attempt().iter().flat_map(|it| &it.feeds).for_each(|feed| feed.apply_to(&mut closure));
+        self.feed_for(&closure)
     }
 
     pub(crate) fn open_attempt(&self, id: JobId) -> Result<Arc<Attempt>, Refusal> {

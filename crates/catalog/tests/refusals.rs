@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use tessera_catalog::Command::{self, *};
 use tessera_catalog::coordinator::{Coordinator, Observation, Step};
 use tessera_catalog::{
-    Batch, Catalog, Change, Event, FileId, Guard, Health, History, Holder, JobId, Label, NewChunk, NewFile,
-    NodeId, Outcome, Placement, Profile, Purpose, Refusal, Rules, RulesId, Upload, Version,
+    Batch, Catalog, Change, Event, Feed, FileId, Guard, Health, History, Holder, JobId, Label, NewChunk,
+    NewFile, NodeId, Outcome, Placement, Profile, Purpose, Refusal, Rules, RulesId, Upload, Version,
 };
 use tessera_rules::RuleFile;
 
@@ -303,7 +303,7 @@ fn patches_wait_once_a_deletion_has_thrown_work_away() {
         for command in rounds.iter().chain(&[TurnToRebuild { attempt: ATTEMPT }, start_attempt(0)]) {
             catalog.apply(command).unwrap();
         }
-        assert_eq!(catalog.attempt().unwrap().feeds, [["a"]]);
+        assert_eq!(catalog.attempt().unwrap().feeds, [Feed { batches: vec!["a".into()], forgotten: vec![] }]);
         assert_eq!(catalog.apply(&TurnToRebuild { attempt: ATTEMPT }), Err(Refusal::Superseded));
         assert_eq!(catalog.apply(&patch) == Err(Refusal::Guarded), is_guarded);
         assert!(catalog.apply(&save(2, "c", &[0, 1, 2])).is_ok());

@@ -7,7 +7,9 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 
 use fastrand::Rng;
-use tessera_engine::{Grid, Header, Host, HostError, Job, Neighbour, Peers, RoundEnd, Statistics, Tuning};
+use tessera_engine::{
+    Feed, Grid, Header, Host, HostError, Job, Neighbour, Peers, RoundEnd, Statistics, Tuning,
+};
 use tessera_query::{Closure, Form};
 use tessera_rdf::Chunk;
 use tessera_rules::{RuleSet, SAME_AS};
@@ -105,12 +107,23 @@ impl Setting {
         }
     }
 
-    /// Extends `start` by each of `feeds` in turn. Returns the start, then the checkpoint of each round.
+    /// Extends `start` by each of `batches` in turn. Returns the start, then the checkpoint of each round.
     pub fn run(
         &self,
         rules: &RuleSet,
         start: &Checkpoint,
-        feeds: &[Vec<Chunk>],
+        batches: &[Vec<Chunk>],
+    ) -> Result<Vec<Checkpoint>, String> {
+        let feeds = (start.header.generation + 1..).map(Feed::of_one_batch).zip(batches.iter().cloned());
+        self.run_feeds(rules, start, &Vec::from_iter(feeds))
+    }
+
+    /// The same for any `feeds`.
+    pub fn run_feeds(
+        &self,
+        rules: &RuleSet,
+        start: &Checkpoint,
+        feeds: &[(Feed, Vec<Chunk>)],
     ) -> Result<Vec<Checkpoint>, String> {
         let mut rng = Rng::with_seed(self.placement);
         let job = Job {
@@ -146,13 +159,14 @@ impl Setting {
         &self,
         job: Job,
         start: &Checkpoint,
-        feeds: &[Vec<Chunk>],
+        feeds: &[(Feed, Vec<Chunk>)],
     ) -> Result<Rounds, tessera_engine::Error> {
         let (sender, outcomes) = mpsc::channel();
         let grid = [Grid::one_column, Grid::square][self.placement as usize % 2](self.processes);
         for (process, sockets) in connect(grid, self.processes).into_iter().enumerate() {
-            let share =
-                |chunks: &Vec<Chunk>| chunks.iter().skip(process).step_by(self.processes).cloned().collect();
+            let share = |(feed, chunks): &(Feed, Vec<Chunk>)| {
+                (feed.clone(), chunks.iter().skip(process).step_by(self.processes).cloned().collect())
+            };
             let host = Recorder {
                 start: start.clone(),
                 feeds: feeds.iter().map(share).collect(),
@@ -216,7 +230,7 @@ type Rounds = BTreeMap<u32, Vec<(RoundEnd, usize)>>;
 
 struct Recorder {
     start: Checkpoint,
-    feeds: Vec<Vec<Chunk>>,
+    feeds: Vec<(Feed, Vec<Chunk>)>,
     record: Mutex<Record>,
 }
 
@@ -232,12 +246,12 @@ impl Host for Recorder {
         Ok(self.start.partitions[partition].segments.clone())
     }
 
-    fn open_feed(&self, feed: u32) -> Result<bool, HostError> {
-        let Some(chunks) = self.feeds.get(feed as usize) else { return Ok(false) };
+    fn open_feed(&self, feed: u32) -> Result<Option<Feed>, HostError> {
+        let Some((opened, chunks)) = self.feeds.get(feed as usize) else { return Ok(None) };
         let mut record = self.record.lock().expect("no panic");
         assert_eq!(record.feeds_opened, feed as usize, "feeds are opened once each, in order");
         (record.feeds_opened, record.unread) = (feed as usize + 1, chunks.clone());
-        Ok(true)
+        Ok(Some(opened.clone()))
     }
 
     fn next_chunk(&self) -> Result<Option<Chunk>, HostError> {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use fastrand::Rng;
+use tessera_engine::Feed;
 use tessera_rdf::{Action, Chunk, ChunkBuilder};
 
 use crate::Triple;
@@ -17,7 +18,7 @@ pub type Dataset = BTreeSet<(Graph, Triple)>;
 pub struct Batch {
     /// The graph that it clears first, if it is a replacement.
     pub replaces: Option<String>,
-    /// Its additions and deletions, in order.
+    /// Its additions, deletions and clearings, in order. A clearing ignores its triple.
     pub rows: Vec<(Action, Graph, Triple)>,
     /// Whether it has been withdrawn.
     pub is_withdrawn: bool,
@@ -30,6 +31,8 @@ pub struct History {
     pub batches: Vec<Batch>,
     triples: Vec<Triple>,
     graphs: Vec<Graph>,
+    /// The numbers of the batches that the feeds so far have left in the closure.
+    fed: BTreeSet<usize>,
     rng: Rng,
 }
 
@@ -39,13 +42,13 @@ impl History {
         let subjects = triples.iter().map(|[subject, ..]| subject).filter(|subject| subject.starts_with('<'));
         let mut graphs = vec![None, Some("<g:1>".to_owned())];
         graphs.extend(subjects.take(2).cloned().map(Some));
-        Self { batches: Vec::new(), triples, graphs, rng: Rng::with_seed(seed) }
+        Self { batches: Vec::new(), triples, graphs, fed: BTreeSet::new(), rng: Rng::with_seed(seed) }
     }
 
     /// Saves a batch, or now and then withdraws one. Returns the batch's number.
     pub fn step(&mut self) -> usize {
         let (count, held) = (self.batches.len(), Vec::from_iter(self.replay()));
-        let Self { batches, triples, graphs, rng } = self;
+        let Self { batches, triples, graphs, rng, .. } = self;
         let mut additions = |rng: &mut Rng, graphs: &[Graph], most: usize| {
             let drawn = rng.usize(..=most).min(triples.len());
             rng.shuffle(triples);
@@ -54,7 +57,7 @@ impl History {
             Vec::from_iter(triples[..drawn].iter().map(row))
         };
         let (replaces, rows) = match rng.usize(..10) {
-            0 if count > 0 => {
+            0 | 1 if count > 0 => {
                 let number = rng.usize(..count);
                 batches[number].is_withdrawn = true;
                 return number;
@@ -82,6 +85,11 @@ impl History {
                     let next = rng.bool().then(|| graphs[rng.usize(..graphs.len())].clone());
                     rows.extend(next.map(|next| (Action::Add, next, triple.clone())));
                     rows.push((Action::Delete, graph, triple));
+                }
+                // A patch may also delete what is not there, and clear a graph on its way.
+                for action in [Action::Delete, Action::Delete, Action::Clear] {
+                    let row = additions(rng, graphs, 1).pop();
+                    rows.extend(row.map(|(_, graph, triple)| (action, graph, triple)));
                 }
                 rng.shuffle(&mut rows);
                 (None, rows)
@@ -119,32 +127,56 @@ impl History {
             dataset.retain(|(graph, _)| batch.replaces.is_none() || *graph != batch.replaces);
             for (action, graph, triple) in batch.rows.iter().cloned() {
                 match action {
-                    Action::Add => dataset.insert((graph, triple)),
-                    _ => dataset.remove(&(graph, triple)),
-                };
+                    Action::Add => _ = dataset.insert((graph, triple)),
+                    Action::Delete => _ = dataset.remove(&(graph, triple)),
+                    Action::Clear => dataset.retain(|(other, _)| *other != graph),
+                }
             }
         }
         dataset
     }
 
-    /// The chunks of the batches from number `first` on, cut at random and shuffled, each with its position.
-    pub fn feed(&mut self, first: usize) -> Vec<Chunk> {
-        let mut builders = vec![ChunkBuilder::default()];
-        for batch in self.batches[first..].iter().filter(|batch| !batch.is_withdrawn) {
-            if let Some(graph) = &batch.replaces {
-                builders.last_mut().expect("one").clear(Some(graph.as_bytes()));
+    /// The next feed is for a closure that has nothing.
+    pub fn start_over(&mut self) {
+        self.fed.clear();
+    }
+
+    /// All that has changed since the last feed, with no more batches loaded again than must be. The chunks are cut at random
+    /// and shuffled, each with its position.
+    pub fn feed(&mut self) -> (Feed, Vec<Chunk>) {
+        let (mut feed, mut builders) = (Feed::default(), Vec::new());
+        // The graphs that no batch has cleared since the last withdrawn one.
+        let mut in_doubt = BTreeSet::new();
+        for (number, batch) in self.batches.iter().enumerate() {
+            let clearings = batch.rows.iter().filter(|row| row.0 == Action::Clear).map(|row| &row.1);
+            let cleared = clearings.chain(batch.replaces.is_some().then_some(&batch.replaces));
+            let is_forgotten = self.fed.contains(&number)
+                && (batch.is_withdrawn || cleared.filter(|graph| in_doubt.remove(graph)).count() > 0);
+            if is_forgotten {
+                self.fed.remove(&number);
+                feed.forgotten.push(number as u64);
+                in_doubt.extend(self.graphs.iter().filter(|_| batch.is_withdrawn));
             }
+            if batch.is_withdrawn || !self.fed.insert(number) {
+                continue;
+            }
+            feed.batches.push((builders.len() as u32, number as u64));
+            let first = builders.push_mut(ChunkBuilder::default());
+            batch.replaces.iter().for_each(|graph| first.clear(Some(graph.as_bytes())));
             for (action, graph, triple) in &batch.rows {
                 builders.extend((self.rng.usize(..6) == 0).then(ChunkBuilder::default));
-                let (graph, triple) =
-                    (graph.as_deref().map(str::as_bytes), triple.each_ref().map(String::as_bytes));
-                builders.last_mut().expect("one").push(*action, graph, triple);
+                let (builder, graph) =
+                    (builders.last_mut().expect("one"), graph.as_deref().map(str::as_bytes));
+                match action {
+                    Action::Clear => builder.clear(graph),
+                    _ => builder.push(*action, graph, triple.each_ref().map(String::as_bytes)),
+                }
             }
         }
         let chunk = |(position, builder): (_, ChunkBuilder)| Chunk { position, ..builder.finish() };
         let mut chunks = Vec::from_iter((0..).zip(builders).map(chunk));
         self.rng.shuffle(&mut chunks);
-        chunks
+        (feed, chunks)
     }
 }
 

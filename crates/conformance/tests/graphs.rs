@@ -40,28 +40,28 @@ fn dataset(closure: &Checkpoint) -> Dataset {
     dataset
 }
 
-/// Each night takes a few steps, and extends the closure unless it withdraws a batch. It must not turn to a rebuild, and may
+/// Each night takes a few steps, and now and then is a rebuild. Otherwise it must not turn to a rebuild, and may
 /// lose its workers after any round.
 fn check_history(case: &Case) -> Result<(), String> {
     let (rules, mut rng) = (case.rule_set(), Rng::with_seed(!case.seed));
     let mut history = History::new(case.triples(), case.seed);
     let mut closure = Checkpoint::empty(rng.usize(1..6));
     for night in 0..7 {
-        let mut first = history.batches.len();
-        let changed = match night {
-            0 if rng.bool() => vec![history.add_all()],
-            _ if rng.bool() => vec![history.delete_some()],
-            _ => Vec::from_iter((0..rng.usize(1..4)).map(|_| history.step())),
-        };
-        if changed.iter().any(|&number| number < first) {
-            (first, closure) = (0, Checkpoint::empty(rng.usize(1..6)));
+        match night {
+            0 if rng.bool() => _ = history.add_all(),
+            _ if rng.bool() => _ = history.delete_some(),
+            _ => (0..rng.usize(1..4)).for_each(|_| _ = history.step()),
+        }
+        if rng.u8(..20) == 0 {
+            history.start_over();
+            closure = Checkpoint::empty(rng.usize(1..6));
         }
         let asserted = Case { increments: vec![Vec::from_iter(union(&history.replay()))], ..case.clone() };
-        let mut feeds = vec![history.feed(first)];
+        let mut feeds = vec![history.feed()];
         let setting = loop {
             let mut setting = cramped(case, workers(&mut rng), &mut rng);
             setting.tuning.retired_share_max = f64::INFINITY;
-            let mut checkpoints = setting.run(&rules, &closure, &feeds)?;
+            let mut checkpoints = setting.run_feeds(&rules, &closure, &feeds)?;
             let last = checkpoints.len() - 1;
             let kept = if rng.u8(..3) == 0 { rng.usize(..=last) } else { last };
             closure = checkpoints.swap_remove(kept);
@@ -104,6 +104,24 @@ fn a_history_comes_out_as_its_replay() {
     check_cases(varied, 0..90, check_history);
 }
 
+/// Long histories of few triples, so that many batches speak of each.
+#[test]
+fn withdrawing_a_batch_leaves_what_the_others_assert() {
+    let (rules, mut setting) = (RuleSet::parse(&[]).unwrap(), Setting::usual(2));
+    setting.tuning.retired_share_max = f64::INFINITY;
+    for seed in 0..40 {
+        let triples = (0..6).map(|it| [format!("<e:{}>", it % 2), "<e:p>".to_owned(), format!("<e:{it}>")]);
+        let (mut history, mut rng) = (History::new(triples.collect(), seed), Rng::with_seed(!seed));
+        let mut closure = Checkpoint::empty(3);
+        for night in 0..25 {
+            (0..rng.usize(1..5)).for_each(|_| _ = history.step());
+            closure = setting.run_feeds(&rules, &closure, &[history.feed()]).unwrap().pop().unwrap();
+            merge_some_segments(&mut closure, &mut rng);
+            assert_eq!(dataset(&closure), history.replay(), "seed {seed}, night {night}");
+        }
+    }
+}
+
 #[test]
 #[ignore = "takes minutes"]
 fn thousands_more() {
@@ -138,8 +156,11 @@ fn a_giant_subject_and_many_graphs_are_netted_evenly_in_little_memory() {
     assert!(
         first.partitions.iter().all(|it| (27_000..36_000).contains(&it.quads().within(Span::ALL).count()))
     );
-    let again =
-        [(Action::Clear, graph(0), triple(0))].into_iter().chain(giant()).chain(copies(Action::Clear));
+    let again = [0, 1]
+        .map(|number| (Action::Clear, graph(number), triple(0)))
+        .into_iter()
+        .chain(giant())
+        .chain(copies(Action::Clear));
     let second = setting.finish(&rules, &first, &feed(&mut { again })).unwrap();
     let written = second
         .partitions

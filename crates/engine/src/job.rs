@@ -10,7 +10,7 @@ use tessera_rdf::Chunk;
 use tessera_rules::RuleSet;
 use tessera_store::{Entry, Id, Layout, Partition, Segment};
 
-use crate::statistics::Statistics;
+use crate::{graphs::Feed, statistics::Statistics};
 
 /// Extend a closure until nothing is new. Apart from `tuning`'s memory, the same in every process.
 #[derive(Clone, Debug)]
@@ -216,7 +216,7 @@ pub trait Host: Sync {
 
     /// Asked once at each fixpoint, the start included if it is one: is there more input? Feeds count
     /// from 0 in each job, and every process must answer alike. The job ends at the first no.
-    fn open_feed(&self, feed: u32) -> Result<bool, HostError>;
+    fn open_feed(&self, feed: u32) -> Result<Option<Feed>, HostError>;
 
     /// The next chunk of this process's share of the open feed. Any process may load any chunk, in any
     /// order: their positions, which must differ unless the chunks only add, say which takes effect first.

@@ -46,6 +46,7 @@ mod worker;
 pub use exchange::{Grid, Hop, Neighbour};
 #[cfg(feature = "fuzzing")]
 pub use fuzzing::Envelopes;
+pub use graphs::Feed;
 pub use job::{Error, Header, Host, HostError, Job, RoundEnd, Tuning};
 pub use launch::{Peers, run, run_alone};
 pub use solo::Closure;

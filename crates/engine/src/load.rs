@@ -9,7 +9,7 @@ use tessera_store::{Entry, Flags, Id, Partition, Reader, Run, Span};
 use crate::{
     candidates::{CandidateOutbox, Candidates},
     exchange::{Exchange, Votes},
-    graphs::{ChangeOutbox, Netted, Received},
+    graphs::{ChangeOutbox, Feed, Netted, Received},
     job::Error,
     numbering::{Numbered, NumberedChunk, number},
     plan::Constants,
@@ -19,15 +19,15 @@ use crate::{
 
 /// What a feed comes to.
 pub(crate) enum Loaded {
-    /// The candidates, if no triple has lost its last graph.
+    /// The candidates, if no triple has lost its last graph and no batch is withdrawn.
     Gained(Candidates),
-    /// Else those that have, for each of this worker's partitions. The gains wait in the new quads.
+    /// Else the lost triples, for each of this worker's partitions. The gains wait in the new quads.
     Lost { triples: Vec<Run>, on_all_workers: u64 },
 }
 
 /// Numbers the rules' `constants` and the chunks of the `input`, and applies them to the graphs.
 pub(crate) fn load(
-    input: impl Fn() -> Result<Option<Chunk>, Error>,
+    (feed, input): (&Feed, impl Fn() -> Result<Option<Chunk>, Error>),
     constants: &mut Constants,
     store: &mut Store,
     exchange: &mut Exchange,
@@ -44,7 +44,7 @@ pub(crate) fn load(
         let mut received = Received::new(store.job, exchange.receive_all());
         for place in 0..store.partitions.len() {
             let stored = &store.partitions[place].stored;
-            let Netted { mut quads, gained, lost } = received.net(stored);
+            let Netted { mut quads, gained, lost } = received.net(feed, stored);
             votes.lost += lost.len();
             losses.push(lost);
             for_each_numbered(&gained, &received.aliases(stored.index), exchange, |triple, exchange| {
@@ -64,7 +64,8 @@ pub(crate) fn load(
     statistics.shipped += loaded;
     candidates.flush(exchange);
     let (inbox, votes) = exchange.barrier(votes);
-    Ok(if votes.lost > 0 {
+    // A triple that a withdrawal brings back is in no chunk, so its representatives were not at hand above.
+    Ok(if votes.lost > 0 || !feed.forgotten.is_empty() {
         Loaded::Lost { triples: losses, on_all_workers: votes.lost }
     } else {
         Loaded::Gained(Candidates::from_inbox(inbox, store))

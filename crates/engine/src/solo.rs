@@ -10,6 +10,7 @@ use tessera_rules::RuleSet;
 use tessera_store::{Partition, Segment};
 
 use crate::{
+    graphs::Feed,
     job::{Error, Header, Host, HostError, Job, RoundEnd, Tuning},
     launch::run_alone,
     statistics::Statistics,
@@ -87,8 +88,9 @@ where
         Ok(self.state.lock().expect("no worker panicked").closure.partitions[partition].segments.clone())
     }
 
-    fn open_feed(&self, feed: u32) -> Result<bool, HostError> {
-        Ok(feed == 0)
+    fn open_feed(&self, feed: u32) -> Result<Option<Feed>, HostError> {
+        let generation = self.state.lock().expect("no worker panicked").closure.header.generation;
+        Ok((feed == 0).then(|| Feed::of_one_batch(generation + 1)))
     }
 
     fn next_chunk(&self) -> Result<Option<Chunk>, HostError> {

@@ -17,6 +17,7 @@ use crate::{
     deletion::{self, Deletion},
     equality, equivalence,
     exchange::Exchange,
+    graphs::Feed,
     insert::{Inserted, Replicated, insert, keep_changes},
     job::{Error, Header, Host, Job, RoundEnd},
     join::{Doubling, Neighbours, RunAhead, join},
@@ -32,17 +33,17 @@ use crate::{
 pub(crate) struct Shared {
     /// A feed is the input that joins a closure at one fixpoint. These are the host's answers to whether there is
     /// another, so that it is asked once for all the workers.
-    feeds: Mutex<Vec<bool>>,
+    feeds: Mutex<Vec<Option<Feed>>>,
     neighbours: Neighbours,
 }
 
 impl Shared {
-    fn open_feed(&self, feed: usize, host: &dyn Host) -> Result<bool, Error> {
+    fn open_feed(&self, feed: usize, host: &dyn Host) -> Result<Option<Feed>, Error> {
         let mut answers = self.feeds.lock().expect("no worker panicked");
-        if feed == answers.len() && answers.last() != Some(&false) {
+        if feed == answers.len() && answers.last() != Some(&None) {
             answers.push(host.open_feed(feed as u32).map_err(Error::Host)?);
         }
-        Ok(answers.get(feed) == Some(&true))
+        Ok(answers.get(feed).cloned().flatten())
     }
 }
 
@@ -126,15 +127,15 @@ impl<'a> Worker<'a> {
     fn run_rounds(&mut self) -> Result<(), Error> {
         let (mut feed, mut is_fixpoint) = (0, self.job.start.fixpoint);
         for round in self.job.first_round.. {
-            let has_input = is_fixpoint && self.shared.open_feed(feed, self.host)?;
+            let input = if is_fixpoint { self.shared.open_feed(feed, self.host)? } else { None };
             // Even with no input, a new closure needs a first round: rules may have empty bodies.
-            if is_fixpoint && !has_input && self.store.generation > 0 {
+            if is_fixpoint && input.is_none() && self.store.generation > 0 {
                 break;
             }
             let started = Instant::now();
             let candidates = if is_fixpoint {
                 feed += 1;
-                self.timed(|phases| &mut phases.load, |worker| worker.load(has_input))?
+                self.timed(|phases| &mut phases.load, |worker| worker.load(input))?
             } else if self.deletion.is_some() {
                 self.timed(|phases| &mut phases.join, Self::delete)?
             } else {
@@ -160,11 +161,12 @@ impl<'a> Worker<'a> {
         Ok(())
     }
 
-    fn load(&mut self, has_input: bool) -> Result<Candidates, Error> {
+    fn load(&mut self, feed: Option<Feed>) -> Result<Candidates, Error> {
         (self.doubling, self.run_ahead) = Default::default();
+        let has_input = feed.is_some();
         let input = || if has_input { self.host.next_chunk().map_err(Error::Host) } else { Ok(None) };
         let Self { program, store, exchange, statistics, .. } = self;
-        match load(input, &mut program.constants, store, exchange, statistics)? {
+        match load((&feed.unwrap_or_default(), input), &mut program.constants, store, exchange, statistics)? {
             Loaded::Gained(candidates) => Ok(candidates),
             Loaded::Lost { triples, on_all_workers } => {
                 deletion::check_cost((on_all_workers, 0), self.job, &self.replicated.cardinalities)?;

@@ -12,7 +12,7 @@ use std::{
 };
 
 use common::{assert_exact, owl_horst, turtle};
-use tessera_engine::{Closure, Grid, Header, Hop, Host, HostError, Job, Peers, RoundEnd, Tuning, run};
+use tessera_engine::{Closure, Feed, Grid, Header, Hop, Host, HostError, Job, Peers, RoundEnd, Tuning, run};
 use tessera_rdf::Chunk;
 use tessera_store::Segment;
 
@@ -30,8 +30,8 @@ impl Host for Process<'_> {
         Ok(Vec::new())
     }
 
-    fn open_feed(&self, feed: u32) -> Result<bool, HostError> {
-        Ok(feed == 0)
+    fn open_feed(&self, feed: u32) -> Result<Option<Feed>, HostError> {
+        Ok((feed == 0).then(|| Feed::of_one_batch(1)))
     }
 
     fn next_chunk(&self) -> Result<Option<Chunk>, HostError> {
@@ -136,7 +136,7 @@ impl Host for Failing {
         Err("the real cause".into())
     }
 
-    fn open_feed(&self, _: u32) -> Result<bool, HostError> {
+    fn open_feed(&self, _: u32) -> Result<Option<Feed>, HostError> {
         unreachable!()
     }
 

@@ -27,7 +27,7 @@ pub use error::{Error, guarded};
 pub use id::{Id, PARTITIONS_MAX};
 pub use layout::Layout;
 pub use partition::{Partition, segments_to_merge};
-pub use quads::{Quad, QuadReader, QuadRun, QuadWriter, Stamp};
+pub use quads::{Change, Quad, QuadReader, QuadRun, QuadWriter, Stamp};
 pub use reader::Reader;
 pub use run::{Run, RunWriter};
 pub use segment::Segment;

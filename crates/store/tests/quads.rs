@@ -1,11 +1,13 @@
 //! Stacks of quads against a set.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use fastrand::Rng;
 use tessera_rdf::Kind;
-use tessera_store::{Entry, Id, PARTITIONS_MAX, Partition, Quad, QuadRun, Segment, Span, Stamp};
+use tessera_store::{Change, Entry, Id, PARTITIONS_MAX, Partition, Quad, QuadRun, Segment, Span, Stamp};
+
+const CHANGES: [Change; 3] = [Change::Added, Change::Deleted, Change::Forgotten];
 
 fn ids(rng: &mut Rng, most: usize) -> Vec<Id> {
     let count = rng.usize(1..=most);
@@ -28,15 +30,26 @@ fn stacks_of_quads_read_like_a_set_in_memory_merged_and_from_files() {
         let pick = |rng: &mut Rng, ids: &[Id]| ids[rng.usize(..ids.len())];
         let triple = |rng: &mut Rng| Entry::new(pick(rng, &terms), pick(rng, &terms), pick(rng, &terms));
 
-        let (mut held, mut segments) = (BTreeSet::new(), Vec::new());
+        let (mut history, mut segments) = (BTreeMap::new(), Vec::new());
         for _ in 0..rng.usize(1..5) {
-            let toggled =
-                BTreeSet::from_iter((0..rng.usize(..3000)).map(|_| (triple(rng), pick(rng, &graphs))));
-            held = &held ^ &toggled;
-            let stamp = |quad| if held.contains(&quad) { Stamp::HELD } else { Stamp::DELETED };
-            let quads =
-                toggled.iter().map(|&(triple, graph)| Quad { triple, graph, stamp: stamp((triple, graph)) });
+            let count = rng.usize(..3000);
+            let change = |_| ((triple(rng), pick(rng, &graphs), rng.u64(..3)), CHANGES[rng.usize(..3)]);
+            let changes = BTreeMap::from_iter((0..count).map(change));
+            let quads = changes.iter().map(|(&(triple, graph, time), &change)| Quad {
+                triple,
+                graph,
+                stamp: Stamp::new(time, change),
+            });
             segments.push(Arc::new(Segment { quads: QuadRun::of_sorted(quads, None), ..Segment::default() }));
+            history.extend(changes);
+        }
+        let mut held = BTreeSet::new();
+        for (&(triple, graph, _), change) in &history {
+            match change {
+                Change::Added => _ = held.insert((triple, graph)),
+                Change::Deleted => _ = held.remove(&(triple, graph)),
+                Change::Forgotten => {}
+            }
         }
         let kept = rng.usize(..segments.len());
         let (merged, path) =
@@ -46,6 +59,8 @@ fn stacks_of_quads_read_like_a_set_in_memory_merged_and_from_files() {
 
         let some = Vec::from_iter(BTreeSet::from_iter((0..3).map(|_| pick(rng, &graphs))));
         for partition in [segments, reopened].map(|segments| Partition { index: 0, segments }) {
+            let latest = history.keys().copied().filter(|key| key.2 == 2);
+            assert!(partition.quads().only_at(&[2]).map(|quad| quad.key()).eq(latest), "{seed}");
             let (mut all, mut few) = (partition.quads(), partition.quads_of(&some));
             for _ in 0..40 {
                 let triple = triple(rng);
@@ -66,7 +81,7 @@ fn messages_keep_quads_in_any_order_and_damaged_ones_do_no_harm() {
     let quad = |three: &[Id]| Quad {
         triple: Entry::new(three[0], three[1], three[2]),
         graph: three[1],
-        stamp: Stamp::new(three[2].bits() << 22, three[0].partition().is_multiple_of(2)),
+        stamp: Stamp::new(three[2].bits() << 21, CHANGES[three[0].partition() % 3]),
     };
     for _ in 0..300 {
         let quads = Vec::from_iter(ids(rng, 700).windows(3).map(quad));

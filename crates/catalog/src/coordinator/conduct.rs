@@ -13,7 +13,7 @@ use super::runaway::{self, DiskUse};
 use super::shares::{Shares, share_out};
 use super::suspects::Suspects;
 use super::{Fault, LOOK_EVERY, Observation, Saved, Share, Step};
-use crate::{Attempt, Catalog, Checkpoint, Command, JobId, NodeId, Refusal, planted};
+use crate::{Attempt, Catalog, Checkpoint, Command, Feed, JobId, NodeId, Refusal, planted};
 
 /// One failure breaks every link. After the first report, the one that names the cause is awaited this long.
 const CAUSE_TIME_MAX: Duration = Duration::from_millis(100);
@@ -90,14 +90,23 @@ impl Conduct {
     /// A member's share of a feed. `None` until `catalog` shows what [`Command::NextFeed`] has decided about it.
     pub fn share(&mut self, catalog: &Catalog, member: NodeId, feed: u32) -> Option<Share> {
         let attempt = catalog.attempt().filter(|attempt| attempt.id == self.attempt)?;
-        let Some(batches) = attempt.feeds.get(feed as usize) else {
+        let Some(Feed { batches, forgotten }) = attempt.feeds.get(feed as usize) else {
             return attempt.sealed.then_some(Share::Finished);
         };
         if planted("shared-out-anew") {
             self.feeds.clear();
         }
         let shares = self.feeds.entry(feed).or_insert_with(|| share_out(catalog, &self.members, batches));
-        Some(Share::Chunks(shares[&member].clone()))
+        let (sequence, mut next) = (|id: &String| catalog.batches[id].sequence, 0);
+        let start = |id: &String| {
+            let end = next + catalog.chunks_to_load(id).len() as u32;
+            (std::mem::replace(&mut next, end), sequence(id))
+        };
+        Some(Share::Chunks {
+            chunks: shares[&member].clone(),
+            batches: batches.iter().map(start).collect(),
+            forgotten: forgotten.iter().map(sequence).collect(),
+        })
     }
 
     pub(super) fn unexplained(self) -> Option<String> {

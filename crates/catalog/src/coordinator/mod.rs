@@ -241,8 +241,8 @@ impl Tries {
 /// Whether every chunk that the next attempt has to load is on a node that is up. If not, the attempt
 /// could only fail, and might discard a checkpoint whose holders will return.
 fn has_its_input(catalog: &Catalog, run: &Run) -> bool {
-    let held = run.closure.as_ref().filter(|it| !catalog.is_unreachable(it)).map(|closure| &closure.batches);
-    let batches = catalog.live_batches().filter(|batch| held.is_none_or(|held| !held.contains(*batch)));
-    let mut chunks = batches.flat_map(|batch| catalog.chunks_to_load(batch));
+    let held = run.closure.as_ref().filter(|it| !catalog.is_unreachable(it));
+    let batches = catalog.feed_for(&held.cloned().unwrap_or_default()).batches;
+    let mut chunks = batches.iter().flat_map(|batch| catalog.chunks_to_load(batch));
     chunks.all(|chunk| catalog.files[&chunk.file].holders.iter().any(|holder| catalog.is_up(*holder)))
 }

@@ -32,8 +32,15 @@ impl Saved {
 /// What a member gets of a feed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Share {
-    /// The chunks to load, which may be none, each with its position in the feed.
-    Chunks(Vec<(u32, FileId)>),
+    /// There is such a feed.
+    Chunks {
+        /// The chunks to load, which may be none, each with its position in the feed.
+        chunks: Vec<(u32, FileId)>,
+        /// For each batch of the feed, the position of its first chunk and its sequence number.
+        batches: Vec<(u32, u64)>,
+        /// The sequence numbers of the batches whose changes are to be forgotten first.
+        forgotten: Vec<u64>,
+    },
     /// The attempt has had its last feed.
     Finished,
 }

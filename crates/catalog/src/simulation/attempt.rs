@@ -27,6 +27,7 @@ pub async fn take_part(world: World) {
                 round: start.next_round(),
                 feeds_taken: 0,
                 files_made: 0,
+                forgotten: Vec::new(),
                 start,
             };
             world.spawn(None, members.reason());
@@ -43,6 +44,8 @@ struct Members {
     round: u32,
     feeds_taken: u32,
     files_made: u64,
+    /// The batches whose facts the next round takes out.
+    forgotten: Vec<String>,
 }
 
 impl Members {
@@ -64,7 +67,11 @@ impl Members {
             return Err(Fault::Stopped("for no reason".into()));
         }
         let rules = self.start.checkpointed().rules.len();
-        while let Some(chunks) = self.next_feed().await {
+        while let Some((chunks, forgotten)) = self.next_feed().await {
+            let catalog = world.catalog();
+            let is_forgotten = |id: &&String| forgotten.contains(&catalog.batches[*id].sequence);
+            self.forgotten = catalog.batches.keys().filter(is_forgotten).cloned().collect();
+            delta.retain(|fact| !self.forgotten.contains(&fact.batch));
             let is_first = self.feeds_taken == 0 && facts.is_empty();
             for chunk in chunks {
                 read(chunk)?;
@@ -114,25 +121,30 @@ impl Members {
         }
     }
 
-    /// The chunks in all the members' shares, for which each asks in its own time.
-    async fn next_feed(&self) -> Option<Vec<FileId>> {
-        let mut chunks = Vec::new();
+    /// The chunks in all the members' shares, for which each asks in its own time, and the batches to forget.
+    async fn next_feed(&self) -> Option<(Vec<FileId>, Vec<u64>)> {
+        let (mut chunks, mut to_forget) = (Vec::new(), Vec::new());
         for member in &self.members {
             match share(&self.world, self.id, *member, self.feeds_taken).await? {
-                Share::Chunks(share) => chunks.extend(share.into_iter().map(|(_, file)| file)),
+                Share::Chunks { chunks: share, forgotten, .. } => {
+                    chunks.extend(share.into_iter().map(|(_, file)| file));
+                    to_forget = forgotten;
+                }
                 Share::Finished => return None,
             }
             if self.world.one_in(3) {
                 give_way().await;
             }
         }
-        Some(chunks)
+        Some((chunks, to_forget))
     }
 
     /// Stores a round's new facts, without waiting for them to be saved. Returns whether this was the fixpoint.
     async fn round(&mut self, new: &[Fact]) -> bool {
-        let changed: BTreeSet<_> = new.iter().map(|fact| fact.partition).collect();
+        let mut changed: BTreeSet<_> = new.iter().map(|fact| fact.partition).collect();
+        changed.extend((0..self.lists.len()).filter(|_| !self.forgotten.is_empty()));
         let changes = Vec::from_iter(changed.into_iter().map(|partition| self.write(partition, new)));
+        self.forgotten.clear();
         for &member in &self.members {
             let saved = Saved {
                 member,
@@ -153,8 +165,9 @@ impl Members {
     /// Adds a segment to a partition, merged with some of the last ones.
     fn write(&mut self, partition: usize, new: &[Fact]) -> Change {
         let (world, list) = (&self.world, &mut self.lists[partition]);
-        let keep = list.len().saturating_sub(world.below(3));
+        let keep = if self.forgotten.is_empty() { list.len().saturating_sub(world.below(3)) } else { 0 };
         let merged = list.drain(keep..).flat_map(|id| world.state().contents[&id].clone());
+        let merged = merged.filter(|fact| !self.forgotten.contains(&fact.batch));
         let facts = merged.chain(new.iter().filter(|fact| fact.partition == partition).cloned()).collect();
         let id = FileId { job: self.id, number: self.files_made };
         self.files_made += 1;

@@ -23,6 +23,8 @@ impl Site {
     /// Saves or withdraws the batch that a step of a history has changed.
     fn take_step(&self, history: &mut History) {
         let number = history.step();
+        // RDF Patch cannot clear a graph.
+        history.batches[number].rows.retain(|(action, ..)| *action != Action::Clear);
         let Batch { replaces, rows, is_withdrawn } = &history.batches[number];
         if *is_withdrawn {
             return drop(self.ask("DELETE", &format!("/batches/{}", id(number)), &[]));
@@ -88,9 +90,8 @@ fn thirty_nights_come_out_as_their_replay() {
 
     let mut losses = Vec::new();
     for night in 0..30 {
-        let (first, before) = (history.batches.len(), union(&history.replay()));
+        let before = union(&history.replay());
         (0..1 + night % 2).for_each(|_| site.take_step(&mut history));
-        let is_withdrawal = history.batches.len() <= first + night % 2;
         let run = site.start_run(false);
         if night % 10 == 9 {
             site.kill(night / 10);
@@ -105,7 +106,7 @@ fn thirty_nights_come_out_as_their_replay() {
                 (site.await_publication(run), !before.is_subset(&union(&history.replay())));
             let has_retired = report.rounds.iter().any(|round| round.retired > 0);
             assert!(
-                night == 0 || is_withdrawal || (report.rebuild, has_retired) == (false, is_lost),
+                night == 0 || (report.rebuild, has_retired) == (false, is_lost),
                 "night {night}: {report:?}"
             );
             losses.push(report.rebuild || has_retired);

@@ -106,13 +106,13 @@ fn batches_join_a_run_and_a_steady_stream_does_not_keep_it_going() {
 }
 
 #[test]
-fn a_withdrawal_or_other_rules_make_a_rebuild_even_in_mid_run() {
+fn a_withdrawal_counts_even_in_mid_run_and_other_rules_make_a_rebuild() {
     let mut site = Site::before_a_night(3);
     site.restart(|_| vec![UNHURRIED]);
     let run = site.start_run(false);
     wait_until("the run is under way", || site.report(run).round > 0);
     assert_eq!(site.ask("DELETE", "/batches/night-0", &[])["version"], 2);
-    assert!(site.await_publication(run).rebuild);
+    assert!(!site.await_publication(run).rebuild);
     site.assert_exact(2, 1);
 
     site.rules = "rdfs";

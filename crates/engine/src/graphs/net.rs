@@ -1,13 +1,15 @@
-//! Compares sorted changes with what a partition's graphs hold.
+//! Compares sorted changes with what is stored about a partition's graphs.
 
 use std::path::Path;
 
-use tessera_store::{Quad, QuadReader, QuadRun, QuadWriter, Run, RunWriter, Span, Stamp};
+use tessera_store::{Change, Entry, Id, Quad, QuadReader, QuadRun, QuadWriter, Run, RunWriter, Span, Stamp};
+
+use super::{Clearings, Feed};
 
 /// What a feed comes to in one partition. Triples are by subject, and in the terms in which they were written.
 #[derive(Debug)]
 pub(crate) struct Netted {
-    /// The additions and deletions that make a difference, for the partition's next segment.
+    /// For the partition's next segment. Read alone, it tells rightly whether a graph holds a triple, if it has both.
     pub quads: QuadRun,
     /// The triples that no graph held before, and some graph holds now.
     pub gained: Run,
@@ -16,31 +18,108 @@ pub(crate) struct Netted {
 }
 
 /// With a `scratch` directory, the results are written to nameless files there.
-pub(super) fn net(changes: QuadReader, mut stored: QuadReader, scratch: Option<&Path>) -> Netted {
+pub(super) fn net(
+    changes: QuadReader,
+    (feed, clearings): (&Feed, &Clearings),
+    mut stored: QuadReader,
+    scratch: Option<&Path>,
+) -> Netted {
     let mut quads = QuadWriter::new(scratch);
     let (mut gained, mut lost) = (RunWriter::new(scratch), RunWriter::new(scratch));
-    let mut changes = changes.peekable();
+    let (mut changes, mut history) = (changes.peekable(), History::default());
     while let Some(&Quad { triple, .. }) = changes.peek() {
-        let mut old_graphs = stored.within(Span::triple(triple)).map(|quad| quad.graph).peekable();
-        let (was_asserted, mut is_asserted) = (old_graphs.peek().is_some(), false);
-        while let Some(Quad { graph, stamp, .. }) = changes.next_if(|change| change.triple == triple) {
-            while old_graphs.next_if(|&untouched| untouched < graph).is_some() {
-                is_asserted = true;
+        let mut old = stored.history(Span::triple(triple)).peekable();
+        let (mut was_asserted, mut is_asserted) = (false, false);
+        let graph_of_change = |change: &Quad| (change.triple == triple).then_some(change.graph);
+        while let Some(graph) =
+            changes.peek().and_then(graph_of_change).into_iter().chain(old.peek().map(|it| it.graph)).min()
+        {
+            history.clear();
+            while let Some(quad) = old.next_if(|quad| quad.graph == graph) {
+                history.old.push(quad.stamp);
             }
-            is_asserted |= stamp.is_held();
-            if stamp.is_held() != old_graphs.next_if_eq(&graph).is_some() {
-                quads.push(Quad {
-                    triple,
-                    graph,
-                    stamp: if stamp.is_held() { Stamp::HELD } else { Stamp::DELETED },
-                });
+            while let Some(quad) = changes.next_if(|change| graph_of_change(change) == Some(graph)) {
+                history.changes.push(quad.stamp);
             }
+            was_asserted |= is_held(&history.old);
+            history.replay(feed, clearings.get(&graph).map_or(&[], Vec::as_slice));
+            is_asserted |= is_held(&history.new);
+            history.write_difference(triple, graph, &mut quads);
         }
-        match (was_asserted, is_asserted || old_graphs.peek().is_some()) {
+        match (was_asserted, is_asserted) {
             (false, true) => gained.push(triple),
             (true, false) => lost.push(triple),
             _ => {}
         }
     }
     Netted { quads: quads.finish(), gained: gained.finish(), lost: lost.finish() }
+}
+
+fn is_held(stamps: &[Stamp]) -> bool {
+    stamps.last().is_some_and(|last| last.change() == Change::Added)
+}
+
+/// What batches have done to one triple in one graph. Each list is in order of time.
+#[derive(Default)]
+struct History {
+    /// What is stored before the feed, and after it. The times are sequence numbers.
+    old: Vec<Stamp>,
+    new: Vec<Stamp>,
+    /// The feed's changes. The times are places in the feed.
+    changes: Vec<Stamp>,
+}
+
+impl History {
+    fn clear(&mut self) {
+        [&mut self.old, &mut self.new, &mut self.changes].into_iter().for_each(Vec::clear);
+    }
+
+    /// Works out `new`, given the places in the feed at which the graph is cleared.
+    #[inline]
+    fn replay(&mut self, feed: &Feed, mut clearings: &[u64]) {
+        let Self { old, new, changes } = self;
+        let mut kept = old.iter().copied().filter(|stamp| !feed.forgets(stamp.time())).peekable();
+        let changes = changes.iter().filter(|stamp| stamp.change() != Change::Forgotten);
+        let mut changes = changes.map(|stamp| (feed.sequence_at(stamp.time()), stamp)).peekable();
+        let sequence_of = |clearing: &u64| feed.sequence_at(*clearing);
+        loop {
+            // A clearing matters only to a triple that is there.
+            let next_clearing = clearings.first().filter(|_| is_held(new)).map(sequence_of);
+            let next = [kept.peek().map(|it| it.time()), changes.peek().map(|it| it.0), next_clearing];
+            let Some(sequence) = next.into_iter().flatten().min() else { return };
+            let passed = clearings.split_off(..clearings.partition_point(|it| sequence_of(it) <= sequence));
+            let cleared_at = passed.and_then(<[u64]>::last).filter(|it| sequence_of(it) == sequence);
+            if let Some(stamp) = kept.next_if(|stamp| stamp.time() == sequence) {
+                new.push(stamp);
+                continue;
+            }
+            let mut change = Change::Deleted;
+            while let Some((_, stamp)) = changes.next_if(|it| it.0 == sequence) {
+                if cleared_at.is_none_or(|&at| at <= stamp.time()) {
+                    change = stamp.change();
+                }
+            }
+            if cleared_at.is_none() || (change == Change::Added) != is_held(new) {
+                new.push(Stamp::new(sequence, change));
+            }
+        }
+    }
+
+    /// Writes what turns `old` into `new`. That includes the last of `new`, unless nothing has changed.
+    #[inline]
+    fn write_difference(&mut self, triple: Entry, graph: Id, quads: &mut QuadWriter) {
+        let Self { old, new, changes: difference } = self;
+        if old.is_empty() {
+            return new.iter().for_each(|&stamp| quads.push(Quad { triple, graph, stamp }));
+        }
+        if old == new {
+            return;
+        }
+        difference.clear();
+        difference.extend(new.iter().filter(|it| Some(*it) == new.last() || old.binary_search(it).is_err()));
+        let gone = old.iter().filter(|it| new.binary_search_by_key(&it.time(), |new| new.time()).is_err());
+        difference.extend(gone.map(|it| Stamp::new(it.time(), Change::Forgotten)));
+        difference.sort_unstable();
+        difference.iter().for_each(|&stamp| quads.push(Quad { triple, graph, stamp }));
+    }
 }

@@ -1,10 +1,10 @@
 //! Sends changes to the partitions that keep the graphs of their triples.
 
 use tessera_rdf::Action;
-use tessera_store::{Entry, Id, Layout, Quad, Stamp};
+use tessera_store::{Change, Entry, Id, Layout, Quad, Stamp};
 
 use super::{
-    Clearings,
+    Feed,
     messages::{ALIASES, CHANGES, CLEARINGS, Changes},
 };
 use crate::{
@@ -20,7 +20,7 @@ pub(crate) struct ChangeOutbox<'a> {
     gathered_max: usize,
     /// A partition needs the representatives of the terms that it is sent, to pass the new triples on.
     aliases: Outbox<Entry>,
-    clearings: Clearings,
+    clearings: Vec<(Id, u64)>,
 }
 
 impl<'a> ChangeOutbox<'a> {
@@ -30,18 +30,18 @@ impl<'a> ChangeOutbox<'a> {
             by_partition: vec![Vec::new(); layout.partitions],
             gathered_max: exchange.budget.wave_bytes / size_of::<Quad>() / layout.partitions,
             aliases: Outbox::new(ALIASES, exchange),
-            clearings: Clearings::new(),
+            clearings: Vec::new(),
         }
     }
 
     pub fn push(&mut self, exchange: &mut Exchange, NumberedChunk { ids, chunk }: &NumberedChunk) {
-        // A chunk has fewer than 2^31 operations.
-        for (time, (action, graph, triples)) in (u64::from(chunk.position) << 31..).zip(chunk.changes()) {
+        for (time, (action, graph, triples)) in (Feed::start_of_chunk(chunk.position)..).zip(chunk.changes())
+        {
             let graph = graph.map_or(Id::UNNAMED_GRAPH, |position| ids[position as usize].0);
             if action == Action::Clear {
-                self.clearings.entry(graph).and_modify(|last| *last = time.max(*last)).or_insert(time);
+                self.clearings.push((graph, time));
             }
-            let stamp = Stamp::new(time, action == Action::Add);
+            let stamp = Stamp::new(time, if action == Action::Add { Change::Added } else { Change::Deleted });
             for positions in triples {
                 let terms @ [subject, predicate, object] = positions.map(|position| ids[position as usize]);
                 let triple = Entry::new(predicate.0, subject.0, object.0);

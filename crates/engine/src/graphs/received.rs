@@ -2,10 +2,12 @@
 
 use std::{mem, path::Path, sync::Arc};
 
-use tessera_store::{Partition, Quad, QuadReader, QuadRun, Run, Segment, Span, Stamp, segments_to_merge};
+use tessera_store::{
+    Change, Partition, Quad, QuadReader, QuadRun, Run, Segment, Span, Stamp, segments_to_merge,
+};
 
 use super::{
-    Clearings, Netted,
+    Clearings, Feed, Netted,
     messages::{ALIASES, CHANGES, CLEARINGS, Changes},
     net::net,
 };
@@ -31,18 +33,24 @@ pub(crate) struct Received<'a> {
 impl<'a> Received<'a> {
     pub fn new(job: &'a Job, mut inbox: Inbox) -> Self {
         let mut clearings = inbox.take_items(CLEARINGS, Address::Everyone);
-        // Of several for one graph, the map keeps the last.
         clearings.sort_unstable();
-        Self { job, inbox, clearings: clearings.into_iter().collect() }
+        let by_graph = clearings.chunk_by(|a, b| a.0 == b.0);
+        let clearings = by_graph.map(|same| (same[0].0, same.iter().map(|it| it.1).collect())).collect();
+        Self { job, inbox, clearings }
     }
 
     /// What the changes to one of the worker's partitions come to.
-    pub fn net(&mut self, stored: &Partition) -> Netted {
+    pub fn net(&mut self, feed: &Feed, stored: &Partition) -> Netted {
         let messages = self.inbox.take(CHANGES, Address::Partition(stored.index));
-        let mut changes = self.sort(messages);
-        changes.push(self.cleared(stored));
+        let cleared = Vec::from_iter(self.clearings.keys().copied());
+        let touched = [
+            (!cleared.is_empty()).then(|| stored.quads_of(&cleared)),
+            (!feed.forgotten.is_empty()).then(|| stored.quads().only_at(&feed.forgotten)),
+        ];
+        let mut changes = Vec::from_iter(touched.into_iter().flatten().map(|it| self.mark(it, stored)));
+        changes.extend(self.sort(messages));
         let scratch = self.scratch_for(changes.iter().map(QuadRun::bytes).sum());
-        net(QuadReader::new(&changes), stored.quads(), scratch)
+        net(QuadReader::new(&changes), (feed, &self.clearings), stored.quads(), scratch)
     }
 
     /// The representatives of the terms in the changes to a partition, as [`Partition::representatives`] reads them.
@@ -63,7 +71,7 @@ impl<'a> Received<'a> {
         Partition { index, segments }
     }
 
-    /// Runs of changes, each with only the last to a triple and graph, and none that a later clearing undoes.
+    /// The changes, in runs.
     fn sort(&self, messages: Vec<Delivery<Changes>>) -> Vec<QuadRun> {
         let count = messages.iter().map(|message| message.items as u64).sum::<u64>();
         // A packed change takes less than half as much as one that is being sorted.
@@ -75,15 +83,11 @@ impl<'a> Received<'a> {
             if messages.peek().is_some_and(|next| portion.len() + next.items <= self.portion_quads()) {
                 continue;
             }
-            portion.retain(|change| {
-                self.clearings.get(&change.graph).is_none_or(|&at| at <= change.stamp.time())
-            });
             // Few triples have several changes, and to compare only triples is much quicker.
             portion.sort_unstable_by_key(|change| change.triple);
             portion.chunk_by_mut(|a, b| a.triple == b.triple).for_each(<[Quad]>::sort_unstable);
-            let same = portion.chunk_by(|a, b| (a.triple, a.graph) == (b.triple, b.graph));
-            runs.push(QuadRun::of_sorted(same.map(|changes| changes[changes.len() - 1]), scratch));
-            portion.clear();
+            portion.dedup();
+            runs.push(QuadRun::of_sorted(portion.drain(..), scratch));
             if let Some(range) =
                 segments_to_merge(&Vec::from_iter(runs.iter().map(QuadRun::bytes)), MERGE_FAN_IN)
             {
@@ -94,15 +98,13 @@ impl<'a> Received<'a> {
         runs
     }
 
-    /// A deletion for each stored quad of a graph that is cleared.
-    fn cleared(&self, stored: &Partition) -> QuadRun {
-        if self.clearings.is_empty() {
-            return QuadRun::default();
-        }
-        let graphs = Vec::from_iter(self.clearings.keys().copied());
-        let deletion = |quad: Quad| Quad { stamp: Stamp::new(self.clearings[&quad.graph], false), ..quad };
+    /// A change that does nothing for each triple and graph of some `stored` quads, so that netting looks at them.
+    fn mark(&self, mut quads: QuadReader, stored: &Partition) -> QuadRun {
         let scratch = self.scratch_for(stored.segments.iter().map(|segment| segment.quads.bytes()).sum());
-        QuadRun::of_sorted(stored.quads_of(&graphs).within(Span::ALL).map(deletion), scratch)
+        let marks =
+            quads.history(Span::ALL).map(|quad| Quad { stamp: Stamp::new(0, Change::Forgotten), ..quad });
+        let mut last = None;
+        QuadRun::of_sorted(marks.filter(|&mark| last.replace(mark) != Some(mark)), scratch)
     }
 
     fn portion_quads(&self) -> usize {

@@ -48,8 +48,8 @@ impl Briefing {
 pub enum Order {
     /// The segments that it starts with are on the disk.
     Begin,
-    /// Answers [`Event::FeedWanted`]: how many chunks are in its share, if there is such a feed.
-    Feed(Option<usize>),
+    /// Answers [`Event::FeedWanted`]: the feed and how many chunks are in its share, if there is one.
+    Feed(Option<(tessera_engine::Feed, usize)>),
     /// Answers [`Event::ChunkWanted`]: a chunk, and its position in the feed.
     Chunk(u32, Bytes),
     /// Answers [`Event::TurnWanted`]: the dataflow may send this many more bytes.

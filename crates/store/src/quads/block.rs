@@ -2,7 +2,7 @@
 //!
 //! A block is columns of numbers, each stored as its distance from the column's least, in as few bits as the largest
 //! needs. An id takes two columns, its partition and the rest, since each varies far less than the whole. The distinct
-//! pairs of graph and stamp are listed once, so a block of one graph spends no bits on them.
+//! pairs of graph and change are listed once, so a block of one graph spends no bits on them.
 
 use super::{Quad, Stamp};
 use crate::{Entry, Id, PARTITIONS_MAX};
@@ -24,7 +24,7 @@ fn id(upper: u32, partition: u32) -> Id {
 
 /// Appends the block of 1 to [`BLOCK_QUADS`] quads to `out`.
 pub(super) fn pack(quads: &[Quad], out: &mut Vec<u8>) {
-    let label = |quad: &Quad| (quad.graph, quad.stamp);
+    let label = |quad: &Quad| (quad.graph, quad.stamp.0 as u32 % 4);
     let mut labels = Vec::from_iter(quads.chunk_by(|a, b| label(a) == label(b)).map(|same| label(&same[0])));
     labels.sort_unstable();
     labels.dedup();
@@ -32,11 +32,12 @@ pub(super) fn pack(quads: &[Quad], out: &mut Vec<u8>) {
 
     write(&labels, out, |(graph, _)| upper(*graph));
     write(&labels, out, |(graph, _)| graph.partition() as u32);
-    write(&labels, out, |(_, stamp)| (stamp.0 >> 32) as u32);
-    write(&labels, out, |(_, stamp)| stamp.0 as u32);
+    write(&labels, out, |(_, change)| *change);
     // A column without bits is the same whatever its length.
     let rows = if labels.len() == 1 { &quads[..1] } else { quads };
     write(rows, out, |quad| labels.partition_point(|other| *other < label(quad)) as u32);
+    write(quads, out, |quad| (quad.stamp.0 >> 32) as u32);
+    write(quads, out, |quad| quad.stamp.0 as u32 >> 2);
 
     let mut subject = upper(quads[0].triple.key());
     out.extend(subject.to_le_bytes());
@@ -54,8 +55,8 @@ pub(super) fn pack(quads: &[Quad], out: &mut Vec<u8>) {
 /// Takes one block off the start of `bytes`, and appends its quads to `all`.
 pub(super) fn unpack(bytes: &mut &[u8], all: &mut Vec<Quad>) -> Option<()> {
     let [quads, labels] = take(bytes)?.map(|count| usize::from(count) + 1);
-    let [graphs, graph_partitions, upper_stamps, lower_stamps] = read_columns(bytes, labels)?;
-    let [label_positions] = read_columns(bytes, quads)?;
+    let [graphs, graph_partitions, changes] = read_columns(bytes, labels)?;
+    let [label_positions, upper_times, lower_times] = read_columns(bytes, quads)?;
     let mut subject = u32::from_le_bytes(take(bytes)?);
     let [steps, subject_partitions, predicates, predicate_partitions, objects, object_partitions] =
         read_columns(bytes, quads)?;
@@ -69,7 +70,9 @@ pub(super) fn unpack(bytes: &mut &[u8], all: &mut Vec<Quad>) -> Option<()> {
                 id(objects[row], object_partitions[row]),
             ),
             graph: id(graphs[label], graph_partitions[label]),
-            stamp: Stamp(u64::from(upper_stamps[label]) << 32 | u64::from(lower_stamps[label])),
+            stamp: Stamp(
+                u64::from(upper_times[row]) << 32 | u64::from(lower_times[row] << 2 | changes[label]),
+            ),
         }
     }));
     Some(())

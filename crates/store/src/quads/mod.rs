@@ -1,7 +1,7 @@
-//! Which graphs hold each asserted triple.
+//! Which graphs hold each asserted triple, and which batches said so.
 //!
-//! Quads are sorted by their triple and then by their graph, so the graphs of one triple lie together however many
-//! graphs there are. The same sorted runs serve for what a segment stores and for changes that are being sorted.
+//! Quads are sorted by their triple, their graph and their time, so the graphs of one triple lie together however many
+//! graphs there are. A graph holds a triple if the latest change that is not forgotten added it. The same sorted runs serve for what a segment stores and for changes that are being sorted.
 
 mod block;
 mod reader;
@@ -14,46 +14,63 @@ use self::block::BLOCK_QUADS;
 pub use self::reader::QuadReader;
 use crate::{Entry, Error, Id, blocks::Blocks};
 
-/// Says that a graph holds a triple, or that it no longer does.
+/// Says that a triple was added to a graph, or deleted there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Quad {
     /// By subject, without flags, and in the terms in which it was written.
     pub triple: Entry,
     /// The id of the graph's IRI, or [`Id::UNNAMED_GRAPH`].
     pub graph: Id,
-    /// Whether the graph holds the triple, and since when.
+    /// What was done, and when.
     pub stamp: Stamp,
 }
 
-/// Whether a graph holds a triple, and the time of that change. Later ones sort after earlier ones.
+/// What was done to a triple in a graph.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change {
+    /// It was deleted.
+    Deleted,
+    /// It was added.
+    Added,
+    /// Nothing, whatever an older run says about that time. This is how a batch is withdrawn.
+    Forgotten,
+}
+
+/// A change and its time, which in a segment is the sequence number of its batch. Later ones sort after earlier ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Stamp(u64);
 
 impl Stamp {
-    /// What segments store for an addition. They need no time, since the newer segment wins.
-    pub const HELD: Self = Self::new(0, true);
-    /// The same for a deletion.
-    pub const DELETED: Self = Self::new(0, false);
-
-    /// `time` has at most 63 bits.
-    pub const fn new(time: u64, is_held: bool) -> Self {
-        Self(time << 1 | is_held as u64)
+    /// `time` has at most 62 bits.
+    #[inline]
+    pub const fn new(time: u64, change: Change) -> Self {
+        Self(time << 2 | change as u64)
     }
 
     /// When the change was made.
     #[inline]
     pub fn time(self) -> u64 {
-        self.0 >> 1
+        self.0 >> 2
     }
 
-    /// Whether it was an addition.
+    /// What it was.
     #[inline]
-    pub fn is_held(self) -> bool {
-        self.0 & 1 == 1
+    pub fn change(self) -> Change {
+        match self.0 % 4 {
+            0 => Change::Deleted,
+            1 => Change::Added,
+            _ => Change::Forgotten,
+        }
     }
 }
 
 impl Quad {
+    /// A run has one quad at most for each of these.
+    #[inline]
+    pub fn key(&self) -> (Entry, Id, u64) {
+        (self.triple, self.graph, self.stamp.time())
+    }
+
     /// Quads in any order as a message.
     pub fn pack(quads: &[Self]) -> Vec<u8> {
         let mut bytes = Vec::new();
@@ -71,13 +88,15 @@ impl Quad {
     }
 }
 
-/// Quads in rising order, one at most for each triple and graph.
+/// Quads in rising order, one at most for each triple, graph and time.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct QuadRun {
     /// The first triple of each block.
     firsts: Vec<Entry>,
     /// The [`graph_bit`]s of each block's graphs.
     graph_bits: Vec<u64>,
+    /// The latest time in each block.
+    latest: Vec<u64>,
     pub(crate) blocks: Blocks,
 }
 
@@ -112,6 +131,7 @@ impl QuadRun {
     pub(crate) fn is_consistent(&self) -> bool {
         self.firsts.len() == self.blocks.len()
             && self.graph_bits.len() == self.blocks.len()
+            && self.latest.len() == self.blocks.len()
             && self.firsts.is_sorted()
     }
 }
@@ -122,7 +142,7 @@ pub struct QuadWriter {
     run: QuadRun,
     pending: Vec<Quad>,
     packed: Vec<u8>,
-    last: Option<(Entry, Id)>,
+    last: Option<(Entry, Id, u64)>,
 }
 
 impl QuadWriter {
@@ -135,7 +155,7 @@ impl QuadWriter {
     /// Appends a quad, which must come after all so far.
     #[inline]
     pub fn push(&mut self, quad: Quad) {
-        let key = Some((quad.triple, quad.graph));
+        let key = Some(quad.key());
         assert!(self.last < key, "a run must be sorted and free of duplicates");
         self.last = key;
         self.pending.push(quad);
@@ -156,6 +176,7 @@ impl QuadWriter {
         self.packed.clear();
         block::pack(&self.pending, &mut self.packed);
         self.run.firsts.push(first.triple);
+        self.run.latest.push(self.pending.iter().map(|quad| quad.stamp.time()).fold(0, u64::max));
         self.run.graph_bits.push(self.pending.drain(..).fold(0, |bits, quad| bits | graph_bit(quad.graph)));
         self.run.blocks.push(&self.packed);
     }

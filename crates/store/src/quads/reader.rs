@@ -1,10 +1,10 @@
 //! Reads a stack of runs of quads as if it were one.
 
-use super::{Quad, QuadRun, block, graph_bit};
+use super::{Change, Quad, QuadRun, block, graph_bit};
 use crate::{Entry, Id, Span};
 
-/// Yields the last word on each triple and graph, deletions included: that with the latest stamp, and of those the
-/// one in the newest run. Any sequence of look-ups is right; a rising one reads each block at most once.
+/// Yields one quad for each triple, graph and time, whatever its change: the one in the newest run.
+/// Any sequence of look-ups is right; a rising one reads each block at most once.
 #[derive(Debug)]
 pub struct QuadReader<'a> {
     /// Oldest first.
@@ -20,6 +20,8 @@ struct Cursor<'a> {
     run: &'a QuadRun,
     /// The graphs that are wanted, and their bits, unless all are.
     wanted: Option<(&'a [Id], u64)>,
+    /// The times that are wanted, unless all are.
+    times: Option<&'a [u64]>,
     next_block: usize,
     /// Those of the block before `next_block`, and how many of them have been passed.
     quads: Vec<Quad>,
@@ -29,7 +31,8 @@ struct Cursor<'a> {
 impl<'a> QuadReader<'a> {
     /// Reads `runs`, which come oldest first.
     pub fn new(runs: impl IntoIterator<Item = &'a QuadRun>) -> Self {
-        let cursor = |run| Cursor { run, wanted: None, next_block: 0, quads: Vec::new(), passed: 0 };
+        let cursor =
+            |run| Cursor { run, wanted: None, times: None, next_block: 0, quads: Vec::new(), passed: 0 };
         let cursors = runs.into_iter().filter(|run| run.bytes() > 0).map(cursor).collect();
         Self { cursors, start: Entry::default(), untouched: Entry::default() }
     }
@@ -42,29 +45,51 @@ impl<'a> QuadReader<'a> {
         self
     }
 
+    /// Yields only the quads of these `times`, which must be sorted.
+    #[must_use]
+    pub fn only_at(mut self, times: &'a [u64]) -> Self {
+        self.cursors.iter_mut().for_each(|cursor| cursor.times = Some(times));
+        self
+    }
+
     /// The quads that are held, of the triples in a span by subject.
     #[inline]
     pub fn within(&mut self, span: Span) -> impl Iterator<Item = Quad> {
+        let mut history = self.history(span).peekable();
+        std::iter::from_fn(move || {
+            loop {
+                let quad = history.next()?;
+                let is_last =
+                    history.peek().is_none_or(|it| (it.triple, it.graph) != (quad.triple, quad.graph));
+                if is_last && quad.stamp.change() == Change::Added {
+                    return Some(quad);
+                }
+            }
+        })
+    }
+
+    /// All additions and deletions of those triples.
+    #[inline]
+    pub fn history(&mut self, span: Span) -> impl Iterator<Item = Quad> {
         if span.start < self.untouched {
             self.cursors.iter_mut().for_each(|cursor| cursor.rewind(span.start));
         }
         (self.start, self.untouched) = (span.start, span.start);
-        std::iter::from_fn(move || self.next_before(span.end)).filter(|quad| quad.stamp.is_held())
+        let all = std::iter::from_fn(move || self.next_before(span.end));
+        all.filter(|quad| quad.stamp.change() != Change::Forgotten)
     }
 
     #[inline]
     fn next_before(&mut self, end: Entry) -> Option<Quad> {
         let (start, mut first) = (self.start, None::<Quad>);
-        let key = |quad: &Quad| (quad.triple, quad.graph);
         for head in self.cursors.iter_mut().filter_map(|cursor| cursor.head(start, end)) {
-            let wins = |other: Quad| (key(&head), other.stamp.time()) <= (key(&other), head.stamp.time());
-            if first.is_none_or(wins) {
+            if first.is_none_or(|other| head.key() <= other.key()) {
                 first = Some(head);
             }
         }
         let first = first?;
         for cursor in &mut self.cursors {
-            cursor.passed += usize::from(cursor.quads.get(cursor.passed).map(key) == Some(key(&first)));
+            cursor.passed += usize::from(cursor.quads.get(cursor.passed).map(Quad::key) == Some(first.key()));
         }
         self.untouched = first.triple.successor();
         Some(first)
@@ -108,7 +133,9 @@ impl Cursor<'_> {
     fn read(&mut self, block: usize) {
         (self.next_block, self.passed) = (block + 1, 0);
         self.quads.clear();
-        if self.wanted.is_some_and(|(_, bits)| bits & self.run.graph_bits[block] == 0) {
+        if self.wanted.is_some_and(|(_, bits)| bits & self.run.graph_bits[block] == 0)
+            || self.times.is_some_and(|times| times.first().is_none_or(|&it| it > self.run.latest[block]))
+        {
             return;
         }
         if block::unpack(&mut &self.run.blocks.get(block)[..], &mut self.quads).is_none() {
@@ -116,6 +143,9 @@ impl Cursor<'_> {
         }
         if let Some((graphs, _)) = self.wanted {
             self.quads.retain(|quad| graphs.binary_search(&quad.graph).is_ok());
+        }
+        if let Some(times) = self.times {
+            self.quads.retain(|quad| times.binary_search(&quad.stamp.time()).is_ok());
         }
     }
 

@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use tessera_catalog::Label;
-use tessera_engine::{Host, HostError, RoundEnd};
+use tessera_engine::{Feed, Host, HostError, RoundEnd};
 use tessera_failpoints::failpoint;
 use tessera_rdf::Chunk;
 use tessera_store::{Id, Segment};
@@ -97,14 +97,14 @@ impl Host for ClusterHost {
         Ok(self.start[partition].clone())
     }
 
-    fn open_feed(&self, feed: u32) -> Result<bool, HostError> {
+    fn open_feed(&self, feed: u32) -> Result<Option<Feed>, HostError> {
         let mut input = self.input.lock();
-        let Some(chunks) = self.parent.feed(feed) else { return Ok(false) };
+        let Some((opened, chunks)) = self.parent.feed(feed) else { return Ok(None) };
         (input.feeds_taken, input.chunks_left) = (feed + 1, chunks);
         if let Some((round, _)) = input.latest {
             self.parent.tell(&Event::Reached(round + 1));
         }
-        Ok(true)
+        Ok(Some(opened))
     }
 
     fn next_chunk(&self) -> Result<Option<Chunk>, HostError> {

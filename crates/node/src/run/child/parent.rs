@@ -9,6 +9,7 @@ use std::{process, thread};
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
+use tessera_engine::Feed;
 use tessera_store::disk;
 
 use crate::run::calls::Fault;
@@ -30,7 +31,7 @@ struct Shared {
 #[derive(Default)]
 struct Heard {
     begin: bool,
-    feeds: VecDeque<Option<usize>>,
+    feeds: VecDeque<Option<(Feed, usize)>>,
     chunks: VecDeque<(u32, Bytes)>,
     next_turn: Option<usize>,
     first_unsaved_round: u32,
@@ -72,8 +73,8 @@ impl Parent {
         self.wait(|heard| heard.begin.then_some(()));
     }
 
-    /// How many chunks this process has to load for a feed, if there is one.
-    pub fn feed(&self, feed: u32) -> Option<usize> {
+    /// A feed and how many of its chunks this process has to load, if there is one.
+    pub fn feed(&self, feed: u32) -> Option<(Feed, usize)> {
         self.tell(&Event::FeedWanted(feed));
         self.wait(|heard| heard.feeds.pop_front())
     }

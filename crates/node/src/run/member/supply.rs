@@ -2,6 +2,7 @@
 
 use futures::{StreamExt, stream};
 use tessera_catalog::FileId;
+use tessera_engine::Feed;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -57,13 +58,13 @@ impl Member {
         mut chunks_wanted: UnboundedReceiver<()>,
     ) -> Result<(), Fault> {
         while let Some(feed) = feeds_wanted.recv().await {
-            let Share::Chunks(ids) =
+            let Share::Chunks { chunks: ids, batches, forgotten } =
                 self.ask(&NextShare { attempt: self.attempt, member: self.id, feed }).await
             else {
                 self.order(Order::Feed(None));
                 break;
             };
-            self.order(Order::Feed(Some(ids.len())));
+            self.order(Order::Feed(Some((Feed { batches, forgotten }, ids.len()))));
             // Each read is a task, so that it goes on while this one waits for the workers.
             let start = |(position, id)| {
                 let node = self.node.clone();
