@@ -52,6 +52,8 @@ Retiring 8% of the closure costs about 0.6 of a rebuild in all, and the retiring
 that were tried cost 1.3 and 1.4 rebuilds. The limit is tested between rounds, so one round can overshoot it by far, as both did.
 
 ## Not built
+The first and the third were built later: see [sparing by age](sparing.md) and [withdrawals](withdrawals.md).
+
 - **Sparing what has older support** is the cure for the cascades, and was not measured. It needs each triple's round of birth. An entry has no
   bit left, and a segment's generation is lost when nodes merge it after the run, so it takes a new column in the blocks and a join that can compare it.
 - **Settling the schema first.** A redundant `subClassOf` edge retires and rederives the types that passed along it.

@@ -104,6 +104,46 @@ fn a_history_comes_out_as_its_replay() {
     check_cases(varied, 0..90, check_history);
 }
 
+/// A small graph full of cycles, under rules that give most triples many reasons of many ages.
+fn tangled(seed: u64) -> Case {
+    let mut rng = Rng::with_seed(seed);
+    let rules = [
+        "{ ?x a <t:On> . ?x <t:to> ?y } => { ?y a <t:On> }",
+        "{ ?x a ?c . ?x ?p ?y . ?p <t:passes> ?c } => { ?y a ?c }",
+        "{ ?x a ?c . ?c <t:to> ?d } => { ?x a ?d }",
+        "{ ?x <t:by> ?y } => { ?x <t:path> ?y }",
+        "{ ?x <t:path> ?y . ?y <t:to> ?z } => { ?x <t:path> ?z }",
+        "{ ?x <t:path> ?y } => { ?y <t:path> ?x }",
+        "{ ?x <t:to> ?y . ?y <t:to> ?z } => { ?x <t:to> ?z }",
+        "{ ?x <t:path> ?y . ?y a <t:On> } => { ?x <t:to> ?y }",
+        "{ ?x <t:path> ?y . ?y <t:by> ?z . ?z <t:to> ?x } => { ?z <t:by> ?x . ?y a <t:On> }",
+        "{ ?u <t:to> ?x . ?u <t:path> ?v . ?v <t:to> ?y } => { ?x <t:path> ?y }",
+        "{ ?x a <t:On> . ?x <t:key> ?y } => { ?x = ?y }",
+        "{ ?x a <t:On> . ?x <t:key> ?y } => { <t:by> <t:passes> <t:On> }",
+        "{ ?x a <t:On> . ?x <t:by> ?y } => { ?y (helper:a ?x) ?x }",
+        "{ ?y (helper:a ?z) ?z . ?y <t:to> ?w . ?z <t:by> ?u } => { ?w (helper:a ?z) ?z . ?w <t:path> ?z }",
+    ];
+    let chosen = rules.into_iter().filter(|_| rng.u8(..5) < 2);
+    let mut rules =
+        Vec::from_iter(chosen.map(|rule| format!("@prefix helper: <urn:tessera:helper:> . {rule} .")));
+    rules.extend(rng.bool().then(|| "equality".to_owned()));
+    let (nodes, mut triples) = (rng.usize(4..10), Vec::new());
+    let mut node = || format!("<t:{}>", rng.usize(..nodes));
+    for (predicate, count) in [("<t:to>", nodes + 2), ("<t:by>", nodes / 2), ("<t:path>", 1), ("<t:key>", 1)]
+    {
+        triples.extend((0..count).map(|_| [node(), predicate.to_owned(), node()]));
+    }
+    let is_a = || "<http://www.w3.org/1999/02/22-rdf-syntax-ns#type>".to_owned();
+    triples.extend(["<t:On>".to_owned(), "<t:On>".to_owned(), node()].map(|class| [node(), is_a(), class]));
+    triples.push(["<t:to>", "<t:passes>", "<t:On>"].map(String::from));
+    Case { seed, rules, increments: vec![triples] }
+}
+
+#[test]
+fn no_cycle_outlives_its_last_reason() {
+    check_cases(tangled, 0..60, check_history);
+}
+
 /// Long histories of few triples, so that many batches speak of each.
 #[test]
 fn withdrawing_a_batch_leaves_what_the_others_assert() {
@@ -125,6 +165,7 @@ fn withdrawing_a_batch_leaves_what_the_others_assert() {
 #[test]
 #[ignore = "takes minutes"]
 fn thousands_more() {
+    check_cases(tangled, 10_000..11_500, check_history);
     check_cases(varied, 10_000..10_600, check_history);
 }
 

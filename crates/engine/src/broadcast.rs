@@ -11,7 +11,7 @@ use std::{collections::BTreeSet, mem};
 
 use hashbrown::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
-use tessera_store::{Entry, Id, Order, Span};
+use tessera_store::{Entry, Flags, Id, Order, Span};
 
 use crate::{
     cardinalities::Cardinalities,
@@ -78,6 +78,8 @@ pub(crate) struct Broadcast {
     hubs_in_layout: usize,
     /// How many more triples this worker may send, for each [`Purpose`].
     allowances: [usize; 2],
+    /// The flags that a triple needs in order to be fetched.
+    needed: Flags,
     /// The tables that have changed since this was last taken.
     pub changed: BTreeSet<Selection>,
 }
@@ -87,7 +89,21 @@ impl Broadcast {
         let (budget, senders) = (job.budget(), job.owning_workers());
         let allowances = [budget.schema_entries / senders, budget.broadcast_entries / senders];
         let (tables, by_predicate, hubs, hub_subjects, changed) = Default::default();
-        Self { tables, by_predicate, hubs, hub_subjects, hubs_in_layout: 0, allowances, changed }
+        Self {
+            tables,
+            by_predicate,
+            hubs,
+            hub_subjects,
+            hubs_in_layout: 0,
+            allowances,
+            needed: Flags::NONE,
+            changed,
+        }
+    }
+
+    /// Tables that hold only asserted triples. Their only changes may be retirements.
+    pub fn of_asserted(job: &Job) -> Self {
+        Self { needed: Flags::ASSERTED, ..Self::new(job) }
     }
 
     /// The tables that may answer look-ups under `predicate`, for [`Broadcast::get`].
@@ -201,7 +217,7 @@ impl Broadcast {
         let count: u64 = readers.clone().map(|mut reader| reader.count(span)).sum();
         if count > 0 && self.afford(table, None, count as usize, outbox, exchange) {
             for mut reader in readers {
-                reader.for_each(span, |entry| send_if_live(table, entry, outbox, exchange));
+                reader.for_each(span, |entry| self.send_if_live(table, entry, outbox, exchange));
             }
         }
     }
@@ -225,10 +241,16 @@ impl Broadcast {
                 |reader, position, span| {
                     if self.afford(table, Some(hubs[position]), reader.count(span) as usize, outbox, exchange)
                     {
-                        reader.for_each(span, |entry| send_if_live(table, entry, outbox, exchange));
+                        reader.for_each(span, |entry| self.send_if_live(table, entry, outbox, exchange));
                     }
                 },
             );
+        }
+    }
+
+    fn send_if_live(&self, table: usize, entry: Entry, outbox: &mut Outbox<Update>, exchange: &mut Exchange) {
+        if entry.is_live() && entry.flags().has(self.needed) {
+            outbox.push_to_everyone(exchange, Update::Change { table: table as u32, entry });
         }
     }
 
@@ -319,11 +341,5 @@ impl Table {
                 entries.retain(|entry| entry.is_live());
             }
         }
-    }
-}
-
-fn send_if_live(table: usize, entry: Entry, outbox: &mut Outbox<Update>, exchange: &mut Exchange) {
-    if entry.is_live() {
-        outbox.push_to_everyone(exchange, Update::Change { table: table as u32, entry });
     }
 }

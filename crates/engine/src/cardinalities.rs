@@ -65,15 +65,19 @@ impl Cardinalities {
                     entries;
             }
         }
-        loop {
-            let mut votes = Votes::default();
-            cardinalities.send(exchange, &mut votes);
-            let (mut inbox, votes) = exchange.barrier(votes);
-            cardinalities.receive(&mut inbox);
-            if votes.pending == 0 {
-                return cardinalities;
-            }
+        cardinalities.share(exchange, Votes::default());
+        cardinalities
+    }
+
+    /// Tells all workers what each has counted. Returns what else the first exchange brought, which also carries the `votes`.
+    pub fn share(&mut self, exchange: &mut Exchange, mut votes: Votes) -> (Inbox, Votes) {
+        self.send(exchange, &mut votes);
+        let (mut inbox, votes) = exchange.barrier(votes);
+        self.receive(&mut inbox);
+        if votes.pending > 0 {
+            self.share(exchange, Votes::default());
         }
+        (inbox, votes)
     }
 
     pub fn get(&self, predicate: Id) -> Count {

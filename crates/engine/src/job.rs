@@ -170,7 +170,7 @@ pub struct Tuning {
     pub matches_max: usize,
     /// A cyclic body is joined by intersection unless a key is expected to have no more matches than this.
     pub plain_matches_max: f64,
-    /// A deletion that retires more than this share of the closure gives way to a rebuild.
+    /// A deletion that would cost more than retiring this share of the closure gives way to a rebuild.
     pub retired_share_max: f64,
     /// Whether [`Statistics::plans`] describes each new plan.
     pub describe_plans: bool,
@@ -194,7 +194,7 @@ impl Default for Tuning {
             join_cells_per_triple: 1.0,
             matches_max: 1 << 16,
             plain_matches_max: 4.0,
-            retired_share_max: 0.15,
+            retired_share_max: 0.125,
             describe_plans: false,
             round_cost_triples: 32_000,
             set_members_min: 4,

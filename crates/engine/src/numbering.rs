@@ -131,8 +131,7 @@ pub(crate) fn number<I: Fn() -> Result<Option<Chunk>, Error>>(
         messages.into_iter().flat_map(move |message| message.open().numbered(partition))
     };
     let mut answers: Vec<_> = (0..store.layout.partitions).map(answers).collect();
-    let ids = of_rules.open().with_ids(&mut answers).ids;
-    constants.set(ids.into_iter().map(|(_, representative)| representative).collect());
+    constants.set(of_rules.open().with_ids(&mut answers).ids);
     Ok(waiting.into_iter().map(move |chunk| chunk.open().with_ids(&mut answers)))
 }
 

@@ -77,6 +77,15 @@ pub(crate) fn made_in(partition: &Partition, generations: impl RangeBounds<u64>)
     partition.segments.iter().filter(|segment| generations.contains(&segment.generation)).cloned().collect()
 }
 
+/// Makes a run of sorted `entries` that goes into no segment. It stays in memory only if it is small.
+pub(crate) fn pack_briefly(entries: &[Entry], job: &Job) -> Run {
+    let mut run = Run::of_sorted(entries);
+    if run.memory_bytes() > SPILLED_BYTES_MIN.max(job.budget().portion_bytes as u64 / 64) {
+        run.spill(&job.tuning.scratch).unwrap_or_else(|error| error.raise());
+    }
+    run
+}
+
 pub(crate) struct Store<'a> {
     pub job: &'a Job,
     pub layout: Layout,
@@ -88,8 +97,8 @@ pub(crate) struct Store<'a> {
     pub hub_objects: HashSet<Id>,
     /// In the order of their indexes.
     pub partitions: Vec<Owned>,
-    /// Whether the segments are those of an earlier generation.
-    is_past: bool,
+    /// Whether joins look for triples that are there, as those of a deletion do.
+    wants_live: bool,
     /// How much more of its segments this worker may hold in memory.
     room_bytes: u64,
 }
@@ -110,7 +119,7 @@ impl<'a> Store<'a> {
             hub_objects: layout.hubs.keys().copied().collect(),
             layout,
             partitions,
-            is_past: false,
+            wants_live: false,
             room_bytes: job.budget().segment_bytes,
         })
     }
@@ -125,9 +134,16 @@ impl<'a> Store<'a> {
             layout: self.layout.clone(),
             hub_objects: self.hub_objects.clone(),
             partitions: self.stored().map(view).collect(),
-            is_past: generation < self.generation,
+            wants_live: generation < self.generation,
             ..*self
         }
+    }
+
+    /// For finding which stored triples follow, from triggers that read the `questions` of each partition as [`Age::Doomed`].
+    pub fn with_questions(&self, questions: &[Vec<Arc<Segment>>]) -> Self {
+        let mut view = Self { wants_live: true, ..self.view(u64::MAX, self.generation) };
+        view.partitions.iter_mut().zip(questions).for_each(|(owned, it)| owned.doomed.clone_from(it));
+        view
     }
 
     /// Keeps the segments so far apart from all later ones, so that a [view](Store::view) of them stays possible.
@@ -138,10 +154,10 @@ impl<'a> Store<'a> {
         }
     }
 
-    /// Whether a derived triple can make a difference, given what is `known` of it. Joins over the past look for triples to retire.
+    /// Whether a derived triple can make a difference, given what is `known` of it.
     #[inline]
     pub fn wants(&self, known: Option<Flags>) -> bool {
-        known.is_some_and(Flags::is_live) == self.is_past
+        known.is_some_and(Flags::is_live) == self.wants_live
     }
 
     pub fn stored(&self) -> impl Iterator<Item = &Partition> + Clone {

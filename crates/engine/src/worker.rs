@@ -14,7 +14,7 @@ use crate::{
     candidates::{Candidates, CommonSets, Derivations, SentFilter},
     cardinalities::{Cardinalities, Count},
     degrees::Degrees,
-    deletion::{self, Deletion},
+    deletion::{self, Deletion, Joiner},
     equality, equivalence,
     exchange::Exchange,
     graphs::Feed,
@@ -23,7 +23,7 @@ use crate::{
     join::{Doubling, Neighbours, RunAhead, join},
     load::{Loaded, load},
     numbering::number,
-    plan::{DeletionJoins, Plan, Planner, Program, Task, questions_for},
+    plan::{DeletionJoins, Plan, Planner, Program, questions_for},
     statistics::{Phases, Statistics},
     store::Store,
 };
@@ -171,7 +171,7 @@ impl<'a> Worker<'a> {
             Loaded::Lost { triples, on_all_workers } => {
                 deletion::check_cost((on_all_workers, 0), self.job, &self.replicated.cardinalities)?;
                 store.begin_deleting();
-                (self.deletion, self.sent) = (Deletion::of(store, program, exchange), SentFilter::default());
+                self.deletion = Deletion::of(store, program, exchange);
                 Ok(deletion::retract(&triples, store, exchange))
             }
         }
@@ -180,16 +180,12 @@ impl<'a> Worker<'a> {
     /// Returns the triples that the last round's retirements put in doubt. If there were none, the deletion ends, and
     /// the candidates are those that bring back what still holds.
     fn delete(&mut self) -> Result<Candidates, Error> {
-        let deletion = self.deletion.take().expect("a deletion is going on");
-        let spent = (deletion.retired().total.all(), self.store.generation - deletion.from);
-        deletion::check_cost(spent, self.job, &self.replicated.cardinalities)?;
+        let mut deletion = self.deletion.take().expect("a deletion is going on");
         if deletion.is_spreading() {
-            let past = self.store.view(deletion.from, self.store.generation - 1);
-            let mut suspects = self.join_doomed(deletion.tasks(&self.replicated.cardinalities), &past);
-            let (same_as, cardinalities) = (self.program.constants.same_as(), &self.replicated.cardinalities);
-            deletion.dissolve_cliques(same_as, (&past, cardinalities), &mut suspects, &mut self.exchange);
+            let (store, program, mut joiner) = self.joiner();
+            let suspects = deletion.suspects(store, program, &mut joiner);
             self.deletion = Some(deletion);
-            return Ok(suspects);
+            return suspects;
         }
 
         // All that was worked out from the old closure is now out of date.
@@ -205,25 +201,14 @@ impl<'a> Worker<'a> {
         let (joins, left) =
             (DeletionJoins::rederiving(&self.program), self.store.view(u64::MAX, deletion.from));
         let tasks = joins.tasks(&self.replicated.cardinalities, deletion.retired(), Count::all);
-        let mut candidates = self.join_doomed(tasks, &left);
+        let mut candidates = self.joiner().2.join(tasks, &left);
         deletion::reassert(deletion.from, &left, &mut candidates, &mut self.exchange, &mut self.statistics);
         Ok(candidates)
     }
 
-    /// Carries out `tasks` over a `view` of the store.
-    fn join_doomed(&mut self, tasks: Vec<Task>, view: &Store) -> Candidates {
-        let Self { replicated, exchange, degrees, statistics, .. } = self;
-        let Replicated { cardinalities, broadcast, common_sets } = replicated;
-        degrees.measure(questions_for(&tasks, cardinalities), cardinalities, view, exchange);
-        let plans = self.planner.plans(tasks, (cardinalities, degrees), None);
-        let wanted = plans.iter().flat_map(|plan| plan.wanted.iter().copied()).collect();
-        statistics.work +=
-            broadcast.fetch(wanted, Purpose::Lookups, &[], (view, cardinalities), exchange) as u64;
-        common_sets.make_room();
-        let derivations =
-            Derivations::new(view, &replicated.common_sets, &mut self.sent, self.host, exchange);
-        let plans: Vec<&Plan> = plans.iter().map(Rc::as_ref).collect();
-        join(&plans, (view, replicated), derivations, &mut self.doubling, exchange, statistics)
+    fn joiner(&mut self) -> (&Store<'a>, &Program<'a>, Joiner<'_, 'a>) {
+        let Self { store, program, planner, replicated, degrees, exchange, statistics, .. } = self;
+        (store, program, Joiner { host: self.host, planner, replicated, degrees, exchange, statistics })
     }
 
     fn retire(&mut self, suspects: Candidates) {

@@ -49,6 +49,39 @@ fn nothing_holds_itself_up() {
     }
 }
 
+/// Each deleted triple is the only real reason for another, which would seem to have older support if some care were not taken.
+#[test]
+fn support_that_rests_on_the_suspect_does_not_count() {
+    let is_a = ":isA rdfs:subPropertyOf <http://www.w3.org/1999/02/22-rdf-syntax-ns#type> .";
+    let reached = format!("{is_a} :K owl:onProperty :to ; owl:allValuesFrom :K .");
+    let equating = format!(
+        "{is_a} :K owl:onProperty :to ; owl:allValuesFrom :L . :x :to rdfs:domain .
+         :L owl:onProperty owl:sameAs ; owl:hasValue rdfs:range ."
+    );
+    // (what stays, what is deleted)
+    for (staying, deleted) in [
+        (format!("{reached} :x :to :x ."), ":x :isA :K ."),
+        (format!("{reached} :x :to :y . :y :to :z . :z :to :x, :y ."), ":x :isA :K ."),
+        // The suspect is itself the schema of the rule.
+        (":q rdfs:subPropertyOf owl:inverseOf . owl:inverseOf :p :p .".to_owned(), ":p :q owl:inverseOf ."),
+        // It makes two terms of the rules the same, whichever of them represents the other.
+        (format!("{equating} :p rdfs:range :K . :x :p 1 ."), ":x :isA :K ."),
+        (format!("{equating} :p rdfs:domain :K . :y :p :x ."), ":x :isA :K ."),
+    ] {
+        assert!(delete(&staying, deleted).unwrap().retired > 1, "{staying}");
+    }
+}
+
+#[test]
+fn what_has_older_support_is_not_retired() {
+    let step = |layer, from| (0..4).map(move |to| format!(":s{layer}_{from} :to :s{}_{to} .\n", layer + 1));
+    let steps = (1..30).flat_map(|layer| (0..4).flat_map(move |from| step(layer, from)));
+    let schema =
+        ":K owl:onProperty :to ; owl:allValuesFrom :K . :to rdfs:range :Step . :s0_0 a :K . :s0_1 a :K .";
+    let graph = String::from_iter(steps.chain(step(0, 0)).chain([schema.to_owned()]));
+    assert_eq!(delete(&graph, &String::from_iter(step(0, 1))).unwrap().retired, 4);
+}
+
 #[test]
 fn the_work_follows_what_is_deleted() {
     let things = (0..20_000).map(|thing| format!(":t{thing} a :A ; :near :t{} .\n", thing / 2));

@@ -190,6 +190,12 @@ impl Entry {
         )
     }
 
+    /// The entry that stands for this one and a `newer` one for the same triple. It amends whatever this one did.
+    #[inline]
+    pub(crate) fn overridden_by(self, newer: Self) -> Self {
+        newer.without(Flags::AMENDS).with(Flags(self.flags().0 & Flags::AMENDS.0))
+    }
+
     /// By how much the entry changes the number of live triples.
     #[inline]
     pub(crate) fn weight(self) -> i64 {

@@ -133,9 +133,7 @@ fn keep_newest(entries: &mut Vec<Entry>) {
     entries.dedup_by(|newer, older| {
         let same = newer.bare() == older.bare();
         if same {
-            // Together they amend whatever the older one did.
-            let amends = if older.flags().has(Flags::AMENDS) { Flags::AMENDS } else { Flags::NONE };
-            *older = newer.bare().with(newer.flags().without(Flags::AMENDS) | amends);
+            *older = older.overridden_by(*newer);
         }
         same
     });

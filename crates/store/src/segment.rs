@@ -14,13 +14,14 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    Dictionary, Error, Flags, Order, QuadReader, QuadRun, Reader, Run, RunWriter, Span,
+    Dictionary, Error, Flags, Order, QuadReader, QuadRun, Run, RunWriter,
     blocks::{Blocks, Source},
     guarded,
+    run::births,
 };
 
 const MAGIC: [u8; 4] = *b"TSEG";
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 const FOOTER_BYTES: u64 = 24;
 
 /// What one step of reasoning added to one partition, or several such steps merged.
@@ -60,11 +61,11 @@ impl Segment {
         let retracts = retracts && !is_oldest;
         let merged = |order| {
             let mut writer = RunWriter::new(scratch);
-            Reader::new(segments.iter().map(|segment| segment.run(order))).for_each(Span::ALL, |entry| {
+            births::merge(segments.iter().map(|it| (it.run(order), it.generation)), |entry, birth| {
                 // A retired triple is worth keeping only as input, or to override an older entry.
                 let overrides = retracts || entry.flags().has(Flags::AMENDS);
                 if entry.is_live() || entry.flags().has(Flags::ASSERTED) || overrides {
-                    writer.push(entry);
+                    writer.push_born(entry, birth);
                 }
             });
             writer.finish()

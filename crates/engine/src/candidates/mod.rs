@@ -102,7 +102,7 @@ impl Candidates {
                 }
                 portion.entries.shrink_to_fit();
                 (left, *work) = (left + portion.entries.len(), *work + portion.work);
-                waiting.triples.push(exchange.keep(portion.entries));
+                waiting.put_back(portion.entries, exchange);
             }
         }
         left
@@ -112,6 +112,11 @@ impl Candidates {
 impl Waiting {
     pub fn is_empty(&self) -> bool {
         self.triples.is_empty() && self.products.is_empty()
+    }
+
+    /// Has `entries` that were taken wait again.
+    pub fn put_back(&mut self, entries: Vec<Entry>, exchange: &mut Exchange) {
+        self.triples.push(exchange.keep(entries));
     }
 
     /// Opens as many messages as the budget allows.

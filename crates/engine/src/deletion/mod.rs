@@ -2,41 +2,47 @@
 //!
 //! 1. The feed's first round retires the triples that lost their last graph.
 //! 2. Each further round joins what the last one retired with the closure as it was before the feed. What that derives is
-//!    *suspect*, and is retired too, unless it is asserted. A retired `r sameAs r` dissolves the clique of `r`: all triples
-//!    that mention `r` are retired.
+//!    *suspect*, and is retired too, unless it is [spared](sparing): because it is asserted, or has older [`support`]. A retired
+//!    `r sameAs r` dissolves the clique of `r`: all triples that mention `r` are retired.
 //! 3. When a round has retired nothing, all that is left is true. The next one proposes the retired triples that follow from
 //!    it in one step, the [`input`] that stood behind retired triples, and what the feed adds. Ordinary rounds do the rest.
 //!
 //! A retirement is an entry in an ordinary segment, and the old closure is the segments before those. So a checkpoint needs
 //! only the generation between the two: [`Header::deleting_from`](crate::Header::deleting_from).
-//!
-//! A stored triple with a clique among its terms stands for many. Being asserted does not spare it, since it may have been
-//! the reason for that clique in other terms: with an inverse-functional `p`, `a p v` and `b p v` are stored as one.
+//! A job that resumes there finds the suspects of all the earlier rounds again.
 
 mod input;
+mod sparing;
+mod support;
 mod terms;
 
-use std::{collections::BTreeMap, mem};
+use std::{mem, rc::Rc};
 
 use tessera_failpoints::planted;
-use tessera_store::{Entry, Flags, Id, Order, Partition, Reader, Run, Span};
+use tessera_store::{Entry, Flags, Id, Order, Span};
 
 pub(crate) use self::input::{reassert, retract};
+use self::{sparing::Sorter, support::Questions};
 use crate::{
-    broadcast::Broadcast,
-    candidates::{CandidateOutbox, Candidates, CommonSets},
-    cardinalities::Cardinalities,
+    broadcast::{Broadcast, Purpose},
+    candidates::{CandidateOutbox, Candidates, CommonSets, Derivations, SentFilter},
+    cardinalities::{Cardinalities, Count},
+    degrees::Degrees,
     equality::for_each_live,
-    exchange::{Address, Channel, Exchange, Votes},
+    exchange::{Address, Channel, Exchange},
     insert::{Replicated, insert},
-    job::{Error, Job, Tuning},
-    plan::{DeletionJoins, Program, Task},
+    job::{Error, Host, Job, Tuning},
+    join::{Doubling, join},
+    plan::{DeletionJoins, Plan, Planner, Program, Task, questions_for},
     statistics::Statistics,
     store::{Age, Owned, Store},
 };
 
 /// So many rounds are not held against a deletion, since a rebuild would take its own.
 const FREE_ROUNDS: u64 = 64;
+
+/// Looking for a suspect's support takes as long as retiring this many triples.
+const SUPPORT_COST: u64 = 2;
 
 /// Representatives of dissolved cliques whose triples may lie in any partition.
 const DISSOLVED: Channel<Vec<Id>> = Channel::new("dissolved cliques");
@@ -59,12 +65,50 @@ pub(crate) fn check_cost(
     if cost as f64 > retired_share_max * rebuild as f64 { Err(Error::NeedsRebuild) } else { Ok(()) }
 }
 
-/// A deletion that is still retiring triples. The same on every worker.
+/// What a worker lends to a deletion for its joins.
+pub(crate) struct Joiner<'j, 'a> {
+    pub host: &'a dyn Host,
+    pub planner: &'j Planner<'a>,
+    pub replicated: &'j mut Replicated,
+    pub degrees: &'j mut Degrees,
+    pub exchange: &'j mut Exchange<'a>,
+    pub statistics: &'j mut Statistics,
+}
+
+impl Joiner<'_, '_> {
+    /// Carries out `tasks` over a `view` of the store.
+    pub fn join(&mut self, tasks: Vec<Task>, view: &Store) -> Candidates {
+        let Self { replicated, exchange, degrees, statistics, .. } = self;
+        let Replicated { cardinalities, broadcast, common_sets } = replicated;
+        degrees.measure(questions_for(&tasks, cardinalities), cardinalities, view, exchange);
+        let describes = view.job.tuning.describe_plans && exchange.index() == 0;
+        let plans =
+            self.planner.plans(tasks, (cardinalities, degrees), describes.then_some(&mut statistics.plans));
+        let wanted = plans.iter().flat_map(|plan| plan.wanted.iter().copied()).collect();
+        statistics.work +=
+            broadcast.fetch(wanted, Purpose::Lookups, &[], (view, cardinalities), exchange) as u64;
+        common_sets.make_room();
+        // A suspect that was spared has to be sent again when it loses another reason.
+        let mut sent = SentFilter::default();
+        let derivations = Derivations::new(view, &replicated.common_sets, &mut sent, self.host, exchange);
+        let plans: Vec<&Plan> = plans.iter().map(Rc::as_ref).collect();
+        join(&plans, (view, replicated), derivations, &mut Doubling::default(), exchange, statistics)
+    }
+}
+
+/// A deletion that is still retiring triples.
 pub(crate) struct Deletion {
     /// The generation of the closure before it.
     pub from: u64,
-    joins: DeletionJoins,
-    /// What `insert` keeps up to date in place of the old closure's: it counts retirements, and broadcasts nothing.
+    /// The last generation whose retirements this job has found the suspects of.
+    joined: u64,
+    overdeleting: DeletionJoins,
+    /// Made when they are first needed, and again when the schema has lost a triple.
+    supporting: Option<DeletionJoins>,
+    /// How many suspects this job has looked for support for, on all workers.
+    asked_about: u64,
+    sorter: Sorter,
+    /// What `insert` keeps up to date in place of the old closure's: it counts retirements, and broadcasts asserted triples.
     retired: Replicated,
 }
 
@@ -78,10 +122,11 @@ impl Deletion {
         }
         let retired = Replicated {
             cardinalities,
-            broadcast: Broadcast::new(store.job),
+            broadcast: Broadcast::of_asserted(store.job),
             common_sets: CommonSets::new(store.job),
         };
-        Some(Self { from, joins: DeletionJoins::overdeleting(program), retired })
+        let (overdeleting, sorter) = (DeletionJoins::overdeleting(program), Sorter::new(program));
+        Some(Self { from, joined: from, overdeleting, supporting: None, asked_about: 0, sorter, retired })
     }
 
     /// How many triples have been retired.
@@ -94,55 +139,70 @@ impl Deletion {
         self.retired().total.delta > 0
     }
 
-    /// The joins that start from what the last round retired.
-    pub fn tasks(&self, cardinalities: &Cardinalities) -> Vec<Task<'_>> {
-        self.joins.tasks(cardinalities, self.retired(), |count| count.delta)
+    /// Returns the triples that the latest retirements put in doubt, unless they are so many that a rebuild is cheaper.
+    pub fn suspects(
+        &mut self,
+        store: &Store,
+        program: &Program,
+        joiner: &mut Joiner,
+    ) -> Result<Candidates, Error> {
+        let check_cost = |deletion: &Self, in_doubt, closure: &Cardinalities| {
+            let triples = deletion.retired().total.all() + SUPPORT_COST * deletion.asked_about + in_doubt;
+            check_cost((triples, store.generation - deletion.from), store.job, closure)
+        };
+        check_cost(self, 0, &joiner.replicated.cardinalities)?;
+        let past = store.view(self.from, self.joined);
+        let unjoined = if self.joined == self.from { Count::all } else { |count: Count| count.delta };
+        self.joined = store.generation;
+        let tasks = self.overdeleting.tasks(&joiner.replicated.cardinalities, self.retired(), unjoined);
+        let mut suspects = joiner.join(tasks, &past);
+        let Joiner { replicated, exchange, statistics, .. } = joiner;
+        if let Some(same_as) = program.constants.same_as().filter(|&it| unjoined(self.retired().get(it)) > 0)
+        {
+            dissolve_cliques(same_as, (&past, &replicated.cardinalities), &mut suspects, exchange);
+        }
+
+        // Paths that were doubled may be older than their parts.
+        let may_be_spared = |predicate| self.sorter.may_spare(predicate) && !program.is_transitive(predicate);
+        let within = (store, &replicated.common_sets);
+        let questions =
+            Questions::about(&mut suspects, may_be_spared, within, exchange, &mut statistics.work);
+        self.asked_about += questions.asked_about;
+        check_cost(self, questions.in_doubt, &joiner.replicated.cardinalities)?;
+        if questions.asked_about > 0 {
+            // A broadcast table has no births, so only its asserted triples can be reasons.
+            mem::swap(&mut joiner.replicated.broadcast, &mut self.retired.broadcast);
+            self.find_support(questions, store, program, joiner);
+            mem::swap(&mut joiner.replicated.broadcast, &mut self.retired.broadcast);
+        }
+        Ok(suspects)
     }
 
-    /// Adds to the `suspects` all triples of the cliques whose `r sameAs r` the last round retired.
-    pub fn dissolve_cliques(
-        &self,
-        same_as: Option<Id>,
-        (past, cardinalities): (&Store, &Cardinalities),
-        suspects: &mut Candidates,
-        exchange: &mut Exchange,
+    fn find_support(
+        &mut self,
+        mut questions: Questions,
+        store: &Store,
+        program: &Program,
+        joiner: &mut Joiner,
     ) {
-        let Some(same_as) = same_as.filter(|&it| self.retired().get(it).delta > 0) else { return };
-        if planted("clique-stays-whole") {
-            return;
+        let (Replicated { cardinalities, broadcast, .. }, schema) =
+            (&mut *joiner.replicated, program.whole_schema());
+        broadcast.fetch(schema.clone(), Purpose::Schema, &[], (store, cardinalities), joiner.exchange);
+        let changed = mem::take(&mut broadcast.changed);
+        self.supporting.take_if(|_| !schema.is_disjoint(&changed));
+        let joins = self.supporting.get_or_insert_with(|| DeletionJoins::supporting(program, broadcast));
+        while let Some(asked) = questions.take() {
+            let tasks = joins.tasks(&joiner.replicated.cardinalities, &questions.counts, Count::all);
+            let derived = joiner.join(tasks, &store.with_questions(&asked));
+            let (within, work) = ((store, &joiner.replicated.common_sets), &mut joiner.statistics.work);
+            support::note_answers(
+                (&asked, derived),
+                &mut self.sorter.supported,
+                within,
+                joiner.exchange,
+                work,
+            );
         }
-        let is_widely_known = |&term: &Id| {
-            cardinalities.is_in_a_predicate(term)
-                || past.is_spread(Order::BySubject, term)
-                || past.is_spread(Order::ByObject, term)
-        };
-        let mut own = vec![Vec::new(); past.partitions.len()];
-        for (stored, dissolved) in past.stored().zip(&mut own) {
-            past.reader(stored, Order::BySubject, Age::Doomed).for_each(Span::predicate(same_as), |entry| {
-                dissolved.extend((entry.key() == entry.value()).then_some(entry.key()));
-            });
-            exchange.broadcast(DISSOLVED, dissolved.extract_if(.., |term| is_widely_known(term)));
-        }
-        let mut widely_known = exchange.receive_all().take_items(DISSOLVED, Address::Everyone);
-        widely_known.sort_unstable();
-
-        let mut outbox = CandidateOutbox::new(&past.layout, exchange);
-        let mut suspect = |entry: Entry| outbox.push(exchange, entry.bare().with(CERTAIN));
-        for (stored, mut dissolved) in past.stored().zip(own) {
-            dissolved.extend(&widely_known);
-            dissolved.sort_unstable();
-            for_each_live(stored, Order::BySubject, &dissolved, &mut suspect);
-            for_each_live(stored, Order::ByObject, &dissolved, |entry| suspect(entry.flipped()));
-            let mut reader = stored.reader(Order::BySubject);
-            for predicate in reader.predicates(Span::FACTS_AND_HELPERS) {
-                let term = predicate.helper_argument().map_or(predicate, |(_, argument)| argument);
-                if widely_known.binary_search(&term).is_ok() {
-                    reader.for_each(Span::predicate(predicate), &mut suspect);
-                }
-            }
-        }
-        outbox.flush(exchange);
-        suspects.receive(&mut exchange.receive_all(), past);
     }
 
     /// Retires the `suspects` that are not spared. They make the round's delta.
@@ -154,100 +214,74 @@ impl Deletion {
         exchange: &mut Exchange,
         statistics: &mut Statistics,
     ) {
-        let same_as = program.constants.same_as();
-        // A component of a closed predicate goes as a whole, so that those that stay have all their pairs.
-        let never_spared = Vec::from_iter(program.closed().iter().copied().chain(same_as));
-        let mut sorter = Sorter { never_spared, spared: BTreeMap::new(), retired: 0 };
         self.retired.cardinalities.begin_round();
         mem::swap(common_sets, &mut self.retired.common_sets);
-        let mut file = |suspects, sorter: &mut Sorter, store: &mut Store, exchange: &mut Exchange| {
-            let decide = &mut |suspects: &mut _, owned: &Owned| sorter.decide(suspects, &owned.stored);
-            insert(suspects, (decide, None), store, &mut self.retired, exchange, statistics);
-        };
-        file(suspects, &mut sorter, store, exchange);
-        if let Some(same_as) = same_as
-            && let Some(suspects) =
-                in_cliques(mem::take(&mut sorter.spared), same_as, self.from, store, exchange)
+        self.file(suspects, store, exchange, statistics);
+        self.sorter.supported.clear();
+        // This takes up to three exchanges, so it is done ever more seldom, and at the end.
+        let is_due = !self.is_spreading() || (store.generation - self.from).is_power_of_two();
+        if let Some(same_as) = program.constants.same_as().filter(|_| is_due)
+            && let Some(suspects) = self.sorter.spared_in_cliques(same_as, self.from, store, exchange)
         {
-            file(suspects, &mut sorter, store, exchange);
+            self.file(suspects, store, exchange, statistics);
         }
         mem::swap(common_sets, &mut self.retired.common_sets);
-        statistics.retired += sorter.retired;
+        statistics.retired += mem::take(&mut self.sorter.retired);
+    }
+
+    fn file(
+        &mut self,
+        suspects: Candidates,
+        store: &mut Store,
+        exchange: &mut Exchange,
+        statistics: &mut Statistics,
+    ) {
+        let job = store.job;
+        let decide = &mut |suspects: &mut _, owned: &Owned| self.sorter.decide(suspects, &owned.stored, job);
+        insert(suspects, (decide, None), store, &mut self.retired, exchange, statistics);
     }
 }
 
-/// Tells the suspects that are retired from those that are spared.
-struct Sorter {
-    /// Predicates.
-    never_spared: Vec<Id>,
-    /// By partition.
-    spared: BTreeMap<usize, Vec<Run>>,
-    retired: u64,
-}
-
-impl Sorter {
-    /// How to [`Decide`](crate::insert::Decide) on suspects.
-    fn decide(&mut self, suspects: &mut Vec<Entry>, stored: &Partition) -> u64 {
-        let (mut found, mut spared) = (stored.find(suspects).into_iter(), Vec::new());
-        suspects.retain_mut(|suspect| {
-            let (flags, predicate) = (suspect.flags(), suspect.predicate());
-            let known = found.next().flatten().map(|known| suspect.bare().with(known));
-            let Some(known) = known.filter(|known| known.is_live() || flags.has(LOST)) else {
-                return false;
-            };
-            if planted("deleted-fact-survives") && !known.flags().has(Flags::DIRECT) {
-                return false;
-            }
-            if known.flags().has(Flags::ASSERTED)
-                && !flags.has(CERTAIN)
-                && !self.never_spared.contains(&predicate)
-            {
-                spared.push(known.bare());
-                return false;
-            }
-            self.retired += u64::from(known.is_live() && predicate.is_resource());
-            let entry = if flags.has(LOST) { known.without(Flags::ASSERTED) } else { known };
-            *suspect = if known.is_live() {
-                entry.with(Flags::RETIRED | Flags::AMENDS)
-            } else {
-                entry.without(Flags::AMENDS)
-            };
-            true
-        });
-        self.spared.entry(stored.index).or_default().push(Run::of_sorted(&spared));
-        0
-    }
-}
-
-/// Those of the `spared` triples that had a clique among their terms in generation `from`, unless none was spared anywhere.
-fn in_cliques(
-    spared: BTreeMap<usize, Vec<Run>>,
+/// Adds to the `suspects` all triples of the cliques whose `r sameAs r` has just been retired.
+fn dissolve_cliques(
     same_as: Id,
-    from: u64,
-    store: &Store,
+    (past, cardinalities): (&Store, &Cardinalities),
+    suspects: &mut Candidates,
     exchange: &mut Exchange,
-) -> Option<Candidates> {
-    let past = store.view(from, store.generation);
-    let of = |stored: &Partition| spared.get(&stored.index).into_iter().flatten();
-    let record = |term| Entry::new(Id::ALIAS_OF, term, term);
-    let representatives = terms::ask(of, &past, exchange, |stored, mut terms| {
-        let mut reader = stored.reader(Order::BySubject);
-        terms.retain(|&term| reader.get(Entry::new(same_as, term, term)).is_some_and(Entry::is_live));
-        terms.into_iter().map(record).collect()
-    })?;
-
-    let (mut suspects, mut votes) = (CandidateOutbox::new(&store.layout, exchange), Votes::default());
-    for (stored, representatives) in store.stored().zip(representatives) {
-        let mut readers = [(); 3].map(|()| representatives.reader(Order::BySubject));
-        Reader::new(of(stored)).for_each(Span::ALL, |triple| {
-            let mut terms = triple.triple(Order::BySubject).into_iter().zip(&mut readers);
-            if terms.any(|(term, reader)| reader.get(record(term)).is_some()) {
-                votes.changed += 1;
-                suspects.push(exchange, triple.with(CERTAIN));
-            }
-        });
+) {
+    if planted("clique-stays-whole") {
+        return;
     }
-    suspects.flush(exchange);
-    let (inbox, votes) = exchange.barrier(votes);
-    (votes.changed > 0).then(|| Candidates::from_inbox(inbox, store))
+    let is_widely_known = |&term: &Id| {
+        cardinalities.is_in_a_predicate(term)
+            || past.is_spread(Order::BySubject, term)
+            || past.is_spread(Order::ByObject, term)
+    };
+    let mut own = vec![Vec::new(); past.partitions.len()];
+    for (stored, dissolved) in past.stored().zip(&mut own) {
+        past.reader(stored, Order::BySubject, Age::Doomed).for_each(Span::predicate(same_as), |entry| {
+            dissolved.extend((entry.key() == entry.value()).then_some(entry.key()));
+        });
+        exchange.broadcast(DISSOLVED, dissolved.extract_if(.., |term| is_widely_known(term)));
+    }
+    let mut widely_known = exchange.receive_all().take_items(DISSOLVED, Address::Everyone);
+    widely_known.sort_unstable();
+
+    let mut outbox = CandidateOutbox::new(&past.layout, exchange);
+    let mut suspect = |entry: Entry| outbox.push(exchange, entry.bare().with(CERTAIN));
+    for (stored, mut dissolved) in past.stored().zip(own) {
+        dissolved.extend(&widely_known);
+        dissolved.sort_unstable();
+        for_each_live(stored, Order::BySubject, &dissolved, &mut suspect);
+        for_each_live(stored, Order::ByObject, &dissolved, |entry| suspect(entry.flipped()));
+        let mut reader = stored.reader(Order::BySubject);
+        for predicate in reader.predicates(Span::FACTS_AND_HELPERS) {
+            let term = predicate.helper_argument().map_or(predicate, |(_, argument)| argument);
+            if widely_known.binary_search(&term).is_ok() {
+                reader.for_each(Span::predicate(predicate), &mut suspect);
+            }
+        }
+    }
+    outbox.flush(exchange);
+    suspects.receive(&mut exchange.receive_all(), past);
 }

@@ -11,6 +11,12 @@ use crate::{
 /// A term, and the partition that asks.
 const QUESTIONS: Channel<Vec<(Id, u64)>> = Channel::new("questions about terms");
 
+/// The terms of an entry by subject. The predicate of a helper relation counts as its argument.
+pub(super) fn of(entry: Entry) -> [Id; 3] {
+    let [subject, predicate, object] = entry.triple(Order::BySubject);
+    [subject, predicate.helper_argument().map_or(predicate, |(_, argument)| argument), object]
+}
+
 /// Has each term of the `triples` of each partition looked up at its owner, where `answer` makes [`Id::ALIAS_OF`] entries for
 /// some of them. Returns those entries for each of this worker's partitions, unless no worker had a triple.
 pub(super) fn ask<'r, T: IntoIterator<Item = &'r Run>>(
@@ -26,7 +32,7 @@ pub(super) fn ask<'r, T: IntoIterator<Item = &'r Run>>(
         while !is_last {
             is_last = !reader.read(&mut span, &mut entries);
             votes.pending += entries.len() as u64;
-            let all = entries.iter().flat_map(|entry| entry.triple(Order::BySubject));
+            let all = entries.iter().copied().flat_map(of);
             terms.extend(all.filter(|term| term.is_resource()));
             if is_last || size_of_val(&terms[..]) >= exchange.budget.wave_bytes {
                 terms.sort_unstable();

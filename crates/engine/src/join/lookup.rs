@@ -3,7 +3,7 @@
 use std::{cell::Cell, sync::atomic::AtomicBool};
 
 use hashbrown::HashMap;
-use tessera_store::{Entry, Flags, Id, Order, Partition, Reader, Span};
+use tessera_store::{Births, Entry, Flags, Id, Order, Partition, Reader, Span};
 
 use super::values::Slice;
 use crate::{
@@ -81,6 +81,9 @@ pub(super) struct Lookup<'a> {
     readers: HashMap<Id, Option<Reader<'a>>>,
     /// Flags that entries need beyond the probe's.
     flags: Flags,
+    /// If the probe [asks for older triples](Probe::born_before): the present limit, and where births are found.
+    born_before: Id,
+    births: Option<Births<'a>>,
     /// If the atom has a key but no predicate: the entries for all shipped rows, by key and value.
     prefetched: Vec<Entry>,
     buffer: Vec<Entry>,
@@ -94,6 +97,24 @@ impl<'a> Lookup<'a> {
     #[inline(always)]
     pub fn is_for(&self, [predicate, key, value]: Wanted) -> bool {
         self.wanted.is_some_and(|own| own[1] == key && own[2] == value && own[0] == predicate)
+    }
+
+    /// Forgets the latest look-up if the row asks for triples from before another birth.
+    #[inline(always)]
+    pub fn limit_births(&mut self, probe: &Probe, registers: &[Id]) {
+        if let Some(birth) = probe.born_before.map(|it| registers[it]).filter(|&it| it != self.born_before) {
+            (self.born_before, self.wanted) = (birth, None);
+        }
+    }
+
+    #[inline(always)]
+    fn drop_younger(&mut self, site: &Site<'a>, probe: &Probe) {
+        if probe.born_before.is_some() {
+            let births = self.births.get_or_insert_with(|| Births::new(site.partition, probe.order));
+            let mut is_older =
+                |it| births.get(it).is_some_and(|birth| u64::from(birth) < self.born_before.bits());
+            self.matches.retain(|&entry| entry.flags().has(Flags::ASSERTED) || is_older(entry));
+        }
     }
 
     /// Works out the route. For a row that `has_arrived`, what this partition has is all that is asked for.
@@ -142,6 +163,12 @@ impl<'a> Lookup<'a> {
     /// Reads the first matches, if the route is [`Route::Here`].
     #[inline(always)]
     pub fn fetch(&mut self, site: &Site<'a>, probe: &Probe) {
+        self.read_first(site, probe);
+        self.drop_younger(site, probe);
+    }
+
+    #[inline(always)]
+    fn read_first(&mut self, site: &Site<'a>, probe: &Probe) {
         self.matches.clear();
         self.rest = None;
         let (Route::Here, Some([predicate, key, value])) = (self.route, self.wanted) else { return };
@@ -184,6 +211,7 @@ impl<'a> Lookup<'a> {
         self.matches.clear();
         for (probe, part) in probes.iter().zip(&mut self.parts) {
             let Some(wanted) = wanted(probe, registers) else { return true };
+            part.limit_births(probe, registers);
             if !part.is_for(wanted) {
                 part.aim(site, probe, wanted, false);
                 part.matches.clear();
@@ -261,6 +289,7 @@ impl<'a> Lookup<'a> {
         self.matches.clear();
         self.wanted = None;
         self.read_on(site, probe);
+        self.drop_younger(site, probe);
     }
 
     #[inline]

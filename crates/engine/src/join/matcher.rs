@@ -298,6 +298,7 @@ impl<'a> Search<'a> {
         sink: &mut impl Sink,
     ) -> bool {
         let Some(wanted) = wanted(probe, &self.registers) else { return false };
+        lookup.limit_births(probe, &self.registers);
         if !lookup.is_for(wanted) {
             let mut product = self.product.as_mut().filter(|_| probe.is_factor);
             if let Some(product) = product.as_mut().filter(|product| product.doubles) {
@@ -333,6 +334,7 @@ impl<'a> Search<'a> {
         has_arrived: bool,
         sink: &mut impl Sink,
     ) -> Option<u64> {
+        lookup.limit_births(probe, &self.registers);
         let count = lookup.count(self.site, probe, wanted(probe, &self.registers)?, has_arrived);
         match lookup.route {
             Route::Away(Address::Everyone) => Some(MANY),

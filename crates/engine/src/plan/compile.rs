@@ -211,6 +211,7 @@ impl Compiler<'_> {
             given,
             checked,
             flags,
+            born_before: self.variant.born_before.filter(|_| age != Age::Doomed),
             allowed,
             is_factor: false,
             is_set: false,
@@ -243,7 +244,8 @@ impl Compiler<'_> {
 /// The registers that a step reads, the ones to sort its rows by first, and those that it writes.
 fn reads_and_writes(action: &Action) -> (Vec<Register>, Vec<Register>) {
     let of_probe = |probe: &Probe, given| {
-        Vec::from_iter((0..3).filter(|&it| probe.given[it] == given).map(|it| probe.registers[it]))
+        let columns = (0..3).filter(|&it| probe.given[it] == given).map(|it| probe.registers[it]);
+        Vec::from_iter(columns.chain(probe.born_before.filter(|_| given)))
     };
     match action {
         Action::Table(index) => (index.inputs.clone(), index.outputs.clone()),

@@ -9,7 +9,8 @@ use tessera_store::Id;
 pub(crate) struct Constants<'a> {
     texts: Vec<&'a str>,
     positions: HashMap<&'a str, usize>,
-    /// The representative of each.
+    /// The id of each as it is written, and its representative.
+    written: Vec<Id>,
     ids: Vec<Id>,
     distinct_ids: HashSet<Id>,
     equality: bool,
@@ -19,8 +20,8 @@ pub(crate) struct Constants<'a> {
 
 impl<'a> Constants<'a> {
     pub(super) fn new(equality: bool) -> Self {
-        let (texts, positions, ids, distinct_ids) = Default::default();
-        let mut constants = Self { texts, positions, ids, distinct_ids, equality, renamed: false };
+        let (texts, positions, written, ids, distinct_ids) = Default::default();
+        let mut constants = Self { texts, positions, written, ids, distinct_ids, equality, renamed: false };
         constants.position(SAME_AS);
         constants
     }
@@ -42,8 +43,19 @@ impl<'a> Constants<'a> {
         terms
     }
 
-    /// Takes the representatives of [`Constants::terms`].
-    pub fn set(&mut self, ids: Vec<Id>) {
+    /// Whether another term represents this one.
+    pub(super) fn is_alias(&self, position: usize) -> bool {
+        self.ids[position] != self.written[position]
+    }
+
+    /// Takes the ids and the representatives of [`Constants::terms`].
+    pub fn set(&mut self, numbered: Vec<(Id, Id)>) {
+        let representatives;
+        (self.written, representatives) = numbered.into_iter().unzip();
+        self.represent_by(representatives);
+    }
+
+    fn represent_by(&mut self, ids: Vec<Id>) {
         if ids != self.ids {
             (self.distinct_ids, self.renamed) = (ids.iter().copied().collect(), true);
             self.ids = ids;
@@ -51,7 +63,7 @@ impl<'a> Constants<'a> {
     }
 
     pub fn replace(&mut self, replacement: impl Fn(Id) -> Id) {
-        self.set(self.ids.iter().copied().map(replacement).collect());
+        self.represent_by(self.ids.iter().copied().map(replacement).collect());
     }
 
     pub fn contains(&self, term: Id) -> bool {

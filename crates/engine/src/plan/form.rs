@@ -295,6 +295,12 @@ impl Form {
         })
     }
 
+    /// Whether some term that its rules mention is represented by another.
+    pub fn mentions_an_alias(&self, constants: &Constants) -> bool {
+        let mut all = self.rules.iter().flat_map(|(_, own)| own);
+        all.any(|constant| matches!(*constant, Constant::Term(position) if constants.is_alias(position)))
+    }
+
     /// The same rule with its schema atoms joined where they lie, like any others.
     pub fn without_schema(&self) -> Self {
         let data = [&self.data[..], &self.schema].concat();

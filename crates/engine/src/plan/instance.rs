@@ -61,6 +61,8 @@ pub(super) struct Variant {
     /// Whether the plan has to start with the delta.
     pub starts_with_delta: bool,
     pub doubles: bool,
+    /// The register with the birth that the other atoms' triples must be older than, unless they are asserted.
+    pub born_before: Option<Register>,
 }
 
 impl Variant {
@@ -161,7 +163,7 @@ impl Instance {
             ages.push(age);
             sizes.push(size);
         }
-        Some(Variant { delta, ages, sizes, starts_with_delta: false, doubles: false })
+        Some(Variant { delta, ages, sizes, starts_with_delta: false, doubles: false, born_before: None })
     }
 }
 

@@ -88,9 +88,12 @@ impl<'a> Program<'a> {
 
     /// The broadcast tables that [`Program::update`] needs, beyond those that it has had before.
     pub fn schema(&self) -> BTreeSet<Selection> {
-        let forms =
-            self.with_schema.iter().filter(|_| self.constants.renamed).map(|&it| &*self.states[it].form);
-        forms.flat_map(|form| self.selections(form)).collect()
+        if self.constants.renamed { self.whole_schema() } else { BTreeSet::new() }
+    }
+
+    /// The broadcast tables that the forms' tables are made of.
+    pub fn whole_schema(&self) -> BTreeSet<Selection> {
+        self.with_schema.iter().flat_map(|&it| self.selections(&self.states[it].form)).collect()
     }
 
     fn selections(&self, form: &Form) -> Vec<Selection> {
@@ -222,6 +225,22 @@ impl<'a> Program<'a> {
     /// Each form, with all its rows.
     pub(super) fn tables(&self) -> impl Iterator<Item = (&Form, Vec<Row>)> {
         self.states.iter().map(|state| (&*state.form, state.table.iter().cloned().collect()))
+    }
+
+    /// Those of the `rows` of a `form` that a part of the `schema` gives too.
+    pub(super) fn rows_within(&self, (form, mut rows): (&Form, Vec<Row>), schema: &Broadcast) -> Vec<Row> {
+        if let Some(constants) =
+            form.constant_rows(&self.constants).next().filter(|_| !form.schema.is_empty())
+        {
+            let within = table::evaluate(form, constants, schema, SPARE_ROWS, &mut 0).unwrap_or_default();
+            rows.retain(|row| within.contains(row));
+        }
+        rows
+    }
+
+    /// Whether a chain carries `predicate` along itself.
+    pub fn is_transitive(&self, predicate: Id) -> bool {
+        self.chains.get(&predicate).is_some_and(|along| along.contains(&predicate))
     }
 
     /// Groups the rows that can be planned for as one. Each pair of predicates in a chain gets plans of its own, since

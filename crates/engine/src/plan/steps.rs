@@ -34,6 +34,8 @@ pub(crate) struct Probe {
     pub checked: [bool; 3],
     /// The flags that an entry needs.
     pub flags: Flags,
+    /// The register with the birth that an entry must be older than, unless it is asserted.
+    pub born_before: Option<Register>,
     /// The values that the rule's table allows.
     pub allowed: Option<Rc<Index>>,
     /// Whether its values go only to the plan's [factor](Plan::factor), so that they are taken as one set.

@@ -2,6 +2,7 @@
 //!
 //! A block holds up to 256 entries of one predicate. Each entry is a record of fixed width: its key, value
 //! and flags, each as the distance from the block's least, without the low bits that all of them share.
+//! The entries' [births](super::births) may follow.
 
 use std::{borrow::Cow, hint::select_unpredictable};
 
@@ -28,6 +29,8 @@ pub(super) struct Header {
     pub shifts: [u8; 3],
     pub widths: [u8; 3],
     pub entries: u16,
+    pub birth_base: u32,
+    pub birth_width: u8,
     /// The sum of [`Entry::weight`] over this block and all before it.
     pub weight_through: i64,
 }
@@ -40,7 +43,15 @@ impl Header {
         (column_fits(0, Id::BITS) && column_fits(1, Id::BITS) && column_fits(2, Flags::BITS))
             && self.value_base <= Id::MAX.bits()
             && (1..=BLOCK_ENTRIES).contains(&self.entries.into())
-            && ((record_bits * usize::from(self.entries)).div_ceil(8) + PADDING_BYTES) as u64 == bytes
+            && u32::from(self.birth_width) <= u32::BITS
+            && (self.bytes_for(record_bits) + self.bytes_for(self.birth_width.into()) + PADDING_BYTES) as u64
+                == bytes
+    }
+
+    /// The bytes that so many `bits` for each entry take.
+    #[inline]
+    fn bytes_for(&self, bits: usize) -> usize {
+        (bits * usize::from(self.entries)).div_ceil(8)
     }
 
     /// True only if the whole block, which begins with `first`, lies before `target`. That must not be before `first`.
@@ -118,6 +129,14 @@ impl<'a> Block<'a> {
             self.layout.predicate,
             [self.field(index, 0), self.field(index, 1), self.field(index, 2)],
         )
+    }
+
+    /// The birth that is stored for an entry, given the block's `header`.
+    #[inline]
+    pub fn birth(&self, header: &Header, index: usize) -> u32 {
+        let bit = 8 * header.bytes_for(self.layout.record_bits) + index * usize::from(header.birth_width);
+        let distance = (bits_from(&self.bytes, bit) % (1 << header.birth_width)) as u32;
+        if distance == 0 { 0 } else { header.birth_base.saturating_add(distance) }
     }
 
     pub fn unpack_into(&self, from: usize, all: &mut Vec<Entry>) {

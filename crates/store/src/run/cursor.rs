@@ -132,6 +132,12 @@ impl<'a> Cursor<'a> {
         }
     }
 
+    /// What the run stores as the birth of the entry that [`Cursor::get`] has just found, if it stores births.
+    #[inline]
+    pub fn stored_birth(&self) -> Option<u32> {
+        self.run.has_births.then(|| self.block.birth(&self.run.headers[self.blocks_begun - 1], self.index))
+    }
+
     /// Appends the entries before the bare `end` to `all`, moving past them.
     #[inline]
     pub fn read_until(&mut self, end: Entry, all: &mut Vec<Entry>) {

@@ -1,5 +1,6 @@
 //! Sorted entries, bit-packed so that any one can be read without unpacking its neighbours.
 
+pub(crate) mod births;
 mod block;
 mod cursor;
 mod wanted;
@@ -25,6 +26,8 @@ pub struct Run {
     headers: Vec<Header>,
     entries: u64,
     amendments: u64,
+    /// Whether its blocks end with [`births`].
+    has_births: bool,
     pub(crate) blocks: Blocks,
 }
 

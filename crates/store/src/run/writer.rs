@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use super::{
-    Run,
+    Run, births,
     block::{BLOCK_ENTRIES, Header, PADDING_BYTES, WORD_BITS_MAX},
 };
 use crate::{Entry, Flags, blocks::Blocks};
@@ -13,6 +13,8 @@ use crate::{Entry, Flags, blocks::Blocks};
 pub struct RunWriter {
     run: Run,
     pending: Vec<Entry>,
+    /// Those of the pending entries, if the run has any.
+    births: Vec<u32>,
     packed: Vec<u8>,
     /// The least entry that may come next.
     floor: Entry,
@@ -32,6 +34,13 @@ impl RunWriter {
             self.write_pending();
         }
         self.pending.push(entry);
+    }
+
+    /// The same with the entry's birth. Either all of a run's entries have one, or none.
+    #[inline]
+    pub(crate) fn push_born(&mut self, entry: Entry, birth: u32) {
+        self.push(entry);
+        self.births.push(birth);
     }
 
     /// The run of all that was pushed.
@@ -108,9 +117,24 @@ impl RunWriter {
             }
         }
 
+        self.packed.truncate(self.packed.len() - PADDING_BYTES);
+        let (birth_base, birth_width) = births::pack(&self.births, &mut self.packed);
+        self.packed.extend([0; PADDING_BYTES]);
+        self.run.has_births = !self.births.is_empty();
+        self.births.clear();
+
         self.run.firsts.push(entries[0].bare());
         let (value_base, flags_base, entries) = (least[1], least[2] as u8, entries.len() as u16);
-        self.run.headers.push(Header { value_base, flags_base, shifts, widths, entries, weight_through });
+        self.run.headers.push(Header {
+            value_base,
+            flags_base,
+            shifts,
+            widths,
+            entries,
+            birth_base,
+            birth_width,
+            weight_through,
+        });
         self.run.blocks.push(&self.packed);
         self.run.entries += u64::from(entries);
     }

@@ -1,0 +1,164 @@
+//! When each live triple entered the closure: its *birth*, which is the generation of the segment that brought it.
+//!
+//! A deletion spares a triple that still follows from older ones. So merging segments must not lose the births, and
+//! the blocks of a merged run end with them. An asserted triple needs none, since it holds whatever else does.
+
+use super::{Cursor, Run, block::Block};
+use crate::{Entry, Flags, Id, Order, Partition};
+
+/// What an entry has in place of a birth if it is asserted or retired, or amends a triple that was born earlier.
+const NONE: u32 = 0;
+/// How many blocks of each run are merged at a time.
+const BLOCKS_PER_MERGE: usize = 8;
+
+/// Looks up births in one order of a partition. A rising sequence of look-ups is fastest.
+#[derive(Debug)]
+pub struct Births<'a> {
+    /// Newest first, each with its segment's generation.
+    cursors: Vec<(Cursor<'a>, u64)>,
+}
+
+impl<'a> Births<'a> {
+    /// For the entries of `partition` in `order`.
+    pub fn new(partition: &'a Partition, order: Order) -> Self {
+        let runs = partition.segments.iter().rev().map(|segment| (segment.run(order), segment.generation));
+        let runs = runs.filter(|(run, _)| !run.is_empty());
+        Self { cursors: runs.map(|(run, generation)| (Cursor::new(run, Flags::NONE), generation)).collect() }
+    }
+
+    /// The birth of the triple of `entry`, if it is live and not asserted.
+    #[inline]
+    pub fn get(&mut self, entry: Entry) -> Option<u32> {
+        for (cursor, generation) in &mut self.cursors {
+            let Some(stored) = cursor.get(entry.bare()) else { continue };
+            needs_birth(stored).then_some(())?;
+            match cursor.stored_birth().unwrap_or_else(|| unmerged_birth(stored, *generation)) {
+                NONE => {}
+                birth => return Some(birth),
+            }
+        }
+        None
+    }
+}
+
+#[inline]
+fn needs_birth(entry: Entry) -> bool {
+    entry.is_live() && !entry.flags().has(Flags::ASSERTED)
+}
+
+#[inline]
+fn unmerged_birth(entry: Entry, generation: u64) -> u32 {
+    let is_new = needs_birth(entry) && !entry.flags().has(Flags::AMENDS);
+    if is_new { generation.try_into().unwrap_or(u32::MAX) } else { NONE }
+}
+
+/// Appends `births` to a packed block, each as its distance from a base. Returns the base and the bits for each.
+pub(super) fn pack(births: &[u32], block: &mut Vec<u8>) -> (u32, u8) {
+    let base = births.iter().map(|birth| birth.wrapping_sub(1)).min().filter(|&it| it < u32::MAX);
+    let Some(base) = base else { return (NONE, 0) };
+    let width = u32::BITS - (births.iter().fold(NONE, |most, &birth| most.max(birth)) - base).leading_zeros();
+    let (mut word, mut filled) = (0_u64, 0);
+    for birth in births {
+        word |= u64::from(birth.saturating_sub(base)) << filled;
+        filled += width;
+        if filled >= u32::BITS {
+            block.extend((word as u32).to_le_bytes());
+            (word, filled) = (word >> u32::BITS, filled - u32::BITS);
+        }
+    }
+    block.extend(&word.to_le_bytes()[..filled.div_ceil(8) as usize]);
+    (base, width as u8)
+}
+
+/// An entry with its birth in place of its predicate, as one number that sorts by key and value.
+#[derive(Clone, Copy)]
+struct Born(u128);
+
+impl Born {
+    #[inline]
+    fn new(entry: Entry, birth: u32) -> Self {
+        Self(entry.bits() << Id::BITS | u128::from(birth))
+    }
+
+    #[inline]
+    fn triple(self) -> u128 {
+        self.0 >> (Id::BITS + Flags::BITS)
+    }
+
+    #[inline]
+    fn split(self, predicate: Id) -> (Entry, u32) {
+        (Entry::from_bits(Entry::new(predicate, Id::MIN, Id::MIN).bits() | self.0 >> Id::BITS), self.0 as u32)
+    }
+}
+
+/// One of the runs that are being merged.
+struct Source<'a> {
+    run: &'a Run,
+    generation: u64,
+    next_block: usize,
+    /// What has been unpacked, all of one predicate, and how much of that has been merged.
+    predicate: Id,
+    unpacked: Vec<Born>,
+    merged: usize,
+}
+
+impl Source<'_> {
+    /// Returns false at the end of the run.
+    fn refill(&mut self, entries: &mut Vec<Entry>) -> bool {
+        if self.merged < self.unpacked.len() {
+            return true;
+        }
+        let firsts = &self.run.firsts[self.next_block..];
+        let Some(first) = firsts.first() else { return false };
+        (self.predicate, self.merged) = (first.predicate(), 0);
+        self.unpacked.clear();
+        for _ in firsts.iter().take(BLOCKS_PER_MERGE).take_while(|it| it.predicate() == first.predicate()) {
+            let block = Block::open(self.run, self.next_block);
+            let header = &self.run.headers[self.next_block];
+            self.next_block += 1;
+            entries.clear();
+            block.unpack_into(0, entries);
+            let birth = |index, entry| match self.run.has_births {
+                true => block.birth(header, index),
+                false => unmerged_birth(entry, self.generation),
+            };
+            self.unpacked
+                .extend(entries.iter().enumerate().map(|(index, &it)| Born::new(it, birth(index, it))));
+        }
+        true
+    }
+}
+
+/// Hands over what a [`Reader`](crate::Reader) of `runs` would yield, and the births. Each run comes with its generation.
+pub(crate) fn merge<'a>(runs: impl Iterator<Item = (&'a Run, u64)>, mut take: impl FnMut(Entry, u32)) {
+    let source = |(run, generation)| Source {
+        run,
+        generation,
+        next_block: 0,
+        predicate: Id::MIN,
+        unpacked: Vec::new(),
+        merged: 0,
+    };
+    let (mut sources, mut entries, mut all) = (Vec::from_iter(runs.map(source)), Vec::new(), Vec::new());
+    loop {
+        sources.retain_mut(|source| source.refill(&mut entries));
+        let ends = sources.iter().filter_map(|it| Some((it.predicate, it.unpacked.last()?.triple())));
+        let Some((predicate, last)) = ends.min() else { return };
+        all.clear();
+        for source in sources.iter_mut().filter(|source| source.predicate == predicate) {
+            let left = &source.unpacked[source.merged..];
+            let due = left.partition_point(|born| born.triple() <= last);
+            all.extend_from_slice(&left[..due]);
+            source.merged += due;
+        }
+        all.sort_by_key(|born| born.triple());
+        for same in all.chunk_by(|a, b| a.triple() == b.triple()) {
+            let (mut entry, mut birth) = same[0].split(predicate);
+            for (newer, own) in same[1..].iter().map(|born| born.split(predicate)) {
+                birth = if own == NONE && needs_birth(newer) { birth } else { own };
+                entry = entry.overridden_by(newer);
+            }
+            take(entry, birth);
+        }
+    }
+}

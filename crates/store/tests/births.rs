@@ -1,0 +1,57 @@
+//! Births come through any merging of segments unchanged.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use proptest::{
+    collection::{btree_map, vec},
+    prelude::*,
+    sample::select,
+};
+use tessera_store::{Births, Entry, Flags, Id, Order, Partition, Segment};
+
+/// A triple's flags and birth, if it is live.
+type Model = BTreeMap<Entry, (Flags, u32)>;
+
+fn triple(number: u64) -> Entry {
+    Entry::new(Id::from_bits(number % 2), Id::from_bits(number / 10), Id::from_bits(number % 10))
+}
+
+/// Applies `changes` to the model, and returns the segment that says the same.
+fn segment(model: &mut Model, changes: BTreeMap<Entry, Flags>, generation: u32) -> Arc<Segment> {
+    let entries = changes.into_iter().map(|(triple, flags)| {
+        let old = model.remove(&triple);
+        let (flags, birth) = old.map_or((flags, generation), |(old, birth)| (old | flags, birth));
+        model.extend(flags.is_live().then_some((triple, (flags, birth))));
+        triple.with(flags | old.map_or(Flags::NONE, |_| Flags::AMENDS))
+    });
+    Arc::new(Segment { by_subject: entries.collect(), generation: generation.into(), ..Segment::default() })
+}
+
+fn changes() -> impl Strategy<Value = BTreeMap<Entry, Flags>> {
+    let flags = select(vec![Flags::NONE, Flags::NONE, Flags::DIRECT, Flags::ASSERTED, Flags::RETIRED]);
+    btree_map((0..9000_u64).prop_map(triple), flags, 0..6000)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    #[test]
+    fn births_agree_with_a_map(
+        steps in vec((changes(), select(vec![1, 3, 1 << 28]), 0..4_usize), 1..8),
+    ) {
+        let (mut model, mut segments, mut generation) = (Model::new(), Vec::new(), 0);
+        for (changes, rounds, merged) in steps {
+            generation += rounds;
+            let newest = segment(&mut model, changes, generation);
+            let range = segments.len().saturating_sub(merged)..;
+            let merged = Segment::merge(&segments[range.clone()], u64::MAX, "".as_ref());
+            segments.splice(range, [Arc::new(merged), newest]);
+        }
+        let partition = Partition { index: 0, segments };
+        let mut births = Births::new(&partition, Order::BySubject);
+        for triple in (0..9000).map(triple) {
+            let expected = model.get(&triple).filter(|(flags, _)| !flags.has(Flags::ASSERTED));
+            prop_assert_eq!(births.get(triple), expected.map(|&(_, birth)| birth));
+        }
+    }
+}
