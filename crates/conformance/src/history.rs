@@ -57,7 +57,7 @@ impl History {
             Vec::from_iter(triples[..drawn].iter().map(row))
         };
         let (replaces, rows) = match rng.usize(..10) {
-            0 | 1 if count > 0 => {
+            0 if count > 0 => {
                 let number = rng.usize(..count);
                 batches[number].is_withdrawn = true;
                 return number;
@@ -86,17 +86,30 @@ impl History {
                     rows.extend(next.map(|next| (Action::Add, next, triple.clone())));
                     rows.push((Action::Delete, graph, triple));
                 }
-                // A patch may also delete what is not there, and clear a graph on its way.
-                for action in [Action::Delete, Action::Delete, Action::Clear] {
-                    let row = additions(rng, graphs, 1).pop();
-                    rows.extend(row.map(|(_, graph, triple)| (action, graph, triple)));
-                }
                 rng.shuffle(&mut rows);
                 (None, rows)
             }
         };
         batches.push(Batch { replaces, rows, is_withdrawn: false });
         count
+    }
+
+    /// The same with more withdrawals. Its patches may also delete what is not there, and clear a graph on their way.
+    pub fn harder_step(&mut self) {
+        let count = self.batches.len();
+        if count > 0 && self.rng.usize(..8) == 0 {
+            self.batches[self.rng.usize(..count)].is_withdrawn = true;
+        } else if self.step() == count && self.batches[count].rows.iter().any(|row| row.0 == Action::Delete) {
+            let Self { batches, triples, graphs, rng, .. } = self;
+            let rows = &mut batches[count].rows;
+            for action in [Action::Delete, Action::Delete, Action::Clear] {
+                let (graph, triple) =
+                    (&graphs[rng.usize(..graphs.len())], &triples[rng.usize(..triples.len())]);
+                if rng.bool() {
+                    rows.insert(rng.usize(..=rows.len()), (action, graph.clone(), triple.clone()));
+                }
+            }
+        }
     }
 
     /// Saves a batch that adds every triple to some graph. Returns its number.

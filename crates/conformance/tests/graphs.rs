@@ -50,7 +50,7 @@ fn check_history(case: &Case) -> Result<(), String> {
         match night {
             0 if rng.bool() => _ = history.add_all(),
             _ if rng.bool() => _ = history.delete_some(),
-            _ => (0..rng.usize(1..4)).for_each(|_| _ = history.step()),
+            _ => (0..rng.usize(1..4)).for_each(|_| history.harder_step()),
         }
         if rng.u8(..20) == 0 {
             history.start_over();
@@ -154,7 +154,7 @@ fn withdrawing_a_batch_leaves_what_the_others_assert() {
         let (mut history, mut rng) = (History::new(triples.collect(), seed), Rng::with_seed(!seed));
         let mut closure = Checkpoint::empty(3);
         for night in 0..25 {
-            (0..rng.usize(1..5)).for_each(|_| _ = history.step());
+            (0..rng.usize(1..5)).for_each(|_| history.harder_step());
             closure = setting.run_feeds(&rules, &closure, &[history.feed()]).unwrap().pop().unwrap();
             merge_some_segments(&mut closure, &mut rng);
             assert_eq!(dataset(&closure), history.replay(), "seed {seed}, night {night}");

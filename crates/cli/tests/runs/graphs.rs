@@ -23,8 +23,6 @@ impl Site {
     /// Saves or withdraws the batch that a step of a history has changed.
     fn take_step(&self, history: &mut History) {
         let number = history.step();
-        // RDF Patch cannot clear a graph.
-        history.batches[number].rows.retain(|(action, ..)| *action != Action::Clear);
         let Batch { replaces, rows, is_withdrawn } = &history.batches[number];
         if *is_withdrawn {
             return drop(self.ask("DELETE", &format!("/batches/{}", id(number)), &[]));
@@ -90,7 +88,8 @@ fn thirty_nights_come_out_as_their_replay() {
 
     let mut losses = Vec::new();
     for night in 0..30 {
-        let before = union(&history.replay());
+        let withdrawals = |history: &History| history.batches.iter().filter(|it| it.is_withdrawn).count();
+        let (before, withdrawals_before) = (union(&history.replay()), withdrawals(&history));
         (0..1 + night % 2).for_each(|_| site.take_step(&mut history));
         let run = site.start_run(false);
         if night % 10 == 9 {
@@ -109,7 +108,7 @@ fn thirty_nights_come_out_as_their_replay() {
                 night == 0 || (report.rebuild, has_retired) == (false, is_lost),
                 "night {night}: {report:?}"
             );
-            losses.push(report.rebuild || has_retired);
+            losses.push(report.rebuild || has_retired || withdrawals(&history) > withdrawals_before);
         }
         let mut sizes = BTreeMap::new();
         history.replay().into_iter().for_each(|(graph, _)| *sizes.entry(graph).or_default() += 1);
