@@ -8,12 +8,13 @@ use tessera_store::{Entry, Flags, Id, Order, Partition, QuadReader, Run, RunWrit
 use super::{CERTAIN, LOST, terms};
 use crate::{
     candidates::{CandidateOutbox, Candidates},
-    exchange::{Address, Channel, Exchange, Inbox, Outbox},
+    exchange::{Address, Channel, Delivery, Exchange, Inbox, Outbox},
+    job::Job,
     leapfrog::for_each_key,
     load::{assert_triple, for_each_numbered},
     numbering::Numbered,
     statistics::Statistics,
-    store::{Age, Store, made_in},
+    store::{Age, SPILLED_BYTES_MIN, Store, made_in},
 };
 
 /// Terms whose asserted triples, or whose aliases, are wanted.
@@ -42,21 +43,33 @@ pub(crate) fn reassert(
     let of_partition = |stored: &Partition| {
         let segments = made_in(stored, from + 1..);
         let bytes = stored.segments.iter().map(|segment| segment.by_subject.len()).sum::<u64>();
-        let scratch = (bytes > exchange.budget.sorted_entries as u64).then_some(&*store.job.tuning.scratch);
-        let [mut written, mut added] = [(); 2].map(|()| RunWriter::new(scratch));
-        let (subjects, mut entries) = (take_subjects(&mut inbox, stored, &everywhere), Vec::new());
-        for_each_key(&mut stored.reader(Order::BySubject), Span::FACTS, &subjects, |reader, _, mut span| {
-            while reader.read(&mut span, &mut entries) {
-                statistics.work += entries.len() as u64;
-                let hidden =
-                    entries.iter().filter(|entry| entry.flags().has(Flags::ASSERTED | Flags::RETIRED));
-                hidden.for_each(|entry| written.push(entry.bare()));
-            }
-        });
+        let room_bytes = SPILLED_BYTES_MIN.max(exchange.budget.sorted_entries as u64);
+        let writer = || RunWriter::new((bytes > room_bytes).then_some(&*store.job.tuning.scratch));
+        let (mut runs, mut entries) = (Vec::new(), Vec::new());
+        for subjects in take_subjects(&mut inbox, stored, &everywhere, store.job) {
+            let mut written = writer();
+            for_each_key(
+                &mut stored.reader(Order::BySubject),
+                Span::FACTS,
+                &subjects,
+                |reader, _, mut span| {
+                    while reader.read(&mut span, &mut entries) {
+                        statistics.work += entries.len() as u64;
+                        let hidden = entries
+                            .iter()
+                            .filter(|entry| entry.flags().has(Flags::ASSERTED | Flags::RETIRED));
+                        hidden.for_each(|entry| written.push(entry.bare()));
+                    }
+                },
+            );
+            runs.push(written.finish());
+        }
+        let mut added = writer();
         let (mut quads, mut last) = (QuadReader::new(segments.iter().map(|segment| &segment.quads)), None);
         let triples = quads.within(Span::ALL).map(|quad| quad.triple);
         triples.filter(|&it| last.replace(it) != Some(it)).for_each(|it| added.push(it));
-        [written.finish(), added.finish()]
+        runs.push(added.finish());
+        runs
     };
     let triples = Vec::from_iter(store.stored().map(of_partition));
     let triples = Vec::from_iter(triples.iter().map(|runs| &runs[..]));
@@ -87,32 +100,41 @@ fn find_subjects(from: u64, store: &Store, exchange: &mut Exchange) -> Inbox {
         false => outbox.push(exchange, term.partition(), term),
     };
     for past in store.view(from, store.generation).stored() {
-        let subjects = take_subjects(&mut inbox, past, &everywhere);
-        subjects.iter().filter(|subject| subject.partition() == past.index).for_each(|&it| send(it));
-        for_each_key(
-            &mut past.reader(Order::ByObject),
-            Span::predicate(Id::ALIAS_OF),
-            &subjects,
-            |reader, _, span| {
-                reader.for_each(span, |alias| {
-                    if alias.is_live() {
-                        send(alias.value())
-                    }
-                });
-            },
-        );
+        for subjects in take_subjects(&mut inbox, past, &everywhere, store.job) {
+            subjects.iter().filter(|subject| subject.partition() == past.index).for_each(|&it| send(it));
+            for_each_key(
+                &mut past.reader(Order::ByObject),
+                Span::predicate(Id::ALIAS_OF),
+                &subjects,
+                |reader, _, span| {
+                    reader.for_each(span, |alias| {
+                        if alias.is_live() {
+                            send(alias.value())
+                        }
+                    });
+                },
+            );
+        }
     }
     outbox.flush(exchange);
     exchange.receive_all()
 }
 
-/// Those for one partition and those for all, sorted.
-fn take_subjects(inbox: &mut Inbox, stored: &Partition, everywhere: &[Id]) -> Vec<Id> {
-    let mut subjects = inbox.take_items(SUBJECTS, Address::Partition(stored.index));
-    subjects.extend(everywhere);
-    subjects.sort_unstable();
-    subjects.dedup();
-    subjects
+/// Those for one partition and those for all, in sorted portions that fit the memory. A term may be in several.
+fn take_subjects(
+    inbox: &mut Inbox,
+    stored: &Partition,
+    everywhere: &[Id],
+    job: &Job,
+) -> impl Iterator<Item = Vec<Id>> + use<> {
+    let own = inbox.take(SUBJECTS, Address::Partition(stored.index)).into_iter().flat_map(Delivery::open);
+    let (mut all, room) = (Vec::from(everywhere).into_iter().chain(own), job.budget().sorted_entries.max(2));
+    std::iter::from_fn(move || {
+        let mut subjects = Vec::from_iter(all.by_ref().take(room));
+        subjects.sort_unstable();
+        subjects.dedup();
+        (!subjects.is_empty()).then_some(subjects)
+    })
 }
 
 /// Has `send` make candidates of the `triples` of each of this worker's partitions, given their terms' representatives.

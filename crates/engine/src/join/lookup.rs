@@ -329,7 +329,14 @@ impl<'a> Lookup<'a> {
             &keys,
             |reader, _, mut span| {
                 while reader.read(&mut span, &mut self.buffer) {
-                    self.prefetched.extend(self.buffer.iter().filter(|entry| entry.is_live()));
+                    for &entry in self.buffer.iter().filter(|entry| entry.is_live()) {
+                        self.prefetched.push(entry);
+                        if probe.ignores_value
+                            && (probe.born_before.is_none() || entry.flags().has(Flags::ASSERTED))
+                        {
+                            return;
+                        }
+                    }
                 }
             },
         );

@@ -213,6 +213,7 @@ impl Compiler<'_> {
             flags,
             born_before: self.variant.born_before.filter(|_| age != Age::Doomed),
             allowed,
+            ignores_value: false,
             is_factor: false,
             is_set: false,
             gathers: false,
@@ -281,6 +282,9 @@ fn mark_needs(steps: &mut [Step], concluded: Registers, instance: &Instance) -> 
         let mut later = needed[step.next].clone();
         if let Action::Branch { steps, .. } = &step.action {
             steps.iter().for_each(|&branch| later.extend(&needed[branch]));
+        }
+        if let Action::Lookup(probe) = &mut step.action {
+            probe.ignores_value = !probe.checked[2] && !later.contains(&probe.registers[2]);
         }
         later.retain(|register| !writes.contains(register));
         for register in reads.into_iter().chain(later) {

@@ -38,6 +38,8 @@ pub(crate) struct Probe {
     pub born_before: Option<Register>,
     /// The values that the rule's table allows.
     pub allowed: Option<Rc<Index>>,
+    /// Whether nothing uses the value, so that one entry does for each predicate and key.
+    pub ignores_value: bool,
     /// Whether its values go only to the plan's [factor](Plan::factor), so that they are taken as one set.
     pub is_factor: bool,
     /// The same for the plan's [set variable](Plan::set).
