@@ -98,9 +98,17 @@ impl Catalog {
         self.files.iter().filter(move |(_, file)| file.holders.contains(&node)).map(|(id, file)| (*id, file))
     }
 
-    /// How many files have too few copies on nodes that are up.
+    /// How many files have too few copies on nodes that are up. A segment that only earlier versions have, and only on nodes
+    /// that are gone, does not count: it is kept in case they return, but there is nothing to repair or to wait for.
     pub fn under_replicated(&self) -> usize {
-        self.files.values().filter(|file| !self.has_copies(file)).count()
+        let checkpoint = self.run.as_ref().and_then(|run| run.closure.as_ref());
+        let is_written_off = |id: &FileId, file: &File| {
+            let Content::Segment { layout, partition } = file.content else { return false };
+            let mut current = self.closures.values().next_back().into_iter().chain(checkpoint);
+            self.is_any_lost(&[*id])
+                && !current.any(|it| it.layout == layout && it.partitions[partition as usize].contains(id))
+        };
+        self.files.iter().filter(|(id, file)| !self.has_copies(file) && !is_written_off(id, file)).count()
     }
 
     /// How many of the chunks that a node came back without are still to be copied again, there or elsewhere.

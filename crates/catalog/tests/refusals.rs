@@ -362,6 +362,7 @@ fn an_earlier_version_is_kept_while_its_holders_may_return() {
     catalog.apply(&checkpoint_of(attempt, true, &[2, 4])).unwrap();
     catalog.apply(&Publish { attempt, triples: 9, details: String::new(), at_ms: 0 }).unwrap();
     assert!(catalog.closures.keys().eq(&[1, 2]));
+    assert_eq!(catalog.under_replicated(), 1, "the chunk counts, but not the segment of the earlier version");
 
     let lost = |node| Lost { holder: holder(node), files: vec![file(ATTEMPT.0)] };
     for commands in [vec![Drain { node: NodeId(0), draining: true }], vec![lost(0), lost(1)]] {
