@@ -44,7 +44,17 @@ And replaced files stayed for ten seconds, in which a node merges gigabytes.
 Now a merge that would leave over an eighth of a partition behind is split where the older version ends, and files stay for two seconds. In a model of 30
 nights with three kept versions (the test in `run/merge/choice.rs`), all versions together took at most 1.09 times the latest, against 1.99 before.
 The price is a stack of up to 7 segments instead of 5, for a night or two. A sixteenth gave 1.04, and stacks that were half a segment taller on average.
-**Thirty nights on real disks have not been measured**, and the model leaves out the merge under way.
+
+Three nodes of one worker then took 30 nights in a row on 6 million triples, once, on a busy machine. All their files at the fullest of each night, over the latest version and the batches:
+
+| | the worst night | nights over 1.3 | median night, s | the slowest, s |
+|---|---|---|---|---|
+| 0.1 | 1.87 | 19 | 1.47 | 2.28 |
+| now | **1.63** | 8 | 1.06 | 1.73 |
+
+**That misses 1.3.** Outside two spells of four nights it is 1.07 to 1.26. We take those spells for merges of most of the closure, which at this size is rewritten within the
+two seconds that replaced files stay. A large closure is not, but none has been measured. To wait for collection between merges would bound it at any size, and
+would leave the night after a rebuild with unmerged stacks for half a minute longer.
 
 A node also records all its small merges with one command. At 200 machines a night's 3,200 merges took 32 s at the permitted hundred a second, and every
 node applied 6,400 commands meanwhile. It is now 400. We suspect those commands in the p99 of 341 ms that queries had just after the nights on 120 machines,
