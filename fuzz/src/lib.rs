@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tessera_rdf::{Format, Kind, parse_document};
-use tessera_store::{Dictionary, Entry, Flags, Id, Quad, QuadRun, Reader, Segment, Span, Stamp};
+use tessera_store::{Change, Dictionary, Entry, Flags, Id, Quad, QuadRun, Reader, Segment, Span, Stamp};
 
 /// A small graph with many sorts of term, as the one segment of partition 0.
 pub fn segment(compress: bool) -> Segment {
@@ -17,9 +17,16 @@ pub fn segment(compress: bool) -> Segment {
     };
     let dictionary = Dictionary::new(0, &terms, compress);
     let predicates = Reader::new([&run([1, 0, 2])]).predicates(Span::ALL);
-    let quad = |id| Quad { triple: Entry::new(id, id, id), graph: id, stamp: Stamp::HELD };
+    let quad = |id| Quad { triple: Entry::new(id, id, id), graph: id, stamp: Stamp::new(1, Change::Added) };
     let quads = QuadRun::of_sorted(predicates.into_iter().map(quad), None);
-    Segment { by_subject: run([1, 0, 2]), by_object: run([1, 2, 0]), dictionary, quads, generation: 1, retracts: false }
+    Segment {
+        by_subject: run([1, 0, 2]),
+        by_object: run([1, 2, 0]),
+        dictionary,
+        quads,
+        generation: 1,
+        retracts: false,
+    }
 }
 
 /// Overwrites bytes of a sound file, each named by two bytes of position and one of value. Unlike
