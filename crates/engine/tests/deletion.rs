@@ -15,12 +15,16 @@ fn extend(closure: Closure, chunk: Chunk) -> Result<(Closure, Statistics), Error
     Ok((closure.extend(&owl_horst(), 3, Tuning::default(), input, report)?, all))
 }
 
+fn deletion_of(text: &str) -> Chunk {
+    let mut patch = ChunkBuilder::default();
+    turtle([text.to_owned()]).iter().for_each(|triple| patch.push(Action::Delete, None, triple));
+    patch.finish()
+}
+
 /// Loads both texts, deletes the second, and checks the outcome. Returns what the deletion did.
 fn delete(staying: &str, deleted: &str) -> Result<Statistics, Error> {
     let (closure, _) = extend(Closure::empty(5), turtle([staying, deleted].map(String::from)))?;
-    let mut patch = ChunkBuilder::default();
-    turtle([deleted.to_owned()]).iter().for_each(|triple| patch.push(Action::Delete, None, triple));
-    let (closure, statistics) = extend(closure, patch.finish())?;
+    let (closure, statistics) = extend(closure, deletion_of(deleted))?;
     assert_exact(&closure, &[turtle([staying.to_owned()])], deleted);
     Ok(statistics)
 }
@@ -62,6 +66,8 @@ fn support_that_rests_on_the_suspect_does_not_count() {
     for (staying, deleted) in [
         (format!("{reached} :x :to :x ."), ":x :isA :K ."),
         (format!("{reached} :x :to :y . :y :to :z . :z :to :x, :y ."), ":x :isA :K ."),
+        // Another suspect of the same subject is younger.
+        (format!("{reached} :x :to :x . :hasKind rdfs:subPropertyOf :isA ."), ":x :isA :K ; :hasKind :L ."),
         // The suspect is itself the schema of the rule.
         (":q rdfs:subPropertyOf owl:inverseOf . owl:inverseOf :p :p .".to_owned(), ":p :q owl:inverseOf ."),
         // It makes two terms of the rules the same, whichever of them represents the other.
@@ -69,6 +75,45 @@ fn support_that_rests_on_the_suspect_does_not_count() {
         (format!("{equating} :p rdfs:domain :K . :y :p :x ."), ":x :isA :K ."),
     ] {
         assert!(delete(&staying, deleted).unwrap().retired > 1, "{staying}");
+    }
+}
+
+/// `:x a :B` came along the hierarchy. Were it spared for its later reason, nothing would carry it on to `:C`.
+#[test]
+fn a_triple_that_a_chain_passed_along_is_derived_anew() {
+    let [schema, first, later] =
+        [":A rdfs:subClassOf :B . :B rdfs:subClassOf :C . :p rdfs:domain :B .", ":x a :A .", ":x :p 1 ."]
+            .map(String::from);
+    let (closure, _) = extend(Closure::empty(5), turtle([schema.clone(), first.clone()])).unwrap();
+    let (closure, _) = extend(closure, turtle([later.clone()])).unwrap();
+    let (closure, _) = extend(closure, deletion_of(&first)).unwrap();
+    assert_exact(&closure, &[turtle([schema, later])], &first);
+}
+
+/// Whether a spared triple has a clique among its terms is asked only now and then, so a checkpoint may come in between.
+#[test]
+fn a_clique_splits_whichever_round_the_deletion_ends_or_resumes_in() {
+    for steps in 1..8 {
+        // `:b :key 1` follows after so many steps, and is stored as `:a :key 1`, which is asserted.
+        let inverses = (0..steps).map(|step| format!(":p{step} owl:inverseOf :p{} .", step + 1));
+        let key =
+            format!(":p{steps} a owl:InverseFunctionalProperty . :a :p{steps} :k ; :likes :x, :y, :z .");
+        let path = (0..6).map(|step| format!(":s{step} :to :s{} .", step + 1));
+        let reached = ":K owl:onProperty :to ; owl:allValuesFrom :K .".to_owned();
+        let staying = String::from_iter(inverses.chain(path).chain([key, reached]));
+        for others in ["", ":s0 a :K ."] {
+            let deleted = format!("{} {others}", [":b :p0 :k .", ":k :p0 :b ."][steps % 2]);
+            let (closure, _) = extend(Closure::empty(5), turtle([staying.clone(), deleted.clone()])).unwrap();
+            let (input, mut checkpoints) = (Mutex::new(Some(deletion_of(&deleted))), Vec::new());
+            let keep = |_, _: &[Statistics], checkpoint: &Closure| checkpoints.push(checkpoint.clone());
+            closure
+                .extend(&owl_horst(), 3, Tuning::default(), || Ok(input.lock().unwrap().take()), keep)
+                .unwrap();
+            for checkpoint in checkpoints {
+                let (closure, _) = extend(checkpoint, Chunk::default()).unwrap();
+                assert_exact(&closure, &[turtle([staying.clone()])], &format!("{steps} steps, {deleted}"));
+            }
+        }
     }
 }
 
