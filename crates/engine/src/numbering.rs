@@ -106,7 +106,7 @@ pub(crate) fn number<I: Fn() -> Result<Option<Chunk>, Error>>(
         exchange,
     );
     let mut waiting = Vec::new();
-    while let Some(chunk) = input()? {
+    while let Some(chunk) = input().inspect_err(|_| requests.discard())? {
         waiting.push(request(&mut requests, chunk, &store.layout, exchange));
     }
     requests.flush(exchange);

@@ -48,6 +48,11 @@ impl<T: Item> Outbox<T> {
         (0..self.lists.len()).for_each(|list| self.send(exchange, list, 0));
     }
 
+    /// For a worker that has failed.
+    pub fn discard(&mut self) {
+        self.lists.clear();
+    }
+
     /// Sends a list, and begins the next with `room` for so many items.
     #[cold]
     fn send(&mut self, exchange: &mut Exchange, list: usize, room: usize) {
