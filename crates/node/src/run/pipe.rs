@@ -16,7 +16,7 @@ use crate::Config;
 
 /// The first message to the process: all that it knows of the attempt.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Briefing {
+pub struct AttemptSpec {
     pub config: Config,
     /// What the node can spare for it.
     pub memory_bytes: u64,
@@ -36,7 +36,7 @@ pub struct Briefing {
     pub segments: Vec<Vec<Label>>,
 }
 
-impl Briefing {
+impl AttemptSpec {
     /// The member that the process belongs to.
     pub fn member(&self) -> NodeId {
         self.members[self.process].0

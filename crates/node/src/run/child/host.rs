@@ -20,7 +20,7 @@ use super::parent::Parent;
 use super::writer::{Unwritten, Writer};
 use crate::files::{FileError, FileStore};
 use crate::run::calls::{Fault, fault_of_files};
-use crate::run::pipe::{Briefing, Event};
+use crate::run::pipe::{AttemptSpec, Event};
 
 const UNSAVED_ROUNDS_MAX: u32 = 3;
 
@@ -48,15 +48,14 @@ struct Worker {
 
 impl ClusterHost {
     /// Opens the segments to start with, and starts a writer for each worker.
-    pub fn new(briefing: &Briefing, parent: &Parent, store: &FileStore) -> Result<Self, Fault> {
-        let start =
-            open_segments(briefing, store).map_err(|error| fault_of_files(briefing.member(), &error))?;
+    pub fn new(spec: &AttemptSpec, parent: &Parent, store: &FileStore) -> Result<Self, Fault> {
+        let start = open_segments(spec, store).map_err(|error| fault_of_files(spec.member(), &error))?;
         let worker = |worker| {
-            let writer = Writer::new(briefing, worker, &start, store.clone()).spawn(parent.clone());
+            let writer = Writer::new(spec, worker, &start, store.clone()).spawn(parent.clone());
             Mutex::new(Worker { writer, held_seconds: 0.0 })
         };
-        let workers = (0..briefing.workers).map(worker).collect();
-        let meter = Meter::start(briefing.member(), parent.clone(), store.clone());
+        let workers = (0..spec.workers).map(worker).collect();
+        let meter = Meter::start(spec.member(), parent.clone(), store.clone());
         Ok(Self { parent: parent.clone(), start, input: Mutex::default(), meter, workers })
     }
 
@@ -76,11 +75,11 @@ impl ClusterHost {
 }
 
 /// Each partition's segments. Their tables of contents take long enough to read that all cores should.
-fn open_segments(briefing: &Briefing, store: &FileStore) -> Result<Vec<Vec<Arc<Segment>>>, FileError> {
+fn open_segments(spec: &AttemptSpec, store: &FileStore) -> Result<Vec<Vec<Arc<Segment>>>, FileError> {
     let open = |labels: &[Label]| labels.iter().map(|it| store.open_segment(*it).map(Arc::new)).collect();
     std::thread::scope(|scope| {
         let threads =
-            briefing.segments.iter().map(|labels| (!labels.is_empty()).then(|| scope.spawn(|| open(labels))));
+            spec.segments.iter().map(|labels| (!labels.is_empty()).then(|| scope.spawn(|| open(labels))));
         let threads: Vec<_> = threads.collect();
         let join = |thread: ScopedJoinHandle<_>| thread.join().expect("opening does not panic");
         threads.into_iter().map(|thread| thread.map_or(Ok(Vec::new()), join)).collect()

@@ -22,15 +22,15 @@ use self::parent::Parent;
 pub(super) use self::sockets::PORT_OFFSET;
 use super::calls::{Fault, fault_of_files};
 use super::file_error;
-use super::pipe::{Briefing, Event};
+use super::pipe::{AttemptSpec, Event};
 use crate::files::FileStore;
 
 /// The whole life of `tessera attempt`, which a node starts and talks to over stdin and stdout.
 pub fn reason_for_parent() -> io::Result<()> {
     system::tie_to_parent()?;
-    let (briefing, parent) = Parent::connect()?;
+    let (spec, parent) = Parent::connect()?;
     report_panics(parent.clone());
-    if let Err(fault) = reason(&briefing, &parent) {
+    if let Err(fault) = reason(&spec, &parent) {
         parent.tell(&Event::Failed(fault));
     }
     // Segments may still be on their way to the disk. The node knows when the attempt is over.
@@ -51,19 +51,19 @@ fn report_panics(parent: Parent) {
     }));
 }
 
-fn reason(briefing: &Briefing, parent: &Parent) -> Result<(), Fault> {
-    let config = &briefing.config;
-    let local = |error: io::Error| Fault::Disk(briefing.member(), error.to_string());
+fn reason(spec: &AttemptSpec, parent: &Parent) -> Result<(), Fault> {
+    let config = &spec.config;
+    let local = |error: io::Error| Fault::Disk(spec.member(), error.to_string());
     let store = FileStore::open(&config.data, config.disk_reserve_bytes).map_err(local)?;
     let network = Network::new(config.secret().map_err(local)?.as_ref());
     let job = Job {
-        rules: RuleSet::parse(&briefing.rules).map_err(|error| Fault::Stopped(error.to_string()))?,
-        start: briefing.start.clone(),
-        first_round: briefing.first_round,
-        workers: briefing.workers,
-        owners: briefing.owners.clone(),
+        rules: RuleSet::parse(&spec.rules).map_err(|error| Fault::Stopped(error.to_string()))?,
+        start: spec.start.clone(),
+        first_round: spec.first_round,
+        workers: spec.workers,
+        owners: spec.owners.clone(),
         tuning: Tuning {
-            memory_bytes: Some(briefing.memory_bytes),
+            memory_bytes: Some(spec.memory_bytes),
             scratch: config.data.clone(),
             ..Tuning::default()
         },
@@ -72,16 +72,16 @@ fn reason(briefing: &Briefing, parent: &Parent) -> Result<(), Fault> {
         // Either may fail while the other still waits, so a failure is told at once.
         let told = |fault: &Fault| parent.tell(&Event::Failed(fault.clone()));
         let network = &network;
-        let sockets = scope.spawn(move || sockets::connect(briefing, network, parent).inspect_err(told));
+        let sockets = scope.spawn(move || sockets::connect(spec, network, parent).inspect_err(told));
         parent.wait_to_begin();
-        let host = ClusterHost::new(briefing, parent, &store).inspect_err(told);
+        let host = ClusterHost::new(spec, parent, &store).inspect_err(told);
         (sockets.join().expect("connecting does not panic"), host)
     });
     let (sockets, host) = (sockets?, host?);
 
-    parent.tell(&Event::Reached(briefing.first_round));
+    parent.tell(&Event::Reached(spec.first_round));
     tessera_engine::run(&job, &host, sockets).map_err(|error| match error {
-        tessera_engine::Error::Store(error) => fault_of_files(briefing.member(), &file_error(&store, &error)),
+        tessera_engine::Error::Store(error) => fault_of_files(spec.member(), &file_error(&store, &error)),
         tessera_engine::Error::NeedsRebuild => Fault::NeedsRebuild,
         other => Fault::Stopped(other.to_string()),
     })

@@ -13,7 +13,7 @@ use tessera_engine::Feed;
 use tessera_store::disk;
 
 use crate::run::calls::Fault;
-use crate::run::pipe::{self, Briefing, Event, Order};
+use crate::run::pipe::{self, AttemptSpec, Event, Order};
 
 /// The node, as any thread may talk to it.
 #[derive(Clone)]
@@ -38,19 +38,19 @@ struct Heard {
 }
 
 impl Parent {
-    /// Reads the briefing, and starts listening and showing signs of life, for as long as the disk does.
-    pub fn connect() -> io::Result<(Briefing, Self)> {
-        let briefing: Briefing = pipe::read(&mut io::stdin())?;
+    /// Reads the spec, and starts listening and showing signs of life, for as long as the disk does.
+    pub fn connect() -> io::Result<(AttemptSpec, Self)> {
+        let spec: AttemptSpec = pipe::read(&mut io::stdin())?;
         let parent = Self(Arc::new(Shared {
             // The standard library's stdout would cut messages at every newline byte.
             events: Mutex::new(io::stdout().as_fd().try_clone_to_owned()?.into()),
-            heard: Mutex::new(Heard { first_unsaved_round: briefing.first_round, ..Heard::default() }),
+            heard: Mutex::new(Heard { first_unsaved_round: spec.first_round, ..Heard::default() }),
             news: Condvar::new(),
             turn_bytes: Mutex::new(0),
         }));
         let (listener, beater) = (parent.clone(), parent.clone());
         thread::spawn(move || listener.listen());
-        let member = briefing.member();
+        let member = spec.member();
         thread::spawn(move || {
             while !disk::hangs() {
                 beater.tell(&Event::Alive);
@@ -59,7 +59,7 @@ impl Parent {
             beater.tell(&Event::Failed(Fault::Disk(member, "it hangs".into())));
         });
         parent.tell(&Event::TurnWanted);
-        Ok((briefing, parent))
+        Ok((spec, parent))
     }
 
     pub fn tell(&self, event: &Event) {

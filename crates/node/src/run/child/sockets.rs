@@ -16,7 +16,7 @@ use tessera_peer::{BlockingStream, Network, Unauthenticated, offset_port};
 
 use super::parent::Parent;
 use crate::run::calls::Fault;
-use crate::run::pipe::Briefing;
+use crate::run::pipe::AttemptSpec;
 
 pub const PORT_OFFSET: u16 = 2;
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(10);
@@ -34,27 +34,26 @@ pub struct Link(BlockingStream, Parent);
 type Name = (u64, usize);
 
 /// A run that adds to a closure has many small exchanges. One that builds it has large ones, which should cross only once.
-fn grid(briefing: &Briefing) -> Grid {
-    let processes = briefing.members.len();
-    let is_worth_it = processes >= briefing.config.grid_from && briefing.start.generation > 0;
+fn grid(spec: &AttemptSpec) -> Grid {
+    let processes = spec.members.len();
+    let is_worth_it = processes >= spec.config.grid_from && spec.start.generation > 0;
     if is_worth_it { Grid::square(processes) } else { Grid::one_column(processes) }
 }
 
 /// A link to every neighbour. Each process dials those before it.
-pub fn connect(briefing: &Briefing, network: &Network, parent: &Parent) -> Result<Peers<Link>, Fault> {
-    let (process, grid) = (briefing.process, grid(briefing));
-    let (me, deadline) = ((briefing.attempt.0, process), Instant::now() + CONNECT_TIME_MAX);
+pub fn connect(spec: &AttemptSpec, network: &Network, parent: &Parent) -> Result<Peers<Link>, Fault> {
+    let (process, grid) = (spec.process, grid(spec));
+    let (me, deadline) = ((spec.attempt.0, process), Instant::now() + CONNECT_TIME_MAX);
     let (found, arrivals) = mpsc::channel();
-    if process + 1 < briefing.members.len() {
-        let listener = retry(deadline, |_| listen(&briefing.config.listen))
+    if process + 1 < spec.members.len() {
+        let listener = retry(deadline, |_| listen(&spec.config.listen))
             .map_err(|error| Fault::Crashed(format!("cannot listen for the dataflow: {error}")))?;
         let (network, found) = (network.clone(), found.clone());
         thread::spawn(move || accept(&listener, &network, me, &found));
     }
     let neighbours = Vec::from_iter(grid.neighbours(process));
     for &neighbour in neighbours.iter().filter(|(_, other)| *other < process) {
-        let (network, found, address) =
-            (network.clone(), found.clone(), briefing.members[neighbour.1].1.clone());
+        let (network, found, address) = (network.clone(), found.clone(), spec.members[neighbour.1].1.clone());
         thread::spawn(move || {
             let link =
                 retry(deadline, |waited| dial(&address, &network, me, neighbour, DIAL_TIME_MIN.max(waited)));
@@ -65,7 +64,7 @@ pub fn connect(briefing: &Briefing, network: &Network, parent: &Parent) -> Resul
     let mut sockets = BTreeMap::new();
     while let Some((_, missing)) = neighbours.iter().find(|it| !sockets.contains_key(*it)) {
         let arrival = arrivals.recv_timeout(deadline.saturating_duration_since(Instant::now()));
-        let (neighbour, link) = arrival.map_err(|_| Fault::Unreachable(briefing.members[*missing].0))?;
+        let (neighbour, link) = arrival.map_err(|_| Fault::Unreachable(spec.members[*missing].0))?;
         sockets.insert(neighbour, Link(link, parent.clone()));
     }
     Ok(Peers { process, grid, sockets })

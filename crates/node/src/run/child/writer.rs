@@ -16,7 +16,7 @@ use tessera_store::{Entry, Id, Order, Partition, Segment, Span, guarded};
 use super::parent::Parent;
 use crate::files::{FileError, FileStore};
 use crate::run::calls::{RoundState, fault_of_files};
-use crate::run::pipe::{Briefing, Event, Written};
+use crate::run::pipe::{AttemptSpec, Event, Written};
 use crate::run::{file_error, stage};
 
 /// A worker's state after a round, on its way to the disk.
@@ -54,19 +54,19 @@ impl Filed {
 
 impl Writer {
     /// For this process's `worker`, whose partitions begin as in `start`.
-    pub fn new(briefing: &Briefing, worker: usize, start: &[Vec<Arc<Segment>>], store: FileStore) -> Self {
-        let owner = briefing.process * briefing.workers + worker;
+    pub fn new(spec: &AttemptSpec, worker: usize, start: &[Vec<Arc<Segment>>], store: FileStore) -> Self {
+        let owner = spec.process * spec.workers + worker;
         let filed = |partition: usize| {
-            let files = start[partition].iter().zip(&briefing.segments[partition]);
+            let files = start[partition].iter().zip(&spec.segments[partition]);
             files.map(|(segment, &label)| Filed { segment: Arc::downgrade(segment), label }).collect()
         };
-        let owned = (0..briefing.owners.len()).filter(|partition| briefing.owners[*partition] == owner);
+        let owned = (0..spec.owners.len()).filter(|partition| spec.owners[*partition] == owner);
         Self {
-            member: briefing.member(),
+            member: spec.member(),
             worker,
             store,
-            next_file: FileId { job: briefing.attempt, number: owner as u64 },
-            all_workers: (briefing.members.len() * briefing.workers) as u64,
+            next_file: FileId { job: spec.attempt, number: owner as u64 },
+            all_workers: (spec.members.len() * spec.workers) as u64,
             header: Vec::new(),
             partitions: owned.map(|partition| (partition, filed(partition))).collect(),
         }

@@ -4,11 +4,11 @@
 //! the node runs a reasoning process, feeds it, and copies what it writes. A node whose copy is stale may
 //! go on for a while, but the catalog refuses all that comes of it.
 
-mod briefing;
 mod growth;
 mod links;
 mod process;
 mod saving;
+mod spec;
 mod supply;
 
 use std::convert::Infallible;
@@ -70,7 +70,7 @@ pub async fn take_part(node: Arc<Node>) {
         let Ok(catalog) = catalogs.wait_for(is_new).await.map(|catalog| catalog.clone()) else { return };
         let attempt = catalog.attempt().expect("it was waited for").id;
         last = Some(attempt);
-        let placement = catalog.layouts[&briefing::start(&catalog).layout].clone();
+        let placement = catalog.layouts[&spec::start(&catalog).layout].clone();
         let (orders, pending) = mpsc::unbounded_channel();
         let pace = Mutex::new(Pace { round: None, since: Instant::now(), start_seconds: 0.0 });
         let measurement = watch::Sender::default();
@@ -110,8 +110,8 @@ impl Member {
         process: &mut Option<Process>,
         orders: mpsc::UnboundedReceiver<Order>,
     ) -> Result<Infallible, Fault> {
-        let briefing = briefing::prepare(&self.node, &self.catalog, self.id)?;
-        if briefing.first_round > 0 {
+        let spec = spec::prepare(&self.node, &self.catalog, self.id)?;
+        if spec.first_round > 0 {
             failpoint("attempt-resuming");
         }
         let (feeds, feeds_wanted) = mpsc::unbounded_channel();
@@ -134,11 +134,11 @@ impl Member {
         };
         let process = process.insert(Process::start().map_err(|error| Fault::Crashed(error.to_string()))?);
         tokio::try_join!(
-            process.converse(&briefing, orders, on_event),
+            process.converse(&spec, orders, on_event),
             self.fetch_segments(),
             self.supply_chunks(feeds_wanted, chunks_wanted),
             self.supply_turns(turns_wanted),
-            self.save_rounds(briefing.workers, unsaved),
+            self.save_rounds(spec.workers, unsaved),
             self.follow_checkpoints(),
             self.watch_links(),
             self.keep_reporting_growth(),

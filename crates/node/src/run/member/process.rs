@@ -11,7 +11,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::timeout;
 
 use crate::run::calls::Fault;
-use crate::run::pipe::{self, Briefing, Event, Order};
+use crate::run::pipe::{self, AttemptSpec, Event, Order};
 
 /// A process shows signs of life twice a second, from a thread that does nothing else.
 const SILENCE_MAX: Duration = Duration::from_secs(5);
@@ -29,17 +29,17 @@ impl Process {
         command.kill_on_drop(true).spawn().map(Self)
     }
 
-    /// Passes on the briefing and the orders, and hands each event to `on_event`, until something fails.
+    /// Passes on the spec and the orders, and hands each event to `on_event`, until something fails.
     pub async fn converse(
         &mut self,
-        briefing: &Briefing,
+        spec: &AttemptSpec,
         mut orders: UnboundedReceiver<Order>,
         mut on_event: impl FnMut(Event) -> Result<(), Fault>,
     ) -> Result<Infallible, Fault> {
         let stdin = self.0.stdin.as_mut().expect("it is piped");
         let mut stdout = BufReader::new(self.0.stdout.as_mut().expect("it is piped"));
         let speak = async {
-            let mut message = Some(pipe::frame(briefing));
+            let mut message = Some(pipe::frame(spec));
             while let Some(frame) = message
                 && stdin.write_all(&frame).await.is_ok()
             {

@@ -6,7 +6,7 @@ use tessera_engine::Feed;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Member, briefing};
+use super::{Member, spec};
 use crate::run::calls::{Fault, NextShare, Share, fault_of_files};
 use crate::run::pipe::Order;
 
@@ -26,7 +26,7 @@ impl Member {
 
     /// `wanted` is asked about this node's position among a partition's homes.
     async fn fetch_partitions(&self, wanted: fn(usize) -> bool) -> Result<(), Fault> {
-        let partitions = briefing::start(&self.catalog).partitions.iter().zip(&self.placement.homes);
+        let partitions = spec::start(&self.catalog).partitions.iter().zip(&self.placement.homes);
         let partitions =
             partitions.filter(|(_, homes)| homes.iter().position(|it| *it == self.id).is_some_and(wanted));
         let ids: Vec<FileId> = partitions.flat_map(|(segments, _)| segments).copied().collect();

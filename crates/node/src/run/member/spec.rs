@@ -1,6 +1,6 @@
-//! From the catalog's record of an attempt to the briefing for one member's process.
+//! From the catalog's record of an attempt to the spec for one member's process.
 //!
-//! Invariant: only what cannot change during the attempt goes in, so members agree on the briefing even if
+//! Invariant: only what cannot change during the attempt goes in, so members agree on the spec even if
 //! their copies of the catalog are of different ages.
 
 use std::collections::BTreeMap;
@@ -11,14 +11,14 @@ use tessera_failpoints::planted;
 
 use crate::Node;
 use crate::run::calls::Fault;
-use crate::run::pipe::Briefing;
+use crate::run::pipe::AttemptSpec;
 
 /// What the open attempt starts from.
 pub fn start(catalog: &Catalog) -> &Closure {
     catalog.run.as_ref().and_then(|run| run.closure.as_deref()).expect("an attempt has a closure")
 }
 
-pub fn prepare(node: &Node, catalog: &Catalog, member: NodeId) -> Result<Briefing, Fault> {
+pub fn prepare(node: &Node, catalog: &Catalog, member: NodeId) -> Result<AttemptSpec, Fault> {
     let (attempt, closure) = (catalog.attempt().expect("an attempt is open"), start(catalog));
     let homes = &catalog.layouts[&closure.layout].homes;
     let process_of = |node| attempt.participants.binary_search(&node).expect("every home takes part");
@@ -39,7 +39,7 @@ pub fn prepare(node: &Node, catalog: &Catalog, member: NodeId) -> Result<Briefin
         header => postcard::from_bytes(header).map_err(|error| Fault::Stopped(error.to_string()))?,
     };
     start.fixpoint |= planted("resume-without-delta");
-    Ok(Briefing {
+    Ok(AttemptSpec {
         config: node.config.clone(),
         memory_bytes: node.config.memory().reasoning_beside(node.reads.audits_under_way()),
         attempt: attempt.id,
