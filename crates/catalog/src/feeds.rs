@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tessera_api::{BatchKind, Source};
 
-use crate::{Catalog, Closure};
+use crate::{Catalog, ClosureFiles};
 
 /// The changes that an attempt takes in at one time.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,7 +21,7 @@ impl Feed {
         self.batches.is_empty() && self.forgotten.is_empty()
     }
 
-    pub(crate) fn apply_to(&self, closure: &mut Closure) {
+    pub(crate) fn apply_to(&self, closure: &mut ClosureFiles) {
         self.forgotten.iter().for_each(|id| drop(closure.batches.remove(id)));
         closure.batches.extend(self.batches.iter().cloned());
     }
@@ -32,7 +32,7 @@ impl Catalog {
     ///
     /// Of a batch that clears a graph, a closure keeps only how it differs from what came before. So after a withdrawn batch,
     /// the next one to replace each graph is loaded again. So are all patches, since any of them may clear.
-    pub(crate) fn feed_for(&self, closure: &Closure) -> Feed {
+    pub(crate) fn feed_for(&self, closure: &ClosureFiles) -> Feed {
         let withdrawn =
             closure.batches.iter().map(|id| &self.batches[id]).filter(|it| it.withdrawn.is_some());
         let first = withdrawn.map(|batch| batch.sequence).min().unwrap_or(u64::MAX);

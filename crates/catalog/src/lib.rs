@@ -46,4 +46,4 @@ pub use restore::{History, Restore};
 pub use rule_sets::{RuleSets, Rules, RulesId};
 pub use runs::{Attempt, Change, Checkpoint, Guard, Patch, Run};
 pub use state::{Catalog, read_map};
-pub use versions::{Closure, Placement, Version};
+pub use versions::{ClosureFiles, Placement, Version};

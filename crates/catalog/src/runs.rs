@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::refusal::require;
 use crate::{
-    AttemptReport, Catalog, Closure, Content, Feed, FileId, JobId, Label, LayoutId, NodeId, Placement,
+    AttemptReport, Catalog, ClosureFiles, Content, Feed, FileId, JobId, Label, LayoutId, NodeId, Placement,
     Refusal, Report, Round, RuleCounts, RunState, planted, policy,
 };
 
@@ -23,7 +23,7 @@ pub struct Run {
     /// Its number, from 1.
     pub id: u64,
     /// What the next attempt goes on from: at first the latest version. `None` if it must build from nothing.
-    pub closure: Option<Arc<Closure>>,
+    pub closure: Option<Arc<ClosureFiles>>,
     /// The last round that `closure` includes; `None` before the run's first checkpoint.
     pub round: Option<u32>,
     /// How often a deletion, a withdrawal or a change of rules has made it throw work away.
@@ -160,7 +160,7 @@ impl Catalog {
         id
     }
 
-    pub(crate) fn begin_run(&mut self, id: u64, closure: Option<Arc<Closure>>) {
+    pub(crate) fn begin_run(&mut self, id: u64, closure: Option<Arc<ClosureFiles>>) {
         self.run = Some(Run { id, closure, round: None, setbacks: 0, guarded: false, attempt: None });
     }
 
@@ -185,7 +185,7 @@ impl Catalog {
         let id = self.new_job_id();
         if afresh || self.run_mut().closure.is_none() {
             self.discard_checkpoint();
-            let empty = Closure::empty(LayoutId(id.0), placement.homes.len(), self.rules.clone());
+            let empty = ClosureFiles::empty(LayoutId(id.0), placement.homes.len(), self.rules.clone());
             self.layouts.insert(empty.layout, Arc::new(placement.clone()));
             self.run_mut().closure = Some(Arc::new(empty));
         }
@@ -250,7 +250,7 @@ impl Catalog {
     fn change_partition(
         &mut self,
         attempt: JobId,
-        closure: &mut Closure,
+        closure: &mut ClosureFiles,
         change: &Change,
     ) -> Result<Vec<FileId>, Refusal> {
         let (partition, keep) = (change.partition as usize, change.keep as usize);
@@ -328,7 +328,7 @@ impl Catalog {
     }
 
     /// The closure of the latest version, unless it follows other rules.
-    fn extensible_version(&self) -> Option<Arc<Closure>> {
+    fn extensible_version(&self) -> Option<Arc<ClosureFiles>> {
         self.closures.get(&self.latest().version).filter(|closure| closure.rules == self.rules).cloned()
     }
 
@@ -401,7 +401,7 @@ impl Catalog {
         self.go_back_to(None);
     }
 
-    fn go_back_to(&mut self, start: Option<Arc<Closure>>) {
+    fn go_back_to(&mut self, start: Option<Arc<ClosureFiles>>) {
         self.report_mut().rebuild = start.is_none();
         let closure = std::mem::replace(&mut self.run_mut().closure, start);
         self.run_mut().round = None;
@@ -420,7 +420,7 @@ impl Catalog {
         attempt.filter(|attempt| attempt.id == id).ok_or(Refusal::Superseded)
     }
 
-    pub(crate) fn checkpointed(&self) -> &Closure {
+    pub(crate) fn checkpointed(&self) -> &ClosureFiles {
         self.run.as_ref().and_then(|run| run.closure.as_ref()).expect("an attempt has a closure")
     }
 

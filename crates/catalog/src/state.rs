@@ -8,7 +8,7 @@ use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{
-    Batch, Closure, Command, Copies, File, FileId, Job, JobId, LastPurge, LayoutId, LostHistory, Node,
+    Batch, ClosureFiles, Command, Copies, File, FileId, Job, JobId, LastPurge, LayoutId, LostHistory, Node,
     NodeId, Outcome, Placement, Purge, Refusal, Report, Restore, RuleSets, Rules, Run, Version,
 };
 
@@ -44,7 +44,7 @@ pub struct Catalog {
     #[serde(deserialize_with = "read_map")]
     pub versions: OrdMap<u64, Arc<Version>>,
     /// The closures of the versions that are kept. Version 0 is empty and needs none.
-    pub closures: BTreeMap<u64, Arc<Closure>>,
+    pub closures: BTreeMap<u64, Arc<ClosureFiles>>,
     /// Where the partitions of each layout in use belong.
     pub layouts: BTreeMap<LayoutId, Arc<Placement>>,
     /// The run in progress.

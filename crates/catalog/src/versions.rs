@@ -35,7 +35,7 @@ pub struct Version {
 
 /// The files of a version, or of a checkpoint on the way to one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Closure {
+pub struct ClosureFiles {
     /// Its split into partitions.
     pub layout: LayoutId,
     /// The segments of each partition, oldest first.
@@ -57,7 +57,7 @@ pub struct Placement {
     pub homes: Vec<Vec<NodeId>>,
 }
 
-impl Closure {
+impl ClosureFiles {
     pub(crate) fn empty(layout: LayoutId, partitions: usize, rules: Rules) -> Self {
         Self { layout, partitions: vec![Vec::new(); partitions], rules, ..Self::default() }
     }
@@ -82,7 +82,7 @@ impl Catalog {
     }
 
     /// The closure of a version, if it is kept. That of version 0 has no partitions.
-    pub fn closure(&self, version: u64) -> Option<Arc<Closure>> {
+    pub fn closure(&self, version: u64) -> Option<Arc<ClosureFiles>> {
         if version == 0 { Some(Arc::default()) } else { self.closures.get(&version).cloned() }
     }
 
@@ -95,7 +95,7 @@ impl Catalog {
     }
 
     /// The nodes that are up and hold every segment of a partition, its homes first.
-    pub fn servers(&self, closure: &Closure, partition: u32) -> Vec<NodeId> {
+    pub fn servers(&self, closure: &ClosureFiles, partition: u32) -> Vec<NodeId> {
         let segments = &closure.partitions[partition as usize];
         let holders = |id: &FileId| self.files.get(id).map_or(&[][..], |file| &file.holders);
         let homes = self.layouts.get(&closure.layout).map_or(&[][..], |it| &it.homes[partition as usize]);
@@ -106,7 +106,7 @@ impl Catalog {
     }
 
     /// The [servers](Self::servers) of each partition of a closure that is in use.
-    pub(crate) fn all_servers(&self, closure: &Closure) -> Vec<Vec<NodeId>> {
+    pub(crate) fn all_servers(&self, closure: &ClosureFiles) -> Vec<Vec<NodeId>> {
         let mut servers = self.layouts[&closure.layout].homes.clone();
         for partition in self.irregular_partitions(closure.layout) {
             servers[partition] = self.servers(closure, partition as u32);
@@ -135,18 +135,18 @@ impl Catalog {
     }
 
     /// The lists of segments that may not be on their homes.
-    fn irregular_segments<'c>(&self, closure: &'c Closure) -> impl Iterator<Item = &'c Vec<FileId>> {
+    fn irregular_segments<'c>(&self, closure: &'c ClosureFiles) -> impl Iterator<Item = &'c Vec<FileId>> {
         self.irregular_partitions(closure.layout).into_iter().filter_map(|it| closure.partitions.get(it))
     }
 
     /// Whether some segment of a closure is on no node that is up.
-    pub fn is_unreachable(&self, closure: &Closure) -> bool {
+    pub fn is_unreachable(&self, closure: &ClosureFiles) -> bool {
         let reachable = |id| self.files.get(id).is_some_and(|it| it.holders.iter().any(|n| self.is_up(*n)));
         !self.irregular_segments(closure).flatten().all(reachable)
     }
 
     /// A partition that is whole on fewer machines than a publication needs.
-    pub fn partition_short_of_copies(&self, closure: &Closure) -> Option<u32> {
+    pub fn partition_short_of_copies(&self, closure: &ClosureFiles) -> Option<u32> {
         let is_short = |servers: Vec<NodeId>| self.machines(servers) < self.copies.segment;
         self.all_servers(closure).into_iter().position(is_short).map(|partition| partition as u32)
     }
@@ -156,7 +156,7 @@ impl Catalog {
     }
 
     /// Whether the closure holds something that the next version must not.
-    pub(crate) fn is_outdated(&self, closure: &Closure) -> bool {
+    pub(crate) fn is_outdated(&self, closure: &ClosureFiles) -> bool {
         closure.rules != self.rules || closure.batches.iter().any(|id| self.batches[id].withdrawn.is_some())
     }
 
@@ -269,7 +269,7 @@ impl Catalog {
 
     /// Whether some segment of a closure is on no node, or only on gone nodes of which an operator is removing one.
     /// To be gone is not enough: a node that was only cut off comes back with its copies.
-    fn is_beyond_repair(&self, closure: &Closure) -> bool {
+    fn is_beyond_repair(&self, closure: &ClosureFiles) -> bool {
         self.irregular_segments(closure).flatten().any(|id| {
             let holders = &self.files[id].holders;
             self.is_any_lost(&[*id])
@@ -278,7 +278,7 @@ impl Catalog {
     }
 
     /// Whether some segment of a closure is on no node, or only on nodes that are gone.
-    pub(crate) fn is_lost(&self, closure: &Closure) -> bool {
+    pub(crate) fn is_lost(&self, closure: &ClosureFiles) -> bool {
         self.irregular_segments(closure).any(|segments| self.is_any_lost(segments))
     }
 
@@ -289,7 +289,7 @@ impl Catalog {
     }
 
     /// Forgets whatever only this closure, which has been taken out of the catalog, referred to.
-    pub(crate) fn drop_closure(&mut self, closure: Option<Arc<Closure>>) {
+    pub(crate) fn drop_closure(&mut self, closure: Option<Arc<ClosureFiles>>) {
         let Some(closure) = closure else { return };
         for (partition, segments) in closure.partitions.iter().enumerate() {
             self.drop_unused_segments(closure.layout, partition, segments);
@@ -312,7 +312,7 @@ impl Catalog {
     }
 
     /// The kept versions and the run's checkpoint.
-    pub(crate) fn closures_in_use(&self) -> impl DoubleEndedIterator<Item = &Arc<Closure>> {
+    pub(crate) fn closures_in_use(&self) -> impl DoubleEndedIterator<Item = &Arc<ClosureFiles>> {
         self.closures.values().chain(self.run.as_ref().and_then(|run| run.closure.as_ref()))
     }
 }

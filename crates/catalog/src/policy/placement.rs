@@ -10,7 +10,7 @@ use super::backups::Backups;
 use super::partners::Partners;
 use super::shares::{Shares, workers};
 use super::{primaries, rank};
-use crate::{Catalog, Closure, Command, FileId, Health, NodeId, Placement};
+use crate::{Catalog, ClosureFiles, Command, FileId, Health, NodeId, Placement};
 
 const PARTITIONS_PER_WORKER: usize = 4;
 const PARTITIONS_MAX: usize = 4096;
@@ -38,7 +38,7 @@ pub fn next_attempt(catalog: &Catalog, nodes: &BTreeSet<NodeId>, at_ms: u64) -> 
 /// partition whole before any that would have to fetch it, and leaves balance to [`rebalance`].
 fn stay_with_the_files(
     catalog: &Catalog,
-    closure: &Closure,
+    closure: &ClosureFiles,
     nodes: &BTreeSet<NodeId>,
     placement: &Placement,
 ) -> Placement {
@@ -79,7 +79,11 @@ pub fn rebalance(catalog: &Catalog, troubled: &BTreeSet<NodeId>) -> Option<Comma
 }
 
 /// Homes on `nodes` for the partitions of a closure, or of a new one. `None` if there are too few machines.
-pub fn place(catalog: &Catalog, closure: Option<&Closure>, nodes: &BTreeSet<NodeId>) -> Option<Placement> {
+pub fn place(
+    catalog: &Catalog,
+    closure: Option<&ClosureFiles>,
+    nodes: &BTreeSet<NodeId>,
+) -> Option<Placement> {
     if catalog.machines(nodes.iter().copied()) < catalog.copies.segment {
         return None;
     }
@@ -115,7 +119,7 @@ pub(super) fn best_apart(catalog: &Catalog, key: u64, nodes: impl Iterator<Item 
 }
 
 /// For each partition, its present homes and then any other nodes that hold it.
-fn preferred_homes(catalog: &Catalog, closure: &Closure, nodes: &BTreeSet<NodeId>) -> Vec<Vec<NodeId>> {
+fn preferred_homes(catalog: &Catalog, closure: &ClosureFiles, nodes: &BTreeSet<NodeId>) -> Vec<Vec<NodeId>> {
     let preferred = |(homes, servers): (&Vec<NodeId>, Vec<NodeId>)| {
         let others = servers.into_iter().filter(|it| !homes.contains(it));
         homes.iter().copied().chain(others).filter(|node| nodes.contains(node)).collect()

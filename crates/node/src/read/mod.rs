@@ -91,7 +91,7 @@ struct Version {
 }
 
 impl Version {
-    fn new(number: u64, files: &tessera_catalog::Closure, cliques: &CliqueCache) -> Arc<Self> {
+    fn new(number: u64, files: &tessera_catalog::ClosureFiles, cliques: &CliqueCache) -> Arc<Self> {
         let layout = match number {
             0 => Layout::new(1),
             _ => {

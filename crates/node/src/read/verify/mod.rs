@@ -19,7 +19,7 @@ use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use tessera_api::{Contradictions, Verification, Verifying};
-use tessera_catalog::{Catalog, Closure, FileId, NodeId, Purpose};
+use tessera_catalog::{Catalog, ClosureFiles, FileId, NodeId, Purpose};
 use tessera_peer::Channel;
 use tessera_proof::audit::Findings;
 use tokio::sync::watch;
@@ -84,7 +84,7 @@ pub(super) async fn endpoint(
 struct Audit {
     node: Arc<Node>,
     catalog: Arc<Catalog>,
-    closure: Arc<Closure>,
+    closure: Arc<ClosureFiles>,
     version: u64,
     progress: watch::Sender<Verifying>,
     findings: Mutex<Findings>,

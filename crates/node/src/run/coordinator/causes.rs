@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tessera_catalog::{Catalog, Closure, JobId};
+use tessera_catalog::{Catalog, ClosureFiles, JobId};
 use tessera_rules::RuleSet;
 use tessera_store::{Id, Partition, guarded};
 
@@ -43,7 +43,7 @@ pub async fn describe(node: &Node, attempt: JobId, derived: Derived, names: &Nam
     format!("Growing most: {causes}. Withdraw the batch that is the cause, change the rules, or make room")
 }
 
-fn checkpoint(catalog: &Catalog, attempt: JobId) -> Option<&Closure> {
+fn checkpoint(catalog: &Catalog, attempt: JobId) -> Option<&ClosureFiles> {
     catalog.run.as_ref().filter(|_| !catalog.is_closed(attempt))?.closure.as_deref()
 }
 

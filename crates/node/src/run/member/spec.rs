@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use tessera_catalog::{Catalog, Closure, NodeId};
+use tessera_catalog::{Catalog, ClosureFiles, NodeId};
 use tessera_engine::Header;
 use tessera_failpoints::planted;
 
@@ -14,7 +14,7 @@ use crate::run::calls::Fault;
 use crate::run::pipe::AttemptSpec;
 
 /// What the open attempt starts from.
-pub fn start(catalog: &Catalog) -> &Closure {
+pub fn start(catalog: &Catalog) -> &ClosureFiles {
     catalog.run.as_ref().and_then(|run| run.closure.as_deref()).expect("an attempt has a closure")
 }
 
