@@ -120,7 +120,7 @@ fn thirty_nights_that_also_take_away_are_incremental_and_equal_the_reference() {
         }
 
         let report = site.run(false);
-        assert!(night == 0 || withdraws || !report.rebuild, "night {night}: {:?}", report.attempts);
+        assert!(night == 0 || !report.rebuild, "night {night}: {:?}", report.attempts);
         let deleted: HashSet<_> =
             nights.iter().flat_map(|(_, patch)| patch.lines()).map(|row| &row[2..]).collect();
         let asserted = nights.iter().map(|(added, _)| added).chain([&source]).flat_map(|text| text.lines());
