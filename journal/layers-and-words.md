@@ -30,6 +30,8 @@ where five conversions in three files did. Files that hold request handlers stil
 | push, pulse, reign | heartbeat, its reply, the leader's state |
 | lobby, stranger, visit, ration | unauthenticated connections, pending connection, client connection, quota |
 | desk, ledger, sight, sighting | coordinator handle, an attempt's statistics, observation |
+| briefing | an attempt's spec |
+| the catalog's `Closure` | `ClosureFiles` |
 | hope | cost estimate, the cheapest proof |
 | the crate `faults` | `failpoints`; `faults/` is the fault suite alone |
 
