@@ -283,7 +283,10 @@ place for good, where it should cost only time. `updates` has the same ingredien
 
 The check was right, so the catalog changed (3af4d5d). An earlier version is now dropped before its time only if a segment has no copy left, or an operator drains
 one of the gone nodes that hold it; otherwise it answers 503. Without the second clause its partitions could not move, and `admin remove` would wait until
-the version had aged out. The price is that its files count as short of copies meanwhile, which is true. `both-holders-away` arranges the moment, and fails without the fix.
+the version had aged out. `both-holders-away` arranges the moment, and fails without the fix.
+
+I thought it harmless that the kept version's files counted as short of copies meanwhile, and ran only the scenarios that seemed near. But where the two
+nodes never return, the status then never came right, and two other scenarios failed. Since 115107f such files do not count.
 
 `changes_are_kept` itself was loosened in one place, as the interface says: a 410 for the version before the latest is allowed if a purge may have
 published the latest. No scenario had both before. Three doctored histories check that no other 410 gets through with it.
