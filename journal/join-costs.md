@@ -57,6 +57,17 @@ Most cost what their output does. Three cliffs were mended, in 198f1c0.
 
 So the number now follows the size of the input, from 16 to 64 (67b31ba). A cluster's is unchanged.
 
+## What it costs the nightly rules
+`reason` under `owl-horst`, three times, with 0.1, a7eaf67 and d07254c at once on one core. The last also has the quicker loading and sorting of the same days.
+
+| | 0.1 | a7eaf67 | d07254c |
+|---|---|---|---|
+| generated, 5 million triples | 6.2, 6.2, 6.4 | 6.2, 6.3, 6.6 | 4.9, 4.9, 5.4 |
+| LUBM, 2.6 million | 1.23, 1.08, 1.08 | 1.27, 1.12, 1.11 | 1.24, 1.07, 1.09 |
+
+On 16 quiet cores LUBM was level, but the generated graph went from 0.72 to 0.89 s to **0.98 to 1.02**. A profile put that on `--count`, which had come
+to count a closure with cliques on one thread (aca7fda), and not on the rounds.
+
 ## What did not pay
 None of these was kept in the history.
 - **Sending the by-object entries of subjects with the same new objects as products.** `projected-product` fell from 1.05 to 0.85 s, and from 243 to 135 MiB. It was meant for
@@ -75,4 +86,5 @@ None of these was kept in the history.
   Intersecting the set of `?c` with the list under `?b` would avoid them.
 - **Long cycles** are searched depth first: one of six takes 3 s on 100,000 edges, and one of eight over 19.
 - `?a :v ?b . ?c :w ?d . ?b math:equalTo ?d` compares all pairs: over 22 s for 30,000 values on each side.
+- **Cycles on many workers.** With 16, the edges are too many to broadcast, so `cycle-4` ships 16 million rows and takes 0.48 s, against 0.70 with one.
 - The rest of [the review's list](join-review.md#not-mended): cycles and paths under any predicate, and equivalences in other spellings.
