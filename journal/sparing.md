@@ -5,6 +5,7 @@ beside nights of 2 to 3, and 361 of 405 seconds of joins went to the two rules o
 triples, 1.16 million were the *whole* flood. Any lost edge makes its target a suspect, and retiring that takes all that lies downstream, though each has 21 other reasons.
 
 Now a suspect stays if it follows in one step from triples that are asserted or have an earlier *birth*, the round in which they entered the closure.
+Built in f867727; its parent 53bc8a7 is plain DRed.
 
 ## The choices
 | question | chosen | the others, which were only reasoned about |
@@ -16,7 +17,7 @@ Now a suspect stays if it follows in one step from triples that are asserted or 
 | What about the schema and the broadcast tables, which have no births? | These joins get tables of their own, with asserted triples only. | Joining the schema as data would ship a row for every look-up. |
 
 ## What is never spared, and why
-Each of these would have been a wrong answer.
+All but the third have a case in `engine/tests/deletion.rs` that fails without them. For the third there is only the argument.
 
 - **A triple with a clique among its terms.** It stands for triples of many ages. Asking the terms' owners takes up to three exchanges, so that is done
   in rounds 1, 2, 4, 8 and so on, and in the last. A checkpoint therefore has unconfirmed triples, and a job that resumes finds all suspects again.
@@ -38,7 +39,24 @@ The sender's filter had to go too. It remembered a suspect for the whole deletio
 
 Births take 0.35 to 0.45 B of disk for a fact. A round of retiring has six exchanges where it had four.
 
-**Deleting 0.5% is still sixteen nights by work.** It was a wrong guess that the flood was nearly all of it. Some 400,000 facts really go, which is more than a night adds, and each is
+A look-up under any predicate read all that points at a popular subject, where one triple will do. Mending that (e608746) made the first row 40.
+
+On three nodes of two workers, with 12 million triples, at e608746. These are the nodes' seconds of CPU in one run on a busy machine, background merging included.
+The expected answers were right after each of the first five, and the last had a rebuild's fingerprint.
+
+| | seconds | |
+|---|---|---|
+| a night that adds | 4.2, 6.4 | |
+| the same, and deleting 0.5% | 19.0 | **3.0 to 4.5 nights** |
+| withdrawing last night's batches | 9.7 | 1.5 to 2.3 nights |
+| replacing a source of 400,000 triples, of which 1% changed | 2.4 | |
+| one triple; one link of a giant clique | 1.2; 2.1 | |
+| deleting 2.5%, which gives way as late as it can | 41.0 | 1.31 rebuilds, and 1.43 in one process |
+
+Replacing a real release by the next gave the export of a rebuild each time. Under `owl-horst` RO retired 171 triples of 14,374, PATO 2 of 52,631 and OBIB 5,312 of 41,565.
+Under `owl-rl` they retired 2,659 of 26,847, 2 of 54,553 and 8,404 of 55,551.
+
+**Without a cluster's fixed costs, deleting 0.5% is still fourteen nights by work.** It was a wrong guess that the flood was nearly all of it. Some 400,000 facts really go, which is more than a night adds, and each is
 found, retired and asked for again. A random 0.5% touches nearly every block of quads and of terms, so loading the patch alone costs more than a whole night. And the search for support
 finds all of a subject's older derivations, since its rows are on their way to other partitions before the first has succeeded. A quarter of the work is the
 six giant cliques, which are dissolved and elected again; that part does not grow with the graph.
@@ -48,6 +66,10 @@ The limit used to be tested after a round, which could have retired most of the 
 What has been spent by then is lost, so the limit sets the worst case. With 15%, deleting 5% at random gave way after 0.52 of a rebuild's CPU. So a search for support now counts as
 two triples, and the limit is an eighth. That has a price: deleting 3% would have finished in 0.87 of a rebuild, and now gives way.
 Counting only what is still to come would let it finish, but nothing tells a dying tail from a wave that goes on for 40 rounds.
+
+## How it is checked
+The random histories have a new kind of case: a few nodes full of cycles, under recursive rules. 3,000 of those passed, and 900 of the older kind. Then eight precautions were
+taken out in turn. A few hundred of the new histories caught only three, and written cases now catch seven. So the histories alone say less than their number suggests.
 
 ## Not built
 - Settling the schema first. A redundant `subClassOf` edge still retires and rederives the types that passed along it.

@@ -1,6 +1,6 @@
 # Withdrawing without a rebuild
 
-[Deletion](deletion.md) left withdrawals as rebuilds: ten nights' time at 3 billion triples, where three are allowed. A version knew which graphs
+[Deletion](deletion.md) left withdrawals as rebuilds: ten nights' time at 3 billion triples, where three are allowed. 53bc8a7 changed that. A version knew which graphs
 hold a triple, but not which batches said so. Withdrawing a batch is not deleting its triples: another batch may have added the same
 ones, and withdrawing a patch or a replacement brings back what it took away.
 
