@@ -63,20 +63,33 @@ def changes_are_exact(record, expected):
 
 
 def changes_are_kept(record):
-    purges = record.of("purge")
-    for event in record.of("changes", 404, 410):
+    purges, excused = list(record.of("purge")), set()
+
+    def was_made_by_a_purge(version):
+        """Each purge accounts for one version at most. One that is known to have made it is used up first."""
+        if version not in excused and (fitting := [it for it in purges if may_have_made(record, it, version)]):
+            purges.remove(max(fitting, key=lambda purge: bool(versions_of(record, purge))))
+            excused.add(version)
+        return version in excused
+
+    for event in sorted(record.of("changes", 404, 410), key=lambda event: event["since"]):
         (floor, before), (ceiling, after) = record.floor(event["start"]), record.ceiling(event["end"])
         if event["status"] == 404 and event["pinned"] <= floor:
             yield "the changes of a published version were denied", [*before, event]
         elif event["status"] == 410 and event["since"] >= ceiling - 1:
             # A purge drops that too, if its own version is the latest.
-            if event["since"] >= ceiling or not any(may_have_made(record, purge, ceiling) for purge in purges):
+            if event["since"] >= ceiling or not was_made_by_a_purge(ceiling):
                 yield "the version before the latest was dropped", [event, *after]
 
 
-def may_have_made(record, purge, version):
+def versions_of(record, purge):
+    """What its run was seen to publish."""
     told = [run["body"] for run in record.of("run", 200) if purge["status"] == 202 and run["run"] == purge["body"]["run"]]
-    published = [report["version"] for report in told if report["state"] == "published"]
+    return [report["version"] for report in told if report["state"] == "published"]
+
+
+def may_have_made(record, purge, version):
+    published = versions_of(record, purge)
     return version in published if published else record.floor(purge["start"])[0] < version
 
 

@@ -169,6 +169,7 @@ SUITE = {
     "copies-when-acknowledged": Scenario(3, [arranged.copies_when_acknowledged], load=False),
     "disk-from-before-a-purge": Scenario(3, [arranged.disk_from_before_a_purge], load=False),
     "both-holders-away": Scenario(5, [arranged.both_holders_away], load=False),
+    "both-holders-gone": Scenario(5, [arranged.both_holders_given_up], load=False),
     "shares": Scenario(5, [shares.paced_links, shares.crowd_of_exports], load=False),
     "guard": Scenario(5, [shares.guard_between_attempts], load=False),
     "restore-smaller": Scenario(5, [processes.storm], ending=backups.back_up_and_restore(3)),

@@ -209,6 +209,15 @@ class Checker(unittest.TestCase):
     def test_a_purge_may_drop_the_version_before_its_own(self):
         self.assertEqual(findings({"old changes": {"since": 2}}), [])
 
+    def test_an_unanswered_purge_excuses_only_one_version(self):
+        early = {"purge": {"status": None, "start": 0, "end": 0.5}}
+        first = {"dropped": dict(kind="changes", since=1, pinned=2)}
+        second = {"old changes": {"since": 2}}
+        dropped = ("kept", "the version before the latest was dropped")
+        self.assertNotIn(dropped, findings(early | first))
+        self.assertNotIn(dropped, findings(early | second))
+        self.assertIn(dropped, findings(early | first | second))
+
     def test_each_doctored_history_is_caught(self):
         for promise, words, changes in DOCTORED:
             with self.subTest(promise=promise, words=words):

@@ -289,4 +289,6 @@ I thought it harmless that the kept version's files counted as short of copies m
 nodes never return, the status then never came right, and two other scenarios failed. Since 115107f such files do not count.
 
 `changes_are_kept` itself was loosened in one place, as the interface says: a 410 for the version before the latest is allowed if a purge may have
-published the latest. No scenario had both before. Three doctored histories check that no other 410 gets through with it.
+published the latest. No scenario had both before. A review by someone else found that too loose: a purge that got no answer excused every later version.
+Now each purge excuses one at most, which a doctored history checks. The same review found that `both-holders-away` did not wait for both holders to count as gone,
+so `both-holders-gone` was added, which does.

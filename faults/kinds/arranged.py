@@ -161,10 +161,11 @@ def disk_from_before_a_purge(t):
     purges.are_erased_when_ready(t, [old], words)
 
 
-def both_holders_away(t):
-    """The two nodes with the copies of a segment are cut off until the others have recomputed it. Its version is still kept."""
+def cut_off_both_holders(t):
+    """Publishes a version, and cuts off two nodes that hold both copies of one of its segments. Returns the version and the nodes."""
     t.ranked()
-    publish(t, t.progress.save(t.others())["body"]["version"])
+    version = t.progress.save(t.others())["body"]["version"]
+    publish(t, version)
 
     def commonest_pair(_):
         disks = [{path.parents[1] for path in paths} for paths in t.cluster.copies().values()]
@@ -172,9 +173,27 @@ def both_holders_away(t):
         return Counter(tuple(nodes) for nodes in holders if len(nodes) == 2).most_common(1)
 
     ((away, _),) = t.progress.demand("a segment has two copies", [None], commonest_pair)
-    others = t.others(*away)
     t.strike("partition", *away)
     t.network.cut(numbers(away), numbers(node for node in t.nodes if node not in away))
+    return version, away
+
+
+def both_holders_given_up(t):
+    """They count as gone, and the others recompute the closure unasked. The version that they held is still kept."""
+    stranded, away = cut_off_both_holders(t)
+    others = t.others(*away)
+    t.progress.status("both are gone", others, lambda status: sum(node["gone"] for node in status["nodes"]) == 2)
+    t.progress.demand("the closure is recomputed", [None], lambda _: t.progress.latest(others) > stranded)
+    t.network.heal()
+    t.ranked()
+    t.progress.answer("the version is exported", t.others(), lambda node: t.client.export(node, stranded, "canonical"))
+    read_whole(t, stranded + 1)
+
+
+def both_holders_away(t):
+    """The job goes on without them, and the changes can be read once they are back."""
+    _, away = cut_off_both_holders(t)
+    others = t.others(*away)
     t.notice(away[0])
     t.carry_on(*away)
     version = t.progress.latest(others)
