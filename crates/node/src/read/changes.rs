@@ -1,11 +1,12 @@
 //! Adds to the report of each published run what it changed.
 //!
 //! The catalog's leader works that out afterwards, as one more heavy reader of the two versions, so no run waits
-//! for it. What is left to do is read off the catalog, so a new leader carries on, and doing it twice is harmless.
+//! for it. It may name every member of a giant clique, which keeps a core of each node busy, so it yields to the next run.
+//! What is left to do is read off the catalog, so a new leader carries on, and doing it twice is harmless.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -46,8 +47,10 @@ fn unnoted(catalog: &Catalog) -> Option<(u64, u64)> {
 async fn note(node: &Arc<Node>, catalog: &Catalog, run: u64, version: u64) -> Result<(), Error> {
     let since = catalog.closures.range(..version).next_back().map_or(0, |(since, _)| *since);
     let (earlier, later) = (open(node, Some(since)).await?, open(node, Some(version)).await?);
-    earlier.mark_heavy();
-    later.mark_heavy();
+    for reading in [&earlier, &later] {
+        reading.mark_heavy();
+        reading.replicas.yields_to_runs.store(true, Relaxed);
+    }
     let same_ids = catalog.have_same_ids(since, version);
     let _stop = earlier.replicas.cancelled.clone().drop_guard();
     let names_bytes = node.config.memory().export_names().min(NAMES_BYTES_MAX) as usize;

@@ -9,7 +9,7 @@ use std::{
     collections::{BTreeMap, HashMap},
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -20,7 +20,7 @@ use tessera_catalog::{Catalog, NodeId};
 use tessera_query::{Error, Reply, Request, Shards};
 use tokio::{
     runtime::Handle,
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 use tokio_util::sync::CancellationToken;
 
@@ -58,6 +58,8 @@ const AVOID_FOR: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// How often a look-up goes through all copies of a partition that refuse it, before it gives up early.
 const LOOK_UP_TRIES_MAX: usize = 10;
+/// How long each step of a read that yields to runs waits for one to end. So it ends even if they never do.
+const YIELD_FOR: Duration = Duration::from_secs(2);
 
 /// What any request costs, in the units of [`Reply::work`].
 const REQUEST_WORK: usize = 100;
@@ -93,6 +95,8 @@ pub(super) struct Replicas {
     version: Arc<Version>,
     runtime: Handle,
     weight: Mutex<Weight>,
+    /// Whether the read all but stops while an attempt is under way.
+    pub yields_to_runs: AtomicBool,
     /// What the read has cost the owners so far, in the units of [`Reply::work`].
     pub work: AtomicUsize,
     pub cancelled: CancellationToken,
@@ -109,8 +113,15 @@ struct Task {
 
 impl Shards for Replicas {
     fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error> {
-        let gathered = self.runtime.block_on(self.cancelled.run_until_cancelled(self.gather(requests)));
-        let replies = gathered.ok_or(Error::Cancelled)??;
+        let gather = async {
+            if self.yields_to_runs.load(Relaxed) {
+                let mut catalogs = self.node.consensus.watch();
+                drop(timeout(YIELD_FOR, catalogs.wait_for(|catalog| catalog.attempt().is_none())).await);
+            }
+            self.gather(requests).await
+        };
+        let replies =
+            self.runtime.block_on(self.cancelled.run_until_cancelled(gather)).ok_or(Error::Cancelled)??;
         self.work.fetch_add(replies.iter().map(|reply| REQUEST_WORK + reply.work()).sum(), Relaxed);
         Ok(replies)
     }
@@ -119,7 +130,15 @@ impl Shards for Replicas {
 impl Replicas {
     pub fn new(node: Arc<Node>, version: Arc<Version>) -> Self {
         let (weight, work, cancelled) = (Weight::Light.into(), 0.into(), node.stopped.child_token());
-        Self { node, version, runtime: Handle::current(), weight, work, cancelled }
+        Self {
+            node,
+            version,
+            runtime: Handle::current(),
+            weight,
+            yields_to_runs: false.into(),
+            work,
+            cancelled,
+        }
     }
 
     /// The least weight of its requests from now on.
