@@ -1,6 +1,6 @@
 //! Compares sorted changes with what is stored about a partition's graphs.
 
-use std::path::Path;
+use std::{iter, path::Path};
 
 use tessera_store::{Change, Entry, Id, Quad, QuadReader, QuadRun, QuadWriter, Run, RunWriter, Span, Stamp};
 
@@ -19,7 +19,7 @@ pub(crate) struct Netted {
 
 /// With a `scratch` directory, the results are written to nameless files there.
 pub(super) fn net(
-    changes: QuadReader,
+    changes: impl Iterator<Item = Quad>,
     (feed, clearings): (&Feed, &Clearings),
     mut stored: QuadReader,
     scratch: Option<&Path>,
@@ -27,18 +27,28 @@ pub(super) fn net(
     let mut quads = QuadWriter::new(scratch);
     let (mut gained, mut lost) = (RunWriter::new(scratch), RunWriter::new(scratch));
     let (mut changes, mut history) = (changes.peekable(), History::default());
-    while let Some(&Quad { triple, .. }) = changes.peek() {
+    while let Some(first @ Quad { triple, graph, stamp }) = changes.next() {
         let mut old = stored.history(Span::triple(triple)).peekable();
+        // Nearly every change adds a triple that is new.
+        let is_alone = old.peek().is_none() && changes.peek().is_none_or(|next| next.triple != triple);
+        if is_alone && stamp.change() == Change::Added && is_after_clearings(first, clearings) {
+            quads.push(Quad {
+                triple,
+                graph,
+                stamp: Stamp::new(feed.sequence_at(stamp.time()), Change::Added),
+            });
+            gained.push(triple);
+            continue;
+        }
+        let same = iter::from_fn(|| changes.next_if(|change| change.triple == triple));
+        let mut changes = iter::once(first).chain(same).peekable();
         let (mut was_asserted, mut is_asserted) = (false, false);
-        let graph_of_change = |change: &Quad| (change.triple == triple).then_some(change.graph);
-        while let Some(graph) =
-            changes.peek().and_then(graph_of_change).into_iter().chain(old.peek().map(|it| it.graph)).min()
-        {
+        while let Some(graph) = changes.peek().into_iter().chain(old.peek()).map(|it| it.graph).min() {
             history.clear();
             while let Some(quad) = old.next_if(|quad| quad.graph == graph) {
                 history.old.push(quad.stamp);
             }
-            while let Some(quad) = changes.next_if(|change| graph_of_change(change) == Some(graph)) {
+            while let Some(quad) = changes.next_if(|change| change.graph == graph) {
                 history.changes.push(quad.stamp);
             }
             was_asserted |= is_held(&history.old);
@@ -53,6 +63,11 @@ pub(super) fn net(
         }
     }
     Netted { quads: quads.finish(), gained: gained.finish(), lost: lost.finish() }
+}
+
+#[inline]
+fn is_after_clearings(change: Quad, clearings: &Clearings) -> bool {
+    clearings.get(&change.graph).and_then(|places| places.last()).is_none_or(|&at| at <= change.stamp.time())
 }
 
 fn is_held(stamps: &[Stamp]) -> bool {

@@ -10,6 +10,7 @@ use super::{
 use crate::{
     exchange::{Address, Exchange, Outbox},
     numbering::NumberedChunk,
+    sort::sort_by_bits,
 };
 
 /// Changes on their way out. It must be flushed before the next barrier.
@@ -43,11 +44,15 @@ impl<'a> ChangeOutbox<'a> {
             }
             let stamp = Stamp::new(time, if action == Action::Add { Change::Added } else { Change::Deleted });
             for positions in triples {
-                let terms @ [subject, predicate, object] = positions.map(|position| ids[position as usize]);
+                let [subject, predicate, object] = positions.map(|position| ids[position as usize]);
                 let triple = Entry::new(predicate.0, subject.0, object.0);
                 let partition = self.layout.graphs_partition(triple);
-                for (id, representative) in terms.into_iter().filter(|(id, other)| id != other) {
-                    self.aliases.push(exchange, partition, Entry::new(Id::ALIAS_OF, id, representative));
+                if triple != Entry::new(predicate.1, subject.1, object.1) {
+                    for (id, other) in
+                        [subject, predicate, object].into_iter().filter(|(id, other)| id != other)
+                    {
+                        self.aliases.push(exchange, partition, Entry::new(Id::ALIAS_OF, id, other));
+                    }
                 }
                 self.by_partition[partition].push(Quad { triple, graph, stamp });
                 if self.by_partition[partition].len() >= self.gathered_max {
@@ -66,6 +71,8 @@ impl<'a> ChangeOutbox<'a> {
     fn send(&mut self, exchange: &mut Exchange, partition: usize) {
         let changes = &mut self.by_partition[partition];
         if !changes.is_empty() {
+            // In order they pack a third smaller.
+            sort_by_bits(changes, |change| change.triple.bits());
             let message = Changes { count: changes.len(), packed: Quad::pack(changes) };
             exchange.send(CHANGES, Address::Partition(partition), message);
             changes.clear();

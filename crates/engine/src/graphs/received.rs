@@ -1,6 +1,6 @@
 //! Sorts the changes that a worker was sent, in portions that fit its memory.
 
-use std::{mem, path::Path, sync::Arc};
+use std::{iter, mem, path::Path, sync::Arc};
 
 use tessera_store::{
     Change, Partition, Quad, QuadReader, QuadRun, Run, Segment, Span, Stamp, segments_to_merge,
@@ -14,7 +14,7 @@ use super::{
 use crate::{
     exchange::{Address, Delivery, Inbox},
     job::Job,
-    sort::consolidate,
+    sort::{consolidate, sort_by_bits},
     store::SPILLED_BYTES_MIN,
 };
 
@@ -22,6 +22,11 @@ use crate::{
 const MERGE_FAN_IN: usize = 12;
 /// A larger portion sorts no faster, and the memory for it has to be touched first.
 const PORTION_QUADS_MAX: usize = 4 << 20;
+
+/// A packed change takes less than half as much as one that is being sorted.
+fn packed_bytes(changes: usize) -> u64 {
+    (changes * size_of::<Quad>() / 2) as u64
+}
 
 /// What all [`ChangeOutbox`](super::ChangeOutbox)es sent to one worker.
 pub(crate) struct Received<'a> {
@@ -48,9 +53,20 @@ impl<'a> Received<'a> {
             (!feed.forgotten.is_empty()).then(|| stored.quads().only_at(&feed.forgotten)),
         ];
         let mut changes = Vec::from_iter(touched.into_iter().flatten().map(|it| self.mark(it, stored)));
-        changes.extend(self.sort(messages));
-        let scratch = self.scratch_for(changes.iter().map(QuadRun::bytes).sum());
-        net(QuadReader::new(&changes), (feed, &self.clearings), stored.quads(), scratch)
+        let (runs, last_portion) = self.sort(messages);
+        changes.extend(runs);
+        let bytes = changes.iter().map(QuadRun::bytes).sum::<u64>() + packed_bytes(last_portion.len());
+        let (feed, scratch, mut unpacked) =
+            ((feed, &self.clearings), self.scratch_for(bytes), last_portion.into_iter());
+        if changes.is_empty() {
+            return net(unpacked, feed, stored.quads(), scratch);
+        }
+        let mut packed = QuadReader::new(&changes).peekable();
+        let merged = iter::from_fn(|| {
+            let next = unpacked.as_slice().first();
+            packed.next_if(|quad| next.is_none_or(|next| quad < next)).or_else(|| unpacked.next())
+        });
+        net(merged, feed, stored.quads(), scratch)
     }
 
     /// The representatives of the terms in the changes to a partition, as [`Partition::representatives`] reads them.
@@ -71,12 +87,11 @@ impl<'a> Received<'a> {
         Partition { index, segments }
     }
 
-    /// The changes, in runs.
-    fn sort(&self, messages: Vec<Delivery<Changes>>) -> Vec<QuadRun> {
-        let count = messages.iter().map(|message| message.items as u64).sum::<u64>();
-        // A packed change takes less than half as much as one that is being sorted.
-        let scratch = self.scratch_for(count * size_of::<Quad>() as u64 / 2);
-        let mut portion = Vec::with_capacity(self.portion_quads().min(count as usize));
+    /// The changes in sorted portions. The last, which is usually the only one, is not worth packing.
+    fn sort(&self, messages: Vec<Delivery<Changes>>) -> (Vec<QuadRun>, Vec<Quad>) {
+        let count = messages.iter().map(|message| message.items).sum::<usize>();
+        let scratch = self.scratch_for(packed_bytes(count));
+        let mut portion = Vec::with_capacity(self.portion_quads().min(count));
         let (mut messages, mut runs) = (messages.into_iter().peekable(), Vec::new());
         while let Some(message) = messages.next() {
             Quad::unpack(&message.open().packed, &mut portion).expect("changes as they were packed");
@@ -84,9 +99,12 @@ impl<'a> Received<'a> {
                 continue;
             }
             // Few triples have several changes, and to compare only triples is much quicker.
-            portion.sort_unstable_by_key(|change| change.triple);
+            sort_by_bits(&mut portion, |change| change.triple.bits());
             portion.chunk_by_mut(|a, b| a.triple == b.triple).for_each(<[Quad]>::sort_unstable);
             portion.dedup();
+            if messages.peek().is_none() {
+                break;
+            }
             runs.push(QuadRun::of_sorted(portion.drain(..), scratch));
             if let Some(range) =
                 segments_to_merge(&Vec::from_iter(runs.iter().map(QuadRun::bytes)), MERGE_FAN_IN)
@@ -95,7 +113,7 @@ impl<'a> Received<'a> {
                 runs.splice(range, [merged]);
             }
         }
-        runs
+        (runs, portion)
     }
 
     /// A change that does nothing for each triple and graph of some `stored` quads, so that netting looks at them.
