@@ -46,7 +46,7 @@ CPU seconds of the reasoning processes, as the range of four runs of 0.1 and thr
 The guess beforehand was 6% more time. It is 15% for the first run and over 25% for the rebuild after it, and a profile did not explain
 the difference between those two. It shows about 200 ns a triple, spread thin: packing quads three times (for the wire, as a sorted
 portion, for the segment) is a quarter, and the sort a little more. A sole portion need not be packed, and absorbing could merge the
-gained triples, which are sorted already. Neither has been tried. `tessera reason` has no use for graphs and skips all this.
+gained triples, which are sorted already. The first [was done later](rebuild.md). `tessera reason` has no use for graphs and skips all this.
 
 ## When a triple is lost
 `Netted::lost` is the input for [deletion](deletion.md), which came later. Where that is too dear, the workers leave the dataflow in order, and

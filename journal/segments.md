@@ -24,4 +24,4 @@ has none of these faults. A failed check unwinds, so that no caller can forget i
 ## A radix sort that did not pay
 Sorting was 14% of the profile, keys are dense, and dealing entries out by predicate and key range (e2d8d29) looked certain to halve
 that. Against its parent ec284ad, on one core of a quiet machine and 20 million triples, it took 22.9, 24.7 and 27.0 s against 21.8,
-22.4 and 22.8 s. The extra passes over 16-byte entries cost what the comparisons had. It was removed.
+22.4 and 22.8 s. The extra passes over 16-byte entries cost what the comparisons had. It was removed. [A later one](rebuild.md#the-sort) paid.
