@@ -63,5 +63,21 @@ Two things were wrong, and neither could have been found by fuzzing.
 - **An XML entity could burn time.** A million blanks, used between elements or in an attribute that nobody reads, give no term, and only terms were counted. A few megabytes
   could have kept a core busy for minutes. Now all expanded text counts towards the limit of 500 times.
 
-Of the other 9 we looked at four. Two differ by what `owl:sameAs` implies, which is our comparison's fault. Two are the parser's, and are left: it keeps `./` in a base, and in a
-`@type` map it does not apply the type's own context (case c013), which gives a wrong predicate.
+The other 9, on a third look:
+
+| cases | why they differ | now |
+|---|---|---|
+| 0032, 0033, 0034, e073, e074 | by what `owl:sameAs` implies, which is our comparison's fault | read |
+| 0122, 0123, e062 | the IRI library leaves `.` and `..` in a base, and after `//` | refused |
+| c013 | in an `@index` map the parser drops a type's own context, which gives a wrong predicate. We had blamed the `@type` map | refused |
+
+oxjsonld 0.2.7 is the newest, and has no option for these. Mending them in a pass before it would take our own processing of contexts, so that pass only looks for
+the features and refuses. Turtle keeps such dots too. It is not refused, since 0.1 took those files, and the guide says so.
+
+The same look found more silence. A triple with a malformed IRI or language tag is left out, as the standard asks, and so is one with a valid label such as `_:a/b`. The parser's
+lenient mode keeps them, but also lets bad contexts pass. So the document is read twice, strictly for its triples and leniently for what is malformed, at twice the parser's time.
+
+The W3C's cases were not enough. Small random documents, which mix containers and contexts, were compared with PyLD, and 131 of the first 2,500 differed. The parser keeps a type's context below a
+property that has its own, leaves plain values of a `@graph` container as they are, and keeps what is said below an undefined key. All that is refused now. Of 10,000 more, without `@graph` containers,
+6,363 agree and 4 differ, all in an `@id` map, where the parser leaves the type's context and PyLD does not. The rest are refused by one or the other.
+The price: 53 of the W3C's cases that were read well are now refused, 33 of them for a `@graph` container. A parser without these faults would let `json_gaps.rs` go.

@@ -4,13 +4,14 @@
 //! applied, and follows the definitions of terms by recursion. So the document is weighed first.
 
 use std::io::{Cursor, Read};
+use std::sync::Arc;
 
 use hashbrown::HashSet;
 use oxjsonld::{JsonLdErrorCode, JsonLdParseError, JsonLdParser};
-use oxrdf::{GraphName, Quad, TermRef};
+use oxrdf::{BlankNodeRef, GraphName, Literal, NamedNodeRef, Quad, TermRef};
 use serde_json::{Map, Value};
 
-use super::{EXPANSION_FREE_BYTES, EXPANSION_MAX, Quads, read_whole};
+use super::{EXPANSION_FREE_BYTES, EXPANSION_MAX, Quads, json_gaps, read_whole};
 use crate::{Error, Room};
 
 const WHAT: &str = "a JSON-LD document, which is held whole,";
@@ -43,28 +44,68 @@ pub fn quads<'a>(text: impl Read, mut room: Room) -> Result<Quads<'a>, Error> {
     let bytes_max = EXPANSION_FREE_BYTES + EXPANSION_MAX * text.len() as u64;
     let held_bytes = weigh(&document, bytes_max)?;
     room.grow_to(3 * text.len() + held_bytes as usize, WHAT)?;
+    json_gaps::check(&document)?;
     // Written anew, so that the parser sees just what was weighed: of a repeated key, only the last.
-    let parser = JsonLdParser::new().with_base_iri(NO_BASE).expect("an absolute IRI");
-    let quads = parser.for_reader(Cursor::new(document.to_string()));
-    Ok(Box::new(quads.map(move |quad| {
+    let text: Arc<[u8]> = document.to_string().into_bytes().into();
+    let parser = || JsonLdParser::new().with_base_iri(NO_BASE).expect("an absolute IRI");
+    let quads = parser().for_reader(Cursor::new(text.clone())).map(|quad| quad.map_err(explain));
+    let all = parser().lenient().for_reader(Cursor::new(text)).map_while(Result::ok);
+    let fault = std::iter::once_with(|| check_left_out(all)).filter_map(Result::err).map(Err);
+    Ok(Box::new(quads.chain(fault).inspect(move |_| {
         let _held = &room;
-        quad.map_err(explain).and_then(check_absolute)
     })))
 }
 
-fn check_absolute(quad: Quad) -> Result<Quad, Error> {
-    let graph = if let GraphName::NamedNode(iri) = &quad.graph_name { Some(iri.into()) } else { None };
+/// The strict parser leaves out, without a word, every triple with a malformed term. Of a key that the context does not
+/// define, it leaves out the key but wrongly keeps what is said below it. `all` are the quads of a lenient reading.
+fn check_left_out(all: impl Iterator<Item = Quad>) -> Result<(), Error> {
+    let (mut described, mut undefined) = (HashSet::new(), Vec::new());
+    for quad in all {
+        if quad.predicate.as_str().contains(':') {
+            check_terms(&quad)?;
+            described.insert(quad.subject.to_string());
+            described.insert(quad.graph_name.to_string());
+        } else if !quad.object.is_literal() {
+            undefined.push((quad.predicate.into_string(), quad.object.to_string()));
+        }
+    }
+    match undefined.iter().find(|(_, object)| described.contains(object)) {
+        Some((key, _)) => Err(Error::unusable(format!(
+            "the key `{key:.100}` has data below it, but is not in the context. Define it, if only as null"
+        ))),
+        None => Ok(()),
+    }
+}
+
+fn check_terms(quad: &Quad) -> Result<(), Error> {
+    let graph = match &quad.graph_name {
+        GraphName::NamedNode(iri) => Some(iri.into()),
+        GraphName::BlankNode(node) => Some(node.into()),
+        GraphName::DefaultGraph => None,
+    };
     let terms = [quad.subject.as_ref().into(), (&quad.predicate).into(), quad.object.as_ref()];
-    let relative = terms.into_iter().chain(graph).find_map(|term| match term {
-        TermRef::NamedNode(iri) => iri.as_str().strip_prefix(NO_BASE),
-        TermRef::Literal(literal) => literal.datatype().as_str().strip_prefix(NO_BASE),
-        TermRef::BlankNode(_) => None,
-    });
-    match relative {
-        Some(iri) => {
+    terms.into_iter().chain(graph).try_for_each(|term| match term {
+        TermRef::NamedNode(iri) => check_iri(iri.as_str()),
+        TermRef::BlankNode(node) if BlankNodeRef::new(node.as_str()).is_err() => Err(Error::unusable(
+            format!("the label `_:{:.100}` is not read. Use letters, digits, - and _", node.as_str()),
+        )),
+        TermRef::BlankNode(_) => Ok(()),
+        TermRef::Literal(literal) => match literal.language() {
+            Some(tag) if Literal::new_language_tagged_literal("", tag).is_err() => {
+                Err(Error::unusable(format!("`{tag:.100}` is not a valid language tag")))
+            }
+            _ => check_iri(literal.datatype().as_str()),
+        },
+    })
+}
+
+fn check_iri(iri: &str) -> Result<(), Error> {
+    match (iri.strip_prefix(NO_BASE), NamedNodeRef::new(iri)) {
+        (Some(iri), _) => {
             Err(Error::unusable(format!("the IRI `{iri:.100}` is relative. Add @base to the context")))
         }
-        None => Ok(quad),
+        (None, Err(error)) => Err(Error::unusable(format!("`{iri:.100}` is not a valid IRI: {error}"))),
+        (None, Ok(_)) => Ok(()),
     }
 }
 

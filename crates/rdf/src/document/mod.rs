@@ -5,6 +5,7 @@
 
 mod detect;
 mod json;
+mod json_gaps;
 mod owl;
 mod turtle;
 mod xml;

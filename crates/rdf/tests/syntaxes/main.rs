@@ -86,6 +86,55 @@ fn refusals_say_what_is_wrong() {
 }
 
 #[test]
+fn json_ld_that_the_parser_would_misread_is_refused() {
+    let index = r#""in": {"@id": "e:in", "@container": "@index"}, "p": "e:outer""#;
+    let typed = format!(r#"{index}, "T": {{"@id": "e:T", "@context": {{"p": "e:inner"}}}}"#);
+    let by_type = format!(r#"{typed}, "by": {{"@id": "e:by", "@container": ["@type"]}}"#);
+    let map = r#""in": {"k": {"@id": "e:o", "p": 1}}"#;
+    let read =
+        |context: &str, body: &str| read(format!(r#"{{"@context": {{{context}}}, {body}}}"#), Format::JsonLd);
+    let cases = [
+        (&*typed, &*format!(r#""@type": "T", {map}"#), "own context (`in`)"),
+        (&by_type, &format!(r#""by": {{"T": {{{map}}}}}"#), "own context (`in`)"),
+        (&format!(r#"{index}, "@propagate": false"#), map, "own context (`in`)"),
+        (
+            &format!(r#"{typed}, "q": {{"@id": "e:q", "@context": {{}}}}"#),
+            r#""@type": "T", "q": {"p": 1}"#,
+            "own context (`q`)",
+        ),
+        (r#""g": {"@id": "e:g", "@container": "@graph"}"#, r#""g": 1"#, "a @graph container (`g`)"),
+        (r#""q": {"@id": "e:q", "@context": {"q": "e:r"}}"#, r#""q": 1"#, "defines anew (`q`)"),
+        ("", r#""undefined": {"e:p": 1}"#, "`undefined` has data below it"),
+        (r#""@base": "http://e/a/./b""#, r#""@id": "c", "e:p": 1"#, "`.` or `..`"),
+        (r#""@base": "http://e/""#, r#""@id": "//f/../c", "e:p": 1"#, "`.` or `..`"),
+        ("", r#""e:p": 2e20"#, "2e20 is not read"),
+        (r#""@base": null"#, r#""@id": "c", "e:p": 1"#, "`c` is not a valid IRI"),
+        ("", r#""@id": "http://e/a b", "e:p": 1"#, "not a valid IRI"),
+        (r#""@vocab": "http://e/""#, r#""first name": 1"#, "not a valid IRI"),
+        ("", r#""@id": "_:a/b", "e:p": 1"#, "the label `_:a/b`"),
+        ("", r#""@id": "_:a/b", "@graph": {"e:p": 1}"#, "the label `_:a/b`"),
+        ("", r#""e:p": {"@value": "a", "@language": "en_GB"}"#, "not a valid language tag"),
+    ];
+    for (context, body, expected) in cases {
+        let error = read(context, body).unwrap_err();
+        assert!(error.is_bad_input() && error.to_string().contains(expected), "{error}, not {expected}");
+    }
+
+    // Each feature alone is read, and so are dots elsewhere.
+    let plain = format!(r#""@id": "e:s", {map}"#);
+    let cases = [
+        (&*typed, &*plain, "<e:o> <e:outer>"),
+        (&typed, r#""@id": "e:s", "@type": "T", "p": 1"#, "<e:s> <e:inner>"),
+        ("", r#""@id": "e:s", "undefined": {"too": 1}, "e:p": 1"#, "<e:s> <e:p>"),
+        (r#""none": null"#, r#""@id": "e:s", "none": {"e:p": "a b:"}, "e:p": 1"#, "<e:s> <e:p>"),
+        (r#""@base": "http://e/a/b""#, r#""@id": "../c", "e:p": "// see ../d""#, "<http://e/c> <e:p>"),
+    ];
+    for (context, body, expected) in cases {
+        assert!(read(context, body).unwrap().concat().contains(expected), "{body}");
+    }
+}
+
+#[test]
 fn imports_are_followed_through_the_catalog() {
     let folder = tempfile::tempdir().unwrap();
     let write = |name: &str, text: &str| {
