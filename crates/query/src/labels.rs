@@ -80,7 +80,7 @@ impl Closure {
             let rule = format!("a search takes 1 to {WORDS_MAX} words, of {WORDS_BYTES_MAX} bytes together");
             return Err(Error::BadQuery(rule));
         }
-        let properties = self.keys(view, &PROPERTIES.map(str::as_bytes))?;
+        let (properties, property_names): (Vec<_>, Vec<_>) = self.label_properties(view)?.into_iter().unzip();
         let mut waiting = Vec::from_iter(self.all_partitions().into_iter().map(|partition| (partition, 0)));
         let mut best = Vec::<Label>::new();
         while !waiting.is_empty() {
@@ -101,10 +101,24 @@ impl Closure {
         let names = &self.names(view, best.iter().map(|label| label.id).collect())?;
         let pairs = best.iter().flat_map(|label| {
             let properties =
-                PROPERTIES.iter().enumerate().filter(|(bit, _)| label.properties >> bit & 1 == 1);
-            properties.map(|(_, property)| [property.as_bytes().to_vec(), names.one(label.id).to_vec()])
+                property_names.iter().enumerate().filter(|(bit, _)| label.properties >> bit & 1 == 1);
+            properties.map(|(_, property)| [property.clone(), names.one(label.id).to_vec()])
         });
         Ok(pairs.collect())
+    }
+
+    /// The key and the name that each of the [`PROPERTIES`] has in `view`.
+    fn label_properties(&self, view: View) -> Result<Vec<(Option<Id>, Vec<u8>)>> {
+        let terms = PROPERTIES.map(str::as_bytes);
+        if view != View::Canonical {
+            return Ok(self.keys(view, &terms)?.into_iter().zip(terms.map(Vec::from)).collect());
+        }
+        // A property with aliases shows under its clique's one name, and only once.
+        let mut keys = self.keys(View::Expanded, &terms)?;
+        let mut seen = hashbrown::HashSet::new();
+        keys.iter_mut().for_each(|key| *key = key.filter(|&key| seen.insert(key)));
+        let names = self.names(view, seen.into_iter().collect())?;
+        Ok(keys.into_iter().map(|key| (key, key.map_or(Vec::new(), |key| names.one(key).to_vec()))).collect())
     }
 }
 

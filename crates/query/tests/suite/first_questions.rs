@@ -89,6 +89,9 @@ fn a_search_finds_what_a_filter_does() {
         let mut night = |_| {
             let mut text =
                 format!("{prefixes} :alias owl:sameAs rdfs:label . :x1 owl:sameAs :x{} . ", dice.u8(..9));
+            if seed % 3 == 0 {
+                text += ":alias owl:sameAs skos:altLabel . ";
+            }
             for _ in 0..20 {
                 let label = Vec::from_iter((0..dice.u8(1..3)).map(|_| dice.choice(words).unwrap())).join(" ");
                 let (property, language) =
@@ -100,12 +103,14 @@ fn a_search_finds_what_a_filter_does() {
         let nights = [0, 1].map(&mut night);
         let closure = Metered::build(&nights, dice.usize(1..6), if dice.bool() { 2 } else { 1000 }).reader();
         for (view, _, lines) in check_exports(&closure, &nights, &format!("seed {seed}")) {
+            // It is the least name of its clique.
+            let alias = if view == View::Canonical { "|| STRENDS(STR(?p), '/alias')" } else { "" };
             for sought in ["BLOOD", "speci  blo", "sjögren", "en", "n", "\"en", "1.5 .", "none"] {
                 let tests = String::from_iter(
                     sought.split_whitespace().map(|it| format!("FILTER CONTAINS(LCASE(?l), LCASE('{it}'))")),
                 );
                 let filtered = format!(
-                    "SELECT ?x ?l ?p {{ ?x ?p ?l FILTER(STRENDS(STR(?p), '#label') || STRENDS(STR(?p), '#altLabel')) {tests} }}"
+                    "SELECT ?x ?l ?p {{ ?x ?p ?l FILTER(STRENDS(STR(?p), '#label') || STRENDS(STR(?p), '#altLabel') {alias}) {tests} }}"
                 );
                 let search = format!("SELECT ?x ?l ?p {{ ?x <urn:tessera:search> ('{sought}' ?l ?p) }}");
                 assert_eq!(
