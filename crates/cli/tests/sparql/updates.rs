@@ -147,6 +147,7 @@ fn an_update_that_fails_saves_nothing() {
     }
     // What a page of another site sends through a browser has the role `read`.
     assert_eq!(update(&cluster, "", &[("sec-fetch-site", "cross-site")], "CLEAR ALL").status, 403);
+    assert_eq!(update(&cluster, "", &[("origin", "http://127.0.0.1:1")], "CLEAR ALL").status, 403);
     assert_eq!(cluster.get(0, "/status").json()["batches"], 1);
 }
 

@@ -78,7 +78,9 @@ impl Gate {
         let is_named = self.cors_origins.iter().any(|named| named == origin);
         let Some(key) = &self.key else {
             // A web page must not be able to change a local cluster through its visitor's browser.
-            let is_foreign = text(headers, "sec-fetch-site") == "cross-site" && !is_named;
+            // Another port is only "same-site", and over plain HTTP to another machine a browser sends only the origin.
+            let is_page = !origin.is_empty() || text(headers, "sec-fetch-site") == "cross-site";
+            let is_foreign = is_page && !is_named;
             return Ok((if is_foreign { Role::Read } else { Role::Admin }, None, None));
         };
         let refuse = |why: &str| Problem::new(StatusCode::UNAUTHORIZED, why);
