@@ -56,7 +56,11 @@ def _to_value(term: str) -> object:
         return text
     if text.startswith("<"):
         return text[1:-1]
-    value = to_rdflib_term(text).toPython()  # type: ignore[attr-defined]
+    literal = to_rdflib_term(text)
+    if getattr(literal, "ill_typed", False):
+        # rdflib would take a boolean "yes" for False.
+        return str(literal)
+    value = literal.toPython()  # type: ignore[attr-defined]
     return str(value) if isinstance(value, rdflib.Literal) else value
 
 
