@@ -18,7 +18,10 @@ planner, the join and the `insert` that it has for adding. `engine/deletion` say
   only triples with no clique among their terms. The first 90 random histories pass without the second measure. `engine/tests/deletion.rs` does not.
 - **A closed equivalence** relies on every stored component having all its pairs, so nothing in one is spared. Here too only the written cases noticed when that was taken out.
 - **Linear chains** stay linear in both directions. A triple without the `DIRECT` flag rests on one with it, and is retired when that is. The flag
-  is never taken away, not even from a triple that comes back, because readers skip blocks that lack it.
+  is never taken away, not even from a triple that comes back, because readers skip blocks that lack it. That was not enough. The subject's partition
+  forgets a retired triple when it merges, and then files it anew without the flag, while the object's may still have the first entry. A chain
+  passed over the retirement, and **derived from the deleted triple**. One of some thousands of random nights on real nodes showed it; the histories in
+  `conformance` had not. Now a reader never passes over a retirement for lacking the flag. Keeping retired entries for good would have cost disk.
 - **A triple that comes back** lies where it lay, even if one end has become a hub since. Otherwise its old entry would go on saying that it is asserted.
 - **Merging segments** dropped retired entries that amend nothing. One that takes `ASSERTED` from an entry that was retired already is such an
   entry, and all five flag bits are in use. So a segment says whether it `retracts`. Without that, 31 of 90 histories fail.

@@ -7,6 +7,7 @@ use std::sync::Mutex;
 use common::{assert_exact, owl_horst, turtle};
 use tessera_engine::{Closure, Error, Statistics, Tuning};
 use tessera_rdf::{Action, Chunk, ChunkBuilder};
+use tessera_store::Segment;
 
 fn extend(closure: Closure, chunk: Chunk) -> Result<(Closure, Statistics), Error> {
     let (input, mut all) = (Mutex::new(Some(chunk)), Statistics::default());
@@ -88,6 +89,35 @@ fn a_triple_that_a_chain_passed_along_is_derived_anew() {
     let (closure, _) = extend(closure, turtle([later.clone()])).unwrap();
     let (closure, _) = extend(closure, deletion_of(&first)).unwrap();
     assert_exact(&closure, &[turtle([schema, later])], &first);
+}
+
+/// Each partition merges in its own time. So the subject's may have forgotten that `:x a :A` was once direct, while the
+/// object's still has that entry, beneath a retirement that lacks the flag.
+#[test]
+fn a_deleted_triple_stays_hidden_from_chains_however_segments_are_merged() {
+    let merge = |closure: &mut Closure, index: usize, from: usize| {
+        let segments = &mut closure.partitions[index].segments;
+        let merged = Segment::merge(&segments.split_off(from), u64::MAX, &std::env::temp_dir());
+        segments.push(merged.into());
+    };
+    let [schema, direct, passed_along, later] =
+        [":Z rdfs:subClassOf :A .", ":x a :A .", ":x a :Z .", ":A rdfs:subClassOf :B ."].map(String::from);
+    let others = String::from_iter((0..50).map(|other| format!(":y{other} a :A .")));
+    let (first, _) =
+        extend(Closure::empty(5), turtle([schema.clone(), others.clone(), direct.clone()])).unwrap();
+    for forgetful in 0..5 {
+        let (mut closure, _) = extend(first.clone(), deletion_of(&direct)).unwrap();
+        merge(&mut closure, forgetful, 0);
+        for change in [turtle([passed_along.clone()]), deletion_of(&passed_along)] {
+            (closure, _) = extend(closure, change).unwrap();
+        }
+        for index in (0..5).filter(|&index| index != forgetful) {
+            merge(&mut closure, index, first.partitions[index].segments.len());
+        }
+        let (closure, _) = extend(closure, turtle([later.clone()])).unwrap();
+        let asserted = turtle([schema.clone(), others.clone(), later.clone()]);
+        assert_exact(&closure, &[asserted], &format!("partition {forgetful}"));
+    }
 }
 
 /// Whether a spared triple has a clique among its terms is asked only now and then, so a checkpoint may come in between.

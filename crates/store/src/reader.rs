@@ -33,7 +33,8 @@ impl<'a> Reader<'a> {
         self
     }
 
-    /// Yields only the triples that have `flags`, which must be some that a triple never loses.
+    /// Yields only the triples that have `flags`, which must be some that a live triple never loses. Retired triples are
+    /// yielded whether they are [direct](Flags::DIRECT) or not.
     #[must_use]
     pub fn requiring(mut self, flags: Flags) -> Self {
         self.cursors.iter_mut().for_each(|cursor| cursor.needed = cursor.needed | flags);

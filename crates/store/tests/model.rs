@@ -90,7 +90,8 @@ proptest! {
             prop_assert_eq!(reader.count(span), expected.iter().filter(|entry| entry.is_live()).count() as u64);
             let mut direct = Vec::new();
             direct_reader.for_each(span, |entry| direct.extend(Some(plain(entry)).filter(matters)));
-            prop_assert!(direct.iter().eq(expected.iter().filter(|entry| entry.flags().has(Flags::DIRECT))));
+            let is_yielded = |entry: &&Entry| entry.flags().has(Flags::DIRECT) || !entry.is_live();
+            prop_assert!(direct.iter().eq(expected.iter().filter(is_yielded)));
             if let Some(&first) = expected.first() {
                 prop_assert_eq!(reader.get(first).map(plain), Some(first));
             }

@@ -61,10 +61,10 @@ impl Header {
             || (target.key().bits() - first.key().bits()) >> (self.widths[0] + self.shifts[0]) > 0
     }
 
-    /// False only if no entry of the block has all of `flags`.
-    pub fn may_have(&self, flags: Flags) -> bool {
+    /// Every flag that some entry of the block has, and perhaps more.
+    pub fn possible_flags(&self) -> Flags {
         let varying = if self.widths[2] == 0 { 0 } else { u8::MAX << self.shifts[2] };
-        Flags(self.flags_base | varying).has(flags)
+        Flags(self.flags_base | varying)
     }
 }
 

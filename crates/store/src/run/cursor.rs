@@ -16,7 +16,7 @@ const HASHES_PER_SEARCH: usize = 16;
 #[derive(Debug)]
 pub(crate) struct Cursor<'a> {
     run: &'a Run,
-    /// Entries without these flags are passed over, by the block where that is possible.
+    /// Entries that do not [pass](passes) for these flags are left out, by the block where that is possible.
     pub needed: Flags,
     /// The number of blocks that start at or before the cursor, the last of which is `block`.
     blocks_begun: usize,
@@ -84,7 +84,7 @@ impl<'a> Cursor<'a> {
     fn enter(&mut self, blocks_begun: usize, is_wanted: bool) {
         let wanted = blocks_begun
             .checked_sub(1)
-            .filter(|&last| is_wanted && self.run.headers[last].may_have(self.needed));
+            .filter(|&last| is_wanted && passes(self.run.headers[last].possible_flags(), self.needed));
         self.block = wanted.map(|last| Block::open(self.run, last)).unwrap_or_default();
         (self.blocks_begun, self.index, self.searches) = (blocks_begun, 0, 0);
         self.unpacked.clear();
@@ -109,7 +109,7 @@ impl<'a> Cursor<'a> {
             self.search(target);
         }
         let is_read = self.index < self.block.entries;
-        (is_read && self.head.bare() == target && self.head.flags().has(self.needed)).then_some(self.head)
+        (is_read && self.head.bare() == target && passes(self.head.flags(), self.needed)).then_some(self.head)
     }
 
     /// Calls `found` with the position and the stored entry of each of the `wanted` triples that the run has.
@@ -120,7 +120,7 @@ impl<'a> Cursor<'a> {
             let enough = position + 2 + (self.block.entries - self.index) / HASHES_PER_SEARCH;
             if next < block_end && entries.get(enough).is_some_and(|&entry| entry < block_end) {
                 wanted.find_in(&self.block, self.index, |position, stored| {
-                    if stored.flags().has(needed) {
+                    if passes(stored.flags(), needed) {
                         found(position, stored);
                     }
                 });
@@ -156,7 +156,7 @@ impl<'a> Cursor<'a> {
             self.find_head();
         }
         if self.needed != Flags::NONE {
-            all.extract_if(start.., |entry| !entry.flags().has(self.needed)).for_each(drop);
+            all.extract_if(start.., |entry| !passes(entry.flags(), self.needed)).for_each(drop);
         }
         self.floor = self.floor.max(end);
     }
@@ -180,6 +180,12 @@ impl<'a> Cursor<'a> {
             self.blocks_begun.checked_sub(1).map_or(0, |last| self.run.headers[last].weight_through);
         through - (self.index..self.block.entries).map(|index| self.block.entry(index).weight()).sum::<i64>()
     }
+}
+
+/// Whether `flags` have all that are `needed`. A retirement need not be direct, since it may have to hide an older entry that is.
+#[inline(always)]
+fn passes(flags: Flags, needed: Flags) -> bool {
+    flags.has(if flags.is_live() { needed } else { needed.without(Flags::DIRECT) })
 }
 
 /// The first index from `from` on whose entry is not below `target`. There must be one.
