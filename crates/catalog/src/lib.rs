@@ -1,5 +1,5 @@
-//! The catalog: what the cluster has agreed on, as a state machine that refuses whatever would break a
-//! promise. It does no I/O and reads no clock; times in commands are only copied into reports.
+//! The catalog: what the cluster has agreed on, as a state machine that refuses any command that would break
+//! one of the README's promises. It does no I/O and reads no clock; times in commands are only copied into reports.
 //!
 //! [`Catalog::apply`] is the only way to change it, [`Command`] lists all that can happen,
 //! [`policy`] holds the decisions that are functions of the state alone, and [`coordinator`] those about runs.

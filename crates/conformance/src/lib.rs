@@ -1,4 +1,4 @@
-//! Small random reasoning problems, and the means to hold two reasoners against each other on them.
+//! Small random reasoning problems, and the means to compare two reasoners on them.
 //! The suites are in `tests/`; those that need the binary are in `crates/cli/tests/oracle.rs`.
 
 mod case;

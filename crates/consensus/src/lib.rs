@@ -5,7 +5,7 @@
 //! the rest. A node's own copy of the catalog lives in memory only, so after a restart it knows nothing until the leader
 //! has told it.
 //!
-//! Raft is safe only if a voter never forgets, and any restart may be a rollback of the disk. So **an instance
+//! Raft is safe only if a voter never forgets, but a node may restart on an old or empty disk. So **an instance
 //! lasts no longer than its process**. A node that restarts is given a new instance, which joins as a learner under a new
 //! id. When too few instances are left for that, [`recovery`] founds a new group from the old instances' logs.
 //! In case those are lost or too old, every node also keeps a [`history`] file.

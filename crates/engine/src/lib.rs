@@ -4,12 +4,14 @@
 //! the `exchange`. A round has these steps:
 //!
 //! 1. `plan` turns the rules that the delta can trigger into joins, with the help of `cardinalities`, `degrees` and the
-//!    `broadcast` tables, and `join` carries those out. In the first round of a feed, `load` reads the input instead.
+//!    `broadcast` tables, and `join` carries those out. A *feed* is the input that is taken in at one time.
+//!    In its first round, `load` reads that input instead.
 //! 2. Either way the outcome is `candidates`, of which `insert` keeps the new ones as the next delta.
 //! 3. `equality` merges the terms that the delta makes equal, and `equivalence` closes the predicates that are symmetric
 //!    and transitive. Both find connected `components`, and both hand further candidates to `insert`.
 //!
-//! If a feed takes triples out of the input, rounds of `deletion` come first. They use the same planner, join and `insert`.
+//! If a feed deletes triples or withdraws a batch, rounds of `deletion` come first. They use the same planner, join
+//! and `insert`.
 //!
 //! The engine knows nothing of catalogs, copies or clients. Its [`Host`] gives it input and gets checkpoints.
 

@@ -1,4 +1,5 @@
-//! Finds out why a fact is in a closure, and [`audit`]s whole closures. Shares no code with the engine, and needs no record from it.
+//! Finds out why a fact is in a closure, and [`audit`]s whole closures.
+//! Shares no code with the engine, and runs record nothing for it.
 //!
 //! A closure says what holds, but not what came first, so following rules backwards can go round in circles.
 //! The work is therefore split. The `search` goes backwards through the closure and only *guesses* which

@@ -1,7 +1,7 @@
 //! The reference reasoner: one thread, everything in memory, and short enough to check by eye.
 //!
-//! It is what "exact" is measured against, so it shares no planning, join or equality code with the engine,
-//! and knows no rule by name or shape but those that read lists. Start with [`Reasoner::close`].
+//! The engine's closures are checked against it, so it shares no planning, join or equality code with the engine.
+//! It treats no rule specially by name or shape, except those that read lists. Start with [`Reasoner::close`].
 
 mod cliques;
 mod closure;

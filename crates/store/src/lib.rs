@@ -4,8 +4,8 @@
 //! newer [`Entry`] for a triple overrides an older one. Each triple is entered twice, once in each [`Order`].
 //! An asserted triple also has a [`Quad`] for each graph that holds it.
 //!
-//! Every block is checked each time it is read from a file. A bad one unwinds to the nearest [`guarded`],
-//! so look-ups return plain values and nobody can forget to check.
+//! Every block is checked each time it is read from a file. A bad one unwinds, as a panic does, to the nearest
+//! [`guarded`], which returns the error. So look-ups return plain values and nobody can forget to check.
 
 mod blocks;
 mod dictionary;
