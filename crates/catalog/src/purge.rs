@@ -81,8 +81,19 @@ impl Catalog {
             && !self.is_incomplete()
     }
 
+    /// Takes all that may quote a term out of a catalog from before a purge.
+    pub fn erase_terms(&mut self) {
+        self.erase_reports();
+        for (id, batch) in self.batches.clone().into_iter().filter(|(_, it)| !it.source.prefixes.0.is_empty())
+        {
+            let mut batch = Batch::clone(&batch);
+            batch.source.prefixes.0.clear();
+            self.batches.insert(id, Arc::new(batch));
+        }
+    }
+
     /// Takes out of the reports of runs that have ended all that may quote a term.
-    pub fn erase_reports(&mut self) {
+    fn erase_reports(&mut self) {
         let has_ended = |report: &Report| report.state != RunState::Running;
         let erased = |report: &Report| {
             let mut report = Report { details: String::new(), changes: None, ..report.clone() };

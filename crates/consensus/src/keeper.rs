@@ -31,7 +31,7 @@ impl Consensus {
             instance.log.flush().await?;
         }
         if let Some(earlier) = keeper.earlier.as_mut().filter(|it| it.catalog.last_purge.version < version) {
-            Arc::make_mut(&mut earlier.catalog).erase_reports();
+            Arc::make_mut(&mut earlier.catalog).erase_terms();
         }
         let (dir, live) = (self.0.config.dir.clone(), instance.map(|instance| instance.log.path.clone()));
         let earlier = keeper.earlier.clone();

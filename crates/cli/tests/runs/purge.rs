@@ -271,6 +271,23 @@ fn a_purge_erases_what_an_update_wrote_just_before_it_was_refused() {
 }
 
 #[test]
+fn a_node_that_was_away_erases_a_prefix_before_it_is_ready() {
+    let mut site = Site::start(5);
+    let declaration = format!("@prefix donor: <x:{}> .", ERASED[0]);
+    assert_eq!(site.put("consent", "text/turtle", &format!("{declaration} donor: <x:p> 1 .")).status, 201);
+    site.run(false);
+    wait_until("the node has the prefix", || {
+        !files_with(&site.data(4).join("catalog"), ERASED[0]).is_empty()
+    });
+    site.kill(4);
+    site.tessera(&["withdraw", "consent"]);
+    site.tessera(&["admin", "purge"]);
+    site.start_node(4, &[]);
+    assert_eq!(retried(|| site.get(4, "/readyz")).status, 200);
+    assert_erased(&site.data(4));
+}
+
+#[test]
 fn a_purge_erases_a_term_that_a_prefix_spelled_out() {
     let site = Site::start(3);
     let declaration = format!("@prefix donor: <x:{}> .", ERASED[0]);

@@ -79,7 +79,7 @@ pub fn scrub_earlier_log(dir: &Path, live: Option<PathBuf>, earlier: Replica) ->
 }
 
 /// Leaves no file but the `live` one with anything that the purge of `version` erased. The log of an earlier instance stays as good
-/// as it was, for recovery: only its reports change.
+/// as it was, for recovery: only its reports and prefixes change.
 pub fn erase_earlier_log(
     dir: &Path,
     live: Option<PathBuf>,

@@ -48,7 +48,9 @@ impl Drop for Caller {
             return;
         }
         // The text of an update is data, which a purge could not take out of a log.
-        let uri = if is_sparql { self.uri.path().to_owned() } else { self.uri.to_string() };
+        // Parameters that were not understood may be anything, such as a token.
+        let hides_query = is_sparql || self.status.get() == Some(&StatusCode::BAD_REQUEST);
+        let uri = if hides_query { self.uri.path().to_owned() } else { self.uri.to_string() };
         tracing::info!(
             target: "tessera::audit",
             who = self.name,
