@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock};
 
 use tessera_fuzz::damaged;
 use tessera_rdf::{Kind, Terms};
-use tessera_store::{Id, Order, Partition, Reader, Run, Segment, Span, guarded};
+use tessera_store::{Id, Order, Partition, Reader, SortedRun, Segment, Span, guarded};
 
 static FILE: LazyLock<File> = LazyLock::new(|| tempfile::tempfile().unwrap());
 static SOUND: LazyLock<[Vec<u8>; 3]> = LazyLock::new(|| {
@@ -22,7 +22,7 @@ static SOUND: LazyLock<[Vec<u8>; 3]> = LazyLock::new(|| {
 
 libfuzzer_sys::fuzz_target!(|edits: &[u8]| {
     let [plain, compressed, run] = SOUND.each_ref().map(|sound| damaged(sound, edits));
-    if let Some(run) = Run::from_bytes(&run) {
+    if let Some(run) = SortedRun::from_bytes(&run) {
         let _ = guarded(|| read_entries(Reader::new([&run])));
     }
     for bytes in [plain, compressed] {

@@ -1,6 +1,6 @@
 //! A Bloom filter of triples. Each has all its bits in one word, so a test reads memory once.
 
-use tessera_store::{Entry, Reader, Run, Span};
+use tessera_store::{Entry, Reader, SortedRun, Span};
 
 /// When the filter is full, at which point it lets about 2% of other triples pass.
 const BITS_PER_TRIPLE_MIN: u64 = 10;
@@ -27,7 +27,7 @@ impl BloomFilter {
 
     /// Adds the triples of all the entries of `run`, live or not. Returns false if there is no room for them.
     #[must_use]
-    pub fn add(&mut self, run: &Run) -> bool {
+    pub fn add(&mut self, run: &SortedRun) -> bool {
         let Some(room) = self.room.checked_sub(run.len()) else { return false };
         Reader::new([run]).for_each(Span::ALL, |entry| {
             let (word, bits) = self.place(entry);

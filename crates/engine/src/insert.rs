@@ -9,7 +9,7 @@
 
 use std::mem;
 
-use tessera_store::{Entry, Flags, Id, Run, Segment};
+use tessera_store::{Entry, Flags, Id, Segment, SortedRun};
 
 use crate::{
     broadcast::{Broadcast, UPDATES, Update},
@@ -76,7 +76,7 @@ pub(crate) fn insert(
         pass.release(released);
         released = mem::take(&mut candidates.withheld);
         let lists = candidates.by_partition.iter_mut().enumerate();
-        let by_subject: Vec<Run> =
+        let by_subject: Vec<SortedRun> =
             lists.map(|(place, waiting)| pass.decide(waiting, place, decide)).collect();
         let any_left = candidates.by_partition.iter().chain([&released]).any(|waiting| !waiting.is_empty());
         pass.votes.pending += u64::from(any_left);
@@ -120,9 +120,9 @@ impl Pass<'_, '_, '_> {
     }
 
     /// Returns the entries that a portion of the `waiting` candidates adds, by subject, to the partition at `place`.
-    fn decide(&mut self, waiting: &mut Waiting, place: usize, decide: Decide) -> Run {
+    fn decide(&mut self, waiting: &mut Waiting, place: usize, decide: Decide) -> SortedRun {
         if waiting.is_empty() {
-            return Run::default();
+            return SortedRun::default();
         }
         let index = self.store.partitions[place].stored.index;
         let portion = waiting.take_portion(index, &self.replicated.common_sets, self.exchange);
@@ -200,7 +200,7 @@ pub(crate) fn link(entry: Entry) -> Option<(Id, Id)> {
 }
 
 /// Makes segments of a pass's entries.
-fn file(by_subject: Vec<Run>, inbox: &mut Inbox, store: &mut Store, statistics: &mut Statistics) {
+fn file(by_subject: Vec<SortedRun>, inbox: &mut Inbox, store: &mut Store, statistics: &mut Statistics) {
     let (generation, retracts) = (store.generation, store.deleting_from.is_some());
     for (place, by_subject) in by_subject.into_iter().enumerate() {
         let address = Address::Partition(store.partitions[place].stored.index);

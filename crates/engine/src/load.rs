@@ -4,7 +4,7 @@
 //! triple that gains its first graph is a candidate.
 
 use tessera_rdf::Chunk;
-use tessera_store::{Entry, Flags, Id, Partition, Reader, Run, Span};
+use tessera_store::{Entry, Flags, Id, Partition, Reader, SortedRun, Span};
 
 use crate::{
     candidates::{CandidateOutbox, Candidates},
@@ -22,7 +22,7 @@ pub(crate) enum Loaded {
     /// The candidates, if no triple has lost its last graph and no batch is withdrawn.
     Gained(Candidates),
     /// Else the lost triples, for each of this worker's partitions. The gains wait in the new quads.
-    Lost { triples: Vec<Run>, on_all_workers: u64 },
+    Lost { triples: Vec<SortedRun>, on_all_workers: u64 },
 }
 
 /// Numbers the rules' `constants` and the chunks of the `input`, and applies them to the graphs.
@@ -74,7 +74,7 @@ pub(crate) fn load(
 
 /// Hands over each of `triples`, with the representatives that `aliases` has for its terms.
 pub(crate) fn for_each_numbered(
-    triples: &Run,
+    triples: &SortedRun,
     aliases: &Partition,
     exchange: &mut Exchange,
     mut take: impl FnMut([Numbered; 3], &mut Exchange),

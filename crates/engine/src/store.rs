@@ -7,7 +7,8 @@ use std::{cell::Cell, ops::RangeBounds, path::Path, sync::Arc};
 
 use hashbrown::HashSet;
 use tessera_store::{
-    Dictionary, Entry, Flags, Id, Layout, Order, Partition, QuadRun, Reader, Run, Segment, segments_to_merge,
+    Dictionary, Entry, Flags, Id, Layout, Order, Partition, QuadRun, Reader, Segment, SortedRun,
+    segments_to_merge,
 };
 
 use crate::{
@@ -78,8 +79,8 @@ pub(crate) fn made_in(partition: &Partition, generations: impl RangeBounds<u64>)
 }
 
 /// Makes a run of sorted `entries` that goes into no segment. It stays in memory only if it is small.
-pub(crate) fn pack_briefly(entries: &[Entry], job: &Job) -> Run {
-    let mut run = Run::of_sorted(entries);
+pub(crate) fn pack_briefly(entries: &[Entry], job: &Job) -> SortedRun {
+    let mut run = SortedRun::of_sorted(entries);
     if run.memory_bytes() > SPILLED_BYTES_MIN.max(job.budget().portion_bytes as u64 / 64) {
         run.spill(&job.tuning.scratch).unwrap_or_else(|error| error.raise());
     }
@@ -202,11 +203,11 @@ impl<'a> Store<'a> {
     }
 
     /// Makes a run of sorted `entries`, in memory if there is room.
-    pub fn pack(&mut self, entries: &[Entry]) -> Run {
+    pub fn pack(&mut self, entries: &[Entry]) -> SortedRun {
         if entries.is_empty() {
-            return Run::default();
+            return SortedRun::default();
         }
-        let mut run = Run::of_sorted(entries);
+        let mut run = SortedRun::of_sorted(entries);
         self.fit(run.memory_bytes(), |scratch| run.spill(scratch));
         run
     }
@@ -237,7 +238,7 @@ impl<'a> Store<'a> {
     fn make_filter_if_due(&mut self, place: usize) {
         let owned = &mut self.partitions[place];
         let runs = || owned.stored.segments[owned.inherited..].iter().map(|segment| &segment.by_subject);
-        let entries: u64 = runs().map(Run::len).sum();
+        let entries: u64 = runs().map(SortedRun::len).sum();
         let pays = owned.spared_searches.get() > SPARED_SEARCHES_MIN * entries as i64;
         if pays && BloomFilter::bytes_for(2 * entries) <= self.room_bytes {
             let mut filter = BloomFilter::new(2 * entries);

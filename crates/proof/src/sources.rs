@@ -6,7 +6,7 @@ use std::path::Path;
 use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 use tessera_rdf::{Action, Chunk, term_hash};
-use tessera_store::{Entry, Error, Id, Reader, Run, guarded};
+use tessera_store::{Entry, Error, Id, Reader, SortedRun, guarded};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Fact;
@@ -27,7 +27,7 @@ fn summary_entry(terms: [u64; 3]) -> Entry {
 
 /// Part of the hash of each triple of one chunk, in order.
 pub struct Summary {
-    hashes: Run,
+    hashes: SortedRun,
     /// Whether the chunk clears a graph, which may bear on any triple.
     clears: bool,
 }
@@ -41,7 +41,7 @@ impl Summary {
         );
         entries.sort_unstable();
         entries.dedup();
-        let mut run = Run::from_iter(entries);
+        let mut run = SortedRun::from_iter(entries);
         if run.memory_bytes() >= SPILLED_BYTES_MIN {
             run.spill(scratch)?;
         }

@@ -8,7 +8,7 @@ use std::{borrow::Cow, cell::RefCell, ops::Range, path::Path};
 use serde::{Deserialize, Serialize};
 use tessera_rdf::term_hash;
 
-use crate::{Entry, Error, Id, Reader, Run, RunWriter, Span, blocks::Blocks};
+use crate::{Entry, Error, Id, Reader, SortedRun, SortedRunWriter, Span, blocks::Blocks};
 
 /// Reading one term unpacks its whole block, so this trades size against the cost of a look-up.
 const BLOCK_BYTES: usize = 8 << 10;
@@ -32,7 +32,7 @@ pub struct Dictionary {
     headers: Vec<Header>,
     /// Terms, each followed by a line feed, which canonical text never holds.
     pub(crate) text: Blocks,
-    pub(crate) index: Run,
+    pub(crate) index: SortedRun,
 }
 
 /// Where the index lists the terms that may be `term`.
@@ -82,7 +82,7 @@ impl Dictionary {
             whole.headers.extend(&part.headers);
             (0..part.text.len()).for_each(|block| whole.text.push(&part.text.get(block)));
         }
-        let mut index = RunWriter::new(scratch);
+        let mut index = SortedRunWriter::new(scratch);
         Reader::new(parts.iter().map(|part| &part.index)).for_each(Span::ALL, |entry| index.push(entry));
         whole.index = index.finish();
         whole

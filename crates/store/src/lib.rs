@@ -29,5 +29,5 @@ pub use layout::Layout;
 pub use partition::{Partition, segments_to_merge};
 pub use quads::{Change, Quad, QuadReader, QuadRun, QuadWriter, Stamp};
 pub use reader::Reader;
-pub use run::{Run, RunWriter, births::Births};
+pub use run::{SortedRun, SortedRunWriter, births::Births};
 pub use segment::Segment;

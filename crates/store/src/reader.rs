@@ -1,7 +1,7 @@
 //! Reads a stack of runs as if it were one.
 
 use crate::{
-    Entry, Flags, Id, Run, Span,
+    Entry, Flags, Id, SortedRun, Span,
     run::{Cursor, WANTED_MAX, Wanted},
 };
 
@@ -20,14 +20,14 @@ pub struct Reader<'a> {
 
 impl<'a> Reader<'a> {
     /// Reads `runs`, which come oldest first.
-    pub fn new(runs: impl IntoIterator<Item = &'a Run>) -> Self {
+    pub fn new(runs: impl IntoIterator<Item = &'a SortedRun>) -> Self {
         let runs = runs.into_iter().filter(|run| !run.is_empty());
         Self { cursors: runs.map(|run| Cursor::new(run, Flags::NONE)).collect() }
     }
 
     /// Also takes what the newer `runs` say about triples that were there before, but not their new triples.
     #[must_use]
-    pub fn amended_by(mut self, runs: impl IntoIterator<Item = &'a Run>) -> Self {
+    pub fn amended_by(mut self, runs: impl IntoIterator<Item = &'a SortedRun>) -> Self {
         let runs = runs.into_iter().filter(|run| run.amends_any());
         self.cursors.extend(runs.map(|run| Cursor::new(run, Flags::AMENDS)));
         self

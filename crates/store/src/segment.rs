@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    Dictionary, Error, Flags, Order, QuadReader, QuadRun, Run, RunWriter,
+    Dictionary, Error, Flags, Order, QuadReader, QuadRun, SortedRun, SortedRunWriter,
     blocks::{Blocks, Source},
     guarded,
     run::births,
@@ -28,9 +28,9 @@ const FOOTER_BYTES: u64 = 24;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Segment {
     /// The entries in [`Order::BySubject`].
-    pub by_subject: Run,
+    pub by_subject: SortedRun,
     /// The entries in [`Order::ByObject`].
-    pub by_object: Run,
+    pub by_object: SortedRun,
     /// The new terms.
     pub dictionary: Dictionary,
     /// Changes to which graphs hold which triples.
@@ -43,7 +43,7 @@ pub struct Segment {
 
 impl Segment {
     /// The entries in `order`.
-    pub fn run(&self, order: Order) -> &Run {
+    pub fn run(&self, order: Order) -> &SortedRun {
         match order {
             Order::BySubject => &self.by_subject,
             Order::ByObject => &self.by_object,
@@ -60,7 +60,7 @@ impl Segment {
         let is_oldest = segments.first().is_some_and(|first| first.dictionary.sequences().contains(&0));
         let retracts = retracts && !is_oldest;
         let merged = |order| {
-            let mut writer = RunWriter::new(scratch);
+            let mut writer = SortedRunWriter::new(scratch);
             births::merge(segments.iter().map(|it| (it.run(order), it.generation)), |entry, birth| {
                 // A retired triple is worth keeping only as input, or to override an older entry.
                 let overrides = retracts || entry.flags().has(Flags::AMENDS);

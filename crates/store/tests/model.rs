@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
 use proptest::prelude::*;
 use tessera_rdf::{Kind, Terms};
 use tessera_store::{
-    Dictionary, Entry, Error, Flags, Id, Order, Partition, Reader, Run, Segment, Span, guarded,
+    Dictionary, Entry, Error, Flags, Id, Order, Partition, Reader, Segment, SortedRun, Span, guarded,
 };
 
 type Model = BTreeMap<Entry, Flags>;
@@ -151,11 +151,11 @@ fn any_damage_to_a_file_is_noticed_even_after_it_was_opened() {
 #[test]
 fn a_run_with_any_byte_changed_is_refused_or_can_be_read() {
     let entry = |n: u64| Entry::new(Id::from_bits(n / 10), Id::from_bits(n), Id::from_bits(n * n));
-    let sound = Run::from_iter((0..30).map(entry)).to_bytes();
+    let sound = SortedRun::from_iter((0..30).map(entry)).to_bytes();
     for (at, byte) in (0..sound.len()).flat_map(|at| (0..=u8::MAX).map(move |byte| (at, byte))) {
         let mut bytes = sound.clone();
         bytes[at] = byte;
-        if let Some(run) = Run::from_bytes(&bytes) {
+        if let Some(run) = SortedRun::from_bytes(&bytes) {
             Reader::new([&run]).for_each(Span::ALL, drop);
         }
     }

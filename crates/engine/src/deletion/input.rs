@@ -3,7 +3,7 @@
 //! An asserted triple is stored as it was written, and stands behind the same triple in the terms that represent its cliques.
 //! When that one is retired, the written one is found under the same subject or one of its aliases.
 
-use tessera_store::{Entry, Flags, Id, Order, Partition, QuadReader, Run, RunWriter, Span};
+use tessera_store::{Entry, Flags, Id, Order, Partition, QuadReader, SortedRun, SortedRunWriter, Span};
 
 use super::{CERTAIN, LOST, terms};
 use crate::{
@@ -21,7 +21,7 @@ use crate::{
 const SUBJECTS: Channel<Vec<Id>> = Channel::new("subjects of retired triples");
 
 /// The suspects for the triples that each of this worker's partitions found to be `lost`.
-pub(crate) fn retract(lost: &[Run], store: &Store, exchange: &mut Exchange) -> Candidates {
+pub(crate) fn retract(lost: &[SortedRun], store: &Store, exchange: &mut Exchange) -> Candidates {
     let lost = Vec::from_iter(lost.iter().map(std::slice::from_ref));
     let inbox = send_numbered(&lost, store, exchange, |[subject, predicate, object], suspects, exchange| {
         suspects.push(exchange, Entry::new(predicate.0, subject.0, object.0).with(LOST | CERTAIN));
@@ -44,7 +44,7 @@ pub(crate) fn reassert(
         let segments = made_in(stored, from + 1..);
         let bytes = stored.segments.iter().map(|segment| segment.by_subject.len()).sum::<u64>();
         let room_bytes = SPILLED_BYTES_MIN.max(exchange.budget.sorted_entries as u64);
-        let writer = || RunWriter::new((bytes > room_bytes).then_some(&*store.job.tuning.scratch));
+        let writer = || SortedRunWriter::new((bytes > room_bytes).then_some(&*store.job.tuning.scratch));
         let (mut runs, mut entries) = (Vec::new(), Vec::new());
         for subjects in take_subjects(&mut inbox, stored, &everywhere, store.job) {
             let mut written = writer();
@@ -139,7 +139,7 @@ fn take_subjects(
 
 /// Has `send` make candidates of the `triples` of each of this worker's partitions, given their terms' representatives.
 fn send_numbered(
-    triples: &[&[Run]],
+    triples: &[&[SortedRun]],
     store: &Store,
     exchange: &mut Exchange,
     send: impl Fn([Numbered; 3], &mut CandidateOutbox, &mut Exchange),

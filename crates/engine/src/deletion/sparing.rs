@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, mem};
 
 use tessera_failpoints::planted;
-use tessera_store::{Entry, Flags, Id, Order, Partition, Reader, Run, Span};
+use tessera_store::{Entry, Flags, Id, Order, Partition, Reader, SortedRun, Span};
 
 use super::{CERTAIN, LOST, support::Supported, terms};
 use crate::{
@@ -23,7 +23,7 @@ pub(super) struct Sorter {
     never_spared: Vec<Id>,
     pub supported: Supported,
     /// By partition: those that may yet turn out to have a clique among their terms.
-    spared: BTreeMap<usize, Vec<Run>>,
+    spared: BTreeMap<usize, Vec<SortedRun>>,
     pub retired: u64,
 }
 

@@ -9,7 +9,7 @@
 
 use std::{collections::BTreeMap, mem, sync::Arc};
 
-use tessera_store::{Births, Entry, Flags, Id, Order, Partition, Reader, Run, Segment, Span};
+use tessera_store::{Births, Entry, Flags, Id, Order, Partition, Reader, Segment, SortedRun, Span};
 
 use super::CERTAIN;
 use crate::{
@@ -37,7 +37,7 @@ pub(crate) struct Questions {
 }
 
 /// The suspects that have an older reason, by partition.
-pub(crate) type Supported = BTreeMap<usize, Vec<Run>>;
+pub(crate) type Supported = BTreeMap<usize, Vec<SortedRun>>;
 
 impl Questions {
     /// For the `suspects` of the predicates that `may_be_spared`. Drops the suspects that are gone already. Takes an exchange.

@@ -1,6 +1,6 @@
 //! Asks the owners of some triples' terms about their cliques.
 
-use tessera_store::{Entry, Id, Order, Partition, Reader, Run, Span};
+use tessera_store::{Entry, Id, Order, Partition, Reader, SortedRun, Span};
 
 use crate::{
     exchange::{Address, Channel, Exchange, Outbox, Votes},
@@ -19,7 +19,7 @@ pub(super) fn of(entry: Entry) -> [Id; 3] {
 
 /// Has each term of the `triples` of each partition looked up at its owner, where `answer` makes [`Id::ALIAS_OF`] entries for
 /// some of them. Returns those entries for each of this worker's partitions, unless no worker had a triple.
-pub(super) fn ask<'r, T: IntoIterator<Item = &'r Run>>(
+pub(super) fn ask<'r, T: IntoIterator<Item = &'r SortedRun>>(
     triples: impl Fn(&Partition) -> T,
     store: &Store,
     exchange: &mut Exchange,

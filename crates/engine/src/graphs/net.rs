@@ -2,7 +2,9 @@
 
 use std::{iter, path::Path};
 
-use tessera_store::{Change, Entry, Id, Quad, QuadReader, QuadRun, QuadWriter, Run, RunWriter, Span, Stamp};
+use tessera_store::{
+    Change, Entry, Id, Quad, QuadReader, QuadRun, QuadWriter, SortedRun, SortedRunWriter, Span, Stamp,
+};
 
 use super::{Clearings, Feed};
 
@@ -12,9 +14,9 @@ pub(crate) struct Netted {
     /// For the partition's next segment. Read alone, it tells rightly whether a graph holds a triple, if it has both.
     pub quads: QuadRun,
     /// The triples that no graph held before, and some graph holds now.
-    pub gained: Run,
+    pub gained: SortedRun,
     /// The triples that some graph held before, and none holds now.
-    pub lost: Run,
+    pub lost: SortedRun,
 }
 
 /// With a `scratch` directory, the results are written to nameless files there.
@@ -25,7 +27,7 @@ pub(super) fn net(
     scratch: Option<&Path>,
 ) -> Netted {
     let mut quads = QuadWriter::new(scratch);
-    let (mut gained, mut lost) = (RunWriter::new(scratch), RunWriter::new(scratch));
+    let (mut gained, mut lost) = (SortedRunWriter::new(scratch), SortedRunWriter::new(scratch));
     let (mut changes, mut history) = (changes.peekable(), History::default());
     while let Some(first @ Quad { triple, graph, stamp }) = changes.next() {
         let mut old = stored.history(Span::triple(triple)).peekable();

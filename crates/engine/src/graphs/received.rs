@@ -3,7 +3,7 @@
 use std::{iter, mem, path::Path, sync::Arc};
 
 use tessera_store::{
-    Change, Partition, Quad, QuadReader, QuadRun, Run, Segment, Span, Stamp, segments_to_merge,
+    Change, Partition, Quad, QuadReader, QuadRun, Segment, SortedRun, Span, Stamp, segments_to_merge,
 };
 
 use super::{
@@ -77,7 +77,7 @@ impl<'a> Received<'a> {
             aliases.extend(message.open());
             if messages.len() == 0 || aliases.len() >= self.portion_quads() {
                 consolidate(&mut aliases);
-                let mut by_subject = Run::of_sorted(&mem::take(&mut aliases));
+                let mut by_subject = SortedRun::of_sorted(&mem::take(&mut aliases));
                 if messages.len() > 0 && by_subject.memory_bytes() > SPILLED_BYTES_MIN {
                     by_subject.spill(&self.job.tuning.scratch).unwrap_or_else(|error| error.raise());
                 }

@@ -12,7 +12,7 @@ use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 use tessera_query::Error;
 use tessera_rdf::TermDigest;
-use tessera_store::{Blocks, Entry, Id, Order, Reader, Run, guarded};
+use tessera_store::{Blocks, Entry, Id, Order, Reader, SortedRun, guarded};
 
 /// Bounds the memory that writing a table takes.
 const RUN_ENTRIES_MAX: usize = 1 << 23;
@@ -47,7 +47,7 @@ pub trait Peers {
 pub struct Tables {
     /// How many terms a partition has, and their hashes in parts of [`PART_TERMS`].
     terms: Vec<OnceLock<(usize, Vec<Blocks>)>>,
-    lines: Vec<OnceLock<Vec<Run>>>,
+    lines: Vec<OnceLock<Vec<SortedRun>>>,
     room_bytes: AtomicU64,
     scratch: PathBuf,
 }
@@ -162,7 +162,7 @@ const ONCE: &str = "each partition is audited once";
 pub(super) struct LineWriter<'a> {
     tables: &'a Tables,
     partition: usize,
-    runs: Vec<Run>,
+    runs: Vec<SortedRun>,
     hashes: Vec<u64>,
 }
 
@@ -175,7 +175,7 @@ impl LineWriter<'_> {
     fn close_run(&mut self) -> Result<(), Error> {
         self.hashes.sort_unstable();
         self.hashes.dedup();
-        let mut run = Run::from_iter(self.hashes.drain(..).map(line));
+        let mut run = SortedRun::from_iter(self.hashes.drain(..).map(line));
         if !self.tables.take_room(run.memory_bytes()) {
             run.spill(&self.tables.scratch)?;
         }

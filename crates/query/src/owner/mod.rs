@@ -7,7 +7,7 @@ mod totals;
 use std::sync::OnceLock;
 
 use tessera_rdf::{Kind, Terms};
-use tessera_store::{Entry, Flags, Id, Layout, Order, Partition, Reader, Run, Span, guarded};
+use tessera_store::{Entry, Flags, Id, Layout, Order, Partition, Reader, SortedRun, Span, guarded};
 
 use crate::{
     Reply, Request, View, bulk::span, changes::Survey, contradictions::count_by_object, diff::compare,
@@ -85,7 +85,7 @@ pub fn answer(
         Request::Values(patterns, limit) => values(layout, partition, patterns, *limit),
         Request::Lacking(run) => {
             let mut lacking = Vec::new();
-            Run::from_bytes(run).expect("a reader's run").unpack_into(&mut lacking);
+            SortedRun::from_bytes(run).expect("a reader's run").unpack_into(&mut lacking);
             let mut found = partition.find(&lacking).into_iter();
             lacking.retain(|_| !found.next().flatten().is_some_and(Flags::is_live));
             Reply::Lacking(lacking)

@@ -3,7 +3,7 @@
 //! A deletion spares a triple that still follows from older ones. So merging segments must not lose the births, and
 //! the blocks of a merged run end with them. An asserted triple needs none, since it holds whatever else does.
 
-use super::{Cursor, Run, block::Block};
+use super::{Cursor, SortedRun, block::Block};
 use crate::{Entry, Flags, Id, Order, Partition};
 
 /// What an entry has in place of a birth if it is asserted or retired, or amends a triple that was born earlier.
@@ -93,7 +93,7 @@ impl Born {
 
 /// One of the runs that are being merged.
 struct Source<'a> {
-    run: &'a Run,
+    run: &'a SortedRun,
     generation: u64,
     next_block: usize,
     /// What has been unpacked, all of one predicate, and how much of that has been merged.
@@ -130,7 +130,7 @@ impl Source<'_> {
 }
 
 /// Hands over what a [`Reader`](crate::Reader) of `runs` would yield, and the births. Each run comes with its generation.
-pub(crate) fn merge<'a>(runs: impl Iterator<Item = (&'a Run, u64)>, mut take: impl FnMut(Entry, u32)) {
+pub(crate) fn merge<'a>(runs: impl Iterator<Item = (&'a SortedRun, u64)>, mut take: impl FnMut(Entry, u32)) {
     let source = |(run, generation)| Source {
         run,
         generation,

@@ -9,7 +9,7 @@ use std::{borrow::Cow, hint::select_unpredictable};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Run,
+    SortedRun,
     wanted::{HASH_FACTORS, hash},
 };
 use crate::{Entry, Flags, Id};
@@ -103,7 +103,7 @@ fn bits_from(bytes: &[u8], bit: usize) -> u64 {
 }
 
 impl<'a> Block<'a> {
-    pub fn open(run: &'a Run, index: usize) -> Self {
+    pub fn open(run: &'a SortedRun, index: usize) -> Self {
         let (header, first) = (&run.headers[index], run.firsts[index]);
         let [key_bits, value_bits, flags_bits] = header.widths.map(usize::from);
         let layout = Record {

@@ -1,7 +1,7 @@
 //! Finds entries in a run, unpacking no more than it pays to.
 
 use super::{
-    Run,
+    SortedRun,
     block::{BLOCK_ENTRIES, Block, gallop},
     wanted::Wanted,
 };
@@ -15,7 +15,7 @@ const HASHES_PER_SEARCH: usize = 16;
 /// A place in a run. Moving a little way forward is cheapest, so sort the keys before looking them up.
 #[derive(Debug)]
 pub(crate) struct Cursor<'a> {
-    run: &'a Run,
+    run: &'a SortedRun,
     /// Entries that do not [pass](passes) for these flags are left out, by the block where that is possible.
     pub needed: Flags,
     /// The number of blocks that start at or before the cursor, the last of which is `block`.
@@ -32,7 +32,7 @@ pub(crate) struct Cursor<'a> {
 }
 
 impl<'a> Cursor<'a> {
-    pub fn new(run: &'a Run, needed: Flags) -> Self {
+    pub fn new(run: &'a SortedRun, needed: Flags) -> Self {
         let head = run.firsts.first().copied().unwrap_or(Entry::END);
         Self {
             run,

@@ -11,7 +11,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 use self::block::{Block, Header};
-pub use self::writer::RunWriter;
+pub use self::writer::SortedRunWriter;
 pub(crate) use self::{
     cursor::Cursor,
     wanted::{WANTED_MAX, Wanted},
@@ -20,7 +20,7 @@ use crate::{Entry, Error, Id, blocks::Blocks};
 
 /// Entries in rising order, one at most for each triple.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Run {
+pub struct SortedRun {
     /// The first entry of each block, without flags.
     firsts: Vec<Entry>,
     headers: Vec<Header>,
@@ -31,7 +31,7 @@ pub struct Run {
     pub(crate) blocks: Blocks,
 }
 
-impl Run {
+impl SortedRun {
     /// The number of entries, live or not.
     pub fn len(&self) -> u64 {
         self.entries
@@ -42,7 +42,7 @@ impl Run {
         self.entries == 0
     }
 
-    /// How much [`Run::spill`] would free.
+    /// How much [`SortedRun::spill`] would free.
     pub fn memory_bytes(&self) -> u64 {
         self.blocks.memory_bytes()
     }
@@ -59,7 +59,7 @@ impl Run {
         bytes
     }
 
-    /// The run that [`Run::to_bytes`] wrote, unless the bytes plainly are not one.
+    /// The run that [`SortedRun::to_bytes`] wrote, unless the bytes plainly are not one.
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
         let (mut run, blocks) = postcard::take_from_bytes::<Self>(bytes).ok()?;
         (run.blocks.fill(blocks) && run.is_consistent()).then_some(run)
@@ -67,7 +67,7 @@ impl Run {
 
     /// The run of `entries`, which must be sorted and hold one at most for each triple.
     pub fn of_sorted(entries: &[Entry]) -> Self {
-        let mut writer = RunWriter::default();
+        let mut writer = SortedRunWriter::default();
         writer.write_blocks(entries);
         writer.finish()
     }
@@ -117,9 +117,9 @@ impl Run {
     }
 }
 
-impl FromIterator<Entry> for Run {
+impl FromIterator<Entry> for SortedRun {
     fn from_iter<I: IntoIterator<Item = Entry>>(entries: I) -> Self {
-        let mut writer = RunWriter::default();
+        let mut writer = SortedRunWriter::default();
         entries.into_iter().for_each(|entry| writer.push(entry));
         writer.finish()
     }

@@ -3,15 +3,15 @@
 use std::path::Path;
 
 use super::{
-    Run, births,
+    SortedRun, births,
     block::{BLOCK_ENTRIES, Header, PADDING_BYTES, WORD_BITS_MAX},
 };
 use crate::{Entry, Flags, blocks::Blocks};
 
-/// Packs a [`Run`].
+/// Packs a [`SortedRun`].
 #[derive(Debug, Default)]
-pub struct RunWriter {
-    run: Run,
+pub struct SortedRunWriter {
+    run: SortedRun,
     pending: Vec<Entry>,
     /// Those of the pending entries, if the run has any.
     births: Vec<u32>,
@@ -20,10 +20,10 @@ pub struct RunWriter {
     floor: Entry,
 }
 
-impl RunWriter {
+impl SortedRunWriter {
     /// With a `scratch` directory, the run is written to a file there instead of to memory.
     pub fn new(scratch: Option<&Path>) -> Self {
-        Self { run: Run { blocks: Blocks::new(scratch), ..Run::default() }, ..Self::default() }
+        Self { run: SortedRun { blocks: Blocks::new(scratch), ..SortedRun::default() }, ..Self::default() }
     }
 
     /// Appends an entry, whose triple must come after all so far.
@@ -44,7 +44,7 @@ impl RunWriter {
     }
 
     /// The run of all that was pushed.
-    pub fn finish(mut self) -> Run {
+    pub fn finish(mut self) -> SortedRun {
         self.write_pending();
         self.run.blocks.shrink_to_fit();
         self.run
