@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{fmt, thread};
 
 use tessera_rdf::{Chunk, Interner};
-use tessera_reference::{Closure, Reasoner};
+use tessera_reference::{Reasoner, ReferenceClosure};
 use tessera_rules::{RuleFile, RuleSet};
 
 /// Three terms in canonical text.
@@ -52,7 +52,7 @@ impl Case {
     }
 
     /// What the reference reasoner makes of them.
-    pub fn closure(&self) -> Closure {
+    pub fn closure(&self) -> ReferenceClosure {
         let mut reasoner = Reasoner::for_files(&self.rule_files()).expect("valid rules");
         reasoner.load(&chunk(&self.triples()));
         reasoner.close(|_| ())

@@ -11,7 +11,7 @@ mod random;
 mod values;
 
 use tessera_rdf::{Chunk, Format, parse_document};
-use tessera_reference::{Closure, Form};
+use tessera_reference::{Form, ReferenceClosure};
 use tessera_rules::RuleSet;
 
 pub use case::{Case, Triple, check_cases, check_random_cases, chunk, compare};
@@ -22,7 +22,7 @@ use engine::{Checkpoint, Setting};
 /// # Panics
 /// Unless the reference reasoner and the engine, with one worker and with several, all give the same.
 pub fn agreed_closure(rules: &RuleSet, chunk: &Chunk) -> Vec<String> {
-    let expected = Closure::of(rules, [chunk]).sorted_lines(Form::Expanded);
+    let expected = ReferenceClosure::of(rules, [chunk]).sorted_lines(Form::Expanded);
     for workers in [1, 3] {
         let found =
             Setting::usual(workers).finish(rules, &Checkpoint::empty(workers * 2), &[vec![chunk.clone()]]);

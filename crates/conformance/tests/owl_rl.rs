@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 
 use tessera_conformance::engine::{Checkpoint, Setting};
 use tessera_conformance::{Case, agreed_closure, check_cases, chunk, compare, naive, turtle, turtle_lines};
-use tessera_reference::{Closure, Form, Reasoner};
+use tessera_reference::{Form, Reasoner, ReferenceClosure};
 use tessera_rules::{RuleFile, RuleSet};
 use tessera_store::{Order, Span};
 use tessera_testkit::{python, shared};
@@ -142,7 +142,7 @@ fn without_any_one_rule_some_row_fails() {
             let mut rules = all.clone();
             let removed = rules.rules.remove(position);
             let fails = |(asserted, derived): &Row| {
-                let closure = Closure::of(&rules, [&turtle(asserted)]).sorted_lines(Form::Expanded);
+                let closure = ReferenceClosure::of(&rules, [&turtle(asserted)]).sorted_lines(Form::Expanded);
                 added(closure, asserted) != turtle_lines(derived)
             };
             assert!(rows.iter().any(fails), "{removed:?}");
@@ -194,7 +194,7 @@ fn a_list_that_loops_costs_no_more_than_the_cube_of_its_length() {
 #[test]
 fn the_helper_relations_give_what_walking_the_lists_does() {
     check_cases(Case::random_owl, 0..1000, |case| {
-        let as_written = Closure::of(&case.rule_set(), [&chunk(&case.triples())]);
+        let as_written = ReferenceClosure::of(&case.rule_set(), [&chunk(&case.triples())]);
         compare(
             "as written",
             &case.closure().sorted_lines(Form::Canonical),
@@ -231,7 +231,7 @@ fn check_against_the_oracle(seeds: Range<u64>) {
     // The oracle is cubic in cliques.
     let cases = seeds.map(Case::random_owl).map(|case| (case.closure(), case));
     let cases = Vec::from_iter(cases.filter(|(closure, _)| closure.count(Form::Expanded) < 5000));
-    let text = |(_, case): &(Closure, Case)| {
+    let text = |(_, case): &(ReferenceClosure, Case)| {
         let triples = case.triples();
         let lines = naive::lines(triples.iter().map(|triple| triple.each_ref().map(String::as_str)));
         [vec![case.rules.join(" ")], lines].concat().join("\n")

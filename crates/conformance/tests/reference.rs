@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use tessera_conformance::{Case, check_random_cases, chunk, compare, naive};
-use tessera_reference::{Closure, Form, Reasoner};
+use tessera_reference::{Form, Reasoner, ReferenceClosure};
 use tessera_rules::{Rule, RuleSet, SAME_AS};
 
 fn check_both_forms(case: &Case, expanded: &[String]) -> Result<(), String> {
@@ -55,7 +55,7 @@ fn rewriting_equals_applying_the_four_rules_of_equality() {
             return Ok(());
         }
         let as_written = RuleSet { rules: case.rule_file().rules().unwrap(), equality: false };
-        let plain = Closure::of(&as_written, [&chunk(&case.triples())]);
+        let plain = ReferenceClosure::of(&as_written, [&chunk(&case.triples())]);
         check_both_forms(case, &plain.sorted_lines(Form::Expanded))
     });
 }
@@ -69,14 +69,14 @@ fn random_cases_derive_deeply_merge_late_and_rename_the_vocabulary() {
         reasoner.load(&triples);
         let mut rounds = 0;
         let closure = reasoner.close(|_| rounds += 1);
-        let members = |closure: &Closure| {
+        let members = |closure: &ReferenceClosure| {
             let mut lines = closure.sorted_lines(Form::Canonical);
             lines.retain(
                 |line| matches!(naive::terms(line), [x, SAME_AS, y] if x != y && !y.starts_with('"')),
             );
             lines
         };
-        let asserted = members(&Closure::of(&RuleSet { rules: Vec::new(), ..rules }, [&triples]));
+        let asserted = members(&ReferenceClosure::of(&RuleSet { rules: Vec::new(), ..rules }, [&triples]));
         let members = if rules.equality { members(&closure) } else { Vec::new() };
         deep += usize::from(rounds >= 4);
         merging_late += usize::from(members.len() > asserted.len());
@@ -97,7 +97,7 @@ fn fifty_thousand_terms_that_share_a_key_are_one_clique() {
     let unique = "<http://www.w3.org/2002/07/owl#InverseFunctionalProperty>";
     triples.push(["<x:key>", "<http://www.w3.org/1999/02/22-rdf-syntax-ns#type>", unique].map(String::from));
     // The schema, the key, the canonical member's equality with itself, and the other members.
-    assert_eq!(Closure::of(&rules, [&chunk(&triples)]).count(Form::Canonical), 3 + 49_999);
+    assert_eq!(ReferenceClosure::of(&rules, [&chunk(&triples)]).count(Form::Canonical), 3 + 49_999);
 }
 
 /// The rules that are too costly for the reference are left out of these cases. Enough must remain, and fire.

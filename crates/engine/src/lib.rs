@@ -51,6 +51,6 @@ pub use fuzzing::Envelopes;
 pub use graphs::Feed;
 pub use job::{Error, Header, Host, HostError, Job, RoundEnd, Tuning};
 pub use launch::{Peers, run, run_alone};
-pub use solo::Closure;
+pub use solo::StoredClosure;
 pub use statistics::{Phases, RuleStatistics, Statistics};
 pub use timely::communication::allocator::zero_copy::stream::Stream;

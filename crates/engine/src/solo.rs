@@ -18,14 +18,14 @@ use crate::{
 
 /// All the partitions of a closure, complete or at a checkpoint. Cheap to clone.
 #[derive(Clone, Debug)]
-pub struct Closure {
+pub struct StoredClosure {
     /// The state outside the partitions.
     pub header: Header,
     /// By index.
     pub partitions: Vec<Partition>,
 }
 
-impl Closure {
+impl StoredClosure {
     /// The closure of nothing.
     pub fn empty(partitions: usize) -> Self {
         let empty = |index| Partition { index, segments: Vec::new() };
@@ -45,7 +45,7 @@ impl Closure {
         self.extend_until(&AtomicBool::new(false), rules, workers, tuning, input, report)
     }
 
-    /// As [`Closure::extend`], but fails soon after `stop` is set.
+    /// As [`StoredClosure::extend`], but fails soon after `stop` is set.
     pub fn extend_until(
         self,
         stop: &AtomicBool,
@@ -73,7 +73,7 @@ struct Solo<'a, I, R> {
 }
 
 struct State<R> {
-    closure: Closure,
+    closure: StoredClosure,
     report: R,
     /// Rounds that only some workers have ended.
     unfinished: BTreeMap<u32, Vec<RoundEnd>>,
@@ -82,7 +82,7 @@ struct State<R> {
 impl<I, R> Host for Solo<'_, I, R>
 where
     I: Fn() -> Result<Option<Chunk>, HostError> + Sync,
-    R: FnMut(u32, &[Statistics], &Closure) + Send,
+    R: FnMut(u32, &[Statistics], &StoredClosure) + Send,
 {
     fn segments(&self, partition: usize) -> Result<Vec<Arc<Segment>>, HostError> {
         Ok(self.state.lock().expect("no worker panicked").closure.partitions[partition].segments.clone())

@@ -5,20 +5,25 @@ mod common;
 use std::sync::Mutex;
 
 use common::{assert_exact, owl_horst, turtle};
-use tessera_engine::{Closure, Statistics, Tuning};
+use tessera_engine::{Statistics, StoredClosure, Tuning};
 use tessera_rdf::Chunk;
 use tessera_rules::{RuleFile, RuleSet};
 
 const MEMBERS: u64 = 50_000;
 
 /// Extends `closure`, and returns it with the statistics of each round.
-fn extend(closure: Closure, chunk: &Chunk, tuning: Tuning) -> (Closure, Vec<Statistics>) {
+fn extend(closure: StoredClosure, chunk: &Chunk, tuning: Tuning) -> (StoredClosure, Vec<Statistics>) {
     extend_by(&owl_horst(), closure, chunk, tuning)
 }
 
-fn extend_by(rules: &RuleSet, closure: Closure, chunk: &Chunk, tuning: Tuning) -> (Closure, Vec<Statistics>) {
+fn extend_by(
+    rules: &RuleSet,
+    closure: StoredClosure,
+    chunk: &Chunk,
+    tuning: Tuning,
+) -> (StoredClosure, Vec<Statistics>) {
     let (input, mut rounds) = (Mutex::new(Some(chunk.clone())), Vec::new());
-    let report = |_, workers: &[Statistics], _: &Closure| {
+    let report = |_, workers: &[Statistics], _: &StoredClosure| {
         let mut round = Statistics::default();
         workers.iter().for_each(|worker| round.add(worker));
         rounds.push(round);
@@ -26,7 +31,7 @@ fn extend_by(rules: &RuleSet, closure: Closure, chunk: &Chunk, tuning: Tuning) -
     (closure.extend(rules, 4, tuning, || Ok(input.lock().unwrap().take()), report).unwrap(), rounds)
 }
 
-fn entries_by_partition(closure: &Closure) -> Vec<u64> {
+fn entries_by_partition(closure: &StoredClosure) -> Vec<u64> {
     let entries =
         |segment: &std::sync::Arc<tessera_store::Segment>| segment.by_subject.len() + segment.by_object.len();
     closure.partitions.iter().map(|partition| partition.segments.iter().map(entries).sum()).collect()
@@ -53,7 +58,7 @@ fn a_giant_clique_takes_linear_space_and_few_rounds() {
     for (case, chunk) in [("chain", chain), ("star", star), ("shared key", shared_key)] {
         for shared_links_max in [0, usize::MAX] {
             let tuning = Tuning { shared_links_max, ..Tuning::default() };
-            let (closure, rounds) = extend(Closure::empty(16), &chunk, tuning);
+            let (closure, rounds) = extend(StoredClosure::empty(16), &chunk, tuning);
             assert_exact(&closure, std::slice::from_ref(&chunk), case);
             assert_eq!(sum(&rounds, |round| round.merged), MEMBERS - 1, "{case}");
             assert!(rounds.len() <= 4, "{case}: {} rounds", rounds.len());
@@ -69,7 +74,7 @@ fn a_small_merge_adds_three_exchanges_to_a_round() {
     let step = |n| format!(":a{n} :next :a{0} . :b{n} :next :b{0} .\n", n + 1);
     let start = ":next a owl:FunctionalProperty . :a0 owl:sameAs :b0 .".to_owned();
     let chunk = turtle((0..20).map(step).chain([start]));
-    let (closure, rounds) = extend(Closure::empty(16), &chunk, Tuning::default());
+    let (closure, rounds) = extend(StoredClosure::empty(16), &chunk, Tuning::default());
     assert_exact(&closure, &[chunk], "equalities that depend on each other");
     assert!(rounds[2..=20].iter().all(|round| (round.merged, round.exchanges) == (1, 5)), "{rounds:?}");
 }
@@ -81,7 +86,7 @@ fn many_small_cliques_are_merged_without_a_search() {
     let chunk = turtle((0..1000).map(pair_and_star).chain([chain]));
     let [few, many] = [usize::MAX, 100].map(|shared_links_max| {
         let (closure, rounds) =
-            extend(Closure::empty(16), &chunk, Tuning { shared_links_max, ..Tuning::default() });
+            extend(StoredClosure::empty(16), &chunk, Tuning { shared_links_max, ..Tuning::default() });
         assert_exact(&closure, std::slice::from_ref(&chunk), "pairs, stars and a chain");
         sum(&rounds, |round| round.exchanges)
     });
@@ -92,7 +97,7 @@ fn many_small_cliques_are_merged_without_a_search() {
 fn a_merge_moves_the_smaller_side() {
     let old =
         turtle((1..2000).map(|member| format!(":m0 owl:sameAs :m{member} . :m{member} :p {member} .\n")));
-    let (before, _) = extend(Closure::empty(16), &old, Tuning::default());
+    let (before, _) = extend(StoredClosure::empty(16), &old, Tuning::default());
     let night = turtle([":a owl:sameAs :m7 . :a :p 0 .".to_owned()]);
     let (after, _) = extend(before.clone(), &night, Tuning::default());
     assert_exact(&after, &[old, night], "one more member");
@@ -105,12 +110,12 @@ fn a_hierarchy_is_not_applied_to_its_own_output() {
     let classes = (0..30).map(|class| format!(":c{class} rdfs:subClassOf :c{} .\n", class + 1));
     let chunk = turtle(classes.chain((0..500).map(|instance| format!(":i{instance} a :c0 .\n"))));
     let in_steps = Tuning { rounds_before_doubling: u64::MAX, ..Tuning::default() };
-    let (closure, rounds) = extend(Closure::empty(16), &chunk, in_steps);
+    let (closure, rounds) = extend(StoredClosure::empty(16), &chunk, in_steps);
     assert_exact(&closure, std::slice::from_ref(&chunk), "a deep hierarchy");
     assert_eq!(sum(&rounds, |round| round.derived), sum(&rounds, |round| round.new));
 
     // Doubling may repeat some of the 465 triples between classes, but none of the 15,000 about instances.
-    let (closure, rounds) = extend(Closure::empty(16), &chunk, Tuning::default());
+    let (closure, rounds) = extend(StoredClosure::empty(16), &chunk, Tuning::default());
     assert_exact(&closure, &[chunk], "a deep hierarchy, with doubling");
     let repeated = sum(&rounds, |round| round.derived) - sum(&rounds, |round| round.new);
     assert!(repeated <= 465, "{repeated}");
@@ -124,7 +129,7 @@ fn new_triples_are_credited_to_their_rules() {
     let schema = ":has owl:inverseOf :in . :p rdfs:domain :D . :A rdfs:subClassOf :B, :C, :E, :F, :G .";
     for (members, percent_off_max) in [(20, 0), (MEMBERS, 10)] {
         let chunk = turtle((0..members).map(member).chain([schema.to_owned()]));
-        let (_, rounds) = extend(Closure::empty(16), &chunk, Tuning::default());
+        let (_, rounds) = extend(StoredClosure::empty(16), &chunk, Tuning::default());
         let mut run = Statistics::default();
         rounds.iter().for_each(|round| run.add(round));
         let by_rule = Vec::from_iter(run.by_rule(|rule| &rules.rules[rule].name));
@@ -143,7 +148,7 @@ fn new_triples_are_credited_to_their_rules() {
 fn a_giant_class_is_spread_over_all_partitions() {
     let schema = ":Gene rdfs:subClassOf :Locus .".to_owned();
     let chunk = turtle((0..MEMBERS).map(|gene| format!(":g{gene} a :Gene .\n")).chain([schema]));
-    let (closure, _) = extend(Closure::empty(16), &chunk, Tuning::default());
+    let (closure, _) = extend(StoredClosure::empty(16), &chunk, Tuning::default());
     assert_exact(&closure, &[chunk], "a giant class");
     let entries = entries_by_partition(&closure);
     assert!(entries.iter().max().unwrap() * 16 < entries.iter().sum::<u64>() * 11 / 10, "{entries:?}");
@@ -169,10 +174,10 @@ fn a_giant_subject_is_spread_over_all_partitions() {
     ];
     for (case, nights) in cases {
         let tuning = Tuning { hub_subject_entries_min: 1000, ..Tuning::default() };
-        let mut closure = Closure::empty(64);
+        let mut closure = StoredClosure::empty(64);
         for night in nights {
             let (input, mut work) = (Mutex::new(Some(night.clone())), [0; 16]);
-            let report = |_, workers: &[Statistics], _: &Closure| {
+            let report = |_, workers: &[Statistics], _: &StoredClosure| {
                 work.iter_mut().zip(workers).for_each(|(sum, worker)| *sum += worker.work - worker.derived);
             };
             let input = || Ok(input.lock().unwrap().take());
@@ -198,7 +203,7 @@ fn a_budget_bounds_what_is_sorted_at_once_and_what_is_broadcast() {
     let [free, tight] = [None, Some(4 << 20)].map(|memory_bytes| {
         let tuning =
             Tuning { memory_bytes, hub_subject_entries_min: 1000, wave_bytes: 1 << 16, ..Tuning::default() };
-        let (closure, rounds) = extend(Closure::empty(4), &chunk, tuning);
+        let (closure, rounds) = extend(StoredClosure::empty(4), &chunk, tuning);
         assert_exact(&closure, std::slice::from_ref(&chunk), "a tight budget");
         (rounds[0].exchanges, sum(&rounds, |round| round.work))
     });
@@ -224,7 +229,7 @@ fn a_users_rule_does_not_multiply_what_is_unrelated_or_unused() {
         let file =
             RuleFile { name: String::new(), text: format!("@prefix : <http://example.org/> . {rule} .") };
         let rules = RuleSet::parse(&[file]).unwrap();
-        let (_, rounds) = extend_by(&rules, Closure::empty(4), &chunk, Tuning::default());
+        let (_, rounds) = extend_by(&rules, StoredClosure::empty(4), &chunk, Tuning::default());
         assert_eq!(sum(&rounds[1..], |round| round.new), added, "{rule}");
         assert!(sum(&rounds[1..], |round| round.derived) <= 4 * added, "{rule}: {rounds:?}");
     }
@@ -239,7 +244,7 @@ fn a_long_path_takes_few_rounds_and_few_duplicates() {
         ("the edge between them", turtle([edge(100)])),
         ("one more at the end", turtle([edge(200)])),
     ];
-    let (mut closure, mut chunks) = (Closure::empty(16), Vec::new());
+    let (mut closure, mut chunks) = (StoredClosure::empty(16), Vec::new());
     for (night, chunk) in nights {
         let rounds;
         (closure, rounds) = extend(closure, &chunk, Tuning::default());
@@ -256,7 +261,7 @@ fn doubling_that_gives_mostly_duplicates_costs_little_more_than_the_linear_join(
     let node = |n| format!(":n{n} :reaches :n{}, :n{} .\n", (n + 1) % NODES, n * 7 % NODES);
     let tangle = turtle((0..NODES).map(node).chain([":reaches a owl:TransitiveProperty .".to_owned()]));
     let (closure, rounds) =
-        extend(Closure::empty(16), &tangle, Tuning { round_cost_triples: 0, ..Tuning::default() });
+        extend(StoredClosure::empty(16), &tangle, Tuning { round_cost_triples: 0, ..Tuning::default() });
     assert_exact(&closure, &[tangle], "a tangle");
     // Steps alone derive each triple twice.
     let [derived, new] = [sum(&rounds, |round| round.derived), sum(&rounds, |round| round.new)];
@@ -279,7 +284,7 @@ fn values_that_travel_along_the_same_edges_are_shipped_as_one_record() {
             format!(":s{layer}_{step} :to :s{next}_{step}, :s{next}_{} .\n", (step + 1) % width)
         };
         let chunk = turtle(markers.chain((0..layers * width).map(edges)));
-        let (closure, rounds) = extend(Closure::empty(partitions), &chunk, Tuning::default());
+        let (closure, rounds) = extend(StoredClosure::empty(partitions), &chunk, Tuning::default());
         assert_exact(&closure, &[chunk], case);
         let rounds = &rounds[counted_from..];
         let [derived, shipped] = [sum(rounds, |round| round.derived), sum(rounds, |round| round.shipped)];
@@ -298,7 +303,7 @@ fn terms_that_share_a_key_or_a_single_valued_property_are_not_compared_in_pairs(
     ];
     for (axiom, thing) in cases {
         let chunk = turtle((0..THINGS).map(thing).chain([axiom.to_owned()]));
-        let (_, rounds) = extend_by(&rules, Closure::empty(16), &chunk, Tuning::default());
+        let (_, rounds) = extend_by(&rules, StoredClosure::empty(16), &chunk, Tuning::default());
         assert_eq!(sum(&rounds, |round| round.merged), THINGS - 1, "{axiom}");
         assert!(sum(&rounds, |round| round.work) < 100 * THINGS, "{axiom}: {rounds:?}");
     }

@@ -5,13 +5,14 @@ mod common;
 use std::sync::Mutex;
 
 use common::{assert_exact, owl_horst, turtle};
-use tessera_engine::{Closure, Error, Statistics, Tuning};
+use tessera_engine::{Error, Statistics, StoredClosure, Tuning};
 use tessera_rdf::{Action, Chunk, ChunkBuilder};
 use tessera_store::Segment;
 
-fn extend(closure: Closure, chunk: Chunk) -> Result<(Closure, Statistics), Error> {
+fn extend(closure: StoredClosure, chunk: Chunk) -> Result<(StoredClosure, Statistics), Error> {
     let (input, mut all) = (Mutex::new(Some(chunk)), Statistics::default());
-    let report = |_, workers: &[Statistics], _: &Closure| workers.iter().for_each(|worker| all.add(worker));
+    let report =
+        |_, workers: &[Statistics], _: &StoredClosure| workers.iter().for_each(|worker| all.add(worker));
     let input = || Ok(input.lock().unwrap().take());
     Ok((closure.extend(&owl_horst(), 3, Tuning::default(), input, report)?, all))
 }
@@ -24,7 +25,7 @@ fn deletion_of(text: &str) -> Chunk {
 
 /// Loads both texts, deletes the second, and checks the outcome. Returns what the deletion did.
 fn delete(staying: &str, deleted: &str) -> Result<Statistics, Error> {
-    let (closure, _) = extend(Closure::empty(5), turtle([staying, deleted].map(String::from)))?;
+    let (closure, _) = extend(StoredClosure::empty(5), turtle([staying, deleted].map(String::from)))?;
     let (closure, statistics) = extend(closure, deletion_of(deleted))?;
     assert_exact(&closure, &[turtle([staying.to_owned()])], deleted);
     Ok(statistics)
@@ -85,7 +86,7 @@ fn a_triple_that_a_chain_passed_along_is_derived_anew() {
     let [schema, first, later] =
         [":A rdfs:subClassOf :B . :B rdfs:subClassOf :C . :p rdfs:domain :B .", ":x a :A .", ":x :p 1 ."]
             .map(String::from);
-    let (closure, _) = extend(Closure::empty(5), turtle([schema.clone(), first.clone()])).unwrap();
+    let (closure, _) = extend(StoredClosure::empty(5), turtle([schema.clone(), first.clone()])).unwrap();
     let (closure, _) = extend(closure, turtle([later.clone()])).unwrap();
     let (closure, _) = extend(closure, deletion_of(&first)).unwrap();
     assert_exact(&closure, &[turtle([schema, later])], &first);
@@ -95,7 +96,7 @@ fn a_triple_that_a_chain_passed_along_is_derived_anew() {
 /// object's still has that entry, beneath a retirement that lacks the flag.
 #[test]
 fn a_deleted_triple_stays_hidden_from_chains_however_segments_are_merged() {
-    let merge = |closure: &mut Closure, index: usize, from: usize| {
+    let merge = |closure: &mut StoredClosure, index: usize, from: usize| {
         let segments = &mut closure.partitions[index].segments;
         let merged = Segment::merge(&segments.split_off(from), u64::MAX, &std::env::temp_dir());
         segments.push(merged.into());
@@ -104,7 +105,7 @@ fn a_deleted_triple_stays_hidden_from_chains_however_segments_are_merged() {
         [":Z rdfs:subClassOf :A .", ":x a :A .", ":x a :Z .", ":A rdfs:subClassOf :B ."].map(String::from);
     let others = String::from_iter((0..50).map(|other| format!(":y{other} a :A .")));
     let (first, _) =
-        extend(Closure::empty(5), turtle([schema.clone(), others.clone(), direct.clone()])).unwrap();
+        extend(StoredClosure::empty(5), turtle([schema.clone(), others.clone(), direct.clone()])).unwrap();
     for forgetful in 0..5 {
         let (mut closure, _) = extend(first.clone(), deletion_of(&direct)).unwrap();
         merge(&mut closure, forgetful, 0);
@@ -133,9 +134,10 @@ fn a_clique_splits_whichever_round_the_deletion_ends_or_resumes_in() {
         let staying = String::from_iter(inverses.chain(path).chain([key, reached]));
         for others in ["", ":s0 a :K ."] {
             let deleted = format!("{} {others}", [":b :p0 :k .", ":k :p0 :b ."][steps % 2]);
-            let (closure, _) = extend(Closure::empty(5), turtle([staying.clone(), deleted.clone()])).unwrap();
+            let (closure, _) =
+                extend(StoredClosure::empty(5), turtle([staying.clone(), deleted.clone()])).unwrap();
             let (input, mut checkpoints) = (Mutex::new(Some(deletion_of(&deleted))), Vec::new());
-            let keep = |_, _: &[Statistics], checkpoint: &Closure| checkpoints.push(checkpoint.clone());
+            let keep = |_, _: &[Statistics], checkpoint: &StoredClosure| checkpoints.push(checkpoint.clone());
             closure
                 .extend(&owl_horst(), 3, Tuning::default(), || Ok(input.lock().unwrap().take()), keep)
                 .unwrap();

@@ -12,7 +12,9 @@ use std::{
 };
 
 use common::{assert_exact, owl_horst, turtle};
-use tessera_engine::{Closure, Feed, Grid, Header, Hop, Host, HostError, Job, Peers, RoundEnd, Tuning, run};
+use tessera_engine::{
+    Feed, Grid, Header, Hop, Host, HostError, Job, Peers, RoundEnd, StoredClosure, Tuning, run,
+};
 use tessera_rdf::Chunk;
 use tessera_store::Segment;
 
@@ -22,7 +24,7 @@ const PARTITIONS: usize = 6;
 
 struct Process<'a> {
     input: Mutex<Option<Chunk>>,
-    closure: &'a Mutex<Closure>,
+    closure: &'a Mutex<StoredClosure>,
 }
 
 impl Host for Process<'_> {
@@ -75,7 +77,7 @@ fn delayed_connection(delay: Duration) -> (TcpStream, TcpStream) {
 }
 
 /// The closure of one chunk for each process. The link between the first two processes is slow by `delay`.
-fn close(chunks: &[Chunk; PROCESSES], delay: Duration) -> Closure {
+fn close(chunks: &[Chunk; PROCESSES], delay: Duration) -> StoredClosure {
     let mut sockets: [BTreeMap<_, _>; PROCESSES] = Default::default();
     for (a, b) in [(0, 1), (0, 2), (1, 2)] {
         let ends = if (a, b) == (0, 1) { delayed_connection(delay) } else { connection() };
@@ -90,7 +92,7 @@ fn close(chunks: &[Chunk; PROCESSES], delay: Duration) -> Closure {
         owners: (0..PARTITIONS).collect(),
         tuning: Tuning { wave_bytes: 64 << 10, shared_links_max: 100, ..Tuning::default() },
     };
-    let closure = Mutex::new(Closure::empty(PARTITIONS));
+    let closure = Mutex::new(StoredClosure::empty(PARTITIONS));
     thread::scope(|scope| {
         for (process, (sockets, chunk)) in sockets.into_iter().zip(chunks).enumerate() {
             let host = Process { input: Mutex::new(Some(chunk.clone())), closure: &closure };

@@ -14,7 +14,7 @@ use tessera_store::Order;
 
 /// Where nearly every triple follows from every other, proving all of them takes minutes.
 fn is_large(case: &Case, rules: &RuleSet) -> bool {
-    tessera_reference::Closure::of(rules, [&chunk(&case.triples())]).count(Form::Expanded) > 300
+    tessera_reference::ReferenceClosure::of(rules, [&chunk(&case.triples())]).count(Form::Expanded) > 300
 }
 
 fn close(case: &Case, rules: &RuleSet) -> Checkpoint {

@@ -251,7 +251,7 @@ impl<'a> Judge<'a> {
         };
         let rules =
             RuleSet { rules: self.rules.iter().filter(helps).cloned().chain([show]).collect(), equality };
-        let closure = tessera_reference::Closure::of(&rules, [&premises]);
+        let closure = tessera_reference::ReferenceClosure::of(&rules, [&premises]);
         closure.sorted_lines(tessera_reference::Form::Expanded).contains(&(shown.join(" ") + " ."))
     }
 }

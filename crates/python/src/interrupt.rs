@@ -78,7 +78,7 @@ impl Stop {
 
     pub fn reader_of(
         &self,
-        tessera_engine::Closure { header, partitions }: tessera_engine::Closure,
+        tessera_engine::StoredClosure { header, partitions }: tessera_engine::StoredClosure,
     ) -> Closure {
         let shards = self.watch(LocalShards { layout: header.layout.clone(), partitions });
         Closure::new(header.layout, Arc::new(shards))

@@ -38,7 +38,7 @@ const BYTES_PER_WORKER: u64 = 4 << 20;
 #[pymodule]
 mod _native {
     #[pymodule_export]
-    use super::{Closure, imports};
+    use super::{PyClosure, imports};
     #[pymodule_export]
     use crate::interrupt::{Error, InputError};
 }
@@ -54,10 +54,10 @@ fn imports(py: Python, files: Vec<PathBuf>) -> PyResult<(Vec<PathBuf>, Vec<Strin
 }
 
 /// A complete closure, which never changes.
-#[pyclass(frozen)]
+#[pyclass(frozen, name = "Closure")]
 #[derive(Clone)]
-struct Closure {
-    stored: tessera_engine::Closure,
+struct PyClosure {
+    stored: tessera_engine::StoredClosure,
     rules: Arc<RuleSet>,
     prefixes: Arc<Prefixes>,
     workers: Option<NonZero<usize>>,
@@ -66,13 +66,13 @@ struct Closure {
 }
 
 #[pymethods]
-impl Closure {
+impl PyClosure {
     #[new]
     fn empty(py: Python, rules: Vec<String>, workers: Option<NonZero<usize>>) -> PyResult<Self> {
         interruptible(py, move |_| {
             let files = RuleFile::resolve_all(&rules).map_err(bad_input)?;
             let rules = Arc::new(RuleSet::parse(&files).map_err(bad_input)?);
-            let stored = tessera_engine::Closure::empty(PARTITIONS);
+            let stored = tessera_engine::StoredClosure::empty(PARTITIONS);
             let prefixes = Arc::new(Prefixes::well_known());
             Ok(Self { stored, rules, prefixes, workers, files_read: 0, bytes_read: 0 })
         })
@@ -141,7 +141,7 @@ impl Closure {
     }
 }
 
-impl Closure {
+impl PyClosure {
     fn with<T: Send + 'static>(
         &self,
         py: Python,

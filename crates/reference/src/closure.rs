@@ -19,7 +19,7 @@ pub enum Form {
 }
 
 /// All that follows from some triples.
-pub struct Closure {
+pub struct ReferenceClosure {
     terms: Terms,
     /// In representatives only.
     facts: Vec<Fact>,
@@ -27,7 +27,7 @@ pub struct Closure {
     members: HashMap<Term, Vec<Term>>,
 }
 
-impl Closure {
+impl ReferenceClosure {
     /// The closure of `chunks` under `rules`.
     pub fn of<'a>(rules: &RuleSet, chunks: impl IntoIterator<Item = &'a Chunk>) -> Self {
         let mut reasoner = Reasoner::new(rules);

@@ -10,7 +10,7 @@ mod join;
 mod lists;
 mod reasoner;
 
-pub use closure::{Closure, Form};
+pub use closure::{Form, ReferenceClosure};
 pub use reasoner::Reasoner;
 
 /// A term's position in the reasoner's table of terms.

@@ -18,7 +18,7 @@ use crate::cliques::Cliques;
 use crate::facts::Facts;
 use crate::join::NumberedRule;
 use crate::lists::ListRules;
-use crate::{CLOSURE, Closure, Fact, Relation, SAME_AS, Term};
+use crate::{CLOSURE, Fact, ReferenceClosure, Relation, SAME_AS, Term};
 
 /// Takes triples, then computes their closure.
 pub struct Reasoner {
@@ -61,7 +61,7 @@ impl Reasoner {
     }
 
     /// Applies the rules until nothing is new. Tells `on_round` how many new facts each round starts from.
-    pub fn close(self, mut on_round: impl FnMut(usize)) -> Closure {
+    pub fn close(self, mut on_round: impl FnMut(usize)) -> ReferenceClosure {
         let Self { mut rules, lists, mut vocabulary, mut known } = self;
         let mut all: Vec<Facts> = known.new.iter().map(|_| Facts::default()).collect();
         loop {
@@ -104,7 +104,7 @@ impl Reasoner {
             }
 
             if is_done {
-                return Closure::new(
+                return ReferenceClosure::new(
                     known.terms.into_terms(),
                     take(&mut all[CLOSURE]).into_vec(),
                     known.cliques,

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use anyhow::{anyhow, ensure};
 use tessera_api::{Attempt, Changes, Derivations, Load, Phase, Round, Run, RunState};
-use tessera_engine::{Closure, Error, RuleStatistics, Statistics, Tuning};
+use tessera_engine::{Error, RuleStatistics, Statistics, StoredClosure, Tuning};
 use tessera_query::{Comparison, Form};
 use tessera_rdf::Source;
 use tessera_rules::RuleSet;
@@ -69,7 +69,7 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     let report_file = args.report.as_deref().map(Output::create).transpose()?;
 
     let rules = inputs.rules()?;
-    let (Closure { header, partitions }, mut report) = close(&args, &rules, workers)?;
+    let (StoredClosure { header, partitions }, mut report) = close(&args, &rules, workers)?;
     let closure = tessera_query::Closure::local(header.layout, partitions);
     let ignored_constructs = closure.ignored_constructs(&rules)?;
     if let Some(table) = super::report::ignored_table(&ignored_constructs) {
@@ -104,7 +104,7 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn close(args: &Args, rules: &RuleSet, workers: usize) -> anyhow::Result<(Closure, Run)> {
+fn close(args: &Args, rules: &RuleSet, workers: usize) -> anyhow::Result<(StoredClosure, Run)> {
     let (inputs, memory_bytes, describe_plans) = (&args.inputs, args.memory, args.plan);
     let (source, progress) = (inputs.source()?, Progress::start());
     let for_input = source.bytes().unwrap_or(u64::MAX) / INPUT_BYTES_PER_PARTITION;
@@ -128,24 +128,25 @@ fn close(args: &Args, rules: &RuleSet, workers: usize) -> anyhow::Result<(Closur
 
     let (started, mut report, mut work) = (Instant::now(), Run::default(), vec![0; workers]);
     let mut by_rule = BTreeMap::<&str, RuleStatistics>::new();
-    let outcome = Closure::empty(partitions).extend(rules, workers, tuning, input, |round, by_worker, _| {
-        let mut statistics = Statistics::default();
-        for (worker, work) in by_worker.iter().zip(&mut work) {
-            statistics.add(worker);
-            *work += worker.work;
-        }
-        for (rule, more) in statistics.by_rule(|rule| &rules.rules[rule].name) {
-            by_rule.entry(rule).or_default().add(&more);
-        }
-        statistics.plans.iter().for_each(|plan| progress.line(plan));
-        let Round { derived, new, seconds, .. } = record(&mut report, round.into(), &statistics);
-        progress.line(format!(
-            "round {round}: {} derived, {} new, {seconds:.2} s",
-            count(derived),
-            count(new)
-        ));
-        progress.show(format!("round {}", round + 1), None);
-    });
+    let outcome =
+        StoredClosure::empty(partitions).extend(rules, workers, tuning, input, |round, by_worker, _| {
+            let mut statistics = Statistics::default();
+            for (worker, work) in by_worker.iter().zip(&mut work) {
+                statistics.add(worker);
+                *work += worker.work;
+            }
+            for (rule, more) in statistics.by_rule(|rule| &rules.rules[rule].name) {
+                by_rule.entry(rule).or_default().add(&more);
+            }
+            statistics.plans.iter().for_each(|plan| progress.line(plan));
+            let Round { derived, new, seconds, .. } = record(&mut report, round.into(), &statistics);
+            progress.line(format!(
+                "round {round}: {} derived, {} new, {seconds:.2} s",
+                count(derived),
+                count(new)
+            ));
+            progress.show(format!("round {}", round + 1), None);
+        });
     let closure = outcome.map_err(|error| match error {
         Error::Host(error) => {
             error.downcast::<tessera_rdf::Error>().map_or_else(|other| anyhow!(other), |bad| (*bad).into())

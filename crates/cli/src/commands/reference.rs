@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use tessera_reference::{Closure, Form, Reasoner};
+use tessera_reference::{Form, Reasoner, ReferenceClosure};
 
 use super::inputs::Inputs;
 use crate::exit::bad_input;
@@ -36,7 +36,7 @@ pub fn run(Args { inputs }: Args) -> anyhow::Result<()> {
     output.finish()
 }
 
-fn close(inputs: &Inputs) -> anyhow::Result<Closure> {
+fn close(inputs: &Inputs) -> anyhow::Result<ReferenceClosure> {
     let (mut reasoner, source) =
         (Reasoner::for_files(&inputs.rule_files()?).map_err(bad_input)?, inputs.source()?);
     let progress = Progress::start();

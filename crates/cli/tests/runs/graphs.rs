@@ -114,7 +114,7 @@ fn thirty_nights_come_out_as_their_replay() {
         history.replay().into_iter().for_each(|(graph, _)| *sizes.entry(graph).or_default() += 1);
         assert_eq!(site.graph_sizes(), sizes, "night {night}");
         let input = chunk(&Vec::from_iter(union(&history.replay())));
-        let expected = tessera_reference::Closure::of(&case.rule_set(), [&input]);
+        let expected = tessera_reference::ReferenceClosure::of(&case.rule_set(), [&input]);
         assert_eq!(site.lines(), expected.sorted_lines(tessera_reference::Form::Expanded), "night {night}");
     }
     assert!((5..20).contains(&losses.iter().filter(|it| **it).count()), "{losses:?}");

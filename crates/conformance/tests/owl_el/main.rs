@@ -11,7 +11,7 @@ use fastrand::Rng;
 use tessera_conformance::engine::{Checkpoint, Setting};
 use tessera_conformance::{agreed_closure, chunk, compare, naive, turtle};
 use tessera_rdf::Chunk;
-use tessera_reference::{Closure, Form};
+use tessera_reference::{Form, ReferenceClosure};
 use tessera_rules::{RuleFile, RuleSet};
 
 fn owl_el() -> RuleSet {
@@ -34,7 +34,7 @@ fn pairs_and_edges(closure: &[String]) -> BTreeSet<String> {
 }
 
 fn by_reference(rules: &RuleSet, ontology: &Chunk) -> Vec<String> {
-    Closure::of(rules, [ontology]).sorted_lines(Form::Expanded)
+    ReferenceClosure::of(rules, [ontology]).sorted_lines(Form::Expanded)
 }
 
 fn random_ontology(seed: u64) -> (Vec<ontology::Axiom>, String) {

@@ -1,6 +1,6 @@
 //! What the engine's suites share.
 
-use tessera_engine::Closure;
+use tessera_engine::StoredClosure;
 use tessera_rdf::{Chunk, Format, parse_document};
 use tessera_rules::{RuleFile, RuleSet};
 
@@ -16,8 +16,8 @@ pub fn turtle(statements: impl IntoIterator<Item = String>) -> Chunk {
 }
 
 /// Checks that `closure` is the reference's closure of `chunks`.
-pub fn assert_exact(closure: &Closure, chunks: &[Chunk], case: &str) {
+pub fn assert_exact(closure: &StoredClosure, chunks: &[Chunk], case: &str) {
     let found = tessera_query::Closure::local(closure.header.layout.clone(), closure.partitions.clone());
     let found = found.fingerprint(&found.all_partitions(), 1).unwrap();
-    assert_eq!(found, tessera_reference::Closure::of(&owl_horst(), chunks).fingerprint(), "{case}");
+    assert_eq!(found, tessera_reference::ReferenceClosure::of(&owl_horst(), chunks).fingerprint(), "{case}");
 }

@@ -8,7 +8,7 @@ use spareval::{QueryEvaluator, QueryResults};
 use spargebra::SparqlParser;
 use tessera_generate::{Answer, Graph, Hard};
 use tessera_rdf::{Format, parse_document};
-use tessera_reference::{Closure, Form, Reasoner};
+use tessera_reference::{Form, Reasoner, ReferenceClosure};
 use tessera_rules::{Rule, RuleFile, RuleSet};
 
 use crate::rounds::{LATE, Markers};
@@ -19,7 +19,7 @@ pub fn owl_horst() -> RuleSet {
 }
 
 /// The closure of the base and nights 1 to `night`, and the new facts of each round.
-fn close(graph: &Graph, night: u32, rules: &RuleSet) -> (Closure, Vec<usize>) {
+fn close(graph: &Graph, night: u32, rules: &RuleSet) -> (ReferenceClosure, Vec<usize>) {
     let mut reasoner = Reasoner::new(rules);
     reasoner.load(&parse_document(asserted(graph, night), Format::NTriples).unwrap());
     let mut rounds = Vec::new();

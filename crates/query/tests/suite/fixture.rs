@@ -52,7 +52,7 @@ impl Metered {
 
     /// The same after each night.
     pub fn versions(nights: &[Chunk], partitions: usize, hub_entries_min: usize) -> Vec<LocalShards> {
-        let (mut closure, mut versions) = (tessera_engine::Closure::empty(partitions), Vec::new());
+        let (mut closure, mut versions) = (tessera_engine::StoredClosure::empty(partitions), Vec::new());
         for night in nights {
             let (input, tuning) = (
                 Mutex::new(Some(night.clone())),

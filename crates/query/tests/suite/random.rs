@@ -102,7 +102,7 @@ fn check_with_graphs(seed: u64) {
 
 /// Returns each view, how many queries to ask of it, and its graph.
 pub fn check_exports(closure: &Closure, nights: &[Chunk], case: &str) -> [(View, usize, String); 3] {
-    let reference = tessera_reference::Closure::of(&equality(), nights);
+    let reference = tessera_reference::ReferenceClosure::of(&equality(), nights);
     assert_eq!(closure.fingerprint(&closure.all_partitions(), 2).unwrap(), reference.fingerprint(), "{case}");
     let forms = [
         (Form::Expanded, tessera_reference::Form::Expanded),
