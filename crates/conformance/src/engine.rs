@@ -8,7 +8,7 @@ use std::thread;
 
 use fastrand::Rng;
 use tessera_engine::{
-    Feed, Grid, Header, Host, HostError, Job, Neighbour, Peers, RoundEnd, Statistics, Tuning,
+    Execution, Feed, Grid, Header, Host, HostError, Neighbour, Peers, RoundEnd, Statistics, Tuning,
 };
 use tessera_query::{Closure, Form};
 use tessera_rdf::Chunk;
@@ -24,7 +24,7 @@ pub struct Checkpoint {
     pub header: Header,
     /// All of them, in order.
     pub partitions: Vec<Partition>,
-    /// How many of its job's feeds it holds.
+    /// How many of its execution's feeds it holds.
     pub feeds: usize,
     /// What the round that it ends did.
     pub statistics: Statistics,
@@ -54,7 +54,7 @@ impl Checkpoint {
     }
 }
 
-/// How to run a job.
+/// How to run an execution.
 #[derive(Clone, Debug)]
 pub struct Setting {
     /// How many threads.
@@ -126,7 +126,7 @@ impl Setting {
         feeds: &[(Feed, Vec<Chunk>)],
     ) -> Result<Vec<Checkpoint>, String> {
         let mut rng = Rng::with_seed(self.placement);
-        let job = Job {
+        let execution = Execution {
             rules: rules.clone(),
             start: start.header.clone(),
             first_round: 1,
@@ -134,7 +134,8 @@ impl Setting {
             owners: start.partitions.iter().map(|_| rng.usize(..self.workers)).collect(),
             tuning: self.tuning.clone(),
         };
-        let rounds = self.run_processes(job, start, feeds).map_err(|error| format!("{self:?}: {error}"))?;
+        let rounds =
+            self.run_processes(execution, start, feeds).map_err(|error| format!("{self:?}: {error}"))?;
 
         let mut checkpoints = vec![Checkpoint { feeds: 0, ..start.clone() }];
         for ends in rounds.into_values() {
@@ -157,7 +158,7 @@ impl Setting {
     /// A process that fails leaves the others waiting, so their threads are not joined.
     fn run_processes(
         &self,
-        job: Job,
+        execution: Execution,
         start: &Checkpoint,
         feeds: &[(Feed, Vec<Chunk>)],
     ) -> Result<Rounds, tessera_engine::Error> {
@@ -172,9 +173,9 @@ impl Setting {
                 feeds: feeds.iter().map(share).collect(),
                 record: Mutex::default(),
             };
-            let (job, sender) = (job.clone(), sender.clone());
+            let (execution, sender) = (execution.clone(), sender.clone());
             thread::spawn(move || {
-                let outcome = tessera_engine::run(&job, &host, Peers { process, grid, sockets });
+                let outcome = tessera_engine::run(&execution, &host, Peers { process, grid, sockets });
                 let _ = sender.send(outcome.map(|()| host.record.into_inner().expect("no panic").rounds));
             });
         }

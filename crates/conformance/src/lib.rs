@@ -26,7 +26,7 @@ pub fn agreed_closure(rules: &RuleSet, chunk: &Chunk) -> Vec<String> {
     for workers in [1, 3] {
         let found =
             Setting::usual(workers).finish(rules, &Checkpoint::empty(workers * 2), &[vec![chunk.clone()]]);
-        let found = found.expect("a finished job").sorted_lines(tessera_query::Form::Expanded);
+        let found = found.expect("a finished execution").sorted_lines(tessera_query::Form::Expanded);
         compare("the engine", &expected, &found).unwrap_or_else(|difference| panic!("{difference}"));
     }
     expected

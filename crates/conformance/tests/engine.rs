@@ -89,7 +89,7 @@ fn a_replaced_hub_does_not_come_back_from_a_broadcast_table() {
     check(&case, &setting, &closure).unwrap();
 }
 
-/// The schema is derived while it is not broadcast. The job that takes over broadcasts it, and must not think it settled.
+/// The schema is derived while it is not broadcast. The execution that takes over broadcasts it, and must not think it settled.
 #[test]
 fn a_job_with_more_memory_applies_the_schema_in_the_delta() {
     let rules = [
@@ -130,7 +130,7 @@ fn check_in_one_go(case: &Case) -> Result<(), String> {
     check(case, &setting, &setting.finish(&case.rule_set(), &start, &[feeds(case).concat()])?)
 }
 
-/// Each increment is a job of its own, with its own workers, as nights are.
+/// Each increment is an execution of its own, with its own workers, as nights are.
 fn check_in_increments(case: &Case) -> Result<(), String> {
     let mut rng = Rng::with_seed(!case.seed);
     let mut closure = Checkpoint::empty(rng.usize(1..=12));

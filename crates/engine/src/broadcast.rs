@@ -16,7 +16,7 @@ use tessera_store::{Entry, Flags, Id, Order, Span};
 use crate::{
     cardinalities::Cardinalities,
     exchange::{Address, Channel, Exchange, Inbox, Item, Outbox},
-    job::Job,
+    execution::Execution,
     leapfrog::for_each_key,
     sort::consolidate,
     store::Store,
@@ -85,8 +85,8 @@ pub(crate) struct Broadcast {
 }
 
 impl Broadcast {
-    pub fn new(job: &Job) -> Self {
-        let (budget, senders) = (job.budget(), job.owning_workers());
+    pub fn new(execution: &Execution) -> Self {
+        let (budget, senders) = (execution.budget(), execution.owning_workers());
         let allowances = [budget.schema_entries / senders, budget.broadcast_entries / senders];
         let (tables, by_predicate, hubs, hub_subjects, changed) = Default::default();
         Self {
@@ -102,8 +102,8 @@ impl Broadcast {
     }
 
     /// Tables that hold only asserted triples. Their only changes may be retirements.
-    pub fn of_asserted(job: &Job) -> Self {
-        Self { needed: Flags::ASSERTED, ..Self::new(job) }
+    pub fn of_asserted(execution: &Execution) -> Self {
+        Self { needed: Flags::ASSERTED, ..Self::new(execution) }
     }
 
     /// The tables that may answer look-ups under `predicate`, for [`Broadcast::get`].

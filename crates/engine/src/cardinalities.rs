@@ -115,8 +115,8 @@ impl Cardinalities {
     /// Votes for a further exchange if the counts need one to reach everyone.
     pub fn send(&mut self, exchange: &mut Exchange, votes: &mut Votes) {
         exchange.broadcast(COUNTS, mem::take(&mut self.added_up));
-        let (counted, partitions) = (mem::take(&mut self.counted), exchange.job.owners.len());
-        if counted.len() * exchange.job.owning_workers() <= DIRECT_COUNTS_MAX {
+        let (counted, partitions) = (mem::take(&mut self.counted), exchange.execution.owners.len());
+        if counted.len() * exchange.execution.owning_workers() <= DIRECT_COUNTS_MAX {
             exchange.broadcast(COUNTS, counted);
         } else {
             votes.pending += 1;

@@ -34,7 +34,7 @@ impl Item for Hub {}
 
 /// Declares the objects that are frequent among one partition's changes.
 pub(crate) fn declare_objects(entries: &[Entry], store: &mut Store, declared: &mut Vec<Hub>) {
-    let (partitions, entries_min) = (store.layout.partitions, store.job.tuning.hub_entries_min);
+    let (partitions, entries_min) = (store.layout.partitions, store.execution.tuning.hub_entries_min);
     let samples_min = OBJECT_SAMPLES.min(entries_min);
     let threshold = (entries.len() / OBJECT_SHARE_OF_PARTITION).max(entries_min) / partitions;
     let stride = (threshold / samples_min).max(1);
@@ -56,7 +56,7 @@ pub(crate) fn declare_objects(entries: &[Entry], store: &mut Store, declared: &m
 /// Declares the subjects that are frequent among one partition's candidates, before it decides on them.
 pub(crate) fn declare_subjects(candidates: &[Entry], store: &mut Store, declared: &mut Vec<Hub>) {
     let threshold =
-        (candidates.len() / SUBJECT_SHARE_OF_PARTITION).max(store.job.tuning.hub_subject_entries_min);
+        (candidates.len() / SUBJECT_SHARE_OF_PARTITION).max(store.execution.tuning.hub_subject_entries_min);
     let stride = threshold.div_ceil(SUBJECT_SAMPLES);
     let mut sample: Vec<Id> = candidates.iter().step_by(stride).map(|entry| entry.key()).collect();
     sample.sort_unstable();

@@ -129,7 +129,7 @@ impl Pass<'_, '_, '_> {
         self.statistics.work += portion.work;
         if !portion.announcements.is_empty() {
             let members = portion.announcements.bytes() / size_of::<Id>();
-            self.statistics.shipped += (members * self.store.job.owning_workers()) as u64;
+            self.statistics.shipped += (members * self.store.execution.owning_workers()) as u64;
             self.exchange.send(ANNOUNCED_SETS, Address::Everyone, portion.announcements);
         }
 

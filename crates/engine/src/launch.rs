@@ -21,11 +21,11 @@ use timely::communication::{
 
 use crate::{
     exchange::{Abandoned, Cork, Exchange, Grid, Neighbour, route},
-    job::{Error, Host, Job},
+    execution::{Error, Execution, Host},
     worker::{Shared, Worker},
 };
 
-/// A process's connections to the others that run the same job.
+/// A process's connections to the others that run the same execution.
 #[derive(Debug)]
 pub struct Peers<S> {
     /// Which process this is.
@@ -36,26 +36,37 @@ pub struct Peers<S> {
     pub sockets: BTreeMap<Neighbour, S>,
 }
 
-/// Runs a job in this process alone.
-pub fn run_alone(job: &Job, host: &dyn Host) -> Result<(), Error> {
-    run(job, host, Peers::<TcpStream> { process: 0, grid: Grid::one_column(1), sockets: BTreeMap::new() })
+/// Runs an execution in this process alone.
+pub fn run_alone(execution: &Execution, host: &dyn Host) -> Result<(), Error> {
+    run(
+        execution,
+        host,
+        Peers::<TcpStream> { process: 0, grid: Grid::one_column(1), sockets: BTreeMap::new() },
+    )
 }
 
-/// Runs this process's part of a job, until the host has no more input at a fixpoint.
+/// Runs this process's part of an execution, until the host has no more input at a fixpoint.
 ///
 /// It waits for ever on a peer that is silent or gone, since only the caller can know that it is time to give
 /// up. After an error the connections stay open, so the process should end.
-pub fn run<S: Stream + 'static>(job: &Job, host: &dyn Host, peers: Peers<S>) -> Result<(), Error> {
-    assert_eq!(job.owners.len(), job.start.layout.partitions, "each partition has an owner");
+pub fn run<S: Stream + 'static>(
+    execution: &Execution,
+    host: &dyn Host,
+    peers: Peers<S>,
+) -> Result<(), Error> {
+    assert_eq!(execution.owners.len(), execution.start.layout.partitions, "each partition has an owner");
     let Peers { process, grid, mut sockets } = peers;
     let processes = grid.processes;
-    assert!(job.owners.iter().all(|&owner| owner < job.workers * processes), "each owner is a worker");
+    assert!(
+        execution.owners.iter().all(|&owner| owner < execution.workers * processes),
+        "each owner is a worker"
+    );
 
     let allocators = |threads| ProcessBuilder::new_typed_vector(threads, hooks().refill, None);
     // The workers and the router share one timely computation, and the routers of each row or column another.
     // A process that is alone needs no router.
-    let mut local = allocators(job.workers + usize::from(processes > 1));
-    let router = local.split_off(job.workers).pop();
+    let mut local = allocators(execution.workers + usize::from(processes > 1));
+    let router = local.split_off(execution.workers).pop();
     let (cork, mut remote, mut connections) = (&Cork::default(), Vec::new(), Vec::new());
     for hop in grid.hops() {
         let members = grid.members(hop, process);
@@ -76,7 +87,7 @@ pub fn run<S: Stream + 'static>(job: &Job, host: &dyn Host, peers: Peers<S>) -> 
                 let local = timely_worker(Allocator::Process(router.build()));
                 let remote =
                     remote.into_iter().map(|(hop, it)| (hop, timely_worker(Allocator::Tcp(it.build()))));
-                route(local, remote.collect(), (grid, process), job, cork, abandoned);
+                route(local, remote.collect(), (grid, process), execution, cork, abandoned);
                 Ok(())
             })
         }));
@@ -85,7 +96,7 @@ pub fn run<S: Stream + 'static>(job: &Job, host: &dyn Host, peers: Peers<S>) -> 
                 host.worker_started();
                 let started = Instant::now();
                 let timely = timely_worker(Allocator::Process(builder.build()));
-                let exchange = Exchange::new(timely, process, processes, job, abandoned);
+                let exchange = Exchange::new(timely, process, processes, execution, abandoned);
                 Worker::start(exchange, host, shared, started)?.run()
             })
         }));

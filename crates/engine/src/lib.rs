@@ -25,12 +25,12 @@ mod deletion;
 mod equality;
 mod equivalence;
 mod exchange;
+mod execution;
 #[cfg(feature = "fuzzing")]
 mod fuzzing;
 mod graphs;
 mod hubs;
 mod insert;
-mod job;
 mod join;
 mod launch;
 mod leapfrog;
@@ -46,10 +46,10 @@ mod union;
 mod worker;
 
 pub use exchange::{Grid, Hop, Neighbour};
+pub use execution::{Error, Execution, Header, Host, HostError, RoundEnd, Tuning};
 #[cfg(feature = "fuzzing")]
 pub use fuzzing::Envelopes;
 pub use graphs::Feed;
-pub use job::{Error, Header, Host, HostError, Job, RoundEnd, Tuning};
 pub use launch::{Peers, run, run_alone};
 pub use solo::StoredClosure;
 pub use statistics::{Phases, RuleStatistics, Statistics};

@@ -9,8 +9,8 @@ use tessera_store::{Entry, Flags, Id, Partition, Reader, SortedRun, Span};
 use crate::{
     candidates::{CandidateOutbox, Candidates},
     exchange::{Exchange, Votes},
+    execution::Error,
     graphs::{ChangeOutbox, Feed, Netted, Received},
-    job::Error,
     numbering::{Numbered, NumberedChunk, number},
     plan::Constants,
     statistics::Statistics,
@@ -37,11 +37,11 @@ pub(crate) fn load(
     let (mut loaded, mut votes, layout) = (0, Votes::default(), store.layout.clone());
     let chunks = chunks.inspect(|numbered| loaded += numbered.chunk.triples.len() as u64);
     let (mut candidates, mut losses) = (CandidateOutbox::new(&layout, exchange), Vec::new());
-    if store.job.tuning.keep_graphs {
+    if store.execution.tuning.keep_graphs {
         let mut changes = ChangeOutbox::new(&layout, exchange);
         chunks.for_each(|chunk| changes.push(exchange, &chunk));
         changes.flush(exchange);
-        let mut received = Received::new(store.job, exchange.receive_all());
+        let mut received = Received::new(store.execution, exchange.receive_all());
         for place in 0..store.partitions.len() {
             let stored = &store.partitions[place].stored;
             let Netted { mut quads, gained, lost } = received.net(feed, stored);

@@ -12,7 +12,7 @@ use tessera_store::{Dictionary, Id, Layout, Segment};
 
 use crate::{
     exchange::{Address, Channel, Delivery, Exchange, Outbox, Payload},
-    job::Error,
+    execution::Error,
     plan::Constants,
     store::{Owned, Store},
 };
@@ -206,7 +206,7 @@ fn number_terms(place: usize, terms: &Terms, store: &mut Store) -> Vec<Numbered>
         }
     };
     let numbered = terms.iter().zip(known).map(number).collect();
-    let mut dictionary = Dictionary::new(first_sequence, &new_terms, store.job.tuning.compress_terms);
+    let mut dictionary = Dictionary::new(first_sequence, &new_terms, store.execution.tuning.compress_terms);
     store.fit(dictionary.memory_bytes(), |scratch| dictionary.spill(scratch));
     store.partitions[place].new_terms = dictionary;
     numbered

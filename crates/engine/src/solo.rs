@@ -10,8 +10,8 @@ use tessera_rules::RuleSet;
 use tessera_store::{Partition, Segment};
 
 use crate::{
+    execution::{Error, Execution, Header, Host, HostError, RoundEnd, Tuning},
     graphs::Feed,
-    job::{Error, Header, Host, HostError, Job, RoundEnd, Tuning},
     launch::run_alone,
     statistics::Statistics,
 };
@@ -56,11 +56,17 @@ impl StoredClosure {
         report: impl FnMut(u32, &[Statistics], &Self) + Send,
     ) -> Result<Self, Error> {
         let owners = (0..self.partitions.len()).map(|partition| partition % workers).collect();
-        let job =
-            Job { rules: rules.clone(), start: self.header.clone(), first_round: 0, workers, owners, tuning };
+        let execution = Execution {
+            rules: rules.clone(),
+            start: self.header.clone(),
+            first_round: 0,
+            workers,
+            owners,
+            tuning,
+        };
         let state = Mutex::new(State { closure: self, report, unfinished: BTreeMap::new() });
         let host = Solo { workers, stop, input, state };
-        run_alone(&job, &host)?;
+        run_alone(&execution, &host)?;
         Ok(host.state.into_inner().expect("no worker panicked").closure)
     }
 }

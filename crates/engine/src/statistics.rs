@@ -18,7 +18,7 @@ pub struct Statistics {
     pub new: u64,
     /// Triples that were retired because a reason for them was deleted. Those that have another come back as `new`.
     pub retired: u64,
-    /// The rules that did anything, by their position in the job's rule set.
+    /// The rules that did anything, by their position in the execution's rule set.
     pub rules: BTreeMap<usize, RuleStatistics>,
     /// The part of `new` that was `rewritten`.
     pub new_by_merges: u64,
@@ -39,7 +39,7 @@ pub struct Statistics {
     pub busy_seconds: f64,
     /// `seconds` by phase.
     pub phases: Phases,
-    /// The plans that were made for this round, as text, if the job asks for them.
+    /// The plans that were made for this round, as text, if the execution asks for them.
     pub plans: Vec<String>,
 }
 
@@ -69,7 +69,7 @@ impl RuleStatistics {
 /// Seconds spent in each phase of a round, waiting included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Phases {
-    /// Before a job's first round, and not part of its `seconds`: waiting for the last process, and fetching counts and schema.
+    /// Before an execution's first round, and not part of its `seconds`: waiting for the last process, and fetching counts and schema.
     pub prepare: f64,
     /// Reading chunks and numbering their terms.
     pub load: f64,
@@ -99,7 +99,7 @@ impl Phases {
 }
 
 impl Statistics {
-    /// What each rule did, given the `name` of each position in the job's rule set. Rewriting counts as `equality`.
+    /// What each rule did, given the `name` of each position in the execution's rule set. Rewriting counts as `equality`.
     pub fn by_rule<'a>(
         &self,
         name: impl Fn(usize) -> &'a str,

@@ -1,6 +1,6 @@
 //! One worker's part of the closure: its partitions, and the layout that says where everything else lies.
 //!
-//! It keeps the stacks of segments short, and within the worker's memory. Only segments that this job made are merged,
+//! It keeps the stacks of segments short, and within the worker's memory. Only segments that this execution made are merged,
 //! and never the delta's with older ones. What does not fit in memory goes to scratch files.
 
 use std::{cell::Cell, ops::RangeBounds, path::Path, sync::Arc};
@@ -13,12 +13,12 @@ use tessera_store::{
 
 use crate::{
     bloom::BloomFilter,
-    job::{Error, Host, Job},
+    execution::{Error, Execution, Host},
 };
 
 /// Smaller parts of segments stay in memory whatever the budget, since each file costs a descriptor.
 pub(crate) const SPILLED_BYTES_MIN: u64 = 64 << 10;
-/// A partition gets a Bloom filter when it has this many segments from this job, and when a filter would have spared
+/// A partition gets a Bloom filter when it has this many segments from this execution, and when a filter would have spared
 /// this many searches for each of their entries. That is about what it costs to make.
 const FILTERED_SEGMENTS_MIN: usize = 6;
 const SPARED_SEARCHES_MIN: i64 = 2;
@@ -38,7 +38,7 @@ pub(crate) enum Age {
 /// A partition that this worker owns.
 pub(crate) struct Owned {
     pub stored: Partition,
-    /// How many of its segments are never merged: those that the job started with, or a deletion.
+    /// How many of its segments are never merged: those that the execution started with, or a deletion.
     inherited: usize,
     /// The segments of [`Age::Doomed`].
     doomed: Vec<Arc<Segment>>,
@@ -58,7 +58,7 @@ impl Owned {
         Self { stored, inherited, doomed, new_terms, new_quads, filter: None, spared_searches: Cell::new(0) }
     }
 
-    /// The same as [`Partition::find`]. With a filter, a new triple is not searched for in each of a long job's segments.
+    /// The same as [`Partition::find`]. With a filter, a new triple is not searched for in each of a long execution's segments.
     pub fn find(&self, entries: &[Entry]) -> Vec<Option<Flags>> {
         self.spared_searches.update(|spared| spared - entries.len() as i64);
         let Some((first, filter)) = &self.filter else { return self.stored.find(entries) };
@@ -79,16 +79,16 @@ pub(crate) fn made_in(partition: &Partition, generations: impl RangeBounds<u64>)
 }
 
 /// Makes a run of sorted `entries` that goes into no segment. It stays in memory only if it is small.
-pub(crate) fn pack_briefly(entries: &[Entry], job: &Job) -> SortedRun {
+pub(crate) fn pack_briefly(entries: &[Entry], execution: &Execution) -> SortedRun {
     let mut run = SortedRun::of_sorted(entries);
-    if run.memory_bytes() > SPILLED_BYTES_MIN.max(job.budget().portion_bytes as u64 / 64) {
-        run.spill(&job.tuning.scratch).unwrap_or_else(|error| error.raise());
+    if run.memory_bytes() > SPILLED_BYTES_MIN.max(execution.budget().portion_bytes as u64 / 64) {
+        run.spill(&execution.tuning.scratch).unwrap_or_else(|error| error.raise());
     }
     run
 }
 
 pub(crate) struct Store<'a> {
-    pub job: &'a Job,
+    pub execution: &'a Execution,
     pub layout: Layout,
     /// The segments of this generation are the delta.
     pub generation: u64,
@@ -105,23 +105,23 @@ pub(crate) struct Store<'a> {
 }
 
 impl<'a> Store<'a> {
-    /// The partitions of `worker`, as the job starts with them.
-    pub fn open(job: &'a Job, worker: usize, host: &dyn Host) -> Result<Self, Error> {
+    /// The partitions of `worker`, as the execution starts with them.
+    pub fn open(execution: &'a Execution, worker: usize, host: &dyn Host) -> Result<Self, Error> {
         let mut partitions = Vec::new();
-        for index in (0..job.owners.len()).filter(|&index| job.owners[index] == worker) {
+        for index in (0..execution.owners.len()).filter(|&index| execution.owners[index] == worker) {
             let segments = host.segments(index).map_err(Error::Host)?;
             partitions.push(Owned::new(Partition { index, segments }, Vec::new()));
         }
-        let layout = job.start.layout.clone();
+        let layout = execution.start.layout.clone();
         Ok(Self {
-            job,
-            generation: job.start.generation,
-            deleting_from: job.start.deleting_from,
+            execution,
+            generation: execution.start.generation,
+            deleting_from: execution.start.deleting_from,
             hub_objects: layout.hubs.keys().copied().collect(),
             layout,
             partitions,
             wants_live: false,
-            room_bytes: job.budget().segment_bytes,
+            room_bytes: execution.budget().segment_bytes,
         })
     }
 
@@ -217,7 +217,7 @@ impl<'a> Store<'a> {
         if bytes <= self.room_bytes.max(SPILLED_BYTES_MIN) {
             self.room_bytes = self.room_bytes.saturating_sub(bytes);
         } else {
-            spill(&self.job.tuning.scratch).unwrap_or_else(|error| error.raise());
+            spill(&self.execution.tuning.scratch).unwrap_or_else(|error| error.raise());
         }
     }
 
@@ -250,7 +250,7 @@ impl<'a> Store<'a> {
 
     /// Merges the delta's own segments if it has many, so that each of a round's passes need not search all that came before.
     pub fn merge_delta(&mut self, place: usize) {
-        let (owned, fan_in) = (&self.partitions[place], self.job.tuning.merge_fan_in);
+        let (owned, fan_in) = (&self.partitions[place], self.execution.tuning.merge_fan_in);
         let (older, delta) = self.split(&owned.stored);
         if delta.len() > 4 * fan_in {
             let bytes = Vec::from_iter(delta.iter().map(|segment| segment.bytes()));
@@ -261,7 +261,7 @@ impl<'a> Store<'a> {
     }
 
     /// Each segment costs every look-up a step, so merging pays only for those that are small beside the
-    /// delta. The rest is left for after the job, unless the stack grows tall.
+    /// delta. The rest is left for after the execution, unless the stack grows tall.
     pub fn merge_segments(&mut self) {
         for place in 0..self.partitions.len() {
             let owned = &self.partitions[place];
@@ -270,7 +270,7 @@ impl<'a> Store<'a> {
                 continue;
             }
             let bytes: Vec<u64> = older[owned.inherited..].iter().map(|segment| segment.bytes()).collect();
-            let fan_in = self.job.tuning.merge_fan_in;
+            let fan_in = self.execution.tuning.merge_fan_in;
             let small = SPILLED_BYTES_MIN.max(4 * delta.iter().map(|segment| segment.bytes()).sum::<u64>());
             let large = bytes.iter().rposition(|&bytes| bytes > small).map_or(0, |last| last + 1);
             let spared = if bytes.len() > 4 * fan_in { 0 } else { large };
@@ -283,8 +283,8 @@ impl<'a> Store<'a> {
     fn merge(&mut self, place: usize, range: std::ops::Range<usize>) {
         let parts = &self.partitions[place].stored.segments[range.clone()];
         self.room_bytes += parts.iter().map(|segment| segment.memory_bytes()).sum::<u64>();
-        let memory_bytes = SPILLED_BYTES_MIN.max(self.job.budget().portion_bytes as u64);
-        let mut merged = Segment::merge(parts, memory_bytes, &self.job.tuning.scratch);
+        let memory_bytes = SPILLED_BYTES_MIN.max(self.execution.budget().portion_bytes as u64);
+        let mut merged = Segment::merge(parts, memory_bytes, &self.execution.tuning.scratch);
         self.fit(merged.by_subject.memory_bytes(), |scratch| merged.by_subject.spill(scratch));
         self.fit(merged.by_object.memory_bytes(), |scratch| merged.by_object.spill(scratch));
         self.fit(merged.dictionary.memory_bytes(), |scratch| merged.dictionary.spill(scratch));

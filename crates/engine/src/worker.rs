@@ -17,9 +17,9 @@ use crate::{
     deletion::{self, Deletion, Joiner},
     equality, equivalence,
     exchange::Exchange,
+    execution::{Error, Execution, Header, Host, RoundEnd},
     graphs::Feed,
     insert::{Inserted, Replicated, insert, keep_changes},
-    job::{Error, Header, Host, Job, RoundEnd},
     join::{Doubling, Neighbours, RunAhead, join},
     load::{Loaded, load},
     numbering::number,
@@ -49,7 +49,7 @@ impl Shared {
 
 /// One reasoning thread. It owns the state, and lends each step of a round the parts that the step needs.
 pub(crate) struct Worker<'a> {
-    job: &'a Job,
+    execution: &'a Execution,
     host: &'a dyn Host,
     shared: &'a Shared,
     exchange: Exchange<'a>,
@@ -72,19 +72,23 @@ impl<'a> Worker<'a> {
         shared: &'a Shared,
         started: Instant,
     ) -> Result<Self, Error> {
-        let job = exchange.job;
-        let (whole, program) = (Store::open(job, exchange.index(), host)?, Program::new(&job.rules));
+        let execution = exchange.execution;
+        let (whole, program) =
+            (Store::open(execution, exchange.index(), host)?, Program::new(&execution.rules));
         // While a deletion retires triples, the rules keep to the closure as it was before.
         let store = whole.view(whole.deleting_from.unwrap_or(whole.generation), whole.generation);
         let is_new = store.generation == 0;
         let cardinalities =
             if is_new { Cardinalities::default() } else { Cardinalities::of(&store, .., &mut exchange) };
-        let replicated =
-            Replicated { cardinalities, broadcast: Broadcast::new(job), common_sets: CommonSets::new(job) };
+        let replicated = Replicated {
+            cardinalities,
+            broadcast: Broadcast::new(execution),
+            common_sets: CommonSets::new(execution),
+        };
         let (degrees, doubling, run_ahead, sent, statistics) = Default::default();
-        let planner = Planner::new(job, &program);
+        let planner = Planner::new(execution, &program);
         let mut worker = Self {
-            job,
+            execution,
             host,
             shared,
             exchange,
@@ -105,8 +109,8 @@ impl<'a> Worker<'a> {
             let knows_all = store.partitions.iter().all(|owned| owned.new_terms.sequences().is_empty());
             assert!(knows_all, "the closure was begun with other rules");
             worker.update_program();
-            worker.program.settle(&job.start.unsettled);
-            worker.program.set_closed(job.start.equivalences.clone());
+            worker.program.settle(&execution.start.unsettled);
+            worker.program.set_closed(execution.start.equivalences.clone());
         }
         worker.deletion = Deletion::of(&whole, &worker.program, &mut worker.exchange);
         worker.store = whole;
@@ -125,8 +129,8 @@ impl<'a> Worker<'a> {
     }
 
     fn run_rounds(&mut self) -> Result<(), Error> {
-        let (mut feed, mut is_fixpoint) = (0, self.job.start.fixpoint);
-        for round in self.job.first_round.. {
+        let (mut feed, mut is_fixpoint) = (0, self.execution.start.fixpoint);
+        for round in self.execution.first_round.. {
             let input = if is_fixpoint { self.shared.open_feed(feed, self.host)? } else { None };
             // Even with no input, a new closure needs a first round: rules may have empty bodies.
             if is_fixpoint && input.is_none() && self.store.generation > 0 {
@@ -152,7 +156,7 @@ impl<'a> Worker<'a> {
                 inserted.changed | self.timed(|phases| &mut phases.equality, |worker| worker.equate(inserted))
             };
             self.timed(|phases| &mut phases.upkeep, |worker| worker.store.merge_segments());
-            self.doubling.advance(self.statistics.new, &self.job.tuning);
+            self.doubling.advance(self.statistics.new, &self.execution.tuning);
 
             let header = self.header(changed);
             is_fixpoint = header.fixpoint;
@@ -169,7 +173,7 @@ impl<'a> Worker<'a> {
         match load((&feed.unwrap_or_default(), input), &mut program.constants, store, exchange, statistics)? {
             Loaded::Gained(candidates) => Ok(candidates),
             Loaded::Lost { triples, on_all_workers } => {
-                deletion::check_cost((on_all_workers, 0), self.job, &self.replicated.cardinalities)?;
+                deletion::check_cost((on_all_workers, 0), self.execution, &self.replicated.cardinalities)?;
                 store.begin_deleting();
                 self.deletion = Deletion::of(store, program, exchange);
                 Ok(deletion::retract(&triples, store, exchange))
@@ -190,7 +194,7 @@ impl<'a> Worker<'a> {
 
         // All that was worked out from the old closure is now out of date.
         (self.store.deleting_from, self.sent, self.doubling) = Default::default();
-        self.replicated.broadcast = Broadcast::new(self.job);
+        self.replicated.broadcast = Broadcast::new(self.execution);
         let Self { program, store, exchange, statistics, .. } = self;
         drop(number(&mut program.constants, || Ok(None), store, exchange, &mut statistics.work)?);
         self.program.forget_schema();
@@ -219,16 +223,16 @@ impl<'a> Worker<'a> {
 
     /// The plans for the round, with the broadcast tables that they want, and whether to run ahead of them.
     fn plan(&mut self) -> (Vec<Rc<Plan>>, bool) {
-        let Self { job, store, exchange, planner, degrees, statistics, .. } = self;
+        let Self { execution, store, exchange, planner, degrees, statistics, .. } = self;
         let Replicated { cardinalities, broadcast, .. } = &mut self.replicated;
         planner.update(&mut self.program, cardinalities);
-        let tasks = planner.tasks(cardinalities, self.doubling.is_due(&job.tuning));
+        let tasks = planner.tasks(cardinalities, self.doubling.is_due(&execution.tuning));
         degrees.measure(questions_for(&tasks, cardinalities), cardinalities, store, exchange);
         let descriptions =
-            (job.tuning.describe_plans && exchange.index() == 0).then_some(&mut statistics.plans);
+            (execution.tuning.describe_plans && exchange.index() == 0).then_some(&mut statistics.plans);
         let plans = planner.plans(tasks, (cardinalities, degrees), descriptions);
 
-        let runs_ahead = self.run_ahead.advance(cardinalities, &job.tuning);
+        let runs_ahead = self.run_ahead.advance(cardinalities, &execution.tuning);
         let mut wanted: BTreeSet<_> = plans.iter().flat_map(|plan| plan.wanted.iter().copied()).collect();
         if runs_ahead && exchange.is_distributed() {
             wanted.extend(RunAhead::wanted_tables(&plans, cardinalities));
@@ -236,7 +240,7 @@ impl<'a> Worker<'a> {
         // A rule without its schema looks up each triple's predicate, which makes hubs of the frequent ones.
         let all =
             self.program.without_schema().next().into_iter().flat_map(|_| cardinalities.within(Span::FACTS));
-        let frequent = all.filter(|(_, count)| count.all() >= job.tuning.hub_entries_min as u64);
+        let frequent = all.filter(|(_, count)| count.all() >= execution.tuning.hub_entries_min as u64);
         let frequent: Vec<Id> = frequent.map(|(predicate, _)| predicate).collect();
         statistics.work +=
             broadcast.fetch(wanted, Purpose::Lookups, &frequent, (store, cardinalities), exchange) as u64;
@@ -353,7 +357,7 @@ impl<'a> Worker<'a> {
     fn header(&self, changed: bool) -> Header {
         let mut unsettled = self.program.unsettled();
         let fixpoint = !changed && unsettled.is_empty();
-        // A job with more memory would take the schema triples in this delta for rows that are settled.
+        // An execution with more memory would take the schema triples in this delta for rows that are settled.
         unsettled.extend(self.program.without_schema().filter(|_| changed));
         let (layout, generation) = (self.store.layout.clone(), self.store.generation);
         Header {

@@ -13,7 +13,7 @@ use std::{
 
 use common::{assert_exact, owl_horst, turtle};
 use tessera_engine::{
-    Feed, Grid, Header, Hop, Host, HostError, Job, Peers, RoundEnd, StoredClosure, Tuning, run,
+    Execution, Feed, Grid, Header, Hop, Host, HostError, Peers, RoundEnd, StoredClosure, Tuning, run,
 };
 use tessera_rdf::Chunk;
 use tessera_store::Segment;
@@ -84,7 +84,7 @@ fn close(chunks: &[Chunk; PROCESSES], delay: Duration) -> StoredClosure {
         sockets[a].insert((Hop::Column, b), ends.0);
         sockets[b].insert((Hop::Column, a), ends.1);
     }
-    let job = &Job {
+    let execution = &Execution {
         rules: owl_horst(),
         start: Header::empty(PARTITIONS),
         first_round: 0,
@@ -97,7 +97,7 @@ fn close(chunks: &[Chunk; PROCESSES], delay: Duration) -> StoredClosure {
         for (process, (sockets, chunk)) in sockets.into_iter().zip(chunks).enumerate() {
             let host = Process { input: Mutex::new(Some(chunk.clone())), closure: &closure };
             scope.spawn(move || {
-                run(job, &host, Peers { process, grid: Grid::one_column(PROCESSES), sockets }).unwrap()
+                run(execution, &host, Peers { process, grid: Grid::one_column(PROCESSES), sockets }).unwrap()
             });
         }
     });
@@ -160,7 +160,7 @@ fn a_process_that_fails_tells_why_and_leaves_its_transport_running() {
         let _ = sender.send(panic.to_string());
         print(panic);
     }));
-    let job = Job {
+    let execution = Execution {
         rules: owl_horst(),
         start: Header::empty(PARTITIONS),
         first_round: 0,
@@ -170,7 +170,7 @@ fn a_process_that_fails_tells_why_and_leaves_its_transport_running() {
     };
     let (ours, theirs) = connection();
     let peers = Peers { process: 0, grid: Grid::one_column(2), sockets: [((Hop::Column, 1), ours)].into() };
-    let error = run(&job, &Failing, peers).unwrap_err();
+    let error = run(&execution, &Failing, peers).unwrap_err();
     assert!(error.to_string().contains("the real cause"), "{error}");
     assert_eq!(panics.recv_timeout(Duration::from_secs(1)).ok(), None);
     // Closing it would make the transport panic after all.

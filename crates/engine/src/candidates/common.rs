@@ -4,11 +4,11 @@
 //! other workers send a set to its owner twice in one round, sending it around has cost more than it does to tell
 //! everyone, and the owner announces it. All workers hear the same announcements and number them alike.
 //!
-//! This is only a cache: a job starts without it, and it is emptied when it is full.
+//! This is only a cache: an execution starts without it, and it is emptied when it is full.
 
 use crate::{
     exchange::{Address, Channel, Delivery, Inbox, Payload},
-    job::Job,
+    execution::Execution,
     sets::{Set, Sets},
 };
 
@@ -34,11 +34,11 @@ pub(crate) struct CommonSets {
 }
 
 impl CommonSets {
-    pub fn new(job: &Job) -> Self {
+    pub fn new(execution: &Execution) -> Self {
         Self {
             sets: Sets::default(),
-            members_max: job.tuning.common_members_max,
-            partitions: job.owners.len(),
+            members_max: execution.tuning.common_members_max,
+            partitions: execution.owners.len(),
         }
     }
 

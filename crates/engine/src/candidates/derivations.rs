@@ -3,7 +3,7 @@
 use tessera_store::{Entry, Id};
 
 use super::{common::CommonSets, outbox::CandidateOutbox, products::ProductOutbox, sample::Sample};
-use crate::{exchange::Exchange, job::Host, statistics::Statistics, store::Store};
+use crate::{exchange::Exchange, execution::Host, statistics::Statistics, store::Store};
 
 /// Small enough to stay in a core's own cache.
 const FILTER_BITS: u32 = 16;
@@ -63,9 +63,9 @@ impl<'a> Derivations<'a> {
             triples: CandidateOutbox::new(&store.layout, exchange),
             triples_shipped: 0,
             products: ProductOutbox::new(exchange, common),
-            set_members_min: store.job.tuning.set_members_min,
+            set_members_min: store.execution.tuning.set_members_min,
             sample: Sample::new(store),
-            derived: vec![0; store.job.rules.rules.len()],
+            derived: vec![0; store.execution.rules.rules.len()],
         }
     }
 

@@ -40,13 +40,18 @@ impl<'a> CandidateOutbox<'a> {
             if owner == exchange.index() {
                 usize::MAX
             } else {
-                exchange.job.tuning.hub_subject_entries_min / SENDERS_TO_DECLARE
+                exchange.execution.tuning.hub_subject_entries_min / SENDERS_TO_DECLARE
             }
         };
         Self {
             layout,
             owns_hub,
-            sent: exchange.job.owners.iter().map(|owner| -(allowance(owner).min(1 << 48) as i64)).collect(),
+            sent: exchange
+                .execution
+                .owners
+                .iter()
+                .map(|owner| -(allowance(owner).min(1 << 48) as i64))
+                .collect(),
             total: 0,
             outbox: Outbox::new(CANDIDATES, exchange),
             withheld: Vec::new(),

@@ -87,7 +87,7 @@ impl<'a> ProductOutbox<'a> {
         Self {
             common: &common.sets,
             sets: Sets::default(),
-            by_partition: vec![Default::default(); exchange.job.owners.len()],
+            by_partition: vec![Default::default(); exchange.execution.owners.len()],
             held: 0,
             entries_max: exchange.budget.wave_bytes / size_of::<Entry>(),
             shipped: 0,

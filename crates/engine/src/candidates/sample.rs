@@ -70,9 +70,9 @@ pub(super) struct Sample<'a> {
 
 impl<'a> Sample<'a> {
     pub fn new(store: &'a Store) -> Self {
-        let Store { job, layout, .. } = store;
-        let rounds = store.generation.saturating_sub(job.start.generation) as usize;
-        let notes_max = NOTES_AT_LEVEL_0 / (1 + rounds / ROUNDS_PER_SHARE) / job.owning_workers();
+        let Store { execution, layout, .. } = store;
+        let rounds = store.generation.saturating_sub(execution.start.generation) as usize;
+        let notes_max = NOTES_AT_LEVEL_0 / (1 + rounds / ROUNDS_PER_SHARE) / execution.owning_workers();
         let notes_max = notes_max.max(NOTES_OF_WORKER_MIN);
         Self { layout, rules: HashMap::new(), noted: 0, level: 0, notes_max, hashes: Vec::new() }
     }

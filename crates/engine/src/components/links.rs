@@ -93,7 +93,8 @@ impl<V: Vertex> Links<V> {
         votes.links += links.len() as u64;
         votes.links_left += found.dropped;
         self.sent += links.len();
-        let seem_few = self.sent <= exchange.job.tuning.shared_links_max / exchange.job.owning_workers();
+        let seem_few =
+            self.sent <= exchange.execution.tuning.shared_links_max / exchange.execution.owning_workers();
         let mut outbox = Outbox::new(channel(), exchange);
         for (a, b) in links {
             outbox.push(exchange, a.partition(), (a, b));
@@ -134,7 +135,7 @@ impl<V: Vertex> Links<V> {
         }
         self.around.sort_unstable_by_key(|&link| (link.0.partition(), link));
         self.around.dedup();
-        if self.total > exchange.job.tuning.shared_links_max as u64 {
+        if self.total > exchange.execution.tuning.shared_links_max as u64 {
             return Known::Around(self.around);
         }
         exchange.broadcast(channel(), self.around.into_iter().filter(|(a, b)| a < b));

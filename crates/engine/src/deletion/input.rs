@@ -9,7 +9,7 @@ use super::{CERTAIN, LOST, terms};
 use crate::{
     candidates::{CandidateOutbox, Candidates},
     exchange::{Address, Channel, Delivery, Exchange, Inbox, Outbox},
-    job::Job,
+    execution::Execution,
     leapfrog::for_each_key,
     load::{assert_triple, for_each_numbered},
     numbering::Numbered,
@@ -44,9 +44,10 @@ pub(crate) fn reassert(
         let segments = made_in(stored, from + 1..);
         let bytes = stored.segments.iter().map(|segment| segment.by_subject.len()).sum::<u64>();
         let room_bytes = SPILLED_BYTES_MIN.max(exchange.budget.sorted_entries as u64);
-        let writer = || SortedRunWriter::new((bytes > room_bytes).then_some(&*store.job.tuning.scratch));
+        let writer =
+            || SortedRunWriter::new((bytes > room_bytes).then_some(&*store.execution.tuning.scratch));
         let (mut runs, mut entries) = (Vec::new(), Vec::new());
-        for subjects in take_subjects(&mut inbox, stored, &everywhere, store.job) {
+        for subjects in take_subjects(&mut inbox, stored, &everywhere, store.execution) {
             let mut written = writer();
             for_each_key(
                 &mut stored.reader(Order::BySubject),
@@ -100,7 +101,7 @@ fn find_subjects(from: u64, store: &Store, exchange: &mut Exchange) -> Inbox {
         false => outbox.push(exchange, term.partition(), term),
     };
     for past in store.view(from, store.generation).stored() {
-        for subjects in take_subjects(&mut inbox, past, &everywhere, store.job) {
+        for subjects in take_subjects(&mut inbox, past, &everywhere, store.execution) {
             subjects.iter().filter(|subject| subject.partition() == past.index).for_each(|&it| send(it));
             for_each_key(
                 &mut past.reader(Order::ByObject),
@@ -125,10 +126,11 @@ fn take_subjects(
     inbox: &mut Inbox,
     stored: &Partition,
     everywhere: &[Id],
-    job: &Job,
+    execution: &Execution,
 ) -> impl Iterator<Item = Vec<Id>> + use<> {
     let own = inbox.take(SUBJECTS, Address::Partition(stored.index)).into_iter().flat_map(Delivery::open);
-    let (mut all, room) = (Vec::from(everywhere).into_iter().chain(own), job.budget().sorted_entries.max(2));
+    let (mut all, room) =
+        (Vec::from(everywhere).into_iter().chain(own), execution.budget().sorted_entries.max(2));
     std::iter::from_fn(move || {
         let mut subjects = Vec::from_iter(all.by_ref().take(room));
         subjects.sort_unstable();

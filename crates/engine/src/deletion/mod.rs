@@ -9,7 +9,7 @@
 //!
 //! A retirement is an entry in an ordinary segment, and the old closure is the segments before those. So a checkpoint needs
 //! only the generation between the two: [`Header::deleting_from`](crate::Header::deleting_from).
-//! A job that resumes there finds the suspects of all the earlier rounds again.
+//! An execution that resumes there finds the suspects of all the earlier rounds again.
 
 mod input;
 mod sparing;
@@ -30,8 +30,8 @@ use crate::{
     degrees::Degrees,
     equality::for_each_live,
     exchange::{Address, Channel, Exchange},
+    execution::{Error, Execution, Host, Tuning},
     insert::{Replicated, insert},
-    job::{Error, Host, Job, Tuning},
     join::{Doubling, join},
     plan::{DeletionJoins, Plan, Planner, Program, Task, questions_for},
     statistics::Statistics,
@@ -55,12 +55,12 @@ const LOST: Flags = Flags::ASSERTED;
 /// Fails if a deletion that has `retired` so many triples in so many `rounds` should give way to a rebuild.
 pub(crate) fn check_cost(
     (retired, rounds): (u64, u64),
-    job: &Job,
+    execution: &Execution,
     closure: &Cardinalities,
 ) -> Result<(), Error> {
-    let Tuning { round_cost_triples, retired_share_max, .. } = job.tuning;
+    let Tuning { round_cost_triples, retired_share_max, .. } = execution.tuning;
     let cost =
-        retired + rounds.saturating_sub(FREE_ROUNDS) * round_cost_triples * job.owning_workers() as u64;
+        retired + rounds.saturating_sub(FREE_ROUNDS) * round_cost_triples * execution.owning_workers() as u64;
     let rebuild = closure.total.all() + FREE_ROUNDS * round_cost_triples;
     if cost as f64 > retired_share_max * rebuild as f64 { Err(Error::NeedsRebuild) } else { Ok(()) }
 }
@@ -81,7 +81,7 @@ impl Joiner<'_, '_> {
         let Self { replicated, exchange, degrees, statistics, .. } = self;
         let Replicated { cardinalities, broadcast, common_sets } = replicated;
         degrees.measure(questions_for(&tasks, cardinalities), cardinalities, view, exchange);
-        let describes = view.job.tuning.describe_plans && exchange.index() == 0;
+        let describes = view.execution.tuning.describe_plans && exchange.index() == 0;
         let plans =
             self.planner.plans(tasks, (cardinalities, degrees), describes.then_some(&mut statistics.plans));
         let wanted = plans.iter().flat_map(|plan| plan.wanted.iter().copied()).collect();
@@ -100,12 +100,12 @@ impl Joiner<'_, '_> {
 pub(crate) struct Deletion {
     /// The generation of the closure before it.
     pub from: u64,
-    /// The last generation whose retirements this job has found the suspects of.
+    /// The last generation whose retirements this execution has found the suspects of.
     joined: u64,
     overdeleting: DeletionJoins,
     /// Made when they are first needed, and again when the schema has lost a triple.
     supporting: Option<DeletionJoins>,
-    /// How many suspects this job has looked for support for, on all workers.
+    /// How many suspects this execution has looked for support for, on all workers.
     asked_about: u64,
     sorter: Sorter,
     /// What `insert` keeps up to date in place of the old closure's: it counts retirements, and broadcasts asserted triples.
@@ -122,8 +122,8 @@ impl Deletion {
         }
         let retired = Replicated {
             cardinalities,
-            broadcast: Broadcast::of_asserted(store.job),
-            common_sets: CommonSets::new(store.job),
+            broadcast: Broadcast::of_asserted(store.execution),
+            common_sets: CommonSets::new(store.execution),
         };
         let (overdeleting, sorter) = (DeletionJoins::overdeleting(program), Sorter::new(program));
         Some(Self { from, joined: from, overdeleting, supporting: None, asked_about: 0, sorter, retired })
@@ -148,7 +148,7 @@ impl Deletion {
     ) -> Result<Candidates, Error> {
         let check_cost = |deletion: &Self, in_doubt, closure: &Cardinalities| {
             let triples = deletion.retired().total.all() + SUPPORT_COST * deletion.asked_about + in_doubt;
-            check_cost((triples, store.generation - deletion.from), store.job, closure)
+            check_cost((triples, store.generation - deletion.from), store.execution, closure)
         };
         check_cost(self, 0, &joiner.replicated.cardinalities)?;
         let past = store.view(self.from, self.joined);
@@ -236,8 +236,9 @@ impl Deletion {
         exchange: &mut Exchange,
         statistics: &mut Statistics,
     ) {
-        let job = store.job;
-        let decide = &mut |suspects: &mut _, owned: &Owned| self.sorter.decide(suspects, &owned.stored, job);
+        let execution = store.execution;
+        let decide =
+            &mut |suspects: &mut _, owned: &Owned| self.sorter.decide(suspects, &owned.stored, execution);
         insert(suspects, (decide, None), store, &mut self.retired, exchange, statistics);
     }
 }

@@ -13,7 +13,7 @@ use super::{CERTAIN, LOST, support::Supported, terms};
 use crate::{
     candidates::{CandidateOutbox, Candidates},
     exchange::{Exchange, Votes},
-    job::Job,
+    execution::Execution,
     plan::Program,
     store::{Store, pack_briefly},
 };
@@ -39,7 +39,7 @@ impl Sorter {
     }
 
     /// How to [`Decide`](crate::insert::Decide) on suspects.
-    pub fn decide(&mut self, suspects: &mut Vec<Entry>, stored: &Partition, job: &Job) -> u64 {
+    pub fn decide(&mut self, suspects: &mut Vec<Entry>, stored: &Partition, execution: &Execution) -> u64 {
         let mut supported = Reader::new(self.supported.get(&stored.index).into_iter().flatten());
         let (mut found, mut spared) = (stored.find(suspects).into_iter(), Vec::new());
         suspects.retain_mut(|suspect| {
@@ -67,7 +67,7 @@ impl Sorter {
             };
             true
         });
-        self.spared.entry(stored.index).or_default().push(pack_briefly(&spared, job));
+        self.spared.entry(stored.index).or_default().push(pack_briefly(&spared, execution));
         0
     }
 

@@ -74,7 +74,7 @@ impl Questions {
                     counts.count(same[0].predicate(), same.len());
                 }
                 for (join, questions) in questions.iter().enumerate().filter(|(_, it)| !it.is_empty()) {
-                    let by_subject = pack_briefly(questions, store.job);
+                    let by_subject = pack_briefly(questions, store.execution);
                     by_join[join][place].push(Arc::new(Segment { by_subject, ..Segment::default() }));
                     joins = joins.max(join as u8 + 1);
                 }
@@ -107,7 +107,7 @@ pub(super) fn note_answers(
             *work += portion.work;
             keep_younger(&mut portion.entries, questions, stored);
             portion.entries.retain(|entry| is_open(*entry, store));
-            supported.entry(stored.index).or_default().push(pack_briefly(&portion.entries, store.job));
+            supported.entry(stored.index).or_default().push(pack_briefly(&portion.entries, store.execution));
         }
     }
 }

@@ -57,6 +57,6 @@ pub(super) fn ask<'r, T: IntoIterator<Item = &'r SortedRun>>(
         }
     }
     answers.flush(exchange);
-    let mut received = Received::new(store.job, exchange.receive_all());
+    let mut received = Received::new(store.execution, exchange.receive_all());
     Some(store.stored().map(|stored| received.aliases(stored.index)).collect())
 }

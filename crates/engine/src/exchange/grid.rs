@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-/// The processes of a job, filled in row by row. Those left over after the last full row each join an earlier one.
+/// The processes of an execution, filled in row by row. Those left over after the last full row each join an earlier one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Grid {
     pub(crate) processes: usize,

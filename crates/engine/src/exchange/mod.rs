@@ -43,7 +43,7 @@ use self::{
     tally::Tally,
     transport::{END, Envelope, Recipient, Transport},
 };
-use crate::job::{Budget, Job};
+use crate::execution::{Budget, Execution};
 
 /// A timestamp is the exchange, followed by this many bits for the wave.
 const WAVE_BITS: u32 = 28;
@@ -72,7 +72,7 @@ pub(crate) struct Traffic {
 
 /// One worker's end of the dataflow.
 pub(crate) struct Exchange<'a> {
-    pub job: &'a Job,
+    pub execution: &'a Execution,
     pub budget: Budget,
     pub abandoned: &'a AtomicBool,
     index: usize,
@@ -100,10 +100,10 @@ impl<'a> Exchange<'a> {
         mut timely: timely::worker::Worker,
         process: usize,
         processes: usize,
-        job: &'a Job,
+        execution: &'a Execution,
         abandoned: &'a AtomicBool,
     ) -> Self {
-        let (workers, budget) = (processes * job.workers, job.budget());
+        let (workers, budget) = (processes * execution.workers, execution.budget());
         let (outward, inward) = if processes == 1 {
             (Transport::new(&mut timely, 0..workers, 0..workers), None)
         } else {
@@ -111,10 +111,10 @@ impl<'a> Exchange<'a> {
             (outward, Some(inward))
         };
         Self {
-            job,
+            execution,
             budget,
             abandoned,
-            index: process * job.workers + timely.index(),
+            index: process * execution.workers + timely.index(),
             timely,
             outward,
             inward,
@@ -123,7 +123,7 @@ impl<'a> Exchange<'a> {
             wave_for_all: Vec::new(),
             wave_bytes: 0,
             outbound_bytes: 0,
-            buffer: SpillBuffer::new(&job.tuning.scratch, budget.inbox_bytes),
+            buffer: SpillBuffer::new(&execution.tuning.scratch, budget.inbox_bytes),
             open: Default::default(),
             traffic: Traffic::default(),
         }
@@ -141,7 +141,8 @@ impl<'a> Exchange<'a> {
 
     /// Sends `payload` to whoever is at `address`. May wait for slower workers.
     pub fn send<T: Payload>(&mut self, channel: Channel<T>, address: Address, payload: T) {
-        let to = if let Address::Partition(index) = address { Some(self.job.owners[index]) } else { None };
+        let to =
+            if let Address::Partition(index) = address { Some(self.execution.owners[index]) } else { None };
         self.enqueue(to, channel, address, payload);
     }
 
@@ -189,7 +190,7 @@ impl<'a> Exchange<'a> {
     }
 
     fn enqueue<T: Payload>(&mut self, to: Recipient, channel: Channel<T>, address: Address, mut payload: T) {
-        let (workers, items) = (self.job.workers, payload.items());
+        let (workers, items) = (self.execution.workers, payload.items());
         let (wave, recipients, other_processes) = match to {
             Some(to) => (&mut self.wave[to], 1, usize::from(to / workers != self.index / workers)),
             None => (&mut self.wave_for_all, self.wave.len(), self.wave.len() / workers - 1),
@@ -219,7 +220,7 @@ impl<'a> Exchange<'a> {
             mail.envelopes.push(Envelope { from, to, exchange, messages });
         }
         mail.closings.extend(votes.map(|votes| (self.number, tally.closing(votes))));
-        let route = |to| if self.inward.is_some() { 0..1 } else { router::among(self.job.workers, to) };
+        let route = |to| if self.inward.is_some() { 0..1 } else { router::among(self.execution.workers, to) };
         if next > self.outward.time() {
             self.wave_bytes = 0;
         }

@@ -17,7 +17,7 @@ pub(crate) struct Outbox<T> {
 
 impl<T: Item> Outbox<T> {
     pub fn new(channel: Channel<Vec<T>>, exchange: &Exchange) -> Self {
-        let share = exchange.budget.wave_bytes / size_of::<T>() / exchange.job.owners.len();
+        let share = exchange.budget.wave_bytes / size_of::<T>() / exchange.execution.owners.len();
         Self { channel, lists: Vec::new(), share }
     }
 
@@ -30,7 +30,7 @@ impl<T: Item> Outbox<T> {
     #[inline]
     pub fn append(&mut self, exchange: &mut Exchange, partition: usize, add: impl FnOnce(&mut Vec<T>)) {
         if self.lists.is_empty() {
-            self.lists.resize_with(exchange.job.owners.len() + 1, Vec::new);
+            self.lists.resize_with(exchange.execution.owners.len() + 1, Vec::new);
         }
         let list = &mut self.lists[partition];
         add(list);
@@ -41,7 +41,7 @@ impl<T: Item> Outbox<T> {
     }
 
     pub fn push_to_everyone(&mut self, exchange: &mut Exchange, item: T) {
-        self.push(exchange, exchange.job.owners.len(), item);
+        self.push(exchange, exchange.execution.owners.len(), item);
     }
 
     pub fn flush(&mut self, exchange: &mut Exchange) {
@@ -79,7 +79,7 @@ impl Exchange<'_> {
 
     /// Sends all of `items` to every worker.
     pub fn broadcast<T: Item>(&mut self, channel: Channel<Vec<T>>, items: impl IntoIterator<Item = T>) {
-        let everyone = self.job.owners.len();
+        let everyone = self.execution.owners.len();
         self.send_each(channel, items.into_iter().map(|item| (everyone, item)));
     }
 }

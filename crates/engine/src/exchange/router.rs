@@ -22,7 +22,7 @@ use super::{
     transport::{END, Mail, Recipient, Transport},
     unwind_if,
 };
-use crate::job::Job;
+use crate::execution::Execution;
 
 /// Mail waits for the frontier, so that its receivers are woken once and not for each sender, unless there is more than this.
 const HELD_BYTES_MAX: usize = 1 << 20;
@@ -64,7 +64,7 @@ pub(crate) fn route(
     mut local: Worker,
     remote: Vec<(Hop, Worker)>,
     (grid, process): (Grid, usize),
-    job: &Job,
+    execution: &Execution,
     cork: &Cork,
     abandoned: &AtomicBool,
 ) {
@@ -86,7 +86,7 @@ pub(crate) fn route(
         for (hop, members, relay, timely) in hops.iter_mut() {
             if relay.hold(mail, frontier) {
                 cork.hold_during(|| {
-                    let process_of = |to: Recipient| to.map(|worker| worker / job.workers);
+                    let process_of = |to: Recipient| to.map(|worker| worker / execution.workers);
                     relay.send(|to| grid.next(*hop, members, process_of(to)), frontier);
                     timely.step();
                 });
@@ -95,7 +95,7 @@ pub(crate) fn route(
             (mail, frontier) = relay.transport.receive();
         }
         if inward.hold(mail, frontier) {
-            inward.send(|to| among(job.workers, to), frontier);
+            inward.send(|to| among(execution.workers, to), frontier);
         }
         unwind_if(abandoned);
     }

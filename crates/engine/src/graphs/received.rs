@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     exchange::{Address, Delivery, Inbox},
-    job::Job,
+    execution::Execution,
     sort::{consolidate, sort_by_bits},
     store::SPILLED_BYTES_MIN,
 };
@@ -30,18 +30,18 @@ fn packed_bytes(changes: usize) -> u64 {
 
 /// What all [`ChangeOutbox`](super::ChangeOutbox)es sent to one worker.
 pub(crate) struct Received<'a> {
-    job: &'a Job,
+    execution: &'a Execution,
     inbox: Inbox,
     clearings: Clearings,
 }
 
 impl<'a> Received<'a> {
-    pub fn new(job: &'a Job, mut inbox: Inbox) -> Self {
+    pub fn new(execution: &'a Execution, mut inbox: Inbox) -> Self {
         let mut clearings = inbox.take_items(CLEARINGS, Address::Everyone);
         clearings.sort_unstable();
         let by_graph = clearings.chunk_by(|a, b| a.0 == b.0);
         let clearings = by_graph.map(|same| (same[0].0, same.iter().map(|it| it.1).collect())).collect();
-        Self { job, inbox, clearings }
+        Self { execution, inbox, clearings }
     }
 
     /// What the changes to one of the worker's partitions come to.
@@ -79,7 +79,7 @@ impl<'a> Received<'a> {
                 consolidate(&mut aliases);
                 let mut by_subject = SortedRun::of_sorted(&mem::take(&mut aliases));
                 if messages.len() > 0 && by_subject.memory_bytes() > SPILLED_BYTES_MIN {
-                    by_subject.spill(&self.job.tuning.scratch).unwrap_or_else(|error| error.raise());
+                    by_subject.spill(&self.execution.tuning.scratch).unwrap_or_else(|error| error.raise());
                 }
                 segments.push(Arc::new(Segment { by_subject, ..Segment::default() }));
             }
@@ -126,12 +126,12 @@ impl<'a> Received<'a> {
     }
 
     fn portion_quads(&self) -> usize {
-        (self.job.budget().portion_bytes / size_of::<Quad>()).min(PORTION_QUADS_MAX)
+        (self.execution.budget().portion_bytes / size_of::<Quad>()).min(PORTION_QUADS_MAX)
     }
 
     /// Where to write runs that may take `bytes`, if not to memory. Up to four such lots exist at once.
     fn scratch_for(&self, bytes: u64) -> Option<&'a Path> {
-        let room_bytes = SPILLED_BYTES_MIN.max(self.job.budget().portion_bytes as u64 / 4);
-        (bytes > room_bytes).then_some(&*self.job.tuning.scratch)
+        let room_bytes = SPILLED_BYTES_MIN.max(self.execution.budget().portion_bytes as u64 / 4);
+        (bytes > room_bytes).then_some(&*self.execution.tuning.scratch)
     }
 }

@@ -25,8 +25,8 @@ use crate::{
     candidates::Derivations,
     cardinalities::Cardinalities,
     exchange::{Address, Exchange},
+    execution::Tuning,
     insert::Replicated,
-    job::Tuning,
     plan::{Action, Plan},
     store::{Age, Store},
 };

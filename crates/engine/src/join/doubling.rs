@@ -10,14 +10,14 @@
 //! Where many paths run side by side, doubling gives mostly duplicates. So it is paid from a worker's credit, and the
 //! join goes on linearly when that is spent.
 
-use crate::job::Tuning;
+use crate::execution::Tuning;
 
 /// What a worker may spend for each new triple. Doubling along a path needs less than one.
 const CREDIT_PER_NEW_TRIPLE: u64 = 2;
 
 #[derive(Debug, Default)]
 pub(crate) struct Doubling {
-    /// Since the latest input, or the start of the job. The same on every worker.
+    /// Since the latest input, or the start of the execution. The same on every worker.
     rounds: u64,
     /// How many more triples this worker may derive by doubling. The last key may overdraw it.
     pub(super) credit: i64,

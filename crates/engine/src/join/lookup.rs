@@ -296,7 +296,7 @@ impl<'a> Lookup<'a> {
     fn read_on(&mut self, site: &Site<'a>, probe: &Probe) {
         let Some(mut span) = self.rest.take() else { return };
         let (mut matches, mut buffer) = (std::mem::take(&mut self.matches), std::mem::take(&mut self.buffer));
-        let (reader, matches_max) = (self.reader(site, probe), site.store.job.tuning.matches_max);
+        let (reader, matches_max) = (self.reader(site, probe), site.store.execution.tuning.matches_max);
         if reader.read(&mut span, &mut matches) {
             matches.retain(|entry| entry.is_live());
             while matches.len() < matches_max && reader.read(&mut span, &mut buffer) {

@@ -42,8 +42,8 @@ use self::{
 use crate::{
     candidates::{Candidates, Derivations},
     exchange::{Address, Delivery, Exchange, Inbox, Votes},
+    execution::SLICED_CELLS_FACTOR,
     insert::Replicated,
-    job::SLICED_CELLS_FACTOR,
     plan::Plan,
     sets::Sets,
     statistics::Statistics,
@@ -70,11 +70,13 @@ pub(crate) fn join(
         .stored()
         .map(|partition| Site { partition, store, broadcast, work, slice, abandoned })
         .collect();
-    let (job, budget) = (exchange.job, exchange.budget);
+    let (execution, budget) = (exchange.execution, exchange.budget);
     // A barrier between machines is dear, so there the quota is at least a wave.
-    let floor = job.tuning.join_cells_min / if exchange.is_distributed() { 1 } else { job.workers };
-    let share = (replicated.cardinalities.total.all() as f64 * job.tuning.join_cells_per_triple) as usize
-        / job.owning_workers();
+    let floor =
+        execution.tuning.join_cells_min / if exchange.is_distributed() { 1 } else { execution.workers };
+    let share = (replicated.cardinalities.total.all() as f64 * execution.tuning.join_cells_per_triple)
+        as usize
+        / execution.owning_workers();
     let quota = |floor: usize| floor.max(share).min(budget.sorted_entries / 4).max(1);
     let has_sets = plans.iter().any(|plan| plan.slices * SLICED_CELLS_FACTOR as f64 > 1.0);
     let (cells_max, quota) =
@@ -103,7 +105,7 @@ pub(crate) fn join(
     loop {
         sites.iter().for_each(|site| triggers.fire(site, &mut join));
         while join.barrier(false) {}
-        let room = job.cells_per_slice(replicated.cardinalities.total.all());
+        let room = execution.cells_per_slice(replicated.cardinalities.total.all());
         let growth = room / mem::take(&mut join.peak_cells).max(1) as f64;
         let Some(next) = slice.get().next(growth.clamp(0.5, SLICE_GROWTH_MAX)) else { return join.report() };
         slice.set(next);
@@ -287,7 +289,7 @@ impl Sink for Join<'_, '_, '_> {
         let (step, partitions) = (&self.plans[stage.plan].steps[stage.step], self.store.layout.partitions);
         match step.row.last().filter(|_| step.has_set) {
             None => self.rows.push(stage, step, to, registers, partitions),
-            Some(&set) if values.members().len() >= self.store.job.tuning.set_members_min => {
+            Some(&set) if values.members().len() >= self.store.execution.tuning.set_members_min => {
                 // The steps before the one that collects it still need the value.
                 let value = mem::replace(&mut registers[set], self.rows.refer_to(values.shared()));
                 self.rows.push(stage, step, to, registers, partitions);

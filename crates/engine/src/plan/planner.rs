@@ -23,7 +23,7 @@ use crate::{
     broadcast::{Keys, Selection},
     cardinalities::Cardinalities,
     degrees::{Degrees, Question},
-    job::Job,
+    execution::Execution,
     store::Age,
 };
 
@@ -50,7 +50,7 @@ type AtomAddress = (usize, usize, usize);
 pub(crate) struct Task<'p>(pub(super) &'p Planned, pub(super) Variant);
 
 pub(crate) struct Planner<'a> {
-    job: &'a Job,
+    execution: &'a Execution,
     /// By form.
     settled: Vec<Vec<Planned>>,
     fresh: Vec<Planned>,
@@ -64,10 +64,10 @@ pub(crate) struct Planner<'a> {
 }
 
 impl<'a> Planner<'a> {
-    pub fn new(job: &'a Job, program: &Program) -> Self {
+    pub fn new(execution: &'a Execution, program: &Program) -> Self {
         let settled = (0..program.form_count()).map(|_| Vec::new()).collect();
         let (fresh, by_predicate, for_any_predicate, waiting) = Default::default();
-        Self { job, settled, fresh, by_predicate, for_any_predicate, waiting, triples_seen: 0 }
+        Self { execution, settled, fresh, by_predicate, for_any_predicate, waiting, triples_seen: 0 }
     }
 
     /// Catches up with `program`, whose fresh rows must be settled before this is called again.
@@ -154,12 +154,13 @@ impl<'a> Planner<'a> {
                 let mut plan = compile(instance, &variant, order.as_ref());
                 if let Some(order) = &order {
                     if plan.set.is_some() {
-                        plan.slices = order.peak_cells / self.job.cells_per_slice(cardinalities.total.all());
+                        plan.slices =
+                            order.peak_cells / self.execution.cells_per_slice(cardinalities.total.all());
                     }
                     plan.wanted = self.wanted_tables(instance, &variant, order, cardinalities);
                     descriptions
                         .iter_mut()
-                        .for_each(|all| all.push(describe(&self.job.rules, instance, &variant, order)));
+                        .for_each(|all| all.push(describe(&self.execution.rules, instance, &variant, order)));
                 }
                 let plan = Rc::new(plan);
                 let mut plans = planned.plans.borrow_mut();
@@ -200,7 +201,7 @@ impl<'a> Planner<'a> {
             instance,
             variant,
             &estimates(instance, variant, cardinalities, degrees),
-            self.job.tuning.plain_matches_max,
+            self.execution.tuning.plain_matches_max,
         )
     }
 
@@ -212,7 +213,8 @@ impl<'a> Planner<'a> {
         order: &JoinOrder,
         cardinalities: &Cardinalities,
     ) -> Vec<Selection> {
-        let (workers, partitions) = (self.job.owning_workers() as f64, self.job.owners.len() as f64);
+        let (workers, partitions) =
+            (self.execution.owning_workers() as f64, self.execution.owners.len() as f64);
         let mut wanted = Vec::new();
         for stage in order.stages.iter().filter(|stage| !stage.gathers) {
             let accesses = stage.operation.atoms();

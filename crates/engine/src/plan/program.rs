@@ -2,7 +2,7 @@
 //!
 //! A row of a table is *settled* once it has met all triples: from then on it only needs to meet each delta. A row that
 //! is new, or in which a constant was renamed, is *fresh*, and gets one join over everything. If a form's schema is too
-//! large to broadcast or too dear to keep up, all its atoms become data atoms for the rest of the job.
+//! large to broadcast or too dear to keep up, all its atoms become data atoms for the rest of the execution.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -26,7 +26,7 @@ use crate::{
 
 /// How many rows a table may have beyond a few for each of its schema's triples.
 const SPARE_ROWS: usize = 1 << 14;
-/// How many rows may be made in a job to keep one table up to date.
+/// How many rows may be made in an execution to keep one table up to date.
 const TABLE_WORK_MAX: usize = 1 << 22;
 
 /// A form, and what the schema and equality have made of it.

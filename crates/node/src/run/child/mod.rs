@@ -13,7 +13,7 @@ mod writer;
 
 use std::{io, panic, thread};
 
-use tessera_engine::{Job, Tuning};
+use tessera_engine::{Execution, Tuning};
 use tessera_peer::Network;
 use tessera_rules::RuleSet;
 
@@ -56,7 +56,7 @@ fn reason(spec: &AttemptSpec, parent: &Parent) -> Result<(), Fault> {
     let local = |error: io::Error| Fault::Disk(spec.member(), error.to_string());
     let store = FileStore::open(&config.data, config.disk_reserve_bytes).map_err(local)?;
     let network = Network::new(config.secret().map_err(local)?.as_ref());
-    let job = Job {
+    let execution = Execution {
         rules: RuleSet::parse(&spec.rules).map_err(|error| Fault::Stopped(error.to_string()))?,
         start: spec.start.clone(),
         first_round: spec.first_round,
@@ -80,7 +80,7 @@ fn reason(spec: &AttemptSpec, parent: &Parent) -> Result<(), Fault> {
     let (sockets, host) = (sockets?, host?);
 
     parent.tell(&Event::Reached(spec.first_round));
-    tessera_engine::run(&job, &host, sockets).map_err(|error| match error {
+    tessera_engine::run(&execution, &host, sockets).map_err(|error| match error {
         tessera_engine::Error::Store(error) => fault_of_files(spec.member(), &file_error(&store, &error)),
         tessera_engine::Error::NeedsRebuild => Fault::NeedsRebuild,
         other => Fault::Stopped(other.to_string()),

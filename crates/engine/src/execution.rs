@@ -14,7 +14,7 @@ use crate::{graphs::Feed, statistics::Statistics};
 
 /// Extend a closure until nothing is new. Apart from `tuning`'s memory, the same in every process.
 #[derive(Clone, Debug)]
-pub struct Job {
+pub struct Execution {
     /// The rules, which must be those that the closure was begun with.
     pub rules: RuleSet,
     /// Where to start: nothing, a finished closure, or a checkpoint.
@@ -62,7 +62,7 @@ const SCHEMA_ENTRY_BYTES: u64 = 256;
 /// With its two terms, in the search for cliques and in the election.
 const LINK_BYTES: u64 = 256;
 
-impl Job {
+impl Execution {
     /// The number of workers in all processes, leaving out the last ones if they own nothing.
     pub(crate) fn owning_workers(&self) -> usize {
         self.owners.iter().max().map_or(0, |last| last + 1)
@@ -215,7 +215,7 @@ pub trait Host: Sync {
     fn segments(&self, partition: usize) -> Result<Vec<Arc<Segment>>, HostError>;
 
     /// Asked once at each fixpoint, the start included if it is one: is there more input? Feeds count
-    /// from 0 in each job, and every process must answer alike. The job ends at the first no.
+    /// from 0 in each execution, and every process must answer alike. The execution ends at the first no.
     fn open_feed(&self, feed: u32) -> Result<Option<Feed>, HostError>;
 
     /// The next chunk of this process's share of the open feed. Any process may load any chunk, in any
@@ -229,7 +229,7 @@ pub trait Host: Sync {
     /// The text of a predicate that may grow in the very round that loads it, before any checkpoint has the term.
     fn named(&self, _predicate: Id, _text: &[u8]) {}
 
-    /// A flag that stops the job soon after it is set, for a host that cannot just end its process. A failure sets it too.
+    /// A flag that stops the execution soon after it is set, for a host that cannot just end its process. A failure sets it too.
     fn stop_flag(&self) -> Option<&AtomicBool> {
         None
     }
@@ -248,14 +248,14 @@ pub struct RoundEnd {
     pub round: u32,
     /// The same from every worker.
     pub header: Header,
-    /// The worker's partitions. A segment that was there before is the same `Arc`. None that the job
+    /// The worker's partitions. A segment that was there before is the same `Arc`. None that the execution
     /// started with is ever merged away, but those that it made may be.
     pub partitions: Vec<Partition>,
     /// What the worker did.
     pub statistics: Statistics,
 }
 
-/// Why a job stopped short. Nothing after its last checkpoint may be used.
+/// Why an execution stopped short. Nothing after its last checkpoint may be used.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// The host said so.
