@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tessera_catalog::NodeId;
 
 use crate::recovery::{Epoch, InstanceId};
-use crate::replica::{News, Position};
+use crate::replica::{CatchUp, Position};
 use crate::slow::verdict::Fitness;
 
 /// A later leader is greater.
@@ -22,7 +22,7 @@ pub struct Leader {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub leader: Leader,
-    pub news: News,
+    pub news: CatchUp,
     /// How long ago a quorum last answered the leader.
     pub quorum_silence: Duration,
     pub slow: BTreeSet<NodeId>,

@@ -13,7 +13,7 @@ use tessera_catalog::Health;
 use tokio::time::{sleep, timeout};
 
 use crate::calls::Request;
-use crate::replica::{News, Position};
+use crate::replica::{CatchUp, Position};
 use crate::{Consensus, Error};
 
 /// Each level of the tree delays a checkpoint by one call. With this many, 73 nodes need two levels, and 585 three.
@@ -27,13 +27,13 @@ pub struct Relay(Position);
 
 impl Request for Relay {
     const NAME: &'static str = "catalog.relay";
-    type Reply = News;
+    type Reply = CatchUp;
 
-    async fn answer(self, node: Consensus) -> Result<News, Error> {
+    async fn answer(self, node: Consensus) -> Result<CatchUp, Error> {
         let mut copy = node.0.copy.subscribe();
         _ = timeout(WAIT_MAX, copy.wait_for(|copy| copy.replica.position() > self.0)).await;
         let entries = copy.borrow().since(self.0).filter(|_| node.recent_leader().is_some());
-        entries.map(News::Entries).ok_or(Error::unavailable("the relay is out of touch, or too far ahead"))
+        entries.map(CatchUp::Entries).ok_or(Error::unavailable("the relay is out of touch, or too far ahead"))
     }
 }
 

@@ -121,7 +121,7 @@ pub struct Applied {
 
 /// What a follower is sent. All of it is committed.
 #[derive(Clone, Serialize, Deserialize)]
-pub enum News {
+pub enum CatchUp {
     Entries(Vec<Entry>),
     Replica(Replica),
 }

@@ -18,7 +18,7 @@ use crate::raft::Instance;
 use crate::raft::earlier::Keeper;
 use crate::read::SharedRead;
 use crate::recovery::{Epoch, Rank};
-use crate::replica::{Applied, News, Position};
+use crate::replica::{Applied, CatchUp, Position};
 use crate::slow::verdict::Fitness;
 use crate::system::blocking;
 use crate::{Config, Error, ScrubReport};
@@ -122,12 +122,12 @@ impl Consensus {
     }
 
     /// Brings this node's copy forward, by as much of the news from `epoch` as follows on from it.
-    pub(crate) fn take_in(&self, epoch: Epoch, news: News) {
+    pub(crate) fn take_in(&self, epoch: Epoch, news: CatchUp) {
         self.0.copy.send_if_modified(|copy| {
             let before = copy.replica.position();
             match news {
-                News::Replica(whole) if whole.position() > before => *copy = Applied::new(whole),
-                News::Entries(entries) if epoch == before.epoch => {
+                CatchUp::Replica(whole) if whole.position() > before => *copy = Applied::new(whole),
+                CatchUp::Entries(entries) if epoch == before.epoch => {
                     for entry in entries {
                         if entry.log_id.index == copy.replica.position().index + 1 {
                             copy.apply(entry);

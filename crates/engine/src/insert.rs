@@ -19,7 +19,7 @@ use crate::{
     exchange::{Address, Channel, Exchange, Inbox, Outbox, Payload, Votes},
     hubs::{self, HUBS, Hub},
     statistics::Statistics,
-    store::{Owned, Store},
+    store::{OwnedPartition, Store},
 };
 
 /// New entries for the by-object order.
@@ -43,7 +43,7 @@ pub(crate) struct Inserted {
 
 /// Turns sorted candidates into the entries that they add to a partition, and returns how many are new triples. An entry is
 /// [`Flags::KEPT`] if it may be: an amendment must follow the entry that it amends, even if one end is a hub by now.
-pub(crate) type Decide<'d> = &'d mut dyn FnMut(&mut Vec<Entry>, &Owned) -> u64;
+pub(crate) type Decide<'d> = &'d mut dyn FnMut(&mut Vec<Entry>, &OwnedPartition) -> u64;
 
 /// Adds to the delta what `decide` makes of the `candidates`. The triples of `same_as` come back as links.
 pub(crate) fn insert(
@@ -226,7 +226,7 @@ fn file(by_subject: Vec<SortedRun>, inbox: &mut Inbox, store: &mut Store, statis
 ///
 /// Deriving a known triple again changes nothing. A candidate amends it only by being asserted or retired,
 /// or by carrying [`Flags::AMENDS`] itself, which insists on its other flags. A retired triple that is derived comes back.
-pub(crate) fn keep_changes(candidates: &mut Vec<Entry>, stored: &Owned) -> u64 {
+pub(crate) fn keep_changes(candidates: &mut Vec<Entry>, stored: &OwnedPartition) -> u64 {
     let (mut found, mut new) = (stored.find(candidates).into_iter(), 0);
     candidates.retain_mut(|candidate| {
         let flags = candidate.flags().without(Flags::AMENDS);

@@ -14,7 +14,7 @@ use crate::{
     exchange::{Address, Channel, Delivery, Exchange, Outbox, Payload},
     execution::Error,
     plan::Constants,
-    store::{Owned, Store},
+    store::{OwnedPartition, Store},
 };
 
 /// What numbering a term takes beside its text.
@@ -188,7 +188,7 @@ fn answer_some(
 
 /// Looks up distinct terms, and gives those that are new the next sequence numbers.
 fn number_terms(place: usize, terms: &Terms, store: &mut Store) -> Vec<Numbered> {
-    let Owned { stored, new_terms: earlier_portion, .. } = &mut store.partitions[place];
+    let OwnedPartition { stored, new_terms: earlier_portion, .. } = &mut store.partitions[place];
     if !earlier_portion.sequences().is_empty() {
         let (dictionary, generation) = (mem::take(earlier_portion), store.generation + 1);
         stored.segments.push(Arc::new(Segment { dictionary, generation, ..Segment::default() }));

@@ -36,7 +36,7 @@ pub(crate) enum Age {
 }
 
 /// A partition that this worker owns.
-pub(crate) struct Owned {
+pub(crate) struct OwnedPartition {
     pub stored: Partition,
     /// How many of its segments are never merged: those that the execution started with, or a deletion.
     inherited: usize,
@@ -52,7 +52,7 @@ pub(crate) struct Owned {
     spared_searches: Cell<i64>,
 }
 
-impl Owned {
+impl OwnedPartition {
     fn new(stored: Partition, doomed: Vec<Arc<Segment>>) -> Self {
         let (inherited, (new_terms, new_quads)) = (stored.segments.len(), Default::default());
         Self { stored, inherited, doomed, new_terms, new_quads, filter: None, spared_searches: Cell::new(0) }
@@ -97,7 +97,7 @@ pub(crate) struct Store<'a> {
     /// The layout's hub objects, for asking quickly, and those that this worker has just declared.
     pub hub_objects: HashSet<Id>,
     /// In the order of their indexes.
-    pub partitions: Vec<Owned>,
+    pub partitions: Vec<OwnedPartition>,
     /// Whether joins look for triples that are there, as those of a deletion do.
     wants_live: bool,
     /// How much more of its segments this worker may hold in memory.
@@ -110,7 +110,7 @@ impl<'a> Store<'a> {
         let mut partitions = Vec::new();
         for index in (0..execution.owners.len()).filter(|&index| execution.owners[index] == worker) {
             let segments = host.segments(index).map_err(Error::Host)?;
-            partitions.push(Owned::new(Partition { index, segments }, Vec::new()));
+            partitions.push(OwnedPartition::new(Partition { index, segments }, Vec::new()));
         }
         let layout = execution.start.layout.clone();
         Ok(Self {
@@ -129,7 +129,7 @@ impl<'a> Store<'a> {
     pub fn view(&self, generation: u64, doomed_after: u64) -> Self {
         let view = |stored: &Partition| {
             let then = Partition { index: stored.index, segments: made_in(stored, ..=generation) };
-            Owned::new(then, made_in(stored, doomed_after + 1..))
+            OwnedPartition::new(then, made_in(stored, doomed_after + 1..))
         };
         Self {
             layout: self.layout.clone(),

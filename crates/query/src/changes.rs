@@ -28,14 +28,14 @@ const SUDDEN_MEMBERS_MIN: u64 = 10;
 
 /// What one partition holds, or all of them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Survey {
+pub struct VersionCounts {
     /// The live triples of each visible predicate, and of [`Id::ALIAS_OF`].
     pub(crate) triples: BTreeMap<Id, u64>,
     /// For the representatives of the largest cliques, how many other terms they represent.
     pub(crate) aliases: BTreeMap<Id, u64>,
 }
 
-impl Survey {
+impl VersionCounts {
     pub(crate) fn of(layout: &Layout, partition: &Partition) -> Self {
         let mut reader = partition.reader(Order::BySubject);
         let predicates = reader.predicates(visible()).into_iter().chain([Id::ALIAS_OF]);
@@ -93,7 +93,7 @@ impl Comparison<'_> {
     /// What a run's report says of the difference, but for [`Closure::ignored_constructs`], which needs the rules.
     pub fn changes(self) -> Result<Changes> {
         let ((since, earlier), (_, later)) = (self.from, self.to);
-        let (now, before) = (later.survey()?, earlier.survey()?);
+        let (now, before) = (later.version_counts()?, earlier.version_counts()?);
         let triples_before = earlier.triples_by_predicate(&before)?;
         let mut predicates = compare(&triples_before, &later.triples_by_predicate(&now)?);
         let predicates_changed = predicates.len() as u64;
@@ -137,7 +137,7 @@ impl Closure {
     /// Those of `cliques` that are `notable` for being larger than in the `other` version, the most so first.
     fn most_larger_than_in(
         &self,
-        other: (&Self, &Survey),
+        other: (&Self, &VersionCounts),
         mut cliques: Vec<Sizes>,
         notable: fn(&Sizes) -> bool,
     ) -> Result<Vec<Sizes>> {
@@ -152,11 +152,11 @@ impl Closure {
         Ok(cliques)
     }
 
-    fn survey(&self) -> Result<Survey> {
-        let requests = self.all_partitions().into_iter().map(|partition| (partition, Request::Survey));
-        let mut whole = Survey::default();
+    fn version_counts(&self) -> Result<VersionCounts> {
+        let requests = self.all_partitions().into_iter().map(|partition| (partition, Request::VersionCounts));
+        let mut whole = VersionCounts::default();
         for reply in self.ask(requests.collect())? {
-            let part = expect_reply!(reply, Reply::Survey(survey) => survey);
+            let part = expect_reply!(reply, Reply::VersionCounts(counts) => counts);
             for (sums, counts) in [(&mut whole.triples, part.triples), (&mut whole.aliases, part.aliases)] {
                 for (id, count) in counts.into_iter().filter(|&(_, count)| count > 0) {
                     *sums.entry(id).or_default() += count;
@@ -167,10 +167,10 @@ impl Closure {
     }
 
     /// As the canonical form has them, where each alias is an `owl:sameAs`.
-    fn triples_by_predicate(&self, survey: &Survey) -> Result<BTreeMap<String, u64>> {
-        let predicates = survey.triples.keys().copied().filter(|&id| id != Id::ALIAS_OF);
+    fn triples_by_predicate(&self, counts: &VersionCounts) -> Result<BTreeMap<String, u64>> {
+        let predicates = counts.triples.keys().copied().filter(|&id| id != Id::ALIAS_OF);
         let (names, mut triples) = (self.names(View::Canonical, predicates.collect())?, BTreeMap::new());
-        for (&id, count) in &survey.triples {
+        for (&id, count) in &counts.triples {
             let name = if id == Id::ALIAS_OF { SAME_AS } else { names.one(id) };
             *triples.entry(String::from_utf8_lossy(name).into_owned()).or_default() += count;
         }
@@ -180,7 +180,7 @@ impl Closure {
     /// `cliques`, each with the largest size that its representative or `sampled` other members have in `other`.
     fn measure_in(
         &self,
-        (other, survey): (&Self, &Survey),
+        (other, counts): (&Self, &VersionCounts),
         cliques: &[Sizes],
         sampled: usize,
     ) -> Result<Vec<Sizes>> {
@@ -197,10 +197,10 @@ impl Closure {
         let names = self.names(View::Stored, members.iter().map(|&(id, _)| id).collect())?;
         let texts: Vec<_> = members.iter().map(|&(id, _)| names.one(id)).collect();
         let keys = other.keys(View::Expanded, &texts)?;
-        // Asking for the size of a hub's clique would fetch all its members. The survey has every one.
+        // Asking for the size of a hub's clique would fetch all its members. The counts have every one.
         let plain = keys.iter().flatten().copied().filter(|&key| !other.layout().is_hub(key));
         let sizes = other.sizes(View::Expanded, plain)?;
-        let size = |key| survey.aliases.get(&key).map_or(sizes.of(key), |aliases| aliases + 1);
+        let size = |key| counts.aliases.get(&key).map_or(sizes.of(key), |aliases| aliases + 1);
         let mut cliques = cliques.to_vec();
         for ((_, clique), key) in members.into_iter().zip(keys) {
             let Sizes { members_there, .. } = &mut cliques[clique];

@@ -6,7 +6,7 @@ use tessera_store::{Entry, Id, Layout, Order, Partition, Span};
 
 use crate::{
     AliasCounts, Error, View, answer,
-    changes::Survey,
+    changes::VersionCounts,
     graph_sizes::GraphSizes,
     graphs::{QuadPage, QuadRequest},
     labels::{LabelsPage, LabelsRequest},
@@ -57,7 +57,7 @@ pub enum Request {
     /// How many live triples there are.
     StoredCounts,
     /// How many triples each predicate has, and which cliques are largest.
-    Survey,
+    VersionCounts,
     /// How many triples the first few objects of a predicate have.
     CountByObject(Id),
     /// About how many triples match a pattern.
@@ -115,7 +115,7 @@ pub enum Reply {
         aliases: u64,
     },
     /// The part of this partition.
-    Survey(Survey),
+    VersionCounts(VersionCounts),
     /// In this partition.
     CountByObject(Vec<(Id, u64)>),
     /// Counts for this partition alone.
@@ -152,7 +152,7 @@ impl Reply {
             Self::GraphSizes(counted, _) => counted.sizes.values().sum::<u64>() as usize,
             Self::Terms(terms) => terms.len(),
             Self::StoredCounts { .. } | Self::Estimate(_) => 1,
-            Self::Survey(survey) => survey.triples.len() + survey.aliases.len(),
+            Self::VersionCounts(counts) => counts.triples.len() + counts.aliases.len(),
             Self::Search(page) => page.work,
             Self::Quads(page) => page.work,
             Self::Totals(page) => page.work,

@@ -80,7 +80,7 @@ pub struct Coordinator {
     idle_since: Instant,
     /// No run or attempt is started, and no partition moved, before this.
     not_before: Instant,
-    tries: Tries,
+    tries: RetryState,
     /// The run's guard, and since when this coordinator has seen it.
     guard: Option<(Guard, Instant)>,
     conduct: Option<Conduct>,
@@ -88,7 +88,7 @@ pub struct Coordinator {
 
 /// How the attempts of a run have fared since it last got anywhere.
 #[derive(Default)]
-struct Tries {
+struct RetryState {
     /// The run, and the last round that it had saved.
     progress: Option<(u64, Option<u32>)>,
     fruitless: u32,
@@ -110,7 +110,7 @@ impl Coordinator {
             answering: None,
             idle_since: now,
             not_before: now,
-            tries: Tries::default(),
+            tries: RetryState::default(),
             guard: None,
             conduct: None,
         }
@@ -161,7 +161,7 @@ impl Coordinator {
         if self.conduct.is_some() {
             return;
         } else if progress != self.tries.progress {
-            self.tries = Tries { progress, ..Tries::default() };
+            self.tries = RetryState { progress, ..RetryState::default() };
             (self.not_before, self.idle_since) = (now, now);
         } else if let Some(ended) = ended {
             self.not_before = now + self.tries.add_fruitless(ended.unexplained(), now);
@@ -226,7 +226,7 @@ impl Coordinator {
     }
 }
 
-impl Tries {
+impl RetryState {
     /// Counts an attempt that got nowhere, and returns the pause before the next.
     fn add_fruitless(&mut self, unexplained: Option<String>, now: Instant) -> Duration {
         let (stops, since) = self.unexplained.unwrap_or((0, now));

@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 use super::state::{LeaderState, quorum_silence};
 use crate::entry::Proposal;
 use crate::heartbeat::{Heartbeat, HeartbeatReply};
-use crate::replica::{News, Position};
+use crate::replica::{CatchUp, Position};
 use crate::slow::verdict::verdict;
 
 const HEARTBEAT: Duration = Duration::from_millis(250);
@@ -51,8 +51,8 @@ impl LeaderState {
             let current = state.replica.catalog.nodes.get(&node);
             member = current.cloned().unwrap_or(member);
             let (news, limit) = match position.map_or(Some(Vec::new()), |position| state.since(position)) {
-                Some(entries) => (News::Entries(entries), PUSH_TIME_MAX),
-                None => (News::Replica(state.replica.clone()), REPLICA_TIME_MAX),
+                Some(entries) => (CatchUp::Entries(entries), PUSH_TIME_MAX),
+                None => (CatchUp::Replica(state.replica.clone()), REPLICA_TIME_MAX),
             };
             let (quorum_silence, slow) = (quorum_silence(&self.instance), self.slow.lock().clone());
             let push = Heartbeat { leader: self.leader.clone(), news, quorum_silence, slow };

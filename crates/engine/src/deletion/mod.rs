@@ -35,7 +35,7 @@ use crate::{
     join::{Doubling, join},
     plan::{DeletionJoins, Plan, Planner, Program, Task, questions_for},
     statistics::Statistics,
-    store::{Age, Owned, Store},
+    store::{Age, OwnedPartition, Store},
 };
 
 /// So many rounds are not held against a deletion, since a rebuild would take its own.
@@ -237,8 +237,9 @@ impl Deletion {
         statistics: &mut Statistics,
     ) {
         let execution = store.execution;
-        let decide =
-            &mut |suspects: &mut _, owned: &Owned| self.sorter.decide(suspects, &owned.stored, execution);
+        let decide = &mut |suspects: &mut _, owned: &OwnedPartition| {
+            self.sorter.decide(suspects, &owned.stored, execution)
+        };
         insert(suspects, (decide, None), store, &mut self.retired, exchange, statistics);
     }
 }

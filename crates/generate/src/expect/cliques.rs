@@ -5,7 +5,7 @@ use crate::plan::GIANTS;
 use crate::plan::change::Hard;
 use crate::plan::kind::Kind;
 use crate::term::{SAME_AS, TYPE};
-use crate::triples::clique::{self, BONDS, Bond, compound_of};
+use crate::triples::clique::{self, CliqueShape, SHAPES, compound_of};
 use crate::triples::hard;
 use crate::triples::record::Record;
 
@@ -50,10 +50,12 @@ impl List<'_> {
         // A bond leads to an earlier compound, or to a key.
         let mut clique_of = Vec::new();
         for (compound, is_bonded) in (0..).zip(is_bonded) {
-            clique_of.push(match BONDS[(compound % GIANTS) as usize] {
-                Bond::Chain(_) if is_bonded && compound >= GIANTS => clique_of[(compound - GIANTS) as usize],
-                Bond::Star(_) if is_bonded => compound % GIANTS,
-                Bond::Key(_) if is_bonded => compounds + compound % GIANTS,
+            clique_of.push(match SHAPES[(compound % GIANTS) as usize] {
+                CliqueShape::Chain(_) if is_bonded && compound >= GIANTS => {
+                    clique_of[(compound - GIANTS) as usize]
+                }
+                CliqueShape::Star(_) if is_bonded => compound % GIANTS,
+                CliqueShape::Key(_) if is_bonded => compounds + compound % GIANTS,
                 _ => compound,
             });
         }

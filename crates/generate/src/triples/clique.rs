@@ -14,7 +14,7 @@ const FOREIGN_GENE: Namespace = Serial("http://identifiers.example/foreign.gene/
 
 /// What holds a giant clique together.
 #[derive(Clone, Copy)]
-pub enum Bond {
+pub enum CliqueShape {
     /// Each member is linked to the one before by this predicate.
     Chain(&'static str),
     /// Each member is linked to the first by this predicate.
@@ -23,13 +23,13 @@ pub enum Bond {
     Key(&'static str),
 }
 
-pub const BONDS: [Bond; GIANTS as usize] = [
-    Bond::Chain(SAME_AS),
-    Bond::Star(SAME_AS),
-    Bond::Key(iri!(v:structureKey)),
-    Bond::Chain(iri!(skos:exactMatch)),
-    Bond::Star(iri!(skos:exactMatch)),
-    Bond::Key(iri!(v:registryNumber)),
+pub const SHAPES: [CliqueShape; GIANTS as usize] = [
+    CliqueShape::Chain(SAME_AS),
+    CliqueShape::Star(SAME_AS),
+    CliqueShape::Key(iri!(v:structureKey)),
+    CliqueShape::Chain(iri!(skos:exactMatch)),
+    CliqueShape::Star(iri!(skos:exactMatch)),
+    CliqueShape::Key(iri!(v:registryNumber)),
 ];
 
 /// A member of the base's giant clique number `giant`.
@@ -49,14 +49,14 @@ pub fn compound(record: &mut Record, out: &mut Lines) {
     let (graph, giant, position) = (record.graph, index % GIANTS, index / GIANTS);
     let member = |position| giant_member(graph, giant, position);
     let compound = member(position);
-    match BONDS[giant as usize] {
-        Bond::Key(key) => {
+    match SHAPES[giant as usize] {
+        CliqueShape::Key(key) => {
             let value = Accession { index: giant, key: graph.seed };
             out.add(compound, key, ("\"", value, "-UNRESOLVED-N\""));
         }
         _ if position == 0 => out.add(compound, iri!(rdfs:comment), record.phrase(20)),
-        Bond::Chain(link) => out.add(compound, link, member(position - 1)),
-        Bond::Star(link) => out.add(compound, link, member(0)),
+        CliqueShape::Chain(link) => out.add(compound, link, member(position - 1)),
+        CliqueShape::Star(link) => out.add(compound, link, member(0)),
     }
     if position % 16 == 1 {
         out.add(compound, LABEL, record.phrase(3));

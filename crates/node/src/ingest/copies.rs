@@ -17,19 +17,19 @@ use crate::Error;
 const PATIENCE: Duration = Duration::from_secs(1);
 
 /// For this long after losing such a race, or failing, a node is only a stand-in itself.
-const LAGGARD_FOR: Duration = Duration::from_secs(10);
+const SLOW_FOR: Duration = Duration::from_secs(10);
 
 /// When each node last failed to take a copy in good time.
 #[derive(Default)]
-pub(super) struct Laggards(Mutex<HashMap<NodeId, Instant>>);
+pub(super) struct SlowNodes(Mutex<HashMap<NodeId, Instant>>);
 
-impl Laggards {
+impl SlowNodes {
     fn add(&self, node: NodeId) {
         self.0.lock().insert(node, Instant::now());
     }
 
     fn contains(&self, node: NodeId) -> bool {
-        self.0.lock().get(&node).is_some_and(|since| since.elapsed() < LAGGARD_FOR)
+        self.0.lock().get(&node).is_some_and(|since| since.elapsed() < SLOW_FOR)
     }
 }
 
@@ -48,7 +48,7 @@ impl Intake {
         nodes.retain(|node| file.holders.iter().all(|it| catalog.machine(it.node) != catalog.machine(*node)));
         let mut candidates = policy::chunk_holders(catalog, file.label.id, &nodes);
         let slow = self.node.consensus.slow_nodes();
-        candidates.sort_by_cached_key(|node| (slow.contains(node), self.laggards.contains(*node)));
+        candidates.sort_by_cached_key(|node| (slow.contains(node), self.slow_nodes.contains(*node)));
 
         let (label, content) = (file.label, &content);
         let mut untried = candidates.iter().map(|&node| async move {
@@ -71,7 +71,7 @@ impl Intake {
                     patience = PATIENCE + 2 * started.elapsed();
                 }
                 Ok(Some((node, Err(error)))) => {
-                    self.laggards.add(node);
+                    self.slow_nodes.add(node);
                     failure = Some(format!("{}: {error}", catalog.name(node)));
                     puts.extend(untried.next());
                 }
@@ -80,7 +80,10 @@ impl Intake {
             }
         }
         let is_holder = |node: &NodeId| file.holders.iter().any(|holder| holder.node == *node);
-        candidates[..wanted].iter().filter(|node| !is_holder(node)).for_each(|node| self.laggards.add(*node));
+        candidates[..wanted]
+            .iter()
+            .filter(|node| !is_holder(node))
+            .for_each(|node| self.slow_nodes.add(*node));
         Ok(())
     }
 }

@@ -33,7 +33,7 @@ use tessera_rdf::{Budget, Chunk, Compression, Format, Opening, Piece, Pieces, Sc
 use tokio::sync::Semaphore;
 
 pub(crate) use self::backup::describe_history;
-use self::copies::Laggards;
+use self::copies::SlowNodes;
 pub(crate) use self::write::Write;
 use crate::http::{Caller, Problem};
 use crate::run::now_ms;
@@ -61,7 +61,7 @@ pub(crate) struct Intake {
     pieces: Arc<Semaphore>,
     /// Pieces being parsed.
     cores: Arc<Semaphore>,
-    laggards: Laggards,
+    slow_nodes: SlowNodes,
 }
 
 /// What a request says about the batch that it brings.
@@ -99,7 +99,7 @@ impl Intake {
             uploads: Semaphore::new((memory_bytes / MEMORY_PER_UPLOAD_BYTES).clamp(UPLOADS_MIN, UPLOADS_MAX)),
             pieces: Arc::new(Semaphore::new(2 * node.config.workers + 16)),
             cores: Arc::new(Semaphore::new(node.config.workers)),
-            laggards: Laggards::default(),
+            slow_nodes: SlowNodes::default(),
         });
         node.spawn("purge", purge::keep_rewriting(intake.clone()));
         intake

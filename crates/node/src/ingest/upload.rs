@@ -33,7 +33,7 @@ const PIECES_AHEAD_MAX: usize = 1024;
 const SAVE_TIME_MAX: Duration = Duration::from_secs(20);
 
 /// What the pieces of one upload share.
-struct Underway {
+struct UploadState {
     content: Content,
     /// `None` if the batch has been saved before, so that its content is only compared.
     job: Option<JobId>,
@@ -63,8 +63,8 @@ impl Intake {
         pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
     ) -> Result<(bool, Batch), Error> {
         let content = Content::new(new.kind, new.scope()?.default_graph(), self.blank_memory.clone());
-        let (_turn, job, underway) = self.begin(&new.id, content).await?;
-        let outcome = self.receive(new, opening, pieces, underway).await;
+        let (_turn, job, state) = self.begin(&new.id, content).await?;
+        let outcome = self.receive(new, opening, pieces, state).await;
         // A purge spares the chunks of open jobs, and may be the next thing that the client asks for.
         if let Some(job) = job.filter(|_| outcome.as_ref().is_err_and(Error::is_rejection)) {
             job.close().await;
@@ -77,12 +77,12 @@ impl Intake {
         new: NewBatch,
         opening: Opening,
         pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
-        underway: Arc<Underway>,
+        state: Arc<UploadState>,
     ) -> Result<(bool, Batch), Error> {
         let NewBatch { id, kind, graph, sender, if_match, is_patient } = new;
         let source = Source { kind, graph, sender, ..Source::default() };
-        if underway.job.is_none() {
-            let (sent, _) = self.digest_all(pieces, &underway, AS_IT_IS).await?;
+        if state.job.is_none() {
+            let (sent, _) = self.digest_all(pieces, &state, AS_IT_IS).await?;
             return self.repeat(&id, ContentHash::new(&source).followed_by(sent).to_bytes()).await;
         }
         // The catalog would refuse it too, but only after all of it was sent.
@@ -90,21 +90,21 @@ impl Intake {
             return Err(Refusal::Purging.into());
         }
 
-        let first = self.pieces_of(underway.content.opening().into_iter().map(Ok));
-        let (_, mut chunks) = self.digest_all(first, &underway, AS_IT_IS).await?;
-        let (sent, admitted) = self.digest_all(pieces, &underway, Content::admit).await?;
+        let first = self.pieces_of(state.content.opening().into_iter().map(Ok));
+        let (_, mut chunks) = self.digest_all(first, &state, AS_IT_IS).await?;
+        let (sent, admitted) = self.digest_all(pieces, &state, Content::admit).await?;
         chunks.extend(admitted);
-        let shared = underway.clone();
+        let shared = state.clone();
         let mut held =
             tokio::task::spawn_blocking(move || shared.content.closing()).await.map_err(Error::internal)?;
         let closing = self.pieces_of(std::mem::take(&mut held.chunks).into_iter().map(Ok));
-        chunks.extend(self.digest_all(closing, &underway, AS_IT_IS).await?.1);
+        chunks.extend(self.digest_all(closing, &state, AS_IT_IS).await?.1);
         drop(held);
 
         let content_hash = ContentHash::new(&source).followed_by(sent).to_bytes();
         let prefixes = prefixes::new_in(&opening, &self.node.consensus.local());
         let source = Source { saved_ms: crate::run::now_ms(), prefixes, ..source };
-        self.save(underway.job, id, Upload { content_hash, chunks, source, if_match }, is_patient).await
+        self.save(state.job, id, Upload { content_hash, chunks, source, if_match }, is_patient).await
     }
 
     /// Saves the chunks of a backup as they are, if they are those of the batch that `record` describes.
@@ -115,9 +115,9 @@ impl Intake {
         pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
     ) -> Result<(bool, Batch), Error> {
         let tessera_catalog::Batch { source, content_hash: recorded, purged, .. } = record;
-        let (_turn, _job, underway) =
+        let (_turn, _job, state) =
             self.begin(&id, Content::new(source.kind, None, self.blank_memory.clone())).await?;
-        let (sent, chunks) = self.digest_all(pieces, &underway, AS_IT_IS).await?;
+        let (sent, chunks) = self.digest_all(pieces, &state, AS_IT_IS).await?;
         // The hash is from before a purge rewrote the batch, or a replacement's blank nodes were relabelled. Then only the
         // size can be compared.
         let has_its_size = match purged.filter(|purged| purged.version.is_some()) {
@@ -126,7 +126,7 @@ impl Intake {
         };
         let content_hash =
             if has_its_size { recorded } else { ContentHash::new(&source).followed_by(sent).to_bytes() };
-        self.save(underway.job, id, Upload { content_hash, chunks, source, if_match: None }, false).await
+        self.save(state.job, id, Upload { content_hash, chunks, source, if_match: None }, false).await
     }
 
     /// Waits for a turn among the uploads, and opens a job unless the batch has been saved before.
@@ -134,7 +134,7 @@ impl Intake {
         &self,
         id: &str,
         content: Content,
-    ) -> Result<(SemaphorePermit<'_>, Option<OpenJob>, Arc<Underway>), Error> {
+    ) -> Result<(SemaphorePermit<'_>, Option<OpenJob>, Arc<UploadState>), Error> {
         let turn = tokio::time::timeout(QUEUE_TIME_MAX, self.uploads.acquire()).await;
         let turn = turn.map_err(|_| Error::unavailable("this node is busy with other uploads"))?;
         let catalog = self.node.catalog().await?;
@@ -145,9 +145,9 @@ impl Intake {
         } else {
             Some(self.node.consensus.open(Purpose::Write).await?)
         };
-        let underway =
-            Underway { content, job: job.as_ref().map(OpenJob::id), files_made: AtomicU64::new(0) };
-        Ok((turn.map_err(Error::internal)?, job, Arc::new(underway)))
+        let state =
+            UploadState { content, job: job.as_ref().map(OpenJob::id), files_made: AtomicU64::new(0) };
+        Ok((turn.map_err(Error::internal)?, job, Arc::new(state)))
     }
 
     /// The outcome for a batch that was saved before.
@@ -167,13 +167,12 @@ impl Intake {
     async fn digest_all(
         self: &Arc<Self>,
         pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
-        underway: &Arc<Underway>,
+        state: &Arc<UploadState>,
         admit: Admit,
     ) -> Result<(ContentHash, Vec<NewChunk>), Error> {
         let tasks = cut(pieces).then(|piece| {
-            let (intake, underway) = (self.clone(), underway.clone());
-            let file =
-                underway.job.map(|job| FileId { job, number: underway.files_made.fetch_add(1, Relaxed) });
+            let (intake, state) = (self.clone(), state.clone());
+            let file = state.job.map(|job| FileId { job, number: state.files_made.fetch_add(1, Relaxed) });
             // Both are taken before the next piece is read, as text is many times the size of its chunk.
             let (place, core) = (self.pieces.clone().acquire_owned(), self.cores.clone().acquire_owned());
             let turn = async { (place.await, core.await) };
@@ -181,7 +180,7 @@ impl Intake {
                 AbortOnDropHandle::new(tokio::spawn(async move {
                     let _place = place;
                     let admit = move |chunk| {
-                        Ok((ContentHash::of(&chunk, underway.content.kind), admit(&underway.content, chunk)?))
+                        Ok((ContentHash::of(&chunk, state.content.kind), admit(&state.content, chunk)?))
                     };
                     intake.digest(piece?, core.map_err(Error::internal)?, admit, file).await
                 }))

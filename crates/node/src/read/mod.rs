@@ -42,7 +42,7 @@ pub(crate) struct Reads {
     cliques: CliqueCache,
     segments: owner::Segments,
     suspects: shards::Suspects,
-    owed: shards::Owed,
+    pending_calls: shards::PendingCalls,
     summaries: leaves::Summaries,
     audits: verify::auditor::Audits,
     admission: admission::Admission,
@@ -50,13 +50,13 @@ pub(crate) struct Reads {
 
 impl Reads {
     pub fn new(config: &Config) -> Self {
-        let (versions, segments, suspects, owed, summaries, audits) = Default::default();
+        let (versions, segments, suspects, pending_calls, summaries, audits) = Default::default();
         Self {
             versions,
             cliques: CliqueCache::new(config.memory().cliques()),
             segments,
             suspects,
-            owed,
+            pending_calls,
             summaries,
             audits,
             admission: admission::Admission::new(config),

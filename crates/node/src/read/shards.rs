@@ -31,14 +31,14 @@ use super::{
 };
 use crate::Node;
 
-struct Patience {
+struct Timeouts {
     /// After this, a second copy is asked as well.
     slow: Duration,
     /// After this, the read fails.
     limit: Duration,
 }
 
-impl Patience {
+impl Timeouts {
     /// A client can retry a look-up at no cost, but would lose much by restarting an export.
     fn with(weight: Weight) -> Self {
         let (slow_ms, limit_s) = match weight {
@@ -70,9 +70,9 @@ pub(super) struct Suspects(Mutex<HashMap<NodeId, Instant>>);
 
 /// For each node, a token of which every call to it holds a clone.
 #[derive(Default)]
-pub(super) struct Owed(Mutex<HashMap<NodeId, Arc<()>>>);
+pub(super) struct PendingCalls(Mutex<HashMap<NodeId, Arc<()>>>);
 
-impl Owed {
+impl PendingCalls {
     fn note(&self, server: NodeId) -> Arc<()> {
         self.0.lock().entry(server).or_default().clone()
     }
@@ -154,14 +154,14 @@ impl Replicas {
             _ => Weight::Wide,
         };
         let weight = by_kind.max(*self.weight.lock());
-        let mut patience = Patience::with(weight);
+        let mut timeouts = Timeouts::with(weight);
         if are_long {
-            patience.slow = patience.slow.max(LONG_IS_SLOW_AFTER);
+            timeouts.slow = timeouts.slow.max(LONG_IS_SLOW_AFTER);
         }
         let task = |request| Task { request: Arc::new(request), reply: None, asked: Vec::new(), awaited: 0 };
         let mut tasks: Vec<Task> = requests.into_iter().map(task).collect();
         let (started, mut calls) = (Instant::now(), FuturesUnordered::new());
-        let (mut overdue_at, mut awaited_max, mut tries) = (started + patience.slow, 0, 0);
+        let (mut overdue_at, mut awaited_max, mut tries) = (started + timeouts.slow, 0, 0);
         let mut trouble = "no node that is up holds it".to_owned();
         while let Some(open) = tasks.iter().find(|task| task.reply.is_none()) {
             let (routes, partition, version) = (self.routes()?, open.request.0, self.version.number);
@@ -169,7 +169,7 @@ impl Replicas {
                 || routes.catalog.is_any_lost(&routes.catalog.closures[&version].partitions[partition]);
             let is_hopeless =
                 (weight != Weight::Heavy && tries == LOOK_UP_TRIES_MAX) || (tries > 0 && is_lost());
-            if started.elapsed() > patience.limit || is_hopeless {
+            if started.elapsed() > timeouts.limit || is_hopeless {
                 return Err(Error::Unavailable(format!(
                     "cannot read partition {partition} of version {version}: {trouble}"
                 )));
@@ -178,10 +178,10 @@ impl Replicas {
                 let requests = positions.iter().map(|&position| tasks[position].request.clone()).collect();
                 let ask = Ask { version: self.version.number, weight, requests };
                 let address = routes.catalog.nodes[&server].profile.address.clone();
-                let replies = call(self.node.clone(), address, ask, patience.limit);
-                let owed = self.node.reads.owed.note(server);
+                let replies = call(self.node.clone(), address, ask, timeouts.limit);
+                let pending_calls = self.node.reads.pending_calls.note(server);
                 calls.push(async move {
-                    let _until_answered = owed;
+                    let _until_answered = pending_calls;
                     (server, positions, replies.await)
                 });
             }
@@ -202,7 +202,7 @@ impl Replicas {
                 () = sleep_until(overdue_at) => {
                     let open = tasks.iter().filter(|task| task.reply.is_none());
                     self.suspect(open.filter_map(|task| task.asked.first().copied()));
-                    (overdue_at, awaited_max) = (Instant::now() + patience.slow * 4, usize::MAX);
+                    (overdue_at, awaited_max) = (Instant::now() + timeouts.slow * 4, usize::MAX);
                     tasks.iter_mut().filter(|task| task.awaited == 0).for_each(|task| task.asked.clear());
                 }
             }
@@ -230,8 +230,8 @@ impl Replicas {
         slow.retain(|node| Some(*node) != me);
         let is_avoided =
             |server| slow.contains(&server) || suspects.get(&server).is_some_and(|&until| until > now);
-        let owed = self.node.reads.owed.replies();
-        let nearness = |server| (Some(server) != me, owed.get(&server).copied().unwrap_or(0));
+        let pending_calls = self.node.reads.pending_calls.replies();
+        let nearness = |server| (Some(server) != me, pending_calls.get(&server).copied().unwrap_or(0));
         for (position, task) in tasks.iter_mut().enumerate() {
             if task.reply.is_none() && task.awaited <= awaited_max {
                 let is_long = task.request.1.is_long();

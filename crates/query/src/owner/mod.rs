@@ -10,7 +10,7 @@ use tessera_rdf::{Kind, Terms};
 use tessera_store::{Entry, Flags, Id, Layout, Order, Partition, Reader, SortedRun, Span, guarded};
 
 use crate::{
-    Reply, Request, View, bulk::span, changes::Survey, contradictions::count_by_object, diff::compare,
+    Reply, Request, View, bulk::span, changes::VersionCounts, contradictions::count_by_object, diff::compare,
     names::Texts, search::route, statistics::Estimate,
 };
 
@@ -108,7 +108,7 @@ pub fn answer(
             let visible = reader.count(visible());
             Reply::StoredCounts { visible, aliases: reader.count(Span::predicate(Id::ALIAS_OF)) }
         }
-        Request::Survey => Reply::Survey(Survey::of(layout, partition)),
+        Request::VersionCounts => Reply::VersionCounts(VersionCounts::of(layout, partition)),
         Request::CountByObject(predicate) => Reply::CountByObject(count_by_object(partition, *predicate)),
         Request::Estimate(pattern) => Reply::Estimate(Estimate::within(partition, *pattern)),
         Request::Quads(request) => Reply::Quads(request.answer(partition)),

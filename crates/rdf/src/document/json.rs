@@ -125,7 +125,7 @@ fn explain(error: JsonLdParseError) -> Error {
 /// At most how much memory the parser needs for `document`.
 fn weigh(document: &Value, bytes_max: u64) -> Result<u64, Error> {
     let mut scale = Scale { bytes_max, ..Scale::default() };
-    scale.survey(document, false);
+    scale.measure(document, false);
     if !scale.has_keywords && document.as_object().is_some_and(|top| top.contains_key("graphs")) {
         return Err(Error::unusable(
             "it is OBO Graphs JSON, which is not read. Use the ontology's .owl or .obo file",
@@ -182,10 +182,10 @@ impl InScope {
 }
 
 impl<'a> Scale<'a> {
-    fn survey(&mut self, value: &'a Value, is_in_context: bool) {
+    fn measure(&mut self, value: &'a Value, is_in_context: bool) {
         match value {
             Value::String(text) if is_in_context => self.note_use(text),
-            Value::Array(items) => items.iter().for_each(|item| self.survey(item, is_in_context)),
+            Value::Array(items) => items.iter().for_each(|item| self.measure(item, is_in_context)),
             Value::Object(entries) => {
                 for (key, value) in entries {
                     self.has_keywords |= key.starts_with('@');
@@ -195,7 +195,7 @@ impl<'a> Scale<'a> {
                     if is_in_context && value.get("@context").is_some() {
                         self.scoped.insert(key);
                     }
-                    self.survey(value, is_in_context || key == "@context");
+                    self.measure(value, is_in_context || key == "@context");
                 }
             }
             _ => {}

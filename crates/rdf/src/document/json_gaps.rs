@@ -15,28 +15,29 @@ use serde_json::Value;
 use crate::Error;
 
 pub fn check(document: &Value) -> Result<(), Error> {
-    let mut survey = Survey::default();
-    survey.visit("", document, false);
-    if let Some(iri) = survey.with_dots {
+    let mut features = Features::default();
+    features.visit("", document, false);
+    if let Some(iri) = features.with_dots {
         return Err(Error::unusable(format!(
             "`{iri:.100}` has `.` or `..` in its path, which is not read there. Write it without them"
         )));
     }
-    if let Some(number) = survey.of_21_digits {
+    if let Some(number) = features.of_21_digits {
         return Err(Error::unusable(format!("{number:e} is not read. Write it as a string with a @type")));
     }
     let refuse =
         |what| Err(Error::unusable(format!("{what}. Expand the document first, or convert it to Turtle")));
-    if let Some(term) = survey.of_graphs.intersection(&survey.keys).min() {
+    if let Some(term) = features.of_graphs.intersection(&features.keys).min() {
         return refuse(format!("a @graph container (`{term:.100}`) is not read"));
     }
-    if let Some(term) = survey.redefined.intersection(&survey.keys).min() {
+    if let Some(term) = features.redefined.intersection(&features.keys).min() {
         return refuse(format!("a property that its own context defines anew (`{term:.100}`) is not read"));
     }
-    let is_type = |term| survey.strings.contains(term) || survey.has_type_maps && survey.keys.contains(term);
-    let is_any_local = survey.has_propagate_false || survey.scoped.iter().any(is_type);
-    let used = |terms| survey.maps.intersection(terms).min();
-    match used(&survey.indexed).or(used(&survey.scoped)) {
+    let is_type =
+        |term| features.strings.contains(term) || features.has_type_maps && features.keys.contains(term);
+    let is_any_local = features.has_propagate_false || features.scoped.iter().any(is_type);
+    let used = |terms| features.maps.intersection(terms).min();
+    match used(&features.indexed).or(used(&features.scoped)) {
         Some(term) if is_any_local => refuse(format!(
             "an @index map or a property's own context (`{term:.100}`) is not read together with a type's own \
              context or @propagate"
@@ -50,7 +51,7 @@ fn one_or_many(value: &Value) -> &[Value] {
 }
 
 #[derive(Default)]
-struct Survey<'a> {
+struct Features<'a> {
     with_dots: Option<&'a str>,
     of_21_digits: Option<f64>,
     has_propagate_false: bool,
@@ -68,7 +69,7 @@ struct Survey<'a> {
     strings: HashSet<&'a str>,
 }
 
-impl<'a> Survey<'a> {
+impl<'a> Features<'a> {
     /// The recursion is as deep as the document, which `serde_json` limits.
     fn visit(&mut self, key: &'a str, value: &'a Value, is_in_context: bool) {
         if !is_in_context {

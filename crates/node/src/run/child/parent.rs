@@ -21,7 +21,7 @@ pub struct Parent(Arc<Shared>);
 
 struct Shared {
     events: Mutex<File>,
-    heard: Mutex<Heard>,
+    heard: Mutex<ReceivedOrders>,
     news: Condvar,
     /// What is left of the dataflow's turn to send.
     turn_bytes: Mutex<usize>,
@@ -29,7 +29,7 @@ struct Shared {
 
 /// What the node has said so far.
 #[derive(Default)]
-struct Heard {
+struct ReceivedOrders {
     begin: bool,
     feeds: VecDeque<Option<(Feed, usize)>>,
     chunks: VecDeque<(u32, Bytes)>,
@@ -44,7 +44,10 @@ impl Parent {
         let parent = Self(Arc::new(Shared {
             // The standard library's stdout would cut messages at every newline byte.
             events: Mutex::new(io::stdout().as_fd().try_clone_to_owned()?.into()),
-            heard: Mutex::new(Heard { first_unsaved_round: spec.first_round, ..Heard::default() }),
+            heard: Mutex::new(ReceivedOrders {
+                first_unsaved_round: spec.first_round,
+                ..ReceivedOrders::default()
+            }),
             news: Condvar::new(),
             turn_bytes: Mutex::new(0),
         }));
@@ -103,7 +106,7 @@ impl Parent {
         self.wait(|heard| (heard.first_unsaved_round >= round).then_some(()));
     }
 
-    fn wait<T>(&self, mut take: impl FnMut(&mut Heard) -> Option<T>) -> T {
+    fn wait<T>(&self, mut take: impl FnMut(&mut ReceivedOrders) -> Option<T>) -> T {
         let mut heard = self.0.heard.lock();
         loop {
             match take(&mut heard) {

@@ -36,17 +36,17 @@ pub struct Writer {
     /// The header of the round before, if that was in this attempt.
     header: Vec<u8>,
     /// Each of the worker's partitions as of the round before.
-    partitions: HashMap<usize, Vec<Filed>>,
+    partitions: HashMap<usize, Vec<WrittenSegment>>,
 }
 
 #[derive(Clone)]
-struct Filed {
+struct WrittenSegment {
     /// Keeps the address from being used again, but not the content from being freed.
     segment: Weak<Segment>,
     label: Label,
 }
 
-impl Filed {
+impl WrittenSegment {
     fn is(&self, segment: &Arc<Segment>) -> bool {
         self.segment.as_ptr() == Arc::as_ptr(segment)
     }
@@ -58,7 +58,9 @@ impl Writer {
         let owner = spec.process * spec.workers + worker;
         let filed = |partition: usize| {
             let files = start[partition].iter().zip(&spec.segments[partition]);
-            files.map(|(segment, &label)| Filed { segment: Arc::downgrade(segment), label }).collect()
+            files
+                .map(|(segment, &label)| WrittenSegment { segment: Arc::downgrade(segment), label })
+                .collect()
         };
         let owned = (0..spec.owners.len()).filter(|partition| spec.owners[*partition] == owner);
         Self {
@@ -121,7 +123,7 @@ impl Writer {
     fn write_partition(
         &mut self,
         partition: &Partition,
-        new: &mut Vec<(u32, Filed)>,
+        new: &mut Vec<(u32, WrittenSegment)>,
     ) -> Result<Option<Change>, FileError> {
         let mut files = self.partitions.remove(&partition.index).expect("a partition of this worker");
         let keep = files.iter().zip(&partition.segments).take_while(|(file, it)| file.is(it)).count();
@@ -146,10 +148,10 @@ impl Writer {
         Ok(change)
     }
 
-    fn write_segment(&mut self, segment: &Arc<Segment>) -> Result<Filed, FileError> {
+    fn write_segment(&mut self, segment: &Arc<Segment>) -> Result<WrittenSegment, FileError> {
         let id = self.next_file;
         self.next_file.number += self.all_workers;
-        Ok(Filed { segment: Arc::downgrade(segment), label: stage(&self.store, id, segment)? })
+        Ok(WrittenSegment { segment: Arc::downgrade(segment), label: stage(&self.store, id, segment)? })
     }
 }
 
