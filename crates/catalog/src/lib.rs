@@ -6,6 +6,7 @@
 //! A clone shares its structure with the original, so every reader can have a snapshot of its own.
 
 mod batches;
+mod checkpoints;
 mod command;
 pub mod coordinator;
 mod feeds;
@@ -32,6 +33,7 @@ use simulation::planted;
 use tessera_failpoints::planted;
 
 pub use batches::{Batch, Chunk, NewChunk, Upload};
+pub use checkpoints::{Change, Checkpoint, Patch};
 pub use command::{Command, Outcome};
 pub use feeds::Feed;
 pub use files::{Checksums, Content, File, Label, NewFile};
@@ -44,6 +46,6 @@ pub use refusal::Refusal;
 pub use report::{AttemptReport, Report, Round, RuleCounts, RunState};
 pub use restore::{History, Restore};
 pub use rule_sets::{RuleSets, Rules, RulesId};
-pub use runs::{Attempt, Change, Checkpoint, Guard, Patch, Run};
+pub use runs::{Attempt, Guard, Run};
 pub use state::{Catalog, read_map};
 pub use versions::{ClosureFiles, Placement, Version};

@@ -1,4 +1,4 @@
-//! Runs, their attempts, feeds and checkpoints.
+//! Runs, their attempts and their feeds.
 //!
 //! Invariants: at most one attempt is open, and only it can record anything. It ends as soon as one of its
 //! nodes restarts or falls silent, or its leader is replaced. The run's checkpoint follows the current
@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::refusal::require;
 use crate::{
-    AttemptReport, Catalog, ClosureFiles, Content, Feed, FileId, JobId, Label, LayoutId, NodeId, Placement,
-    Refusal, Report, Round, RuleCounts, RunState, planted, policy,
+    AttemptReport, Catalog, ClosureFiles, Feed, JobId, LayoutId, NodeId, Placement, Refusal, Report,
+    RunState, planted, policy,
 };
 
 /// The log is sealed with an attempt's third feed, so a steady stream of batches cannot keep it going.
@@ -58,62 +58,6 @@ pub struct Attempt {
     pub checkpoints: u32,
     /// How many feeds the last of them includes.
     pub feeds_taken: u32,
-}
-
-/// The state after a round, as a change to the run's closure.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Checkpoint {
-    /// How many checkpoints the attempt has recorded before this one.
-    pub number: u32,
-    /// The last round that it includes.
-    pub round: u32,
-    /// How many of the attempt's feeds it includes.
-    pub feeds_taken: u32,
-    /// Whether nothing is left to derive from those feeds.
-    pub fixpoint: bool,
-    /// What the engine needs beside the segments.
-    pub header: Patch,
-    /// The partitions that changed.
-    pub changes: Vec<Change>,
-    /// The statistics of the rounds since the checkpoint before.
-    pub rounds: Vec<Round>,
-    /// What each rule derived in those rounds, duplicates included, and how much of it was new.
-    pub by_rule: Vec<(String, RuleCounts)>,
-}
-
-/// New bytes: the first `keep` of the old ones, then `tail`.
-///
-/// The engine's header lists its hubs, which are many and seldom change, and every node gets every checkpoint.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Patch {
-    keep: usize,
-    tail: Vec<u8>,
-}
-
-impl Patch {
-    /// What turns `old` into `new`.
-    pub fn between(old: &[u8], new: &[u8]) -> Self {
-        let keep = old.iter().zip(new).take_while(|(old, new)| old == new).count();
-        Self { keep, tail: new[keep..].to_vec() }
-    }
-
-    fn applied_to(&self, old: &[u8]) -> Result<Arc<[u8]>, Refusal> {
-        require(self.keep <= old.len(), "a change to the header that is there")?;
-        Ok([&old[..self.keep], &self.tail].concat().into())
-    }
-}
-
-/// A partition's new list of segments: the first `keep` of the old list, then `segments`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Change {
-    /// The partition.
-    pub partition: u32,
-    /// How many segments stay in front.
-    pub keep: u32,
-    /// The rest. Each is new or from the old list.
-    pub segments: Vec<Label>,
-    /// The participants that have fsynced the new ones.
-    pub holders: Vec<NodeId>,
 }
 
 impl Catalog {
@@ -212,58 +156,6 @@ impl Catalog {
             attempt.feeds.extend((!next.is_empty()).then_some(next));
         }
         Ok(self.open_attempt(id)?.feeds.get(feed).map(|feed| feed.batches.clone()))
-    }
-
-    pub(crate) fn checkpoint(&mut self, id: JobId, checkpoint: &Checkpoint) -> Result<(), Refusal> {
-        let attempt = self.open_attempt(id)?;
-        if checkpoint.number < attempt.checkpoints {
-            return Ok(());
-        }
-        require(checkpoint.number == attempt.checkpoints, "checkpoints in order")?;
-        let taken = attempt.feeds.get(attempt.feeds_taken as usize..checkpoint.feeds_taken as usize);
-        require(taken.is_some(), "only feeds that were given")?;
-
-        let mut closure = self.checkpointed().clone();
-        taken.into_iter().flatten().for_each(|feed| feed.apply_to(&mut closure));
-        closure.header = checkpoint.header.applied_to(&closure.header)?;
-        closure.fixpoint = checkpoint.fixpoint;
-        let mut replaced = Vec::new();
-        for change in &checkpoint.changes {
-            require(
-                change.holders.iter().all(|node| attempt.participants.binary_search(node).is_ok()),
-                "participants",
-            )?;
-            replaced.push((change.partition as usize, self.change_partition(id, &mut closure, change)?));
-        }
-        let layout = closure.layout;
-        self.run_mut().closure = Some(Arc::new(closure));
-        self.run_mut().round = Some(checkpoint.round);
-        self.attempt_mut().checkpoints += 1;
-        self.attempt_mut().feeds_taken = checkpoint.feeds_taken;
-        replaced.iter().for_each(|(partition, ids)| self.drop_unused_segments(layout, *partition, ids));
-        self.report_mut().add_checkpoint(checkpoint);
-        self.note_round(id, checkpoint.round);
-        Ok(())
-    }
-
-    /// Returns the segments that may no longer be in the partition.
-    fn change_partition(
-        &mut self,
-        attempt: JobId,
-        closure: &mut ClosureFiles,
-        change: &Change,
-    ) -> Result<Vec<FileId>, Refusal> {
-        let (partition, keep) = (change.partition as usize, change.keep as usize);
-        require(closure.partitions.get(partition).is_some_and(|old| keep <= old.len()), "segments to keep")?;
-        let content = Content::Segment { layout: closure.layout, partition: change.partition };
-        let replaced = closure.partitions[partition].split_off(keep);
-        for &label in &change.segments {
-            if !replaced.contains(&label.id) {
-                self.add_file(attempt, label, content, change.holders.clone())?;
-            }
-            closure.partitions[partition].push(label.id);
-        }
-        Ok(replaced)
     }
 
     pub(crate) fn give_up(&mut self, id: JobId, last_round: u32, reason: &str) {
@@ -428,11 +320,11 @@ impl Catalog {
         if self.run.as_ref().is_some_and(|run| run.id == id) { Ok(()) } else { Err(Refusal::NoRun) }
     }
 
-    fn run_mut(&mut self) -> &mut Run {
+    pub(crate) fn run_mut(&mut self) -> &mut Run {
         self.run.as_mut().expect("a run is in progress")
     }
 
-    fn attempt_mut(&mut self) -> &mut Attempt {
+    pub(crate) fn attempt_mut(&mut self) -> &mut Attempt {
         Arc::make_mut(self.run_mut().attempt.as_mut().expect("an attempt is open"))
     }
 }

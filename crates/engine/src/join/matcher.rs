@@ -1,40 +1,21 @@
-//! Runs one plan at one partition, depth first.
+//! Runs one plan at one partition: starts a [`Search`] from each trigger and each shipped row.
 //!
 //! Triggers and shipped rows come sorted by the key that the next atom is looked up by, so the look-ups only move forward
 //! and amount to a merge join.
 
-use tessera_store::{Entry, Flags, Id, Reader, Span};
+use tessera_store::{Entry, Id, Reader, Span};
 
 use super::{
-    lookup::{Lookup, Route, Site, wanted},
+    lookup::{Lookup, Site},
     product::Product,
-    sink::{Sink, Stage},
+    search::{SKIP_KEY, Search, bind},
+    sink::Sink,
     values::SetValues,
 };
 use crate::{
-    exchange::Address,
-    plan::{Action, Grouping, Plan, Probe, Side, Step},
+    plan::{Action, Grouping, Plan, Probe},
     store::Age,
 };
-
-/// The register of an intersection holds a number of matches, followed by this many bits for the branch that has them.
-const BRANCH_BITS: u32 = 8;
-/// The number of matches that a hub is supposed to have.
-const MANY: u64 = 1 << 32;
-
-/// Fills in the atom's variables from `entry`, if it agrees with those that are set.
-#[inline(always)]
-fn bind(probe: &Probe, entry: Entry, registers: &mut [Id]) -> bool {
-    let predicate = entry.predicate().helper_argument().map_or(entry.predicate(), |(_, argument)| argument);
-    for (column, id) in [predicate, entry.key(), entry.value()].into_iter().enumerate() {
-        let register = &mut registers[probe.registers[column]];
-        if probe.checked[column] && *register != id {
-            return false;
-        }
-        *register = id;
-    }
-    true
-}
 
 /// How many of the sorted `entries` come before `end`, in time logarithmic in that number.
 #[inline(always)]
@@ -50,23 +31,6 @@ fn count_before(entries: &[Entry], end: Entry) -> usize {
     reach / 2 + entries[reach / 2..reach.min(entries.len())].partition_point(|&entry| entry < end)
 }
 
-/// The furthest position that a match has got to, here or by being shipped there.
-type Reached = usize;
-/// In place of that: nothing else with the trigger's present key can match. It ends the loops of all steps.
-const SKIP_KEY: Reached = usize::MAX;
-
-/// Goes on with one match after the other, until one has got [far enough](Step::enough).
-#[inline(always)]
-fn until_enough(step: &Step, mut furthest: Reached, matches: impl Iterator<Item = Reached>) -> Reached {
-    for reached in matches {
-        furthest = furthest.max(reached);
-        if furthest >= step.enough {
-            break;
-        }
-    }
-    furthest
-}
-
 pub(super) struct Matcher<'a> {
     search: Search<'a>,
     /// One for each step.
@@ -75,18 +39,6 @@ pub(super) struct Matcher<'a> {
     pub done_before: Entry,
     next_hub: Id,
     old_triggers: Option<Reader<'a>>,
-}
-
-/// The match being built. It is apart from the look-ups, so that each step can borrow its own.
-struct Search<'a> {
-    number: usize,
-    plan: &'a Plan,
-    site: &'a Site<'a>,
-    registers: Vec<Id>,
-    values: SetValues,
-    /// The version of `values` that is the product's factor, if they are.
-    factor_version: u64,
-    product: Option<Product>,
 }
 
 impl<'a> Matcher<'a> {
@@ -201,258 +153,5 @@ impl<'a> Matcher<'a> {
     /// Derives what is still held back.
     pub fn finish(&mut self, sink: &mut impl Sink) {
         self.search.product.iter_mut().for_each(|product| product.multiply(sink));
-    }
-}
-
-impl<'a> Search<'a> {
-    /// Carries out the steps from `position` on, which are those that `lookups` belong to.
-    #[inline(always)]
-    fn extend(&mut self, position: usize, lookups: &mut [Lookup<'a>], sink: &mut impl Sink) -> Reached {
-        if lookups.is_empty() {
-            self.conclude(sink);
-            return position;
-        }
-        self.step(position, lookups, false, sink)
-    }
-
-    fn step(
-        &mut self,
-        position: usize,
-        lookups: &mut [Lookup<'a>],
-        has_arrived: bool,
-        sink: &mut impl Sink,
-    ) -> Reached {
-        let step = &self.plan.steps[position];
-        let (lookup, later) = lookups.split_first_mut().expect("a step is left");
-        let nothing = if step.is_per_key { SKIP_KEY } else { position };
-        match &step.action {
-            Action::Lookup(probe) => {
-                if step.collects && !has_arrived && !self.collect() {
-                    return position;
-                }
-                if !self.prepare(position, probe, lookup, has_arrived, sink) {
-                    return position;
-                }
-                let later = &mut later[step.next - position - 1..];
-                if lookup.matches().is_empty() {
-                    nothing
-                } else {
-                    self.try_all(position, probe, lookup, later, sink)
-                }
-            }
-            Action::Table(index) => {
-                index.find(&self.registers, &mut lookup.group);
-                let go_on = |row: usize| {
-                    let outputs = index.outputs.iter().zip(index.cells(row..row + 1));
-                    outputs.for_each(|(&register, &id)| self.registers[register] = id);
-                    self.extend(step.next, later, sink)
-                };
-                let rows = lookup.group.rows.clone();
-                if rows.is_empty() { nothing } else { until_enough(step, position, rows.map(go_on)) }
-            }
-            Action::Test(condition) if condition.holds(&self.registers) => {
-                self.extend(step.next, later, sink)
-            }
-            Action::Test(_) => nothing,
-            Action::Intersect { probes, after } => {
-                if !lookup.intersect(self.site, probes, &self.registers) {
-                    return self.extend(step.next, later, sink);
-                }
-                let later = &mut later[after - position - 1..];
-                let go_on = |value| {
-                    self.registers[probes[0].registers[2]] = value;
-                    self.extend(*after, later, sink)
-                };
-                until_enough(step, position, lookup.values().map(go_on))
-            }
-            Action::Count { probe, branch, fewest } => {
-                let Some(matches) = self.count(position, probe, lookup, has_arrived, sink) else {
-                    return position;
-                };
-                let noted = Id::from_bits(matches << BRANCH_BITS | *branch as u64);
-                self.registers[*fewest] =
-                    if *branch == 0 { noted } else { noted.min(self.registers[*fewest]) };
-                if matches == 0 { nothing } else { self.extend(step.next, later, sink) }
-            }
-            Action::Branch { fewest, steps } => {
-                let next = steps[self.registers[*fewest].bits() as usize % (1 << BRANCH_BITS)];
-                self.extend(next, &mut later[next - position - 1..], sink)
-            }
-            Action::Visit(_) | Action::Compare { .. } if has_arrived => self.extend(step.next, later, sink),
-            Action::Visit(register) => self.ship_to_literal(position, *register, sink),
-            Action::Compare { comparison, .. } => {
-                let last = comparison.sides[1].or(comparison.sides[0]).expect("a comparison has a variable");
-                self.ship_to_literal(position, last, sink)
-            }
-        }
-    }
-
-    /// Makes `lookup` hold the first matches and returns true, or else ships the row to where they are.
-    #[inline(always)]
-    fn prepare(
-        &mut self,
-        position: usize,
-        probe: &Probe,
-        lookup: &mut Lookup<'a>,
-        has_arrived: bool,
-        sink: &mut impl Sink,
-    ) -> bool {
-        let Some(wanted) = wanted(probe, &self.registers) else { return false };
-        lookup.limit_births(probe, &self.registers);
-        if !lookup.is_for(wanted) {
-            let mut product = self.product.as_mut().filter(|_| probe.is_factor);
-            if let Some(product) = product.as_mut().filter(|product| product.doubles) {
-                product.multiply(sink);
-                if *sink.doubling_credit() <= 0 {
-                    product.doubles = false;
-                    lookup.require(Flags::DIRECT);
-                }
-            }
-            lookup.aim(self.site, probe, wanted, has_arrived);
-            if probe.gathers && !has_arrived && matches!(lookup.route, Route::Here) {
-                lookup.route = Route::Away(Address::Partition(self.site.partition.index));
-            }
-            lookup.fetch(self.site, probe);
-            product.into_iter().for_each(|product| product.restart(lookup.values(), sink));
-        }
-        match lookup.route {
-            Route::Here | Route::Broadcast(_) => return true,
-            Route::Away(address) => self.ship(position, address, sink),
-            Route::Ends(ends) => {
-                ends.into_iter().for_each(|end| self.ship(position, Address::Partition(end), sink))
-            }
-        }
-        false
-    }
-
-    /// The number of matches, unless the row had to be shipped. Those of a hub are not worth a visit to every partition.
-    fn count(
-        &mut self,
-        position: usize,
-        probe: &Probe,
-        lookup: &mut Lookup<'a>,
-        has_arrived: bool,
-        sink: &mut impl Sink,
-    ) -> Option<u64> {
-        lookup.limit_births(probe, &self.registers);
-        let count = lookup.count(self.site, probe, wanted(probe, &self.registers)?, has_arrived);
-        match lookup.route {
-            Route::Away(Address::Everyone) => Some(MANY),
-            Route::Away(address) => {
-                self.ship(position, address, sink);
-                None
-            }
-            _ => Some(count as u64),
-        }
-    }
-
-    /// Goes on with each of the matches of `lookup`, of which there are some.
-    #[inline(always)]
-    fn try_all(
-        &mut self,
-        position: usize,
-        probe: &Probe,
-        lookup: &mut Lookup<'a>,
-        later: &mut [Lookup<'a>],
-        sink: &mut impl Sink,
-    ) -> Reached {
-        let allowed = probe.allowed.as_ref().map(|index| {
-            index.find(&self.registers, &mut lookup.group);
-            index.cells(lookup.group.rows.clone())
-        });
-        let (step, mut furthest) = (&self.plan.steps[position], position);
-        loop {
-            if probe.is_set {
-                self.replace_values(lookup.values());
-            }
-            let is_empty_set = probe.is_set && self.values.is_empty();
-            let mut go_on = |entry: &Entry| {
-                if bind(probe, *entry, &mut self.registers) {
-                    furthest = furthest.max(self.extend(step.next, later, sink));
-                }
-                (furthest >= step.enough).then_some(())
-            };
-            let matches = lookup.matches();
-            let end = match allowed {
-                None if is_empty_set => None,
-                None if probe.is_factor || probe.is_set => matches.first().and_then(go_on),
-                None => matches.iter().find_map(go_on),
-                Some(values) if values.len() < matches.len() => values.iter().find_map(|value| {
-                    go_on(&matches[matches.binary_search_by_key(value, |entry| entry.value()).ok()?])
-                }),
-                Some(values) => {
-                    matches.iter().filter(|it| values.binary_search(&it.value()).is_ok()).find_map(go_on)
-                }
-            };
-            if end.is_some() || !lookup.has_more() {
-                return furthest;
-            }
-            lookup.fetch_more(self.site, probe);
-            self.product
-                .iter_mut()
-                .filter(|_| probe.is_factor)
-                .for_each(|it| it.restart(lookup.values(), sink));
-        }
-    }
-
-    fn ship_to_literal(&mut self, position: usize, register: usize, sink: &mut impl Sink) -> Reached {
-        let term = self.registers[register];
-        if !term.is_resource() {
-            self.ship(position, Address::Partition(term.partition()), sink);
-        }
-        position
-    }
-
-    #[inline]
-    fn ship(&mut self, step: usize, to: Address, sink: &mut impl Sink) {
-        sink.ship(Stage { plan: self.number, step }, to, &mut self.registers, &mut self.values);
-    }
-
-    /// Makes the set variable's one value a set. Returns false if it is not in the slice.
-    fn collect(&mut self) -> bool {
-        let value = self.plan.set.map(|(variable, _)| self.registers[variable]);
-        self.replace_values(value.into_iter());
-        !self.values.is_empty()
-    }
-
-    #[inline]
-    fn replace_values(&mut self, values: impl Iterator<Item = Id>) {
-        let slice = self.site.slice.get();
-        if self.plan.slices > 1.0 {
-            self.values.replace(values.filter(|&value| slice.has(value)));
-        } else {
-            self.values.replace(values);
-        }
-    }
-
-    #[inline(always)]
-    fn conclude(&mut self, sink: &mut impl Sink) {
-        let (plan, registers) = (self.plan, &self.registers);
-        let rule = registers[plan.rule].bits() as usize;
-        for atom in &plan.head {
-            let Some(predicate) = atom.kind.stored(registers[atom.predicate]) else { continue };
-            let (subject, object) = (registers[atom.subject], registers[atom.object]);
-            match &mut self.product {
-                Some(product) if plan.factor.is_some() && plan.set.is_some() => {
-                    product.add(rule, predicate, self.values.members(), sink);
-                }
-                Some(product) => {
-                    if plan.set.is_some() && self.factor_version != self.values.version {
-                        self.factor_version = self.values.version;
-                        product.restart(self.values.members().iter().copied(), sink);
-                    }
-                    product.add(
-                        rule,
-                        predicate,
-                        &[if product.side == Side::Subject { object } else { subject }],
-                        sink,
-                    );
-                }
-                None if subject.is_resource() => {
-                    sink.derive(rule, Entry::new(predicate, subject, object).with(plan.head_flags))
-                }
-                None => {}
-            }
-        }
     }
 }

@@ -18,6 +18,7 @@ mod lookup;
 mod matcher;
 mod product;
 mod rows;
+mod search;
 mod sink;
 mod triggers;
 mod values;

@@ -1,0 +1,92 @@
+//! The parts of a rule's logical form: atoms and tests, over registers.
+
+use std::collections::BTreeMap;
+
+use tessera_rdf::Kind;
+use tessera_rules::ValueTest;
+use tessera_store::{Id, Order, Span};
+
+/// Where a value is kept while a rule is matched: first its variables, then its constants, then the rule's number.
+pub(crate) type Register = usize;
+
+/// What an atom's predicate register holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Predicate {
+    Term,
+    /// The id of a binary helper relation.
+    Helper,
+    /// The argument of this ternary helper relation.
+    Argument(u32),
+}
+
+impl Predicate {
+    /// The predicate that is stored for the register's `value`, if there can be one.
+    #[inline]
+    pub fn stored(self, value: Id) -> Option<Id> {
+        match self {
+            Self::Helper => Some(value),
+            _ if !value.is_resource() => None,
+            Self::Term => Some(value),
+            Self::Argument(relation) => Some(Id::helper_of(relation, value)),
+        }
+    }
+
+    /// What the atom ranges over while the register has no value.
+    pub fn span(self) -> Span {
+        if let Self::Argument(relation) = self { Span::helper(relation) } else { Span::FACTS }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Atom {
+    pub subject: Register,
+    pub predicate: Register,
+    pub object: Register,
+    pub kind: Predicate,
+}
+
+impl Atom {
+    pub fn registers(self) -> [Register; 3] {
+        [self.subject, self.predicate, self.object]
+    }
+
+    /// The key and the value of its entries in `order`.
+    pub fn ends(self, order: Order) -> [Register; 2] {
+        if order == Order::BySubject { [self.subject, self.object] } else { [self.object, self.subject] }
+    }
+}
+
+/// A test that needs only ids.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Condition {
+    Resource(Register),
+    Kind(Register, Kind),
+    Different(Register, Register),
+}
+
+impl Condition {
+    pub fn registers(self) -> [Register; 2] {
+        match self {
+            Self::Resource(only) | Self::Kind(only, _) => [only; 2],
+            Self::Different(left, right) => [left, right],
+        }
+    }
+
+    #[inline]
+    pub fn holds(self, registers: &[Id]) -> bool {
+        match self {
+            Self::Resource(register) => registers[register].is_resource(),
+            Self::Kind(register, kind) => registers[register].kind() == kind,
+            Self::Different(left, right) => registers[left] != registers[right],
+        }
+    }
+}
+
+/// A test that needs the text of one or two variables' values.
+#[derive(Clone, Debug)]
+pub(crate) struct Comparison {
+    /// The test of each rule of the form, by its position in the rule set.
+    pub tests: BTreeMap<usize, ValueTest>,
+    /// The registers of the two sides. A constant has none.
+    pub sides: [Option<Register>; 2],
+}
