@@ -5,6 +5,14 @@ use std::fmt::Display;
 use tessera_catalog::Refusal;
 use tessera_query::Error as QueryError;
 
+/// A message may quote a term of many megabytes.
+const DETAIL_CHARS_MAX: usize = 4096;
+
+/// As much of `message` as a client is shown.
+pub(crate) fn shortened(message: impl Display) -> String {
+    message.to_string().chars().take(DETAIL_CHARS_MAX).collect()
+}
+
 /// Why some work of a node failed.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

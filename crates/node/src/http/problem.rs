@@ -10,11 +10,9 @@ use axum::response::{IntoResponse, Response};
 use tessera_catalog::Refusal;
 use tessera_query::Error as QueryError;
 
-use crate::Error;
+use crate::error::{Error, shortened};
 
 const MEDIA_TYPE: &str = "application/problem+json";
-/// A message may quote a term of many megabytes.
-const DETAIL_CHARS_MAX: usize = 4096;
 
 /// Why a request failed.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -28,11 +26,7 @@ pub struct Problem {
 impl Problem {
     /// Any status; the usual ones have constructors of their own.
     pub fn new(status: StatusCode, detail: impl Display) -> Self {
-        Self {
-            status,
-            detail: detail.to_string().chars().take(DETAIL_CHARS_MAX).collect(),
-            line_and_column: None,
-        }
+        Self { status, detail: shortened(detail), line_and_column: None }
     }
 
     /// 503: the same request may succeed later, or on another node.

@@ -3,9 +3,9 @@
 //! A check that cannot be made is a 503 or a reported problem, never a pass. Each node that takes part is an
 //! [`auditor`] for as long as its channel from here stays open, so the work stops everywhere when the client leaves.
 
+mod audit;
 pub(super) mod auditor;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::convert::Infallible;
 use std::sync::Arc;
 
@@ -14,20 +14,16 @@ use axum::body::Body;
 use axum::extract::{Path, Query, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use futures::future::{join_all, try_join_all};
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use serde::Deserialize;
-use tessera_api::{Contradictions, Verification, Verifying};
-use tessera_catalog::{Catalog, ClosureFiles, FileId, NodeId, Purpose};
-use tessera_peer::Channel;
-use tessera_proof::audit::Findings;
+use tessera_api::Verifying;
+use tessera_catalog::Purpose;
 use tokio::sync::watch;
 
-use self::auditor::{AuditSpec, Check};
-use super::leaves::{self, chunks, holders_up};
-use super::open;
-use crate::{Node, files::FileError, http::Problem};
+use self::audit::Audit;
+use super::{leaves, open};
+use crate::{Node, http::Problem};
 
 const SAMPLE: usize = 1000;
 
@@ -64,7 +60,7 @@ pub(super) async fn endpoint(
         let found = audit.run(sample).await;
         // What a purge has erased meanwhile is no damage.
         leaves::check_kept(&*node.catalog().await?, version)?;
-        found
+        found.map_err(Problem::from)
     };
     if !options.progress {
         return Ok(Json(verification.await?).into_response());
@@ -79,234 +75,4 @@ pub(super) async fn endpoint(
     let line = |news| Ok::<_, Infallible>(serde_json::to_string(&news).expect("news is JSON") + "\n");
     let lines = Body::from_stream(stream::select(steps, end.into_stream()).map(line));
     Ok(([(CONTENT_TYPE, "application/x-ndjson")], lines).into_response())
-}
-
-struct Audit {
-    node: Arc<Node>,
-    catalog: Arc<Catalog>,
-    closure: Arc<ClosureFiles>,
-    version: u64,
-    progress: watch::Sender<Verifying>,
-    findings: Mutex<Findings>,
-}
-
-type Auditors = BTreeMap<NodeId, Channel>;
-
-impl Audit {
-    async fn run(self, sample: Option<usize>) -> Result<Verification, Problem> {
-        if sample.is_some() {
-            self.check_catalog().await;
-        }
-        let copies = if sample.is_some() { self.check_files().await? } else { 0 };
-        match self.check_contents(sample).await {
-            Ok(()) => {}
-            Err(problem) if self.findings.lock().problems.is_empty() => return Err(problem),
-            // Asking again would lose what has been found, since damaged files get repaired.
-            Err(problem) => self.report(format!("the remaining checks could not be made: {problem}")),
-        }
-        let Findings { problems, asserted, proved, undecided, fingerprint, .. } = self.findings.into_inner();
-        let (version, triples, fingerprint) = (self.version, fingerprint.lines(), fingerprint.to_string());
-        let mut contradictions = Vec::new();
-        if sample.is_some() && problems.is_empty() {
-            let reading = open(&self.node, Some(version)).await?;
-            contradictions =
-                reading.run(|closure| closure.contradictions(None, Contradictions::EXAMPLES_MAX)).await?;
-        }
-        Ok(Verification {
-            version,
-            problems,
-            copies,
-            asserted,
-            proved,
-            undecided,
-            triples,
-            fingerprint,
-            contradictions,
-        })
-    }
-
-    /// Has every node that is up read its files of the catalog.
-    async fn check_catalog(&self) {
-        let up = self.catalog.nodes.keys().copied().filter(|&node| self.catalog.is_up(node));
-        let checks = up.map(async |node| {
-            let address = self.address(node);
-            // As with the other files, a node that does not answer has no copy that counts.
-            if let Ok(Ok(found)) = self.node.while_up(node, self.node.consensus.scrub(address)).await {
-                found.iter().for_each(|damage| self.report(format!("on {address}, {damage}")));
-            }
-        });
-        join_all(checks).await;
-    }
-
-    /// Has every copy of every file read whole. Returns the number of good ones.
-    async fn check_files(&self) -> Result<u64, Problem> {
-        let mut files = self.closure.partitions.concat();
-        files.extend(chunks(&self.catalog, self.version).into_iter().map(|(_, file)| file));
-        let copies: Vec<_> = files
-            .iter()
-            .flat_map(|&file| holders_up(&self.catalog, file).map(move |holder| (file, holder)))
-            .collect();
-        self.begin("reading every copy of its files", copies.len());
-        let read = stream::iter(copies).map(|(file, holder)| async move {
-            let verify = self.node.files.verify(self.address(holder), file);
-            (file, holder, self.node.while_up(holder, verify).await.flatten())
-        });
-        let outcomes: Vec<_> =
-            read.buffer_unordered(self.workers()).inspect(|_| self.advance()).collect().await;
-
-        let (mut good, mut machines) = (0, HashMap::<FileId, BTreeSet<&String>>::new());
-        for (file, holder, outcome) in outcomes {
-            match outcome {
-                Ok(_) => {
-                    good += 1;
-                    machines.entry(file).or_default().insert(&self.catalog.nodes[&holder].profile.machine);
-                }
-                Err(FileError::Missing(_) | FileError::Peer(_)) => {}
-                Err(error) => self.report(format!("on {}, {error}", self.address(holder))),
-            }
-        }
-        let now = self.node.catalog().await?;
-        for id in files {
-            // A file that was merged away meanwhile has not been lost, and a copy that was made meanwhile counts.
-            let (file, Some(later)) = (&self.catalog.files[&id], now.files.get(&id)) else { continue };
-            let mut found = machines.remove(&id).unwrap_or_default();
-            let new = later.holders.iter().filter(|holder| !file.holders.contains(holder));
-            found.extend(new.map(|holder| &now.nodes[holder].profile.machine));
-            let (found, needed) = (found.len(), self.catalog.copies_needed(file));
-            if found < needed {
-                self.report(format!("file {id} has {found} of its {needed} copies"));
-            }
-        }
-        Ok(good)
-    }
-
-    async fn check_contents(&self, sample: Option<usize>) -> Result<(), Problem> {
-        let mut auditors = self.gather_auditors().await?;
-        let partitions = self.closure.partitions.len();
-        let servers = (0..partitions).map(|index| self.catalog.servers(&self.closure, index as u32));
-        let owners = share_out(&auditors, servers, |_, position| position);
-        let spec = AuditSpec {
-            id: fastrand::u64(..),
-            version: self.version,
-            sample: sample.map(|sample| sample.div_ceil(partitions.max(1))),
-            owners: owners.iter().map(|&owner| self.address(owner).to_owned()).collect(),
-        };
-        for channel in auditors.values_mut() {
-            channel.sender.send(&spec).await.map_err(Problem::retry)?;
-        }
-        let of_partitions =
-            |check: fn(usize) -> Check| owners.iter().copied().zip((0..).map(check)).collect();
-        self.step("hashing its terms", of_partitions(Check::Terms), &mut auditors).await?;
-        self.step("going through its triples", of_partitions(Check::Triples), &mut auditors).await?;
-        if sample.is_some() {
-            let files = Vec::from_iter(chunks(&self.catalog, self.version).into_iter().map(|(_, file)| file));
-            let holders = files.iter().map(|&file| holders_up(&self.catalog, file).collect());
-            let readers = share_out(&auditors, holders, |load, _| load);
-            let checks = readers.into_iter().zip(files.into_iter().map(Check::Chunk)).collect();
-            self.step("looking for the triples of its batches", checks, &mut auditors).await?;
-        }
-        drop(auditors);
-
-        let (lines, leaves) = {
-            let mut findings = self.findings.lock();
-            findings.check_orders_agree();
-            (findings.fingerprint.lines(), std::mem::take(&mut findings.leaves))
-        };
-        let recorded = self.catalog.versions[&self.version].triples;
-        if lines != recorded {
-            self.report(format!("it has {lines} triples, but was published with {recorded}"));
-        }
-        let batches = leaves::batches(&self.node, self.version, leaves.iter().cloned().collect()).await?;
-        for leaf in leaves.iter().filter(|leaf| !batches.contains_key(*leaf)) {
-            self.report(format!("a triple is marked as asserted, but no batch has it: {}", leaf.join(" ")));
-        }
-        Ok(())
-    }
-
-    /// A channel to each node that is up and answers.
-    async fn gather_auditors(&self) -> Result<Auditors, Problem> {
-        let up = self.catalog.nodes.keys().copied().filter(|&node| self.catalog.is_up(node));
-        let channels = up.map(async |node| {
-            Some((node, self.node.network.open(self.address(node), auditor::SERVICE).await.ok()?))
-        });
-        let auditors: Auditors = join_all(channels).await.into_iter().flatten().collect();
-        if auditors.is_empty() { Err(Problem::retry("no node answers")) } else { Ok(auditors) }
-    }
-
-    /// Has each of `checks` made by the node that it names.
-    async fn step(
-        &self,
-        name: &str,
-        checks: Vec<(NodeId, Check)>,
-        auditors: &mut Auditors,
-    ) -> Result<(), Problem> {
-        self.begin(name, checks.len());
-        let conversations = auditors.iter_mut().map(async |(&auditor, channel)| {
-            let share =
-                Vec::from_iter(checks.iter().filter(|(node, _)| *node == auditor).map(|(_, check)| *check));
-            let conversation = async {
-                channel.sender.send(&share).await.map_err(|error| error.to_string())?;
-                for _ in &share {
-                    let found: Result<Findings, String> =
-                        channel.receiver.receive().await.map_err(|error| error.to_string())?;
-                    self.findings.lock().merge(found?);
-                    self.advance();
-                }
-                Ok(())
-            };
-            let outcome =
-                self.node.while_up(auditor, conversation).await.unwrap_or_else(|down| Err(down.to_string()));
-            outcome.map_err(|why| {
-                Problem::retry(format!("{} failed while {name}: {why}", self.address(auditor)))
-            })
-        });
-        try_join_all(conversations).await.map(drop)
-    }
-
-    fn begin(&self, step: &str, total: usize) {
-        self.progress.send_replace(Verifying::Step { step: step.to_owned(), done: 0, total });
-    }
-
-    fn advance(&self) {
-        self.progress.send_modify(|news| {
-            if let Verifying::Step { done, .. } = news {
-                *done += 1;
-            }
-        });
-    }
-
-    fn report(&self, problem: String) {
-        self.findings.lock().report(problem);
-    }
-
-    fn address(&self, node: NodeId) -> &str {
-        &self.catalog.nodes[&node].profile.address
-    }
-
-    /// How many checks to have under way.
-    fn workers(&self) -> usize {
-        self.catalog.nodes.values().map(|node| node.profile.workers as usize).sum::<usize>().max(1)
-    }
-}
-
-/// For each list of holders, the auditor among them that is least by `rank` of its load so far and its place in the
-/// list. If there is none, any will do, by reading from afar.
-fn share_out(
-    auditors: &Auditors,
-    holders: impl Iterator<Item = Vec<NodeId>>,
-    rank: fn(usize, usize) -> usize,
-) -> Vec<NodeId> {
-    let mut loads: BTreeMap<NodeId, usize> = auditors.keys().map(|&auditor| (auditor, 0)).collect();
-    let choose = |holders: Vec<NodeId>| {
-        let place = |node: NodeId| holders.iter().position(|&holder| holder == node);
-        let (&chosen, load) = loads
-            .iter_mut()
-            .min_by_key(|(node, load)| {
-                place(**node).map_or((true, **load), |place| (false, rank(**load, place)))
-            })
-            .expect("an auditor");
-        *load += 1;
-        chosen
-    };
-    holders.map(choose).collect()
 }
