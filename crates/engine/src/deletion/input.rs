@@ -5,7 +5,10 @@
 
 use tessera_store::{Entry, Flags, Id, Order, Partition, QuadReader, SortedRun, SortedRunWriter, Span};
 
-use super::{CERTAIN, LOST, terms};
+use super::{
+    suspect::{CERTAIN, LOST},
+    terms,
+};
 use crate::{
     candidates::{CandidateOutbox, Candidates},
     exchange::{Address, Channel, Delivery, Exchange, Inbox, Outbox},

@@ -14,15 +14,16 @@
 mod input;
 mod sparing;
 mod support;
+mod suspect;
 mod terms;
 
 use std::{mem, rc::Rc};
 
 use tessera_failpoints::planted;
-use tessera_store::{Entry, Flags, Id, Order, Span};
+use tessera_store::{Entry, Id, Order, Span};
 
 pub(crate) use self::input::{reassert, retract};
-use self::{sparing::Sorter, support::Questions};
+use self::{sparing::Sorter, support::Questions, suspect::CERTAIN};
 use crate::{
     broadcast::{Broadcast, Purpose},
     candidates::{CandidateOutbox, Candidates, CommonSets, Derivations, SentFilter},
@@ -46,11 +47,6 @@ const SUPPORT_COST: u64 = 2;
 
 /// Representatives of dissolved cliques whose triples may lie in any partition.
 const DISSOLVED: Channel<Vec<Id>> = Channel::new("dissolved cliques");
-
-/// On a suspect: it is retired even if it is asserted.
-const CERTAIN: Flags = Flags::RETIRED;
-/// On a suspect: it is no longer asserted.
-const LOST: Flags = Flags::ASSERTED;
 
 /// Fails if a deletion that has `retired` so many triples in so many `rounds` should give way to a rebuild.
 pub(crate) fn check_cost(

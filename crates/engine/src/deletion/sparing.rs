@@ -9,7 +9,11 @@ use std::{collections::BTreeMap, mem};
 use tessera_failpoints::planted;
 use tessera_store::{Entry, Flags, Id, Order, Partition, Reader, SortedRun, Span};
 
-use super::{CERTAIN, LOST, support::Supported, terms};
+use super::{
+    support::Supported,
+    suspect::{CERTAIN, LOST},
+    terms,
+};
 use crate::{
     candidates::{CandidateOutbox, Candidates},
     exchange::{Exchange, Votes},

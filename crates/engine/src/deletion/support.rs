@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, mem, sync::Arc};
 
 use tessera_store::{Births, Entry, Flags, Id, Order, Partition, Reader, Segment, SortedRun, Span};
 
-use super::CERTAIN;
+use super::suspect::CERTAIN;
 use crate::{
     candidates::{Candidates, CommonSets},
     cardinalities::Cardinalities,

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tessera_rdf::Kind;
 use tessera_store::{Id, Order, Span};
 
-use super::{Replacements, mentioning};
+use super::replacements::{Replacements, mentioning};
 use crate::{
     cardinalities::Cardinalities,
     components::{self, Known, Link, Links, union_find},

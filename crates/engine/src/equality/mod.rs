@@ -6,9 +6,9 @@
 //! like any others.
 
 mod election;
+mod replacements;
 mod rewrite;
 
-use hashbrown::HashMap;
 use tessera_store::{Id, Order, Span};
 
 use self::election::Election;
@@ -23,14 +23,6 @@ use crate::{
     statistics::Statistics,
     store::{Age, Store},
 };
-
-/// Each term that stops being a representative, and the one that replaces it.
-type Replacements = HashMap<Id, Id>;
-
-/// The entries whose key may be a representative, which is no one's alias.
-fn mentioning(order: Order) -> Span {
-    if order == Order::BySubject { Span::FACTS_AND_HELPERS } else { Span::ALL }
-}
 
 /// Elects a representative for each clique that `links` make, and puts it in place of the others among the rules'
 /// `constants`. Returns the candidates that retire and replace the triples concerned.

@@ -5,7 +5,7 @@
 
 use tessera_store::{Entry, Flags, Id, Order, Partition, Span};
 
-use super::{Replacements, mentioning};
+use super::replacements::{Replacements, mentioning};
 use crate::{
     candidates::{CandidateOutbox, Candidates},
     exchange::{Address, Channel, Exchange, Inbox, Outbox},

@@ -7,6 +7,9 @@ use tessera_store::{Entry, Id, SortedRun};
 
 use crate::sort::consolidate;
 
+/// A worker, by its number among those of all processes, or `None` for all of them.
+pub(super) type Recipient = Option<usize>;
+
 /// Less than this is not worth compressing.
 const COMPRESSED_BYTES_MIN: usize = 512;
 

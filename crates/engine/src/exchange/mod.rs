@@ -39,9 +39,9 @@ pub(crate) use self::{
 };
 use self::{
     inbox::SpillBuffer,
-    message::{Body, Message},
+    message::{Body, Message, Recipient},
     tally::Tally,
-    transport::{END, Envelope, Recipient, Transport},
+    transport::{END, Envelope, Transport},
 };
 use crate::execution::{Budget, Execution};
 

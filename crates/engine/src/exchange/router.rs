@@ -19,7 +19,8 @@ use timely::worker::Worker;
 use super::{
     ABANDON_CHECK, Cork,
     grid::{Grid, Hop},
-    transport::{END, Mail, Recipient, Transport},
+    message::Recipient,
+    transport::{END, Mail, Transport},
     unwind_if,
 };
 use crate::execution::Execution;

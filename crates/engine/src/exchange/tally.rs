@@ -8,7 +8,7 @@ use std::{mem, num::Wrapping};
 
 use serde::{Deserialize, Serialize};
 
-use super::{message::Message, transport::Recipient};
+use super::message::{Message, Recipient};
 
 /// What a worker knows that all must know. Summed over the workers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -18,13 +18,13 @@ use timely::{
     worker::Worker,
 };
 
-use super::{message::Message, tally::Closing};
+use super::{
+    message::{Message, Recipient},
+    tally::Closing,
+};
 
 /// The time after all others.
 pub(super) const END: u64 = u64::MAX;
-
-/// A worker, by its number among those of all processes, or `None` for all of them.
-pub(super) type Recipient = Option<usize>;
 
 /// What one worker has for a recipient in one wave.
 #[derive(Clone, Serialize, Deserialize)]

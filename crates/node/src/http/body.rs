@@ -17,8 +17,11 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use super::Problem;
-use super::server::{IDLE_TIME_MAX, STALL_TIME_MAX};
 
+/// For the TLS handshake, for a request's head, and between requests.
+pub(super) const IDLE_TIME_MAX: Duration = Duration::from_secs(30);
+/// For a client that stops sending its request's body, or stops reading the answer.
+pub(super) const STALL_TIME_MAX: Duration = Duration::from_secs(120);
 /// Waiting for a body uses up its allowance, and each byte earns this much back. So one that
 /// only drips, at under 1,000 bytes a second, cannot hold a connection or an upload's turn for long.
 const TIME_PER_BYTE: Duration = Duration::from_millis(1);

@@ -9,6 +9,7 @@ mod connection;
 mod console;
 mod metrics;
 mod problem;
+mod role;
 mod server;
 mod status;
 
@@ -24,10 +25,11 @@ use axum::response::Response;
 use axum::routing::{delete, get, post, put};
 use tessera_peer::Secret;
 
-pub use self::access::{Role, issue_token};
+pub use self::access::issue_token;
 pub(crate) use self::audit::Caller;
 pub(crate) use self::metrics::QueryTimer;
 pub use self::problem::Problem;
+pub use self::role::Role;
 pub(crate) use self::server::{serve, tls_acceptor};
 use crate::Node;
 

@@ -23,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::bad_head::{Stream, Turns};
-use super::body::Paced;
+use super::body::{IDLE_TIME_MAX, Paced, STALL_TIME_MAX};
 use super::connection::{ClientConnection, Slots};
 use crate::TlsFiles;
 
@@ -31,10 +31,6 @@ use crate::TlsFiles;
 const CONNECTIONS_MAX: usize = 4096;
 /// The longest head, and the most that a connection buffers. A URL may have 64 KiB.
 const BUFFER_BYTES_MAX: usize = 96 << 10;
-/// For the TLS handshake, for a request's head, and between requests.
-pub(super) const IDLE_TIME_MAX: Duration = Duration::from_secs(30);
-/// For a client that stops sending its request's body, or stops reading the answer.
-pub(super) const STALL_TIME_MAX: Duration = Duration::from_secs(120);
 
 pub(crate) fn tls_acceptor(files: &TlsFiles) -> anyhow::Result<TlsAcceptor> {
     let chain = CertificateDer::pem_file_iter(&files.certificate)?.collect::<Result<_, _>>()?;

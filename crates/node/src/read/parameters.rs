@@ -11,10 +11,15 @@ use tessera_query::{
     sparql::{Dataset, QUERY_BYTES_MAX},
 };
 
-use crate::http::Problem;
+use crate::{Node, http::Problem};
 
 const TIME_LIMIT: Duration = Duration::from_secs(60);
 pub(super) const TIME_LIMIT_MAX: Duration = Duration::from_secs(1800);
+
+/// What the relative IRIs of a query or an update are relative to.
+pub(super) fn base_iri(node: &Node) -> String {
+    format!("http://{}/sparql", node.config.advertise)
+}
 
 pub(super) fn header(head: &Parts, name: HeaderName) -> &str {
     head.headers.get(name).and_then(|value| value.to_str().ok()).unwrap_or_default()

@@ -179,9 +179,9 @@ impl Replicas {
                 let ask = Ask { version: self.version.number, weight, requests };
                 let address = routes.catalog.nodes[&server].profile.address.clone();
                 let replies = call(self.node.clone(), address, ask, timeouts.limit);
-                let pending_calls = self.node.reads.pending_calls.note(server);
+                let pending = self.node.reads.pending_calls.note(server);
                 calls.push(async move {
-                    let _until_answered = pending_calls;
+                    let _until_answered = pending;
                     (server, positions, replies.await)
                 });
             }

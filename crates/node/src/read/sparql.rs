@@ -27,7 +27,7 @@ use super::{
     admission::Supervisor,
     negotiate::negotiate,
     open,
-    parameters::{Parameters, header},
+    parameters::{Parameters, base_iri, header},
     stream, update,
 };
 use crate::{
@@ -144,11 +144,6 @@ pub(super) async fn answer(
     let media_type = media_type.get().expect("the format is chosen before anything is written");
     let charset = if media_type.starts_with("text/") { "; charset=utf-8" } else { "" };
     Ok((headers, [(CONTENT_TYPE, format!("{media_type}{charset}"))], body).into_response())
-}
-
-/// What the relative IRIs of a query or an update are relative to.
-pub(super) fn base_iri(node: &Node) -> String {
-    format!("http://{}/sparql", node.config.advertise)
 }
 
 /// Names the version that answers. The tag is weak because rows may come in any order.

@@ -15,7 +15,12 @@ use tessera_query::{
 use tessera_rdf::{Chunk, Scope};
 use tokio::{sync::mpsc, task::spawn_blocking};
 
-use super::{Reading, admission::Supervisor, open, parameters::Parameters, sparql::base_iri};
+use super::{
+    Reading,
+    admission::Supervisor,
+    open,
+    parameters::{Parameters, base_iri},
+};
 use crate::{Node, http::Problem, ingest::Write};
 
 /// Room for a small update and its end, so that it does not keep a query's place while it waits to be saved.

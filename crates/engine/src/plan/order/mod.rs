@@ -12,13 +12,15 @@
 
 mod rows;
 mod search;
+mod stages;
 
 use tessera_store::Order;
 
 use self::search::Search;
+pub(super) use self::stages::{Access, JoinOrder, Operation, Stage};
 use super::{
     estimate::Estimate,
-    form::{Atom, Register, Shape},
+    form::{Atom, Shape},
     instance::{Instance, Variant},
 };
 use crate::store::Age;
@@ -30,55 +32,6 @@ const MARGINS: [f64; 2] = [1.5, 16.0];
 const STARTS_MAX: usize = 8;
 /// A long body gets fewer, so that their number times its atoms stays within this.
 const START_ATOMS_MAX: usize = 96;
-
-/// An atom, and the order in which it is read.
-pub(super) type Access = (usize, Order);
-
-#[derive(Clone, Debug)]
-pub(super) enum Operation {
-    Lookup(Access),
-    /// Atoms that each have one end bound, and the same variable at the other.
-    Intersect(Vec<Access>),
-    /// The comparison at this position.
-    Compare(usize),
-}
-
-impl Operation {
-    pub fn atoms(&self) -> &[Access] {
-        match self {
-            Self::Lookup(access) => std::slice::from_ref(access),
-            Self::Intersect(group) => group,
-            Self::Compare(_) => &[],
-        }
-    }
-}
-
-#[derive(Clone, Debug)]
-pub(super) struct Stage {
-    pub operation: Operation,
-    /// How many rows are expected to come to it.
-    pub rows: f64,
-    /// How many it is expected to ship, unless its atoms are broadcast.
-    pub shipments: f64,
-    pub is_local: bool,
-    /// Whether a variable has been projected away since rows were last shipped.
-    pub may_repeat: bool,
-    /// Whether so many rows are expected to be alike that they should be gathered even if the look-up is local.
-    pub gathers: bool,
-    /// The variable that becomes the set variable here, since only the head needs it from now on.
-    pub collects: Option<Register>,
-    /// If rows may be alike: beyond what cost of the whole order they are gathered, whatever the estimates say of that.
-    gathers_beyond: Option<f64>,
-}
-
-#[derive(Clone, Debug)]
-pub(super) struct JoinOrder {
-    pub start: Access,
-    pub stages: Vec<Stage>,
-    /// The most cells that rows with a set variable are expected to take, where duplicates should meet.
-    pub peak_cells: f64,
-    cost: f64,
-}
 
 /// `None` if there is no data atom. A cycle is joined like any other body if a key has at most `plain_matches_max`.
 pub(super) fn choose(

@@ -2,7 +2,10 @@
 
 use tessera_store::Order;
 
-use super::{Access, JoinOrder, Operation, Stage, rows::TermCounts};
+use super::{
+    rows::TermCounts,
+    stages::{Access, JoinOrder, Operation, Stage},
+};
 use crate::{
     plan::{
         estimate::Estimate,

@@ -1,0 +1,54 @@
+//! A join order as it is handed to the compiler: a start, and then stages.
+
+use tessera_store::Order;
+
+use crate::plan::form::Register;
+
+/// An atom, and the order in which it is read.
+pub(crate) type Access = (usize, Order);
+
+#[derive(Clone, Debug)]
+pub(crate) enum Operation {
+    Lookup(Access),
+    /// Atoms that each have one end bound, and the same variable at the other.
+    Intersect(Vec<Access>),
+    /// The comparison at this position.
+    Compare(usize),
+}
+
+impl Operation {
+    pub fn atoms(&self) -> &[Access] {
+        match self {
+            Self::Lookup(access) => std::slice::from_ref(access),
+            Self::Intersect(group) => group,
+            Self::Compare(_) => &[],
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Stage {
+    pub operation: Operation,
+    /// How many rows are expected to come to it.
+    pub rows: f64,
+    /// How many it is expected to ship, unless its atoms are broadcast.
+    pub shipments: f64,
+    pub is_local: bool,
+    /// Whether a variable has been projected away since rows were last shipped.
+    pub may_repeat: bool,
+    /// Whether so many rows are expected to be alike that they should be gathered even if the look-up is local.
+    pub gathers: bool,
+    /// The variable that becomes the set variable here, since only the head needs it from now on.
+    pub collects: Option<Register>,
+    /// If rows may be alike: beyond what cost of the whole order they are gathered, whatever the estimates say of that.
+    pub(super) gathers_beyond: Option<f64>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct JoinOrder {
+    pub start: Access,
+    pub stages: Vec<Stage>,
+    /// The most cells that rows with a set variable are expected to take, where duplicates should meet.
+    pub peak_cells: f64,
+    pub(super) cost: f64,
+}
