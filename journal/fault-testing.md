@@ -292,3 +292,15 @@ nodes never return, the status then never came right, and two other scenarios fa
 published the latest. No scenario had both before. A review by someone else found that too loose: a purge that got no answer excused every later version.
 Now each purge excuses one at most, which a doctored history checks. The same review found that `both-holders-away` did not wait for both holders to count as gone,
 so `both-holders-gone` was added, which does.
+
+## An outside check of deletion
+Someone with only the documents and the binary recorded 59,000 requests under 256 faults, and compared every version with the oracle. Five of eight seeds broke a promise.
+
+| found | cause | before the fix | after |
+|---|---|---|---|
+| a fact stored twice, after a deletion and two merges of classes | a reader of direct triples passed over a retirement (e3fbd75) | 9 of 29 replays at a7eaf67 | 0 of 30 with only that fix |
+| a false fact after a withdrawal that split a clique | probably the same | 4 of 8 replays | 0 of 8 at f37f263 |
+| a purged prefix in the log of a node that had been away | the earlier log lost only its reports (f37f263) | 4 of 6 | 0 of 5 |
+
+A review of the engine found the first cause at the same time, once in 118,000 random nights. It needs one partition to merge its segments and another not to,
+between particular nights. Our 3,900 random histories of seven nights never met it. Long histories on one closure find what many short ones do not.

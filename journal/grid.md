@@ -56,3 +56,7 @@ gained**. Small segments now go to their backups while their own disk syncs them
 The envelopes travel on timely's channels, but outside its dataflow, and [that gain](exchange.md) was never timed alone. It still has not been. A fair trial would
 put `Mail` through an `Exchange` pact in `exchange/transport`, and change nothing else. It needs separate machines, since the cost is that each receiver must tell
 all senders what it has consumed: one more trip and one more packet to each neighbour, in each hop. On loopback that trip is free, and the trial would flatter it.
+
+## On 50 machines
+3 billion triples at ae7a799. Nights took 5.8, 5.4 and 5.7 s with rows and columns, and then, after a restart without them, 6.2, 6.1, 6.4 and 5.7 s. A gain of a
+twelfth is within those machines' drift, so the threshold of 32 nodes is still a guess. 0.1 took 7.1 to 7.7 s. Three fifths of a night are now its first three rounds.

@@ -71,6 +71,24 @@ Counting only what is still to come would let it finish, but nothing tells a dyi
 The random histories have a new kind of case: a few nodes full of cycles, under recursive rules. 3,000 of those passed, and 900 of the older kind. Then eight precautions were
 taken out in turn. A few hundred of the new histories caught only three, and written cases now catch seven. So the histories alone say less than their number suggests.
 
+## At 3 billion triples
+On 50 machines of 4 cores at ae7a799, a night that also deletes 0.5% took 38 and 40 s, which is 6.6 and 6.9 nights where 3 were asked for. **Sparing has not shown a gain there.**
+Plain DRed, at f112f05, took 26 s for the deletion without any additions, on other machines and with another choice of triples. So the two cannot be compared,
+and they should be run in turn before more is built on either.
+
+| rounds | s | what happens |
+|---|---|---|
+| 0 | 2.6 | the night and the patch are loaded, and 15 million triples retired |
+| 1 and 2 | 8.7 | 800 million derivations, to retire 54 million |
+| 3 to 43 | about 15 | the flood's tail: 0.3 to 0.5 s a round, even when it retires only 14,000 triples, since each round still makes 13 to 25 million derivations |
+| 44 to 46 | 8.6 | rederiving, and the night's first rounds |
+
+In all 131 million triples are retired, and about 70 million stay away. `rdfp15` and `rdfp16` take three quarters of the joins' time. A search for support that stopped
+at the first reason would cut both the second row and the third.
+
+Deleting one triple took 2.6 s, nearly all in two rounds that derived 68 triples and shipped 420 MB. That is probably the broadcast tables of hubs, which a plan wants
+however few rows it has, and which a deletion fetches afresh for each of its parts. The worst change took 1.6 rebuilds, against 1.3 to 1.4 on one machine, so the limit of an eighth is too high there.
+
 ## Not built
 - Settling the schema first. A redundant `subClassOf` edge still retires and rederives the types that passed along it.
 - Testing whether a giant clique is still connected before dissolving it. One of 25,000 costs 0.2 s of CPU as it is.
