@@ -302,5 +302,7 @@ Someone with only the documents and the binary recorded 59,000 requests under 25
 | a false fact after a withdrawal that split a clique | probably the same | 4 of 8 replays | 0 of 8 at f37f263 |
 | a purged prefix in the log of a node that had been away | the earlier log lost only its reports (f37f263) | 4 of 6 | 0 of 5 |
 
+The four seeds that had failed at ae7a799 then passed at f37f263, with 129 faults and 36,000 requests.
+
 A review of the engine found the first cause at the same time, once in 118,000 random nights. It needs one partition to merge its segments and another not to,
 between particular nights. Our 3,900 random histories of seven nights never met it. Long histories on one closure find what many short ones do not.

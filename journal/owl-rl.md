@@ -59,7 +59,7 @@ search goes on without choosing where a fact has only one derivation (3.4 s, nea
 
 ## At 3 billion triples
 The guess, from 20 million triples and from 480 million without such axioms, was that `owl-rl` costs a few percent. With `generate --owl-rl` on 50 machines the answers
-were right, but a night took 116 to 132 s where `owl-horst` takes 8. [BENCHMARKS.md](../BENCHMARKS.md#3-billion-triples) has the run.
+were right, but a night took 116 to 132 s where `owl-horst` takes 8. With the fix below, at ae7a799, two nights took 7.0 and 7.3 s.
 
 Nearly all of that was on one or two workers, and `cls-int1` did 4.5 billion units of work for 12.5 million derivations. Its two atoms `?y a ?a` and
 `?y a ?b` were joined by intersection, in which the atom with the fewest matches proposes the values. A hub's delta is spread over all partitions, so it was
