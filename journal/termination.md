@@ -19,7 +19,7 @@ workers see the same sums, so nobody has to announce a decision.
 
 ## Checked
 `engine/tests/network.rs` derives one triple a round over a link that is 80 ms late, and the planted bug `message-in-flight` drops the
-last envelope of an exchange.
+candidates of one envelope in each exchange.
 
 ## A mistake
 A timely worker made without a timer never parks, whatever it is asked. For the first quarter of an hour every waiting worker spun,

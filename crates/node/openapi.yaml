@@ -827,7 +827,7 @@ components:
         pending_rules: { type: boolean, description: Whether the rules differ from those of the latest version. }
         run: { type: [integer, "null"], description: The run in progress. }
         last_run: { type: [integer, "null"], description: The run that was started last. }
-        under_replicated: { type: integer, description: The files that are short of copies. }
+        under_replicated: { type: integer, description: "The files that are short of copies. Those of an earlier version whose holders are all gone are not counted, though that version answers 503 until one returns." }
         batch_copies: { type: integer }
         segment_copies: { type: integer }
         versions_kept: { type: integer, description: How many of the latest versions can be read. }

@@ -10,19 +10,18 @@ use std::time::Duration;
 
 use rustix::process::{Signal, getpid, kill_process};
 
+static FAILPOINTS: LazyLock<Vec<Failpoint>> = LazyLock::new(|| {
+    let text = std::env::var("TESSERA_FAILPOINTS").unwrap_or_default();
+    let entries = text.split(',').filter(|entry| !entry.is_empty());
+    entries.map(|entry| Failpoint::parse(entry).unwrap_or_else(|| panic!("bad failpoint {entry}"))).collect()
+});
+
 /// Marks a moment at which `TESSERA_FAILPOINTS` may crash, stop or delay this process.
 ///
 /// The variable holds `NAME=ACTION[@N]`, separated by commas. The action is `crash` (SIGKILL),
 /// `stop` (SIGSTOP, until the test sends SIGCONT) or `sleep:MILLISECONDS` (this thread only).
 /// With `@N` it is taken only on the Nth passing, and otherwise on each.
 pub fn failpoint(name: &str) {
-    static FAILPOINTS: LazyLock<Vec<Failpoint>> = LazyLock::new(|| {
-        let text = std::env::var("TESSERA_FAILPOINTS").unwrap_or_default();
-        let entries = text.split(',').filter(|entry| !entry.is_empty());
-        entries
-            .map(|entry| Failpoint::parse(entry).unwrap_or_else(|| panic!("bad failpoint {entry}")))
-            .collect()
-    });
     for point in FAILPOINTS.iter().filter(|point| point.name == name) {
         let passing = point.passings.fetch_add(1, Ordering::Relaxed) + 1;
         if point.only_passing.is_none_or(|only| only == passing) {
@@ -35,6 +34,11 @@ pub fn failpoint(name: &str) {
             }
         }
     }
+}
+
+/// Whether `TESSERA_FAILPOINTS` names this moment. Steps that usually overlap can then keep to the order that it describes.
+pub fn is_armed(name: &str) -> bool {
+    FAILPOINTS.iter().any(|point| point.name == name)
 }
 
 /// Whether `TESSERA_PLANTED_BUG` names this bug. Constantly false in a normal build.

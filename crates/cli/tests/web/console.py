@@ -149,6 +149,7 @@ def queries(page):
     page.keyboard.press("Control+Space")
     page.get_by_label("What to see").select_option("only what is asserted")
     expect(ask(page, "ASK { ?x a <http://example.org/Locus> }")).to_contain_text("False")
+    expect(ask(page, "DESCRIBE <http://example.org/tp53>")).to_contain_text(MARKUP)
     expect(ask(page, "SELECT * { <http://example.org/tp53> ?p ?o FILTER isLiteral(?o) }")).to_contain_text(MARKUP)
     with page.expect_download() as download:
         page.locator(".tabPanel.active").get_by_role("button", name="Download results").click()

@@ -20,6 +20,7 @@ mod tally;
 mod transport;
 
 use std::{
+    cell::Cell,
     mem, panic,
     sync::atomic::{AtomicBool, Ordering},
     time::{Duration, Instant},
@@ -215,7 +216,7 @@ impl<'a> Exchange<'a> {
         let (mut mail, tally) = (Mail::default(), &mut self.open[0].1);
         let waves = (0..).map(Some).zip(&mut self.wave).chain([(None, &mut self.wave_for_all)]);
         for (to, messages) in waves.filter(|(_, messages)| !messages.is_empty()) {
-            tally.count_sent(to, messages);
+            tally.count_sent(self.index, to, messages);
             let (from, exchange, messages) = (self.index, self.number, mem::take(messages));
             mail.envelopes.push(Envelope { from, to, exchange, messages });
         }
@@ -254,12 +255,16 @@ impl<'a> Exchange<'a> {
         }
         for Envelope { from, exchange, mut messages, .. } in envelopes {
             let (inbox, tally) = &mut self.open[ahead(exchange)];
-            tally.count_received(&messages);
+            tally.count_received(from, &messages);
             if planted("message-in-flight") && self.number > 12 && from == (self.index + 1) % self.wave.len()
             {
                 // As if the round had been ended without waiting for one worker's envelope.
                 let lost = [Channel::<()>::new("candidates").id, Channel::<()>::new("candidate products").id];
-                messages.retain(|message| !lost.contains(&message.channel));
+                thread_local!(static STRUCK: Cell<u64> = const { Cell::new(0) });
+                let is_lost = |message: &Message| lost.contains(&message.channel);
+                if messages.iter().any(is_lost) && STRUCK.replace(exchange) != exchange {
+                    messages.retain(|message| !is_lost(message));
+                }
             }
             messages.into_iter().for_each(|message| inbox.insert(from, message, &mut self.buffer));
         }

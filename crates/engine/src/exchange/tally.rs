@@ -41,11 +41,13 @@ impl Votes {
     }
 }
 
-/// The bytes of some messages, and one more for each message. It wraps around.
+/// The bytes of some messages, and one more for each message, times a factor for their sender. So a message that is lost is not
+/// made up for by another sender's that comes twice. It wraps around.
 type Count = Wrapping<u32>;
 
-fn count(messages: &[Message]) -> Count {
-    messages.iter().map(|message| Wrapping((message.body.bytes() + 1) as u32)).sum()
+fn count(from: usize, messages: &[Message]) -> Count {
+    let bytes: Count = messages.iter().map(|message| Wrapping((message.body.bytes() + 1) as u32)).sum();
+    bytes * Wrapping(2 * from as u32 + 1)
 }
 
 /// The last word of some workers in one exchange.
@@ -78,10 +80,10 @@ pub(super) struct Tally {
 }
 
 impl Tally {
-    pub fn count_sent(&mut self, to: Recipient, messages: &[Message]) {
-        let Some(to) = to else { return self.own.sent_to_all += count(messages) };
+    pub fn count_sent(&mut self, from: usize, to: Recipient, messages: &[Message]) {
+        let Some(to) = to else { return self.own.sent_to_all += count(from, messages) };
         self.own.sent.resize(self.own.sent.len().max(to + 1), Count::default());
-        self.own.sent[to] += count(messages);
+        self.own.sent[to] += count(from, messages);
     }
 
     /// This worker's closing, once it has sent its last messages.
@@ -89,8 +91,8 @@ impl Tally {
         Closing { workers: 1, votes, ..mem::take(&mut self.own) }
     }
 
-    pub fn count_received(&mut self, messages: &[Message]) {
-        self.received += count(messages);
+    pub fn count_received(&mut self, from: usize, messages: &[Message]) {
+        self.received += count(from, messages);
     }
 
     /// The sum of the votes, or what does not add up for `worker`, which is one of so many `workers`.
@@ -100,7 +102,9 @@ impl Tally {
         if closings.workers != workers {
             Err(format!("{} of {workers} workers have closed", closings.workers))
         } else if sent != received {
-            Err(format!("worker {worker} was sent {sent} bytes and {received} arrived"))
+            Err(format!(
+                "worker {worker} was sent messages that count {sent}, and those that arrived count {received}"
+            ))
         } else {
             Ok(closings.votes)
         }
@@ -112,10 +116,33 @@ mod tests {
     use super::*;
     use crate::exchange::message::{Address, Body};
 
+    fn message(bytes: usize) -> [Message; 1] {
+        [Message { channel: 0, address: Address::Everyone, items: 1, body: Body::Encoded(vec![0; bytes]) }]
+    }
+
+    #[test]
+    fn each_senders_messages_must_arrive_whole() {
+        // (case, the sender and the length of each message that arrives, whether the exchange closes)
+        let cases = [
+            ("all there", [(0, 5), (1, 5)], true),
+            ("cut short", [(0, 5), (1, 4)], false),
+            ("one lost and the other repeated", [(0, 5), (0, 5)], false),
+        ];
+        for (case, arrived, closes) in cases {
+            let mut tally = Tally::default();
+            for from in 0..2 {
+                let mut sender = Tally::default();
+                sender.count_sent(from, Some(0), &message(5));
+                tally.closings.add(&sender.closing(Votes::default()));
+            }
+            arrived.into_iter().for_each(|(from, bytes)| tally.count_received(from, &message(bytes)));
+            assert_eq!(tally.close(0, 2).is_ok(), closes, "{case}");
+        }
+    }
+
     #[test]
     fn an_exchange_closes_only_when_all_that_was_sent_has_arrived() {
-        let message =
-            [Message { channel: 0, address: Address::Everyone, items: 1, body: Body::Encoded(Vec::new()) }];
+        let message = message(5);
         let votes = Votes { changed: 3, ..Votes::default() };
         // (case, copies of the message that arrive, copies of the closing that do, the outcome)
         let cases = [
@@ -128,9 +155,9 @@ mod tests {
         for (case, copies, closings, expected) in cases {
             for to in [Some(0), None] {
                 let mut tally = Tally::default();
-                tally.count_sent(to, &message);
+                tally.count_sent(0, to, &message);
                 let closing = tally.closing(votes);
-                (0..copies).for_each(|_| tally.count_received(&message));
+                (0..copies).for_each(|_| tally.count_received(0, &message));
                 (0..closings).for_each(|_| tally.closings.add(&closing));
                 assert_eq!(tally.close(0, 1).ok(), expected, "{case}, to {to:?}");
             }

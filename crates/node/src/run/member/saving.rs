@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use futures::future::try_join_all;
 use futures::{FutureExt, TryStreamExt, stream};
 use tessera_catalog::{Catalog, FileId, Label, NodeId};
-use tessera_failpoints::failpoint;
+use tessera_failpoints::{failpoint, is_armed};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::Member;
@@ -65,6 +65,7 @@ impl Member {
         let write_seconds = parts.iter().map(|part| part.write_seconds).fold(0.0, f64::max);
         let labels = Vec::from_iter(new.clone().map(|(_, label)| *label));
         if labels.is_empty() {
+            failpoint("checkpoint-before-copies");
             return Ok(vec![(self.id, write_seconds)]);
         }
         let mut by_backup = BTreeMap::<NodeId, Vec<Label>>::new();
@@ -83,7 +84,7 @@ impl Member {
         let copy = async |(backup, labels): (NodeId, Vec<Label>)| {
             let contents = labels.iter().map(|label| Some((*label, small.get(&label.id)?.clone())));
             let (address, contents) = (self.address(backup), contents.collect::<Option<Vec<_>>>());
-            if contents.is_none() {
+            if contents.is_none() || is_armed("checkpoint-before-copies") {
                 adopted.clone().await?;
             }
             let started = Instant::now();
