@@ -310,7 +310,7 @@ between particular nights. Our 3,900 random histories of seven nights never met 
 ## Tests that speed work had weakened
 A reviewer who wrote none of it read every change to a fault test, and found three that had become weaker without failing. Overlapping a checkpoint's copies with its own sync
 let the copies race `checkpoint-before-copies`; they now wait when that failpoint is set. The planted `message-in-flight` had come to drop more than one envelope. And with summed
-closings, a lost message and another sender's repeated one would have cancelled, so the tally now weighs each by its sender.
+closings, a lost message and another sender's repeated one would have cancelled, so the tally now sums hashes of senders and lengths.
 
 Still open: no failpoint lies between a round's copies and its own sync, no test changes the rules in mid-run now that a withdrawal no longer makes a rebuild, and a purge
 whose run no client saw published excuses the loss of any one later version.

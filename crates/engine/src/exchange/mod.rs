@@ -220,7 +220,7 @@ impl<'a> Exchange<'a> {
             let (from, exchange, messages) = (self.index, self.number, mem::take(messages));
             mail.envelopes.push(Envelope { from, to, exchange, messages });
         }
-        mail.closings.extend(votes.map(|votes| (self.number, tally.closing(votes))));
+        mail.closings.extend(votes.map(|votes| (self.number, tally.closing(self.index, votes))));
         let route = |to| if self.inward.is_some() { 0..1 } else { router::among(self.execution.workers, to) };
         if next > self.outward.time() {
             self.wave_bytes = 0;

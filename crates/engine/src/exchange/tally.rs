@@ -7,6 +7,7 @@
 use std::{mem, num::Wrapping};
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::const_xxh32::xxh32;
 
 use super::message::{Message, Recipient};
 
@@ -41,19 +42,24 @@ impl Votes {
     }
 }
 
-/// The bytes of some messages, and one more for each message, times a factor for their sender. So a message that is lost is not
-/// made up for by another sender's that comes twice. It wraps around.
+/// A sum of hashes, so that what is lost is not made up for by something else that comes twice. It wraps around.
 type Count = Wrapping<u32>;
 
+fn hash(from: usize, bytes: usize) -> Count {
+    Wrapping(xxh32(&bytes.to_le_bytes(), from as u32) | 1)
+}
+
+/// Of each message's sender and length.
 fn count(from: usize, messages: &[Message]) -> Count {
-    let bytes: Count = messages.iter().map(|message| Wrapping((message.body.bytes() + 1) as u32)).sum();
-    bytes * Wrapping(2 * from as u32 + 1)
+    messages.iter().map(|message| hash(from, message.body.bytes())).sum()
 }
 
 /// The last word of some workers in one exchange.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Closing {
     workers: usize,
+    /// Which they are.
+    senders: Count,
     /// By recipient. Those at the end that were sent nothing are left out.
     sent: Vec<Count>,
     sent_to_all: Count,
@@ -63,6 +69,7 @@ pub(super) struct Closing {
 impl Closing {
     pub fn add(&mut self, other: &Self) {
         self.workers += other.workers;
+        self.senders += other.senders;
         self.sent.resize(self.sent.len().max(other.sent.len()), Count::default());
         self.sent.iter_mut().zip(&other.sent).for_each(|(sum, more)| *sum += more);
         self.sent_to_all += other.sent_to_all;
@@ -87,8 +94,8 @@ impl Tally {
     }
 
     /// This worker's closing, once it has sent its last messages.
-    pub fn closing(&mut self, votes: Votes) -> Closing {
-        Closing { workers: 1, votes, ..mem::take(&mut self.own) }
+    pub fn closing(&mut self, from: usize, votes: Votes) -> Closing {
+        Closing { workers: 1, senders: hash(from, 0), votes, ..mem::take(&mut self.own) }
     }
 
     pub fn count_received(&mut self, from: usize, messages: &[Message]) {
@@ -101,6 +108,8 @@ impl Tally {
         let sent = closings.sent_to_all + closings.sent.get(worker).copied().unwrap_or_default();
         if closings.workers != workers {
             Err(format!("{} of {workers} workers have closed", closings.workers))
+        } else if closings.senders != (0..workers).map(|from| hash(from, 0)).sum() {
+            Err("one worker has closed twice, and another not at all".to_owned())
         } else if sent != received {
             Err(format!(
                 "worker {worker} was sent messages that count {sent}, and those that arrived count {received}"
@@ -122,18 +131,20 @@ mod tests {
 
     #[test]
     fn each_senders_messages_must_arrive_whole() {
-        // (case, the sender and the length of each message that arrives, whether the exchange closes)
+        // (case, the sender and the length of each message that arrives, whose closings do, whether the exchange closes)
         let cases = [
-            ("all there", [(0, 5), (1, 5)], true),
-            ("cut short", [(0, 5), (1, 4)], false),
-            ("one lost and the other repeated", [(0, 5), (0, 5)], false),
+            ("all there", [(0, 5), (1, 5)], [0, 1], true),
+            ("one closing lost and the other repeated", [(0, 5), (1, 5)], [0, 0], false),
+            ("bytes moved between messages", [(0, 8), (1, 4)], [0, 1], false),
+            ("cut short", [(0, 5), (1, 4)], [0, 1], false),
+            ("one lost and the other repeated", [(0, 5), (0, 5)], [0, 1], false),
         ];
-        for (case, arrived, closes) in cases {
+        for (case, arrived, closers, closes) in cases {
             let mut tally = Tally::default();
-            for from in 0..2 {
+            for (from, closer) in closers.into_iter().enumerate() {
                 let mut sender = Tally::default();
                 sender.count_sent(from, Some(0), &message(5));
-                tally.closings.add(&sender.closing(Votes::default()));
+                tally.closings.add(&sender.closing(closer, Votes::default()));
             }
             arrived.into_iter().for_each(|(from, bytes)| tally.count_received(from, &message(bytes)));
             assert_eq!(tally.close(0, 2).is_ok(), closes, "{case}");
@@ -156,7 +167,7 @@ mod tests {
             for to in [Some(0), None] {
                 let mut tally = Tally::default();
                 tally.count_sent(0, to, &message);
-                let closing = tally.closing(votes);
+                let closing = tally.closing(0, votes);
                 (0..copies).for_each(|_| tally.count_received(0, &message));
                 (0..closings).for_each(|_| tally.closings.add(&closing));
                 assert_eq!(tally.close(0, 1).ok(), expected, "{case}, to {to:?}");
