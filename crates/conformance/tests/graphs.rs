@@ -1,6 +1,8 @@
 //! The engine against a plain replay and the reference reasoner, on histories that change graphs.
 
 mod common;
+#[path = "owl_el/ontology.rs"]
+mod ontology;
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -9,7 +11,7 @@ use common::{check, cramped, with_a_chain, workers};
 use fastrand::Rng;
 use tessera_conformance::engine::{Checkpoint, Setting};
 use tessera_conformance::history::{Dataset, History, union};
-use tessera_conformance::{Case, check_cases};
+use tessera_conformance::{Case, check_cases, turtle};
 use tessera_rdf::{
     Action, Budget, Chunk, ChunkBuilder, Compression, Format, Pieces, Scope, label_by_component,
 };
@@ -42,17 +44,19 @@ fn dataset(closure: &Checkpoint) -> Dataset {
 
 /// Each night takes a few steps, and now and then is a rebuild. Otherwise it must not turn to a rebuild, and may
 /// lose its workers after any round.
-fn check_history(case: &Case) -> Result<(), String> {
+fn check_nights(case: &Case, nights: usize) -> Result<(), String> {
     let (rules, mut rng) = (case.rule_set(), Rng::with_seed(!case.seed));
     let mut history = History::new(case.triples(), case.seed);
     let mut closure = Checkpoint::empty(rng.usize(1..6));
-    for night in 0..7 {
+    for night in 0..nights {
         match night {
             0 if rng.bool() => _ = history.add_all(),
+            // What was retired comes back, over whatever the merges have left of it.
+            7.. if rng.u8(..6) == 0 => _ = history.add_all(),
             _ if rng.bool() => _ = history.delete_some(),
             _ => (0..rng.usize(1..4)).for_each(|_| history.harder_step()),
         }
-        if rng.u8(..20) == 0 {
+        if night < 7 && rng.u8(..20) == 0 {
             history.start_over();
             closure = Checkpoint::empty(rng.usize(1..6));
         }
@@ -75,6 +79,14 @@ fn check_history(case: &Case) -> Result<(), String> {
         check(&asserted, &setting, &closure).map_err(|error| format!("night {night}: {error}"))?;
     }
     Ok(())
+}
+
+fn check_history(case: &Case) -> Result<(), String> {
+    check_nights(case, 7)
+}
+
+fn check_long_history(case: &Case) -> Result<(), String> {
+    check_nights(case, 50)
 }
 
 /// As nodes do between runs.
@@ -144,6 +156,39 @@ fn no_cycle_outlives_its_last_reason() {
     check_cases(tangled, 0..60, check_history);
 }
 
+/// Several tangles under the same rules, whose terms keep meeting in two nodes. Those become hubs in the course of a history.
+fn with_hubs(seed: u64) -> Case {
+    let (mut case, mut rng) = (tangled(seed), Rng::with_seed(seed));
+    for part in 1..8 {
+        let mut rename = |term: String| match term.strip_prefix("<t:").filter(|it| it.as_bytes()[0] <= b'9') {
+            Some(_) if rng.u8(..12) == 0 => format!("<t:{}>", rng.u8(..2)),
+            Some(node) => format!("<t:{part}-{node}"),
+            None => term,
+        };
+        let triples = tangled(seed ^ part << 32).triples().into_iter().map(|it| it.map(&mut rename));
+        case.increments[0].extend(triples);
+    }
+    // These would make every node reach every other, in as many ways as the reference has to list.
+    case.rules.retain(|rule| !rule.contains("?u") && !rule.contains("=> { ?x <t:to> ?y }"));
+    case
+}
+
+fn under_owl_el(seed: u64) -> Case {
+    let ontology = turtle(&ontology::with_text(seed).1);
+    let triples = ontology.iter().map(|it| it.map(|term| String::from_utf8_lossy(term).into_owned()));
+    Case { seed, rules: vec!["owl-el".to_owned()], increments: vec![triples.collect()] }
+}
+
+fn of_any_kind(seed: u64) -> Case {
+    [varied, tangled, with_hubs, under_owl_el][seed as usize % 4](seed / 4)
+}
+
+/// Some faults need a triple to go and come back several times, with merges of segments in between.
+#[test]
+fn fifty_nights_leave_no_trace() {
+    check_cases(of_any_kind, 400..416, check_long_history);
+}
+
 /// Long histories of few triples, so that many batches speak of each.
 #[test]
 fn withdrawing_a_batch_leaves_what_the_others_assert() {
@@ -167,6 +212,7 @@ fn withdrawing_a_batch_leaves_what_the_others_assert() {
 fn thousands_more() {
     check_cases(tangled, 10_000..11_500, check_history);
     check_cases(varied, 10_000..10_600, check_history);
+    check_cases(of_any_kind, 10_000..10_120, check_long_history);
 }
 
 /// One subject has all triples, one triple is in thousands of graphs, and the changes are many times what fits.

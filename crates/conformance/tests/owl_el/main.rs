@@ -37,16 +37,6 @@ fn by_reference(rules: &RuleSet, ontology: &Chunk) -> Vec<String> {
     ReferenceClosure::of(rules, [ontology]).sorted_lines(Form::Expanded)
 }
 
-fn random_ontology(seed: u64) -> (Vec<ontology::Axiom>, String) {
-    let axioms = ontology::random(&mut Rng::with_seed(seed));
-    let classes = ontology::CLASSES.iter().map(|class| format!(":{class} a owl:Class"));
-    let declarations = classes.chain(ontology::PROPERTIES.map(|p| format!(":{p} a owl:ObjectProperty")));
-    let declarations =
-        declarations.chain(ontology::INDIVIDUALS.map(|x| format!(":{x} a owl:NamedIndividual")));
-    let text = Vec::from_iter(declarations.chain(axioms.iter().map(ToString::to_string))).join(" .\n");
-    (axioms, text)
-}
-
 #[test]
 fn cases_worked_out_by_hand() {
     for (ontology, expected) in ENTAILED {
@@ -70,7 +60,7 @@ fn what_is_left_out_is_listed() {
 
 /// Whether `rules` show just what the random ontology of `seed` entails.
 fn check_entailments(rules: &RuleSet, seed: u64) -> Result<(), String> {
-    let (axioms, text) = random_ontology(seed);
+    let (axioms, text) = ontology::with_text(seed);
     let ontology = turtle(&text);
     let mut found = pairs_and_edges(&by_reference(rules, &ontology));
     let Some((unsatisfiable, mut expected)) = model::entailments(&axioms) else {
@@ -124,7 +114,7 @@ fn without_any_one_rule_some_case_fails() {
 fn the_engine_agrees_when_triples_arrive_in_any_order() {
     let rules = owl_el();
     for seed in 0..30 {
-        let (ontology, mut rng) = (turtle(&random_ontology(seed).1), Rng::with_seed(seed));
+        let (ontology, mut rng) = (turtle(&ontology::with_text(seed).1), Rng::with_seed(seed));
         let as_text = |triple: [&[u8]; 3]| triple.map(|term| String::from_utf8_lossy(term).into_owned());
         let mut triples = Vec::from_iter(ontology.iter().map(as_text));
         rng.shuffle(&mut triples);

@@ -50,7 +50,17 @@ enum Side {
     Both,
 }
 
-pub fn random(rng: &mut Rng) -> Vec<Axiom> {
+/// The axioms for `seed`, and their Turtle with the declarations.
+pub fn with_text(seed: u64) -> (Vec<Axiom>, String) {
+    let axioms = random(&mut Rng::with_seed(seed));
+    let classes = CLASSES.iter().map(|class| format!(":{class} a owl:Class"));
+    let declarations = classes.chain(PROPERTIES.map(|p| format!(":{p} a owl:ObjectProperty")));
+    let declarations = declarations.chain(INDIVIDUALS.map(|x| format!(":{x} a owl:NamedIndividual")));
+    let text = Vec::from_iter(declarations.chain(axioms.iter().map(ToString::to_string))).join(" .\n");
+    (axioms, text)
+}
+
+fn random(rng: &mut Rng) -> Vec<Axiom> {
     // OWL 2 EL restricts how ranges and chains go together.
     let has_ranges = rng.bool();
     let axiom = |rng: &mut Rng| match rng.u8(..40) {
