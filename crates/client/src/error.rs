@@ -19,6 +19,11 @@ pub enum Error {
         /// What went wrong last.
         cause: String,
     },
+    /// These nodes died while they had the request. It may have taken effect.
+    #[error(
+        "{0} died while working on this request, so no other node got it. See their logs before trying again"
+    )]
+    NodesDied(String),
     /// The answer is not one of this API.
     #[error("unexpected answer; is that a tessera node? {0}")]
     Unexpected(#[from] serde_json::Error),

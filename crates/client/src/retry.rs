@@ -17,6 +17,8 @@ use crate::{Client, Error};
 const FIRST_CONTACT_PATIENCE: Duration = Duration::from_secs(10);
 /// The wait after no node could be reached.
 const PAUSE: Duration = Duration::from_millis(250);
+/// A request that kills the node that takes it must not be carried to all. One death is more likely chance.
+const DEATHS_MAX: usize = 2;
 
 /// Why one try failed.
 #[derive(Debug, thiserror::Error)]
@@ -24,6 +26,9 @@ pub(crate) enum Failure {
     /// Another node, or the same one after `pause`, may do better.
     #[error("{cause}")]
     Passing { cause: String, pause: Duration },
+    /// The connection broke while the node had what the request brought, such as a query or a batch.
+    #[error("{0}")]
+    Broken(String),
     #[error(transparent)]
     Final(Error),
 }
@@ -49,12 +54,20 @@ impl Client {
         mut attempt: impl FnMut(usize) -> Result<T, Failure>,
     ) -> Result<T, Error> {
         let (mut waited, mut longest_pause, mut node) = (Duration::ZERO, Duration::ZERO, first);
+        let mut dead = Vec::new();
         loop {
             let started = Instant::now();
             let (cause, pause) = match attempt(node) {
                 Ok(answer) => return Ok(answer),
                 Err(Failure::Final(error)) => return Err(error),
                 Err(Failure::Passing { cause, pause }) => (format!("{}: {cause}", self.name(node)), pause),
+                Err(Failure::Broken(cause)) => {
+                    dead.extend(self.is_dead(node).then(|| self.name(node)));
+                    if dead.len() == DEATHS_MAX {
+                        return Err(Error::NodesDied(dead.join(" and ")));
+                    }
+                    (format!("{}: {cause}", self.name(node)), PAUSE)
+                }
             };
             self.avoid(node);
             // An upload that went well for an hour before it broke was not an hour of waiting.
@@ -70,6 +83,11 @@ impl Client {
                 std::thread::sleep(std::mem::take(&mut longest_pause));
             }
         }
+    }
+
+    fn is_dead(&self, node: usize) -> bool {
+        let probe = self.request(node, Method::GET, &["healthz"]).timeout(self.settings.silence);
+        self.runtime.block_on(async { probe.send().await }).is_err()
     }
 
     /// The outcome of `work`, unless `node` shows no sign of life first.
@@ -98,7 +116,13 @@ impl Client {
 
     /// Sends `request`, and gives the response only if it says success.
     pub(crate) async fn send(&self, request: RequestBuilder) -> Result<Response, Failure> {
-        let response = request.send().await?;
+        let (http, request) = request.build_split();
+        let request = request?;
+        let has_body = request.body().is_some();
+        let response = http.execute(request).await.map_err(|error| {
+            let is_broken = has_body && !error.is_connect() && !error.is_builder();
+            if is_broken { Failure::Broken(root_cause(&error)) } else { error.into() }
+        })?;
         self.ever_answered.store(true, Relaxed);
         let status = response.status();
         if status.is_success() {

@@ -92,6 +92,14 @@ fn a_call_moves_on_from_a_node_that_fails() {
 }
 
 #[test]
+fn a_request_that_two_nodes_died_of_goes_to_no_third() {
+    let urls = [node(|_| {}), node(|_| {}), node(|socket| answer(socket, 201, BATCH))];
+    let outcome = client(&urls, 0).upload("b", N_TRIPLES, |body| body.write_all(b"#"));
+    assert!(matches!(outcome, Err(Error::NodesDied(_))), "{outcome:?}");
+    assert!(client(&urls, 0).batch("b").is_ok(), "a call that brings nothing is harmless");
+}
+
+#[test]
 fn a_retry_waits_as_long_as_it_is_told() {
     let calls = AtomicUsize::new(0);
     let url =
