@@ -29,6 +29,7 @@ static CALLS: LazyLock<Vec<Decoder>> = LazyLock::new(|| {
         gone_after: never,
         collect_after: never,
         grid_from: 32,
+        allowed_hosts: Vec::new(),
         cors_origins: Vec::new(),
         scrub_every: never,
         wait_for_voters: never,

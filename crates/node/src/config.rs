@@ -34,6 +34,8 @@ pub struct Config {
     pub tls: Option<TlsFiles>,
     /// The origins of the web pages that may use the API, as browsers write them.
     pub cors_origins: Vec<String>,
+    /// The names under which it answers if it has no secret, beside IP addresses and those in its own settings.
+    pub allowed_hosts: Vec<String>,
     /// Space that files leave free for the catalog's log; by default 5% of the disk, at most 1 GiB.
     pub disk_reserve_bytes: Option<u64>,
     /// How long a node may be silent before its copies are made anew elsewhere.

@@ -66,6 +66,9 @@ pub struct Args {
     /// Let the web pages of these origins use the API, such as https://example.org
     #[arg(long, env = "TESSERA_CORS_ORIGINS", value_name = "ORIGIN,...", value_delimiter = ',', value_parser = parse_origin)]
     cors_origins: Vec<String>,
+    /// Without a secret, also answer to these host names, such as that of a proxy
+    #[arg(long, env = "TESSERA_ALLOW_HOST", value_name = "NAME,...", value_delimiter = ',')]
+    allow_host: Vec<String>,
     /// Start a run at this interval, such as 24h, if there is anything new
     #[arg(long, env = "TESSERA_RUN_EVERY", value_name = "TIME", value_parser = parse_duration)]
     run_every: Option<Duration>,
@@ -187,6 +190,7 @@ impl Args {
             secret_file: self.secret_file,
             tls,
             cors_origins: self.cors_origins,
+            allowed_hosts: [self.allow_host, vec![host::name()]].concat(),
             disk_reserve_bytes: self.disk_reserve,
             gone_after: self.gone_after,
             wait_for_voters: self.wait_for_voters,

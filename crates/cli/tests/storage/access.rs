@@ -91,8 +91,9 @@ fn clients_can_use_tls() {
 }
 
 /// A cluster of one node that has a secret and logs JSON, and a token of alice's with each role.
-fn guarded_cluster() -> (Cluster, [String; 3]) {
+fn guarded_cluster(failpoints: &str) -> (Cluster, [String; 3]) {
     let mut cluster = Cluster::stopped(TESSERA, 1);
+    cluster.environment.push(("TESSERA_FAILPOINTS".into(), failpoints.into()));
     let secret = cluster.directory().join("secret");
     fs::write(&secret, "the right secret, at length").unwrap();
     cluster.environment.push(("TESSERA_SECRET_FILE".into(), secret.to_str().unwrap().into()));
@@ -111,7 +112,7 @@ fn basic(password: &str) -> String {
 
 #[test]
 fn a_token_may_be_a_password_and_each_change_is_logged_under_its_name() {
-    let (cluster, [read, write, _]) = guarded_cluster();
+    let (cluster, [read, write, _]) = guarded_cluster("");
     let send = |method, path, password: &str, (name, value), body: &str| {
         let media_type = if path == "/sparql" { "application/x-www-form-urlencoded" } else { "text/turtle" };
         let headers = [("authorization", &*basic(password)), ("content-type", media_type), (name, value)];
@@ -133,6 +134,11 @@ fn a_token_may_be_a_password_and_each_change_is_logged_under_its_name() {
     cluster.tessera(&["admin", "rules", "rdfs"]);
     assert_eq!(send("GET", "/batches", &read, tool, "").json()[0]["sender"], "alice at 127.0.0.1");
 
+    for path in ["/versions/1/triples?access_token=private&form=canonical", "/versions/1", "/admin/backup"] {
+        send("GET", path, &read, tool, "");
+    }
+    assert_eq!(send("POST", "/runs?access_token=private", &write, tool, "").status, 202);
+
     let log = cluster.log(0);
     let lines = log.lines().flat_map(serde_json::from_str::<Value>);
     let changes = lines.filter(|line| line["target"] == "tessera::audit" && line["fields"]["status"] != 503);
@@ -144,6 +150,9 @@ fn a_token_may_be_a_password_and_each_change_is_logged_under_its_name() {
         ["alice", "write", "PUT", "/batches/a?graph=a:g", null, 201],
         ["alice", "read", "DELETE", "/batches/a", null, 403],
         ["alice", "admin", "PUT", "/admin/rules", "rdfs", 200],
+        ["alice", "read", "GET", "/versions/1/triples?form=canonical", null, 200],
+        ["alice", "read", "GET", "/admin/backup", null, 403],
+        ["alice", "write", "POST", "/runs", null, 202],
     ]);
     assert_eq!(Value::from_iter(changes.map(|line| json!(fields.map(|it| &line["fields"][it])))), expected);
     assert!(!log.contains("private") && !log.contains(&write));
@@ -151,7 +160,7 @@ fn a_token_may_be_a_password_and_each_change_is_logged_under_its_name() {
 
 #[test]
 fn only_pages_of_named_origins_may_read_answers() {
-    let (cluster, [read, ..]) = guarded_cluster();
+    let (cluster, [read, ..]) = guarded_cluster("");
     let (url, bearer) = (cluster.url(0, "/sparql?query=ASK%7B%7D"), format!("Bearer {read}"));
     for (origin, is_allowed) in [("https://friend.example", true), ("https://friend.example.foe", false)] {
         let preflight =
@@ -172,4 +181,32 @@ fn only_pages_of_named_origins_may_read_answers() {
         let refused = cluster.command(&["node", "--cors-origins", origin]).output().unwrap();
         assert!(String::from_utf8_lossy(&refused.stderr).contains("no wildcard"), "{origin}");
     }
+}
+
+#[test]
+fn without_a_secret_a_node_answers_only_under_names_that_it_knows() {
+    let mut cluster = Cluster::stopped(TESSERA, 1);
+    cluster.start_node(0, &[("TESSERA_ALLOW_HOST", "proxy.example")]);
+    cluster.init();
+    let known =
+        ["localhost:1", "10.0.0.1", "[::1]", "[::1]:7400", "Proxy.Example.:443"].map(|host| (host, 200));
+    let foreign =
+        ["foe.example:7400", "localhost.foe.example", "127.0.0.1.foe.example"].map(|host| (host, 403));
+    for (host, status) in known.into_iter().chain(foreign) {
+        let answer = retried(|| request("GET", &cluster.url(0, "/status"), &[("host", host)], &[]));
+        assert_eq!(answer.status, status, "{host}");
+    }
+}
+
+#[test]
+fn only_an_admin_may_cancel_a_purge() {
+    let (cluster, [_, write, admin]) = guarded_cluster("before-publication=sleep:600000");
+    let send = |method, path: &str, token: &str| {
+        let headers = [("authorization", &*basic(token)), ("content-type", "text/turtle")];
+        retried(|| request(method, &cluster.url(0, path), &headers, b"<a:s> <a:p> 1 ."))
+    };
+    assert_eq!(send("PUT", "/batches/a", &write).status, 201);
+    let run = format!("/runs/{}", send("POST", "/admin/purge", &admin).json()["run"]);
+    assert_eq!(send("DELETE", &run, &write).status, 403);
+    assert_eq!(send("DELETE", &run, &admin).json()["state"], "cancelled");
 }

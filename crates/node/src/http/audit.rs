@@ -1,4 +1,4 @@
-//! Who sent a request, and the log of who changed what.
+//! Who sent a request, and the log of who changed or copied what.
 
 use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
@@ -8,7 +8,12 @@ use axum::http::{Method, StatusCode, Uri};
 
 use super::Role;
 
-/// The sender of one request. If that may have changed something, it is logged when it ends, however it does.
+/// Any other may hold a token, or data, which a purge could not take out of a log.
+const LOGGED_PARAMETERS: [&str; 8] =
+    ["default", "form", "graph", "rebuild", "replace", "since", "version", "wait"];
+
+/// The sender of one request. If that may have changed something, or is an export or a backup, it is logged when it
+/// ends, however it does.
 pub(crate) struct Caller {
     pub role: Role,
     name: Option<String>,
@@ -43,14 +48,18 @@ impl Caller {
 
 impl Drop for Caller {
     fn drop(&mut self) {
-        let is_sparql = self.uri.path() == "/sparql";
-        if self.method.is_safe() || (is_sparql && self.change.get().is_none()) {
-            return;
-        }
-        // The text of an update is data, which a purge could not take out of a log.
-        // Parameters that were not understood may be anything, such as a token.
-        let hides_query = is_sparql || self.status.get() == Some(&StatusCode::BAD_REQUEST);
-        let uri = if hides_query { self.uri.path().to_owned() } else { self.uri.to_string() };
+        let path = self.uri.path();
+        let wanted = match path {
+            "/sparql" if self.change.get().is_none() => return,
+            _ if !self.method.is_safe() => "a change",
+            _ if path.starts_with("/admin/backup") => "a backup",
+            "/store" => "an export",
+            _ if path.starts_with("/versions/") && path.matches('/').count() > 2 => "an export",
+            _ => return,
+        };
+        let is_logged = |pair: &&str| LOGGED_PARAMETERS.contains(&pair.split('=').next().unwrap_or_default());
+        let query = Vec::from_iter(self.uri.query().unwrap_or_default().split('&').filter(is_logged));
+        let uri = if query.is_empty() { path.to_owned() } else { format!("{path}?{}", query.join("&")) };
         tracing::info!(
             target: "tessera::audit",
             who = self.name,
@@ -60,7 +69,7 @@ impl Drop for Caller {
             uri,
             change = self.change.get(),
             status = self.status.get().map(StatusCode::as_u16),
-            "asked for a change"
+            "asked for {wanted}"
         );
     }
 }

@@ -7,6 +7,7 @@ mod bad_head;
 mod body;
 mod connection;
 mod console;
+mod host;
 mod metrics;
 mod problem;
 mod role;
@@ -59,7 +60,9 @@ pub(crate) fn guarded(routes: Router<Arc<Node>>, node: &Arc<Node>, secret: Optio
             body::room_for_queries(node.config.memory().query_bodies()),
             body::make_room,
         ))
-        .layer(middleware::from_fn_with_state(access::Gate::new(secret, origins), access::guard))
+        .layer(middleware::from_fn_with_state(access::Gate::new(secret, origins), access::guard));
+    let known_hosts = middleware::map_request_with_state(node.clone(), host::check);
+    let routes = if secret.is_some() { routes } else { routes.layer(known_hosts) }
         .layer(middleware::map_response(problem::dress_plain_errors))
         .layer(middleware::map_response(forbid_sniffing))
         .layer(middleware::from_fn_with_state(node.clone(), log))

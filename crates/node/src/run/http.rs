@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use serde::Deserialize;
 use tessera_api as api;
 use tessera_catalog::{Catalog, Command, Outcome, Refusal, Report, RunState};
@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use super::calls::Progress;
 use super::{call_coordinator, now_ms};
 use crate::Node;
-use crate::http::Problem;
+use crate::http::{Caller, Problem, Role};
 
 const WAIT_MAX: Duration = Duration::from_secs(60);
 
@@ -47,7 +47,17 @@ pub(crate) async fn start_run(node: &Node, rebuild: bool) -> Result<u64, Problem
     }
 }
 
-async fn cancel(State(node): State<Arc<Node>>, Path(run): Path<u64>) -> Result<Json<api::Run>, Problem> {
+async fn cancel(
+    State(node): State<Arc<Node>>,
+    Extension(caller): Extension<Arc<Caller>>,
+    Path(run): Path<u64>,
+) -> Result<Json<api::Run>, Problem> {
+    let catalog = node.catalog().await?;
+    // A run is a purge from its start or never, so only one that has yet to start could slip through.
+    catalog.reports.get(&run).ok_or(Refusal::UnknownRun(run))?;
+    if catalog.purge.as_ref().is_some_and(|purge| purge.run == run) {
+        caller.role.require(Role::Admin)?;
+    }
     node.propose(Command::CancelRun { run, at_ms: now_ms() }).await?;
     report(State(node), Path(run), Query(Wait::default())).await
 }
