@@ -1,10 +1,12 @@
 """SPARQL updates on a few named graphs, and what a sequence of them leaves there.
 
-An update is a list of operations: `[verb, graph, line of N-Triples]`. They draw on so few triples that their order
-matters, and that deletions cut chains, split cliques and hit triples which another graph still asserts.
+An update is a list of operations: `[verb, graph, line of N-Triples]`. A deletion without a graph is from every graph.
+They draw on so few triples that their order matters,
+and that deletions cut chains, split cliques and hit triples which another graph still asserts.
 """
 
 import json
+import random
 from collections import defaultdict
 
 from .data import ntriples, term
@@ -25,7 +27,12 @@ TRIPLES = (
 
 def draw(rng):
     verbs = rng.choices(["insert", "delete", "clear"], [10, 8, 1], k=rng.randint(1, 6))
-    return [[verb, rng.choice(GRAPHS), rng.choice(TRIPLES)] for verb in verbs]
+    operations = [[verb, rng.choice(GRAPHS), rng.choice(TRIPLES)] for verb in verbs]
+    # A generator of its own, so that a seed still gives all the requests that it gave before there were these.
+    own = random.Random(json.dumps(operations))
+    if own.random() < 0.3:
+        operations.insert(own.randint(0, len(operations)), ["delete", None, own.choice(TRIPLES)])
+    return operations
 
 
 def draw_write(rng):
@@ -42,7 +49,7 @@ def reversal(rng):
 def sparql(operations):
     def text(verb, graph, line):
         def within(pattern):
-            return f"{{ GRAPH {graph} {{ {pattern} }} }}"
+            return f"{{ GRAPH {graph} {{ {pattern} }} }}" if graph else f"{{ {pattern} }}"
 
         if verb == "reverse":
             links = within(f"?s {NEXT} ?o")
@@ -64,7 +71,8 @@ def replay(contents, only=None):
         if verb == "insert":
             graphs[graph].add(line)
         elif verb == "delete":
-            graphs[graph].discard(line)
+            for held in [graphs[graph]] if graph else graphs.values():
+                held.discard(line)
         elif verb == "clear":
             graphs[graph].clear()
         else:

@@ -222,6 +222,7 @@ paths:
       parameters:
         - { name: using-graph-uri, in: query, schema: { $ref: "#/components/schemas/Names" }, description: In place of USING. }
         - { name: using-named-graph-uri, in: query, schema: { $ref: "#/components/schemas/Names" }, description: In place of USING NAMED. }
+        - { name: default-graph, in: query, schema: { enum: [all, unnamed], default: all }, description: The graphs that a DELETE takes triples from if it names none. }
         - $ref: "#/components/parameters/Wait"
         - $ref: "#/components/parameters/BatchOfWrite"
         - $ref: "#/components/parameters/IfMatch"

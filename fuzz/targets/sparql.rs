@@ -22,6 +22,6 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
     let text = &format!("PREFIX : <http://e/> PREFIX xsd: <http://www.w3.org/2001/XMLSchema#> {text}");
     let (view, dataset) = (View::Expanded, &Dataset::default());
     let _ = Query { text, base_iri: None, view, dataset }.answer(&CLOSURE, limits, choose, &mut Vec::new());
-    let update = Update { text, base_iri: None, view, dataset };
+    let update = Update { text, base_iri: None, view, dataset, deletes_only_unnamed: false };
     let _ = update.changes(&CLOSURE, limits, &Scope::of_batch("fuzz"), &mut |_| Ok(()));
 });

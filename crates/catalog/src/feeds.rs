@@ -31,7 +31,8 @@ impl Catalog {
     /// The feed that makes `closure` that of the live batches.
     ///
     /// Of a batch that clears a graph, a closure keeps only how it differs from what came before. So after a withdrawn batch,
-    /// the next one to replace each graph is loaded again. So are all patches, since any of them may clear.
+    /// the next one to replace each graph is loaded again. So are all patches, since any of them may clear, or delete
+    /// from every graph.
     pub(crate) fn feed_for(&self, closure: &ClosureFiles) -> Feed {
         let withdrawn =
             closure.batches.iter().map(|id| &self.batches[id]).filter(|it| it.withdrawn.is_some());

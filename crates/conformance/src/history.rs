@@ -94,7 +94,8 @@ impl History {
         count
     }
 
-    /// The same with more withdrawals. Its patches may also delete what is not there, and clear a graph on their way.
+    /// The same with more withdrawals. Its patches may also delete what is not there, clear a graph on their way, and
+    /// delete from every graph.
     pub fn harder_step(&mut self) {
         let count = self.batches.len();
         if count > 0 && self.rng.usize(..8) == 0 {
@@ -102,11 +103,18 @@ impl History {
         } else if self.step() == count && self.batches[count].rows.iter().any(|row| row.0 == Action::Delete) {
             let Self { batches, triples, graphs, rng, .. } = self;
             let rows = &mut batches[count].rows;
-            for action in [Action::Delete, Action::Delete, Action::Clear] {
+            for action in [
+                Action::Delete,
+                Action::Delete,
+                Action::Clear,
+                Action::DeleteEverywhere,
+                Action::DeleteEverywhere,
+            ] {
                 let (graph, triple) =
                     (&graphs[rng.usize(..graphs.len())], &triples[rng.usize(..triples.len())]);
                 if rng.bool() {
-                    rows.insert(rng.usize(..=rows.len()), (action, graph.clone(), triple.clone()));
+                    let graph = graph.clone().filter(|_| action != Action::DeleteEverywhere);
+                    rows.insert(rng.usize(..=rows.len()), (action, graph, triple.clone()));
                 }
             }
         }
@@ -142,6 +150,7 @@ impl History {
                 match action {
                     Action::Add => _ = dataset.insert((graph, triple)),
                     Action::Delete => _ = dataset.remove(&(graph, triple)),
+                    Action::DeleteEverywhere => dataset.retain(|(_, other)| *other != triple),
                     Action::Clear => dataset.retain(|(other, _)| *other != graph),
                 }
             }
@@ -164,7 +173,10 @@ impl History {
             let clearings = batch.rows.iter().filter(|row| row.0 == Action::Clear).map(|row| &row.1);
             let cleared = clearings.chain(batch.replaces.is_some().then_some(&batch.replaces));
             let is_forgotten = self.fed.contains(&number)
-                && (batch.is_withdrawn || cleared.filter(|graph| in_doubt.remove(graph)).count() > 0);
+                && (batch.is_withdrawn
+                    || cleared.filter(|graph| in_doubt.remove(graph)).count() > 0
+                    || (!feed.forgotten.is_empty()
+                        && batch.rows.iter().any(|row| row.0 == Action::DeleteEverywhere)));
             if is_forgotten {
                 self.fed.remove(&number);
                 feed.forgotten.push(number as u64);

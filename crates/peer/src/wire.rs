@@ -14,7 +14,7 @@ use crate::PeerError;
 use crate::secret::Tls;
 
 /// Raised whenever a message between nodes changes its encoding.
-const WIRE_FORMAT: u8 = 8;
+const WIRE_FORMAT: u8 = 9;
 
 /// The largest request or reply. Anything bigger travels in pieces.
 pub const FRAME_BYTES_MAX: usize = 256 << 20;

@@ -114,9 +114,11 @@ pub fn earliest_in_force<B: Copy>(mentions: impl IntoIterator<Item = (B, Mention
     let mut graphs = HashMap::<_, HashMap<usize, (usize, B)>>::new();
     for (time, (batch, Mention { action, graph, facts })) in mentions.into_iter().enumerate() {
         let held = graphs.entry(graph).or_default();
+        let delete = |held: &mut HashMap<_, _>| facts.iter().for_each(|fact| _ = held.remove(fact));
         match action {
-            Action::Add => facts.into_iter().for_each(|fact| _ = held.entry(fact).or_insert((time, batch))),
-            Action::Delete => facts.iter().for_each(|fact| _ = held.remove(fact)),
+            Action::Add => facts.iter().for_each(|&fact| _ = held.entry(fact).or_insert((time, batch))),
+            Action::Delete => delete(held),
+            Action::DeleteEverywhere => graphs.values_mut().for_each(delete),
             Action::Clear => held.clear(),
         }
     }

@@ -157,9 +157,13 @@ fn read_triples(columns: &[u8], term_count: usize) -> Result<Vec<[u32; 3]>, Corr
 
 fn read_operations(columns: &[u8]) -> Result<Vec<Operation>, Corrupt> {
     let operation = |[action, graph, triples]: [u32; 3]| {
-        let action = [Action::Add, Action::Delete, Action::Clear].into_iter().find(|it| *it as u32 == action);
-        let action = action.filter(|action| *action != Action::Clear || triples == 0);
-        let action = action.ok_or(Corrupt("an operation makes no sense"))?;
+        let action = match action {
+            0 => Action::Add,
+            1 => Action::Delete,
+            2 if triples == 0 => Action::Clear,
+            3 if graph == 0 => Action::DeleteEverywhere,
+            _ => return Err(Corrupt("an operation makes no sense")),
+        };
         Ok(Operation { action, graph: graph.checked_sub(1), triples })
     };
     read_rows(columns).map(operation).collect()

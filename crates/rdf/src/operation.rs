@@ -14,6 +14,8 @@ pub enum Action {
     Delete,
     /// All that the graph holds is deleted. The operation has no triples.
     Clear,
+    /// Its triples are deleted from every graph that holds them at that point. The operation names no graph.
+    DeleteEverywhere,
 }
 
 /// One action on one graph. The operations of a chunk take its triples in turn.
@@ -61,6 +63,7 @@ impl ChunkBuilder {
     /// Adds a triple to `graph`, or deletes it there.
     pub fn push(&mut self, action: Action, graph: Option<&[u8]>, triple: [&[u8]; 3]) {
         assert_ne!(action, Action::Clear, "clearing takes no triple");
+        assert!(action != Action::DeleteEverywhere || graph.is_none(), "deleting everywhere takes no graph");
         let triple = triple.map(|term| self.terms.intern(term));
         self.push_positions(action, graph, triple);
     }

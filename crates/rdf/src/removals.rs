@@ -9,6 +9,9 @@ use crate::{Action, Chunk, ChunkBuilder};
 /// A chunk's number in the list, and an operation's number in the chunk.
 type Place = (u32, u32);
 
+/// In place of the hash of a graph.
+const EVERY_GRAPH: u128 = 1;
+
 /// Where each graph was last cleared, and each quad last deleted. They are known by 128 bits of a hash.
 #[derive(Debug)]
 pub struct Removals {
@@ -28,10 +31,11 @@ impl Removals {
         let terms = self.hashes(chunk);
         for (operation, (action, graph, triples)) in (0..).zip(chunk.changes()) {
             let (graph, place) = (graph_hash(&terms, graph), (number, operation));
+            let graph = if action == Action::DeleteEverywhere { EVERY_GRAPH } else { graph };
             match action {
                 Action::Add => {}
                 Action::Clear => drop(self.cleared.insert(graph, place)),
-                Action::Delete => self
+                Action::Delete | Action::DeleteEverywhere => self
                     .deleted
                     .extend(triples.iter().map(|it| (quad_hash(self.seed, &terms, graph, it), place))),
             }
@@ -50,7 +54,8 @@ impl Removals {
                 continue;
             }
             for triple in triples {
-                if !is_later(self.deleted.get(&quad_hash(self.seed, &terms, graph, triple))) {
+                let deleted_from = |graph| self.deleted.get(&quad_hash(self.seed, &terms, graph, triple));
+                if !is_later(deleted_from(graph).max(deleted_from(EVERY_GRAPH))) {
                     left.push(Action::Add, name, triple.map(|position| chunk.terms.get(position as usize)));
                 }
             }
@@ -98,6 +103,7 @@ mod tests {
                 match action {
                     Action::Add => held.extend(quads),
                     Action::Delete => held.retain(|quad| !quads.contains(quad)),
+                    Action::DeleteEverywhere => held.retain(|quad| !quads.contains(&(None, quad.1.clone()))),
                     Action::Clear => held.retain(|quad| quad.0 != graph),
                 }
             }
@@ -114,7 +120,8 @@ mod tests {
             let [subject, object] = [(); 2].map(|()| [&b"<e:a>"[..], b"_:tsrb", b"<e:g>"][random.usize(..3)]);
             match random.u8(..12) {
                 0 => chunk.clear(graph),
-                1..5 => chunk.push(Action::Delete, graph, [subject, b"<e:p>", object]),
+                1 => chunk.push(Action::DeleteEverywhere, None, [subject, b"<e:p>", object]),
+                2..5 => chunk.push(Action::Delete, graph, [subject, b"<e:p>", object]),
                 _ => chunk.push(Action::Add, graph, [subject, b"<e:p>", object]),
             }
         }

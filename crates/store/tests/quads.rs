@@ -48,7 +48,7 @@ fn stacks_of_quads_read_like_a_set_in_memory_merged_and_from_files() {
             match change {
                 Change::Added => _ = held.insert((triple, graph)),
                 Change::Deleted => _ = held.remove(&(triple, graph)),
-                Change::Forgotten => {}
+                Change::Forgotten | Change::DeletedEverywhere => {}
             }
         }
         let kept = rng.usize(..segments.len());

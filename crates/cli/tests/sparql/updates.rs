@@ -46,10 +46,10 @@ fn an_update_is_one_batch_whose_consequences_are_seen_at_once() {
     graphs.sort();
     assert_eq!(graphs, [r#"["e:g","e:h"]"#, "[null]"]);
 
-    // A WHERE sees what is inferred, but only what is asserted can be deleted, and only in its own graph.
+    // A WHERE sees what is inferred, but only what is asserted can be deleted, and only in the graph that is named.
     apply(
         &cluster,
-        "DELETE { ?x a :Locus, :Gene } INSERT { GRAPH :loci { ?x :is [] } } WHERE { ?x a :Locus }",
+        "DELETE { ?x a :Locus GRAPH :other { ?x a :Gene } } INSERT { GRAPH :loci { ?x :is [] } } WHERE { ?x a :Locus }",
     );
     assert_eq!(rows(&cluster, 0, "", "SELECT ?x FROM <e:loci> { ?x ?p ?o }"), ["<e:p53>", "<e:tp53>"]);
     apply(&cluster, "DELETE WHERE { GRAPH :loci { :p53 :is ?blank } } ; DROP GRAPH :g");
@@ -64,6 +64,40 @@ fn an_update_is_one_batch_whose_consequences_are_seen_at_once() {
     cluster.tessera(&["withdraw", dropped.headers["tessera-batch"].to_str().unwrap()]);
     cluster.tessera(&["run"]);
     assert_eq!(found(&cluster, "?x a :Locus"), "<e:p53>, <e:tp53>");
+}
+
+#[test]
+fn a_deletion_that_names_no_graph_is_from_every_graph_at_its_place_in_the_order() {
+    let cluster = Cluster::start(BINARY, 3);
+    let graphs = || found(&cluster, "GRAPH ?g { :d :age 7 }");
+    let withdraw = |answer: Answer| {
+        cluster.tessera(&["withdraw", answer.headers["tessera-batch"].to_str().unwrap()]);
+        cluster.tessera(&["run"]);
+    };
+    apply(&cluster, "INSERT DATA { :d :age 7 GRAPH :site { :d :age 7 ; :sex :f } GRAPH :old { :d :age 7 } }");
+    let dropped = apply(&cluster, "DROP GRAPH :old");
+    update(&cluster, "default-graph=unnamed", &[], "DELETE WHERE { <e:d> ?p ?o }");
+    apply(&cluster, "WITH :other DELETE { :d :age 7 } WHERE {} ; CLEAR DEFAULT");
+    assert_eq!(graphs(), "<e:site>");
+
+    // No version has this graph when the deletion is saved.
+    update(&cluster, "wait=false", &[], "INSERT DATA { GRAPH <e:new> { <e:d> <e:age> 7 } }");
+    let deleted = apply(&cluster, "DELETE WHERE { :d ?p ?o }");
+    assert_eq!(found(&cluster, ":d ?p ?o"), "");
+    withdraw(dropped);
+    assert_eq!(found(&cluster, ":d ?p ?o"), "");
+    withdraw(deleted);
+    assert_eq!(graphs(), "<e:new>, <e:old>, <e:site>");
+
+    apply(&cluster, "DELETE DATA { :d :age 7 ; :sex :f }");
+    let again = apply(&cluster, "INSERT DATA { GRAPH :later { :d :age 7 } }");
+    let age = "%227%22%5E%5E%3Chttp://www.w3.org/2001/XMLSchema%23integer%3E";
+    for command in [&["verify"][..], &["run", "--rebuild"], &["admin", "purge"]] {
+        cluster.tessera(command);
+        assert_eq!((graphs(), found(&cluster, ":d :sex ?sex")), ("<e:later>".into(), String::new()));
+        let proof = retried(|| cluster.get(0, &format!("/explain?s=%3Ce:d%3E&p=%3Ce:age%3E&o={age}")));
+        assert_eq!(proof.json()["batch"], again.json()["batch"]);
+    }
 }
 
 #[test]

@@ -9,6 +9,7 @@ const OPERATION_BITS: u32 = 30;
 ///
 /// To withdraw a batch, forget it. Of a batch that clears a graph, a closure keeps only how it differs from what came before.
 /// So if it is the next after the withdrawn one to clear that graph, it must be forgotten too, and loaded again.
+/// So must every later batch that deletes from every graph, since the withdrawal may bring a triple back to one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Feed {
     /// The batches to load, in order: the position of the first chunk of each, and its number.

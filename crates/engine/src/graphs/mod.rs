@@ -6,6 +6,7 @@
 //!
 //! What is stored is each batch's last change to each triple and graph, even if it made no difference, since it may once
 //! another batch is withdrawn. Only of a batch that clears the graph is no more stored than the difference: see [`Feed`].
+//! A deletion from every graph is stored for the graphs that are known to have had the triple.
 
 mod feed;
 mod messages;

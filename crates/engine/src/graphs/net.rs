@@ -45,13 +45,24 @@ pub(super) fn net(
         let same = iter::from_fn(|| changes.next_if(|change| change.triple == triple));
         let mut changes = iter::once(first).chain(same).peekable();
         let (mut was_asserted, mut is_asserted) = (false, false);
+        // These come with the first graph, and count as deletions from that and from each of the others.
+        let mut deleted_everywhere = Vec::new();
         while let Some(graph) = changes.peek().into_iter().chain(old.peek()).map(|it| it.graph).min() {
             history.clear();
             while let Some(quad) = old.next_if(|quad| quad.graph == graph) {
                 history.old.push(quad.stamp);
             }
             while let Some(quad) = changes.next_if(|change| change.graph == graph) {
-                history.changes.push(quad.stamp);
+                match quad.stamp.change() {
+                    Change::DeletedEverywhere => {
+                        deleted_everywhere.push(Stamp::new(quad.stamp.time(), Change::Deleted))
+                    }
+                    _ => history.changes.push(quad.stamp),
+                }
+            }
+            if !deleted_everywhere.is_empty() {
+                history.changes.extend(&deleted_everywhere);
+                history.changes.sort_unstable();
             }
             was_asserted |= is_held(&history.old);
             history.replay(feed, clearings.get(&graph).map_or(&[], Vec::as_slice));

@@ -39,10 +39,17 @@ impl<'a> ChangeOutbox<'a> {
         for (time, (action, graph, triples)) in (Feed::start_of_chunk(chunk.position)..).zip(chunk.changes())
         {
             let graph = graph.map_or(Id::UNNAMED_GRAPH, |position| ids[position as usize].0);
-            if action == Action::Clear {
-                self.clearings.push((graph, time));
-            }
-            let stamp = Stamp::new(time, if action == Action::Add { Change::Added } else { Change::Deleted });
+            let (graph, change) = match action {
+                Action::Add => (graph, Change::Added),
+                Action::Delete => (graph, Change::Deleted),
+                // With the least id it sorts before the triple's changes to any other graph.
+                Action::DeleteEverywhere => (Id::MIN, Change::DeletedEverywhere),
+                Action::Clear => {
+                    self.clearings.push((graph, time));
+                    continue;
+                }
+            };
+            let stamp = Stamp::new(time, change);
             for positions in triples {
                 let [subject, predicate, object] = positions.map(|position| ids[position as usize]);
                 let triple = Entry::new(predicate.0, subject.0, object.0);

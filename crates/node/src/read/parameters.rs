@@ -34,6 +34,7 @@ pub(super) struct Parameters {
     pub dataset: Dataset,
     /// That of an update's `WHERE`.
     pub using: Dataset,
+    pub deletes_only_unnamed: bool,
     pub plan: bool,
     pub wait: bool,
     pub time_limit: Duration,
@@ -42,7 +43,18 @@ pub(super) struct Parameters {
 impl Default for Parameters {
     fn default() -> Self {
         let (query, update, version, view, dataset, using) = Default::default();
-        Self { query, update, version, view, dataset, using, plan: false, wait: true, time_limit: TIME_LIMIT }
+        Self {
+            query,
+            update,
+            version,
+            view,
+            dataset,
+            using,
+            deletes_only_unnamed: false,
+            plan: false,
+            wait: true,
+            time_limit: TIME_LIMIT,
+        }
     }
 }
 
@@ -101,6 +113,8 @@ impl Parameters {
             ("plan", "false") | ("infer", "true") | ("same-as", "expanded") => {}
             ("plan" | "infer", _) => return Err(must_be("true or false")),
             ("same-as", _) => return Err(must_be("expanded or canonical")),
+            ("default-graph", "all" | "unnamed") => self.deletes_only_unnamed = value == "unnamed",
+            ("default-graph", _) => return Err(must_be("all or unnamed")),
             ("wait", _) => self.wait = value.parse().map_err(|_| must_be("true or false"))?,
             ("default-graph-uri" | "named-graph-uri", _) => {
                 self.dataset.add(value, name.starts_with("named"))?

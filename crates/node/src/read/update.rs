@@ -76,9 +76,15 @@ struct Request {
 
 impl Request {
     fn update(&self) -> Update<'_> {
-        let Parameters { update, view, using, .. } = &self.parameters;
+        let Parameters { update, view, using, deletes_only_unnamed, .. } = &self.parameters;
         let text = update.as_deref().unwrap_or_default();
-        Update { text, base_iri: Some(&self.base_iri), view: *view, dataset: using }
+        Update {
+            text,
+            base_iri: Some(&self.base_iri),
+            view: *view,
+            dataset: using,
+            deletes_only_unnamed: *deletes_only_unnamed,
+        }
     }
 }
 

@@ -144,7 +144,10 @@ impl Audit<'_> {
             let removals = removals(other);
             unseen.retain(|&(graph, triple)| {
                 let graph = graph.map(|position| hashes[position as usize]);
-                !removals.contains(&(graph, None)) && !removals.contains(&(graph, Some(hash(triple))))
+                let line = hash(triple);
+                [Removal::Graph(graph), Removal::Quad(graph, line), Removal::Triple(line)]
+                    .iter()
+                    .all(|removal| !removals.contains(removal))
             });
         };
         excuse(&mut unseen, chunk);
@@ -171,18 +174,25 @@ impl Audit<'_> {
     }
 }
 
-/// The hashes of the graphs that `chunk` takes triples from, each with the hash of a triple, or without if it is cleared.
-fn removals(chunk: &Chunk) -> HashSet<(Option<u64>, Option<u64>)> {
+/// What a chunk takes away, by the hashes of graphs and triples.
+#[derive(PartialEq, Eq, Hash)]
+enum Removal {
+    Graph(Option<u64>),
+    Quad(Option<u64>, u64),
+    /// From every graph.
+    Triple(u64),
+}
+
+fn removals(chunk: &Chunk) -> HashSet<Removal> {
     let hash = |term: u32| term_hash(chunk.terms.get(term as usize));
     let mut removals = HashSet::new();
     for (action, graph, triples) in chunk.changes() {
-        let graph = graph.map(hash);
+        let (graph, lines) = (graph.map(hash), triples.iter().map(|it| line_hash(it.map(hash))));
         match action {
             Action::Add => {}
-            Action::Delete => {
-                removals.extend(triples.iter().map(|it| (graph, Some(line_hash(it.map(hash))))))
-            }
-            Action::Clear => removals.extend([(graph, None)]),
+            Action::Delete => removals.extend(lines.map(|line| Removal::Quad(graph, line))),
+            Action::DeleteEverywhere => removals.extend(lines.map(Removal::Triple)),
+            Action::Clear => removals.extend([Removal::Graph(graph)]),
         }
     }
     removals

@@ -44,6 +44,8 @@ pub struct Update<'a> {
     pub view: View,
     /// The graphs that the request's parameters name for its `WHERE`.
     pub dataset: &'a Dataset,
+    /// Whether a deletion that names no graph is from the unnamed graph alone, and not from every graph.
+    pub deletes_only_unnamed: bool,
 }
 
 /// What can be told of an update without any data.
@@ -90,8 +92,15 @@ impl Update<'_> {
     ) -> Result<()> {
         on_enough_stack(self.text, || {
             let (budget, closure) = (&Budget::new(limits), &closure.within(limits.memory_bytes));
-            let mut batch =
-                Batch { closure, budget, scope, blank_nodes: 0, chunk: ChunkBuilder::default(), take };
+            let mut batch = Batch {
+                closure,
+                budget,
+                scope,
+                deletes_only_unnamed: self.deletes_only_unnamed,
+                blank_nodes: 0,
+                chunk: ChunkBuilder::default(),
+                take,
+            };
             for statement in self.parse()? {
                 let given = match statement.copies {
                     true => Some(QueryDataset {
@@ -171,6 +180,7 @@ struct Batch<'a> {
     closure: &'a Closure,
     budget: &'a Budget<'a>,
     scope: &'a Scope,
+    deletes_only_unnamed: bool,
     /// How many have been made. Numbering them makes a repeated request give the same content.
     blank_nodes: u64,
     chunk: ChunkBuilder,
@@ -299,15 +309,17 @@ impl Batch<'_> {
                 spargebra::term::NamedNodePattern::Variable(variable) => iri(variable),
             };
             let graph = match graph_name {
-                GraphNamePattern::DefaultGraph => Some(format!("<{UNNAMED_GRAPH}>").into_bytes()),
-                GraphNamePattern::NamedNode(iri) => Some(to_text(iri)),
-                GraphNamePattern::Variable(variable) => iri(variable),
+                GraphNamePattern::DefaultGraph => Some(None),
+                GraphNamePattern::NamedNode(iri) => Some(Some(to_text(iri))),
+                GraphNamePattern::Variable(variable) => iri(variable).map(Some),
             };
             let subject = subject.filter(|text| Kind::of(text) != Kind::Literal);
             if let (Some(subject), Some(predicate), Some(object), Some(graph)) =
                 (subject, predicate, object, graph)
             {
-                chunk.push(action, Some(&graph), [&subject, &predicate, &object]);
+                let is_everywhere = action == Action::Delete && graph.is_none() && !self.deletes_only_unnamed;
+                let action = if is_everywhere { Action::DeleteEverywhere } else { action };
+                chunk.push(action, graph.as_deref(), [&subject, &predicate, &object]);
             }
         }
     }

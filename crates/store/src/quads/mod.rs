@@ -34,6 +34,8 @@ pub enum Change {
     Added,
     /// Nothing, whatever an older run says about that time. This is how a batch is withdrawn.
     Forgotten,
+    /// It is to be deleted from every graph. No segment has this: it is stored as a deletion from each.
+    DeletedEverywhere,
 }
 
 /// A change and its time, which in a segment is the sequence number of its batch. Later ones sort after earlier ones.
@@ -59,7 +61,8 @@ impl Stamp {
         match self.0 % 4 {
             0 => Change::Deleted,
             1 => Change::Added,
-            _ => Change::Forgotten,
+            2 => Change::Forgotten,
+            _ => Change::DeletedEverywhere,
         }
     }
 }
