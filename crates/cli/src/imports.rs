@@ -9,13 +9,16 @@ pub(crate) struct Options {
     /// Do not follow owl:imports to the files that a catalog-v001.xml beside the input names
     #[arg(long)]
     no_imports: bool,
+    /// Allow imports from this folder too, and not only from that of the input; may be repeated
+    #[arg(long, value_name = "DIR")]
+    imports_from: Vec<PathBuf>,
 }
 
 impl Options {
     /// The IRI and the file of each import that was found.
     pub fn follow(&self, inputs: &[PathBuf]) -> anyhow::Result<Vec<(String, PathBuf)>> {
         let Imports { found, missing } =
-            if self.no_imports { Imports::default() } else { Imports::of(inputs)? };
+            if self.no_imports { Imports::default() } else { Imports::trusting(inputs, &self.imports_from)? };
         for (iri, file) in &found {
             eprintln!("importing <{iri}> from {}", file.display());
         }

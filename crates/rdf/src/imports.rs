@@ -1,7 +1,10 @@
 //! Follows `owl:imports` to local files, through the `catalog-v001.xml` that Protégé and ROBOT keep beside an ontology.
 //!
-//! Nothing is fetched. A file with a catalog beside it is searched to its end. Of any other only the start is
-//! read, where an ontology names its imports, so that large data is not parsed twice.
+//! Nothing is fetched, and no file is opened outside the folder of the input that led to it: a downloaded ontology
+//! must not be able to bring a user's other files into a closure.
+//!
+//! A file with a catalog beside it is searched to its end. Of any other only the start is read, where an ontology
+//! names its imports, so that large data is not parsed twice.
 
 use std::collections::VecDeque;
 use std::fs::File;
@@ -26,38 +29,64 @@ pub struct Imports {
 }
 
 impl Imports {
-    /// Only a malformed catalog is an error. What is wrong with a file shows when that is read.
+    /// Fails on a malformed catalog, and on an import from outside its input's folder that is not itself among `paths`.
+    /// What is wrong with a file shows when that is read.
     pub fn of(paths: &[PathBuf]) -> Result<Self, Error> {
+        Self::trusting(paths, &[])
+    }
+
+    /// The same, but that imports may also lie in the `trusted` folders.
+    pub fn trusting(paths: &[PathBuf], trusted: &[PathBuf]) -> Result<Self, Error> {
+        let trusted = Vec::from_iter(trusted.iter().filter_map(|folder| folder.canonicalize().ok()));
         let (mut imports, mut supplied, mut wanted) = (Self::default(), HashSet::new(), VecDeque::new());
         let mut files: HashSet<_> = paths.iter().filter_map(|path| path.canonicalize().ok()).collect();
         for path in paths.iter().filter(|path| path.is_file() && *path != Path::new("-")) {
-            let catalog = Catalog::beside(path)?.map(Rc::new);
-            let header = Header::of(path, catalog.is_some());
+            let folder = path.with_file_name(".").canonicalize()?;
+            let input = Rc::new(Input { folder, catalog: Catalog::beside(path)? });
+            let header = Header::of(path, input.catalog.is_some());
             supplied.extend(header.names);
-            wanted.extend(header.imports.into_iter().map(|iri| (iri, path.clone(), catalog.clone())));
+            wanted.extend(header.imports.into_iter().map(|iri| (iri, path.clone(), input.clone())));
         }
-        while let Some((iri, importer, catalog)) = wanted.pop_front() {
+        while let Some((iri, importer, input)) = wanted.pop_front() {
             if supplied.contains(&iri) {
                 continue;
             }
-            let mut file = catalog.as_ref().and_then(|catalog| catalog.resolve(&iri));
+            let mut file = input.catalog.as_ref().and_then(|catalog| catalog.resolve(&iri));
             if file.is_none() {
                 file = Catalog::beside(&importer)?.and_then(|own| own.resolve(&iri));
             }
-            match file {
-                Some(file) if files.insert(file.canonicalize()?) => {
-                    let header = Header::of(&file, true);
-                    supplied.extend(header.names.into_iter().chain([iri.clone()]));
-                    wanted.extend(header.imports.into_iter().map(|iri| (iri, file.clone(), catalog.clone())));
-                    imports.found.push((iri, file));
-                }
-                Some(_) => drop(supplied.insert(iri)),
-                None => imports.missing.push((iri, importer)),
+            let Some(file) = file else {
+                imports.missing.push((iri, importer));
+                continue;
+            };
+            supplied.insert(iri.clone());
+            let real = file.canonicalize()?;
+            if !files.insert(real.clone()) {
+                continue;
             }
+            if !trusted.iter().chain([&input.folder]).any(|folder| real.starts_with(folder)) {
+                let (real, folder) = (real.display(), input.folder.display());
+                let message = format!(
+                    "it imports <{iri}> from {real}, which is outside {folder}. If you trust that, name the file \
+                     as an input too, or its folder with --imports-from"
+                );
+                return Err(Error::unusable(message).in_file(&importer.to_string_lossy()));
+            }
+            let header = Header::of(&file, true);
+            supplied.extend(header.names);
+            wanted.extend(header.imports.into_iter().map(|iri| (iri, file.clone(), input.clone())));
+            imports.found.push((iri, file));
         }
         imports.missing.retain(|(iri, _)| supplied.insert(iri.clone()));
         Ok(imports)
     }
+}
+
+/// Where a file that the user named lies. That holds for all that it imports, directly or not.
+struct Input {
+    /// With links resolved.
+    folder: PathBuf,
+    catalog: Option<Catalog>,
 }
 
 #[derive(Default)]
@@ -110,7 +139,7 @@ struct Catalog {
 impl Catalog {
     fn beside(file: &Path) -> Result<Option<Self>, Error> {
         let path = file.with_file_name(CATALOG);
-        let Ok(text) = std::fs::read(&path) else { return Ok(None) };
+        let Some(Ok(text)) = path.is_file().then(|| std::fs::read(&path)) else { return Ok(None) };
         let unusable = |error| Error::unusable(format!("{error}. Mend it, or pass --no-imports"));
         let catalog = Self::parse(&text, file.parent().unwrap_or(Path::new("")));
         catalog.map(Some).map_err(|error| unusable(error).in_file(&path.to_string_lossy()))

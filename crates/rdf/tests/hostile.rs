@@ -38,7 +38,13 @@ fn owl() -> Vec<(String, &'static str)> {
             ),
             "500 times",
         ),
-        (format!("{blanks}<e:a xmlns:e='e:'>{}", "&e;<e:p/>".repeat(20_000)), "500 times"),
+        (
+            format!(
+                "{blanks}<e:a xmlns:e='e:' xmlns:r='http://www.w3.org/1999/02/22-rdf-syntax-ns#'>{}",
+                "&e;<e:p/>".repeat(20_000)
+            ),
+            "500 times",
+        ),
         ("<!DOCTYPE r [<!ENTITY e SYSTEM '/etc/passwd'>]><Ontology><Import>&e;</Import>".into(), "entity"),
         (numbered(100_000, |n| format!("[Term]\nid: A:{n}\nis_a: A:0\n")), ""),
         (format!("[Term]\nid: A:{long}\n{}", "is_a: A:0\n".repeat(1000)), "expand"),

@@ -1,5 +1,6 @@
 //! Reads closures that the engine has built, all in one process.
 
+mod base;
 mod changes;
 mod cost;
 mod diff;

@@ -58,6 +58,10 @@ fn format_in_angle_brackets(text: &str, first_line: &str, named: Format) -> Resu
                 return match root.local_name().into_inner() {
                     b"Ontology" if !is_node => Ok(Format::OwlXml),
                     b"html" | b"HTML" => Err(Error::unusable("it is a web page. Download the file itself")),
+                    // Nearly any XML can be read as RDF/XML, a server's error message too.
+                    _ if !text.contains("22-rdf-syntax-ns#") => {
+                        Err(Error::unusable("it is XML that does not declare the namespace of RDF"))
+                    }
                     _ => Ok(Format::RdfXml),
                 };
             }

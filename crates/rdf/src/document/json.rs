@@ -9,7 +9,7 @@ use std::sync::Arc;
 use hashbrown::HashSet;
 use oxjsonld::{JsonLdErrorCode, JsonLdParseError, JsonLdParser};
 use oxrdf::{BlankNodeRef, GraphName, Literal, NamedNodeRef, Quad, TermRef};
-use serde_json::{Map, Value};
+use serde_json::{Map, Value, json};
 
 use super::{EXPANSION_FREE_BYTES, EXPANSION_MAX, Quads, json_gaps, read_whole};
 use crate::{Error, Room};
@@ -131,6 +131,10 @@ fn weigh(document: &Value, bytes_max: u64) -> Result<u64, Error> {
             "it is OBO Graphs JSON, which is not read. Use the ontology's .owl or .obo file",
         ));
     }
+    // The standard would have any JSON read, a server's error message too, and its keys left out.
+    if !scale.has_keywords && ![json!([]), json!({})].contains(document) {
+        return Err(Error::unusable("it is JSON, but no JSON-LD: it has no @context, @id or other keyword"));
+    }
     scale.value(document, InScope::default())?;
     Ok(scale.held_bytes + scale.context_bytes)
 }
@@ -141,6 +145,7 @@ struct Scale<'a> {
     used: HashSet<&'a str>,
     /// The terms that bring a context of their own.
     scoped: HashSet<&'a str>,
+    /// Or an IRI as a key.
     has_keywords: bool,
     /// For the document's events and quads.
     held_bytes: u64,
@@ -188,7 +193,7 @@ impl<'a> Scale<'a> {
             Value::Array(items) => items.iter().for_each(|item| self.measure(item, is_in_context)),
             Value::Object(entries) => {
                 for (key, value) in entries {
-                    self.has_keywords |= key.starts_with('@');
+                    self.has_keywords |= key.starts_with('@') || key.contains(':');
                     if is_in_context && key.contains(':') {
                         self.note_use(key);
                     }

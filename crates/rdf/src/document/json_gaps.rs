@@ -1,6 +1,5 @@
 //! Refuses the valid JSON-LD that the parser is known to turn into wrong triples.
 //!
-//! - It leaves `.` and `..` in a base, and in a reference that begins with `//` (the W3C's cases 0122, 0123 and e062).
 //! - In an `@index` map it drops a context that does not propagate, such as that of a type (case c013).
 //!   Under a property that has a context of its own, it keeps such a context too long.
 //! - It ignores the container that a property's own context gives that same property.
@@ -17,11 +16,6 @@ use crate::Error;
 pub fn check(document: &Value) -> Result<(), Error> {
     let mut features = Features::default();
     features.visit("", document, false);
-    if let Some(iri) = features.with_dots {
-        return Err(Error::unusable(format!(
-            "`{iri:.100}` has `.` or `..` in its path, which is not read there. Write it without them"
-        )));
-    }
     if let Some(number) = features.of_21_digits {
         return Err(Error::unusable(format!("{number:e} is not read. Write it as a string with a @type")));
     }
@@ -52,7 +46,6 @@ fn one_or_many(value: &Value) -> &[Value] {
 
 #[derive(Default)]
 struct Features<'a> {
-    with_dots: Option<&'a str>,
     of_21_digits: Option<f64>,
     has_propagate_false: bool,
     has_type_maps: bool,
@@ -77,7 +70,6 @@ impl<'a> Features<'a> {
         }
         match value {
             Value::String(text) => {
-                self.note_dots(text, is_in_context && key == "@base");
                 self.has_type_maps |= key == "@container" && text == "@type";
                 if !is_in_context {
                     self.strings.insert(text);
@@ -106,20 +98,10 @@ impl<'a> Features<'a> {
                     self.of_graphs.insert(key);
                 }
                 for (key, value) in entries {
-                    self.note_dots(key, false);
                     self.visit(key, value, is_in_context || key == "@context");
                 }
             }
             _ => {}
-        }
-    }
-
-    fn note_dots(&mut self, text: &'a str, is_base: bool) {
-        if text.starts_with("//") && !text.contains(char::is_whitespace) || is_base && text.contains(':') {
-            let path = text.split(['?', '#']).next().unwrap_or_default();
-            if path.split('/').any(|segment| matches!(segment, "." | "..")) {
-                self.with_dots = Some(text);
-            }
         }
     }
 }

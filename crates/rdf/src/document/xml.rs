@@ -108,6 +108,7 @@ pub struct Guard<R> {
     /// How much of the record the parser has had.
     handed_on: usize,
     open: Vec<Element>,
+    has_root: bool,
     /// At least what each entity expands to.
     entity_bytes: HashMap<Vec<u8>, usize>,
     declared_bytes: usize,
@@ -128,6 +129,7 @@ impl<R: Read> Guard<R> {
             event: Vec::new(),
             handed_on: 0,
             open: Vec::new(),
+            has_root: false,
             entity_bytes: HashMap::new(),
             declared_bytes: 0,
             expanded_bytes: 0,
@@ -147,7 +149,9 @@ impl<R: Read> Guard<R> {
         let refuse = |message: String| Err(reading.position.error(message));
         let too_long = || format!("over {} MiB of text lie in one place", LINE_BYTES_MAX >> 20);
         let (parent, mut element) = (self.open.last().copied().unwrap_or_default(), Element::default());
-        match self.events.read_event_into(&mut self.event) {
+        let event = self.events.read_event_into(&mut self.event);
+        self.has_root |= matches!(event, Ok(Event::Start(_) | Event::Empty(_)));
+        match event {
             Ok(Event::Start(_)) if self.open.len() == DEPTH_MAX => {
                 return refuse(format!("elements nest more than {DEPTH_MAX} deep"));
             }
@@ -158,6 +162,7 @@ impl<R: Read> Guard<R> {
             Ok(Event::Empty(tag)) => element = parent.child(&tag, &self.entity_bytes),
             Ok(Event::End(_)) => drop(self.open.pop()),
             Ok(Event::Eof) if !self.open.is_empty() => return refuse("the document is cut short".into()),
+            Ok(Event::Eof) if !self.has_root => return refuse("the document has no element".into()),
             Ok(Event::DocType(_)) => {
                 let record = &mut self.events.get_mut().record;
                 let doctype = with_double_quotes(&String::from_utf8_lossy(record));

@@ -54,6 +54,76 @@ fn a_byte_order_mark_and_either_quotes_are_accepted() {
 }
 
 #[test]
+fn relative_iris_are_resolved_as_rfc_3986_says() {
+    let turtle = "@base <BASE> . <REFERENCE> a <e:C> .";
+    let syntaxes = [
+        (Format::Turtle, turtle),
+        (Format::TriG, turtle),
+        (Format::JsonLd, r#"{"@context": {"@base": "BASE"}, "@id": "REFERENCE", "@type": "e:C"}"#),
+        (
+            Format::RdfXml,
+            "<C xmlns='e:' xmlns:r='http://www.w3.org/1999/02/22-rdf-syntax-ns#' xml:base='BASE' r:about='REFERENCE'/>",
+        ),
+        (
+            Format::OwlXml,
+            "<Ontology xml:base='BASE'><Declaration><Class IRI='REFERENCE'/></Declaration></Ontology>",
+        ),
+    ];
+    let cases = [
+        ("http://e/a/./b/c", "d", "http://e/a/b/d"),
+        ("http://e/a/../b/c", "d", "http://e/b/d"),
+        ("http://e/a/./b/c", "../../d", "http://e/d"),
+        ("http://e/a/b/..", "d", "http://e/a/b/d"),
+        ("http://e/a", "//f/g/../d", "http://f/d"),
+        // The base's own path, and an absolute IRI, stay as they are.
+        ("http://e/a/./b", "#d", "http://e/a/./b#d"),
+        ("http://e/a", "http://f/g/../d", "http://f/g/../d"),
+    ];
+    for (format, text) in syntaxes {
+        for (base, reference, expected) in cases {
+            let triples = read(text.replace("BASE", base).replace("REFERENCE", reference), format).unwrap();
+            assert!(triples[0].starts_with(&format!("<{expected}> ")), "{format:?}: {triples:?}");
+        }
+    }
+}
+
+/// Taken for a document, it would empty the graph that it replaces.
+#[test]
+fn what_a_failed_download_leaves_is_refused_in_every_format() {
+    let junk = [
+        "Not Found",
+        "404: Not Found",
+        "Error: rate limit exceeded\nRetry-After: 60",
+        "! nothing",
+        r#"{"error": "not found", "code": 404}"#,
+        r#"[{"message": "forbidden"}]"#,
+        "null",
+        r#""gone""#,
+        "<?xml version='1.0'?>",
+        "<!-- down for maintenance -->",
+        "<Error xmlns='http://e/'><Code>NoSuchKey</Code></Error>",
+        "<html><body>Not found</body></html>",
+        "\0\0\0\0",
+    ];
+    for format in Format::ALL {
+        for text in junk {
+            assert!(read(text, format).is_err_and(|it| it.is_bad_input()), "{format:?}: {text}");
+        }
+        let may_be_empty = format.is_line_based() || matches!(format, Format::Turtle | Format::TriG);
+        assert_eq!(read("", format).is_ok(), may_be_empty, "{format:?}");
+    }
+    let without_content = [
+        (Format::JsonLd, "[]"),
+        (Format::JsonLd, r#"{"@graph": []}"#),
+        (Format::RdfXml, "<RDF xmlns='http://www.w3.org/1999/02/22-rdf-syntax-ns#'/>"),
+        (Format::Obo, "format-version: 1.4"),
+    ];
+    for (format, text) in without_content {
+        assert!(read(text, format).is_ok(), "{text}");
+    }
+}
+
+#[test]
 fn a_document_that_is_cut_short_is_refused() {
     for (format, text, _) in PAIRS.into_iter().filter(|(format, ..)| *format != Format::Obo) {
         for end in (1..text.trim_end().len()).step_by(7) {
@@ -105,8 +175,6 @@ fn json_ld_that_the_parser_would_misread_is_refused() {
         (r#""g": {"@id": "e:g", "@container": "@graph"}"#, r#""g": 1"#, "a @graph container (`g`)"),
         (r#""q": {"@id": "e:q", "@context": {"q": "e:r"}}"#, r#""q": 1"#, "defines anew (`q`)"),
         ("", r#""undefined": {"e:p": 1}"#, "`undefined` has data below it"),
-        (r#""@base": "http://e/a/./b""#, r#""@id": "c", "e:p": 1"#, "`.` or `..`"),
-        (r#""@base": "http://e/""#, r#""@id": "//f/../c", "e:p": 1"#, "`.` or `..`"),
         ("", r#""e:p": 2e20"#, "2e20 is not read"),
         (r#""@base": null"#, r#""@id": "c", "e:p": 1"#, "`c` is not a valid IRI"),
         ("", r#""@id": "http://e/a b", "e:p": 1"#, "not a valid IRI"),
@@ -120,14 +188,13 @@ fn json_ld_that_the_parser_would_misread_is_refused() {
         assert!(error.is_bad_input() && error.to_string().contains(expected), "{error}, not {expected}");
     }
 
-    // Each feature alone is read, and so are dots elsewhere.
+    // Each feature alone is read.
     let plain = format!(r#""@id": "e:s", {map}"#);
     let cases = [
         (&*typed, &*plain, "<e:o> <e:outer>"),
         (&typed, r#""@id": "e:s", "@type": "T", "p": 1"#, "<e:s> <e:inner>"),
         ("", r#""@id": "e:s", "undefined": {"too": 1}, "e:p": 1"#, "<e:s> <e:p>"),
         (r#""none": null"#, r#""@id": "e:s", "none": {"e:p": "a b:"}, "e:p": 1"#, "<e:s> <e:p>"),
-        (r#""@base": "http://e/a/b""#, r#""@id": "../c", "e:p": "// see ../d""#, "<http://e/c> <e:p>"),
     ];
     for (context, body, expected) in cases {
         assert!(read(context, body).unwrap().concat().contains(expected), "{body}");
@@ -160,4 +227,37 @@ fn imports_are_followed_through_the_catalog() {
     );
     let (found, missing) = ([("e:a", &*a), ("e:more/c.ttl", &c)], [("e:absent", &*main), ("e:web", &a)]);
     assert_eq!(Imports::of(&files).unwrap(), Imports { found: listed(&found), missing: listed(&missing) });
+}
+
+#[test]
+fn an_import_cannot_leave_the_folder_of_the_input() {
+    let outside = tempfile::tempdir().unwrap();
+    let (secret, folder) = (outside.path().join("secret.ttl"), outside.path().join("ontology"));
+    let main = folder.join("main.ofn");
+    std::fs::create_dir(&folder).unwrap();
+    std::fs::write(&secret, "<e:s> <e:p> <e:o> .").unwrap();
+    std::fs::write(&main, "Ontology(<e:main> Import(<e:/../secret.ttl>))").unwrap();
+    std::os::unix::fs::symlink(&secret, folder.join("link.ttl")).unwrap();
+    std::os::unix::fs::symlink(outside.path(), folder.join("up")).unwrap();
+    let uri = |place: &str| format!("<uri name='e:/../secret.ttl' uri='{place}'/>");
+    let entries = [
+        uri("../secret.ttl"),
+        uri("%2E%2E/secret.ttl"),
+        uri(&format!("file://{}", secret.display())),
+        uri(&secret.to_string_lossy()),
+        uri("link.ttl"),
+        uri("up/secret.ttl"),
+        format!("<group xml:base='..'>{}</group>", uri("secret.ttl")),
+        "<rewriteURI uriStartString='e:' rewritePrefix='.'/>".to_owned(),
+    ];
+    for entry in entries {
+        std::fs::write(folder.join("catalog-v001.xml"), format!("<catalog>{entry}</catalog>")).unwrap();
+        let error = Imports::of(std::slice::from_ref(&main)).unwrap_err();
+        assert!(error.is_bad_input() && error.to_string().contains("outside"), "{entry}: {error}");
+        assert_eq!(
+            Imports::trusting(std::slice::from_ref(&main), &[folder.join("..")]).unwrap().found.len(),
+            1
+        );
+        assert_eq!(Imports::of(&[main.clone(), secret.clone()]).unwrap(), Imports::default(), "{entry}");
+    }
 }

@@ -34,6 +34,14 @@ impl Obo {
         let text = read_whole(text, &mut room)?;
         let longest_line = text.lines().map(str::len).max().unwrap_or(0);
         room.grow_to(text.capacity() + 4 * longest_line, "an OBO file, which is held whole,")?;
+        // Any `word: text` is a line of a header, and so is many an error message.
+        let header = Stanza::first_of(&text);
+        let has_stanzas = !header.kind.is_empty() || header.text.len() < text.len();
+        if !has_stanzas
+            && !["format-version", "ontology", "import"].iter().any(|it| header.word(it).is_some())
+        {
+            return Err(Error::unusable("it is no ontology: OBO has a `format-version:` or a [Term]"));
+        }
         let (mut names, mut rest, mut position) = (Names::new(room.another()), &*text, Position::default());
         while !rest.is_empty() {
             let stanza = Stanza::first_of(rest);
