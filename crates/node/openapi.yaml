@@ -578,7 +578,7 @@ components:
         type: object
         required: [name]
         properties:
-          name: { type: string, description: "rdfs, equality, owl-horst, owl-rl, owl-rl-restrictions, consistency, owl-el, or the name of a file of yours." }
+          name: { type: string, description: "rdfs, equality, owl-horst, owl-rl, owl-rl-restrictions, consistency, datatypes, owl-el, or the name of a file of yours." }
           text: { type: [string, "null"], description: That file's Notation3. }
     Problem:
       type: object

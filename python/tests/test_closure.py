@@ -122,6 +122,12 @@ def test_mistakes_are_named_and_change_nothing(closure: tessera.Closure, tmp_pat
     assert len(closure) == 0
 
 
+def test_two_years_of_birth_are_a_contradiction() -> None:
+    donor = turtle(f":born a <{rdflib.OWL.FunctionalProperty}> . :donor :born 1970, 1971 .")
+    closure = tessera.reason(donor, rules=["owl-horst", "datatypes"])
+    assert len(closure.explain(EX.donor, "<urn:tessera:violates>", "<urn:tessera:dt-diff>").asserted()) == 3
+
+
 def test_a_version_stays_as_it_was(url: str) -> None:
     cluster = tessera.connect([url])
     for number in (1, 2, 2):

@@ -75,7 +75,7 @@ pub(crate) fn test(body: &str, rng: &mut Rng) -> String {
     };
     let right = if body.contains("?w") && rng.u8(..4) > 0 { "?w".to_owned() } else { literal(rng) };
     let [left, right] = if rng.u8(..4) == 0 { [right, left] } else { [left, right] };
-    format!(" . {left} <{}> {right}", Operator::ALL[rng.usize(..Operator::ALL.len())].iri())
+    format!(" . {left} <{}> {right}", Operator::STANDARD[rng.usize(..Operator::STANDARD.len())].iri())
 }
 
 pub(crate) fn literal(rng: &mut Rng) -> String {

@@ -9,7 +9,7 @@ use tessera_store::{Entry, Id, Order, Partition, Span};
 use crate::{Closure, Reply, Request, View, changes::abridged, error::Result, shards::expect_reply};
 
 const VIOLATES: &[u8] = b"<urn:tessera:violates>";
-/// The built-in rules are 16, but any term may be the object of such a fact.
+/// The built-in rules are 18, but any term may be the object of such a fact.
 const RULES_MAX: usize = 64;
 /// So many contradictions of each rule are looked for in the earlier version.
 const COMPARED_MAX: usize = 50_000;

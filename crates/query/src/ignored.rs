@@ -12,10 +12,11 @@ use tessera_store::Id;
 
 use crate::{Closure, Reply, Request, View, error::Result, search::route, shards::expect_reply};
 
-static BUILT_IN_SETS: LazyLock<[(&str, RuleSet); RuleFile::BUILT_IN_SETS.len()]> = LazyLock::new(|| {
-    let parse = |name| RuleSet::parse(&RuleFile::resolve(name)?);
-    RuleFile::BUILT_IN_SETS.map(|name| (name, parse(name).expect("the built-in rules are valid")))
-});
+pub(crate) static BUILT_IN_SETS: LazyLock<[(&str, RuleSet); RuleFile::BUILT_IN_SETS.len()]> =
+    LazyLock::new(|| {
+        let parse = |name| RuleSet::parse(&RuleFile::resolve(name)?);
+        RuleFile::BUILT_IN_SETS.map(|name| (name, parse(name).expect("the built-in rules are valid")))
+    });
 
 impl Closure {
     /// The constructs that the closure has and `rules` ignore, the most frequent first.
@@ -49,6 +50,9 @@ impl Closure {
             ignored.push(IgnoredConstruct { construct: construct.name, triples, used_by });
         }
         ignored.extend(self.omitted(rules)?);
+        if !rules.checks_datatypes() {
+            ignored.extend(self.unchecked_values()?);
+        }
         ignored.sort_by_key(|construct| Reverse(construct.triples));
         Ok(ignored)
     }

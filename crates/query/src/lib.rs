@@ -24,6 +24,7 @@ mod shards;
 pub mod sparql;
 mod statistics;
 mod totals;
+mod unchecked;
 
 pub use cliques::CliqueCache;
 pub use closure::{Closure, View};

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{Atom, RuleSet, SAME_AS, Slot};
+use crate::{Atom, Rule, RuleSet, SAME_AS, Slot};
 
 const TYPE: &str = "<http://www.w3.org/1999/02/22-rdf-syntax-ns#type>";
 
@@ -89,13 +89,19 @@ impl RuleSet {
         omissions
     }
 
+    /// Whether these rules check the values of literals, as the set `datatypes` does.
+    pub fn checks_datatypes(&self) -> bool {
+        self.rules.iter().any(Rule::checks_datatypes)
+    }
+
     /// How much of `construct` these rules read by its name. A variable that merely could match it does not count.
     pub fn reading(&self, construct: &Construct) -> Reading {
         if self.equality && construct.predicate == SAME_AS {
             return Reading::All;
         }
         let mut objects = BTreeSet::new();
-        for rule in &self.rules {
+        // Checking its literals is only a small part of what a construct means.
+        for rule in self.rules.iter().filter(|rule| !rule.checks_datatypes()) {
             for [_, _, object] in
                 rule.body.iter().filter(|atom| constant(&atom[1]) == Some(&construct.predicate))
             {

@@ -13,6 +13,7 @@ const OWL_RL_LISTS: (&str, &str) = ("owl-rl-lists", include_str!("../sets/owl-rl
 const RESTRICTIONS: (&str, &str) = ("owl-rl-restrictions", include_str!("../sets/owl-rl-restrictions.n3"));
 const CONSISTENCY: (&str, &str) = ("consistency", include_str!("../sets/consistency.n3"));
 const CONSISTENCY_LISTS: (&str, &str) = ("consistency-lists", include_str!("../sets/consistency-lists.n3"));
+const DATATYPES: (&str, &str) = ("datatypes", include_str!("../sets/datatypes.n3"));
 const OWL_EL: (&str, &str) = ("owl-el", include_str!("../sets/owl-el.n3"));
 
 /// Rules in Notation3.
@@ -26,8 +27,16 @@ pub struct RuleFile {
 
 impl RuleFile {
     /// The names of the built-in sets.
-    pub const BUILT_IN_SETS: [&str; 7] =
-        ["rdfs", "equality", "owl-horst", "owl-rl", "owl-rl-restrictions", "consistency", "owl-el"];
+    pub const BUILT_IN_SETS: [&str; 8] = [
+        "rdfs",
+        "equality",
+        "owl-horst",
+        "owl-rl",
+        "owl-rl-restrictions",
+        "consistency",
+        "datatypes",
+        "owl-el",
+    ];
 
     /// The files that one `--rules` argument stands for: the name of a built-in set, or a path.
     pub fn resolve(argument: &str) -> Result<Vec<Self>, RuleError> {
@@ -48,6 +57,7 @@ impl RuleFile {
             "owl-rl" => &[RDFS, EQUALITY, OWL_HORST, OWL_RL, OWL_RL_LISTS, CONSISTENCY, CONSISTENCY_LISTS],
             "owl-rl-restrictions" => &[RESTRICTIONS],
             "consistency" => &[CONSISTENCY, CONSISTENCY_LISTS],
+            "datatypes" => &[DATATYPES],
             "owl-el" => &[OWL_EL],
             _ => return None,
         };
@@ -95,10 +105,12 @@ impl RuleFile {
         Self::built_in(CONSISTENCY_LISTS)
     }
 
-    /// The other built-in sets would misread the edges that `owl-el` shows. A user's rules may well want them.
+    /// The other built-in sets would misread the edges that `owl-el` shows. `datatypes` reads only literals.
     pub(crate) fn check_el_is_alone(files: &[Self]) -> Result<(), RuleError> {
         let is_el = |file: &Self| file.name == OWL_EL.0;
-        let is_other_set = |file: &Self| !is_el(file) && Self::built_in_set(&file.name).is_some();
+        let is_other_set = |file: &Self| {
+            !is_el(file) && file.name != DATATYPES.0 && Self::built_in_set(&file.name).is_some()
+        };
         if files.iter().any(is_el) && files.iter().any(is_other_set) {
             Err(RuleError::MixedWithEl)
         } else {

@@ -10,6 +10,7 @@
 
 mod constructs;
 mod cost;
+mod datatypes;
 mod error;
 mod file;
 mod helpers;

@@ -17,7 +17,7 @@ const XSD: &str = "^^<http://www.w3.org/2001/XMLSchema#";
 pub(crate) struct Literal<'a> {
     pub lexical_form: Cow<'a, str>,
     /// What follows the closing quote: nothing, `@language` or `^^<datatype>`.
-    suffix: &'a str,
+    pub suffix: &'a str,
 }
 
 #[derive(Clone, Copy)]
@@ -86,6 +86,11 @@ impl<'a> Literal<'a> {
         }
     }
 
+    /// The local name of its datatype, if that is written and is one of XML Schema.
+    pub fn xsd_datatype(&self) -> Option<&'a str> {
+        self.suffix.strip_prefix(XSD)?.strip_suffix('>')
+    }
+
     fn value(&self) -> Value {
         match self.suffix.as_bytes().first() {
             None => Value::String,
@@ -96,7 +101,7 @@ impl<'a> Literal<'a> {
 
     fn typed_value(&self) -> Option<Value> {
         let text = &self.lexical_form;
-        Some(match self.suffix.strip_prefix(XSD)?.strip_suffix('>')? {
+        Some(match self.xsd_datatype()? {
             "integer" | "long" | "int" | "short" | "byte" | "unsignedLong" | "unsignedInt"
             | "unsignedShort" | "unsignedByte" | "positiveInteger" | "negativeInteger"
             | "nonPositiveInteger" | "nonNegativeInteger" => {

@@ -1,6 +1,6 @@
 //! Safe positive Datalog over triples.
 
-use crate::ValueTest;
+use crate::{Operator, ValueTest};
 
 /// The predicate that equates terms.
 pub const SAME_AS: &str = "<http://www.w3.org/2002/07/owl#sameAs>";
@@ -61,6 +61,11 @@ impl Rule {
     pub(crate) fn equates(&self, a: usize, b: usize) -> bool {
         let same = |a, b| [[Slot::Variable(a), Slot::Constant(SAME_AS.to_owned()), Slot::Variable(b)]];
         self.head == same(a, b) || self.head == same(b, a)
+    }
+
+    pub(crate) fn checks_datatypes(&self) -> bool {
+        let checks = |test: &ValueTest| Operator::ON_DATATYPES.contains(&test.operator);
+        self.tests.iter().any(|test| matches!(test, Test::Values(test) if checks(test)))
     }
 
     /// Whether it could conclude something of one term and not of an equal one.

@@ -319,7 +319,10 @@ fn kind_test([_, predicate, object]: &[N3Term; 3]) -> Option<KindTest> {
 }
 
 fn operator(predicate: &N3Term) -> Option<Operator> {
-    Operator::ALL.into_iter().find(|operator| is(predicate, operator.iri()))
+    Operator::STANDARD
+        .into_iter()
+        .chain(Operator::ON_DATATYPES)
+        .find(|operator| is(predicate, operator.iri()))
 }
 
 fn push_new<T: PartialEq>(list: &mut Vec<T>, item: Result<T, Refusal>, line: u64) -> Located<()> {

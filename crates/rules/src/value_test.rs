@@ -9,6 +9,7 @@ use std::hash::{Hash, Hasher};
 
 use regex::{Regex, RegexBuilder};
 
+use crate::datatypes::Value;
 use crate::literal::Literal;
 use crate::{Refusal, Slot};
 
@@ -17,7 +18,7 @@ const COMPILED_BYTES_MAX: usize = 1_000_000;
 /// How many patterns from the data a thread keeps compiled.
 const CACHED_PATTERNS_MAX: usize = 64;
 
-/// A Notation3 built-in that tests two literals.
+/// A built-in that tests two literals.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 #[allow(missing_docs, reason = "each is named after its built-in")]
 pub enum Operator {
@@ -31,11 +32,17 @@ pub enum Operator {
     StartsWith,
     EndsWith,
     Matches,
+    DifferentValue,
+    InDatatype,
+    NotInDatatype,
 }
 
 impl Operator {
-    /// Every operator.
-    pub const ALL: [Self; 10] = [
+    /// tessera's own, which go by the value spaces of OWL 2.
+    pub const ON_DATATYPES: [Self; 3] = [Self::DifferentValue, Self::InDatatype, Self::NotInDatatype];
+
+    /// Those of Notation3, which do as SPARQL's operators and functions do.
+    pub const STANDARD: [Self; 10] = [
         Self::GreaterThan,
         Self::LessThan,
         Self::NotGreaterThan,
@@ -61,6 +68,9 @@ impl Operator {
             Self::StartsWith => "http://www.w3.org/2000/10/swap/string#startsWith",
             Self::EndsWith => "http://www.w3.org/2000/10/swap/string#endsWith",
             Self::Matches => "http://www.w3.org/2000/10/swap/string#matches",
+            Self::DifferentValue => "urn:tessera:differentValue",
+            Self::InDatatype => "urn:tessera:inDatatype",
+            Self::NotInDatatype => "urn:tessera:notInDatatype",
         }
     }
 }
@@ -108,6 +118,11 @@ impl ValueTest {
                 Some(pattern) => pattern.is_match(text),
                 None => matches_pattern_from_data(text, part),
             },
+            Operator::DifferentValue => {
+                Value::of(&left).zip(Value::of(&right)).is_some_and(|(one, other)| one.differs_from(&other))
+            }
+            Operator::InDatatype => Value::of(&left).is_some_and(|value| value.is_in(part)),
+            Operator::NotInDatatype => Value::of(&left).is_some_and(|value| !value.is_in(part)),
         }
     }
 

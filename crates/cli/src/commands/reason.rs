@@ -46,7 +46,7 @@ pub struct Args {
     /// Write the statistics of the run as JSON
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
-    /// Exit with 1 if the closure has a contradiction. Adds the rule set `consistency`, except to `owl-el`, which finds its own
+    /// Exit with 1 if the closure has a contradiction. Adds the rule sets `datatypes` and, except to `owl-el`, `consistency`
     #[arg(long)]
     fail_on_contradiction: bool,
     /// Show how each rule is joined whenever that is decided, and at the end what each has cost
@@ -58,8 +58,12 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     host::fit_allocator(args.memory)?;
     // Each part of a segment that does not fit the memory is an open file.
     rlimit::increase_nofile_limit(u64::MAX)?;
-    if args.fail_on_contradiction && !args.inputs.rules.iter().any(|set| set == "owl-el") {
-        args.inputs.rules.push("consistency".to_owned());
+    if args.fail_on_contradiction {
+        let sets = &mut args.inputs.rules;
+        sets.push("datatypes".to_owned());
+        if !sets.iter().any(|set| set == "owl-el") {
+            sets.push("consistency".to_owned());
+        }
     }
     let inputs = &args.inputs;
     let cores = host::cores();

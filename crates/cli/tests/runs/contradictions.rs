@@ -18,6 +18,13 @@ fn both(name: &str) -> String {
         .concat()
 }
 
+fn born(name: &str, year: u32) -> String {
+    format!(
+        "<urn:born> <{RDF}type> <{OWL}FunctionalProperty> .\n\
+         <urn:{name}> <urn:born> \"{year}\"^^<http://www.w3.org/2001/XMLSchema#gYear> .\n"
+    )
+}
+
 fn schema() -> String {
     let mut lines =
         format!("<urn:Animal> <{OWL}disjointWith> <urn:Plant> .\n<urn:Animal> <{OWL}intersectionOf> _:0 .\n");
@@ -80,6 +87,25 @@ fn a_cluster_counts_contradictions_and_names_the_new_ones() {
 }
 
 #[test]
+fn a_cluster_finds_two_years_of_birth_of_a_merged_donor() {
+    let site = Site::start(3);
+    site.save("one", born("a", 1970).as_bytes());
+    site.save("other", (born("b", 1971) + &format!("<urn:a> <{OWL}sameAs> <urn:b> .\n")).as_bytes());
+    let changes = site.run_for_changes().1;
+    assert!(changes.contradictions.is_empty() && changes.ignored_constructs[0].used_by == ["datatypes"]);
+
+    site.tessera(&["admin", "rules", "owl-horst", "datatypes"]);
+    let changes = site.run_for_changes().1;
+    assert!(changes.contradictions[0].rule == "dt-diff" && changes.ignored_constructs.is_empty());
+    let proof = site.tessera(&["explain", "<urn:a>", "<urn:tessera:violates>", "<urn:tessera:dt-diff>"]);
+    assert!(["1970", "1971", "sameAs"].iter().all(|premise| proof.contains(premise)), "{proof}");
+    site.tessera(&["verify"]);
+
+    site.tessera(&["withdraw", "other"]);
+    assert!(site.run_for_changes().1.contradictions.is_empty());
+}
+
+#[test]
 fn reason_fails_on_a_contradiction_if_asked_to() {
     let folder = tempfile::tempdir().unwrap();
     std::fs::write(folder.path().join("sound.nt"), schema()).unwrap();
@@ -90,8 +116,12 @@ fn reason_fails_on_a_contradiction_if_asked_to() {
     .unwrap();
     let ents_are = |class| format!("<urn:ent> <{RDFS}subClassOf> <urn:{class}> .\n");
     std::fs::write(folder.path().join("classes.nt"), ["Plant", "Animal"].map(ents_are).concat()).unwrap();
+    std::fs::write(folder.path().join("years.nt"), born("ent", 1970) + &born("ent", 1971)).unwrap();
     // (arguments, exit status, whom it names)
-    let cases: [(_, _, &[_]); 9] = [
+    let cases: [(_, _, &[_]); 12] = [
+        ("years.nt --fail-on-contradiction", 1, &["<urn:ent>"]),
+        ("years.nt --rules owl-el --fail-on-contradiction", 1, &["<urn:ent>"]),
+        ("years.nt --rules owl-rl", 0, &[]),
         ("sound.nt --rules owl-el --fail-on-contradiction", 0, &[]),
         ("sound.nt classes.nt --rules owl-el --fail-on-contradiction", 1, &["<urn:ent>"]),
         ("sound.nt classes.nt --rules owl-el", 0, &["<urn:ent>"]),

@@ -12,7 +12,7 @@ use crate::Site;
 const SAME_AS: &str = "<http://www.w3.org/2002/07/owl#sameAs>";
 
 impl Site {
-    fn run_for_changes(&self) -> (Run, Changes) {
+    pub(crate) fn run_for_changes(&self) -> (Run, Changes) {
         let run = self.run(false).run.to_string();
         let report: Run = serde_json::from_str(&self.tessera(&["report", &run, "--json"])).unwrap();
         (report.clone(), report.changes.unwrap())

@@ -51,3 +51,26 @@ fn each_is_counted_and_has_the_sets_that_would_use_it() {
         }
     }
 }
+
+#[test]
+fn values_that_nothing_checks_are_listed() {
+    let graph = chunk(
+        "PREFIX rdfs: <http://www.w3.org/2000/01/rdf-schema#> \
+         :born a owl:FunctionalProperty ; rdfs:range xsd:gYear . :mother a owl:FunctionalProperty ; rdfs:range :Woman . \
+         :unused a owl:FunctionalProperty ; rdfs:range xsd:int . [] owl:onProperty :age ; owl:maxCardinality 1 . \
+         :x :born 1970 ; :mother :y ; :age 5 .",
+    );
+    let closure = Metered::build(&[graph], 3, usize::MAX).reader();
+    let listed = |sets: &[&str]| {
+        let rules = RuleSet::parse(&RuleFile::resolve_all(sets).unwrap()).unwrap();
+        let ignored = closure.ignored_constructs(&rules).unwrap().into_iter();
+        Vec::from_iter(ignored.map(|it| format!("{} {}: {}", it.triples, it.construct, it.used_by.join(" "))))
+    };
+    let expected = [
+        "2 a data property with at most one value: datatypes",
+        "1 a data property with a datatype as its range: datatypes",
+    ];
+    assert_eq!(listed(&["owl-rl"]), expected);
+    assert!(listed(&["owl-rl", "datatypes"]).is_empty());
+    assert_eq!(listed(&["owl-horst", "datatypes"]), ["1 owl:maxCardinality: owl-rl"]);
+}

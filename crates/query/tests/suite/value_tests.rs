@@ -29,6 +29,7 @@ fn filter(operator: Operator) -> &'static str {
         Operator::StartsWith => "STRSTARTS(STR(?a), STR(?b))",
         Operator::EndsWith => "STRENDS(STR(?a), STR(?b))",
         Operator::Matches => "REGEX(STR(?a), STR(?b))",
+        other => unreachable!("SPARQL has no {other:?}"),
     }
 }
 
@@ -38,7 +39,7 @@ fn each_operator_agrees_with_its_filter() {
     let terms = Vec::from_iter(graph.iter().map(|triple| str::from_utf8(triple[2]).unwrap()));
     let numbered = terms.iter().enumerate().map(|(number, term)| format!(":t{number} :is {term} .\n"));
     let closure = Metered::build(&[chunk(&String::from_iter(numbered))], 1, usize::MAX).reader();
-    for operator in Operator::ALL {
+    for operator in Operator::STANDARD {
         let condition = filter(operator);
         let query = format!(
             "SELECT ?x ?y {{ ?x :is ?a . ?y :is ?b FILTER(isLiteral(?a) && isLiteral(?b) && {condition}) }}"
