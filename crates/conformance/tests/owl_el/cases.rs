@@ -59,6 +59,22 @@ pub const ENTAILED: &[(&str, &str)] = &[
     // A class is no individual, though owl:Class be used as a class.
     (":note rdfs:domain owl:Class . :A a owl:Class ; rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom :A ] . \
         :p rdfs:domain [ owl:complementOf owl:Class ]", "A p A"),
+    // A union or a complement is the same wherever it is written, in any order. Nothing else follows from it.
+    (":A owl:equivalentClass [ owl:onProperty :p ; owl:someValuesFrom [ owl:unionOf (:B :C :E) ] ] . \
+        :D rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom [ owl:unionOf (:C :E :B) ] ] . \
+        :F rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom [ owl:unionOf (:D :B :C :E) ] ]", "D subClassOf A"),
+    (":A owl:equivalentClass [ owl:intersectionOf (:B [ owl:complementOf :C ]) ] . :D rdfs:subClassOf :B, [ owl:complementOf :C ] . \
+        :E rdfs:subClassOf :B, [ owl:complementOf :F ]", "A subClassOf B, D subClassOf A, D subClassOf B, E subClassOf B"),
+    ("[ owl:complementOf [ owl:onProperty :p ; owl:someValuesFrom [ owl:intersectionOf (:B :C) ] ] ] rdfs:subClassOf :A . \
+        :D rdfs:subClassOf [ owl:complementOf [ owl:onProperty :p ; owl:someValuesFrom [ owl:intersectionOf (:C :B) ] ] ] . \
+        :E rdfs:subClassOf [ owl:complementOf [ owl:onProperty :q ; owl:someValuesFrom [ owl:intersectionOf (:C :B) ] ] ] . \
+        :F rdfs:subClassOf [ owl:complementOf [ owl:onProperty :p ; owl:someValuesFrom [ owl:intersectionOf (:C :B :F) ] ] ]",
+        "D subClassOf A"),
+    ("[ owl:unionOf ([ owl:onProperty :p ; owl:hasValue :x ] [ owl:onProperty :q ; owl:hasSelf true ]) ] rdfs:subClassOf :A . \
+        :B rdfs:subClassOf [ owl:unionOf ([ owl:onProperty :p ; owl:hasValue :x ] [ owl:onProperty :q ; owl:hasSelf true ]) ] . \
+        :C rdfs:subClassOf [ owl:unionOf ([ owl:onProperty :p ; owl:hasValue :y ] [ owl:onProperty :q ; owl:hasSelf true ]) ] . \
+        :D rdfs:subClassOf [ owl:unionOf ([ owl:onProperty :p ; owl:hasValue :x ] [ owl:onProperty :p ; owl:hasSelf true ]) ]",
+        "B subClassOf A"),
     // The part of an axiom that is beyond OWL 2 EL is left out, and the rest is used.
     (":A owl:equivalentClass [ owl:intersectionOf (:B [ owl:onProperty :p ; owl:allValuesFrom :C ]) ]", "A subClassOf B"),
 ];
