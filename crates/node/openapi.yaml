@@ -732,11 +732,10 @@ components:
           type: array
           items:
             type: object
-            required: [rule, derived, new, work, seconds]
+            required: [rule, derived, work, seconds]
             properties:
               rule: { type: string }
               derived: { type: integer, description: "Conclusions, known ones included; for the rule `equality`, triples rewritten." }
-              new: { type: integer, description: "Those that were new, each credited to one rule. Exact in small rounds, estimated from a sample in large ones." }
               work: { type: integer, description: "Entries read, look-ups made and partial matches taken up." }
               seconds: { type: number, description: "Time spent joining it, summed over the workers." }
         changes: { $ref: "#/components/schemas/Changes" }

@@ -112,15 +112,13 @@ impl Load {
     }
 }
 
-/// How often a rule fired, what that added, and what it cost.
+/// How often a rule fired, and what it cost.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Derivations {
     /// The rule's name.
     pub rule: String,
     /// The triples that it derived, duplicates and known ones included.
     pub derived: u64,
-    /// The new triples credited to it: exact in small rounds, and estimated from a sample in large ones.
-    pub new: u64,
     /// The entries read, look-ups made and partial matches taken up for it. This does not depend on the machine.
     pub work: u64,
     /// The time spent joining it, summed over the workers.
@@ -128,11 +126,10 @@ pub struct Derivations {
 }
 
 impl Derivations {
-    /// Lists the `rules`, those that added most first.
+    /// Lists the `rules`, those that derived most first.
     pub fn ranked(rules: impl Iterator<Item = Self>) -> Vec<Self> {
-        // An estimate can exceed what is possible.
-        let mut ranked: Vec<_> = rules.map(|rule| Self { new: rule.new.min(rule.derived), ..rule }).collect();
-        ranked.sort_by_key(|rule| Reverse((rule.new, rule.derived)));
+        let mut ranked = Vec::from_iter(rules);
+        ranked.sort_by_key(|rule| Reverse(rule.derived));
         ranked
     }
 }

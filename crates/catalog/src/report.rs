@@ -81,8 +81,6 @@ pub struct Round {
 pub struct RuleCounts {
     /// Triples derived, duplicates included.
     pub derived: u64,
-    /// Those that were new.
-    pub new: u64,
     /// Entries read, look-ups made and partial matches taken up.
     pub work: u64,
     /// Time spent joining.
@@ -125,7 +123,6 @@ impl Report {
         for (rule, more) in &checkpoint.by_rule {
             let sums = self.by_rule.entry(rule.clone()).or_default();
             sums.derived += more.derived;
-            sums.new += more.new;
             sums.work += more.work;
             sums.micros += more.micros;
         }

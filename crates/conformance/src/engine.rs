@@ -87,7 +87,6 @@ impl Setting {
             rounds_before_doubling: rng.u64(..4),
             round_cost_triples: [0, usual.round_cost_triples][rng.usize(..2)],
             hub_subject_entries_min: [1, 1, 2, 3, 8, usual.hub_subject_entries_min][rng.usize(..6)],
-            common_members_max: [1, 4, usual.common_members_max][rng.usize(..3)],
             ..usual
         };
         let placement = rng.u64(..);

@@ -154,8 +154,6 @@ pub struct Tuning {
     pub merge_fan_in: usize,
     /// How many objects a subject must get at once, at the least, for them to travel as a set.
     pub set_members_min: usize,
-    /// How many members the sets that all workers know may have together.
-    pub common_members_max: usize,
     /// How many joins new input gets before transitive rules may double their paths.
     pub rounds_before_doubling: u64,
     /// How many triples a worker could derive in the time that an empty round takes. Doubling may waste as many.
@@ -198,7 +196,6 @@ impl Default for Tuning {
             describe_plans: false,
             round_cost_triples: 32_000,
             set_members_min: 4,
-            common_members_max: 1 << 18,
         }
     }
 }

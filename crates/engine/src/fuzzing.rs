@@ -2,7 +2,7 @@
 
 use crate::{
     broadcast::UPDATES,
-    candidates::{ANNOUNCED_SETS, CANDIDATES, PRODUCTS},
+    candidates::{CANDIDATES, PRODUCTS},
     cardinalities::COUNTS,
     exchange::{Channel, Mail, Payload},
     join::ROWS,
@@ -20,13 +20,12 @@ impl Envelopes {
             T::decode(bytes);
         }
         for (channel, bytes) in self.0.into_encoded() {
-            match channel % 7 {
+            match channel % 6 {
                 0 => decode(CANDIDATES, &bytes),
                 1 => decode(PRODUCTS, &bytes),
-                2 => decode(ANNOUNCED_SETS, &bytes),
-                3 => decode(ROWS, &bytes),
-                4 => decode(UPDATES, &bytes),
-                5 => decode(COUNTS, &bytes),
+                2 => decode(ROWS, &bytes),
+                3 => decode(UPDATES, &bytes),
+                4 => decode(COUNTS, &bytes),
                 _ => decode(TERMS, &bytes),
             }
         }

@@ -13,10 +13,10 @@ use tessera_store::{Entry, Flags, Id, Segment, SortedRun};
 
 use crate::{
     broadcast::{Broadcast, UPDATES, Update},
-    candidates::{ANNOUNCED_SETS, CANDIDATES, Candidates, CommonSets, Waiting},
+    candidates::{CANDIDATES, Candidates, Waiting},
     cardinalities::Cardinalities,
     components::{FoundLinks, Links},
-    exchange::{Address, Channel, Exchange, Inbox, Outbox, Payload, Votes},
+    exchange::{Address, Channel, Exchange, Inbox, Outbox, Votes},
     hubs::{self, HUBS, Hub},
     statistics::Statistics,
     store::{OwnedPartition, Store},
@@ -31,7 +31,6 @@ const BY_SUBJECT: Channel<Vec<Entry>> = Channel::new("entries by subject");
 pub(crate) struct Replicated {
     pub cardinalities: Cardinalities,
     pub broadcast: Broadcast,
-    pub common_sets: CommonSets,
 }
 
 pub(crate) struct Inserted {
@@ -54,7 +53,6 @@ pub(crate) fn insert(
     exchange: &mut Exchange,
     statistics: &mut Statistics,
 ) -> Inserted {
-    candidates.report(statistics);
     // What was withheld is released in the second pass, when the first has declared its hub subjects.
     let mut released = Waiting::default();
     let mut inserted = Inserted { changed: false, links: Links::default() };
@@ -110,7 +108,7 @@ impl Pass<'_, '_, '_> {
     /// Sends the candidates that this worker withheld.
     fn release(&mut self, mut withheld: Waiting) {
         while !withheld.is_empty() {
-            let portion = withheld.take_portion(0, &self.replicated.common_sets, self.exchange);
+            let portion = withheld.take_portion(self.exchange);
             self.statistics.work += portion.entries.len() as u64;
             self.votes.pending += 1;
             for candidate in portion.entries {
@@ -125,13 +123,8 @@ impl Pass<'_, '_, '_> {
             return SortedRun::default();
         }
         let index = self.store.partitions[place].stored.index;
-        let portion = waiting.take_portion(index, &self.replicated.common_sets, self.exchange);
+        let portion = waiting.take_portion(self.exchange);
         self.statistics.work += portion.work;
-        if !portion.announcements.is_empty() {
-            let members = portion.announcements.bytes() / size_of::<Id>();
-            self.statistics.shipped += (members * self.store.execution.owning_workers()) as u64;
-            self.exchange.send(ANNOUNCED_SETS, Address::Everyone, portion.announcements);
-        }
 
         let mut entries = portion.entries;
         hubs::declare_subjects(&entries, self.store, &mut self.hubs);
@@ -187,7 +180,6 @@ impl Pass<'_, '_, '_> {
         hubs::receive(&mut inbox, self.store);
         self.replicated.cardinalities.receive(&mut inbox);
         self.statistics.work += self.replicated.broadcast.receive(&mut inbox) as u64;
-        self.replicated.common_sets.receive(&mut inbox);
         links.receive(&mut inbox, votes);
         (inbox, votes)
     }

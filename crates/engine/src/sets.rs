@@ -20,6 +20,11 @@ impl Set {
     pub fn new(members: &[Id]) -> Self {
         Self { hash: hash(members), members: members.into() }
     }
+
+    /// How much memory it takes.
+    pub fn bytes(&self) -> usize {
+        size_of::<Self>() + size_of_val(&*self.members)
+    }
 }
 
 impl From<Vec<u64>> for Set {

@@ -20,8 +20,6 @@ pub struct Statistics {
     pub retired: u64,
     /// The rules that did anything, by their position in the execution's rule set.
     pub rules: BTreeMap<usize, RuleStatistics>,
-    /// The part of `new` that was `rewritten`.
-    pub new_by_merges: u64,
     /// Terms that stopped being the representative of their clique.
     pub merged: u64,
     /// Triples that were put in other terms because of that. They are not part of `derived`.
@@ -48,8 +46,6 @@ pub struct Statistics {
 pub struct RuleStatistics {
     /// Triples that it produced, duplicates included.
     pub derived: u64,
-    /// Triples that it added: exact in a small round, and else estimated from a sample.
-    pub new: u64,
     /// Entries read, look-ups made and partial matches taken up.
     pub work: u64,
     /// Time spent joining, summed over the workers.
@@ -60,7 +56,6 @@ impl RuleStatistics {
     /// Takes in another worker's account, or another round's.
     pub fn add(&mut self, other: &Self) {
         self.derived += other.derived;
-        self.new += other.new;
         self.work += other.work;
         self.seconds += other.seconds;
     }
@@ -104,17 +99,15 @@ impl Statistics {
         &self,
         name: impl Fn(usize) -> &'a str,
     ) -> impl Iterator<Item = (&'a str, RuleStatistics)> {
-        let equality =
-            RuleStatistics { derived: self.rewritten, new: self.new_by_merges, ..Default::default() };
+        let equality = RuleStatistics { derived: self.rewritten, ..Default::default() };
         let named = self.rules.iter().map(move |(&rule, &statistics)| (name(rule), statistics));
-        named.chain((equality.derived + equality.new > 0).then_some(("equality", equality)))
+        named.chain((equality.derived > 0).then_some(("equality", equality)))
     }
 
     /// Takes in another worker's account of the same round: counts add up, and the longer time stands.
     pub fn add(&mut self, other: &Self) {
         self.derived += other.derived;
         other.rules.iter().for_each(|(&rule, more)| self.rules.entry(rule).or_default().add(more));
-        self.new_by_merges += other.new_by_merges;
         self.shipped += other.shipped;
         self.rows_shipped += other.rows_shipped;
         self.new += other.new;

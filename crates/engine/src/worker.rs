@@ -11,7 +11,7 @@ use tessera_store::{Id, Span};
 
 use crate::{
     broadcast::{Broadcast, Purpose},
-    candidates::{Candidates, CommonSets, Derivations, SentFilter},
+    candidates::{Candidates, Derivations, SentFilter},
     cardinalities::{Cardinalities, Count},
     degrees::Degrees,
     deletion::{self, Deletion, Joiner},
@@ -80,11 +80,7 @@ impl<'a> Worker<'a> {
         let is_new = store.generation == 0;
         let cardinalities =
             if is_new { Cardinalities::default() } else { Cardinalities::of(&store, .., &mut exchange) };
-        let replicated = Replicated {
-            cardinalities,
-            broadcast: Broadcast::new(execution),
-            common_sets: CommonSets::new(execution),
-        };
+        let replicated = Replicated { cardinalities, broadcast: Broadcast::new(execution) };
         let (degrees, doubling, run_ahead, sent, statistics) = Default::default();
         let planner = Planner::new(execution, &program);
         let mut worker = Self {
@@ -216,9 +212,9 @@ impl<'a> Worker<'a> {
     }
 
     fn retire(&mut self, suspects: Candidates) {
-        let Self { deletion, program, store, replicated, exchange, statistics, .. } = self;
+        let Self { deletion, program, store, exchange, statistics, .. } = self;
         let deletion = deletion.as_mut().expect("a deletion is going on");
-        deletion.retire(suspects, program, (store, &mut replicated.common_sets), exchange, statistics);
+        deletion.retire(suspects, program, store, exchange, statistics);
     }
 
     /// The plans for the round, with the broadcast tables that they want, and whether to run ahead of them.
@@ -248,10 +244,8 @@ impl<'a> Worker<'a> {
     }
 
     fn join(&mut self, plans: &[Rc<Plan>], runs_ahead: bool) -> Candidates {
-        self.replicated.common_sets.make_room();
         let Self { store, replicated, exchange, shared, .. } = self;
-        let mut derivations =
-            Derivations::new(store, &replicated.common_sets, &mut self.sent, self.host, exchange);
+        let mut derivations = Derivations::new(store, &mut self.sent, self.host, exchange);
         if runs_ahead {
             let plans_for =
                 |predicate| self.planner.plans_ahead(predicate, &replicated.cardinalities, &self.degrees);
@@ -294,7 +288,6 @@ impl<'a> Worker<'a> {
     /// Merges the terms that the delta makes equal, and then closes the symmetric and transitive predicates.
     /// Returns whether the closing added anything.
     fn equate(&mut self, Inserted { mut links, .. }: Inserted) -> bool {
-        let new_before_merges = self.statistics.new;
         while !links.is_empty() {
             let Self { program, store, replicated, exchange, statistics, .. } = self;
             let some_were_dropped = links.some_were_dropped;
@@ -310,7 +303,6 @@ impl<'a> Worker<'a> {
                 links = equality::links_in_delta(same_as, &self.store, &mut self.exchange);
             }
         }
-        self.statistics.new_by_merges = self.statistics.new - new_before_merges;
         self.update_program();
 
         let mut equivalences = self.program.equivalences();
@@ -327,9 +319,8 @@ impl<'a> Worker<'a> {
                 partition.texts(&[predicate], |_, text| self.host.named(predicate, text));
             }
         }
-        let Self { store, replicated, exchange, statistics, .. } = self;
-        let mut derivations =
-            Derivations::new(store, &replicated.common_sets, &mut self.sent, self.host, exchange);
+        let Self { store, exchange, statistics, .. } = self;
+        let mut derivations = Derivations::new(store, &mut self.sent, self.host, exchange);
         let pairs =
             equivalence::close(&equivalences, store, &mut derivations, exchange, &mut statistics.work);
         derivations.report(statistics);

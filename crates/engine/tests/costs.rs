@@ -122,29 +122,6 @@ fn a_hierarchy_is_not_applied_to_its_own_output() {
 }
 
 #[test]
-fn new_triples_are_credited_to_their_rules() {
-    let rules = owl_horst();
-    // Each member gets one triple by the inverse, five classes at once, and the domain twice. Half know the domain.
-    let member = |n| format!(":hub :has :m{n} . :m{n} a :A ; :p 1, 2 . :m{} a :D .\n", n / 2 * 2);
-    let schema = ":has owl:inverseOf :in . :p rdfs:domain :D . :A rdfs:subClassOf :B, :C, :E, :F, :G .";
-    for (members, percent_off_max) in [(20, 0), (MEMBERS, 10)] {
-        let chunk = turtle((0..members).map(member).chain([schema.to_owned()]));
-        let (_, rounds) = extend(StoredClosure::empty(16), &chunk, Tuning::default());
-        let mut run = Statistics::default();
-        rounds.iter().for_each(|round| run.add(round));
-        let by_rule = Vec::from_iter(run.by_rule(|rule| &rules.rules[rule].name));
-        let mut new: Vec<u64> = by_rule.iter().map(|rule| rule.1.new).filter(|&new| new > 0).collect();
-        new.sort_unstable();
-        let expected = [members / 2, members, 5 * members];
-        let are_close = new
-            .iter()
-            .zip(expected)
-            .all(|(new, expected)| 100 * new.abs_diff(expected) <= percent_off_max * expected);
-        assert!(new.len() == expected.len() && are_close, "{members} members: {by_rule:?}");
-    }
-}
-
-#[test]
 fn a_giant_class_is_spread_over_all_partitions() {
     let schema = ":Gene rdfs:subClassOf :Locus .".to_owned();
     let chunk = turtle((0..MEMBERS).map(|gene| format!(":g{gene} a :Gene .\n")).chain([schema]));
@@ -270,26 +247,22 @@ fn doubling_that_gives_mostly_duplicates_costs_little_more_than_the_linear_join(
 
 #[test]
 fn values_that_travel_along_the_same_edges_are_shipped_as_one_record() {
-    // In the thin layers a worker has less than one record for each partition, as in a night on many machines.
-    for (case, width, layers, partitions, counted_from) in
-        [("wide", 600, 3, 16, 1), ("thin", 100, 20, 64, 10)]
-    {
-        let markers = (0..16).map(|marker| {
-            let start: String = (0..width).map(|step| format!(":s0_{step} a :M{marker} .\n")).collect();
-            let restrictions = format!("owl:allValuesFrom :M{marker} ; owl:someValuesFrom :M{marker}");
-            format!(":M{marker} owl:onProperty :to ; {restrictions} .\n{start}")
-        });
-        let edges = |n| {
-            let (layer, step, next) = (n / width, n % width, n / width + 1);
-            format!(":s{layer}_{step} :to :s{next}_{step}, :s{next}_{} .\n", (step + 1) % width)
-        };
-        let chunk = turtle(markers.chain((0..layers * width).map(edges)));
-        let (closure, rounds) = extend(StoredClosure::empty(partitions), &chunk, Tuning::default());
-        assert_exact(&closure, &[chunk], case);
-        let rounds = &rounds[counted_from..];
-        let [derived, shipped] = [sum(rounds, |round| round.derived), sum(rounds, |round| round.shipped)];
-        assert!(derived >= 6 * 16 * 2 * width && shipped < derived / 10, "{case}: {shipped} for {derived}");
-    }
+    let (width, layers) = (600, 3);
+    let markers = (0..16).map(|marker| {
+        let start: String = (0..width).map(|step| format!(":s0_{step} a :M{marker} .\n")).collect();
+        let restrictions = format!("owl:allValuesFrom :M{marker} ; owl:someValuesFrom :M{marker}");
+        format!(":M{marker} owl:onProperty :to ; {restrictions} .\n{start}")
+    });
+    let edges = |n| {
+        let (layer, step, next) = (n / width, n % width, n / width + 1);
+        format!(":s{layer}_{step} :to :s{next}_{step}, :s{next}_{} .\n", (step + 1) % width)
+    };
+    let chunk = turtle(markers.chain((0..layers * width).map(edges)));
+    let (closure, rounds) = extend(StoredClosure::empty(16), &chunk, Tuning::default());
+    assert_exact(&closure, &[chunk], "layers");
+    let rounds = &rounds[1..];
+    let [derived, shipped] = [sum(rounds, |round| round.derived), sum(rounds, |round| round.shipped)];
+    assert!(derived >= 6 * 16 * 2 * width && shipped < derived / 10, "{shipped} for {derived}");
 }
 
 #[test]

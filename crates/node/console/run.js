@@ -12,7 +12,7 @@ const TONES = { running: "busy", published: "good", failed: "bad", cancelled: "b
 export async function runPage(status, number) {
   if (!status.last_run) return [card("No run yet", note("Save some data with tessera ingest, then start tessera run."))];
   const run = await get(`runs/${Number(number || status.last_run)}`);
-  const rules = run.derived_by_rule.slice(0, ROWS_MAX).map(({ rule, derived, new: added, seconds }) => [rule, count(added), count(derived), seconds.toFixed(2)]);
+  const rules = run.derived_by_rule.slice(0, ROWS_MAX).map(({ rule, derived, seconds }) => [rule, count(derived), seconds.toFixed(2)]);
   const waiting = note("No round has finished yet.");
   return [
     heading(run, status.last_run),
@@ -25,7 +25,7 @@ export async function runPage(status, number) {
     ),
     columns(
       predicates(run),
-      card("Added by rule", table(["rule", "#added, estimated", "#derived", "#seconds"], rules)),
+      card("Derived by rule", table(["rule", "#derived", "#seconds"], rules)),
     ),
     columns(cliques(run.changes), card("Attempts", attempts(run))),
     ...ignored(run.changes),

@@ -181,10 +181,8 @@ fn close(args: &Args, rules: &RuleSet, workers: usize) -> anyhow::Result<(Stored
     Ok((closure, report))
 }
 
-fn derivations(
-    (rule, RuleStatistics { derived, new, work, seconds }): (&str, RuleStatistics),
-) -> Derivations {
-    Derivations { rule: rule.to_owned(), derived, new, work, seconds }
+fn derivations((rule, RuleStatistics { derived, work, seconds }): (&str, RuleStatistics)) -> Derivations {
+    Derivations { rule: rule.to_owned(), derived, work, seconds }
 }
 
 fn record(report: &mut Run, round: u64, statistics: &Statistics) -> Round {

@@ -68,16 +68,16 @@ pub fn show(client: &Client, report: &Run, json: bool) -> anyhow::Result<()> {
     }
 }
 
-/// The rules that added most, and any others that are among the slowest.
+/// The rules that derived most, and any others that are among the slowest.
 pub fn rule_table(rules: &[Derivations]) -> String {
     let mut seconds = Vec::from_iter(rules.iter().map(|rule| rule.seconds));
     seconds.sort_by(|a, b| b.total_cmp(a));
     let is_slow = |rule: &Derivations| seconds.get(ROWS_MAX).is_some_and(|&usual| rule.seconds > usual);
     let shown = rules.iter().enumerate().filter(|(rank, rule)| *rank < ROWS_MAX || is_slow(rule));
     let row = |(_, it): (_, &Derivations)| {
-        vec![it.rule.clone(), count(it.new), count(it.derived), count(it.work), format!("{:.2}", it.seconds)]
+        vec![it.rule.clone(), count(it.derived), count(it.work), format!("{:.2}", it.seconds)]
     };
-    table(&["rule", "added, estimated", "derived, duplicates included", "work", "seconds"], shown.map(row))
+    table(&["rule", "derived, duplicates included", "work", "seconds"], shown.map(row))
 }
 
 fn show_changes(changes: &Changes) -> anyhow::Result<()> {

@@ -147,7 +147,7 @@ fn other_rules_take_effect_with_the_next_version_which_records_them() {
     let (report, changes) = site.run_for_changes();
     assert_eq!((site.holds(by_mine), site.holds(by_equality)), (true, false));
     assert!(changes.predicates.iter().any(|it| it.predicate == "<urn:mayTreat>" && it.added == 1));
-    assert!(matches!(&report.derived_by_rule[..], [only] if only.rule.contains("mine") && only.new == 1));
+    assert!(matches!(&report.derived_by_rule[..], [only] if only.rule.contains("mine") && only.derived == 1));
 
     let [before, after] = [1, 2].map(|version| site.record(version)["rules"].to_string());
     assert!(before.contains("owl-horst") && !before.contains("mine.n3"), "{before}");
@@ -193,12 +193,10 @@ fn no_report_has_more_new_triples_than_were_derived() {
     let alone = site.directory().join("report.json");
     site.tessera(&["reason", drugs, "--report", alone.to_str().unwrap()]);
     let mut reports = vec![site.run(false), serde_json::from_slice(&fs::read(alone).unwrap()).unwrap()];
-    // Here what the rules add is estimated.
     site.save_night(0);
     reports.push(site.run(false));
     for report in reports {
         assert!(report.rounds.iter().all(|it| it.new <= it.derived), "{:?}", report.rounds);
-        assert!(report.derived_by_rule.iter().all(|it| it.new <= it.derived), "{:?}", report.derived_by_rule);
     }
 }
 

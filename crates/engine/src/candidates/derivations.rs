@@ -2,7 +2,7 @@
 
 use tessera_store::{Entry, Id};
 
-use super::{common::CommonSets, outbox::CandidateOutbox, products::ProductOutbox, sample::Sample};
+use super::{outbox::CandidateOutbox, products::ProductOutbox};
 use crate::{exchange::Exchange, execution::Host, statistics::Statistics, store::Store};
 
 /// Small enough to stay in a core's own cache.
@@ -41,30 +41,22 @@ pub(crate) struct Derivations<'a> {
     unfiltered: Vec<Entry>,
     triples: CandidateOutbox<'a>,
     triples_shipped: u64,
-    products: ProductOutbox<'a>,
+    products: ProductOutbox,
     set_members_min: usize,
-    sample: Sample<'a>,
     /// By rule.
     derived: Vec<u64>,
 }
 
 impl<'a> Derivations<'a> {
-    pub fn new(
-        store: &'a Store,
-        common: &'a CommonSets,
-        sent: &'a mut SentFilter,
-        host: &'a dyn Host,
-        exchange: &Exchange,
-    ) -> Self {
+    pub fn new(store: &'a Store, sent: &'a mut SentFilter, host: &'a dyn Host, exchange: &Exchange) -> Self {
         Self {
             host,
             sent,
             unfiltered: Vec::with_capacity(UNFILTERED_MAX),
             triples: CandidateOutbox::new(&store.layout, exchange),
             triples_shipped: 0,
-            products: ProductOutbox::new(exchange, common),
+            products: ProductOutbox::new(exchange),
             set_members_min: store.execution.tuning.set_members_min,
-            sample: Sample::new(store),
             derived: vec![0; store.execution.rules.rules.len()],
         }
     }
@@ -72,7 +64,6 @@ impl<'a> Derivations<'a> {
     #[inline]
     pub fn derive(&mut self, exchange: &mut Exchange, rule: usize, candidate: Entry) {
         self.count(rule, candidate.predicate(), 1);
-        self.sample.offer(rule, candidate);
         self.unfiltered.push(candidate);
         if self.unfiltered.len() == UNFILTERED_MAX {
             self.filter(exchange);
@@ -91,7 +82,6 @@ impl<'a> Derivations<'a> {
     ) {
         if objects.len() >= self.set_members_min && !self.triples.may_flood(subjects, objects) {
             self.count(rule, like.predicate(), (subjects.len() * objects.len()) as u64);
-            self.sample.offer_all(rule, like.predicate(), subjects, objects);
             return self.products.push(exchange, like, subjects, objects);
         }
         for &subject in subjects {
@@ -133,7 +123,6 @@ impl<'a> Derivations<'a> {
         self.filter(exchange);
         self.triples.flush(exchange);
         self.products.flush(exchange);
-        self.sample.flush(exchange);
     }
 
     pub fn report(self, statistics: &mut Statistics) {

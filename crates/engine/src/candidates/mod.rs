@@ -3,31 +3,23 @@
 //! They go to the partitions that decide on them, [one by one](outbox) or many at once as [`products`], and wait
 //! there, unopened, until `insert` takes them.
 
-mod common;
 mod derivations;
 mod outbox;
 mod products;
-mod sample;
 
 use std::mem;
 
 use tessera_store::Entry;
 
+use self::products::{ProductInbox, Products};
 pub(crate) use self::{
-    common::{ANNOUNCED_SETS, CommonSets},
     derivations::{Derivations, SentFilter},
     outbox::{CANDIDATES, CandidateOutbox},
     products::PRODUCTS,
 };
-use self::{
-    products::{ProductInbox, Products},
-    sample::Notes,
-};
 use crate::{
     exchange::{Address, Delivery, Exchange, Inbox},
-    sets::Set,
     sort::UNCONSOLIDATED_ENTRIES_MAX,
-    statistics::Statistics,
     store::Store,
 };
 
@@ -37,7 +29,6 @@ pub(crate) struct Candidates {
     pub by_partition: Vec<Waiting>,
     /// Those that it has not sent yet.
     pub withheld: Waiting,
-    notes: Notes,
 }
 
 #[derive(Default)]
@@ -49,8 +40,6 @@ pub(crate) struct Waiting {
 /// Some candidates, sorted, with one entry for each triple.
 pub(crate) struct Portion {
     pub entries: Vec<Entry>,
-    /// Sets that all workers should know.
-    pub announcements: Vec<Set>,
     /// How many entries and records were sorted for it.
     pub work: u64,
 }
@@ -59,13 +48,12 @@ impl Candidates {
     /// Those that one exchange brought.
     pub fn from_inbox(mut inbox: Inbox, store: &Store) -> Self {
         let by_partition = store.stored().map(|_| Waiting::default()).collect();
-        let mut candidates = Self { by_partition, withheld: Waiting::default(), notes: Notes::default() };
+        let mut candidates = Self { by_partition, withheld: Waiting::default() };
         candidates.receive(&mut inbox, store);
         candidates
     }
 
     pub fn receive(&mut self, inbox: &mut Inbox, store: &Store) {
-        self.notes.receive(inbox, store);
         if inbox.has(CANDIDATES) || inbox.has(PRODUCTS) {
             for (waiting, stored) in self.by_partition.iter_mut().zip(store.stored()) {
                 waiting.triples.extend(inbox.take(CANDIDATES, Address::Partition(stored.index)));
@@ -75,27 +63,15 @@ impl Candidates {
         }
     }
 
-    /// Says how many new triples each rule has derived.
-    pub fn report(&mut self, statistics: &mut Statistics) {
-        mem::take(&mut self.notes).report(statistics);
-    }
-
     /// Drops the duplicates and the known triples among derived candidates, so that what waits is no more than what
     /// is new. Returns how many are left.
-    pub fn reduce(
-        &mut self,
-        store: &Store,
-        common: &CommonSets,
-        exchange: &mut Exchange,
-        work: &mut u64,
-    ) -> usize {
+    pub fn reduce(&mut self, store: &Store, exchange: &mut Exchange, work: &mut u64) -> usize {
         let lists = self.by_partition.iter_mut().zip(store.partitions.iter().map(Some));
         let mut left = 0;
         for (waiting, stored) in lists.chain([(&mut self.withheld, None)]) {
             let mut unreduced = mem::take(waiting);
             while !unreduced.is_empty() {
-                let mut portion =
-                    unreduced.take_portion(stored.map_or(0, |owned| owned.stored.index), common, exchange);
+                let mut portion = unreduced.take_portion(exchange);
                 if let Some(stored) = stored {
                     let mut found = stored.find(&portion.entries).into_iter();
                     portion.entries.retain(|_| store.wants(found.next().flatten()));
@@ -120,12 +96,11 @@ impl Waiting {
     }
 
     /// Opens as many messages as the budget allows.
-    pub fn take_portion(&mut self, partition: usize, common: &CommonSets, exchange: &Exchange) -> Portion {
-        let (mut products, room) =
-            (ProductInbox::new(exchange.index(), common), exchange.budget.sorted_entries);
+    pub fn take_portion(&mut self, exchange: &Exchange) -> Portion {
+        let (mut products, room) = (ProductInbox::new(exchange), exchange.budget.sorted_entries);
         let expected = self.triples.iter().map(|delivery| delivery.items).sum::<usize>();
         let entries = Vec::with_capacity(expected.min(UNCONSOLIDATED_ENTRIES_MAX).min(room));
-        let (mut portion, mut distinct) = (Portion { entries, announcements: Vec::new(), work: 0 }, 0);
+        let (mut portion, mut distinct) = (Portion { entries, work: 0 }, 0);
         while distinct <= room / 2 {
             if let Some(delivery) = self.triples.pop() {
                 let entries = delivery.open();
@@ -139,11 +114,11 @@ impl Waiting {
             if portion.entries.len() + products.triples
                 > UNCONSOLIDATED_ENTRIES_MAX.max(2 * distinct).min(room)
             {
-                portion.announcements.extend(products.expand_into(&mut portion.entries, partition));
+                products.expand_into(&mut portion.entries);
                 distinct = portion.entries.len();
             }
         }
-        portion.announcements.extend(products.expand_into(&mut portion.entries, partition));
+        products.expand_into(&mut portion.entries);
         portion.work += portion.entries.len() as u64;
         portion
     }

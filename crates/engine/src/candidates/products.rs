@@ -3,15 +3,12 @@
 //! Joins often give many subjects the same objects: all superclasses of a class, or all that a pointer points to. One
 //! [`Record`] then stands for all of a subject's triples. It is shipped, sorted and folded with its duplicates as one
 //! item, and only the subject's owner expands it, by taking the union of the subject's sets.
-//!
-//! A message brings its sets along, except for the [common](super::common) ones.
 
 use std::mem;
 
 use serde::{Deserialize, Serialize};
 use tessera_store::{Entry, Id};
 
-use super::common::CommonSets;
 use crate::{
     exchange::{Address, Channel, Delivery, Exchange, Item, Payload, decode, encode},
     sets::{Packer, Set, Sets, hash},
@@ -21,29 +18,16 @@ use crate::{
 
 pub(crate) const PRODUCTS: Channel<Products> = Channel::new("candidate products");
 
-/// A predicate, a subject, a set and flags. It is packed like an entry, whose sorting and encoding it uses.
+/// A predicate, a subject, flags and the number of a set. It is packed as an entry is, to share its sorting and encoding.
 type Record = Entry;
 
-#[derive(Clone, Copy)]
-enum SetName {
-    Common(usize),
-    /// A position among the sets of the outbox, the message or the owner, whichever has the record.
-    Own(usize),
+/// A record with the predicate and flags of `like`. Sets are numbered anew by the outbox, each message and the owner.
+fn record(like: Record, subject: Id, set: usize) -> Record {
+    Entry::new(like.predicate(), subject, Id::from_bits(set as u64)).with(like.flags())
 }
 
-impl SetName {
-    fn of(record: Record) -> Self {
-        let bits = record.value().bits() as usize;
-        if bits.is_multiple_of(2) { Self::Common(bits / 2) } else { Self::Own(bits / 2) }
-    }
-
-    fn record(self, like: Record, subject: Id) -> Record {
-        let bits = match self {
-            Self::Common(number) => 2 * number,
-            Self::Own(number) => 2 * number + 1,
-        };
-        Entry::new(like.predicate(), subject, Id::from_bits(bits as u64)).with(like.flags())
-    }
+fn set_of(record: Record) -> usize {
+    record.value().bits() as usize
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,7 +38,7 @@ pub(crate) struct Products {
 
 impl Payload for Products {
     fn bytes(&self) -> usize {
-        self.records.bytes() + self.sets.bytes()
+        self.records.bytes() + self.sets.iter().map(Set::bytes).sum::<usize>()
     }
 
     fn encode(&mut self) -> Vec<u8> {
@@ -68,8 +52,7 @@ impl Payload for Products {
 }
 
 /// Records on their way out. It must be flushed before the next barrier.
-pub(super) struct ProductOutbox<'a> {
-    common: &'a Sets,
+pub(super) struct ProductOutbox {
     sets: Sets,
     /// The records, and how many triples they stand for.
     by_partition: Vec<(Vec<Record>, usize)>,
@@ -82,10 +65,9 @@ pub(super) struct ProductOutbox<'a> {
     pub size: usize,
 }
 
-impl<'a> ProductOutbox<'a> {
-    pub fn new(exchange: &Exchange, common: &'a CommonSets) -> Self {
+impl ProductOutbox {
+    pub fn new(exchange: &Exchange) -> Self {
         Self {
-            common: &common.sets,
             sets: Sets::default(),
             by_partition: vec![Default::default(); exchange.execution.owners.len()],
             held: 0,
@@ -99,10 +81,10 @@ impl<'a> ProductOutbox<'a> {
     pub fn push(&mut self, exchange: &mut Exchange, like: Entry, mut subjects: &[Id], objects: &[Id]) {
         self.size += 2 * subjects.len();
         while !subjects.is_empty() {
-            let name = self.name(objects);
+            let set = self.number(objects);
             while let Some(&subject) = subjects.split_off_first() {
                 let (records, triples) = &mut self.by_partition[subject.partition()];
-                records.push(name.record(like, subject));
+                records.push(record(like, subject, set));
                 *triples += objects.len();
                 self.held += 1;
                 if (*triples).max(self.held + self.sets.member_count) >= self.entries_max {
@@ -113,15 +95,12 @@ impl<'a> ProductOutbox<'a> {
         }
     }
 
-    fn name(&mut self, members: &[Id]) -> SetName {
+    fn number(&mut self, members: &[Id]) -> usize {
         let hash = hash(members);
-        if let Some(number) = self.common.find(hash, members) {
-            return SetName::Common(number);
-        }
-        SetName::Own(self.sets.find(hash, members).unwrap_or_else(|| {
+        self.sets.find(hash, members).unwrap_or_else(|| {
             self.size += members.len() / 2 + 1;
             self.sets.number(Set { hash, members: members.into() })
-        }))
+        })
     }
 
     #[cold]
@@ -132,11 +111,7 @@ impl<'a> ProductOutbox<'a> {
         let all_sets = mem::take(&mut self.sets);
         let mut packer = Packer::new(&all_sets);
         for (partition, (mut records, _)) in self.by_partition.iter_mut().map(mem::take).enumerate() {
-            for record in &mut records {
-                if let SetName::Own(number) = SetName::of(*record) {
-                    *record = SetName::Own(packer.position(number)).record(*record, record.key());
-                }
-            }
+            records.iter_mut().for_each(|it| *it = record(*it, it.key(), packer.position(set_of(*it))));
             let sets = packer.finish_message();
             if !records.is_empty() {
                 self.shipped +=
@@ -149,58 +124,42 @@ impl<'a> ProductOutbox<'a> {
 
 /// Records that have arrived at a partition. Equal sets get the same number here, whoever sent them.
 #[derive(Debug)]
-pub(super) struct ProductInbox<'a> {
-    worker: usize,
-    common: &'a CommonSets,
+pub(super) struct ProductInbox {
+    partitions: usize,
     sets: Sets,
-    /// How often other workers have sent each of `sets`.
-    arrivals: Vec<usize>,
     records: Vec<Record>,
     /// How many triples they stand for, duplicates included.
     pub triples: usize,
 }
 
-impl<'a> ProductInbox<'a> {
-    pub fn new(worker: usize, common: &'a CommonSets) -> Self {
-        let (sets, arrivals, records) = Default::default();
-        Self { worker, common, sets, arrivals, records, triples: 0 }
+impl ProductInbox {
+    pub fn new(exchange: &Exchange) -> Self {
+        let (sets, records) = Default::default();
+        Self { partitions: exchange.execution.owners.len(), sets, records, triples: 0 }
     }
 
     /// Returns the number of records in the message.
     pub fn open(&mut self, delivery: Delivery<Products>) -> usize {
-        let is_foreign = delivery.from != self.worker;
         let Products { records, sets } = delivery.open();
+        self.triples += records.iter().map(|&it| sets[set_of(it)].members.len()).sum::<usize>();
         let numbers: Vec<usize> = sets.into_iter().map(|set| self.sets.number(set)).collect();
-        self.arrivals.resize(self.sets.all().len(), 0);
-        numbers.iter().for_each(|&number| self.arrivals[number] += usize::from(is_foreign));
-        for &record in &records {
-            let record = match SetName::of(record) {
-                SetName::Common(_) => record,
-                SetName::Own(position) => SetName::Own(numbers[position]).record(record, record.key()),
-            };
-            self.triples += self.objects(record).len();
-            self.records.push(record);
-        }
+        self.records.extend(records.iter().map(|&it| record(it, it.key(), numbers[set_of(it)])));
         records.len()
     }
 
     #[inline]
     fn objects(&self, record: Record) -> &[Id] {
-        match SetName::of(record) {
-            SetName::Common(number) => &self.common.sets.all()[number].members,
-            SetName::Own(number) => &self.sets.all()[number].members,
-        }
+        &self.sets.all()[set_of(record)].members
     }
 
-    /// Expands the records into `triples`, and leaves those sorted, one entry for each. Returns the sets that
-    /// `partition` should announce to everyone.
-    pub fn expand_into(&mut self, triples: &mut Vec<Entry>, partition: usize) -> Vec<Set> {
+    /// Expands the records into `triples`, and leaves those sorted, one entry for each.
+    pub fn expand_into(&mut self, triples: &mut Vec<Entry>) {
         consolidate(triples);
         if mem::take(&mut self.triples) == 0 {
-            return Vec::new();
+            return;
         }
         consolidate(&mut self.records);
-        let (mut is_sorted, mut union) = (triples.is_empty(), Union::new(self.common.partitions));
+        let (mut is_sorted, mut union) = (triples.is_empty(), Union::new(self.partitions));
         for records in self.records.chunk_by(|a, b| (a.predicate(), a.key()) == (b.predicate(), b.key())) {
             let triple = |object| Entry::new(records[0].predicate(), records[0].key(), object);
             if let &[record] = records {
@@ -221,12 +180,11 @@ impl<'a> ProductInbox<'a> {
             is_sorted &= all_flags.len() == 1;
         }
         self.records.clear();
+        self.sets = Sets::default();
         if !is_sorted {
             // The stable sort merges the sorted stretches.
             triples.sort();
             consolidate(triples);
         }
-        let (sets, arrivals) = (mem::take(&mut self.sets), mem::take(&mut self.arrivals));
-        self.common.announcements(partition, sets.all().iter().zip(arrivals))
     }
 }

@@ -26,7 +26,7 @@ pub(crate) use self::input::{reassert, retract};
 use self::{sparing::Sorter, support::Questions, suspect::CERTAIN};
 use crate::{
     broadcast::{Broadcast, Purpose},
-    candidates::{CandidateOutbox, Candidates, CommonSets, Derivations, SentFilter},
+    candidates::{CandidateOutbox, Candidates, Derivations, SentFilter},
     cardinalities::{Cardinalities, Count},
     degrees::Degrees,
     equality::for_each_live,
@@ -75,7 +75,7 @@ impl Joiner<'_, '_> {
     /// Carries out `tasks` over a `view` of the store.
     pub fn join(&mut self, tasks: Vec<Task>, view: &Store) -> Candidates {
         let Self { replicated, exchange, degrees, statistics, .. } = self;
-        let Replicated { cardinalities, broadcast, common_sets } = replicated;
+        let Replicated { cardinalities, broadcast } = replicated;
         degrees.measure(questions_for(&tasks, cardinalities), cardinalities, view, exchange);
         let describes = view.execution.tuning.describe_plans && exchange.index() == 0;
         let plans =
@@ -83,10 +83,9 @@ impl Joiner<'_, '_> {
         let wanted = plans.iter().flat_map(|plan| plan.wanted.iter().copied()).collect();
         statistics.work +=
             broadcast.fetch(wanted, Purpose::Lookups, &[], (view, cardinalities), exchange) as u64;
-        common_sets.make_room();
         // A suspect that was spared has to be sent again when it loses another reason.
         let mut sent = SentFilter::default();
-        let derivations = Derivations::new(view, &replicated.common_sets, &mut sent, self.host, exchange);
+        let derivations = Derivations::new(view, &mut sent, self.host, exchange);
         let plans: Vec<&Plan> = plans.iter().map(Rc::as_ref).collect();
         join(&plans, (view, replicated), derivations, &mut Doubling::default(), exchange, statistics)
     }
@@ -116,11 +115,7 @@ impl Deletion {
         if planted("resume-without-suspects") {
             cardinalities.begin_round();
         }
-        let retired = Replicated {
-            cardinalities,
-            broadcast: Broadcast::of_asserted(store.execution),
-            common_sets: CommonSets::new(store.execution),
-        };
+        let retired = Replicated { cardinalities, broadcast: Broadcast::of_asserted(store.execution) };
         let (overdeleting, sorter) = (DeletionJoins::overdeleting(program), Sorter::new(program));
         Some(Self { from, joined: from, overdeleting, supporting: None, asked_about: 0, sorter, retired })
     }
@@ -160,9 +155,7 @@ impl Deletion {
 
         // Paths that were doubled may be older than their parts.
         let may_be_spared = |predicate| self.sorter.may_spare(predicate) && !program.is_transitive(predicate);
-        let within = (store, &replicated.common_sets);
-        let questions =
-            Questions::about(&mut suspects, may_be_spared, within, exchange, &mut statistics.work);
+        let questions = Questions::about(&mut suspects, may_be_spared, store, exchange, &mut statistics.work);
         self.asked_about += questions.asked_about;
         check_cost(self, questions.in_doubt, &joiner.replicated.cardinalities)?;
         if questions.asked_about > 0 {
@@ -190,13 +183,12 @@ impl Deletion {
         while let Some(asked) = questions.take() {
             let tasks = joins.tasks(&joiner.replicated.cardinalities, &questions.counts, Count::all);
             let derived = joiner.join(tasks, &store.with_questions(&asked));
-            let (within, work) = ((store, &joiner.replicated.common_sets), &mut joiner.statistics.work);
             support::note_answers(
                 (&asked, derived),
                 &mut self.sorter.supported,
-                within,
+                store,
                 joiner.exchange,
-                work,
+                &mut joiner.statistics.work,
             );
         }
     }
@@ -206,12 +198,11 @@ impl Deletion {
         &mut self,
         suspects: Candidates,
         program: &Program,
-        (store, common_sets): (&mut Store, &mut CommonSets),
+        store: &mut Store,
         exchange: &mut Exchange,
         statistics: &mut Statistics,
     ) {
         self.retired.cardinalities.begin_round();
-        mem::swap(common_sets, &mut self.retired.common_sets);
         self.file(suspects, store, exchange, statistics);
         self.sorter.supported.clear();
         // This takes up to three exchanges, so it is done ever more seldom, and at the end.
@@ -221,7 +212,6 @@ impl Deletion {
         {
             self.file(suspects, store, exchange, statistics);
         }
-        mem::swap(common_sets, &mut self.retired.common_sets);
         statistics.retired += mem::take(&mut self.sorter.retired);
     }
 

@@ -13,7 +13,7 @@ use tessera_store::{Births, Entry, Flags, Id, Order, Partition, Reader, Segment,
 
 use super::suspect::CERTAIN;
 use crate::{
-    candidates::{Candidates, CommonSets},
+    candidates::Candidates,
     cardinalities::Cardinalities,
     exchange::{Address, Channel, Exchange, Votes},
     store::{Store, pack_briefly},
@@ -44,7 +44,7 @@ impl Questions {
     pub fn about(
         suspects: &mut Candidates,
         may_be_spared: impl Fn(Id) -> bool,
-        (store, common_sets): (&Store, &CommonSets),
+        store: &Store,
         exchange: &mut Exchange,
         work: &mut u64,
     ) -> Self {
@@ -53,7 +53,7 @@ impl Questions {
         for (place, waiting) in suspects.by_partition.iter_mut().enumerate() {
             let (mut unread, stored) = (mem::take(waiting), &store.partitions[place].stored);
             while !unread.is_empty() {
-                let mut portion = unread.take_portion(stored.index, common_sets, exchange);
+                let mut portion = unread.take_portion(exchange);
                 *work += portion.work;
                 let (mut found, mut open) = (stored.find(&portion.entries).into_iter(), Vec::new());
                 portion.entries.retain(|suspect| {
@@ -97,13 +97,13 @@ impl Questions {
 pub(super) fn note_answers(
     (questions, derived): (&[Vec<Arc<Segment>>], Candidates),
     supported: &mut Supported,
-    (store, common_sets): (&Store, &CommonSets),
+    store: &Store,
     exchange: &Exchange,
     work: &mut u64,
 ) {
     for ((stored, questions), mut waiting) in store.stored().zip(questions).zip(derived.by_partition) {
         while !waiting.is_empty() {
-            let mut portion = waiting.take_portion(stored.index, common_sets, exchange);
+            let mut portion = waiting.take_portion(exchange);
             *work += portion.work;
             keep_younger(&mut portion.entries, questions, stored);
             portion.entries.retain(|entry| is_open(*entry, store));

@@ -86,7 +86,6 @@ pub(crate) fn join(
         plans,
         sites: &sites,
         store,
-        replicated,
         rows: RowOutbox::default(),
         cells_max,
         quota,
@@ -118,7 +117,6 @@ struct Join<'a, 'd, 'e> {
     plans: &'a [&'a Plan],
     sites: &'a [Site<'a>],
     store: &'a Store<'a>,
-    replicated: &'a Replicated,
     rows: RowOutbox<'a>,
     /// How many cells of rows may be sent between two barriers.
     cells_max: usize,
@@ -159,8 +157,7 @@ impl Join<'_, '_, '_> {
         self.peak_cells = self.peak_cells.max(votes.pending);
         self.candidates.receive(&mut inbox, self.store);
         if votes.floods > 0 {
-            let (common_sets, work) = (&self.replicated.common_sets, &mut self.statistics.work);
-            let left = self.candidates.reduce(self.store, common_sets, self.exchange, work);
+            let left = self.candidates.reduce(self.store, self.exchange, &mut self.statistics.work);
             self.pause_at_size = self.derivations.size() + 2 * (self.quota + left);
         }
         if votes.pending > 0 {

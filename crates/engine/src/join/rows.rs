@@ -39,7 +39,7 @@ pub(crate) struct Rows {
 impl Payload for Rows {
     fn bytes(&self) -> usize {
         size_of_val(&self.cells[..])
-            + self.sets.bytes()
+            + self.sets.iter().map(Set::bytes).sum::<usize>()
             + self.texts.iter().map(|text| size_of_val(text) + text.1.len()).sum::<usize>()
     }
 }

@@ -164,7 +164,6 @@ fn describe(run: u64, report: &Report, mut details: api::Run) -> api::Run {
             api::Derivations {
                 rule: rule.clone(),
                 derived: counts.derived,
-                new: counts.new,
                 work: counts.work,
                 seconds: counts.micros as f64 / 1e6,
             }

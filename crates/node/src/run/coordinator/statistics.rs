@@ -81,8 +81,8 @@ impl AttemptStatistics {
         } = statistics;
         let (derived, micros) = (derived + rewritten, (seconds * 1e6) as u64);
         checkpoint.rounds = vec![Round { round, derived, shipped, new, retired, shipped_bytes, micros }];
-        let counts = |(rule, RuleStatistics { derived, new, work, seconds }): (&str, _)| {
-            (rule.to_owned(), RuleCounts { derived, new, work, micros: (seconds * 1e6) as u64 })
+        let counts = |(rule, RuleStatistics { derived, work, seconds }): (&str, _)| {
+            (rule.to_owned(), RuleCounts { derived, work, micros: (seconds * 1e6) as u64 })
         };
         checkpoint.by_rule = statistics.by_rule(|rule| &self.rules[rule]).map(counts).collect();
         (self.last, self.straggler) = (Some((round, statistics)), self.find_straggler());
