@@ -652,6 +652,7 @@ components:
       type: object
       required: [rules, versions, batches]
       properties:
+        revision: { type: integer, description: "Of two histories of one cluster, the later has the higher revision." }
         rules: { $ref: "#/components/schemas/RuleSets", description: Those of the next version. }
         versions:
           type: array

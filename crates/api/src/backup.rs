@@ -7,6 +7,9 @@ use crate::{Purged, RuleSet, Source};
 /// The answer to `GET /admin/backup`: at one moment, all of the catalog that cannot be recomputed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
+    /// Of two histories of one cluster, the later has the higher revision. A salvage has 0.
+    #[serde(default)]
+    pub revision: u64,
     /// The rules of the next version.
     pub rules: Vec<RuleSet>,
     /// The versions, oldest first.

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, Output, Stdio};
 
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use serde_json::{Value, json};
@@ -217,17 +217,47 @@ fn a_backup_made_by_the_first_release_restores() {
 fn a_chunk_that_is_damaged_as_it_is_written_completes_no_backup() {
     let cluster = Cluster::start(TESSERA, 1);
     save(&cluster, "a", FACTS);
-    let (folder, log) = (cluster.directory().join("backup"), cluster.directory().join("backup.log"));
-    let mut command = cluster.command(&["backup", folder.to_str().unwrap()]);
-    command.env("TESSERA_FAILPOINTS", "backup-before-manifest=stop").stderr(fs::File::create(&log).unwrap());
-    let mut backup = command.spawn().unwrap();
-    let stopped = waitpid(Some(Pid::from_child(&backup)), WaitOptions::UNTRACED).unwrap();
-    assert!(stopped.is_some_and(|(_, status)| status.stopped()));
+    let folder = cluster.directory().join("backup");
+    let backup = stopped_backup(&cluster, folder.to_str().unwrap());
     let chunk = files(folder.join("chunks")).remove(0);
     fs::write(&chunk, Vec::from_iter(fs::read(&chunk).unwrap().into_iter().rev())).unwrap();
-    kill_process(Pid::from_child(&backup), Signal::CONT).unwrap();
 
-    assert!(!backup.wait().unwrap().success() && !folder.join("manifests").exists());
-    assert!(fs::read_to_string(log).unwrap().contains("fails its checksum"));
+    let output = resume(backup);
+    assert!(!output.status.success() && !folder.join("manifests").exists());
+    assert!(String::from_utf8_lossy(&output.stderr).contains("fails its checksum"));
     assert!(back_up(&cluster, &[folder.to_str().unwrap()]).contains("copied 1 of 1 batches"));
+}
+
+/// Starts a backup, and returns once it has copied all that it needs and has stopped short of its manifest.
+fn stopped_backup(cluster: &Cluster, place: &str) -> Child {
+    let mut command = cluster.command(&["backup", place]);
+    command.env("TESSERA_FAILPOINTS", "backup-before-manifest=stop");
+    let backup = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let stopped = waitpid(Some(Pid::from_child(&backup)), WaitOptions::UNTRACED).unwrap();
+    assert!(stopped.is_some_and(|(_, status)| status.stopped()));
+    backup
+}
+
+fn resume(backup: Child) -> Output {
+    kill_process(Pid::from_child(&backup), Signal::CONT).unwrap();
+    backup.wait_with_output().unwrap()
+}
+
+#[test]
+fn of_overlapping_backups_the_one_that_began_last_is_restored_whichever_ends_first() {
+    for order in [[0, 1, 2], [2, 1, 0], [1, 2, 0]] {
+        let (old, new) = (Cluster::start(TESSERA, 1), Cluster::start(TESSERA, 1));
+        let place = &old.directory().join("backup").display().to_string();
+        save(&old, "mistake", MISTAKE);
+        let first = stopped_backup(&old, place);
+        old.tessera(&["withdraw", "mistake"]);
+        old.tessera(&["admin", "purge"]);
+        let second = stopped_backup(&old, place);
+        save(&old, "facts", FACTS);
+        let mut backups = [first, second, stopped_backup(&old, place)].map(Some);
+        order.iter().for_each(|at| assert!(resume(backups[*at].take().unwrap()).status.success()));
+        new.tessera(&["restore", place, "--last-seen", "5"]);
+        old.tessera(&["run"]);
+        assert_eq!(new.tessera(&["verify"]), old.tessera(&["verify"]), "{order:?}");
+    }
 }

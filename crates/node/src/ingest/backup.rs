@@ -41,7 +41,10 @@ async fn history(State(node): State<Arc<Node>>) -> Result<Json<api::History>, Pr
     }
     let batches = catalog.batches.iter().map(|(id, batch)| (id, &**batch));
     let versions = catalog.versions.values().map(|record| (&**record, catalog.rules_of(record)));
-    Ok(Json(describe_history(&catalog.rules, versions, batches)))
+    Ok(Json(api::History {
+        revision: catalog.revision,
+        ..describe_history(&catalog.rules, versions, batches)
+    }))
 }
 
 /// The catalog's records as a backup has them.
@@ -66,7 +69,12 @@ pub(crate) fn describe_history<'a>(
         withdrawn: batch.withdrawn,
         purged: batch.purged,
     });
-    api::History { rules: rule_sets(rules), versions: versions.collect(), batches: batches.collect() }
+    api::History {
+        revision: 0,
+        rules: rule_sets(rules),
+        versions: versions.collect(),
+        batches: batches.collect(),
+    }
 }
 
 async fn chunk(

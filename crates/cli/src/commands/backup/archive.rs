@@ -3,6 +3,9 @@
 //! `chunks/` holds each chunk once, named by its checksum. `manifests/` holds one file for each backup,
 //! whose name ends in its checksum too. A manifest is written after all its chunks are durable and read back, and every
 //! write is whole or absent, so a backup exists exactly when it is complete. Pruning deletes in the other order.
+//!
+//! A manifest's name begins with its [`Place`], which is settled before anything is copied. So of backups that overlap,
+//! the last has all that the others had to have, whichever of them ends first.
 
 use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
@@ -41,6 +44,29 @@ struct WithFormat<T> {
     content: T,
 }
 
+/// Where a backup comes in the order of backups, which needs no clock.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    /// One more than that of the last backup that was complete when this one began.
+    number: u64,
+    /// That of the catalog, which orders those with the same number.
+    revision: u64,
+}
+
+impl Place {
+    /// `last` must have been listed before `history` was read.
+    pub fn after(last: Option<&str>, history: &History) -> Self {
+        Self { number: last.and_then(Self::of).unwrap_or_default().number + 1, revision: history.revision }
+    }
+
+    /// Older names have no revision.
+    pub fn of(backup: &str) -> Option<Self> {
+        let (place, _) = backup.split_once('-')?;
+        let (number, revision) = place.split_once('.').unwrap_or((place, "0"));
+        Some(Self { number: number.parse().ok()?, revision: revision.parse().ok()? })
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct StoredChunk {
     pub checksum: String,
@@ -71,8 +97,8 @@ impl Archive {
         let files = self.list("manifests")?.into_keys();
         let mut names: Vec<_> =
             files.filter_map(|file| Some(file.strip_suffix(".json")?.to_owned())).collect();
-        names.retain(|name| number(name).is_some());
-        names.sort();
+        names.retain(|name| Place::of(name).is_some());
+        names.sort_by_cached_key(|name| (Place::of(name), name.clone()));
         Ok(names)
     }
 
@@ -86,11 +112,14 @@ impl Archive {
         Ok(serde_json::from_slice(&bytes)?)
     }
 
-    /// Completes a backup, and returns its name. Backups are numbered, so their order needs no clock.
-    pub fn add_manifest(&self, manifest: &Manifest) -> anyhow::Result<String> {
+    /// Completes a backup, and returns its name.
+    pub fn add_manifest(
+        &self,
+        Place { number, revision }: Place,
+        manifest: &Manifest,
+    ) -> anyhow::Result<String> {
         let bytes = serde_json::to_vec_pretty(&WithFormat { format: FORMAT, content: manifest })?;
-        let number = self.backups()?.last().and_then(|name| number(name)).unwrap_or(0) + 1;
-        let name = format!("{number:06}-version-{}-{}", manifest.version(), checksum(&bytes));
+        let name = format!("{number:06}.{revision}-version-{}-{}", manifest.version(), checksum(&bytes));
         self.put(&format!("manifests/{name}.json"), bytes.into())?;
         self.manifest(&name)?;
         Ok(name)
@@ -177,10 +206,6 @@ fn directory(path: &std::path::Path, create: bool) -> anyhow::Result<Box<dyn Obj
         }
     }
     Ok(Box::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)))
-}
-
-fn number(backup: &str) -> Option<u64> {
-    backup.split_once('-')?.0.parse().ok()
 }
 
 fn checksum(bytes: &[u8]) -> String {

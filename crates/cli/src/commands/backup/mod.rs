@@ -12,7 +12,7 @@ use anyhow::{Context, ensure};
 use tessera_api::History;
 use tessera_client::Client;
 
-use self::archive::{Archive, Manifest, StoredChunk};
+use self::archive::{Archive, Manifest, Place, StoredChunk};
 use crate::connection::Connection;
 use crate::exit::bad_input;
 use crate::output::print;
@@ -43,7 +43,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // In this order, so that the last backup is never newer than the history.
     let last = archive.backups()?.pop();
     let history = client.history()?;
-    let progress = Progress::start();
+    let (place, progress) = (Place::after(last.as_deref(), &history), Progress::start());
 
     let mut chunks = match last {
         Some(name) => {
@@ -60,6 +60,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (new_batches, new_bytes) = (copied.len(), copied.values().flatten().map(|it| it.bytes).sum());
 
     tessera_failpoints::failpoint("backup-before-manifest");
+    if let Some(later) = archive.backups()?.pop().filter(|last| Place::of(last) > Some(place)) {
+        progress.line("a later backup is complete already, and stands for this one");
+        return print(later);
+    }
     // A chunk counts only once it has been read back.
     in_parallel(&Vec::from_iter(copied.values().flatten()), TRANSFERS_AT_ONCE, |chunk| {
         progress.show("checking the new chunks", None);
@@ -67,7 +71,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     })?;
     chunks.extend(copied);
     let batches = chunks.len();
-    let name = archive.add_manifest(&Manifest { history, chunks })?;
+    let name = archive.add_manifest(place, &Manifest { history, chunks })?;
     progress.line(format!("copied {new_batches} of {batches} batches, {}", size(new_bytes)));
     if let Some(keep) = args.keep {
         let (backups, bytes) = archive.prune(keep.get())?;

@@ -5,7 +5,7 @@ use std::sync::Mutex;
 
 use tessera_node::salvage::Disks;
 
-use super::archive::{Archive, Manifest};
+use super::archive::{Archive, Manifest, Place};
 use super::{Chunks, TRANSFERS_AT_ONCE};
 use crate::exit::bad_input;
 use crate::output::print;
@@ -55,7 +55,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     );
 
     let counts = chunks.iter().map(|(batch, chunks)| (batch.clone(), chunks.len())).collect();
-    let name = archive.add_manifest(&Manifest { history: disks.history(&counts)?, chunks })?;
+    let history = disks.history(&counts)?;
+    let place = Place::after(archive.backups()?.pop().as_deref(), &history);
+    let name = archive.add_manifest(place, &Manifest { history, chunks })?;
     let doubt = if may_lose { " that have a record; more may be missing, as said above" } else { "" };
     progress.line(format!("salvaged {} of {} batches{doubt}", counts.len(), batches.len()));
     progress.line(format!("restore them with a --last-seen of at least {}", disks.last_version()));
