@@ -76,9 +76,11 @@ of its last entries were committed: a deposed leader's would stop a healthy clus
 acknowledgement, and serve only voters. A second copy of the history file costs the same fsync and serves every node, and salvage too.
 
 Chunks are evidence of their own. Only a committed job makes files, and the catalog now remembers the job ids that each recovery skipped,
-so a chunk with such an id shows that committed entries were lost. It is never collected on that catalog's word. It does not always raise
-the alarm, because a file does not name its cluster, and another cluster's `files/` must not stop this one. It does so when the disk is
-known to be a member's and its history files are not whole and alike. The cluster's id in each file's trailer would close that gap.
+so a chunk with such an id shows that committed entries were lost. It is never collected on that catalog's word. It raises
+the alarm if the disk's history files are not whole and alike. At first the disk also had to be known as a member's, since another cluster's
+`files/` must not stop this one. So a witness that had lost both `history` and `catalog/` kept silent. Each file's trailer now names its
+cluster, in 32 bits that the length gave up. A marker file would be lost in the same ways as the others. Job ids from a random start would
+tell clusters apart too, but make every file's id in the catalog 6 bytes longer.
 
 **Salvage passed over damage.** Damaged records were dropped unseen, and "23 of 23" counted what was left. Records are in the order of the
 log, so a damaged one is no later than the next, and any whole file that reaches that far has it. Without one, salvage fails. Gaps in the

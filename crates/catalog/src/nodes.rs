@@ -103,6 +103,7 @@ impl Catalog {
             return Err(Refusal::AlreadyCreated);
         }
         require(!nodes.is_empty(), "a node")?;
+        self.cluster = nodes[0].incarnation as u32;
         self.copies_wanted = Copies { batch: 3, segment: 2 };
         self.versions_kept = VERSIONS_KEPT;
         self.rules = rules.clone();

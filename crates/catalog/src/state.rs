@@ -15,6 +15,8 @@ use crate::{
 /// All that the cluster has agreed on. Cheap to clone.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Catalog {
+    /// Drawn at random when the cluster was created. Its files carry it.
+    pub cluster: u32,
     /// How many commands have been accepted. Of two snapshots, the newer has the higher revision.
     pub revision: u64,
     /// The term of the latest leader, who is the only one that may start attempts.

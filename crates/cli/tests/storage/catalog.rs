@@ -10,7 +10,7 @@ use tessera_testkit::cluster::{Cluster, retried, wait_until};
 
 use crate::{TESSERA, lines, save_batches};
 
-fn metric(cluster: &Cluster, node: usize, name: &str) -> u64 {
+pub fn metric(cluster: &Cluster, node: usize, name: &str) -> u64 {
     let metrics = cluster.get(node, "/metrics").text;
     let value = metrics.lines().find_map(|line| line.strip_prefix(&format!("tessera_{name} ")));
     value.map_or(0, |value| value.parse().unwrap())
@@ -41,7 +41,7 @@ fn flip_at(path: &Path, place: impl Fn(&[u8]) -> usize) {
     File::options().write(true).open(path).unwrap().write_all_at(&[bytes[at] ^ 1], at as u64).unwrap();
 }
 
-fn stop_all(cluster: &mut Cluster) {
+pub fn stop_all(cluster: &mut Cluster) {
     cluster.running().into_iter().for_each(|node| cluster.kill(node));
 }
 
@@ -91,17 +91,17 @@ fn damage_that_cannot_be_repaired_shows_in_verify_and_readiness() {
 }
 
 /// Runs `tessera salvage` on the nodes' directories, into the cluster's folder `salvaged`.
-fn salvage(cluster: &Cluster, nodes: &[usize], options: &[&str]) -> Output {
+pub fn salvage(cluster: &Cluster, nodes: &[usize], options: &[&str]) -> Output {
     let mut command = cluster.command(&["salvage", "--to", &salvaged(cluster)]);
     command.args(nodes.iter().map(|node| cluster.data(*node))).args(options).output().unwrap()
 }
 
-fn salvaged(cluster: &Cluster) -> String {
+pub fn salvaged(cluster: &Cluster) -> String {
     cluster.directory().join("salvaged").display().to_string()
 }
 
 #[track_caller]
-fn assert_says(output: Output, succeeds: bool, expected: &str) {
+pub fn assert_says(output: Output, succeeds: bool, expected: &str) {
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.success() == succeeds && said.contains(expected), "{}: {said}", output.status);
 }
@@ -180,7 +180,7 @@ fn salvage_says_which_records_are_damaged_and_fails_unless_others_make_up_for_th
     assert_eq!(new.get(0, "/batches/early-1/withdrawal").status, 200);
 }
 
-fn copy_folder(from: &Path, to: &Path) {
+pub fn copy_folder(from: &Path, to: &Path) {
     _ = fs::remove_dir_all(to);
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
@@ -217,7 +217,7 @@ fn roll_back_two_of_five_voters_after(cluster: &mut Cluster, more: fn(&Cluster))
     2
 }
 
-fn start_all_but(cluster: &mut Cluster, nodes: usize, away: usize) {
+pub fn start_all_but(cluster: &mut Cluster, nodes: usize, away: usize) {
     (0..nodes).rev().filter(|node| *node != away).for_each(|node| cluster.start_node(node, &[]));
 }
 
@@ -400,12 +400,27 @@ fn a_late_node_with_no_record_of_a_batch_raises_the_alarm_over_its_chunk() {
 }
 
 #[test]
-fn a_chunk_that_may_be_of_a_lost_history_is_not_collected() {
-    // With nothing else on the disk it could as well be another cluster's, so it stops nobody.
+fn a_late_node_with_nothing_but_its_chunks_raises_the_alarm() {
     let (cluster, knowing) = forked_with_a_damaged_witness(|disk, _| {
         fs::remove_dir_all(disk.join("catalog")).unwrap();
         fs::remove_file(disk.join("history")).unwrap();
     });
+    await_alarm(&cluster, knowing, "has lost the upload in the files");
+}
+
+#[test]
+fn a_chunk_of_another_cluster_stops_nobody_and_is_not_collected() {
+    let (mut other, mut cluster, knowing) = (Cluster::start(TESSERA, 1), Cluster::start(TESSERA, 1), 1);
+    // A restart skips the ids of jobs that name the other's files.
+    cluster.kill(0);
+    cluster.start_all();
+    save_batches(&other, "foreign", 1);
+    save_batches(&cluster, "own", 1);
+    stop_all(&mut other);
+    fs::create_dir(cluster.data(knowing)).unwrap();
+    copy_folder(&other.data(0).join("files"), &cluster.data(knowing).join("files"));
+    cluster.start_node(knowing, &[]);
+    cluster.wait_ready();
     wait_until("it says so", || cluster.log(knowing).contains("keeping a chunk"));
     // Garbage that is newer than the chunk has gone.
     let garbage = cluster.data(knowing).join("files/0-999");

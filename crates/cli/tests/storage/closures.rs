@@ -43,7 +43,7 @@ fn await_tidy(cluster: &Cluster) {
         let matches = |node| {
             let record =
                 status["nodes"].as_array().unwrap().iter().find(|it| it["address"] == cluster.address(node));
-            // Each file ends in 16 bytes of length and checksum.
+            // Each file ends in a trailer of 16 bytes.
             let sizes = cluster
                 .files(node)
                 .into_iter()

@@ -48,7 +48,7 @@ pub struct HistoryFile {
     /// Both copies, or `None` while they have to be written anew.
     file: Option<[RecordFile; 2]>,
     is_damaged: bool,
-    /// Whether this disk has been a member's, and may have lost records while the node was down.
+    /// Whether this disk may have lost records while the node was down. An empty one may.
     is_in_doubt: bool,
     /// Records from before a restart or a recovery, which stay until the cluster is known to lack none of them.
     earlier: Vec<Record>,
@@ -71,8 +71,8 @@ impl HistoryFile {
         let mut earlier = Vec::from_iter(records.filter(|record| seen.insert(checked::encode(record))));
         earlier.sort_by_key(|record| (Some(record.at.0.cluster) == cluster, record.at));
         let at = earlier.last().map(|record| record.at);
-        let is_in_doubt = !is_whole && (cluster.is_some() || at.is_some());
-        if is_in_doubt {
+        let is_in_doubt = !is_whole;
+        if is_in_doubt && (cluster.is_some() || at.is_some()) {
             tracing::warn!("a copy of the history file is missing, damaged or behind the other");
         }
         Ok(Self { paths, file: None, is_damaged: false, is_in_doubt, earlier, catalog: Arc::default(), at })
@@ -94,8 +94,8 @@ impl HistoryFile {
     /// What this file tells of and `replica` does not. From here on the file follows that replica's group.
     pub fn compare(&mut self, replica: &Replica) -> Vec<Event> {
         let mut earlier = self.records();
-        // With another cluster's records, the chunks may be that cluster's too.
-        self.is_in_doubt &= earlier.iter().all(|it| it.at.0.cluster == replica.epoch.cluster);
+        // Another cluster's records say nothing of this one's chunks.
+        self.is_in_doubt |= !earlier.iter().all(|it| it.at.0.cluster == replica.epoch.cluster);
         earlier.retain(|it| it.at.0.cluster == replica.epoch.cluster && !it.item.is_in(&replica.catalog));
         let events = earlier.iter().flat_map(|record| record.item.events());
         let lacking = events.filter(|event| replica.catalog.lacks(event)).collect();

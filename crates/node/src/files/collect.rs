@@ -14,9 +14,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tessera_catalog::{Catalog, FileId, NodeId};
+use tessera_store::disk;
 
 use super::store::FILES;
-use super::stored::may_be_chunk;
+use super::stored::{may_be_chunk, read_trailer};
 use super::{FileError, FileStore};
 use crate::Node;
 
@@ -85,9 +86,13 @@ pub(super) fn collect(
 }
 
 impl FileStore {
-    /// The chunks here whose jobs the catalog never opened.
+    /// The chunks here that were written for this cluster, by jobs that its catalog never opened.
     pub(crate) fn unknown_chunks(&self, catalog: &Catalog) -> io::Result<Vec<FileId>> {
-        Ok(self.list()?.into_iter().filter(|id| self.is_unknown_chunk(catalog, *id)).collect())
+        let is_ours = |id: &FileId| {
+            let trailer = disk::open(&self.path(FILES, *id)).and_then(|file| read_trailer(*id, &file));
+            trailer.ok().flatten().is_some_and(|(_, cluster)| cluster == catalog.cluster)
+        };
+        Ok(self.list()?.into_iter().filter(|id| self.is_unknown_chunk(catalog, *id) && is_ours(id)).collect())
     }
 
     fn is_unknown_chunk(&self, catalog: &Catalog, id: FileId) -> bool {

@@ -279,7 +279,8 @@ impl FileStore {
         if !has_content(file, label)? {
             return Err(FileError::Corrupt(label.id));
         }
-        write_trailer(file, label)?;
+        let cluster = self.catalog.read_recursive().as_ref().map_or(0, |catalog| catalog.borrow().cluster);
+        write_trailer(file, label, cluster)?;
         sync(file)?;
         Ok(fs::rename(path, self.path(FILES, label.id))?)
     }

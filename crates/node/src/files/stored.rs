@@ -1,4 +1,4 @@
-//! A file as it lies on disk: its content, then a trailer with the content's length and checksum.
+//! A file as it lies on disk: its content, then a trailer with its cluster, a check of that and of the length, and the content's checksum.
 //!
 //! The trailer lets a file be checked with no catalog at hand, and its checksum covers the file's name too. Whether it
 //! is the file that the catalog means shows in its [`Label`], which one short read gives. For a segment that read is
@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tessera_catalog::{Checksums, FileId, Label};
 use tessera_rdf::Chunk;
 use tessera_store::disk;
-use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_64_with_seed};
 
 /// The most of a file that is in memory, or in one call, at a time.
 pub(super) const PART_BYTES_MAX: u64 = 8 << 20;
@@ -91,6 +91,11 @@ pub(super) fn has_content(file: &File, label: Label) -> io::Result<bool> {
 
 /// The label that a file claims, going by its tail and trailer. `None` if it is not as long as the trailer says.
 pub(super) fn read_label(id: FileId, file: &File) -> io::Result<Option<Label>> {
+    Ok(read_trailer(id, file)?.map(|(label, _)| label))
+}
+
+/// The same, with the cluster for which the file was written.
+pub(super) fn read_trailer(id: FileId, file: &File) -> io::Result<Option<(Label, u32)>> {
     let Some(bytes) = disk::watched(|| file.metadata())?.len().checked_sub(TRAILER_BYTES) else {
         return Ok(None);
     };
@@ -99,7 +104,13 @@ pub(super) fn read_label(id: FileId, file: &File) -> io::Result<Option<Label>> {
     let (tail, trailer) = end.split_at(tail_bytes as usize);
     let word = |at: usize| u64::from_le_bytes(trailer[at..at + 8].try_into().expect("eight bytes"));
     let checksums = Checksums { whole: word(8), tail: xxh3_64(tail) };
-    Ok((word(0) == bytes).then_some(Label { id, bytes, checksums }))
+    let cluster = word(0) as u32;
+    Ok((word(0) == first_word(cluster, bytes)).then_some((Label { id, bytes, checksums }, cluster)))
+}
+
+/// The cluster in the lower half, and a hash of that and of the content's length in the upper.
+fn first_word(cluster: u32, bytes: u64) -> u64 {
+    xxh3_64_with_seed(&bytes.to_le_bytes(), cluster.into()) << 32 | u64::from(cluster)
 }
 
 /// Whether a file begins as a chunk does. One that cannot be read just now may.
@@ -108,8 +119,9 @@ pub(crate) fn may_be_chunk(path: &Path) -> bool {
     start.map_or_else(|error| error.kind() != io::ErrorKind::NotFound, |start| start == Chunk::MAGIC)
 }
 
-pub(super) fn write_trailer(file: &File, label: Label) -> io::Result<()> {
-    file.write_all_at([label.bytes, label.checksums.whole].map(u64::to_le_bytes).as_flattened(), label.bytes)
+pub(super) fn write_trailer(file: &File, label: Label, cluster: u32) -> io::Result<()> {
+    let words = [first_word(cluster, label.bytes), label.checksums.whole];
+    file.write_all_at(words.map(u64::to_le_bytes).as_flattened(), label.bytes)
 }
 
 impl Part {
