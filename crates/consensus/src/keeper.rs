@@ -1,7 +1,8 @@
 //! Starts and stops this node's Raft instances, when the leader or [`recovery`](crate::recovery) asks.
 //!
 //! Invariants: a node has at most one live instance. The log of an earlier one is deleted only once the node
-//! has a later log on disk, so the best log that it can show never lacks what it helped to commit.
+//! has a later log on disk, so the best log that it can show never lacks what it helped to commit. Or else that
+//! log is of a history that the cluster has lost, and the node has reported what it knows of it.
 
 use std::fs;
 use std::sync::Arc;
@@ -36,6 +37,23 @@ impl Consensus {
         let (dir, live) = (self.0.config.dir.clone(), instance.map(|instance| instance.log.path.clone()));
         let earlier = keeper.earlier.clone();
         Ok(blocking(move || erase_earlier_log(&dir, live, earlier, version)).await??)
+    }
+
+    /// Deletes a log that outranks the group of `epoch`, if that group has a quorum all the same. It has then gone on from old
+    /// disks. Such a log would keep this node from voting, and take the cluster back to the lost history at its next recovery.
+    pub(crate) async fn drop_lost_log(&self, epoch: Epoch) -> Result<(), Error> {
+        let outranking = |keeper: &Keeper| self.latest_epoch(keeper).filter(|latest| *latest > epoch);
+        let Some(lost) = outranking(&*self.0.keeper.lock().await) else { return Ok(()) };
+        // Had the later group succeeded this one, its founders would have been fenced, and no quorum would answer.
+        let is_live = self.committed().await?.position.epoch == epoch;
+        let mut keeper = self.0.keeper.lock().await;
+        if is_live && outranking(&keeper) == Some(lost) && self.instance().is_none() {
+            tracing::warn!("dropping this node's log of the catalog, as the cluster has gone on without it");
+            let dir = self.0.config.dir.clone();
+            blocking(move || instance_files(&dir)?.into_iter().try_for_each(fs::remove_file)).await??;
+            keeper.earlier = None;
+        }
+        Ok(())
     }
 
     /// The best log that this node has.

@@ -66,10 +66,15 @@ impl HistoryFile {
         });
         let (first, second) = (first?, second?);
         let is_whole = first == second && !first.is_empty() && !first.contains(&None);
+        // The last records are of the group that the node followed last. Those of a lost history may rank higher.
+        let last = [&first, &second].map(|records| records.iter().flatten().next_back().map(|it| it.at.0));
+        let followed = last.into_iter().flatten().max();
         let mut seen = HashSet::new();
         let records = first.into_iter().chain(second).flatten();
         let mut earlier = Vec::from_iter(records.filter(|record| seen.insert(checked::encode(record))));
-        earlier.sort_by_key(|record| (Some(record.at.0.cluster) == cluster, record.at));
+        earlier.sort_by_key(|record| {
+            (Some(record.at.0.cluster) == cluster, Some(record.at.0) == followed, record.at)
+        });
         let at = earlier.last().map(|record| record.at);
         let is_in_doubt = !is_whole;
         if is_in_doubt && (cluster.is_some() || at.is_some()) {

@@ -157,6 +157,7 @@ impl Consensus {
                 tracing::error!("{refusal}");
             }
         }
+        self.drop_lost_log(epoch).await?;
         self.0.history_progress.send_modify(|progress| progress.compared_with = Some(epoch));
         Ok(())
     }
