@@ -26,3 +26,10 @@ from a path, so such a batch could not have been backed up or withdrawn. They ar
 
 **Not done.** A backup that is interrupted starts its new batches again. One batch is restored through one node, from its start
 after a failure. A single lost chunk cannot be put back into a running cluster from a backup.
+
+## Backups that overlap
+A backup took its number when it ended, so a slow one could bury a later one, and a restore then lacked acknowledged batches and brought back
+purged ones. A look at the newest manifest just before writing would leave a race, and a lock would outlive a killed backup. So the order is
+now settled before anything is copied: the number follows the last backup that was complete at the start, and the catalog's revision breaks
+ties. The revision alone would not do, since it starts again in a restored cluster. `--keep` still needs the place to itself: it cannot tell
+the chunks of a running backup from those of a killed one, which may hold purged data.

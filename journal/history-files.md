@@ -85,3 +85,20 @@ tell clusters apart too, but make every file's id in the catalog 6 bytes longer.
 **Salvage passed over damage.** Damaged records were dropped unseen, and "23 of 23" counted what was left. Records are in the order of the
 log, so a damaged one is no later than the next, and any whole file that reaches that far has it. Without one, salvage fails. Gaps in the
 sequence numbers were rejected as evidence: a cluster restored from a partial salvage has them for good.
+
+## When both sides of a fork have purged
+A purged patch no longer says what it deleted: that shows only in what is left of the earlier batches. Salvage and restore took, for each
+batch, the chunks of the purge with the higher version. But both sides number their versions alike, and each had erased what the other had
+not. So a lost patch removed nothing, and `verify`, which trusts the batches, passed.
+
+Refusing such a restore would have been safe, and left the operator a choice between two losses. Instead both now keep the quads that *every*
+purge since the fork has left (`rdf::Survivors`), which is exact, as a purge only ever takes rows away. It holds one batch's quads in memory,
+at 16 to 32 bytes each. The fork is where two records of one version differ. Three more faults turned up on the way:
+- If the lost purge's chunks of a batch were on none of the salvaged disks, the restore went on in silence. They are now reported as lost too.
+- The next backup reused stale chunks if the last purge kept its number. The restore's version now counts as the purge.
+- Salvage took the cluster's own unpurged batches, which lie between rewritten ones, for old records of a purged batch, and left them out.
+
+**The witness did not rejoin.** Epochs are ordered by a count and then by chance, and a group founded on old disks knows nothing of the lost
+one's. When the lost one ranked higher, its node refused to vote in an "older" group, and at the next restart took the whole cluster back to
+the lost side. A quorum that answers proves that its group was never succeeded, so the node now drops that log, once it has reported. Founding
+a higher group instead would need nearly all voters, just when some are likely to be missing. Clocks in epochs would only make it rarer.

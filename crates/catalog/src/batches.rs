@@ -74,6 +74,11 @@ impl Batch {
         self.purged?.version
     }
 
+    /// Whether purges have taken any triples out of it.
+    pub fn has_lost_triples(&self) -> bool {
+        self.purged.is_some_and(|purged| purged.triples_left < purged.triples_sent)
+    }
+
     /// Whether its chunk `file` may delete or clear. A replacement clears its graph in its first.
     pub fn may_remove_in(&self, file: FileId) -> bool {
         match self.source.kind {
@@ -176,7 +181,12 @@ impl Catalog {
             let (sequence, version) = (self.last_sequence, self.next_version());
             Batch { content_hash, sequence, source: source.clone(), version, ..Batch::default() }
         });
-        let batch = Batch { chunks, ..record };
+        let mut batch = Batch { chunks, ..record };
+        if let Some(replaced) = self.restore.as_mut().and_then(|restore| restore.left_here.remove(id)) {
+            replaced.iter().for_each(|chunk| drop(self.files.remove(&chunk.file)));
+            let triples_left = batch.chunks.iter().map(|chunk| chunk.triples).sum();
+            batch.purged = batch.purged.map(|purged| Purged { triples_left, ..purged });
+        }
         let outcome = batch.saved(created);
         self.batches.insert(id.to_owned(), Arc::new(batch));
         Ok(outcome)

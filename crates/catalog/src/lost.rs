@@ -8,6 +8,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tessera_api::Purged;
 
 use crate::refusal::require;
 use crate::{Batch, Catalog, History, JobId, Refusal, Restore, RunState, Version};
@@ -24,6 +25,8 @@ pub enum Event {
     Withdrawn { batch: String },
     /// A version was published.
     Published { version: u64, batches: Vec<String>, withdrawn: Vec<String>, triples: u64 },
+    /// The purge of a version took triples out of a batch.
+    Rewritten { batch: String, version: u64 },
     /// An upload wrote chunks, and no record is left to say whether it became a batch.
     Uploaded { job: JobId },
 }
@@ -51,6 +54,11 @@ impl Event {
         let Version { version, batches, withdrawn, triples, .. } = record.clone();
         Self::Published { version, batches, withdrawn, triples }
     }
+
+    /// The version that was published, if one was.
+    pub fn version(&self) -> Option<u64> {
+        if let Self::Published { version, .. } = self { Some(*version) } else { None }
+    }
 }
 
 impl fmt::Display for Event {
@@ -59,6 +67,7 @@ impl fmt::Display for Event {
             Self::Saved { batch, .. } => write!(formatter, "batch {batch}"),
             Self::Withdrawn { batch } => write!(formatter, "the withdrawal of {batch}"),
             Self::Published { version, .. } => write!(formatter, "version {version}"),
+            Self::Rewritten { batch, .. } => write!(formatter, "what a purge left of {batch}"),
             Self::Uploaded { job } => write!(formatter, "the upload in the files {job}-*"),
         }
     }
@@ -90,6 +99,10 @@ impl Catalog {
                 self.restore.as_ref().is_some_and(|restore| *version <= restore.last_seen)
                     || self.version(*version).is_some_and(|record| Event::of_version(record) == *event)
             }
+            Event::Rewritten { batch, version } => self.restore.as_ref().is_some_and(|restore| {
+                *version <= restore.last_seen
+                    && self.saved_or_awaited(batch).and_then(Batch::purged_in) > Some(restore.last_seen)
+            }),
             Event::Uploaded { job } => !self.never_opened(*job),
         };
         !is_known && !self.lost.given_up.contains(event)
@@ -130,11 +143,8 @@ impl Catalog {
         accept_loss: bool,
     ) -> Result<(), Refusal> {
         let pending = self.next_version();
-        let reported = self.lost.events.iter().filter_map(|event| match event {
-            Event::Published { version, .. } => Some(*version),
-            _ => None,
-        });
-        let seen = reported.fold(pending - 1, u64::max);
+        let reported = self.lost.events.iter().filter_map(Event::version);
+        let (forked_at, seen) = (reported.clone().min(), reported.fold(pending - 1, u64::max));
         require(seen <= last_seen, &format!("the last version seen to be at least {seen}"))?;
 
         let next = last_seen + 1;
@@ -149,8 +159,9 @@ impl Catalog {
         self.batches = self.batches.iter().map(|(id, it)| (id.clone(), Arc::new(postponed(it)))).collect();
         let awaited = self.restore.iter().flat_map(|restore| &restore.awaited);
         let awaited = awaited.map(|(id, batch)| (id.clone(), postponed(batch))).collect();
-        let mut restore = Restore { backup: backup.to_owned(), last_seen, awaited };
-        let has_lost_a_purge = self.await_purged(old, &mut restore);
+        let left_here = self.restore.as_ref().map(|restore| restore.left_here.clone()).unwrap_or_default();
+        let mut restore = Restore { backup: backup.to_owned(), last_seen, awaited, left_here };
+        let has_lost_a_purge = self.await_purged(old, forked_at, &mut restore);
         let mut batches = Vec::from_iter(&old.batches);
         batches.sort_by_key(|(_, batch)| batch.sequence);
         for (id, theirs) in batches {
@@ -182,18 +193,25 @@ impl Catalog {
     }
 
     /// A batch that a lost purge has rewritten is taken from the backup even if the cluster has it, since the backup's other
-    /// batches no longer delete what it added. Says whether there was any.
-    fn await_purged(&mut self, old: &History, restore: &mut Restore) -> bool {
-        let mut has_any = false;
+    /// batches no longer delete what it added. Nor do the cluster's if it has purged too, so then only what both have left stays.
+    /// The restore's version counts as the batch's last purge. Says whether there was any such batch.
+    ///
+    /// The two sides number their versions alike, so from `forked_at` on a number does not say which purge is the later.
+    fn await_purged(&mut self, old: &History, forked_at: Option<u64>, restore: &mut Restore) -> bool {
+        let (mut has_any, version) = (false, Some(restore.last_seen + 1));
         for (id, theirs) in &old.batches {
-            if let Some(ours) =
-                self.saved_or_awaited(id).filter(|ours| ours.content_hash == theirs.content_hash)
-                && theirs.purged_in() > ours.purged_in()
+            if let Some(ours) = self.saved_or_awaited(id)
+                && ours.content_hash == theirs.content_hash
+                && (theirs.purged_in() > ours.purged_in()
+                    || forked_at.is_some() && theirs.purged_in() >= forked_at)
             {
-                let ours = self.batches.remove(id).map(Arc::unwrap_or_clone).or(restore.awaited.remove(id));
-                restore
-                    .awaited
-                    .extend(ours.map(|ours| (id.clone(), Batch { purged: theirs.purged, ..ours })));
+                let saved = self.batches.remove(id).map(Arc::unwrap_or_clone);
+                let purged_here = saved.as_ref().filter(|saved| saved.purged_in().is_some());
+                restore.left_here.extend(purged_here.map(|saved| (id.clone(), saved.chunks.clone())));
+                let ours = saved.or(restore.awaited.remove(id)).expect("it is saved or awaited");
+                let purged = theirs.purged.map(|purged| Purged { version, ..purged });
+                let batch = Batch { chunks: Vec::new(), source: theirs.source.clone(), purged, ..ours };
+                restore.awaited.insert(id.clone(), batch);
                 has_any = true;
             }
         }

@@ -246,7 +246,8 @@ impl Catalog {
     }
 
     fn drop_unused_chunks(&mut self) {
-        let chunks = self.batches.values().flat_map(|batch| &batch.chunks);
+        let left_here = self.restore.iter().flat_map(|restore| restore.left_here.values().flatten());
+        let chunks = self.batches.values().flat_map(|batch| &batch.chunks).chain(left_here);
         let used = BTreeSet::from_iter(chunks.map(|chunk| chunk.file));
         let unused =
             self.files.iter().filter(|(id, file)| file.content == Content::Chunk && !used.contains(id));

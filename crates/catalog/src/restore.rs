@@ -9,7 +9,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::refusal::require;
-use crate::{Batch, Catalog, Refusal, Rules, Version};
+use crate::{Batch, Catalog, Chunk, Refusal, Rules, Version};
 
 /// What a backup knows, apart from the triples.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +34,9 @@ pub struct Restore {
     /// The batches that have yet to be saved here.
     #[serde(deserialize_with = "crate::state::read_map")]
     pub awaited: OrdMap<String, Batch>,
+    /// Of those that this cluster has purged too, the chunks that it had left. Only what is in both may be saved.
+    #[serde(deserialize_with = "crate::state::read_map")]
+    pub left_here: OrdMap<String, Vec<Chunk>>,
 }
 
 impl Catalog {
@@ -102,7 +105,8 @@ impl Catalog {
             awaited.insert(id, batch);
         }
         self.rules = old.rules.clone();
-        self.restore = Some(Restore { backup: backup.to_owned(), last_seen, awaited });
+        self.restore =
+            Some(Restore { backup: backup.to_owned(), last_seen, awaited, left_here: OrdMap::new() });
         Ok(())
     }
 }

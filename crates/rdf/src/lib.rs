@@ -39,7 +39,7 @@ pub use interner::Interner;
 pub use opening::Opening;
 pub use operation::{Action, ChunkBuilder, Operation};
 pub use piece::{Piece, Pieces, parse_document};
-pub use removals::Removals;
+pub use removals::{Removals, Survivors};
 pub use scope::Scope;
 pub use source::{BadLines, Source};
 pub use term::{Kind, Terms, term_hash};

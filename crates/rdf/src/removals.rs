@@ -1,6 +1,6 @@
 //! Takes out of a list of chunks the rows that later ones undo, and the rows that undo them.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
@@ -28,7 +28,7 @@ impl Removals {
 
     /// Takes note of what the chunk with this `number` removes. Chunks must come in order.
     pub fn note(&mut self, number: u32, chunk: &Chunk) {
-        let terms = self.hashes(chunk);
+        let terms = term_hashes(self.seed, chunk);
         for (operation, (action, graph, triples)) in (0..).zip(chunk.changes()) {
             let (graph, place) = (graph_hash(&terms, graph), (number, operation));
             let graph = if action == Action::DeleteEverywhere { EVERY_GRAPH } else { graph };
@@ -45,7 +45,7 @@ impl Removals {
     /// The additions of a chunk that nothing noted undoes, with only the terms that they use. `None` if that is the whole
     /// chunk. Its own removals must have been noted.
     pub fn apply(&self, number: u32, chunk: &Chunk) -> Option<Chunk> {
-        let (terms, mut left) = (self.hashes(chunk), ChunkBuilder::default());
+        let (terms, mut left) = (term_hashes(self.seed, chunk), ChunkBuilder::default());
         let additions = (0..).zip(chunk.changes()).filter(|(_, (action, ..))| *action == Action::Add);
         for (operation, (_, graph, triples)) in additions {
             let is_later = |removed: Option<&Place>| removed > Some(&(number, operation));
@@ -70,10 +70,47 @@ impl Removals {
     pub fn bytes(&self) -> usize {
         3 * (self.cleared.capacity() + self.deleted.capacity()) * size_of::<(u128, Place)>()
     }
+}
 
-    fn hashes(&self, chunk: &Chunk) -> Vec<u128> {
-        chunk.terms.iter().map(|term| xxh3_128_with_seed(term, self.seed)).collect()
+/// The quads that one purge has left of a batch. What another purge has left of it is cut down to these.
+#[derive(Debug)]
+pub struct Survivors {
+    seed: u64,
+    quads: HashSet<u128>,
+}
+
+impl Survivors {
+    /// None yet. The `seed` is as for [`Removals::new`].
+    pub fn new(seed: u64) -> Self {
+        Self { seed, quads: HashSet::new() }
     }
+
+    /// Takes note of the quads of a chunk that only adds.
+    pub fn note(&mut self, chunk: &Chunk) {
+        let terms = term_hashes(self.seed, chunk);
+        for (_, graph, triples) in chunk.changes() {
+            let graph = graph_hash(&terms, graph);
+            self.quads.extend(triples.iter().map(|triple| quad_hash(self.seed, &terms, graph, triple)));
+        }
+    }
+
+    /// The quads of such a chunk that have been noted, with only the terms that they use.
+    pub fn among(&self, chunk: &Chunk) -> Chunk {
+        let (terms, mut left) = (term_hashes(self.seed, chunk), ChunkBuilder::default());
+        for (action, graph, triples) in chunk.changes() {
+            let (name, graph) = (chunk.graph(graph), graph_hash(&terms, graph));
+            for triple in triples {
+                if self.quads.contains(&quad_hash(self.seed, &terms, graph, triple)) {
+                    left.push(action, name, triple.map(|position| chunk.terms.get(position as usize)));
+                }
+            }
+        }
+        left.finish()
+    }
+}
+
+fn term_hashes(seed: u64, chunk: &Chunk) -> Vec<u128> {
+    chunk.terms.iter().map(|term| xxh3_128_with_seed(term, seed)).collect()
 }
 
 fn graph_hash(terms: &[u128], graph: Option<u32>) -> u128 {

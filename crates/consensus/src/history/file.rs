@@ -103,7 +103,10 @@ impl HistoryFile {
         self.is_in_doubt |= !earlier.iter().all(|it| it.at.0.cluster == replica.epoch.cluster);
         earlier.retain(|it| it.at.0.cluster == replica.epoch.cluster && !it.item.is_in(&replica.catalog));
         let events = earlier.iter().flat_map(|record| record.item.events());
-        let lacking = events.filter(|event| replica.catalog.lacks(event)).collect();
+        let mut lacking = Vec::from_iter(events.filter(|event| replica.catalog.lacks(event)));
+        if let Some(forked_at) = lacking.iter().filter_map(Event::version).min() {
+            lacking.extend(earlier.iter().filter_map(|it| it.item.rewriting(forked_at, &replica.catalog)));
+        }
         (self.earlier, self.catalog, self.at) = (earlier, replica.catalog.clone(), Some(replica.rank()));
         self.file = None;
         lacking
@@ -161,6 +164,14 @@ impl Item {
             Self::Rules(rules) => catalog.rules == *rules,
             Self::RuleSet(rules) => catalog.rule_sets.contains_key(&RulesId::of(rules)),
         }
+    }
+
+    /// If a purge since `forked_at` has taken triples out of this batch, which the catalog's may still have.
+    fn rewriting(&self, forked_at: u64, catalog: &Catalog) -> Option<Event> {
+        let Self::Batch(id, batch, _) = self else { return None };
+        let version = batch.purged_in().filter(|version| *version >= forked_at)?;
+        let differs = catalog.batches.get(id)?.chunks != batch.chunks;
+        (differs && batch.has_lost_triples()).then(|| Event::Rewritten { batch: id.clone(), version })
     }
 
     fn events(&self) -> Vec<Event> {

@@ -14,8 +14,9 @@ use axum::{Extension, Json, Router};
 use bytes::Bytes;
 use tessera_api as api;
 use tessera_catalog::{Batch, Command, History, Refusal, Rules, RulesId, Version};
-use tessera_rdf::Chunk;
+use tessera_rdf::{Chunk, Survivors};
 use tessera_rules::RuleFile;
+use tokio::task::spawn_blocking;
 
 use super::Intake;
 use crate::http::Problem;
@@ -124,9 +125,24 @@ async fn restore_batch(
     let awaited = catalog.restore.as_ref().and_then(|restore| restore.awaited.get(&id));
     let record = awaited.or(catalog.batches.get(&id).map(Arc::as_ref)).cloned();
     let record = record.ok_or_else(|| Problem::not_found(format!("no restore awaits the batch {id}")))?;
+    let survivors = match catalog.restore.as_ref().and_then(|restore| restore.left_here.get(&id)) {
+        Some(chunks) => Some(survivors_in(&intake.node, chunks).await?),
+        None => None,
+    };
     let mut body = BufReader::new(intake.reader(body));
     let pieces = intake.pieces_of(std::iter::from_fn(move || read_chunk(&mut body).transpose()));
-    Ok(Json(intake.upload_restored(id, record, pieces).await?.1))
+    Ok(Json(intake.upload_restored(id, record, survivors, pieces).await?.1))
+}
+
+/// They take the memory for reasoning, which is free during a restore.
+async fn survivors_in(node: &Node, chunks: &[tessera_catalog::Chunk]) -> Result<Survivors, Error> {
+    let mut survivors = Survivors::new(fastrand::u64(..));
+    for chunk in chunks {
+        let bytes = node.read_file(chunk.file).await?;
+        let note = move || Chunk::decode(&bytes).map(|chunk| survivors.note(&chunk)).map(|()| survivors);
+        survivors = spawn_blocking(note).await.map_err(Error::internal)?.map_err(Error::internal)?;
+    }
+    Ok(survivors)
 }
 
 fn read_chunk(body: &mut impl BufRead) -> Result<Option<Chunk>, Error> {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tessera_api::BatchKind;
-use tessera_rdf::{Action, Chunk, ChunkBuilder, label_by_component};
+use tessera_rdf::{Action, Chunk, ChunkBuilder, Survivors, label_by_component};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::Error;
@@ -23,6 +23,8 @@ pub(super) struct Content {
     /// In KiB, and shared by all uploads.
     memory: Arc<Semaphore>,
     held: Mutex<Held>,
+    /// Of a restored batch that this cluster has purged too, what that left.
+    pub survivors: Option<Survivors>,
 }
 
 /// The triples of a replacement that have blank nodes.
@@ -35,7 +37,7 @@ pub(super) struct Held {
 
 impl Content {
     pub fn new(kind: BatchKind, graph: Option<&[u8]>, memory: Arc<Semaphore>) -> Self {
-        Self { kind, graph: graph.map(<[u8]>::to_vec), memory, held: Mutex::default() }
+        Self { kind, graph: graph.map(<[u8]>::to_vec), memory, held: Mutex::default(), survivors: None }
     }
 
     /// The chunks to save before those that were sent.
@@ -59,6 +61,11 @@ impl Content {
             }
         }
         Ok(if self.kind == BatchKind::Replace { self.hold_blank(chunk) } else { chunk })
+    }
+
+    /// What is to be saved of a chunk from a backup.
+    pub fn admit_restored(&self, chunk: Chunk) -> Result<Chunk, Error> {
+        Ok(self.survivors.as_ref().map(|survivors| survivors.among(&chunk)).unwrap_or(chunk))
     }
 
     fn hold_blank(&self, chunk: Chunk) -> Chunk {

@@ -13,7 +13,7 @@ use tessera_api::{Batch, BatchKind, Source};
 use tessera_catalog::{Command, FileId, JobId, NewChunk, NewFile, Outcome, Purpose, Refusal, Upload};
 use tessera_consensus::{Error as ConsensusError, OpenJob};
 use tessera_failpoints::failpoint;
-use tessera_rdf::{Chunk, Opening, Piece};
+use tessera_rdf::{Chunk, Opening, Piece, Survivors};
 use tokio::sync::{OwnedSemaphorePermit, SemaphorePermit};
 use tokio_util::io::{StreamReader, SyncIoBridge};
 use tokio_util::task::AbortOnDropHandle;
@@ -107,20 +107,25 @@ impl Intake {
         self.save(state.job, id, Upload { content_hash, chunks, source, if_match }, is_patient).await
     }
 
-    /// Saves the chunks of a backup as they are, if they are those of the batch that `record` describes.
+    /// Saves the chunks of a backup as they are, if they are those of the batch that `record` describes. If there are
+    /// `survivors`, only those are saved.
     pub(super) async fn upload_restored(
         self: &Arc<Self>,
         id: String,
         record: tessera_catalog::Batch,
+        survivors: Option<Survivors>,
         pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
     ) -> Result<(bool, Batch), Error> {
         let tessera_catalog::Batch { source, content_hash: recorded, purged, .. } = record;
-        let (_turn, _job, state) =
-            self.begin(&id, Content::new(source.kind, None, self.blank_memory.clone())).await?;
-        let (sent, chunks) = self.digest_all(pieces, &state, AS_IT_IS).await?;
+        let mut content = Content::new(source.kind, None, self.blank_memory.clone());
+        content.survivors = survivors;
+        let (_turn, _job, state) = self.begin(&id, content).await?;
+        let (sent, chunks) = self.digest_all(pieces, &state, Content::admit_restored).await?;
         // The hash is from before a purge rewrote the batch, or a replacement's blank nodes were relabelled. Then only the
         // size can be compared.
         let has_its_size = match purged.filter(|purged| purged.version.is_some()) {
+            // A repeat may have more than was saved of it.
+            Some(purged) if state.job.is_none() => sent.triples() >= purged.triples_left,
             Some(purged) => sent.triples() == purged.triples_left,
             None => source.kind == BatchKind::Replace && sent.has_size_of(recorded),
         };

@@ -3,24 +3,23 @@
 //! Only committed batches are in those files, so an upload that broke off is never taken for a batch. The files may be
 //! of different ages, damaged in places, or from both sides of a history that has forked; what any of them knows counts.
 
+mod chunks;
 mod gaps;
 
 use std::cmp::Reverse;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use bytes::Bytes;
 use tessera_api as api;
 use tessera_catalog::{Batch, Label, RuleSets, Rules, RulesId, Version};
 use tessera_consensus::history::{self, Item};
-use tessera_consensus::recovery::Rank;
+use tessera_consensus::recovery::{Epoch, Rank};
 
+pub use self::chunks::Copied;
 pub use self::gaps::Gap;
-use crate::files::{FOLDERS_WITH_COPIES, label_of};
 use crate::ingest::describe_history;
 
 /// What some data directories of one cluster know.
@@ -30,10 +29,16 @@ pub struct Disks {
     batches: BTreeMap<String, Found>,
     /// `None` where two files disagree.
     versions: BTreeMap<u64, Option<Arc<Version>>>,
+    /// The first such version.
+    forked_at: Option<u64>,
     rules: BTreeMap<Rank, Rules>,
     rule_sets: RuleSets,
     /// For the version of each purge, the sequence numbers of the batches that it has rewritten.
     purges: BTreeMap<u64, BTreeSet<u64>>,
+    /// The records in files that know of a purge, by its version. They are not from before it, even if it has not rewritten them.
+    after_purge: BTreeSet<(u64, Rank)>,
+    /// The groups of voters that nodes with lost history have joined, and so those of the cluster that has gone on.
+    joined: BTreeSet<Epoch>,
     /// What is damaged or missing in the history files. The chunks of a directory without one are still used.
     pub gaps: Vec<Gap>,
     /// The ids that stand for two contents, each with a directory that knows the one that was passed over.
@@ -51,6 +56,7 @@ impl Disks {
         for directory in directories {
             ensure!(directory.is_dir(), "{} is not a directory", directory.display());
             let records = gaps::read(directory, &mut extents, &mut disks.gaps);
+            disks.note_groups(&records);
             for history::Record { at, item } in records {
                 let (cluster, other) = *first.get_or_insert((at.0.cluster, directory));
                 let (this, other) = (directory.display(), other.display());
@@ -78,6 +84,7 @@ impl Disks {
         }
         ensure!(first.is_some(), "none of these directories has a history file that can be read");
         disks.gaps.extend(gaps::damaged_records(&extents));
+        disks.forked_at = disks.versions.iter().find(|(_, record)| record.is_none()).map(|(at, _)| *at);
         disks.hold_against_versions();
         let records = disks.batches.values().flat_map(Found::values);
         let named = records.flat_map(|(_, labels)| labels).map(|label| label.id).collect();
@@ -110,26 +117,6 @@ impl Disks {
         self.batches.keys().cloned().collect()
     }
 
-    /// Passes the chunks of a batch to `keep`, in order. `None` if one has no good copy in any directory.
-    pub fn copy_batch<T>(
-        &self,
-        id: &str,
-        keep: impl Fn(Bytes) -> anyhow::Result<T>,
-    ) -> anyhow::Result<Option<Vec<T>>> {
-        // A batch that was sent again after the history had forked has two sets of chunks, and either will do.
-        let records = self.batches[id].values().filter(|(batch, _)| !self.is_superseded(id, batch));
-        let mut uploads = Vec::from_iter(records.map(|(_, labels)| labels));
-        uploads.dedup();
-        for labels in uploads {
-            let copies = labels.iter().map_while(|label| self.good_copy(*label));
-            let kept = copies.map(&keep).collect::<anyhow::Result<Vec<_>>>()?;
-            if kept.len() == labels.len() {
-                return Ok(Some(kept));
-            }
-        }
-        Ok(None)
-    }
-
     /// The highest version that these disks know to have been published.
     pub fn last_version(&self) -> u64 {
         let batches = self.batches.values().flat_map(Found::values);
@@ -137,9 +124,9 @@ impl Disks {
         awaited.chain(self.versions.keys().copied()).max().unwrap_or(0)
     }
 
-    /// What a backup knows that holds just the batches in `chunk_counts`.
-    pub fn history(&self, chunk_counts: &BTreeMap<String, usize>) -> anyhow::Result<api::History> {
-        let batches: BTreeMap<_, _> = chunk_counts.keys().map(|id| (id, latest(&self.batches[id]))).collect();
+    /// What a backup knows that holds just the batches that were `copied`.
+    pub fn history<T>(&self, copied: &BTreeMap<String, Copied<T>>) -> anyhow::Result<api::History> {
+        let batches: BTreeMap<_, _> = copied.keys().map(|id| (id, latest(&self.batches[id]))).collect();
         let of_versions = || self.rule_sets.get(&self.versions.values().flatten().next_back()?.rules);
         let rules = self.rules.values().next_back().or_else(of_versions);
         let rules = rules.context("no history file says what the rules were")?;
@@ -148,7 +135,11 @@ impl Disks {
         let later = self.true_versions(&batches).map_while(|record| self.with_rules(record));
         let versions = [first.unwrap_or((&empty, rules))].into_iter().chain(later);
         let mut history = describe_history(rules, versions, batches.iter().map(|(id, batch)| (*id, batch)));
-        history.batches.iter_mut().for_each(|batch| batch.chunks = chunk_counts[&batch.batch]);
+        for batch in &mut history.batches {
+            let Copied { chunks, triples, .. } = &copied[&batch.batch];
+            batch.chunks = chunks.len();
+            batch.purged = batch.purged.map(|purged| api::Purged { triples_left: *triples, ..purged });
+        }
         Ok(history)
     }
 
@@ -175,24 +166,6 @@ impl Disks {
             let is_next = listings.keys().next().is_none_or(|later| later > version);
             let recorded = [&record.batches, &record.withdrawn].map(BTreeSet::from_iter);
             (is_next && recorded == listed).then_some(record)
-        })
-    }
-
-    /// Whether the last purge has rewritten a batch since this record of it. The old chunks must then not be used, since the
-    /// batches after it no longer delete what it added. If no record is left of the purge's batch in that place, this may be it.
-    fn is_superseded(&self, id: &str, batch: &Batch) -> bool {
-        let Some((version, rewritten)) = self.purges.last_key_value() else { return false };
-        let is_by_purge = |batch: &Batch| batch.purged_in() == Some(*version);
-        let is_in_a_gap = rewritten.range(batch.sequence..).next().is_some_and(|next| *next > batch.sequence);
-        !is_by_purge(batch) && (is_in_a_gap || self.batches[id].values().any(|(other, _)| is_by_purge(other)))
-    }
-
-    fn good_copy(&self, label: Label) -> Option<Bytes> {
-        let folders = self.directories.iter().flat_map(|it| FOLDERS_WITH_COPIES.map(|name| it.join(name)));
-        let paths = folders.map(|folder| folder.join(label.id.to_string())).filter(|path| path.is_file());
-        paths.filter_map(|path| fs::read(path).ok()).find_map(|mut content| {
-            content.truncate(label.bytes as usize);
-            (label_of(label.id, &content) == label).then(|| content.into())
         })
     }
 }

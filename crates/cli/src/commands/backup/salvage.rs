@@ -1,12 +1,13 @@
 //! `tessera salvage`: makes an ordinary backup from data directories, with no cluster and no catalog.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Mutex;
 
 use tessera_node::salvage::Disks;
 
+use super::TRANSFERS_AT_ONCE;
 use super::archive::{Archive, Manifest, Place};
-use super::{Chunks, TRANSFERS_AT_ONCE};
 use crate::exit::bad_input;
 use crate::output::print;
 use crate::parallel::in_parallel;
@@ -31,7 +32,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     disks.gaps.iter().for_each(|gap| progress.line(gap.text.clone()));
     let may_lose = disks.gaps.iter().any(|gap| gap.may_lose);
 
-    let (batches, copied) = (disks.batches(), Mutex::new(Chunks::new()));
+    let (batches, copied) = (disks.batches(), Mutex::new(BTreeMap::new()));
     in_parallel(&batches, TRANSFERS_AT_ONCE, |batch| {
         let chunks = disks.copy_batch(batch, |bytes| archive.add_chunk(bytes))?;
         let mut copied = copied.lock().expect("no panic while noting");
@@ -44,22 +45,32 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         progress.show("copying batches", Some(copied.len() as f64 / batches.len() as f64));
         Ok(())
     })?;
-    let chunks = copied.into_inner()?;
+    let copied = copied.into_inner()?;
+    let impure = Vec::from_iter(copied.iter().filter(|(_, it)| it.may_hold_purged).map(|(batch, _)| batch));
+    for batch in &impure {
+        progress.line(format!(
+            "batch {batch} may hold purged triples, unless it is restored into the same cluster"
+        ));
+    }
     for (batch, directory) in &disks.conflicts {
         let directory = directory.display();
         progress.line(format!("{directory} knows another batch {batch}; to get that one, name it first"));
     }
     anyhow::ensure!(
-        args.partial || (chunks.len() == batches.len() && disks.conflicts.is_empty() && !may_lose),
+        args.partial
+            || (copied.len() == batches.len()
+                && impure.is_empty()
+                && disks.conflicts.is_empty()
+                && !may_lose),
         "not every batch can be salvaged; name more directories, or say --partial to go without those above"
     );
 
-    let counts = chunks.iter().map(|(batch, chunks)| (batch.clone(), chunks.len())).collect();
-    let history = disks.history(&counts)?;
+    let (history, count) = (disks.history(&copied)?, copied.len());
+    let chunks = copied.into_iter().map(|(batch, copied)| (batch, copied.chunks)).collect();
     let place = Place::after(archive.backups()?.pop().as_deref(), &history);
     let name = archive.add_manifest(place, &Manifest { history, chunks })?;
     let doubt = if may_lose { " that have a record; more may be missing, as said above" } else { "" };
-    progress.line(format!("salvaged {} of {} batches{doubt}", counts.len(), batches.len()));
+    progress.line(format!("salvaged {count} of {} batches{doubt}", batches.len()));
     progress.line(format!("restore them with a --last-seen of at least {}", disks.last_version()));
     print(name)
 }

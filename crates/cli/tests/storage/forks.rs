@@ -1,0 +1,148 @@
+//! Four disks of five go back in time, and both sides of the fork change and purge the same batches.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use tessera_rdf::Chunk;
+use tessera_testkit::cluster::{Cluster, retried, wait_until};
+
+use crate::TESSERA;
+use crate::catalog::{assert_says, copy_folder, metric, salvage, salvaged, start_all_but, stop_all};
+
+const KNOWING: usize = 4;
+/// What neither side has deleted or replaced.
+const LEFT: [&str; 5] = ["kept", "our-addition", "our-last", "their-addition", "their-release"];
+
+/// A line for each word, as in `D word` for a patch.
+fn save(cluster: &Cluster, target: &str, rows: &[&str]) {
+    let is_patch = rows[0].contains(' ');
+    let line = |row: &&str| {
+        let (action, word) = row.split_at(if is_patch { 2 } else { 0 });
+        format!("{action}<x:s> <x:p> \"{word}\" .\n")
+    };
+    let (path, text) = (format!("/batches/{target}"), String::from_iter(rows.iter().map(line)));
+    let media_type = if is_patch { "application/rdf-patch" } else { "application/n-triples" };
+    let answer = retried(|| cluster.send(0, "PUT", &path, media_type, &text));
+    assert!(matches!(answer.status, 200 | 201), "{answer:?}");
+}
+
+fn words(text: &str) -> impl Iterator<Item = String> {
+    text.split('"').skip(1).step_by(2).map(str::to_owned)
+}
+
+/// None, unless the file is a chunk. It ends in a trailer of 16 bytes.
+fn chunk_terms(path: &Path) -> Vec<String> {
+    let file = fs::read(path).unwrap_or_default();
+    let chunk = Chunk::decode(&file[..file.len().saturating_sub(16)]).unwrap_or_default();
+    chunk.terms.iter().map(|term| String::from_utf8_lossy(term).into_owned()).collect()
+}
+
+#[track_caller]
+fn assert_is_left(cluster: &Cluster) {
+    assert_eq!(BTreeSet::from_iter(words(&cluster.tessera(&["export"]))), LEFT.map(String::from).into());
+    cluster.tessera(&["verify"]);
+}
+
+#[track_caller]
+fn assert_restores(place: &str) {
+    let new = Cluster::start(TESSERA, 1);
+    new.tessera(&["restore", place, "--last-seen", "20"]);
+    assert_is_left(&new);
+}
+
+fn restart(cluster: &mut Cluster) {
+    stop_all(cluster);
+    cluster.start_all();
+    cluster.wait_ready();
+}
+
+/// Each side purges so many times. The lost one has also been restarted more often, so its group of voters ranks higher.
+fn forked(their_purges: usize, our_purges: usize) -> Cluster {
+    let mut cluster = Cluster::start(TESSERA, 5);
+    save(&cluster, "base", &["kept", "they-delete", "we-delete"]);
+    save(&cluster, "release?graph=x:g", &["they-replace"]);
+    save(&cluster, "other?graph=x:h", &["we-replace"]);
+    cluster.tessera(&["run"]);
+    stop_all(&mut cluster);
+    let disks = [0, 1, 2, 3].map(|node| (cluster.data(node), cluster.data(node).with_extension("old")));
+    disks.iter().for_each(|(disk, old)| copy_folder(disk, old));
+    (0..2).for_each(|_| restart(&mut cluster));
+    save(&cluster, "their-patch", &["D they-delete", "A their-addition"]);
+    save(&cluster, "their-release?graph=x:g&replace=true", &["their-release"]);
+    (0..their_purges).for_each(|_| drop(cluster.tessera(&["admin", "purge"])));
+    // Whichever nodes held the chunks, the one that returns needs them all.
+    let chunks = Vec::from_iter((0..KNOWING).flat_map(|node| cluster.files(node)));
+    stop_all(&mut cluster);
+    for path in chunks.iter().filter(|path| !chunk_terms(path).is_empty()) {
+        fs::copy(path, cluster.data(KNOWING).join("files").join(path.file_name().unwrap())).unwrap();
+    }
+
+    disks.iter().for_each(|(disk, old)| copy_folder(old, disk));
+    start_all_but(&mut cluster, 5, KNOWING);
+    save(&cluster, "our-patch", &["D we-delete", "A our-addition"]);
+    save(&cluster, "our-release?graph=x:h&replace=true", &["we-delete"]);
+    save(&cluster, "our-correction?graph=x:h", &["D we-delete"]);
+    (0..our_purges).for_each(|_| drop(cluster.tessera(&["admin", "purge"])));
+    save(&cluster, "our-last", &["our-last"]);
+    cluster.tessera(&["backup", cluster.directory().join("backup").to_str().unwrap()]);
+    cluster.start_all();
+    wait_until("every node raises the alarm", || {
+        (0..5).all(|node| metric(&cluster, node, "lost_history") > 0)
+    });
+    cluster
+}
+
+/// Takes the salvaged history back, and looks at every way in which erased triples could return.
+fn take_back(mut cluster: Cluster) {
+    cluster.tessera(&["restore", &salvaged(&cluster), "--last-seen", "9"]);
+    assert_is_left(&cluster);
+    cluster.wait_ready();
+    wait_until("no chunk has what was purged", || {
+        let mut terms = (0..5).flat_map(|node| cluster.files(node)).flat_map(|path| chunk_terms(&path));
+        terms.all(|term| !term.starts_with("\"they-"))
+    });
+    let backup = cluster.directory().join("backup").display().to_string();
+    cluster.tessera(&["backup", &backup]);
+    assert_restores(&backup);
+    restart(&mut cluster);
+    assert_is_left(&cluster);
+    stop_all(&mut cluster);
+    assert_says(salvage(&cluster, &[0, 1, 2, 3, 4], &[]), true, "salvaged 9 of 9");
+    assert_restores(&salvaged(&cluster));
+}
+
+#[test]
+fn what_either_side_has_purged_stays_erased_when_the_disk_that_knows_is_salvaged() {
+    let cluster = forked(1, 1);
+    assert_says(salvage(&cluster, &[KNOWING], &["--partial"]), true, "of 9 batches");
+    take_back(cluster);
+}
+
+#[test]
+fn what_either_side_has_purged_stays_erased_when_all_disks_are_salvaged() {
+    let cluster = forked(1, 2);
+    assert_says(salvage(&cluster, &[0, 1, 2, 3, 4], &[]), true, "salvaged 9 of 9");
+    assert_restores(&salvaged(&cluster));
+    take_back(cluster);
+}
+
+#[test]
+fn a_node_whose_lost_log_ranks_highest_rejoins_and_holds_up_no_restart() {
+    let mut cluster = forked(1, 0);
+    stop_all(&mut cluster);
+    cluster.start_all();
+    wait_until("the alarm is the same", || cluster.get(0, "/readyz").text.contains("lost batch their-patch"));
+    assert_says(salvage(&cluster, &[KNOWING], &["--partial"]), true, "of 9 batches");
+    take_back(cluster);
+}
+
+#[test]
+fn a_restore_that_lacks_what_a_lost_purge_left_of_a_batch_is_refused() {
+    let cluster = forked(1, 1);
+    let is_their_base = |path: &PathBuf| chunk_terms(path).iter().any(|term| term == "\"we-delete\"");
+    cluster.files(KNOWING).into_iter().filter(is_their_base).for_each(|path| _ = fs::remove_file(path));
+    assert_says(salvage(&cluster, &[0, 1, 2, 3, 4], &["--partial"]), true, "base has a chunk with no good");
+    let restore = cluster.command(&["restore", &salvaged(&cluster), "--last-seen", "9"]).output().unwrap();
+    assert_says(restore, false, "would still lack what a purge left of base");
+}
