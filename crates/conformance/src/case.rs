@@ -77,6 +77,33 @@ impl Case {
         case
     }
 
+    /// A case with helper relations of up to five places. It has few nodes, so that each clique is in many of their facts.
+    pub fn random_wide(seed: u64) -> Self {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let rules = [
+            "{ ?x :p ?y . ?y :q ?z } => { ?x (helper:a ?y ?z) ?x . ?y (helper:b ?x) ?z }",
+            "{ ?x (helper:a ?y ?z) ?u . ?z :p ?v } => { ?u (helper:a ?z ?v) ?y }",
+            "{ ?x (helper:a ?y ?z) ?u . ?y (helper:b ?v) ?z } => { ?x :one ?v . ?u (helper:c ?x ?v ?z) 1 }",
+            "{ ?x (helper:c ?y ?y ?z) ?u } => { ?y :two ?z }",
+            "{ ?x (helper:a ?y ?z) ?u } => { ?u :three ?z }",
+            "{ ?x (helper:b ?y) ?z } => { ?y :four ?z }",
+            "{ ?x :q ?y } => { :0 (helper:d ?y ?x) ?y }",
+            "{ ?n (helper:d ?y ?x) ?z } => { ?n :five ?x }",
+            "{ ?x ?r ?y . ?r :p ?z } => { ?z (helper:e ?r ?y) ?x }",
+            "{ ?z (helper:e ?r ?y) ?y } => { ?z :six ?r }",
+            "{ ?x (helper:c ?y ?z ?z) ?u } => { ?x = ?y }",
+        ];
+        let text = |rule| format!("@prefix : <a:> . @prefix helper: <urn:tessera:helper:> . {rule} .");
+        let mut rules = Vec::from_iter(rules.into_iter().filter(|_| rng.u8(..6) > 0).map(text));
+        rules.extend((rng.u8(..4) > 0).then(|| "equality".to_owned()));
+        let mut triple = || {
+            let predicates = ["<a:p>", "<a:p>", "<a:q>", "<a:q>", "<a:1>", tessera_rules::SAME_AS];
+            let object = if rng.u8(..8) == 0 { "\"a\"".to_owned() } else { format!("<a:{}>", rng.u8(..6)) };
+            [format!("<a:{}>", rng.u8(..6)), predicates[rng.usize(..6)].to_owned(), object]
+        };
+        Self { seed, rules, increments: vec![(0..14).map(|_| triple()).collect()] }
+    }
+
     /// Each case that has one rule, triple or boundary between increments fewer.
     fn smaller(&self) -> Vec<Self> {
         let mut cases = Vec::new();

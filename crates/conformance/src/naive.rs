@@ -7,13 +7,13 @@ use tessera_rules::{Rule, SAME_AS, Slot, Test};
 
 use crate::Triple;
 
-/// Each with its helper relation and whether that is ternary, if it is of one. Its predicate is then the argument.
-type Facts<'a> = BTreeSet<(Option<(u32, bool)>, [&'a str; 3])>;
+/// Each with its helper relation, if it is of one. Its arguments then stand between subject and object.
+type Facts<'a> = BTreeSet<(Option<u32>, Vec<&'a str>)>;
 
 /// The lines of the expanded closure in order, or `None` once it has more than `facts_max` facts.
 pub fn closure(rules: &[Rule], triples: &[Triple], facts_max: usize) -> Option<Vec<String>> {
     let mut facts: Facts =
-        triples.iter().map(|triple| (None, triple.each_ref().map(String::as_str))).collect();
+        triples.iter().map(|triple| (None, triple.iter().map(String::as_str).collect())).collect();
     loop {
         let before = facts.clone();
         for rule in rules {
@@ -24,7 +24,7 @@ pub fn closure(rules: &[Rule], triples: &[Triple], facts_max: usize) -> Option<V
         } else if facts == before {
             let visible =
                 facts.into_iter().filter(|(helper, fact)| helper.is_none() && fact[1].starts_with('<'));
-            return Some(lines(visible.map(|(_, fact)| fact)));
+            return Some(lines(visible.map(|(_, fact)| [fact[0], fact[1], fact[2]])));
         }
     }
 }
@@ -63,15 +63,16 @@ fn apply<'a>(
     facts: &Facts<'a>,
     into: &mut Facts<'a>,
 ) {
-    let value = |slot: &'a Slot| match slot {
-        Slot::Variable(variable) | Slot::Helper { argument: Some(variable), .. } => values[*variable],
-        Slot::Constant(text) => Some(text.as_str()),
-        Slot::Helper { argument: None, .. } => Some(""),
+    // A constant, or else a variable. A binary helper relation has an empty constant in the middle.
+    let places = |atom: &'a [Slot; 3]| {
+        atom.iter().flat_map(|slot| match slot {
+            Slot::Constant(text) => vec![Ok(text.as_str())],
+            _ if slot.variables().is_empty() => vec![Ok("")],
+            _ => slot.variables().iter().copied().map(Err).collect(),
+        })
     };
-    let helper = |atom: &[Slot; 3]| match atom[1] {
-        Slot::Helper { relation, argument } => Some((relation, argument.is_some())),
-        _ => None,
-    };
+    let helper =
+        |atom: &[Slot; 3]| if let Slot::Helper { relation, .. } = atom[1] { Some(relation) } else { None };
     let Some(atom) = rule.body.get(next) else {
         let holds = |test: &Test| match *test {
             Test::Resource(x) => !values[x].is_some_and(is_literal),
@@ -80,26 +81,19 @@ fn apply<'a>(
             Test::Different(x, y) => values[x] != values[y],
             Test::Values(ref test) => test.holds_for(|x| values[x].expect("a safe rule").as_bytes()),
         };
-        let heads = rule
-            .head
-            .iter()
-            .map(|atom| (helper(atom), atom.each_ref().map(|slot| value(slot).expect("a safe rule"))));
-        return into.extend(
-            heads.filter(|(_, [s, p, _])| rule.tests.iter().all(holds) && !is_literal(s) && !is_literal(p)),
-        );
+        let value = |place: Result<&'a str, usize>| place.unwrap_or_else(|x| values[x].expect("a safe rule"));
+        let heads = rule.head.iter().map(|atom| (helper(atom), Vec::from_iter(places(atom).map(value))));
+        let is_fact = |fact: &[&str]| !is_literal(fact[0]) && !is_literal(fact[1]);
+        return into.extend(heads.filter(|(_, fact)| rule.tests.iter().all(holds) && is_fact(fact)));
     };
+    let (places, mut extended) = (Vec::from_iter(places(atom)), values.to_vec());
     for (_, fact) in facts.iter().filter(|(relation, _)| *relation == helper(atom)) {
-        if atom.iter().zip(fact).all(|(slot, &term)| value(slot).is_none_or(|value| value == term)) {
-            let mut values = values.to_vec();
-            let binds = |(slot, &term): (&Slot, &&'a str)| match slot {
-                Slot::Variable(variable) | Slot::Helper { argument: Some(variable), .. } => {
-                    *values[*variable].get_or_insert(term) == term
-                }
-                _ => true,
-            };
-            if atom.iter().zip(fact).all(binds) {
-                apply(rule, next + 1, &values, facts, into);
-            }
+        extended.copy_from_slice(values);
+        let binds = |(place, &term): (&Result<&str, usize>, &&'a str)| {
+            place.unwrap_or_else(|x| extended[x].get_or_insert(term)) == term
+        };
+        if places.iter().zip(fact).all(binds) {
+            apply(rule, next + 1, &extended, facts, into);
         }
     }
 }

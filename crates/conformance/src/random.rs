@@ -251,9 +251,12 @@ fn instantiate(atom: &Atom, value: impl Fn(usize) -> String) -> Triple {
     atom.each_ref().map(|slot| match slot {
         Slot::Variable(variable) => value(*variable),
         Slot::Constant(text) => text.clone(),
-        Slot::Helper { relation, argument: None } => format!("<urn:tessera:helper:{relation}>"),
-        Slot::Helper { relation, argument: Some(argument) } => {
-            format!("(<urn:tessera:helper:{relation}> {})", value(*argument))
+        Slot::Helper { relation, arguments } if arguments.is_empty() => {
+            format!("<urn:tessera:helper:{relation}>")
+        }
+        Slot::Helper { relation, arguments } => {
+            let arguments = Vec::from_iter(arguments.iter().map(|&argument| value(argument)));
+            format!("(<urn:tessera:helper:{relation}> {})", arguments.join(" "))
         }
     })
 }

@@ -47,6 +47,19 @@ fn with_helper_relations() {
     });
 }
 
+/// With so many, no argument fits into a predicate.
+#[test]
+fn with_lists_in_over_a_thousand_partitions() {
+    check_cases(Case::random_owl, 0..12, |case| {
+        let setting = Setting::usual(2);
+        check(
+            case,
+            &setting,
+            &setting.finish(&case.rule_set(), &Checkpoint::empty(1025), &[feeds(case).concat()])?,
+        )
+    });
+}
+
 #[test]
 fn with_tests_on_values() {
     check_random_cases(5000..5100, |case| check_in_increments(&case.with_value_tests()));

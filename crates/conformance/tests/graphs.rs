@@ -112,6 +112,11 @@ fn varied(seed: u64) -> Case {
 }
 
 #[test]
+fn wide_helper_relations_follow_deletions_and_equalities() {
+    check_cases(Case::random_wide, 0..16, check_history);
+}
+
+#[test]
 fn a_history_comes_out_as_its_replay() {
     check_cases(varied, 0..90, check_history);
 }
@@ -210,6 +215,7 @@ fn withdrawing_a_batch_leaves_what_the_others_assert() {
 #[test]
 #[ignore = "takes minutes"]
 fn thousands_more() {
+    check_cases(Case::random_wide, 1000..1150, check_history);
     check_cases(tangled, 10_000..11_500, check_history);
     check_cases(varied, 10_000..10_600, check_history);
     check_cases(of_any_kind, 10_000..10_120, check_long_history);

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use tessera_conformance::{Case, check_random_cases, chunk, compare, naive};
+use tessera_conformance::{Case, check_cases, check_random_cases, chunk, compare, naive};
 use tessera_reference::{Form, Reasoner, ReferenceClosure};
 use tessera_rules::{Rule, RuleSet, SAME_AS};
 
@@ -25,6 +25,15 @@ fn the_reference_equals_naive_evaluation() {
         check_both_forms(case, &expanded)
     });
     assert!(compared.load(Relaxed) * 2 >= tried.load(Relaxed), "only {compared:?} cases were small enough");
+}
+
+#[test]
+fn the_reference_equals_naive_evaluation_with_wide_helper_relations() {
+    check_cases(Case::random_wide, 0..100, |case| {
+        let rules = Vec::from_iter(case.rule_files().iter().flat_map(|file| file.rules().unwrap()));
+        naive::closure(&rules, &case.triples(), 400)
+            .map_or(Ok(()), |expanded| check_both_forms(case, &expanded))
+    });
 }
 
 #[test]

@@ -201,8 +201,8 @@ fn file(by_subject: Vec<SortedRun>, inbox: &mut Inbox, store: &mut Store, statis
             statistics.work += entries.len() as u64;
             store.pack(&entries)
         });
-        let owned = &mut store.partitions[place];
-        let (dictionary, quads) = (mem::take(&mut owned.new_terms), mem::take(&mut owned.new_quads));
+        let (dictionary, quads) =
+            (store.take_new_terms(place), mem::take(&mut store.partitions[place].new_quads));
         let segments = [
             Segment { by_subject, by_object, dictionary, quads, generation, retracts },
             Segment { by_subject: amended, generation, retracts, ..Segment::default() },

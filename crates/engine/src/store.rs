@@ -3,9 +3,15 @@
 //! It keeps the stacks of segments short, and within the worker's memory. Only segments that this execution made are merged,
 //! and never the delta's with older ones. What does not fit in memory goes to scratch files.
 
-use std::{cell::Cell, ops::RangeBounds, path::Path, sync::Arc};
+use std::{
+    cell::{Cell, RefCell},
+    ops::RangeBounds,
+    path::Path,
+    sync::Arc,
+};
 
 use hashbrown::HashSet;
+use tessera_rdf::{Interner, Kind, Terms};
 use tessera_store::{
     Dictionary, Entry, Flags, Id, Layout, Order, Partition, QuadRun, Reader, Segment, SortedRun,
     segments_to_merge,
@@ -44,6 +50,8 @@ pub(crate) struct OwnedPartition {
     doomed: Vec<Arc<Segment>>,
     /// Terms that were just numbered, and go into the next segment.
     pub new_terms: Dictionary,
+    /// The same for terms that a join has made.
+    made_terms: RefCell<Interner>,
     /// Changes to graphs that were just loaded, and go there too.
     pub new_quads: QuadRun,
     /// Has every triple that the segments from this position on have by subject.
@@ -54,8 +62,17 @@ pub(crate) struct OwnedPartition {
 
 impl OwnedPartition {
     fn new(stored: Partition, doomed: Vec<Arc<Segment>>) -> Self {
-        let (inherited, (new_terms, new_quads)) = (stored.segments.len(), Default::default());
-        Self { stored, inherited, doomed, new_terms, new_quads, filter: None, spared_searches: Cell::new(0) }
+        let (inherited, (new_terms, made_terms, new_quads)) = (stored.segments.len(), Default::default());
+        Self {
+            stored,
+            inherited,
+            doomed,
+            new_terms,
+            made_terms,
+            new_quads,
+            filter: None,
+            spared_searches: Cell::new(0),
+        }
     }
 
     /// The same as [`Partition::find`]. With a filter, a new triple is not searched for in each of a long execution's segments.
@@ -169,6 +186,27 @@ impl<'a> Store<'a> {
     pub fn partition(&self, index: usize) -> Option<&Partition> {
         let place = self.partitions.binary_search_by_key(&index, |owned| owned.stored.index).ok()?;
         Some(&self.partitions[place].stored)
+    }
+
+    /// The ids of `terms` that rules have made, which the partition with this `index` owns. Those that it lacks are numbered.
+    pub fn make_terms(&self, index: usize, terms: &Terms) -> Vec<Id> {
+        let owned = self.partitions.iter().find(|it| it.stored.index == index).expect("it is this worker's");
+        let (mut made, first) = (owned.made_terms.borrow_mut(), owned.stored.term_count());
+        let mut new = |term| Id::new(Kind::of(term), index, first + made.intern(term));
+        terms.iter().zip(owned.stored.ids(terms)).map(|(term, id)| id.unwrap_or_else(|| new(term))).collect()
+    }
+
+    /// The terms for the next segment of the partition at `place`. A round either loads terms or makes them.
+    pub fn take_new_terms(&mut self, place: usize) -> Dictionary {
+        let owned = &mut self.partitions[place];
+        if owned.made_terms.get_mut().terms().is_empty() {
+            return std::mem::take(&mut owned.new_terms);
+        }
+        let (made, compress) = (owned.made_terms.take().into_terms(), self.execution.tuning.compress_terms);
+        let mut dictionary =
+            Dictionary::new(owned.stored.term_count(), &Vec::from_iter(made.iter()), compress);
+        self.fit(dictionary.memory_bytes(), |scratch| dictionary.spill(scratch));
+        dictionary
     }
 
     /// Whether the entries under `key` in `order` may lie in any partition.

@@ -55,7 +55,7 @@ pub(crate) struct Worker<'a> {
     exchange: Exchange<'a>,
     store: Store<'a>,
     replicated: Replicated,
-    program: Program<'a>,
+    program: Program,
     planner: Planner<'a>,
     degrees: Degrees,
     doubling: Doubling,
@@ -73,8 +73,10 @@ impl<'a> Worker<'a> {
         started: Instant,
     ) -> Result<Self, Error> {
         let execution = exchange.execution;
-        let (whole, program) =
-            (Store::open(execution, exchange.index(), host)?, Program::new(&execution.rules));
+        let (whole, program) = (
+            Store::open(execution, exchange.index(), host)?,
+            Program::new(&execution.rules, execution.owners.len()),
+        );
         // While a deletion retires triples, the rules keep to the closure as it was before.
         let store = whole.view(whole.deleting_from.unwrap_or(whole.generation), whole.generation);
         let is_new = store.generation == 0;
@@ -206,7 +208,7 @@ impl<'a> Worker<'a> {
         Ok(candidates)
     }
 
-    fn joiner(&mut self) -> (&Store<'a>, &Program<'a>, Joiner<'_, 'a>) {
+    fn joiner(&mut self) -> (&Store<'a>, &Program, Joiner<'_, 'a>) {
         let Self { store, program, planner, replicated, degrees, exchange, statistics, .. } = self;
         (store, program, Joiner { host: self.host, planner, replicated, degrees, exchange, statistics })
     }

@@ -65,9 +65,10 @@ impl Backward {
 
     /// For each of `triples`, all the asserted triples that differ from it only by equal terms.
     pub fn spellings(&mut self, triples: &[Triple]) -> Result<Vec<Vec<Triple>>, Error> {
-        // No helper fact is asserted.
-        let facts = || triples.iter().enumerate().filter(|(_, triple)| triple[1].is_resource());
-        let mut unknown: Vec<Id> = facts().flat_map(|(_, triple)| *triple).collect();
+        // Of helper facts, only the columns of tuples are asserted, and their relations are binary.
+        let facts = || triples.iter().enumerate().filter(|(_, triple)| triple[1].helper_argument().is_none());
+        let mut unknown: Vec<Id> =
+            facts().flat_map(|(_, &[s, p, o])| [s, if p.is_helper() { s } else { p }, o]).collect();
         unknown.sort_unstable();
         unknown.dedup();
         unknown.retain(|term| !self.members.contains_key(term));
@@ -78,7 +79,8 @@ impl Backward {
 
         let (mut patterns, mut askers) = (Vec::new(), Vec::new());
         for (asker, triple) in facts() {
-            let [subjects, predicates, objects] = triple.map(|term| &self.members[&term]);
+            let [subjects, objects] = [triple[0], triple[2]].map(|term| &self.members[&term]);
+            let predicates = if triple[1].is_helper() { &triple[1..2] } else { &self.members[&triple[1]] };
             let is_few =
                 subjects.len() * objects.len() <= SPELLINGS_MAX.max(subjects.len()).max(objects.len());
             let objects = if is_few { objects.iter().copied().map(Some).collect() } else { vec![None] };

@@ -67,7 +67,11 @@ impl<'a> Reapplication<'a> {
 
     /// Applies each rule with its anchor matched to `triples`, which have one predicate.
     pub fn apply_to(&mut self, triples: &[Triple]) -> Result<(), Error> {
-        for rule in self.rules.list.iter().filter(|rule| !rule.body.is_empty()) {
+        // Equality can leave two tuples with the same columns, and a conclusion about either one is enough.
+        let is_checked = |rule: &&Rule| !(rule.makes_tuples && self.rules.same_as.is_some());
+        for rule in
+            Vec::from_iter(self.rules.list.iter().filter(is_checked).filter(|rule| !rule.body.is_empty()))
+        {
             let mut others = rule.body.clone();
             let anchor = others.swap_remove(anchor(rule));
             let mut values = self.rules.constants_as_stored(rule);

@@ -3,7 +3,7 @@
 use hashbrown::HashMap;
 use tessera_query::{Closure, Error, Names, View};
 use tessera_rdf::Kind;
-use tessera_rules::{RuleSet, SAME_AS, Slot, Test, ValueTest};
+use tessera_rules::{LoweredRule, RuleSet, SAME_AS, Slot, Test, ValueTest};
 use tessera_store::Id;
 
 use crate::{Pattern, Triple};
@@ -194,6 +194,7 @@ pub(crate) struct Rule {
     pub body: Vec<Atom>,
     pub tests: Vec<Test>,
     pub head: Vec<Atom>,
+    pub makes_tuples: bool,
 }
 
 impl Rule {
@@ -228,13 +229,9 @@ impl Rules {
         }
         let (own, stored) = (closure.keys(View::Asserted, &texts)?, closure.keys(View::Stored, &texts)?);
         let ids = texts.into_iter().zip(&own).filter_map(|(text, &id)| Some((text, id?))).collect();
+        let lowered = rules.lowered(Id::packed_relations_max(closure.layout().partitions));
         Ok(Self {
-            list: rules
-                .rules
-                .iter()
-                .map(|rule| number(rule, &ids))
-                .collect::<Option<_>>()
-                .unwrap_or_default(),
+            list: lowered.iter().map(|rule| number(rule, &ids)).collect::<Option<_>>().unwrap_or_default(),
             same_as: own[0].filter(|_| rules.equality),
             representatives: own.into_iter().flatten().zip(stored.into_iter().flatten()).collect(),
         })
@@ -245,14 +242,12 @@ impl Rules {
     }
 }
 
-fn number(rule: &tessera_rules::Rule, ids: &HashMap<&[u8], Id>) -> Option<Rule> {
+fn number(LoweredRule { rule, tuple, .. }: &LoweredRule, ids: &HashMap<&[u8], Id>) -> Option<Rule> {
     let mut values = vec![None; rule.variables.len()];
     let mut position = |slot: &Slot| {
         let constant = match slot {
-            Slot::Variable(variable) | Slot::Helper { argument: Some(variable), .. } => {
-                return Some(*variable);
-            }
-            Slot::Helper { relation, argument: None } => Id::helper(*relation),
+            Slot::Helper { relation, arguments } if arguments.is_empty() => Id::helper(*relation),
+            Slot::Variable(_) | Slot::Helper { .. } => return Some(slot.variables()[0]),
             Slot::Constant(text) => *ids.get(text.as_bytes())?,
         };
         values.push(Some(constant));
@@ -260,13 +255,20 @@ fn number(rule: &tessera_rules::Rule, ids: &HashMap<&[u8], Id>) -> Option<Rule> 
     };
     let mut atom = |[s, p, o]: &[Slot; 3]| {
         let relation = match *p {
-            Slot::Helper { relation, argument: Some(_) } => Relation::TernaryHelper(relation),
-            Slot::Helper { argument: None, .. } => Relation::BinaryHelper,
+            Slot::Helper { .. } if p.arguments().is_empty() => Relation::BinaryHelper,
+            Slot::Helper { relation, .. } => Relation::TernaryHelper(relation),
             _ => Relation::Closure,
         };
         Some(Atom { slots: [position(s)?, position(p)?, position(o)?], relation })
     };
     let body = rule.body.iter().map(&mut atom).collect::<Option<_>>()?;
     let head = rule.head.iter().map(atom).collect::<Option<_>>()?;
-    Some(Rule { name: rule.name.clone(), values: Values(values), body, tests: rule.tests.clone(), head })
+    Some(Rule {
+        name: rule.name.clone(),
+        values: Values(values),
+        body,
+        tests: rule.tests.clone(),
+        head,
+        makes_tuples: tuple.is_some(),
+    })
 }

@@ -39,6 +39,7 @@ fn audit(case: &Case, rules: &RuleSet, closure: &Closure) -> Findings {
 fn a_right_closure_passes() {
     check_random_cases(0..300, check_passes);
     check_cases(Case::random_owl, 0..100, check_passes);
+    check_cases(Case::random_wide, 0..60, check_passes);
 }
 
 fn check_passes(case: &Case) -> Result<(), String> {
@@ -69,7 +70,7 @@ fn a_missing_helper_fact_is_noticed() {
     let triples = turtle_lines(text).iter().map(|line| naive::terms(line).map(String::from)).collect();
     let case = Case { seed: 1, rules: vec!["owl-rl".into()], increments: vec![triples] };
     let mut less = case.rule_set();
-    less.rules.retain(|rule| !matches!(rule.head[0][1], Slot::Helper { argument: Some(_), .. }));
+    less.rules.retain(|rule| rule.head[0][1].arguments().is_empty());
     let problems = audit(&case, &case.rule_set(), &close(&case, &less).closure()).problems;
     assert!(
         matches!(&problems[..], [only] if only.starts_with("prp-spo2 gives a fact that is missing")),

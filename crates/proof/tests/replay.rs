@@ -36,6 +36,7 @@ fn facts_from_lists_have_proofs() {
 #[test]
 fn facts_from_helper_relations_have_proofs() {
     check_proofs(0..100, |case| if case.triples().len() < 12 { case.with_helpers() } else { case.clone() });
+    check_proofs(0..60, |case| Case::random_wide(case.seed));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use tessera_rules::Test;
 
 use crate::facts::{Facts, Pattern};
 use crate::reasoner::Known;
-use crate::{Fact, Relation, Term};
+use crate::{Relation, Term};
 
 /// Three positions in a rule's [`NumberedRule::values`].
 pub(crate) type Atom = [usize; 3];
@@ -19,7 +19,8 @@ pub(crate) struct NumberedRule {
     pub values: Vec<Option<Term>>,
     pub body: Vec<(Relation, Atom)>,
     pub tests: Vec<Test>,
-    pub head: Vec<(Relation, Atom)>,
+    /// These may have more places than three.
+    pub head: Vec<(Relation, Vec<usize>)>,
     /// How many more facts it may try. Only [`Reasoner::costly_rules`](crate::Reasoner::costly_rules) sets a limit.
     pub tries_left: Rc<Cell<u64>>,
 }
@@ -78,9 +79,11 @@ impl NumberedRule {
             Test::Values(ref test) => test.holds_for(|variable| known.text(value(variable))),
         };
         if self.tests.iter().all(holds) {
-            for (relation, atom) in &self.head {
-                let fact: Fact = atom.map(value);
-                known.add(*relation, fact);
+            for (relation, places) in &self.head {
+                match places[..] {
+                    [s, p, o] => known.add(*relation, [s, p, o].map(value)),
+                    _ => known.add_row(*relation, &Vec::from_iter(places.iter().copied().map(value))),
+                }
             }
         }
     }

@@ -12,7 +12,7 @@ use std::rc::Rc;
 
 use hashbrown::{HashMap, HashSet};
 use tessera_rdf::{Chunk, Interner, Kind};
-use tessera_rules::{Rule, RuleError, RuleFile, RuleSet, Slot, TERNARY_HELPERS_MAX};
+use tessera_rules::{Rule, RuleError, RuleFile, RuleSet, Slot};
 
 use crate::cliques::Cliques;
 use crate::facts::Facts;
@@ -36,8 +36,9 @@ impl Reasoner {
         let others = Vec::from_iter(files.iter().filter(|file| ListRules::of(file).is_none()).cloned());
         let mut reasoner = Self::new(&RuleSet::parse(&others)?);
         reasoner.lists = files.iter().filter_map(ListRules::of).collect();
-        reasoner.vocabulary =
-            ListRules::vocabulary().map(|(name, text)| (name, reasoner.number(text.as_bytes()))).collect();
+        reasoner.vocabulary = ListRules::vocabulary()
+            .map(|(name, text)| (name, reasoner.known.number(text.as_bytes())))
+            .collect();
         Ok(reasoner)
     }
 
@@ -47,14 +48,14 @@ impl Reasoner {
         let new = vec![Vec::new(); atoms.map(relation).max().unwrap_or(CLOSURE) + 1];
         let known = Known { equality: rules.equality, new, ..Known::default() };
         let mut reasoner = Self { rules: Vec::new(), lists: Vec::new(), vocabulary: HashMap::new(), known };
-        assert_eq!(reasoner.number(tessera_rules::SAME_AS.as_bytes()), SAME_AS);
+        assert_eq!(reasoner.known.number(tessera_rules::SAME_AS.as_bytes()), SAME_AS);
         reasoner.rules = rules.rules.iter().map(|rule| reasoner.number_rule(rule)).collect();
         reasoner
     }
 
     /// Asserts the triples of `chunk`.
     pub fn load(&mut self, chunk: &Chunk) {
-        let numbers: Vec<Term> = chunk.terms.iter().map(|term| self.number(term)).collect();
+        let numbers: Vec<Term> = chunk.terms.iter().map(|term| self.known.number(term)).collect();
         for triple in &chunk.triples {
             self.known.add(CLOSURE, triple.map(|position| numbers[position as usize]));
         }
@@ -121,32 +122,31 @@ impl Reasoner {
         tries_left.iter().map(|left| left.get() == 0).collect()
     }
 
-    fn number(&mut self, term: &[u8]) -> Term {
-        let number = self.known.terms.intern(term);
-        if number as usize == self.known.kinds.len() {
-            self.known.kinds.push(Kind::of(term));
-            self.known.cliques.grow(self.known.kinds.len());
-        }
-        number
-    }
-
     fn number_rule(&mut self, rule: &Rule) -> NumberedRule {
         let mut values = vec![None; rule.variables.len()];
-        let mut position = |slot: &Slot| match slot {
-            Slot::Variable(variable) | Slot::Helper { argument: Some(variable), .. } => *variable,
-            Slot::Helper { argument: None, .. } => {
-                values.push(Some(SAME_AS));
-                values.len() - 1
-            }
-            Slot::Constant(text) => {
-                values.push(Some(self.number(text.as_bytes())));
-                values.len() - 1
-            }
+        let mut new = |text: Option<&str>| {
+            values.push(text.map(|text| self.known.number(text.as_bytes())));
+            values.len() - 1
         };
-        let body =
-            rule.body.iter().map(|atom| (relation(atom), atom.each_ref().map(&mut position))).collect();
-        let head =
-            rule.head.iter().map(|atom| (relation(atom), atom.each_ref().map(&mut position))).collect();
+        let (mut body, mut head) = (Vec::new(), Vec::new());
+        for (number, atom) in rule.body.iter().chain(&rule.head).enumerate() {
+            let places = atom.iter().flat_map(|slot| match slot {
+                Slot::Constant(text) => vec![new(Some(text))],
+                _ if slot.variables().is_empty() => vec![new(Some(tessera_rules::SAME_AS))],
+                _ => slot.variables().to_vec(),
+            });
+            let places = Vec::from_iter(places);
+            if number >= rule.body.len() {
+                head.push((relation(atom), places));
+            } else if let Ok(triple) = places[..].try_into() {
+                body.push((relation(atom), triple));
+            } else {
+                let row = new(None);
+                for (column, place) in places.into_iter().enumerate() {
+                    body.push((relation(atom), [row, new(Some(&column_name(column))), place]));
+                }
+            }
+        }
         NumberedRule {
             values,
             body,
@@ -159,10 +159,13 @@ impl Reasoner {
 
 fn relation(atom: &[Slot; 3]) -> Relation {
     match atom[1] {
-        Slot::Helper { relation, argument: Some(_) } => CLOSURE + 1 + relation as usize,
-        Slot::Helper { relation, argument: None } => CLOSURE + 1 + TERNARY_HELPERS_MAX + relation as usize,
+        Slot::Helper { relation, .. } => CLOSURE + 1 + relation as usize,
         _ => CLOSURE,
     }
+}
+
+fn column_name(column: usize) -> String {
+    format!("<column {column}>")
 }
 
 /// Everything that has been asserted or concluded.
@@ -180,6 +183,26 @@ pub(crate) struct Known {
 }
 
 impl Known {
+    fn number(&mut self, term: &[u8]) -> Term {
+        let number = self.terms.intern(term);
+        if number as usize == self.kinds.len() {
+            self.kinds.push(Kind::of(term));
+            self.cliques.grow(self.kinds.len());
+        }
+        number
+    }
+
+    /// A fact of more than three `terms` gets a name, and a triple for each of them.
+    pub fn add_row(&mut self, relation: Relation, terms: &[Term]) {
+        if self.is_resource(terms[0]) && self.is_resource(terms[1]) {
+            let row = self.number(format!("_:row {terms:?}").as_bytes());
+            for (column, &term) in terms.iter().enumerate() {
+                let column = self.number(column_name(column).as_bytes());
+                self.add(relation, [row, column, term]);
+            }
+        }
+    }
+
     pub fn is_resource(&self, term: Term) -> bool {
         self.kinds[term as usize] != Kind::Literal
     }

@@ -79,8 +79,9 @@ impl RuleSet {
         for (label, atom) in
             self.rules.iter().flat_map(|rule| rule.head.iter().map(|atom| (&rule.name, atom)))
         {
-            let [_, Slot::Helper { relation, argument: None }, Slot::Constant(text)] = atom else { continue };
+            let [_, Slot::Helper { relation, arguments }, Slot::Constant(text)] = atom else { continue };
             match label.as_str() {
+                _ if !arguments.is_empty() => continue,
                 "ignored" => omissions.entry(text).or_default().ignored.insert(*relation),
                 "not-ignored" => omissions.entry(text).or_default().not_ignored.insert(*relation),
                 _ => continue,
@@ -125,7 +126,7 @@ impl RuleSet {
     /// The objects that `atom` can have, if it is of a helper relation for which the rules list them all.
     fn listed_objects(&self, atom: &Atom) -> Option<Vec<String>> {
         let heads = self.rules.iter().flat_map(|rule| &rule.head).filter(|head| head[1] == atom[1]);
-        let is_helper = matches!(atom[1], Slot::Helper { argument: None, .. });
+        let is_helper = matches!(atom[1], Slot::Helper { .. }) && atom[1].arguments().is_empty();
         is_helper.then(|| heads.map(|head| constant(&head[2]).cloned()).collect())?
     }
 }

@@ -62,10 +62,8 @@ pub enum Refusal {
          whose whole head is owl:sameAs between those two; math:notEqualTo compares literals"
     )]
     MisplacedDifferent,
-    #[error("a helper relation is a predicate: write `?u helper:name ?v` or `?u (helper:name ?argument) ?v`")]
+    #[error("a helper relation is a predicate: write `?u helper:name ?v` or `?u (helper:name ?a ?b) ?v`")]
     MisplacedHelper,
-    #[error("the rule files together may have {0} helper relations with an argument; do with fewer")]
-    TooManyHelpers(usize),
     #[error("backward rules are not supported; write `{{ body }} => {{ head }}`")]
     Backward,
     #[error("a formula in braces may only stand on either side of a top-level `=>`; remove or unnest it")]

@@ -15,6 +15,7 @@ mod error;
 mod file;
 mod helpers;
 mod literal;
+mod lowering;
 mod model;
 mod n3;
 mod shape;
@@ -25,7 +26,7 @@ use std::collections::HashMap;
 pub use constructs::{Construct, Omission, Reading};
 pub use error::{Refusal, RuleError};
 pub use file::RuleFile;
-pub use helpers::TERNARY_HELPERS_MAX;
+pub use lowering::LoweredRule;
 pub use model::{Atom, Rule, RuleSet, SAME_AS, Slot, Test};
 pub use value_test::{Operator, ValueTest};
 

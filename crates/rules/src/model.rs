@@ -15,12 +15,23 @@ pub enum Slot {
     /// In place of a predicate, a relation that only the atoms that name it can see. Its facts are no part of the
     /// closure. Like any others they have no literal as subject, and equal terms replace each other in them.
     Helper {
-        /// Counted from 0 across the rule set: the binary relations apart from the ternary ones.
+        /// Counted from 0 across the rule set.
         relation: u32,
-        /// For a ternary relation, the variable in its third place. That holds only resources, and the variable is
-        /// also in an atom of the body that is not of a ternary relation.
-        argument: Option<usize>,
+        /// The variables in its further places. The first of them, like a predicate, holds only resources.
+        arguments: Vec<usize>,
     },
+}
+
+impl Slot {
+    /// The arguments of a helper relation. Any other slot has none.
+    pub fn arguments(&self) -> &[usize] {
+        if let Self::Helper { arguments, .. } = self { arguments } else { &[] }
+    }
+
+    /// The variable that it is, or the arguments that it has.
+    pub fn variables(&self) -> &[usize] {
+        if let Self::Variable(variable) = self { std::slice::from_ref(variable) } else { self.arguments() }
+    }
 }
 
 /// A pattern for subject, predicate and object.

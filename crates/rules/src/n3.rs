@@ -67,8 +67,8 @@ impl Statement {
 struct Document {
     top_level: Vec<Statement>,
     formulas: HashMap<N3Term, Vec<Statement>>,
-    /// The name and the argument in each predicate `(helper:name ?argument)`, by the list's first cell.
-    ternary: HashMap<N3Term, [N3Term; 2]>,
+    /// The members of each predicate `(helper:name ?a ?b)`, by the list's first cell.
+    helper_lists: HashMap<N3Term, Vec<N3Term>>,
 }
 
 /// The rules of a file. A plain fact is a rule with an empty body.
@@ -137,7 +137,7 @@ impl Document {
             line += u64::from(piece.ends_with('\n'));
         }
         for statements in document.formulas.values_mut() {
-            document.ternary.extend(take_ternary_helpers(statements));
+            document.helper_lists.extend(take_helper_lists(statements));
         }
         Ok(document)
     }
@@ -170,8 +170,14 @@ impl Document {
         head: &[Statement],
         helpers: &mut Helpers,
     ) -> Located<Rule> {
+        // An argument is stored like a triple, and costs as much to plan.
+        let size = |statement: &Statement| self.members(&statement.terms[1]).len();
         for (side, statements, most) in [("body", body, BODY_ATOMS_MAX), ("head", head, HEAD_ATOMS_MAX)] {
-            if let Some(beyond) = statements.get(most) {
+            let mut sum = 0;
+            if let Some(beyond) = statements.iter().find(|statement| {
+                sum += size(statement);
+                sum > most
+            }) {
                 return Err((beyond.line, Refusal::TooLong(side, most)));
             }
         }
@@ -182,9 +188,10 @@ impl Document {
         let (tests, patterns): (Vec<_>, Vec<_>) =
             body.iter().partition(|statement| is_test(&statement.terms));
         let mut variables: Vec<&N3Term> = Vec::new();
-        for term in patterns.iter().flat_map(|statement| &statement.terms) {
+        for term in patterns.iter().flat_map(|statement| &statement.terms).flat_map(|term| self.members(term))
+        {
             let is_variable = matches!(term, N3Term::Variable(_) | N3Term::BlankNode(_));
-            if is_variable && !self.ternary.contains_key(term) && !variables.contains(&term) {
+            if is_variable && !variables.contains(&term) {
                 variables.push(term);
             }
         }
@@ -195,9 +202,6 @@ impl Document {
             let atom = self.check_conclusion(&statement.terms);
             let atom = atom.and_then(|()| self.pattern(&variables, &statement.terms, helpers));
             push_new(&mut rule.head, atom, statement.line)?;
-        }
-        if let Some(argument) = rule.unbound_argument() {
-            return Err((body[0].line, Refusal::Unsafe(variables[argument].to_string())));
         }
         for statement in tests {
             let test = test(&variables, &statement.terms, &rule);
@@ -220,20 +224,24 @@ impl Document {
         helpers: &mut Helpers,
     ) -> Result<Atom, Refusal> {
         let [subject, predicate, object] = terms;
-        let (name, argument) = match self.ternary.get(predicate) {
-            Some([name, argument]) => match slot(variables, argument)? {
-                Slot::Variable(argument) => (name, Some(argument)),
-                _ => return Err(Refusal::MisplacedHelper),
-            },
-            None => (predicate, None),
-        };
+        let (name, arguments) = self.members(predicate).split_first().expect("a list starts with a name");
         let Some(name) = helper_name(name) else { return atom(variables, terms) };
-        Ok([slot(variables, subject)?, helpers.slot(name, argument)?, slot(variables, object)?])
+        let variable = |argument| match slot(variables, argument)? {
+            Slot::Variable(variable) => Ok(variable),
+            _ => Err(Refusal::MisplacedHelper),
+        };
+        let arguments = arguments.iter().map(variable).collect::<Result<_, _>>()?;
+        Ok([slot(variables, subject)?, helpers.slot(name, arguments), slot(variables, object)?])
+    }
+
+    /// The name and the arguments that `term` stands for, or else itself.
+    fn members<'a>(&'a self, term: &'a N3Term) -> &'a [N3Term] {
+        self.helper_lists.get(term).map_or(std::slice::from_ref(term), Vec::as_slice)
     }
 
     fn check_conclusion(&self, terms: &[N3Term; 3]) -> Result<(), Refusal> {
         // A label's scope is its formula, so one that the body uses too still asks for a new node.
-        if terms.iter().any(|term| matches!(term, N3Term::BlankNode(_)) && !self.ternary.contains_key(term)) {
+        if terms.iter().flat_map(|term| self.members(term)).any(|term| matches!(term, N3Term::BlankNode(_))) {
             Err(Refusal::InventsTerm)
         } else if is(&terms[1], NOT_EQUAL_TO) {
             Err(Refusal::MisplacedDifferent)
@@ -247,7 +255,7 @@ impl Document {
     }
 
     fn check_supported(&self, terms: &[N3Term; 3]) -> Result<(), Refusal> {
-        if helper_name(&terms[0]).or(helper_name(&terms[2])).is_some() {
+        if [&terms[0], &terms[2]].iter().any(|term| helper_name(&self.members(term)[0]).is_some()) {
             return Err(Refusal::MisplacedHelper);
         }
         if let N3Term::NamedNode(predicate) = &terms[1] {
@@ -275,8 +283,8 @@ fn helper_name(term: &N3Term) -> Option<&str> {
     if let N3Term::NamedNode(node) = term { node.as_str().strip_prefix(helpers::NAMESPACE) } else { None }
 }
 
-/// Removes the cells of each list `(helper:name ?argument)`. Returns its two members, by its first cell.
-fn take_ternary_helpers(statements: &mut Vec<Statement>) -> Vec<(N3Term, [N3Term; 2])> {
+/// Removes the cells of each list `(helper:name ?a ?b)`. Returns its members, by its first cell.
+fn take_helper_lists(statements: &mut Vec<Statement>) -> Vec<(N3Term, Vec<N3Term>)> {
     let links = |link: &str| -> HashMap<&N3Term, &N3Term> {
         let terms = statements.iter().map(|statement| &statement.terms);
         let links = terms.filter(|terms| matches!(terms[0], N3Term::BlankNode(_)) && is(&terms[1], link));
@@ -284,13 +292,16 @@ fn take_ternary_helpers(statements: &mut Vec<Statement>) -> Vec<(N3Term, [N3Term
     };
     let (first, rest) = (links(rdf::FIRST.as_str()), links(rdf::REST.as_str()));
     let (mut found, mut cells) = (Vec::new(), HashSet::new());
-    for (&cell, &name) in first.iter().filter(|(_, name)| helper_name(name).is_some()) {
-        if let Some(&second) = rest.get(cell)
-            && let Some(&argument) = first.get(second)
-            && rest.get(second).is_some_and(|end| is(end, rdf::NIL.as_str()))
+    for (&start, _) in first.iter().filter(|(_, name)| helper_name(name).is_some()) {
+        let list = std::iter::successors(Some(start), |cell| rest.get(cell).copied());
+        // A list that is written cell by cell may loop.
+        let list = Vec::from_iter(list.take(BODY_ATOMS_MAX + 1));
+        if let [own @ .., end] = &list[..]
+            && is(end, rdf::NIL.as_str())
+            && let Some(members) = own.iter().map(|cell| first.get(cell).copied().cloned()).collect()
         {
-            found.push((cell.clone(), [name.clone(), argument.clone()]));
-            cells.extend([cell.clone(), second.clone()]);
+            found.push((start.clone(), members));
+            cells.extend(own.iter().copied().cloned());
         }
     }
     let is_link = |term| is(term, rdf::FIRST.as_str()) || is(term, rdf::REST.as_str());

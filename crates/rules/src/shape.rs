@@ -82,20 +82,19 @@ impl Rule {
 /// Extends a one-to-one renaming so that it turns `atom` into `target`.
 fn extend(renaming: &Renaming, atom: &Atom, target: &Atom) -> Option<Renaming> {
     let mut renaming = renaming.clone();
-    for pair in atom.iter().zip(target) {
-        let (a, b) = match pair {
-            (&Slot::Variable(a), &Slot::Variable(b)) => (a, b),
-            (
-                &Slot::Helper { relation, argument: Some(a) },
-                &Slot::Helper { relation: other, argument: Some(b) },
-            ) if relation == other => (a, b),
-            (a, b) if a == b => continue,
-            _ => return None,
+    for (own, theirs) in atom.iter().zip(target) {
+        let is_alike = match (own, theirs) {
+            (Slot::Variable(_), Slot::Variable(_)) => true,
+            (Slot::Helper { relation, .. }, Slot::Helper { relation: other, .. }) => relation == other,
+            _ => own == theirs,
         };
-        if renaming[a] != Some(b) && (renaming[a].is_some() || renaming.contains(&Some(b))) {
-            return None;
+        is_alike.then_some(())?;
+        for (&a, &b) in own.variables().iter().zip(theirs.variables()) {
+            if renaming[a] != Some(b) && (renaming[a].is_some() || renaming.contains(&Some(b))) {
+                return None;
+            }
+            renaming[a] = Some(b);
         }
-        renaming[a] = Some(b);
     }
     Some(renaming)
 }

@@ -76,14 +76,14 @@ fn blank_nodes_are_variables_and_constants_are_canonical() {
 }
 
 #[test]
-fn helper_relations_are_numbered_by_kind_and_belong_to_their_file() {
+fn helper_relations_are_told_apart_by_arity_and_belong_to_their_file() {
     let text = format!("{PREFIXES}{{ ?a :p ?b . ?a helper:h ?b }} => {{ ?a (helper:h ?b) ?a }} .");
     let set = RuleSet::parse(&["one", "two"].map(|name| RuleFile { name: name.into(), text: text.clone() }));
     let rules = set.unwrap().rules;
     assert_eq!(rules.len(), 2);
-    for (relation, rule) in (0..).zip(rules) {
-        assert_eq!(rule.body[1][1], Slot::Helper { relation, argument: None });
-        let ternary = Slot::Helper { relation, argument: Some(1) };
+    for (relation, rule) in (0..).step_by(2).zip(rules) {
+        assert_eq!(rule.body[1][1], Slot::Helper { relation, arguments: vec![] });
+        let ternary = Slot::Helper { relation: relation + 1, arguments: vec![1] };
         assert_eq!(rule.head, [[Slot::Variable(0), ternary, Slot::Variable(0)]]);
     }
 }
@@ -108,14 +108,8 @@ fn refusals_give_file_line_and_reason() {
         ("{ ?a :p ?b } => { ?b a t:Resource } .", 2, "is a test"),
         ("{ ?a :p helper:h } => { ?a :q ?a } .", 2, "is a predicate"),
         ("{ ?a :p ?b } => { ?a (helper:h :c) ?b } .", 2, "is a predicate"),
-        ("{ ?a :p ?b } => { ?a (helper:h ?a ?b) ?b } .", 2, "is a predicate"),
-        ("{ ?a (helper:h ?c) ?b } => { ?a :q ?b } .", 2, "nothing gives ?c"),
-        ("{ ?a :p ?c . ?a (helper:g ?c) ?b } => { ?a (helper:h ?b) ?b } .", 2, "nothing gives ?b"),
-        (
-            "{ ?a :p ?b } => { ?a (helper:h ?a) 1; (helper:i ?a) 1; (helper:j ?a) 1; (helper:k ?a) 1 } .",
-            2,
-            "3 helper",
-        ),
+        ("{ ?a :p ?b } => { ?a (helper:h ?a ?c) ?b } .", 2, "nothing gives ?c"),
+        ("{ ?a :p (helper:h ?b) } => { ?a :q ?b } .", 2, "is a predicate"),
         ("{ ?a :p ?b . ?a t:notSameTerm :c } => { ?a :q ?b } .", 2, "apply it to variables"),
         ("{ ?a :q ?b } <= { ?a :p ?b } .", 2, "backward"),
         ("{ ?a :p ?b } => false .", 2, "`false`"),

@@ -6,9 +6,10 @@ use tessera_rdf::Kind;
 const PARTITION_BITS: u32 = 12;
 const SEQUENCE_BITS: u32 = 27;
 const KIND_SHIFT: u32 = PARTITION_BITS + SEQUENCE_BITS;
-/// A predicate that is no term has its top bit set, then two bits for a relation, then one for its argument's kind.
+/// A predicate that is no term has its top bit set, then two bits for a relation, then the argument.
 const RELATION_SHIFT: u32 = KIND_SHIFT - 1;
-const ARGUMENT_KIND_SHIFT: u32 = RELATION_SHIFT - 1;
+/// An argument is an id less the top bit of its kind, and with only so many bits for its partition.
+const ARGUMENT_PARTITION_BITS: u32 = PARTITION_BITS - 2;
 /// The relation that stands for all the binary helper relations and for [`Id::ALIAS_OF`].
 const BINARY: u32 = 3;
 
@@ -36,7 +37,7 @@ impl Id {
     pub const UNNAMED_GRAPH: Self = Self::MAX;
     /// The predicate of `member ALIAS_OF representative`, which records a clique. It is no term, so it has
     /// no text and no kind. Each member but the representative has exactly one such live triple.
-    pub const ALIAS_OF: Self = Self(Self::first_of_relation(BINARY).0 | 1 << ARGUMENT_KIND_SHIFT);
+    pub const ALIAS_OF: Self = Self(Self::first_of_relation(BINARY).0 | 1 << (RELATION_SHIFT - 1));
 
     /// The predicate under which the facts of a binary helper relation are stored.
     #[inline]
@@ -44,24 +45,28 @@ impl Id {
         Self(Self::first_of_relation(BINARY).0 | relation as u64)
     }
 
-    /// The predicate under which a ternary helper relation stores the facts whose argument is the resource `term`.
+    /// How many ternary helper relations can have their argument in the predicate, in a closure of so many `partitions`.
+    pub fn packed_relations_max(partitions: usize) -> usize {
+        if partitions <= 1 << ARGUMENT_PARTITION_BITS { BINARY as usize } else { 0 }
+    }
+
+    /// The predicate under which one of those stores the facts whose argument is the resource `term`.
     #[inline]
     pub fn helper_of(relation: u32, term: Self) -> Self {
-        debug_assert!(relation < BINARY && term.is_resource());
-        let place = term.0 % (1 << KIND_SHIFT);
-        assert!(
-            place < 1 << ARGUMENT_KIND_SHIFT,
-            "a partition has too many terms for rules with a ternary helper relation: rebuild with more partitions"
+        debug_assert!(
+            relation < BINARY && term.is_resource() && term.partition() < 1 << ARGUMENT_PARTITION_BITS
         );
-        Self(Self::first_of_relation(relation).0 | term.0 >> KIND_SHIFT << ARGUMENT_KIND_SHIFT | place)
+        let argument = term.0 >> PARTITION_BITS << ARGUMENT_PARTITION_BITS | term.partition() as u64;
+        Self(Self::first_of_relation(relation).0 | argument)
     }
 
     /// The relation and the term that [`Id::helper_of`] made this predicate of, if it did.
     #[inline]
     pub fn helper_argument(self) -> Option<(u32, Self)> {
         let relation = (self.0 >> RELATION_SHIFT) as u32 % 4;
-        let term =
-            ((self.0 >> ARGUMENT_KIND_SHIFT) % 2) << KIND_SHIFT | (self.0 % (1 << ARGUMENT_KIND_SHIFT));
+        let argument = self.0 % (1 << RELATION_SHIFT);
+        let term = argument >> ARGUMENT_PARTITION_BITS << PARTITION_BITS
+            | (argument % (1 << ARGUMENT_PARTITION_BITS));
         (!self.is_resource() && relation != BINARY).then_some((relation, Self(term)))
     }
 
@@ -130,7 +135,7 @@ fn helper_predicates_keep_their_argument_and_stay_out_of_the_facts() {
     let holds =
         |span: Span, predicate| (span.start..span.end).contains(&Entry::new(predicate, Id::MIN, Id::MIN));
     for relation in 0..BINARY {
-        for term in [Id::new(Kind::Iri, 0, 0), Id::new(Kind::Blank, PARTITIONS_MAX - 1, (1 << 25) - 1)] {
+        for term in [Id::new(Kind::Iri, 0, 0), Id::new(Kind::Blank, 1023, (1 << SEQUENCE_BITS) - 1)] {
             let predicate = Id::helper_of(relation, term);
             assert_eq!(predicate.helper_argument(), Some((relation, term)));
             assert!(predicate.is_helper() && !holds(Span::FACTS, predicate) && holds(Span::FACTS, term));

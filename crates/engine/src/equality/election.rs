@@ -74,7 +74,7 @@ fn outcomes(clique: &[Ballot]) -> impl Iterator<Item = (Ballot, Id)> {
 pub(super) struct Election<'a, 'e> {
     pub store: &'a Store<'a>,
     pub cardinalities: &'a Cardinalities,
-    pub constants: &'a Constants<'a>,
+    pub constants: &'a Constants,
     pub exchange: &'a mut Exchange<'e>,
     pub work: &'a mut u64,
 }

@@ -174,6 +174,7 @@ fn follow<'a, 'p: 'a>(
                 {
                     continue;
                 }
+                Action::MakeTuple { .. } => continue,
                 _ => {}
             }
             let fill = |own: &mut [Id], values: &mut SetValues| {

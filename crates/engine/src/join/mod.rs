@@ -21,6 +21,7 @@ mod rows;
 mod search;
 mod sink;
 mod triggers;
+mod tuples;
 mod values;
 
 use std::{cell::Cell, mem, time::Instant};
@@ -45,7 +46,7 @@ use crate::{
     exchange::{Address, Delivery, Exchange, Inbox, Votes},
     execution::SLICED_CELLS_FACTOR,
     insert::Replicated,
-    plan::Plan,
+    plan::{Action, Plan},
     sets::Sets,
     statistics::Statistics,
     store::Store,
@@ -218,9 +219,18 @@ impl Join<'_, '_, '_> {
                 cells.chunks_exact(width).map(|row| rows::column(row, 0)).collect()
             });
             site.count(cells.len() / width);
-            for group in rows::groups(step, &cells) {
+            let mut tuples = None;
+            if let Action::MakeTuple { columns, .. } = &step.action {
+                let owner = (self.store, site.partition.index);
+                tuples = Some((
+                    columns[0].subject,
+                    tuples::number((step, columns), plan.registers.clone(), &cells, owner),
+                ));
+            }
+            for (place, group) in rows::groups(step, &cells).enumerate() {
                 let fill = |registers: &mut [Id], values: &mut SetValues| {
                     rows::unpack(step, group, registers);
+                    tuples.iter().for_each(|(register, ids)| registers[*register] = ids[place]);
                     if step.has_set {
                         rows::unpack_set(step, group, &sets, values);
                     }

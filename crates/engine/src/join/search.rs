@@ -6,6 +6,7 @@ use super::{
     lookup::{Lookup, Route, Site, wanted},
     product::Product,
     sink::{Sink, Stage},
+    tuples,
     values::SetValues,
 };
 use crate::{
@@ -139,6 +140,18 @@ impl<'a> Search<'a> {
             Action::Branch { fewest, steps } => {
                 let next = steps[self.registers[*fewest].bits() as usize % (1 << BRANCH_BITS)];
                 self.extend(next, &mut later[next - position - 1..], sink)
+            }
+            Action::MakeTuple { columns, .. } if !has_arrived => {
+                self.ship(position, tuples::owner(columns, &self.registers, self.site.store), sink);
+                position
+            }
+            Action::MakeTuple { columns, rule } => {
+                for column in columns {
+                    let [tuple, relation, term] = column.registers().map(|it| self.registers[it]);
+                    let asserted = Entry::new(relation, tuple, term).with(Flags::ASSERTED | Flags::DIRECT);
+                    sink.derive(self.registers[*rule].bits() as usize, asserted);
+                }
+                self.extend(step.next, later, sink)
             }
             Action::Visit(_) | Action::Compare { .. } if has_arrived => self.extend(step.next, later, sink),
             Action::Visit(register) => self.ship_to_literal(position, *register, sink),

@@ -6,9 +6,9 @@ use tessera_rules::SAME_AS;
 use tessera_store::Id;
 
 #[derive(Debug)]
-pub(crate) struct Constants<'a> {
-    texts: Vec<&'a str>,
-    positions: HashMap<&'a str, usize>,
+pub(crate) struct Constants {
+    texts: Vec<String>,
+    positions: HashMap<String, usize>,
     /// The id of each as it is written, and its representative.
     written: Vec<Id>,
     ids: Vec<Id>,
@@ -18,7 +18,7 @@ pub(crate) struct Constants<'a> {
     pub(super) renamed: bool,
 }
 
-impl<'a> Constants<'a> {
+impl Constants {
     pub(super) fn new(equality: bool) -> Self {
         let (texts, positions, written, ids, distinct_ids) = Default::default();
         let mut constants = Self { texts, positions, written, ids, distinct_ids, equality, renamed: false };
@@ -26,9 +26,9 @@ impl<'a> Constants<'a> {
         constants
     }
 
-    pub(super) fn position(&mut self, text: &'a str) -> usize {
-        *self.positions.entry(text).or_insert_with(|| {
-            self.texts.push(text);
+    pub(super) fn position(&mut self, text: &str) -> usize {
+        *self.positions.entry_ref(text).or_insert_with(|| {
+            self.texts.push(text.to_owned());
             self.texts.len() - 1
         })
     }

@@ -54,7 +54,7 @@ impl DeletionJoins {
             rows.retain(|row| !program.is_closed(form.shape, row));
             let is_open =
                 |form: &Form, head: Atom| !form.is_in_table(head.subject) && head.object < form.variables;
-            joins.push_for_heads(form, program.group(form.shape, rows), |form, head, any| {
+            joins.push_for_heads(&form, program.group(form.shape, rows), |form, head, any| {
                 Some(if is_open(form, head) { Atom { object: any, ..head } } else { head })
             });
         }
@@ -68,9 +68,9 @@ impl DeletionJoins {
     pub fn supporting(program: &Program, asserted: &Broadcast) -> Self {
         let mut joins = Self { limits_births: true, ..Self::default() };
         for (form, rows) in program.tables().filter(|(form, _)| !form.mentions_an_alias(&program.constants)) {
-            let mut groups = program.group(form.shape, program.rows_within((form, rows), asserted));
+            let mut groups = program.group(form.shape, program.rows_within((&form, rows), asserted));
             groups.retain(|(_, strategy)| *strategy == Strategy::Plain);
-            joins.push_for_heads(form, groups, |form, head, birth| {
+            joins.push_for_heads(&form, groups, |form, head, birth| {
                 (!form.is_in_table(head.subject)).then_some(Atom { object: birth, ..head })
             });
         }

@@ -113,7 +113,7 @@ impl Instance {
         groups.extend(form.conditions.iter().map(|condition| condition.registers().to_vec()));
         groups.extend(form.comparisons.iter().map(|it| it.sides.into_iter().flatten().collect()));
         let mut reached = Vec::from_iter((0..self.sources.len()).map(|register| self.is_column(register)));
-        form.head.iter().flat_map(|atom| atom.registers()).for_each(|register| reached[register] = true);
+        form.concluded().for_each(|register| reached[register] = true);
         let touches =
             |group: &[Register], reached: &[bool]| group.iter().any(|&it| reached[it] && !self.is_fixed(it));
         while let Some(place) = groups.iter().position(|group| touches(group, &reached)) {

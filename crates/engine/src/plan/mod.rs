@@ -25,7 +25,7 @@ mod table;
 pub(crate) use self::{
     constants::Constants,
     deletion::DeletionJoins,
-    form::Comparison,
+    form::{Atom, Comparison},
     planner::{Planner, Task, questions_for},
     program::Program,
     steps::{Action, Grouping, Plan, Probe, Side, Step, Trigger},

@@ -40,8 +40,8 @@ struct FormState {
     former_shape: Option<Shape>,
 }
 
-pub(crate) struct Program<'a> {
-    pub constants: Constants<'a>,
+pub(crate) struct Program {
+    pub constants: Constants,
     states: Vec<FormState>,
     /// Positions among `states`: those that were written with a schema, and those that have a shape.
     with_schema: Vec<usize>,
@@ -57,10 +57,10 @@ pub(crate) struct Program<'a> {
     closed: Vec<Id>,
 }
 
-impl<'a> Program<'a> {
-    pub fn new(rules: &'a RuleSet) -> Self {
+impl Program {
+    pub fn new(rules: &RuleSet, partitions: usize) -> Self {
         let mut constants = Constants::new(rules.equality);
-        let forms = forms(rules, &mut constants);
+        let forms = forms(rules, partitions, &mut constants);
         let those = |have: fn(&Form) -> bool| Vec::from_iter((0..forms.len()).filter(|&it| have(&forms[it])));
         let (with_schema, with_shape) =
             (those(|form| !form.schema.is_empty()), those(|form| form.shape != Shape::Plain));
@@ -222,9 +222,9 @@ impl<'a> Program<'a> {
         )
     }
 
-    /// Each form, with all its rows.
-    pub(super) fn tables(&self) -> impl Iterator<Item = (&Form, Vec<Row>)> {
-        self.states.iter().map(|state| (&*state.form, state.table.iter().cloned().collect()))
+    /// Each form, with all its rows. None of them makes tuples.
+    pub(super) fn tables(&self) -> impl Iterator<Item = (Form, Vec<Row>)> {
+        self.states.iter().map(|it| (it.form.without_making_tuples(), it.table.iter().cloned().collect()))
     }
 
     /// Those of the `rows` of a `form` that a part of the `schema` gives too.

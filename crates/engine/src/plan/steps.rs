@@ -103,6 +103,11 @@ pub(crate) enum Action {
         comparison: Comparison,
         rule: Register,
     },
+    /// Goes to the owner of the tuple with these columns, who numbers it and asserts them.
+    MakeTuple {
+        columns: Vec<Atom>,
+        rule: Register,
+    },
 }
 
 #[derive(Debug)]

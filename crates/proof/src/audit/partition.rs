@@ -48,7 +48,7 @@ impl Audit<'_> {
         closure.scan(partition, Order::ByObject, Span::ALL, |entries| {
             check_filed(closure, partition, Order::ByObject, entries, &mut findings).map(drop)
         })?;
-        if seen > 0 && rules.list.len() < self.rules.rules.len() {
+        if seen > 0 && rules.list.is_empty() && !self.rules.rules.is_empty() {
             findings.report("the closure lacks a term that its rules name".into());
         }
         for (rule, triple) in reapplication.missing {
@@ -89,6 +89,8 @@ impl Audit<'_> {
 /// An asserted triple that has been retired must be there between representatives.
 fn check_rewritten(closure: &Closure, entries: &[Entry], findings: &mut Findings) -> Result<(), Error> {
     let retired = entries.iter().filter(|entry| !entry.is_live() && entry.flags().has(Flags::ASSERTED));
+    // The columns of a tuple come back only if a rule makes it again.
+    let retired = retired.filter(|entry| !entry.predicate().is_helper());
     let stored =
         closure.representatives(&Vec::from_iter(retired.flat_map(|entry| entry.triple(Order::BySubject))))?;
     let lacking = closure.lacking(stored.as_chunks().0.iter().map(|&[s, p, o]| Entry::new(p, s, o)))?;

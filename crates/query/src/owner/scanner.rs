@@ -68,7 +68,8 @@ impl<'a> Scanner<'a> {
         let (key, value) = if order == Order::BySubject { (subject, object) } else { (object, subject) };
         for &stored in stored_predicates {
             let shown = self.aliases_as.filter(|_| stored == Id::ALIAS_OF).unwrap_or(stored);
-            if self.view != View::Stored && shown.kind() != Kind::Iri && stored != Id::ALIAS_OF {
+            // From there on no id is a term's, so only a proof or a search for aliases can have asked for it.
+            if self.view != View::Stored && shown.kind() != Kind::Iri && stored < Id::helper(0) {
                 continue;
             }
             let mut span = match (key, value) {

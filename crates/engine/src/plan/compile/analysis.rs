@@ -34,6 +34,9 @@ fn reads_and_writes(action: &Action) -> (Vec<Register>, Vec<Register>) {
             vec![*fewest],
         ),
         Action::Branch { fewest, .. } | Action::Visit(fewest) => (vec![*fewest], Vec::new()),
+        Action::MakeTuple { columns, rule } => {
+            (columns.iter().map(|column| column.object).chain([*rule]).collect(), vec![columns[0].subject])
+        }
         Action::Compare { comparison, rule } => {
             (comparison.sides.iter().rev().flatten().chain([rule]).copied().collect(), Vec::new())
         }

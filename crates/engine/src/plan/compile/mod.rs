@@ -37,11 +37,13 @@ pub(super) fn compile(instance: &Instance, variant: &Variant, order: Option<&Joi
             leading_steps = compiler.steps.len();
         }
     }
-    let mut concluded: Registers = form.head.iter().flat_map(|atom| atom.registers()).collect();
-    concluded.insert(form.rule_register());
-    compiler
-        .consult_table(concluded.iter().copied().chain(form.conditions.iter().flat_map(|it| it.registers())));
+    let (rule, tested) = (form.rule_register(), form.conditions.iter().flat_map(|it| it.registers()));
+    compiler.consult_table(form.concluded().chain([rule]).chain(tested));
+    if !form.columns.is_empty() {
+        compiler.push(Action::MakeTuple { columns: form.columns.clone(), rule }).may_repeat = true;
+    }
 
+    let concluded = form.head.iter().flat_map(|atom| atom.registers()).chain([rule]).collect();
     let mut steps = compiler.steps;
     let needed = mark_needs(&mut steps, concluded, instance);
     let factor = mark_factor(&mut steps, instance);

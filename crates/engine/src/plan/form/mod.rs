@@ -9,7 +9,7 @@ mod atom;
 
 use hashbrown::{HashMap, HashSet};
 use tessera_rdf::Kind;
-use tessera_rules::{Rule, RuleSet, SAME_AS, Slot, Test};
+use tessera_rules::{LoweredRule, Rule, RuleSet, SAME_AS, Slot, Test};
 use tessera_store::Id;
 
 pub(crate) use self::atom::{Atom, Comparison, Condition, Predicate, Register};
@@ -59,21 +59,21 @@ pub(super) struct Form {
     pub data: Vec<Atom>,
     pub conditions: Vec<Condition>,
     pub comparisons: Vec<Comparison>,
+    /// If the head's subject is a tuple, which the rule makes, the atoms that say what it stands for.
+    pub columns: Vec<Atom>,
     pub head: Vec<Atom>,
     pub shape: Shape,
 }
 
 /// The forms of all `rules`.
-pub(super) fn forms<'a>(rules: &'a RuleSet, constants: &mut Constants<'a>) -> Vec<Form> {
+pub(super) fn forms(rules: &RuleSet, partitions: usize, constants: &mut Constants) -> Vec<Form> {
     let (mut forms, mut alike) = (Vec::<Form>::new(), HashMap::new());
-    let all = rules.rules.iter().enumerate();
-    for (number, rule, head) in
-        all.flat_map(|(number, rule)| heads(rule).map(move |head| (number, rule, head)))
-    {
-        let Some(mut form) = Form::of(number, rule, head, constants) else { continue };
+    let all = rules.lowered(Id::packed_relations_max(partitions));
+    for (lowered, head) in all.iter().flat_map(|it| heads(&it.rule).map(move |head| (it, head))) {
+        let Some(mut form) = Form::of(lowered, head, constants) else { continue };
         form.separate_schema();
         form.recognise_shape(rules.equality && matches!(head, [[_, Slot::Constant(p), _]] if p == SAME_AS));
-        if form.shape != Shape::Plain || !form.schema.is_empty() {
+        if form.shape != Shape::Plain || !form.schema.is_empty() || !form.columns.is_empty() {
             forms.push(form);
             continue;
         }
@@ -111,13 +111,10 @@ fn heads(rule: &Rule) -> impl Iterator<Item = &[[Slot; 3]]> {
 
 impl Form {
     /// `None` if a test between constants fails. How the rule orders its body or names its variables leaves no trace.
-    fn of<'a>(
-        number: usize,
-        rule: &'a Rule,
-        head: &'a [[Slot; 3]],
-        all_constants: &mut Constants<'a>,
-    ) -> Option<Self> {
-        let mut body: Vec<_> = rule.body.iter().collect();
+    fn of(lowered: &LoweredRule, head: &[[Slot; 3]], all_constants: &mut Constants) -> Option<Self> {
+        let &LoweredRule { position: number, ref rule, tuple } = lowered;
+        let is_column = |atom: &&[Slot; 3]| tuple.is_some_and(|tuple| atom[0] == Slot::Variable(tuple));
+        let (columns, mut body): (Vec<_>, Vec<_>) = rule.body.iter().partition(is_column);
         body.sort_by_key(|atom| match &atom[1] {
             Slot::Constant(text) => {
                 (text.as_str(), 0, atom.each_ref().map(|slot| matches!(slot, Slot::Constant(_))))
@@ -126,32 +123,34 @@ impl Form {
             Slot::Variable(_) => ("", 0, [false; 3]),
         });
         let (mut variables, mut constants, mut labels) = (Vec::new(), Vec::new(), Vec::new());
-        let mut register = |slot: &'a Slot| {
+        let mut register = |slot: &Slot| {
             let (constant, label) = match slot {
-                Slot::Variable(variable) | Slot::Helper { argument: Some(variable), .. } => {
-                    let known = variables.iter().position(|known| known == variable);
-                    variables.extend(known.is_none().then_some(*variable));
-                    return known.unwrap_or(variables.len() - 1);
-                }
                 Slot::Constant(text) => (Constant::Term(all_constants.position(text)), text.clone()),
-                Slot::Helper { relation, argument: None } => {
+                Slot::Helper { relation, arguments } if arguments.is_empty() => {
                     (Constant::Helper(*relation), format!("helper{relation}"))
+                }
+                Slot::Variable(_) | Slot::Helper { .. } => {
+                    let variable = slot.variables()[0];
+                    let known = variables.iter().position(|&known| known == variable);
+                    variables.extend(known.is_none().then_some(variable));
+                    return known.unwrap_or(variables.len() - 1);
                 }
             };
             constants.push(constant);
             labels.push(label);
             rule.variables.len() + constants.len() - 1
         };
-        let mut atom = |slots: &'a [Slot; 3]| {
+        let mut atom = |slots: &[Slot; 3]| {
             let [subject, predicate, object] = slots.each_ref().map(&mut register);
             let kind = match slots[1] {
-                Slot::Helper { relation, argument: Some(_) } => Predicate::Argument(relation),
-                Slot::Helper { argument: None, .. } => Predicate::Helper,
+                Slot::Helper { .. } if slots[1].arguments().is_empty() => Predicate::Helper,
+                Slot::Helper { relation, .. } => Predicate::Argument(relation),
                 _ => Predicate::Term,
             };
             Atom { subject, predicate, object, kind }
         };
         let (data, head) = (body.into_iter().map(&mut atom).collect(), head.iter().map(&mut atom).collect());
+        let columns = columns.into_iter().map(atom).collect();
 
         let variable =
             |variable: &usize| variables.iter().position(|known| known == variable).expect("a safe rule");
@@ -180,7 +179,7 @@ impl Form {
         labels.splice(..0, variables.iter().map(|&variable| format!("?{}", rule.variables[variable])));
         let (variables, rules) = (rule.variables.len(), vec![(number, constants)]);
         let (schema, shape) = (Vec::new(), Shape::Plain);
-        Some(Self { variables, rules, labels, schema, data, conditions, comparisons, head, shape })
+        Some(Self { variables, rules, labels, schema, data, conditions, comparisons, columns, head, shape })
     }
 
     /// The register that holds the rule's position in the rule set. It is the last.
@@ -221,6 +220,16 @@ impl Form {
     pub fn without_schema(&self) -> Self {
         let data = [&self.data[..], &self.schema].concat();
         Self { data, schema: Vec::new(), shape: Shape::Plain, ..self.clone() }
+    }
+
+    /// The same rule for the tuples that exist. It finds them by their columns, which equality may have renamed since.
+    pub fn without_making_tuples(&self) -> Self {
+        Self { data: [&self.data[..], &self.columns].concat(), columns: Vec::new(), ..self.clone() }
+    }
+
+    /// The registers that the head and its tuple are made of.
+    pub fn concluded(&self) -> impl Iterator<Item = Register> {
+        self.head.iter().chain(&self.columns).flat_map(|atom| atom.registers())
     }
 
     /// The same rule without its shape, and with one more variable, whose register is returned. The constants move up.
@@ -271,7 +280,10 @@ impl Form {
     /// The rule `equates` if all it concludes is that two terms are the same.
     fn recognise_shape(&mut self, equates: bool) {
         let is_ternary = |atom: &Atom| matches!(atom.kind, Predicate::Argument(_));
-        if !self.comparisons.is_empty() || self.data.iter().chain(&self.head).any(is_ternary) {
+        if !self.comparisons.is_empty()
+            || !self.columns.is_empty()
+            || self.data.iter().chain(&self.head).any(is_ternary)
+        {
             return;
         }
         if let &[head] = &self.head[..] {

@@ -42,7 +42,7 @@ impl Search<'_> {
     pub fn is_needed(&self, register: Register) -> bool {
         self.is_needed_by_body(register)
             || self.instance.is_column(register)
-            || self.instance.form.head.iter().any(|atom| atom.registers().contains(&register))
+            || self.instance.form.concluded().any(|it| it == register)
     }
 
     /// Whether one end of `atom` gives values that only the head uses.
@@ -59,13 +59,14 @@ impl Search<'_> {
         let is_one_end = |head: &Atom| (head.subject == variable) != (head.object == variable);
         self.instance.sources[variable] == Source::Data
             && !self.is_needed_by_body(variable)
+            && self.instance.form.columns.iter().all(|column| column.object != variable)
             && matches!(&self.instance.form.head[..], [head] if is_one_end(head) && head.predicate != variable)
     }
 
     /// Whether the head is known, and the rows are alternative ways to it. The first that succeeds then spares the
     /// others, unless they have been shipped.
     pub fn rows_are_alternatives(&self) -> bool {
-        let head = || self.instance.form.head.iter().flat_map(|atom| atom.registers());
+        let head = || self.instance.form.concluded();
         head().all(|it| self.is_known(it))
             && self.carried.iter().any(|&carried| head().all(|it| it != carried))
     }
