@@ -106,7 +106,8 @@ fn endless_queries_stop_and_hold_nobody_up() {
     let broken = ask(&cluster, 0, "timeout=2", "text/csv", &format!("SELECT ?b {product}"));
     assert!(matches!(broken.status, 0 | 422), "{}", broken.status);
 
-    let head = "POST /sparql?timeout=1800 HTTP/1.1\r\nhost: h\r\ncontent-type: application/sparql-query";
+    let head =
+        "POST /sparql?timeout=1800 HTTP/1.1\r\nhost: localhost\r\ncontent-type: application/sparql-query";
     let hog = |_| {
         let mut socket = TcpStream::connect(cluster.address(0)).unwrap();
         write!(socket, "{head}\r\ncontent-length: {}\r\n\r\n{endless}", endless.len()).unwrap();
@@ -127,7 +128,8 @@ fn clients_that_stop_reading_give_way_to_other_heavy_queries() {
     let endless = "SELECT * { ?a ?p ?b . ?c ?p ?d . ?e ?p ?f }";
     let stall = |_| {
         let mut socket = TcpStream::connect(cluster.address(0)).unwrap();
-        let head = "POST /sparql?timeout=1800 HTTP/1.1\r\nhost: h\r\ncontent-type: application/sparql-query";
+        let head =
+            "POST /sparql?timeout=1800 HTTP/1.1\r\nhost: localhost\r\ncontent-type: application/sparql-query";
         write!(socket, "{head}\r\ncontent-length: {}\r\n\r\n{endless}", endless.len()).unwrap();
         // Only a query that has one of the two places for heavy ones gets so far.
         socket.read_exact(&mut vec![0; 2 << 20]).unwrap();

@@ -86,7 +86,7 @@ fn a_batch_that_goes_wrong_late_leaves_nothing() {
         let mut socket = TcpStream::connect(cluster.address(1)).unwrap();
         write!(
             socket,
-            "PUT /batches/late HTTP/1.1\r\nHost: x\r\nContent-Type: application/n-triples\r\n{framing}"
+            "PUT /batches/late HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/n-triples\r\n{framing}"
         )
         .unwrap();
         wait_until("a chunk is on disk", || !copies_on_disk(&cluster).is_empty());
