@@ -3,6 +3,7 @@
 mod clients;
 mod endpoint;
 mod first_questions;
+mod long_reads;
 mod manifest;
 mod protocol;
 mod replicas;

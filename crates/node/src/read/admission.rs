@@ -5,15 +5,13 @@
 //! the owners, where they get at most half of the cores, and those at the priority of a run.
 
 use std::{
-    cell::{Cell, OnceCell},
+    cell::Cell,
     io::{self, Write},
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
 use rustix::time::{ClockId, clock_gettime};
-use tessera_catalog::Purpose;
-use tessera_consensus::OpenJob;
 use tessera_query::Error;
 use tokio::{
     runtime::Handle,
@@ -36,9 +34,6 @@ const QUERY_MEMORY_BYTES_MIN: usize = 32 << 20;
 const LOOK_UP_CPU_TIME_MAX: Duration = Duration::from_millis(50);
 const LOOK_UP_WORK_MAX: usize = 500_000;
 const LOOK_UP_TIME_MAX: Duration = Duration::from_secs(2);
-
-/// Keeping a version from being dropped takes a change to the catalog, which only a long query is worth.
-const KEEP_VERSION_AFTER: Duration = Duration::from_secs(5);
 
 pub(super) struct Admission {
     look_ups: Arc<Semaphore>,
@@ -132,7 +127,6 @@ pub(super) struct Supervisor<'a> {
     heavy: Cell<bool>,
     /// Among the look-ups or the heavy queries; none while it waits.
     place: Cell<Option<Permit>>,
-    keeps_version: OnceCell<Option<OpenJob>>,
 }
 
 impl<'a> Supervisor<'a> {
@@ -146,7 +140,6 @@ impl<'a> Supervisor<'a> {
             look_again_after: Cell::new(LOOK_UP_CPU_TIME_MAX),
             heavy: Cell::new(false),
             place: Cell::new(Some(permit)),
-            keeps_version: OnceCell::new(),
         }
     }
 
@@ -161,12 +154,6 @@ impl<'a> Supervisor<'a> {
                 "the query took more than {:?}: make it more selective, or ask for longer with timeout=SECONDS",
                 self.time_limit
             )));
-        }
-        if elapsed > KEEP_VERSION_AFTER {
-            // Without the job, the worst that can happen is that the query fails.
-            let open =
-                || timeout(QUEUE_TIME_MAX, self.node.consensus.open(Purpose::Read(self.reading.version)));
-            self.keeps_version.get_or_init(|| Handle::current().block_on(async { open().await.ok()?.ok() }));
         }
         if !self.heavy.get() && self.has_become_heavy(elapsed) { self.make_heavy() } else { Ok(()) }
     }

@@ -46,7 +46,8 @@ fn unnoted(catalog: &Catalog) -> Option<(u64, u64)> {
 
 async fn note(node: &Arc<Node>, catalog: &Catalog, run: u64, version: u64) -> Result<(), Error> {
     let since = catalog.closures.range(..version).next_back().map_or(0, |(since, _)| *since);
-    let (earlier, later) = (open(node, Some(since)).await?, open(node, Some(version)).await?);
+    let (earlier, later) =
+        (open(node, Some(since)).await?.without_hold(), open(node, Some(version)).await?.without_hold());
     for reading in [&earlier, &later] {
         reading.mark_heavy();
         reading.replicas.yields_to_runs.store(true, Relaxed);

@@ -29,6 +29,7 @@ pub(super) async fn endpoint(
     let fact: Fact = [canonical(&question.s)?, canonical(&question.p)?, canonical(&question.o)?];
     let reading = open(&node, question.version).await?;
     let (version, catalog) = (reading.version, node.consensus.local());
+    let _until_answered = reading.closure.clone();
     let _permit = node.reads.admission.export().await?;
     let rules = RuleSet::parse(catalog.rules_of(&catalog.versions[&version])).map_err(Problem::internal)?;
     // Facts with a blank predicate serve as premises, but are not part of what users see.

@@ -12,7 +12,6 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde::Deserialize;
-use tessera_catalog::Purpose;
 use tessera_peer::Throttle;
 use tessera_query::{Closure, Comparison, Error, Form};
 
@@ -87,7 +86,7 @@ async fn stream<const N: usize>(
     let threads = node.reads.admission.export_threads(EXPORT_THREADS).await?;
     let mut keep_versions = Vec::new();
     for reading in &readings {
-        keep_versions.push(node.consensus.open(Purpose::Read(reading.version)).await?);
+        keep_versions.push(reading.hold_now(&node).await?);
         reading.mark_heavy();
     }
     let headers = version_headers(readings[0].version);

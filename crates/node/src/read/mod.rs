@@ -9,6 +9,7 @@ mod changes;
 mod explain;
 mod export;
 mod graph_list;
+mod holds;
 mod leaves;
 mod negotiate;
 mod owner;
@@ -28,6 +29,7 @@ use axum::{
 };
 use parking_lot::Mutex;
 use tessera_catalog::{Catalog, Refusal};
+use tessera_consensus::OpenJob;
 use tessera_query::{AliasCounts, CliqueCache, Closure, LocalShards, Reply};
 use tessera_store::{Layout, Partition};
 
@@ -85,6 +87,7 @@ struct Version {
     /// Holds the caches. Each read gives it shards of its own.
     closure: Closure,
     routes: Mutex<Arc<Routes>>,
+    job: holds::SharedJob,
     /// For each partition, what every node asks it at once when the version appears.
     hub_aliases: Vec<Mutex<Option<Reply>>>,
     alias_counts: Vec<AliasCounts>,
@@ -109,6 +112,7 @@ impl Version {
                 cliques,
             ),
             routes: Mutex::default(),
+            job: holds::SharedJob::default(),
             hub_aliases,
             alias_counts,
         })
@@ -119,7 +123,7 @@ impl Version {
     }
 }
 
-/// One version, open for reading.
+/// One version, open for reading. It is not dropped for as long as this or a clone of its closure lives.
 pub struct Reading {
     /// Its number.
     pub version: u64,
@@ -160,7 +164,19 @@ impl Reading {
         let dropped = || Error::Gone(format!("version {number} has been dropped"));
         let version = node.reads.version(catalog, number).ok_or_else(dropped)?;
         let replicas = Arc::new(Replicas::new(node.clone(), version.clone()));
+        *replicas.hold.lock() = Some(holds::hold_in_time(node.clone(), version.clone()));
         Ok(Self { version: number, closure: version.read_through(replicas.clone()), replicas })
+    }
+
+    /// For work that no client waits for, or whose version another node holds.
+    fn without_hold(self) -> Self {
+        *self.replicas.hold.lock() = None;
+        self
+    }
+
+    /// For a read that is known to be long, and had better fail before it begins.
+    async fn hold_now(&self, node: &Node) -> Result<Arc<OpenJob>, Error> {
+        holds::hold_now(node, &self.replicas.version).await
     }
 
     /// From now on its requests yield to those of look-ups, and wait longer for a partition to come back.
@@ -183,6 +199,7 @@ pub(crate) fn start(node: &Arc<Node>) {
     owner::start(node);
     leaves::start(node);
     node.spawn("noting changes", changes::keep_noting(node.clone()));
+    node.spawn("keeping room", holds::keep_room(node.clone()));
     node.spawn("warming versions", keep_warm(node.clone()));
     verify::auditor::start(node);
 }
@@ -195,7 +212,9 @@ async fn keep_warm(node: Arc<Node>) {
         node.consensus.ready().await;
         let catalog = node.consensus.local();
         let Some(&latest) = catalog.closures.keys().next_back() else { continue };
-        match async { Reading::new(&node, &catalog, Some(latest))?.run(Closure::warm).await }.await {
+        match async { Reading::new(&node, &catalog, Some(latest))?.without_hold().run(Closure::warm).await }
+            .await
+        {
             Ok(()) => warm = latest,
             Err(_) => tokio::time::sleep(WARM_AGAIN_AFTER).await,
         }

@@ -22,7 +22,7 @@ use tokio::{
     runtime::Handle,
     time::{Instant, sleep, sleep_until, timeout},
 };
-use tokio_util::sync::CancellationToken;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use super::{
     Version,
@@ -92,7 +92,9 @@ pub(super) struct Routes {
 /// The way from one read to the copies of its version.
 pub(super) struct Replicas {
     node: Arc<Node>,
-    version: Arc<Version>,
+    pub version: Arc<Version>,
+    /// The task that keeps the version from being dropped, if the read has one.
+    pub hold: Mutex<Option<AbortOnDropHandle<()>>>,
     runtime: Handle,
     weight: Mutex<Weight>,
     /// Whether the read all but stops while an attempt is under way.
@@ -133,6 +135,7 @@ impl Replicas {
         Self {
             node,
             version,
+            hold: Mutex::default(),
             runtime: Handle::current(),
             weight,
             yields_to_runs: false.into(),

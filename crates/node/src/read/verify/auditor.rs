@@ -127,7 +127,7 @@ async fn consult(node: Arc<Node>, Consult { audit, questions }: Consult) -> <Con
 impl Auditor {
     async fn new(node: &Arc<Node>, spec: AuditSpec) -> Result<Arc<Self>, crate::Error> {
         let _place = node.reads.admission.audit().await?;
-        let reading = open(node, Some(spec.version)).await?;
+        let reading = open(node, Some(spec.version)).await?.without_hold();
         reading.replicas.weigh(Weight::Audit);
         let catalog = node.consensus.local();
         let rules = RuleSet::parse(catalog.rules_of(&catalog.versions[&spec.version]))

@@ -18,7 +18,6 @@ use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use tessera_api::Verifying;
-use tessera_catalog::Purpose;
 use tokio::sync::watch;
 
 use self::audit::Audit;
@@ -44,9 +43,9 @@ pub(super) async fn endpoint(
     Path(version): Path<u64>,
     Query(options): Query<Options>,
 ) -> Result<Response, Problem> {
-    open(&node, Some(version)).await?;
+    let reading = open(&node, Some(version)).await?;
     let permit = node.reads.admission.export().await?;
-    let keeps_version = node.consensus.open(Purpose::Read(version)).await?;
+    let keeps_version = reading.hold_now(&node).await?;
     let catalog = node.catalog().await?;
     let closure = catalog
         .closure(version)
