@@ -412,6 +412,7 @@ def check(events, expected):
         ("saved", acknowledgements_stand(record)),
         ("saved", check_updates.updates_stand(record)),
         ("in order", check_updates.updates_are_in_order(record)),
+        ("exact", check_updates.counts_are_exact(record, expected)),
         ("exact", check_updates.changes_are_exact(record, expected)),
         ("exact", check_updates.graphs_are_exact(record, expected)),
         ("rising", check_updates.graphs_only_rise(record)),

@@ -3,9 +3,15 @@
 import itertools
 from collections import defaultdict
 
-from .reference import ChangesSince, NamedGraph
+from .reference import ChangesSince, EffectOf, NamedGraph
 
 TAKEN = (200, 201, 202)
+COUNTS = ("added", "deleted", "still_holding")
+
+
+def acknowledgement(update):
+    """Its answer without the counts, which only an answer that waited has."""
+    return {name: value for name, value in update["body"].items() if name not in COUNTS}
 
 
 def updates_stand(record):
@@ -20,7 +26,7 @@ def updates_stand(record):
             version = update["body"]["version"]
             if update["status"] == 201 and update.get("method") not in ("PUT", "POST"):
                 yield "an update that can create no graph got 201", [update]
-            elif update["body"] != taken[0]["body"] or update["body"]["batch"] != batch:
+            elif acknowledgement(update) != acknowledgement(taken[0]) or update["body"]["batch"] != batch:
                 yield "an update's acknowledgement changed", taken
             elif version < record.known and batch not in record.versions[version]["batches"]:
                 yield f"a saved update is not in version {version}", [update, record.versions[version]]
@@ -45,6 +51,25 @@ def updates_are_in_order(record):
         if (matched := first["if_match"]) is not None and matched < record.known:
             if record.position[batch] != sum(len(record.versions[n]["batches"]) for n in range(matched + 1)):
                 yield f"an update was saved, though version {matched} lacked an earlier batch", [first]
+
+
+def counts_are_exact(record, expected):
+    """An answer's counts are those of the replay, and the same for each retry."""
+    answers = defaultdict(list)
+    for batch, sent in record.updates.items():
+        counted = [update for update in sent if update["status"] in TAKEN and update["body"].keys() & COUNTS]
+        if any(update["body"] != counted[0]["body"] or update["status"] == 202 for update in counted):
+            yield "an update's counts changed, or came before its version", counted
+        elif counted and (version := counted[0]["body"]["version"]) < record.known:
+            held = sorted(record.held[version], key=record.position.get)
+            if batch in held and record.contents(version) is not None:
+                answers[version].append((EffectOf(held.index(batch)), counted[0]))
+    tasks = [(record.contents(n), record.versions[n]["rules"], {it for it, _ in asked}) for n, asked in answers.items()]
+    for asked, effects in zip(answers.values(), expected(tasks)):
+        for question, update in asked:
+            (added, deleted, holding), due = map(update["body"].get, COUNTS), effects[question]
+            if (added, deleted) != due[:2] or holding not in range(due[2], due[3] + 1):
+                yield f"an update's counts are not those of the replay: expected {due}", [update]
 
 
 def changes_are_exact(record, expected):

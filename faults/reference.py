@@ -26,6 +26,13 @@ class NamedGraph:
     name: str
 
 
+@dataclass(frozen=True)
+class EffectOf:
+    """Asks for what the batch at this position among the contents did."""
+
+    position: int
+
+
 def closure(binary, folder, contents, rules, graph):
     """`graph` is "asserted" or a form of export. Updates touch only graphs of their own, so they are replayed apart."""
     sent = [(path := Path(folder) / "sent" / f"{content}.nt", path.read_bytes()) for content in contents]
@@ -61,14 +68,20 @@ def expected(binary, folder, contents, rules, questions):
     def indexed(graph):
         return look_ups.index(triples(graph))
 
+    def updates_among(contents):
+        sent = ((Path(folder) / "sent" / f"{content}.nt").read_bytes() for content in contents)
+        return list(filter(updates.is_update, sent))
+
     def answer(question):
         if isinstance(question, ChangesSince):
             old = set(closure(binary, folder, question.contents, question.rules, question.form).splitlines())
             new = set(text(question.form).splitlines())
             return digest(b"\n".join([b"A " + line for line in new - old] + [b"D " + line for line in old - new]))
         if isinstance(question, NamedGraph):
-            sent = ((Path(folder) / "sent" / f"{content}.nt").read_bytes() for content in contents)
-            return digest(updates.replay(filter(updates.is_update, sent), question.name))
+            return digest(updates.replay(updates_among(contents), question.name))
+        if isinstance(question, EffectOf):
+            holding = set(text("expanded").decode().splitlines())
+            return updates.effect(updates_among(contents[: question.position + 1]), holding)
         if isinstance(question, tuple):
             graph, line = question
             return BLANK.sub(b"_:b", line.encode()) in lines(graph)

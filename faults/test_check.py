@@ -7,7 +7,7 @@ import unittest
 from .check import check
 from .history import digest
 from .queries import QUERIES, from_results
-from .reference import ChangesSince, NamedGraph
+from .reference import ChangesSince, EffectOf, NamedGraph
 from .updates import NEXT, replay
 
 
@@ -21,6 +21,8 @@ def expected(tasks):
     def answer(asked, contents):
         if isinstance(asked, ChangesSince):
             return f"{closure(*asked.contents)} to {closure(*contents)}"
+        if isinstance(asked, EffectOf):
+            return asked.position, 0, 0, 1
         if isinstance(asked, NamedGraph):
             return closure(*(content for content in contents if content == asked.name))
         return asked[1] in contents if isinstance(asked, tuple) else closure(*contents)
@@ -40,6 +42,7 @@ def version(number, batches, withdrawn, triples, pinned=None):
 
 def update(batch, status, sequence, if_match=None):
     body = {"batch": batch, "version": 3, "sequence": sequence}
+    body |= {"added": sequence - 2, "deleted": 0, "still_holding": 1} if status == 200 else {}
     return dict(kind="update", batch=batch, content=batch.upper(), if_match=if_match, status=status, body=body)
 
 
@@ -126,6 +129,9 @@ DOCTORED = [
     ("saved", "refused, and took effect", {name: {"body": {"batches": ["z", "y", "x"]}} for name in V3}),
     ("saved", "without a condition", {"outdated": {"if_match": None}}),
     ("saved", "update's acknowledgement changed", {"repeat z": {"body": {"sequence": 5}}}),
+    ("exact", "counts are not", {"update y": {"body": {"added": 1}}}),
+    ("exact", "counts are not", {"update y": {"body": {"still_holding": 2}}}),
+    ("exact", "counts changed", {"update z": {"status": 200, "version": 3, "body": {"added": 5}}}),
     ("saved", "before a version held it", {"update y": {"version": 2}}),
     ("in order", "sequence numbers", {"update y": {"body": {"sequence": 2}}}),
     ("in order", "sent later", {name: {"body": {"batches": ["y", "z"]}} for name in V3}),

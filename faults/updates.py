@@ -64,8 +64,8 @@ def is_update(content):
     return content.startswith(b"[")
 
 
-def replay(contents, only=None):
-    """What the graphs assert together after these updates, or `only` one of them, as N-Triples."""
+def graphs_after(contents):
+    """The lines of each graph after these updates."""
     graphs = defaultdict(set)
     for verb, graph, line in (operation for content in contents for operation in json.loads(content)):
         if verb == "insert":
@@ -78,5 +78,26 @@ def replay(contents, only=None):
         else:
             triples = [line.split()[:3] for line in graphs[graph]]
             graphs[graph] = {f"{o} {p} {s} ." if p == NEXT else f"{s} {p} {o} ." for s, p, o in triples}
+    return graphs
+
+
+def replay(contents, only=None):
+    """What the graphs assert together after these updates, or `only` one of them, as N-Triples."""
+    graphs = graphs_after(contents)
     lines = graphs[only] if only else set().union(*graphs.values())
     return "".join(line + "\n" for line in sorted(lines)).encode()
+
+
+def effect(contents, closure):
+    """What the last of these updates adds and deletes, and the least and the most of its deletions that `closure` has.
+
+    Those differ by the triples that it also inserts, and those that no graph held.
+    """
+    before, after = (
+        {(graph, line) for graph, lines in graphs_after(some).items() for line in lines}
+        for some in (contents[:-1], contents)
+    )
+    gone, operations = {line for _, line in before - after}, json.loads(contents[-1])
+    named, inserted = ({line for verb, _, line in operations if verb == wanted} for wanted in ("delete", "insert"))
+    inserted |= {line for _, line in after} if operations[0][0] == "reverse" else set()
+    return len(after - before), len(before - after), len((gone - inserted) & closure), len((gone | named) & closure)

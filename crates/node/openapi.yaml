@@ -16,6 +16,7 @@ paths:
       summary: The batches that were saved or withdrawn most recently
       parameters:
         - { name: limit, in: query, schema: { type: integer, default: 200 } }
+        - { name: kind, in: query, schema: { $ref: "#/components/schemas/Source/properties/kind" }, description: Only those of this kind. }
       responses:
         "200":
           description: The latest first.
@@ -31,6 +32,8 @@ paths:
         - { name: Content-Encoding, in: header, schema: { enum: [gzip, zstd] } }
         - { name: graph, in: query, schema: { type: string, maxLength: 2048 }, description: The IRI of the graph for triples that name none. }
         - { name: replace, in: query, schema: { type: boolean }, description: That graph holds exactly this afterwards. }
+        - { name: imports, in: query, schema: { type: string }, description: "For the record, the IRIs of the graphs that were replaced along with it, with spaces between them." }
+        - $ref: "#/components/parameters/IfMatch"
       requestBody:
         required: true
         content:
@@ -40,6 +43,7 @@ paths:
         "200": { $ref: "#/components/responses/Batch", description: "It was saved before, with the same content." }
         "400": { $ref: "#/components/responses/Problem", description: "Bad input, of which nothing is saved." }
         "409": { $ref: "#/components/responses/Problem", description: "This id was saved with other content, graph or kind." }
+        "412": { $ref: "#/components/responses/Changed" }
         "415": { $ref: "#/components/responses/Problem", description: An unknown format or compression. }
         default: { $ref: "#/components/responses/Problem" }
     get:
@@ -51,10 +55,12 @@ paths:
     delete:
       summary: Leave a batch out from the next version on
       security: [token: [write]]
+      parameters: [$ref: "#/components/parameters/IfMatch"]
       responses:
         "202": { $ref: "#/components/responses/Withdrawal" }
         "404": { $ref: "#/components/responses/Problem", description: No such batch was saved. }
         "409": { $ref: "#/components/responses/Problem", description: It is from before a purge. }
+        "412": { $ref: "#/components/responses/Changed" }
         default: { $ref: "#/components/responses/Problem" }
   /batches/{id}/withdrawal:
     parameters: [$ref: "#/components/parameters/Batch"]
@@ -63,6 +69,18 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Withdrawal" }
         "404": { $ref: "#/components/responses/Problem", description: It has not. }
+        default: { $ref: "#/components/responses/Problem" }
+  /batches/{id}/undone-by:
+    parameters: [$ref: "#/components/parameters/Batch"]
+    get:
+      summary: The later batches that remove something that a batch adds, or add something that it removes
+      description: If a purge has erased what would tell, or there is too much to read, all that might do so are listed.
+      parameters: [{ name: limit, in: query, schema: { type: integer } }]
+      responses:
+        "200":
+          description: The replacements first.
+          content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/ListedBatch" } } } }
+        "404": { $ref: "#/components/responses/Problem", description: No such batch was saved. }
         default: { $ref: "#/components/responses/Problem" }
   /graphs:
     get:
@@ -263,6 +281,7 @@ paths:
         - $ref: "#/components/parameters/Wait"
         - $ref: "#/components/parameters/BatchOfWrite"
         - $ref: "#/components/parameters/IfMatch"
+        - { name: If-None-Match, in: header, schema: { enum: ["*"] }, description: The graph must not exist. }
       requestBody: &graph
         required: true
         content: { application/n-triples: {}, application/n-quads: {}, text/turtle: {}, application/trig: {}, application/rdf+xml: {}, application/ld+json: {}, text/owl-functional: {}, application/owl+xml: {}, text/obo: {} }
@@ -538,10 +557,10 @@ components:
     Written:
       description: A version holds the batch.
       headers: { Tessera-Batch: { $ref: "#/components/headers/Batch" }, Tessera-Version: { $ref: "#/components/headers/Version" } }
-      content: { application/json: { schema: { $ref: "#/components/schemas/Batch" } } }
+      content: { application/json: { schema: { $ref: "#/components/schemas/Written" } } }
     OnlySaved: { $ref: "#/components/responses/Written", description: "The batch is saved, but no run was wanted, or it failed or was cancelled." }
     OtherContent: { $ref: "#/components/responses/Problem", description: The batch's id was saved with other content. }
-    Changed: { $ref: "#/components/responses/Problem", description: A batch or withdrawal is on record that the version in If-Match lacks. }
+    Changed: { $ref: "#/components/responses/Problem", description: A batch or withdrawal is on record that the version in If-Match lacks; or with If-None-Match the graph exists. }
     Withdrawal:
       description: The first version that leaves the batch out.
       content:
@@ -597,6 +616,18 @@ components:
         triples: { type: integer, description: Repeats and deletions included. }
         version: { type: integer, description: The first version that holds it. }
         sequence: { type: integer, description: Rises in the order in which batches take effect. }
+    Written:
+      type: object
+      description: The last three say what the batch did at its place in the order, once a version holds it.
+      required: [batch, triples, version, sequence]
+      properties:
+        batch: { type: string }
+        triples: { type: integer }
+        version: { type: integer }
+        sequence: { type: integer }
+        added: { type: integer, description: "The triples that came into a graph, once for each graph." }
+        deleted: { type: integer, description: "The triples that left a graph, once for each graph." }
+        still_holding: { type: integer, description: "The triples that it was to delete and did not add again, and that its version has all the same." }
     Graphs:
       type: object
       required: [version, graphs, next]
@@ -623,6 +654,7 @@ components:
         sender: { type: string, description: The name in its token if any and the address that it came from. Empty if it was saved by 0.1. }
         saved_ms: { type: integer, description: Unix time. }
         prefixes: { type: object, additionalProperties: { type: string }, description: Those that it was the first to declare. }
+        imports: { $ref: "#/components/schemas/Names", description: The graphs that were replaced along with it. }
     ListedBatch:
       type: object
       required: [batch, triples, version, sequence, kind, graph, sender, saved_ms, bytes, withdrawn]
@@ -633,6 +665,7 @@ components:
         sender: { $ref: "#/components/schemas/Source/properties/sender" }
         saved_ms: { $ref: "#/components/schemas/Source/properties/saved_ms" }
         prefixes: { $ref: "#/components/schemas/Source/properties/prefixes" }
+        imports: { $ref: "#/components/schemas/Source/properties/imports" }
         bytes: { type: integer, description: The size of one copy. }
         batch: { type: string }
         triples: { type: integer }

@@ -17,6 +17,28 @@ pub struct Batch {
     pub sequence: u64,
 }
 
+/// The answer to an update, or to a write to `/store`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Written {
+    /// The acknowledgement of its batch.
+    #[serde(flatten)]
+    pub batch: Batch,
+    /// Unless no version holds the batch yet, or that version could not be read.
+    #[serde(flatten)]
+    pub effect: Option<Effect>,
+}
+
+/// What a batch did at its place in the order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Effect {
+    /// The triples that came into a graph, once for each graph.
+    pub added: u64,
+    /// The triples that left a graph, once for each graph.
+    pub deleted: u64,
+    /// The triples that it was to delete and did not add again, and that its version has all the same.
+    pub still_holding: u64,
+}
+
 /// What sort of change a batch is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -44,6 +66,8 @@ pub struct Source {
     pub saved_ms: u64,
     /// The prefixes that it was the first to declare.
     pub prefixes: Prefixes,
+    /// The graphs that were replaced along with it, because it is an ontology that imports them.
+    pub imports: Vec<String>,
 }
 
 /// What purges have made of a batch that was saved before them. It can no longer be withdrawn.

@@ -10,7 +10,9 @@ mod run;
 mod status;
 
 pub use backup::{History, PastBatch, PastVersion, Restore};
-pub use batches::{Batch, BatchKind, Graphs, ListedBatch, ListedGraph, Purged, Source, Withdrawal};
+pub use batches::{
+    Batch, BatchKind, Effect, Graphs, ListedBatch, ListedGraph, Purged, Source, Withdrawal, Written,
+};
 pub use changes::{Changes, Clique, Contradictions, IgnoredConstruct, PredicateChange};
 pub use prefixes::Prefixes;
 pub use run::{Attempt, Derivations, Load, Phase, Round, Run, RunStarted, RunState};

@@ -9,9 +9,12 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tessera_api::{BatchKind, ListedBatch, Purged, Source};
+use tessera_api::{BatchKind, Effect, ListedBatch, Purged, Source};
 
 use crate::{Catalog, Content, FileId, JobId, NewFile, Outcome, Refusal, Rules};
+
+/// A retry that comes after so many other updates is not told what its batch did.
+const EFFECTS_KEPT: usize = 10_000;
 
 /// A saved batch. Its record is kept for good, and its files until a purge, even once it is withdrawn.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -161,9 +164,7 @@ impl Catalog {
         if restored.as_ref().is_some_and(|before| before.content_hash != content_hash) {
             return Err(Refusal::Conflict(id.to_owned()));
         }
-        if let Some(version) = if_match.filter(|version| !self.has_all_changes(*version)) {
-            return Err(Refusal::Changed(version));
-        }
+        self.check_unchanged(if_match)?;
         self.check_unsealed()?;
         if source.kind != BatchKind::Add {
             // It may take a triple from its last graph, which would undo the run's work.
@@ -197,7 +198,20 @@ impl Catalog {
         Ok(Chunk { file: new.file.label.id, triples: new.triples })
     }
 
-    pub(crate) fn withdraw(&mut self, id: &str) -> Result<u64, Refusal> {
+    /// What a batch did, if that has been noted and is still kept.
+    pub fn effect(&self, batch: &tessera_api::Batch) -> Option<Effect> {
+        self.effects.get(&(batch.sequence, batch.batch.clone())).copied()
+    }
+
+    pub(crate) fn note_effect(&mut self, id: &str, effect: Effect) -> Result<(), Refusal> {
+        self.effects.insert((self.batch(id)?.sequence, id.to_owned()), effect);
+        if self.effects.len() > EFFECTS_KEPT {
+            self.effects = self.effects.without_min().1;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn withdraw(&mut self, id: &str, if_match: Option<u64>) -> Result<u64, Refusal> {
         let batch = self.batch(id)?;
         if let Some(version) = batch.withdrawn {
             return Ok(version);
@@ -205,6 +219,7 @@ impl Catalog {
         if batch.purged.is_some() {
             return Err(Refusal::Purged(id.to_owned()));
         }
+        self.check_unchanged(if_match)?;
         self.check_unsealed()?;
         let version = self.next_version();
         let batch = Batch { withdrawn: Some(version), ..Batch::clone(batch) };
@@ -221,9 +236,13 @@ impl Catalog {
     }
 
     /// Whether `version` has been published, and with every batch and withdrawal that is on record.
-    fn has_all_changes(&self, version: u64) -> bool {
+    pub fn has_all_changes(&self, version: u64) -> bool {
         let is_in = |batch: &Arc<Batch>| batch.withdrawn.unwrap_or(batch.version) <= version;
         self.version(version).is_some() && !self.is_restoring() && self.batches.values().all(is_in)
+    }
+
+    fn check_unchanged(&self, since: Option<u64>) -> Result<(), Refusal> {
+        since.filter(|version| !self.has_all_changes(*version)).map_or(Ok(()), |it| Err(Refusal::Changed(it)))
     }
 
     fn check_unsealed(&self) -> Result<(), Refusal> {

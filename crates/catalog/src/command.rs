@@ -54,7 +54,10 @@ pub enum Command {
     /// adds, for a guard.
     SaveBatch { job: JobId, batch: String, upload: Upload },
     /// Leaves a batch out from the [`Outcome::Version`] on. Waits for a seal or guard.
-    Withdraw { batch: String },
+    /// It is refused if a batch or withdrawal is on record that version `if_match` lacks.
+    Withdraw { batch: String, if_match: Option<u64> },
+    /// Records what an update did, so that a retry is told the same.
+    NoteEffect { batch: String, effect: tessera_api::Effect },
 
     /// Accepts a purge of the batches saved so far, as a run after any that is in progress. Yields [`Outcome::Run`].
     Purge { at_ms: u64 },

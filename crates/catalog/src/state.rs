@@ -72,6 +72,9 @@ pub struct Catalog {
     /// The ids that recoveries have passed over, since a history that was lost may have used them.
     pub(crate) skipped_jobs: Vec<Range<u64>>,
     pub(crate) last_sequence: u64,
+    /// What the latest updates did, by their sequence numbers and ids.
+    #[serde(deserialize_with = "read_map")]
+    pub(crate) effects: OrdMap<(u64, String), tessera_api::Effect>,
 }
 
 impl Catalog {
@@ -122,7 +125,8 @@ impl Catalog {
             C::Open { owner, purpose } => return self.open(*owner, purpose).map(Outcome::Job),
             C::Close { job } => self.close(*job),
             C::SaveBatch { job, batch, upload } => return self.save_batch(*job, batch, upload),
-            C::Withdraw { batch } => return self.withdraw(batch).map(Outcome::Version),
+            C::Withdraw { batch, if_match } => return self.withdraw(batch, *if_match).map(Outcome::Version),
+            C::NoteEffect { batch, effect } => self.note_effect(batch, *effect)?,
             C::Purge { at_ms } => return self.accept_purge(*at_ms).map(Outcome::Run),
             C::RewriteBatches { job, run, through, batches } => {
                 self.rewrite_batches(*job, *run, *through, batches)?

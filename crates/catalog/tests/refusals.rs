@@ -80,7 +80,7 @@ fn what_would_break_a_promise_is_refused_and_changes_nothing() {
     let done = || checkpoint(true, &[0, 1]);
     let save_b = || save(1, "b", &[0, 1, 2]);
     let seal = || NextFeed { attempt: ATTEMPT, feed: 1 };
-    let withdraw = || Withdraw { batch: "a".into() };
+    let withdraw = || Withdraw { batch: "a".into(), if_match: None };
     let set_rules =
         || SetRules { rules: Arc::new(vec![RuleFile { name: "new".into(), text: String::new() }]) };
     let restart = |node| Join { profile: profile(node, 1) };
@@ -139,7 +139,7 @@ fn a_batch_that_waited_for_the_seal_belongs_to_the_version_after() {
 
 #[test]
 fn after_one_setback_only_changes_that_undo_no_work_pass_the_guard() {
-    let withdraw = |batch: &str| Withdraw { batch: batch.into() };
+    let withdraw = |batch: &str| Withdraw { batch: batch.into(), if_match: None };
     let rules = Arc::new(vec![RuleFile { name: "new".into(), text: String::new() }]);
     let saved = |sequence| Ok(Outcome::Saved { created: true, triples: 7, version: 1, sequence });
     let mut catalog = running();
@@ -173,9 +173,10 @@ fn between_attempts_the_guard_holds_if_there_is_a_checkpoint_to_go_on_from() {
         ("no round was saved", vec![Elected { term: 1 }], &passed),
     ] {
         let mut catalog = running();
-        let set_back = [save(1, "b", &[0, 1, 2]), Withdraw { batch: "a".into() }, start_attempt(0)];
+        let set_back =
+            [save(1, "b", &[0, 1, 2]), Withdraw { batch: "a".into(), if_match: None }, start_attempt(0)];
         set_back.iter().chain(&commands).for_each(|it| assert!(catalog.apply(it).is_ok(), "{case}"));
-        assert_eq!(&catalog.apply(&Withdraw { batch: "b".into() }), outcome, "{case}");
+        assert_eq!(&catalog.apply(&Withdraw { batch: "b".into(), if_match: None }), outcome, "{case}");
     }
 }
 
@@ -205,7 +206,7 @@ fn a_restore_takes_only_the_batches_of_its_backup_and_runs_only_with_all() {
         (save(0, "a", &[0, 1, 2]), saved(1, 1)),
         (restore, Ok(Outcome::Done)),
         (run.clone(), Err(Refusal::Restoring)),
-        (Withdraw { batch: "b".into() }, Err(Refusal::Restoring)),
+        (Withdraw { batch: "b".into(), if_match: None }, Err(Refusal::Restoring)),
         (save(1, "b", &[0, 1, 2]), saved(6, 2)),
         (run, Ok(Outcome::Run(1))),
     ] {
@@ -237,9 +238,11 @@ fn lost_history_stops_publication_and_collection_until_a_restore_has_brought_it_
     let reports = [report("b", 1), report("a", 9)];
     reports.iter().for_each(|report| drop(catalog.apply(report).unwrap()));
     assert!(catalog.run.is_none() && !collects(&catalog));
-    for command in
-        [save(1, "b", &[0, 1, 2]), Withdraw { batch: "a".into() }, StartRun { rebuild: false, at_ms: 0 }]
-    {
+    for command in [
+        save(1, "b", &[0, 1, 2]),
+        Withdraw { batch: "a".into(), if_match: None },
+        StartRun { rebuild: false, at_ms: 0 },
+    ] {
         assert!(matches!(catalog.apply(&command), Err(Refusal::LostHistory { .. })), "{command:?}");
     }
     let both = [("a", 9), ("b", 1)];
@@ -288,7 +291,7 @@ fn if_match_fails_unless_the_version_has_every_batch_and_withdrawal() {
     catalog.apply(&checkpoint(true, &[0, 1])).and_then(|_| catalog.apply(&publish())).unwrap();
 
     let mut withdrawn = catalog.clone();
-    withdrawn.apply(&Withdraw { batch: "a".into() }).unwrap();
+    withdrawn.apply(&Withdraw { batch: "a".into(), if_match: None }).unwrap();
     assert_eq!(withdrawn.apply(&matching(1, "b", 1)), Err(Refusal::Changed(1)));
     assert!(matches!(catalog.apply(&matching(1, "b", 1)), Ok(Outcome::Saved { created: true, .. })));
     assert!(matches!(catalog.apply(&matching(1, "b", 1)), Ok(Outcome::Saved { created: false, .. })));

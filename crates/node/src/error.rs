@@ -36,6 +36,9 @@ pub enum Error {
     /// It has existed, and is not kept.
     #[error("{0}")]
     Gone(String),
+    /// The condition of a request does not hold.
+    #[error("{0}")]
+    Unmet(String),
     /// A disk, the network or another node failed, or was busy. Trying again may help.
     #[error("{0}")]
     Unavailable(String),
@@ -63,7 +66,7 @@ impl Error {
     pub(crate) fn is_rejection(&self) -> bool {
         match self {
             Self::Refused(refusal) => !refusal.retry_may_help(),
-            Self::BadInput { .. } | Self::NotFound(_) | Self::Gone(_) => true,
+            Self::BadInput { .. } | Self::NotFound(_) | Self::Gone(_) | Self::Unmet(_) => true,
             Self::Query(error) => matches!(
                 error,
                 QueryError::BadQuery(_) | QueryError::OverLimit(_) | QueryError::Unwritable(_)

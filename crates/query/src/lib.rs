@@ -10,6 +10,7 @@ mod cliques;
 mod closure;
 mod contradictions;
 mod diff;
+mod effect;
 mod error;
 mod export;
 mod graph_sizes;

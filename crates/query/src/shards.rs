@@ -7,6 +7,7 @@ use tessera_store::{Entry, Id, Layout, Order, Partition, Span};
 use crate::{
     AliasCounts, Error, View, answer,
     changes::VersionCounts,
+    effect::{EffectPage, EffectRequest},
     graph_sizes::GraphSizes,
     graphs::{QuadPage, QuadRequest},
     labels::{LabelsPage, LabelsRequest},
@@ -66,6 +67,8 @@ pub enum Request {
     Search(PageRequest),
     /// A page of the quads that match some patterns.
     Quads(QuadRequest),
+    /// A page of what one batch did.
+    Effect(EffectRequest),
     /// A page of one of the sums that make up a count.
     Totals(TotalsRequest),
     /// The labels with some words, among a page of the terms.
@@ -124,6 +127,8 @@ pub enum Reply {
     Search(Page),
     /// The matches, and where to go on.
     Quads(QuadPage),
+    /// The counts, and where to go on.
+    Effect(EffectPage),
     /// The totals, and where to go on.
     Totals(TotalsPage),
     /// The shortest, and where to go on.
@@ -155,6 +160,7 @@ impl Reply {
             Self::VersionCounts(counts) => counts.triples.len() + counts.aliases.len(),
             Self::Search(page) => page.work,
             Self::Quads(page) => page.work,
+            Self::Effect(page) => page.work,
             Self::Totals(page) => page.work,
             Self::Labels(page) => page.work,
         }

@@ -123,7 +123,7 @@ async fn curate(world: World) {
                     // As if the curator had mended it with a patch.
                     world.state().exploding.remove(&batch);
                 }
-                world.propose(Command::Withdraw { batch }).await;
+                world.propose(Command::Withdraw { batch, if_match: None }).await;
             }
         }
     }
@@ -145,7 +145,7 @@ async fn operate(world: World) {
 fn operation(world: &World, catalog: &Catalog) -> Option<Command> {
     let draining = catalog.nodes.iter().filter(|(_, node)| node.draining).map(|(id, _)| *id);
     Some(match world.below(7) {
-        0 | 1 => Command::Withdraw { batch: world.pick(catalog.batches.keys())?.clone() },
+        0 | 1 => Command::Withdraw { batch: world.pick(catalog.batches.keys())?.clone(), if_match: None },
         2 => {
             let file = RuleFile { name: String::new(), text: String::new() };
             Command::SetRules { rules: Arc::new(vec![file; world.below(2)]) }

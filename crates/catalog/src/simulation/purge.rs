@@ -71,7 +71,7 @@ pub fn check_command(
             let batches = now.batches.iter().map(|(id, batch)| (id.clone(), batch.withdrawn.is_some()));
             state.purges.is_withdrawn = batches.collect();
         }
-        Command::Withdraw { batch } if let Some(was_withdrawn) = state.purges.is_withdrawn.get(batch) => {
+        Command::Withdraw { batch, .. } if let Some(was_withdrawn) = state.purges.is_withdrawn.get(batch) => {
             ensure(was_accepted == *was_withdrawn, "final", || format!("{batch} after a purge"))?;
         }
         Command::RewriteBatches { job, .. } if was_accepted => state.purges.rewritten_by = *job,

@@ -101,6 +101,92 @@ fn a_deletion_that_names_no_graph_is_from_every_graph_at_its_place_in_the_order(
 }
 
 #[test]
+fn an_answer_says_what_came_what_went_and_what_still_holds() {
+    let cluster = Cluster::start(BINARY, 3);
+    let counts = |answer: &Answer| ["added", "deleted", "still_holding"].map(|it| answer.json()[it].as_u64());
+    // (an update that is only saved first, the update, its counts)
+    let cases = [
+        (
+            "",
+            "INSERT DATA { :A rdfs:subClassOf :B . :a a :A ; :p 1, 1 ; owl:sameAs :b GRAPH :g { :a :p 1, 2 } }",
+            [6, 0, 0],
+        ),
+        ("", "INSERT DATA { :a :p 1, 3 }", [1, 0, 0]),
+        ("", "DELETE DATA { :a a :B ; :p 9 . :b :p 3 }", [0, 0, 2]),
+        ("", "DELETE DATA { GRAPH :g { :a :p 1, 2 } }", [0, 2, 1]),
+        ("INSERT DATA { GRAPH :h { :a :p 1, 4 } }", "DELETE DATA { :a :p 1 }", [0, 2, 0]),
+        ("DELETE DATA { :a :p 3 }", "DELETE DATA { :a :p 3 } ; INSERT DATA { :a :p 3 }", [1, 0, 0]),
+        ("", "DELETE { :a :p ?n } INSERT { :a :p 3 } WHERE { :a :p ?n }", [0, 1, 0]),
+        ("", "CLEAR DEFAULT ; INSERT DATA { :a :p 3, 5 }", [1, 3, 0]),
+    ];
+    let send = |number: usize, text| {
+        update(&cluster, "", &[("tessera-batch", &number.to_string())], &format!("{PREFIXES}{text}"))
+    };
+    for (number, (saved, text, expected)) in cases.into_iter().enumerate() {
+        if !saved.is_empty() {
+            assert_eq!(
+                counts(&update(&cluster, "wait=false", &[], &format!("{PREFIXES}{saved}"))),
+                [None; 3]
+            );
+        }
+        assert_eq!(counts(&send(number, text)), expected.map(Some), "{text}");
+    }
+    // Its version has been dropped by now.
+    assert_eq!(counts(&send(3, cases[3].1)), cases[3].2.map(Some));
+
+    // More than a partition counts at once.
+    let many: String = (0..300_000).map(|n| format!("<e:{}> <e:p> <e:{}> .\n", n / 600, n % 600)).collect();
+    let put = |text| retried(|| cluster.send(0, "PUT", "/store?graph=e:many", "application/n-triples", text));
+    assert_eq!(counts(&put(&many[..])), [300_000, 0, 0].map(Some));
+    assert_eq!(counts(&put("<e:0> <e:p> <e:0> .")), [0, 299_999, 0].map(Some));
+}
+
+#[test]
+fn batches_and_withdrawals_take_a_condition_too() {
+    let cluster = Cluster::start(BINARY, 3);
+    let send = |method, id, version| {
+        let headers = [("content-type", "text/turtle"), ("if-match", version)];
+        retried(|| request(method, &cluster.url(0, &format!("/batches/{id}")), &headers, b"<e:a> <e:p> 1 ."))
+            .status
+    };
+    assert_eq!([send("PUT", "a", "\"0\""), send("PUT", "a", "\"0\"")], [201, 200]);
+    assert_eq!(
+        [send("PUT", "b", "\"0\""), send("DELETE", "a", "\"0\""), send("PUT", "b", "any")],
+        [412, 412, 400]
+    );
+    cluster.tessera(&["run"]);
+    assert_eq!(
+        [send("DELETE", "a", "\"1\""), send("DELETE", "a", "\"1\""), send("PUT", "b", "\"1\"")],
+        [202, 202, 412]
+    );
+}
+
+#[test]
+fn only_one_of_those_who_would_create_a_graph_does() {
+    let cluster = Cluster::start(BINARY, 3);
+    let create = |graph: &str, writer: usize| {
+        let (id, body) = (format!("{graph}-{writer}"), format!("<e:a> <e:by> {writer} ."));
+        let headers = [("content-type", "text/turtle"), ("if-none-match", "*"), ("tessera-batch", &id)];
+        let url = cluster.url(writer % 3, &format!("/store?graph=e:{graph}"));
+        retried(|| request("PUT", &url, &headers, body.as_bytes())).status
+    };
+    let statuses = std::thread::scope(|scope| {
+        let writers = [("g", 0), ("g", 1), ("g", 2), ("h", 3), ("i", 4)];
+        writers.map(|(graph, writer)| scope.spawn(move || create(graph, writer))).map(|it| it.join().unwrap())
+    });
+    let winner = statuses.iter().position(|status| *status == 201).unwrap();
+    assert_eq!(
+        statuses,
+        [0, 1, 2, 3, 4].map(|writer| if writer == winner || writer > 2 { 201 } else { 412 })
+    );
+    assert_eq!(found(&cluster, "GRAPH :g { :a :by ?writer }"), winner.to_string());
+    assert_eq!(create("g", winner), 201, "a retry");
+
+    update(&cluster, "wait=false", &[], "DROP GRAPH <e:g> ; INSERT DATA { GRAPH <e:j> { <e:a> <e:p> 1 } }");
+    assert_eq!([create("j", 5), create("g", 5)], [412, 201]);
+}
+
+#[test]
 fn the_unnamed_graph_is_copied_and_moved_under_each_of_its_names() {
     let cluster = Cluster::start(BINARY, 3);
     let names = ["DEFAULT", "<urn:tessera:unnamed>", "<urn:x-arq:DefaultGraph>"];

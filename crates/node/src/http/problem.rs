@@ -109,7 +109,7 @@ fn status_of(error: &Error) -> StatusCode {
             StatusCode::NOT_FOUND
         }
         Error::Refused(Refusal::VersionDropped(_)) => StatusCode::GONE,
-        Error::Refused(Refusal::Changed(_)) => StatusCode::PRECONDITION_FAILED,
+        Error::Refused(Refusal::Changed(_)) | Error::Unmet(_) => StatusCode::PRECONDITION_FAILED,
         Error::BadInput { .. }
         | Error::Refused(Refusal::Invalid(_))
         | Error::Query(QueryError::BadQuery(_)) => StatusCode::BAD_REQUEST,

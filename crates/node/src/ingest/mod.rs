@@ -9,13 +9,13 @@
 //! The chunks are spread over the whole cluster, and with them all further work.
 
 mod backup;
+mod condition;
 mod content;
 mod content_hash;
 mod copies;
 mod prefixes;
 mod purge;
 mod upload;
-mod write;
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -33,8 +33,8 @@ use tessera_rdf::{Budget, Chunk, Compression, Format, Opening, Piece, Pieces, Sc
 use tokio::sync::Semaphore;
 
 pub(crate) use self::backup::describe_history;
+pub(crate) use self::condition::{Condition, if_match};
 use self::copies::SlowNodes;
-pub(crate) use self::write::Write;
 use crate::http::{Caller, Problem};
 use crate::run::now_ms;
 use crate::{Error, Node};
@@ -52,7 +52,7 @@ const UPLOADS_MAX: usize = 64;
 
 /// What all uploads to this node share, which bounds their memory and their threads.
 pub(crate) struct Intake {
-    node: Arc<Node>,
+    pub node: Arc<Node>,
     memory: Budget,
     /// In KiB, for the blank nodes of replacements.
     blank_memory: Arc<Semaphore>,
@@ -71,8 +71,9 @@ pub(crate) struct NewBatch {
     /// The IRI of the graph that is replaced, and that takes the triples that name none.
     pub graph: Option<String>,
     pub sender: String,
-    /// The batch is refused if a batch or withdrawal is on record that this version lacks.
-    pub if_match: Option<u64>,
+    /// The graphs that were replaced along with it.
+    pub imports: Vec<String>,
+    pub condition: Option<Condition>,
     /// Whether to wait a while for a run that takes in no more, since the client may not know to retry.
     pub is_patient: bool,
 }
@@ -159,13 +160,16 @@ struct Target {
     graph: Option<String>,
     #[serde(default)]
     replace: bool,
+    /// IRIs, with spaces between them.
+    #[serde(default)]
+    imports: String,
 }
 
 async fn save(
     Extension(intake): Extension<Arc<Intake>>,
     Extension(caller): Extension<Arc<Caller>>,
     Path(id): Path<String>,
-    Query(Target { graph, replace }): Query<Target>,
+    Query(Target { graph, replace, imports }): Query<Target>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<(StatusCode, Json<Batch>), Problem> {
@@ -175,13 +179,15 @@ async fn save(
     // An empty name is refused later: it is more likely a slip than a wish to replace the unnamed graph.
     let graph = graph.filter(|iri| iri.is_empty() || !tessera_rdf::means_unnamed_graph(iri));
     let kind = if replace { BatchKind::Replace } else { BatchKind::Add };
-    let new = NewBatch { id, kind, graph, sender: caller.sender(), if_match: None, is_patient: false };
+    let imports = imports.split_whitespace().map(str::to_owned).collect();
+    let condition = if_match(&headers)?.map(Condition::Unchanged);
+    let new = NewBatch { id, kind, graph, sender: caller.sender(), imports, condition, is_patient: false };
     let (created, batch) = intake.save_body(new, &headers, body).await?;
     Ok((if created { StatusCode::CREATED } else { StatusCode::OK }, Json(batch)))
 }
 
 /// An id never becomes a file's name. But it is shown to people, and clients must be able to put it in a URL.
-fn check_id(id: &str) -> Result<(), Error> {
+pub(crate) fn check_id(id: &str) -> Result<(), Error> {
     if id.len() > ID_BYTES_MAX || id.contains(char::is_control) || matches!(id, "" | "." | "..") {
         let rule = format!(
             "a batch's id has 1 to {ID_BYTES_MAX} bytes and no control characters, and is not . or .."
@@ -204,15 +210,18 @@ fn encoding(headers: &HeaderMap) -> Result<(Format, Compression), Problem> {
 #[derive(Deserialize)]
 struct Listing {
     limit: Option<usize>,
+    kind: Option<BatchKind>,
 }
 
 /// The batches that were saved or withdrawn most recently.
 async fn list(
     State(node): State<Arc<Node>>,
-    Query(Listing { limit }): Query<Listing>,
+    Query(Listing { limit, kind }): Query<Listing>,
 ) -> Result<Json<Vec<ListedBatch>>, Problem> {
     let catalog = node.catalog().await?;
-    let mut batches = Vec::from_iter(&catalog.batches);
+    let mut batches = Vec::from_iter(
+        catalog.batches.iter().filter(|(_, it)| kind.is_none_or(|kind| kind == it.source.kind)),
+    );
     batches.sort_by_key(|(_, batch)| Reverse((batch.withdrawn.unwrap_or(batch.version), batch.sequence)));
     let listed = batches
         .into_iter()
@@ -236,8 +245,9 @@ async fn look_up_withdrawal(
 async fn withdraw(
     State(node): State<Arc<Node>>,
     Path(batch): Path<String>,
+    headers: HeaderMap,
 ) -> Result<(StatusCode, Json<Withdrawal>), Problem> {
-    match node.propose(Command::Withdraw { batch }).await? {
+    match node.propose(Command::Withdraw { batch, if_match: if_match(&headers)? }).await? {
         Outcome::Version(version) => Ok((StatusCode::ACCEPTED, Json(Withdrawal { version }))),
         other => Err(Problem::internal(format!("a withdrawal yielded {other:?}"))),
     }

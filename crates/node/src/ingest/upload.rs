@@ -21,7 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::content::Content;
 use super::content_hash::ContentHash;
 use super::copies::{counted, too_few_machines};
-use super::{Intake, NewBatch, prefixes};
+use super::{Condition, Intake, NewBatch, prefixes};
 use crate::Error;
 use crate::files::label_of;
 
@@ -31,6 +31,8 @@ const QUEUE_TIME_MAX: Duration = Duration::from_secs(30);
 const PIECES_AHEAD_MAX: usize = 1024;
 /// A batch that took long to send is not thrown away for a short election.
 const SAVE_TIME_MAX: Duration = Duration::from_secs(20);
+/// How often a [`Condition::Passes`] is tested before the client is asked to come back.
+const TESTS_MAX: usize = 20;
 
 /// What the pieces of one upload share.
 struct UploadState {
@@ -79,8 +81,8 @@ impl Intake {
         pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
         state: Arc<UploadState>,
     ) -> Result<(bool, Batch), Error> {
-        let NewBatch { id, kind, graph, sender, if_match, is_patient } = new;
-        let source = Source { kind, graph, sender, ..Source::default() };
+        let NewBatch { id, kind, graph, sender, imports, condition, is_patient } = new;
+        let source = Source { kind, graph, sender, imports, ..Source::default() };
         if state.job.is_none() {
             let (sent, _) = self.digest_all(pieces, &state, AS_IT_IS).await?;
             return self.repeat(&id, ContentHash::new(&source).followed_by(sent).to_bytes()).await;
@@ -104,7 +106,26 @@ impl Intake {
         let content_hash = ContentHash::new(&source).followed_by(sent).to_bytes();
         let prefixes = prefixes::new_in(&opening, &self.node.consensus.local());
         let source = Source { saved_ms: crate::run::now_ms(), prefixes, ..source };
-        self.save(state.job, id, Upload { content_hash, chunks, source, if_match }, is_patient).await
+        let upload = Upload { content_hash, chunks, source, if_match: None };
+        let save =
+            |if_match| self.save(state.job, id.clone(), Upload { if_match, ..upload.clone() }, is_patient);
+        let test = match condition {
+            None => return save(None).await,
+            Some(Condition::Unchanged(version)) => return save(Some(version)).await,
+            Some(Condition::Passes(test)) => test,
+        };
+        for _ in 0..TESTS_MAX {
+            let passed = test().await;
+            // An earlier try, saved meanwhile, may be just why it fails.
+            if self.node.consensus.local().batches.contains_key(&id) {
+                return self.repeat(&id, content_hash).await;
+            }
+            match save(Some(passed?)).await {
+                Err(Error::Refused(Refusal::Changed(_))) => {}
+                outcome => return outcome,
+            }
+        }
+        Err(Error::unavailable("other changes keep coming between the condition and the saving"))
     }
 
     /// Saves the chunks of a backup as they are, if they are those of the batch that `record` describes. If there are

@@ -20,6 +20,7 @@ mod store;
 mod stream;
 mod update;
 mod verify;
+mod write;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 

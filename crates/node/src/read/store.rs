@@ -5,19 +5,21 @@ use std::sync::Arc;
 use axum::{
     body::Body,
     extract::{Query, State},
-    http::{Method, StatusCode, request::Parts},
+    http::{Method, StatusCode, header::IF_NONE_MATCH, request::Parts},
     response::{IntoResponse, Response},
 };
+use futures::FutureExt;
 use serde::Deserialize;
 use tessera_api::BatchKind;
 use tessera_rdf::{UNNAMED_GRAPH, means_unnamed_graph};
 
 use super::{
     Reading, open,
-    parameters::{Parameters, TIME_LIMIT_MAX},
+    parameters::{Parameters, TIME_LIMIT_MAX, header},
     sparql::{self, version_headers},
+    write::{Write, publish},
 };
-use crate::{Node, http::Problem, ingest::Write};
+use crate::{Error, Node, http::Problem, ingest::Condition};
 
 #[derive(Deserialize)]
 pub(super) struct Target {
@@ -48,13 +50,13 @@ pub(super) async fn read(
     let (graph, mut parameters) =
         (target.graph()?, Parameters { time_limit: TIME_LIMIT_MAX, ..Default::default() });
     parameters.dataset.add(graph.as_deref().unwrap_or(UNNAMED_GRAPH), false)?;
-    let version = open(&node, target.version).await?.version;
-    let reading = || Reading::new(&node, &node.consensus.local(), Some(version));
-    if !exists(&node, reading()?, graph).await? {
+    let reading = open(&node, target.version).await?;
+    let version = reading.version;
+    if !exists(&node, Reading::new(&node, &node.consensus.local(), Some(version))?, graph).await? {
         let absent = Problem::not_found(format!("the graph holds nothing in version {version}"));
         return Ok((version_headers(version), absent).into_response());
     }
-    sparql::answer(node.clone(), reading()?, &head, "CONSTRUCT WHERE { ?s ?p ?o }".into(), &parameters).await
+    sparql::answer(node.clone(), reading, &head, "CONSTRUCT WHERE { ?s ?p ?o }".into(), &parameters).await
 }
 
 pub(super) async fn write(
@@ -66,9 +68,19 @@ pub(super) async fn write(
     let (graph, write) = (target.graph()?, Write::new(&head, target.wait.unwrap_or(true))?);
     // A version that cannot be read must not keep a batch from being saved.
     let existed = async || exists(&node, open(&node, None).await?, graph.clone()).await;
-    let creates = head.method != Method::DELETE && existed().await.is_ok_and(|existed| !existed);
-    let new =
-        write.batch(if head.method == Method::POST { BatchKind::Add } else { BatchKind::Replace }, graph);
+    let must_create = head.headers.contains_key(IF_NONE_MATCH);
+    let creates =
+        head.method != Method::DELETE && (must_create || existed().await.is_ok_and(|existed| !existed));
+    let kind = if head.method == Method::POST { BatchKind::Add } else { BatchKind::Replace };
+    let mut new = write.batch(kind, graph.clone());
+    match header(&head, IF_NONE_MATCH) {
+        "" => {}
+        "*" if new.condition.is_none() => {
+            let test = move || version_without(node.clone(), graph.clone()).boxed();
+            new.condition = Some(Condition::Passes(Box::new(test)));
+        }
+        _ => return Err(Problem::bad_request("a write takes either If-Match, or If-None-Match: *")),
+    }
     let (_, batch) = match head.method {
         Method::DELETE => write.intake.save_chunks(new, std::iter::empty()).await?,
         _ => write.intake.save_body(new, &head.headers, body).await?,
@@ -77,9 +89,26 @@ pub(super) async fn write(
     write.respond(batch, status).await
 }
 
+/// The latest version, unless `graph` exists in it. Changes that are only saved are published first.
+async fn version_without(node: Arc<Node>, graph: Option<String>) -> Result<u64, Error> {
+    let catalog = node.catalog().await?;
+    let latest = catalog.latest().version;
+    if !catalog.has_all_changes(latest) && !publish(&node, latest + 1).await.map_err(Error::unavailable)? {
+        return Err(Error::unavailable(
+            "whether the graph exists depends on batches that no run has published",
+        ));
+    }
+    let reading = open(&node, None).await?;
+    let version = reading.version;
+    match exists(&node, reading, graph).await? {
+        true => Err(Error::Unmet(format!("the graph exists in version {version}"))),
+        false => Ok(version),
+    }
+}
+
 /// A named graph exists for as long as it holds something, and the unnamed one always.
-async fn exists(node: &Node, reading: Reading, graph: Option<String>) -> Result<bool, Problem> {
+async fn exists(node: &Node, reading: Reading, graph: Option<String>) -> Result<bool, Error> {
     let Some(iri) = graph else { return Ok(true) };
     let _permit = node.reads.admission.look_up().await?;
-    Ok(reading.run(move |closure| closure.has_named_graph(&iri)).await?)
+    reading.run(move |closure| closure.has_named_graph(&iri)).await
 }

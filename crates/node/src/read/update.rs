@@ -20,8 +20,9 @@ use super::{
     admission::Supervisor,
     open,
     parameters::{Parameters, base_iri},
+    write::Write,
 };
-use crate::{Node, http::Problem, ingest::Write};
+use crate::{Node, http::Problem};
 
 /// Room for a small update and its end, so that it does not keep a query's place while it waits to be saved.
 const CHUNKS_QUEUED_MAX: usize = 2;

@@ -112,6 +112,7 @@ pub fn answer(
         Request::CountByObject(predicate) => Reply::CountByObject(count_by_object(partition, *predicate)),
         Request::Estimate(pattern) => Reply::Estimate(Estimate::within(partition, *pattern)),
         Request::Quads(request) => Reply::Quads(request.answer(partition)),
+        Request::Effect(request) => Reply::Effect(request.answer(partition)),
         Request::Totals(request) => Reply::Totals(totals::page(layout, partition, aliases, request)),
         Request::Labels(request) => Reply::Labels(request.answer(layout, partition)),
         Request::Search(request) => Reply::Search(matching::page(layout, partition, request)),

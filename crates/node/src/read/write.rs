@@ -5,24 +5,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
-use axum::http::header::IF_MATCH;
 use axum::http::request::Parts;
 use axum::http::{HeaderName, HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
-use tessera_api::{BATCH_HEADER, Batch, BatchKind, VERSION_HEADER};
-use tessera_catalog::Catalog;
+use tessera_api::{BATCH_HEADER, Batch, BatchKind, Effect, VERSION_HEADER, Written};
+use tessera_catalog::{Catalog, Command};
 use tokio::time::timeout;
 
-use super::{Intake, NewBatch, check_id};
+use super::{Reading, owner::Weight};
 use crate::Node;
 use crate::http::{Caller, Problem, Role};
+use crate::ingest::{Condition, Intake, NewBatch, check_id, if_match};
 use crate::run::start_run;
 
 /// A node that has been cut off would wait for ever, so it asks the leader this often.
 const CHECK_EVERY: Duration = Duration::from_secs(5);
 
 /// A request that writes.
-pub(crate) struct Write {
+pub(super) struct Write {
     pub intake: Arc<Intake>,
     /// That of its batch.
     pub id: String,
@@ -44,22 +44,19 @@ impl Write {
         check_id(&id)?;
         caller.changes(format!("batch {id}"));
         caller.role.require(Role::Write)?;
-        let version = |tag: String| {
-            let number = tag.trim_start_matches("W/").trim_matches('"').parse();
-            number.map_err(|_| Problem::bad_request("If-Match must name one version, as in \"7\""))
-        };
         Ok(Self {
             intake: head.extensions.get::<Arc<Intake>>().ok_or_else(missing)?.clone(),
             id,
             sender: caller.sender(),
-            if_match: head.headers.get(IF_MATCH).map(text).map(version).transpose()?,
+            if_match: if_match(&head.headers)?,
             wait,
         })
     }
 
     pub fn batch(&self, kind: BatchKind, graph: Option<String>) -> NewBatch {
         let (id, sender) = (self.id.clone(), self.sender.clone());
-        NewBatch { id, kind, graph, sender, if_match: self.if_match, is_patient: true }
+        let condition = self.if_match.map(Condition::Unchanged);
+        NewBatch { id, kind, graph, sender, imports: Vec::new(), condition, is_patient: true }
     }
 
     /// Answers with `status` once a version holds the saved `batch`, and with 202 if none is going to.
@@ -69,12 +66,31 @@ impl Write {
         let id = HeaderValue::from_bytes(self.id.as_bytes()).map_err(Problem::internal)?;
         let version = is_published.then(|| [(HeaderName::from_static(VERSION_HEADER), batch.version)]);
         let status = if is_published { status } else { StatusCode::ACCEPTED };
-        Ok((status, [(BATCH_HEADER, id)], version, Json(batch)).into_response())
+        let effect = if is_published { effect(&self.intake.node, &batch).await } else { None };
+        Ok((status, [(BATCH_HEADER, id)], version, Json(Written { batch, effect })).into_response())
     }
 }
 
+/// What a batch did, if its version can be read. An error in its place would make a client doubt that it took effect.
+async fn effect(node: &Arc<Node>, batch: &Batch) -> Option<Effect> {
+    let (catalog, &Batch { version, sequence, .. }) = (node.consensus.local(), batch);
+    if let Some(noted) = catalog.effect(batch) {
+        return Some(noted);
+    }
+    // A purge leaves no trace of what was deleted.
+    catalog.batch(&batch.batch).ok().filter(|it| it.purged_in().is_none())?;
+    let reading = Reading::new(node, &catalog, Some(version)).ok()?;
+    reading.replicas.weigh(Weight::Wide);
+    let counted = reading.run(move |closure| closure.effect_of(sequence)).await;
+    let effect =
+        counted.inspect_err(|error| tracing::warn!(%error, "cannot count what an update did")).ok()?;
+    let (proposer, command) = (node.clone(), Command::NoteEffect { batch: batch.batch.clone(), effect });
+    node.spawn("noting an effect", async move { drop(proposer.propose(command).await) });
+    Some(effect)
+}
+
 /// Has a run publish `version` unless one has, and says whether that succeeded.
-async fn publish(node: &Node, version: u64) -> Result<bool, Problem> {
+pub(super) async fn publish(node: &Node, version: u64) -> Result<bool, Problem> {
     let is_published = |catalog: &Catalog| catalog.latest().version >= version;
     if is_published(&node.consensus.local()) {
         return Ok(true);
