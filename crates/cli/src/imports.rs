@@ -1,6 +1,6 @@
 //! Adds the files that a command's inputs import, and tells the user.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use tessera_rdf::Imports;
 
@@ -15,6 +15,11 @@ pub(crate) struct Options {
 }
 
 impl Options {
+    /// Whether [`Options::follow`] looks for the imports of `input`. A pipe cannot be read twice.
+    pub fn are_followed_in(&self, input: &Path) -> bool {
+        !self.no_imports && input.is_file() && input != Path::new("-")
+    }
+
     /// The IRI and the file of each import that was found.
     pub fn follow(&self, inputs: &[PathBuf]) -> anyhow::Result<Vec<(String, PathBuf)>> {
         let Imports { found, missing } =

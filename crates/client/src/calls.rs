@@ -69,6 +69,18 @@ impl Client {
         self.call(Method::GET, &["batches"], |request| request.query(&[("limit", limit)]))
     }
 
+    /// All batches that replace a graph, in no particular order.
+    pub fn replacements(&self) -> Result<Vec<ListedBatch>, Error> {
+        self.call(Method::GET, &["batches"], |request| {
+            request.query(&[("kind", "replace")]).query(&[("limit", u32::MAX)])
+        })
+    }
+
+    /// Up to `limit` later batches that undo some of what the batch `id` did, the replacements first.
+    pub fn undone_by(&self, id: &str, limit: usize) -> Result<Vec<ListedBatch>, Error> {
+        self.call(Method::GET, &["batches", id, "undone-by"], |request| request.query(&[("limit", limit)]))
+    }
+
     /// A page of the graphs of `version`, or of the latest. The first is `from` 0.
     pub fn graphs(&self, version: Option<u64>, from: u64) -> Result<Graphs, Error> {
         self.call(Method::GET, &["graphs"], |request| {

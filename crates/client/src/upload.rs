@@ -36,11 +36,13 @@ pub struct Target<'a> {
     pub graph: Option<&'a str>,
     /// Whether the graph is to hold nothing else afterwards.
     pub replace: bool,
+    /// The IRIs of the graphs that were replaced along with it, for its record.
+    pub imports: &'a [String],
 }
 
 impl<'a, T: AsRef<str> + ?Sized> From<&'a T> for Target<'a> {
     fn from(id: &'a T) -> Self {
-        Self { id: id.as_ref(), graph: None, replace: false }
+        Self { id: id.as_ref(), graph: None, replace: false, imports: &[] }
     }
 }
 
@@ -73,8 +75,10 @@ impl Client {
         (format, compression): (Format, Compression),
         content: impl FnMut(&mut dyn Write) -> io::Result<()>,
     ) -> Result<Saved, Error> {
-        let Target { id, graph, replace } = target.into();
-        let parameters = [("graph", graph), ("replace", replace.then_some("true"))];
+        let Target { id, graph, replace, imports } = target.into();
+        let imports = (!imports.is_empty()).then(|| imports.join(" "));
+        let parameters =
+            [("graph", graph), ("replace", replace.then_some("true")), ("imports", imports.as_deref())];
         self.put(&["batches", id], &parameters, (format.media_type(), compression), content)
     }
 

@@ -1,6 +1,6 @@
 //! Takes out of a list of chunks the rows that later ones undo, and the rows that undo them.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
@@ -48,14 +48,9 @@ impl Removals {
         let (terms, mut left) = (term_hashes(self.seed, chunk), ChunkBuilder::default());
         let additions = (0..).zip(chunk.changes()).filter(|(_, (action, ..))| *action == Action::Add);
         for (operation, (_, graph, triples)) in additions {
-            let is_later = |removed: Option<&Place>| removed > Some(&(number, operation));
             let (name, graph) = (chunk.graph(graph), graph_hash(&terms, graph));
-            if is_later(self.cleared.get(&graph)) {
-                continue;
-            }
             for triple in triples {
-                let deleted_from = |graph| self.deleted.get(&quad_hash(self.seed, &terms, graph, triple));
-                if !is_later(deleted_from(graph).max(deleted_from(EVERY_GRAPH))) {
+                if self.last_removal(&terms, graph, triple) < Some((number, operation)) {
                     left.push(Action::Add, name, triple.map(|position| chunk.terms.get(position as usize)));
                 }
             }
@@ -64,6 +59,22 @@ impl Removals {
         let is_whole = chunk.changes().all(|(action, ..)| action == Action::Add)
             && (left.triples.len(), left.terms.len()) == (chunk.triples.len(), chunk.terms.len());
         (!is_whole).then_some(left)
+    }
+
+    /// The numbers of the noted chunks that were the last to remove something that `chunk` adds, whichever came first.
+    pub fn removers(&self, chunk: &Chunk) -> BTreeSet<u32> {
+        let (terms, mut numbers) = (term_hashes(self.seed, chunk), BTreeSet::new());
+        for (_, graph, triples) in chunk.changes().filter(|(action, ..)| *action == Action::Add) {
+            let graph = graph_hash(&terms, graph);
+            let last = triples.iter().filter_map(|triple| self.last_removal(&terms, graph, triple));
+            numbers.extend(last.map(|(number, _)| number));
+        }
+        numbers
+    }
+
+    fn last_removal(&self, terms: &[u128], graph: u128, triple: &[u32; 3]) -> Option<Place> {
+        let deleted_from = |graph| self.deleted.get(&quad_hash(self.seed, terms, graph, triple));
+        self.cleared.get(&graph).max(deleted_from(graph)).max(deleted_from(EVERY_GRAPH)).copied()
     }
 
     /// Roughly the memory that it takes, with the room to grow once more.
@@ -124,8 +135,6 @@ fn quad_hash(seed: u64, terms: &[u128], graph: u128, triple: &[u32; 3]) -> u128 
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
 
     type Quad = (Option<Vec<u8>>, [Vec<u8>; 3]);

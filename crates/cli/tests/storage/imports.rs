@@ -28,3 +28,101 @@ fn imports_are_reasoned_over_and_replaced_with_their_ontology() {
     assert!(String::from_utf8_lossy(&told).contains("not found, and left out: <e:absent>"));
     assert!(!is_below(&cluster.tessera(&["reference", edit, "--no-imports"]), "urn:D"));
 }
+
+/// The names in the triples `<e:NAME> <e:is> <e:here>` of the next version.
+fn published(cluster: &Cluster) -> String {
+    cluster.tessera(&["run"]);
+    let export = cluster.tessera(&["export"]);
+    let names = export.lines().filter_map(|it| it.strip_prefix("<e:")?.strip_suffix("> <e:is> <e:here> ."));
+    let mut names = Vec::from_iter(names);
+    names.sort_unstable();
+    names.join(" ")
+}
+
+#[test]
+fn a_release_leaves_nothing_of_another() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let write = |name: &str, content: &str, imports: &[&str]| {
+        let imports: String =
+            imports.iter().map(|it| format!("<e:{name}> owl:imports <e:{it}.ttl> . ")).collect();
+        let text =
+            format!("PREFIX owl: <http://www.w3.org/2002/07/owl#> {imports} <e:{content}> <e:is> <e:here> .");
+        fs::write(cluster.directory().join(format!("{name}.ttl")), text).unwrap();
+    };
+    let catalog = "<catalog><rewriteURI uriStartString='e:' rewritePrefix=''/></catalog>";
+    fs::write(cluster.directory().join("catalog-v001.xml"), catalog).unwrap();
+    let ingest = |name: &str, options: &[&str]| {
+        let (file, graph) =
+            (format!("{}/{name}.ttl", cluster.directory().display()), format!("e:{name}.ttl"));
+        let mut command = cluster.command(&["ingest", &file, "--graph", &graph, "--replace"]);
+        command.args(options).output().unwrap().status.code().unwrap()
+    };
+    let release = |letter: &str, options: &[&str]| {
+        write("main", &format!("main-{letter}"), &["upper"]);
+        write("upper", &format!("upper-{letter}"), if letter == "a" { &["deep"] } else { &[] });
+        ingest("main", options)
+    };
+    write("deep", "deep", &[]);
+    let (a, b) = ("deep main-a upper-a", "main-b upper-b");
+    // (the release, its options, the exit status, what there is afterwards)
+    let steps: [(_, &[&str], _, _); 8] = [
+        ("a", &[], 0, a),
+        ("b", &[], 0, b),
+        ("a", &[], 0, a),
+        ("b", &["--id=first"], 0, b),
+        ("a", &["--id=second"], 0, a),
+        ("a", &["--id=second"], 0, a),
+        ("b", &["--id=first"], 2, a),
+        ("b", &["--no-imports"], 0, "deep main-b upper-a"),
+    ];
+    for (step, (letter, options, status, expected)) in steps.into_iter().enumerate() {
+        assert_eq!((release(letter, options), &*published(&cluster)), (status, expected), "step {step}");
+    }
+
+    // An import stays while another ontology has it, or once it has been replaced by hand. No run need come between.
+    write("other", "other", &["deep"]);
+    assert_eq!([ingest("other", &[]), release("a", &[]), release("b", &[])], [0; 3]);
+    assert_eq!(published(&cluster), "deep main-b other upper-b");
+    write("other", "other", &[]);
+    write("main", "main-c", &[]);
+    assert_eq!([ingest("other", &[]), ingest("upper", &[]), ingest("main", &[])], [0; 3]);
+    assert_eq!(published(&cluster), "main-c other upper-b");
+}
+
+#[test]
+fn a_file_is_sent_again_only_if_something_has_undone_it() {
+    let cluster = Cluster::start(TESSERA, 1);
+    for (name, text) in [
+        ("a.nt", "<e:a> <e:is> <e:here> .\n"),
+        ("b.nt", "<e:b> <e:is> <e:here> .\n"),
+        ("c.nq", "<e:c> <e:is> <e:here> <e:g> .\n"),
+        ("no-a.rdfp", "D <e:a> <e:is> <e:here> .\n"),
+    ] {
+        fs::write(cluster.directory().join(name), text).unwrap();
+    }
+    // (the arguments, how many files are sent, what there is afterwards)
+    let steps = [
+        ("a.nt --graph=e:g", 1, "a"),
+        ("c.nq", 1, "a c"),
+        ("b.nt --graph=e:h --replace", 1, "a b c"),
+        ("a.nt c.nq --graph=e:g", 1, "a b c"),
+        ("b.nt --graph=e:h --replace", 0, "a b c"),
+        ("b.nt --graph=e:g --replace", 1, "b"),
+        ("c.nq", 1, "b c"),
+        ("b.nt --graph=e:g --replace", 1, "b"),
+        ("a.nt no-a.rdfp --graph=e:g", 2, "b"),
+        ("a.nt no-a.rdfp --graph=e:g", 0, "b"),
+        ("a.nt --graph=e:g", 1, "a b"),
+        ("no-a.rdfp --graph=e:g", 1, "b"),
+        ("purge", 0, "b"),
+        ("a.nt --graph=e:g", 1, "a b"),
+        ("b.nt --graph=e:g --replace", 1, "b"),
+    ];
+    for (step, (arguments, sent, expected)) in steps.into_iter().enumerate() {
+        let mut command = cluster.command(&[if arguments == "purge" { "admin" } else { "ingest" }]);
+        let output = command.args(arguments.split(' ')).current_dir(cluster.directory()).output().unwrap();
+        assert!(output.status.success(), "step {step}: {output:?}");
+        let saved = String::from_utf8_lossy(&output.stdout).matches(": saved as").count();
+        assert_eq!((saved, &*published(&cluster)), (sent, expected), "step {step}");
+    }
+}

@@ -72,6 +72,7 @@ const EXCHANGES: &[(&str, &str, &str, u16)] = &[
     ("get /store?graph=x:g", "", "", 200),
     ("get /store?graph=x:none", "", "", 404),
     ("delete /store?graph=x:g", "", "", 200),
+    ("get /batches/genes/undone-by?limit=5", "", "", 200),
     ("get /batches", "", "", 200),
     ("get /prefixes", "", "", 200),
     ("get /graphs?version=1&from=0&limit=5", "", "", 200),

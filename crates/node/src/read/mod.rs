@@ -18,6 +18,7 @@ mod shards;
 mod sparql;
 mod store;
 mod stream;
+mod undone;
 mod update;
 mod verify;
 mod write;
@@ -225,6 +226,7 @@ async fn keep_warm(node: Arc<Node>) {
 pub(crate) fn routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/sparql", get(sparql::endpoint).post(sparql::endpoint))
+        .route("/batches/{id}/undone-by", get(undone::endpoint))
         .route("/graphs", get(graph_list::endpoint))
         .route("/store", get(store::read).put(store::write).post(store::write).delete(store::write))
         .route("/versions/{version}/triples", get(export::triples))

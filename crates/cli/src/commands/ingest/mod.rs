@@ -1,20 +1,22 @@
 //! `tessera ingest`
 //!
-//! A file's batch is named after the file, its content and its graph. So after an interruption the same command
-//! sends only what is missing, and a file that has changed becomes a batch of its own.
+//! Each file becomes one batch, and the same command again sends only what is missing: see [`ids`].
 
+mod ids;
+mod release;
 mod spool;
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use anyhow::Context;
 use tessera_api::Problem;
 use tessera_client::{Client, Saved, Target};
 use tessera_rdf::{BadLines, Chunk, Compression, Format, Scope, Source};
 
+use self::ids::Choice;
 use self::spool::Spool;
 use crate::connection::Connection;
 use crate::exit::bad_input;
@@ -39,7 +41,8 @@ pub struct Args {
     /// The graph for the triples that name none [default: the unnamed graph]
     #[arg(long, value_name = "IRI")]
     graph: Option<String>,
-    /// Make the graph hold exactly what the one file has. Each of its imports replaces the graph of its own IRI
+    /// Make the graph hold exactly what the one file has. Each of its imports replaces the graph of its own IRI,
+    /// and one that it no longer has is emptied
     #[arg(long, requires = "graph")]
     replace: bool,
     /// Stdin is an RDF Patch, and not N-Triples
@@ -83,31 +86,48 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         total_bytes: uploads.iter().map(|upload| file_bytes(&upload.path)).sum(),
         done_bytes: AtomicU64::new(0),
         args,
+        uploads,
     };
-    in_parallel(&uploads, jobs, |upload| ingest.report(&upload.path, &ingest.save(upload)?))
+    if ingest.args.replace {
+        return ingest.save_release();
+    }
+    in_parallel(&ingest.uploads, jobs, |upload| ingest.save(upload))
 }
 
 /// A file that becomes a batch.
+#[derive(Default)]
 struct Upload {
+    /// Its place among the command's.
+    position: usize,
     path: PathBuf,
+    /// The one that the user gave.
     id: Option<String>,
     graph: Option<String>,
+    /// Whether it is an import that replaces the graph of its own IRI.
+    is_import: bool,
+    /// The graphs that the command's other files replace, if it is what imports them.
+    imports: Vec<String>,
+    derived_id: OnceLock<String>,
 }
 
 /// The imports come first, so that a patch among the files may change them.
 fn uploads(args: &Args) -> anyhow::Result<Vec<Upload>> {
-    let imported = args.imports.follow(&args.files)?.into_iter().map(|(iri, path)| Upload {
-        path,
-        id: None,
-        graph: if args.replace { Some(iri) } else { args.graph.clone() },
+    let found = args.imports.follow(&args.files)?;
+    let imports = Vec::from_iter(found.iter().filter(|_| args.replace).map(|(iri, _)| iri.clone()));
+    let imported = found.into_iter().map(|(iri, path)| {
+        let graph = if args.replace { Some(iri) } else { args.graph.clone() };
+        Upload { path, graph, is_import: args.replace, ..Upload::default() }
     });
-    let named =
-        |path: &PathBuf| Upload { path: path.clone(), id: args.id.clone(), graph: args.graph.clone() };
-    Ok(imported.chain(args.files.iter().map(named)).collect())
+    let named = args.files.iter().cloned().map(|path| {
+        let (id, graph, imports) = (args.id.clone(), args.graph.clone(), imports.clone());
+        Upload { path, id, graph, imports, ..Upload::default() }
+    });
+    Ok(imported.chain(named).zip(0..).map(|(upload, position)| Upload { position, ..upload }).collect())
 }
 
 struct Ingest {
     args: Args,
+    uploads: Vec<Upload>,
     client: Client,
     progress: Progress,
     total_bytes: Option<u64>,
@@ -115,24 +135,21 @@ struct Ingest {
 }
 
 impl Ingest {
-    fn save(&self, Upload { path, id, graph }: &Upload) -> anyhow::Result<Saved> {
-        let (graph, replace) = (graph.as_deref(), self.args.replace);
-        let id = match id {
-            // Only the cluster can tell whether an id of the user's was saved with this content.
-            Some(id) => id.clone(),
-            None => {
-                let id = derived_id(path, graph, replace)
-                    .with_context(|| format!("cannot read {}", path.display()))?;
-                if let Some(batch) = self.client.batch(&id)? {
-                    self.done_bytes.fetch_add(file_bytes(path).unwrap_or(0), Relaxed);
-                    return Ok(Saved { batch, already: true });
-                }
-                id
+    fn save(&self, upload: &Upload) -> anyhow::Result<()> {
+        let saved = match self.choose_id(upload)? {
+            Choice::Send(id) => self.send(upload, &id)?,
+            Choice::InForce(batch) => {
+                self.done_bytes.fetch_add(file_bytes(&upload.path).unwrap_or(0), Relaxed);
+                Saved { batch, already: true }
             }
         };
+        self.report(upload, &saved)
+    }
+
+    fn send(&self, Upload { path, graph, imports, .. }: &Upload, id: &str) -> anyhow::Result<Saved> {
         let (format, compression) =
             if self.args.patch { (Format::Patch, Compression::None) } else { Format::of_path(path)? };
-        let target = Target { id: &id, graph, replace };
+        let target = Target { id, graph: graph.as_deref(), replace: self.args.replace, imports };
         if self.args.skip_bad_lines && matches!(format, Format::NTriples | Format::NQuads) {
             return self.send_good_lines(target, path);
         }
@@ -171,13 +188,17 @@ impl Ingest {
         saved.map_err(|error| explain(error, path, Format::NTriples))
     }
 
-    fn report(&self, path: &Path, Saved { batch, already }: &Saved) -> anyhow::Result<()> {
+    fn report(
+        &self,
+        Upload { path, id, .. }: &Upload,
+        Saved { batch, already }: &Saved,
+    ) -> anyhow::Result<()> {
         if *already && self.client.withdrawal(&batch.batch)?.is_some() {
             let (name, id) = (path.display(), &batch.batch);
             let advice = "To have its triples back, ingest it under a new --id";
             return Err(bad_input(format!("{name}: its batch {id} has been withdrawn, for good. {advice}")));
         }
-        if *already && (self.args.replace || self.args.patch || is_patch(path)) {
+        if *already && id.is_some() && (self.args.replace || self.args.patch || is_patch(path)) {
             let advice =
                 "it took effect when it was first saved. To apply it after later changes, give a new --id";
             self.progress.line(format!("{}: {advice}", path.display()));
@@ -201,23 +222,6 @@ fn is_patch(path: &Path) -> bool {
 fn file_bytes(path: &Path) -> Option<u64> {
     let file = path.metadata().ok().filter(|found| found.is_file() && path != Path::new("-"));
     file.map(|file| file.len())
-}
-
-fn derived_id(path: &Path, graph: Option<&str>, replace: bool) -> io::Result<String> {
-    let mut content = xxhash_rust::xxh3::Xxh3::new();
-    if let Some(graph) = graph {
-        content.update(format!("{} <{graph}>", if replace { "replace" } else { "add to" }).as_bytes());
-    }
-    let mut file = BufReader::with_capacity(BUFFER_BYTES, File::open(path)?);
-    while let bytes @ [_, ..] = file.fill_buf()? {
-        content.update(bytes);
-        let read = bytes.len();
-        file.consume(read);
-    }
-    let name = path.file_name().unwrap_or_default().to_string_lossy();
-    let plain = |letter: char| if letter.is_ascii_alphanumeric() || letter == '.' { letter } else { '-' };
-    let name: String = name.chars().take(100).map(plain).collect();
-    Ok(format!("{name}-{:016x}", content.digest()))
 }
 
 /// Puts the file's name where the cluster could only say "batch".

@@ -1,0 +1,111 @@
+//! Chooses the id of a file's batch, and so whether the file is sent.
+//!
+//! An id takes effect only once. It is derived from the file's name, its content and its graph, so a file that has been
+//! saved is passed over. But if a later batch has undone it, the file is sent again, with `-2`, `-3` and so on after that id.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader};
+
+use anyhow::Context;
+use tessera_api::{Batch, BatchKind, ListedBatch};
+use tessera_rdf::means_unnamed_graph;
+
+use super::{BUFFER_BYTES, Ingest, Upload};
+use crate::exit::bad_input;
+
+/// Begins the id of an import that replaces its graph.
+pub const IMPORT_PREFIX: &str = "owl-imports-";
+
+pub enum Choice {
+    Send(String),
+    /// The file has been saved as this batch, and nothing has undone it.
+    InForce(Batch),
+}
+
+impl Ingest {
+    pub(super) fn choose_id(&self, upload: &Upload) -> anyhow::Result<Choice> {
+        if let Some(id) = &upload.id {
+            self.check_not_replaced(upload, id)?;
+            // Only the cluster can tell whether an id of the user's was saved with this content.
+            return Ok(Choice::Send(id.clone()));
+        }
+        let first = self.derived_id(upload)?;
+        let (mut unused, mut count, mut last) = (first.to_owned(), 1, None);
+        while let Some(batch) = self.client.batch(&unused)? {
+            count += 1;
+            (unused, last) = (format!("{first}-{count}"), Some(batch));
+        }
+        Ok(match last {
+            Some(batch) if !self.is_undone(upload, &batch.batch)? => Choice::InForce(batch),
+            _ => Choice::Send(unused),
+        })
+    }
+
+    fn is_undone(&self, upload: &Upload, id: &str) -> anyhow::Result<bool> {
+        if self.client.withdrawal(id)?.is_some() {
+            // Any other file is refused, with the advice to give it an `--id`.
+            return Ok(upload.is_import);
+        }
+        let (later_files, mut own) = (&self.uploads[upload.position + 1..], Vec::new());
+        let undoing = self.client.undone_by(id, later_files.len() + 1)?;
+        // A later file of this command is meant to undo it.
+        for file in later_files.iter().filter(|file| !undoing.is_empty() && file.id.is_none()) {
+            own.push(self.derived_id(file)?);
+        }
+        let is_own = |other: &ListedBatch| own.iter().any(|id| other.batch.batch.starts_with(id));
+        Ok(undoing.len() > own.len() || !undoing.iter().all(is_own))
+    }
+
+    /// To send a file under the id that it had before its graph was replaced would succeed, and do nothing.
+    fn check_not_replaced(&self, upload: &Upload, id: &str) -> anyhow::Result<()> {
+        if self.client.batch(id)?.is_none() {
+            return Ok(());
+        }
+        match self.client.undone_by(id, 1)?.pop() {
+            Some(ListedBatch { batch, source, .. })
+                if source.kind == BatchKind::Replace && source.graph.as_deref() == upload.named_graph() =>
+            {
+                let (name, later) = (upload.path.display(), batch.batch);
+                Err(bad_input(format!(
+                    "{name}: batch {id} was saved before, and batch {later} has replaced it. To go back, give a new --id"
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn derived_id<'a>(&self, upload: &'a Upload) -> anyhow::Result<&'a str> {
+        if let Some(known) = upload.derived_id.get() {
+            return Ok(known);
+        }
+        let id = derive_id(upload, self.args.replace);
+        let id = id.with_context(|| format!("cannot read {}", upload.path.display()))?;
+        Ok(upload.derived_id.get_or_init(|| id))
+    }
+}
+
+impl Upload {
+    /// Its graph as the record of its batch has it.
+    pub(super) fn named_graph(&self) -> Option<&str> {
+        self.graph.as_deref().filter(|iri| !means_unnamed_graph(iri))
+    }
+}
+
+fn derive_id(Upload { path, graph, is_import, imports, .. }: &Upload, replace: bool) -> io::Result<String> {
+    let mut content = xxhash_rust::xxh3::Xxh3::new();
+    if let Some(graph) = graph {
+        content.update(format!("{} <{graph}>", if replace { "replace" } else { "add to" }).as_bytes());
+    }
+    imports.iter().for_each(|iri| content.update(format!(" <{iri}>").as_bytes()));
+    let mut file = BufReader::with_capacity(BUFFER_BYTES, File::open(path)?);
+    while let bytes @ [_, ..] = file.fill_buf()? {
+        content.update(bytes);
+        let read = bytes.len();
+        file.consume(read);
+    }
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let plain = |letter: char| if letter.is_ascii_alphanumeric() || letter == '.' { letter } else { '-' };
+    let name: String = name.chars().take(100).map(plain).collect();
+    let prefix = if *is_import { IMPORT_PREFIX } else { "" };
+    Ok(format!("{prefix}{name}-{:016x}", content.digest()))
+}
