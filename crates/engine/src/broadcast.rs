@@ -11,7 +11,7 @@ use std::{collections::BTreeSet, mem};
 
 use hashbrown::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
-use tessera_store::{Entry, Flags, Id, Order, Span};
+use tessera_store::{Births, Entry, Id, Order, Partition, Span};
 
 use crate::{
     cardinalities::Cardinalities,
@@ -50,8 +50,8 @@ pub(crate) enum Purpose {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Update {
-    /// Inserts the entry, or removes it if it is retired.
-    Change { table: u32, entry: Entry },
+    /// Inserts the entry, or removes it if it is retired. It comes with its birth if that is wanted and it has one.
+    Change { table: u32, entry: Entry, birth: Option<u32> },
     /// The table will no longer have the entries under this key, or any at all.
     Drop { table: u32, key: Option<Id> },
 }
@@ -78,8 +78,8 @@ pub(crate) struct Broadcast {
     hubs_in_layout: usize,
     /// How many more triples this worker may send, for each [`Purpose`].
     allowances: [usize; 2],
-    /// The flags that a triple needs in order to be fetched.
-    needed: Flags,
+    /// If they are wanted: the births of the fetched triples that are not asserted, under their entries by subject.
+    births: Option<HashMap<Entry, u32>>,
     /// The tables that have changed since this was last taken.
     pub changed: BTreeSet<Selection>,
 }
@@ -96,14 +96,24 @@ impl Broadcast {
             hub_subjects,
             hubs_in_layout: 0,
             allowances,
-            needed: Flags::NONE,
+            births: None,
             changed,
         }
     }
 
-    /// Tables that hold only asserted triples. Their only changes may be retirements.
-    pub fn of_asserted(execution: &Execution) -> Self {
-        Self { needed: Flags::ASSERTED, ..Self::new(execution) }
+    /// Tables that know their triples' births. Until those are [forgotten](Self::forget_births), all changes must be retirements.
+    pub fn with_births(execution: &Execution) -> Self {
+        Self { births: Some(HashMap::new()), ..Self::new(execution) }
+    }
+
+    /// Of an entry in a table of this `order`, unless it is asserted.
+    #[inline]
+    pub fn birth(&self, entry: Entry, order: Order) -> Option<u32> {
+        self.births.as_ref().expect("births were asked for").get(&by_subject(entry, order)).copied()
+    }
+
+    pub fn forget_births(&mut self) {
+        self.births = None;
     }
 
     /// The tables that may answer look-ups under `predicate`, for [`Broadcast::get`].
@@ -216,8 +226,9 @@ impl Broadcast {
         let readers = store.stored().map(|stored| stored.reader(order));
         let count: u64 = readers.clone().map(|mut reader| reader.count(span)).sum();
         if count > 0 && self.afford(table, None, count as usize, outbox, exchange) {
-            for mut reader in readers {
-                reader.for_each(span, |entry| self.send_if_live(table, entry, outbox, exchange));
+            for (stored, mut reader) in store.stored().zip(readers) {
+                let mut births = self.births_in(stored, order);
+                reader.for_each(span, |entry| send_if_live(table, entry, &mut births, outbox, exchange));
             }
         }
     }
@@ -234,6 +245,7 @@ impl Broadcast {
         let mut hubs = hubs.to_vec();
         hubs.sort_unstable();
         for stored in store.stored() {
+            let mut births = self.births_in(stored, order);
             for_each_key(
                 &mut stored.reader(order),
                 Span::predicate(predicate),
@@ -241,17 +253,17 @@ impl Broadcast {
                 |reader, position, span| {
                     if self.afford(table, Some(hubs[position]), reader.count(span) as usize, outbox, exchange)
                     {
-                        reader.for_each(span, |entry| self.send_if_live(table, entry, outbox, exchange));
+                        reader.for_each(span, |entry| {
+                            send_if_live(table, entry, &mut births, outbox, exchange)
+                        });
                     }
                 },
             );
         }
     }
 
-    fn send_if_live(&self, table: usize, entry: Entry, outbox: &mut Outbox<Update>, exchange: &mut Exchange) {
-        if entry.is_live() && entry.flags().has(self.needed) {
-            outbox.push_to_everyone(exchange, Update::Change { table: table as u32, entry });
-        }
+    fn births_in<'p>(&self, stored: &'p Partition, order: Order) -> Option<Births<'p>> {
+        self.births.is_some().then(|| Births::new(stored, order))
     }
 
     /// Sends those of one predicate's sorted `changes`, which are by subject, that belong in a table.
@@ -271,7 +283,10 @@ impl Broadcast {
             for changes in held.chunk_by(|a, b| !is_by_key || a.key() == b.key()) {
                 if self.afford(number, is_by_key.then(|| changes[0].key()), changes.len(), outbox, exchange) {
                     for &entry in changes {
-                        outbox.push_to_everyone(exchange, Update::Change { table: number as u32, entry });
+                        outbox.push_to_everyone(
+                            exchange,
+                            Update::Change { table: number as u32, entry, birth: None },
+                        );
                     }
                 }
             }
@@ -303,7 +318,7 @@ impl Broadcast {
         let mut updates = inbox.take_items(UPDATES, Address::Everyone);
         updates.sort_unstable();
         let group = |update: &Update| match *update {
-            Update::Change { table, entry } => Some((table, entry.key())),
+            Update::Change { table, entry, .. } => Some((table, entry.key())),
             Update::Drop { .. } => None,
         };
         for updates in updates.chunk_by(|a, b| group(a).is_some() && group(a) == group(b)) {
@@ -311,8 +326,32 @@ impl Broadcast {
             let table = &mut self.tables[table as usize];
             self.changed.insert(table.selection);
             table.apply(updates);
+            for update in updates {
+                if let (&Update::Change { entry, birth: Some(birth), .. }, Some(births)) =
+                    (update, &mut self.births)
+                {
+                    births.insert(by_subject(entry, table.selection.order), birth);
+                }
+            }
         }
         updates.len()
+    }
+}
+
+fn by_subject(entry: Entry, order: Order) -> Entry {
+    if order == Order::BySubject { entry.bare() } else { entry.bare().flipped() }
+}
+
+fn send_if_live(
+    table: usize,
+    entry: Entry,
+    births: &mut Option<Births>,
+    outbox: &mut Outbox<Update>,
+    exchange: &mut Exchange,
+) {
+    if entry.is_live() {
+        let birth = births.as_mut().and_then(|births| births.get(entry));
+        outbox.push_to_everyone(exchange, Update::Change { table: table as u32, entry, birth });
     }
 }
 

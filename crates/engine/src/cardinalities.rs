@@ -4,16 +4,13 @@
 //! Retired and amended triples are counted too, so a count may be too high. But it is zero only if there is no triple,
 //! and a rule with such an atom is not run at all. The counts travel in the exchange that ends each pass of `insert`.
 
-use std::{collections::BTreeMap, mem, ops::RangeBounds};
+use std::{collections::BTreeMap, mem};
 
 use hashbrown::HashSet;
 use serde::{Deserialize, Serialize};
-use tessera_store::{Id, Span};
+use tessera_store::{Id, Partition, Span};
 
-use crate::{
-    exchange::{Address, Channel, Exchange, Inbox, Item, Votes},
-    store::{Store, made_in},
-};
+use crate::exchange::{Address, Channel, Exchange, Inbox, Item, Votes};
 
 /// With more counts than this for each worker to take in, the predicates' owners first add them up.
 const DIRECT_COUNTS_MAX: usize = 1 << 16;
@@ -55,29 +52,35 @@ pub(crate) struct Cardinalities {
 }
 
 impl Cardinalities {
-    /// Counts the entries in the segments of these `generations`, on all workers.
-    pub fn of(store: &Store, generations: impl RangeBounds<u64> + Clone, exchange: &mut Exchange) -> Self {
+    /// Counts the entries of these `partitions` and those of all other workers. The delta begins with `generation`.
+    pub fn of<'p>(
+        partitions: impl IntoIterator<Item = &'p Partition>,
+        generation: u64,
+        exchange: &mut Exchange,
+    ) -> Self {
         let mut cardinalities = Self::default();
-        for segment in store.stored().flat_map(|partition| made_in(partition, generations.clone())) {
+        for segment in partitions.into_iter().flat_map(|partition| &partition.segments) {
             for (predicate, entries) in segment.by_subject.block_sizes() {
                 let count = cardinalities.counted.entry(predicate).or_default();
-                *(if segment.generation < store.generation { &mut count.old } else { &mut count.delta }) +=
-                    entries;
+                *(if segment.generation < generation { &mut count.old } else { &mut count.delta }) += entries;
             }
         }
-        cardinalities.share(exchange, Votes::default());
-        cardinalities
+        loop {
+            let mut votes = Votes::default();
+            cardinalities.send(exchange, &mut votes);
+            let (mut inbox, votes) = exchange.barrier(votes);
+            cardinalities.receive(&mut inbox);
+            if votes.pending == 0 {
+                return cardinalities;
+            }
+        }
     }
 
-    /// Tells all workers what each has counted. Returns what else the first exchange brought, which also carries the `votes`.
-    pub fn share(&mut self, exchange: &mut Exchange, mut votes: Votes) -> (Inbox, Votes) {
-        self.send(exchange, &mut votes);
-        let (mut inbox, votes) = exchange.barrier(votes);
-        self.receive(&mut inbox);
-        if votes.pending > 0 {
-            self.share(exchange, Votes::default());
-        }
-        (inbox, votes)
+    /// The counts of the delta alone.
+    pub fn of_delta(&self) -> Self {
+        let delta = |count: Count| Count { old: 0, ..count };
+        let by_predicate = self.in_delta.iter().map(|&it| (it, delta(self.get(it)))).collect();
+        Self { by_predicate, total: delta(self.total), ..Self::default() }
     }
 
     pub fn get(&self, predicate: Id) -> Count {

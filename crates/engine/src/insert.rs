@@ -9,7 +9,7 @@
 
 use std::mem;
 
-use tessera_store::{Entry, Flags, Id, Segment, SortedRun};
+use tessera_store::{Entry, Flags, Id, Reader, Segment, SortedRun, Span};
 
 use crate::{
     broadcast::{Broadcast, UPDATES, Update},
@@ -40,14 +40,10 @@ pub(crate) struct Inserted {
     pub links: Links<Id>,
 }
 
-/// Turns sorted candidates into the entries that they add to a partition, and returns how many are new triples. An entry is
-/// [`Flags::KEPT`] if it may be: an amendment must follow the entry that it amends, even if one end is a hub by now.
-pub(crate) type Decide<'d> = &'d mut dyn FnMut(&mut Vec<Entry>, &OwnedPartition) -> u64;
-
-/// Adds to the delta what `decide` makes of the `candidates`. The triples of `same_as` come back as links.
+/// Adds to the delta what is new among the `candidates`. The triples of `same_as` come back as links.
 pub(crate) fn insert(
     mut candidates: Candidates,
-    (decide, same_as): (Decide, Option<Id>),
+    same_as: Option<Id>,
     store: &mut Store,
     replicated: &mut Replicated,
     exchange: &mut Exchange,
@@ -57,25 +53,11 @@ pub(crate) fn insert(
     let mut released = Waiting::default();
     let mut inserted = Inserted { changed: false, links: Links::default() };
     loop {
-        let mut pass = Pass {
-            by_object: Outbox::new(BY_OBJECT, exchange),
-            by_subject: Outbox::new(BY_SUBJECT, exchange),
-            passed_on: Outbox::new(CANDIDATES, exchange),
-            updates: Outbox::new(UPDATES, exchange),
-            hubs: Vec::new(),
-            links: inserted.links.find_more(exchange),
-            votes: Votes::default(),
-            same_as,
-            store,
-            replicated,
-            exchange,
-            statistics,
-        };
+        let mut pass = Pass::new(&inserted.links, same_as, store, replicated, exchange, statistics);
         pass.release(released);
         released = mem::take(&mut candidates.withheld);
         let lists = candidates.by_partition.iter_mut().enumerate();
-        let by_subject: Vec<SortedRun> =
-            lists.map(|(place, waiting)| pass.decide(waiting, place, decide)).collect();
+        let by_subject: Vec<SortedRun> = lists.map(|(place, waiting)| pass.decide(waiting, place)).collect();
         let any_left = candidates.by_partition.iter().chain([&released]).any(|waiting| !waiting.is_empty());
         pass.votes.pending += u64::from(any_left);
 
@@ -85,6 +67,36 @@ pub(crate) fn insert(
         inserted.changed |= votes.changed > 0;
         if votes.pending == 0 {
             return inserted;
+        }
+    }
+}
+
+/// Adds to the delta what `change` makes of stored entries. There is a reader of them for each of the worker's partitions,
+/// which must be the one that decides on them.
+pub(crate) fn amend(
+    (readers, mut change): (Vec<Reader>, impl FnMut(Entry) -> Entry),
+    store: &mut Store,
+    replicated: &mut Replicated,
+    exchange: &mut Exchange,
+    statistics: &mut Statistics,
+) {
+    let mut unread = Vec::from_iter(readers.into_iter().map(|reader| (reader, Span::ALL)));
+    let (room, mut links) = (exchange.budget.sorted_entries, Links::default());
+    loop {
+        let mut pass = Pass::new(&links, None, store, replicated, exchange, statistics);
+        let (mut by_subject, mut read) = (Vec::new(), Vec::new());
+        for (place, (reader, span)) in unread.iter_mut().enumerate() {
+            let mut entries = Vec::new();
+            while entries.len() <= room / 2 && reader.read(span, &mut read) {
+                entries.extend(read.iter().copied().map(&mut change));
+            }
+            pass.votes.pending += u64::from(!span.is_empty());
+            by_subject.push(pass.add(entries, place));
+        }
+        let (mut inbox, votes) = pass.finish(&mut links);
+        file(by_subject, &mut inbox, store, statistics);
+        if votes.pending == 0 {
+            return;
         }
     }
 }
@@ -104,7 +116,31 @@ struct Pass<'p, 's, 'e> {
     statistics: &'p mut Statistics,
 }
 
-impl Pass<'_, '_, '_> {
+impl<'p, 's, 'e> Pass<'p, 's, 'e> {
+    fn new(
+        links: &Links<Id>,
+        same_as: Option<Id>,
+        store: &'p mut Store<'s>,
+        replicated: &'p mut Replicated,
+        exchange: &'p mut Exchange<'e>,
+        statistics: &'p mut Statistics,
+    ) -> Self {
+        Self {
+            by_object: Outbox::new(BY_OBJECT, exchange),
+            by_subject: Outbox::new(BY_SUBJECT, exchange),
+            passed_on: Outbox::new(CANDIDATES, exchange),
+            updates: Outbox::new(UPDATES, exchange),
+            hubs: Vec::new(),
+            links: links.find_more(exchange),
+            votes: Votes::default(),
+            same_as,
+            store,
+            replicated,
+            exchange,
+            statistics,
+        }
+    }
+
     /// Sends the candidates that this worker withheld.
     fn release(&mut self, mut withheld: Waiting) {
         while !withheld.is_empty() {
@@ -118,7 +154,7 @@ impl Pass<'_, '_, '_> {
     }
 
     /// Returns the entries that a portion of the `waiting` candidates adds, by subject, to the partition at `place`.
-    fn decide(&mut self, waiting: &mut Waiting, place: usize, decide: Decide) -> SortedRun {
+    fn decide(&mut self, waiting: &mut Waiting, place: usize) -> SortedRun {
         if waiting.is_empty() {
             return SortedRun::default();
         }
@@ -135,9 +171,14 @@ impl Pass<'_, '_, '_> {
                 self.votes.pending += 1;
             }
         }
-        self.statistics.new += decide(&mut entries, &self.store.partitions[place]);
-        self.votes.changed += entries.len() as u64;
+        self.statistics.new += keep_changes(&mut entries, &self.store.partitions[place]);
         hubs::declare_objects(&entries, self.store, &mut self.hubs);
+        self.add(entries, place)
+    }
+
+    /// Tells all who need to know of new `entries` by subject, and returns those that stay in the partition at `place`.
+    fn add(&mut self, mut entries: Vec<Entry>, place: usize) -> SortedRun {
+        self.votes.changed += entries.len() as u64;
         for entries in entries.chunk_by(|a, b| a.predicate() == b.predicate()) {
             self.replicated.cardinalities.count(entries[0].predicate(), entries.len());
             self.replicated.broadcast.send_changes(entries, &mut self.updates, self.exchange);
@@ -145,7 +186,7 @@ impl Pass<'_, '_, '_> {
                 entries.iter().filter_map(|&entry| link(entry)).for_each(|link| self.links.push(link));
             }
         }
-        self.send_twins(&mut entries, index);
+        self.send_twins(&mut entries, self.store.partitions[place].stored.index);
         self.statistics.work += entries.len() as u64;
         self.store.pack(&entries)
     }
@@ -214,11 +255,12 @@ fn file(by_subject: Vec<SortedRun>, inbox: &mut Inbox, store: &mut Store, statis
     }
 }
 
-/// How to [`Decide`] on triples that are loaded or derived.
+/// Turns sorted candidates into the entries that they add to a partition, and returns how many are new triples. An entry is
+/// [`Flags::KEPT`] if it may be: an amendment must follow the entry that it amends, even if one end is a hub by now.
 ///
 /// Deriving a known triple again changes nothing. A candidate amends it only by being asserted or retired,
 /// or by carrying [`Flags::AMENDS`] itself, which insists on its other flags. A retired triple that is derived comes back.
-pub(crate) fn keep_changes(candidates: &mut Vec<Entry>, stored: &OwnedPartition) -> u64 {
+fn keep_changes(candidates: &mut Vec<Entry>, stored: &OwnedPartition) -> u64 {
     let (mut found, mut new) = (stored.find(candidates).into_iter(), 0);
     candidates.retain_mut(|candidate| {
         let flags = candidate.flags().without(Flags::AMENDS);

@@ -37,8 +37,8 @@ pub(crate) enum Age {
     /// Those from before.
     Old,
     All,
-    /// Those that a [deletion](crate::deletion) has retired. Only a trigger can read them, and only in a [`Store::view`].
-    Doomed,
+    /// Some that the join is [given](crate::join::Input::given). Only a trigger can read them.
+    Given,
 }
 
 /// A partition that this worker owns.
@@ -46,8 +46,6 @@ pub(crate) struct OwnedPartition {
     pub stored: Partition,
     /// How many of its segments are never merged: those that the execution started with, or a deletion.
     inherited: usize,
-    /// The segments of [`Age::Doomed`].
-    doomed: Vec<Arc<Segment>>,
     /// Terms that were just numbered, and go into the next segment.
     pub new_terms: Dictionary,
     /// The same for terms that a join has made.
@@ -61,12 +59,11 @@ pub(crate) struct OwnedPartition {
 }
 
 impl OwnedPartition {
-    fn new(stored: Partition, doomed: Vec<Arc<Segment>>) -> Self {
+    fn new(stored: Partition) -> Self {
         let (inherited, (new_terms, made_terms, new_quads)) = (stored.segments.len(), Default::default());
         Self {
             stored,
             inherited,
-            doomed,
             new_terms,
             made_terms,
             new_quads,
@@ -95,9 +92,8 @@ pub(crate) fn made_in(partition: &Partition, generations: impl RangeBounds<u64>)
     partition.segments.iter().filter(|segment| generations.contains(&segment.generation)).cloned().collect()
 }
 
-/// Makes a run of sorted `entries` that goes into no segment. It stays in memory only if it is small.
-pub(crate) fn pack_briefly(entries: &[Entry], execution: &Execution) -> SortedRun {
-    let mut run = SortedRun::of_sorted(entries);
+/// Keeps a `run` that goes into no stored segment. It stays in memory only if it is small.
+pub(crate) fn keep_briefly(mut run: SortedRun, execution: &Execution) -> SortedRun {
     if run.memory_bytes() > SPILLED_BYTES_MIN.max(execution.budget().portion_bytes as u64 / 64) {
         run.spill(&execution.tuning.scratch).unwrap_or_else(|error| error.raise());
     }
@@ -115,8 +111,6 @@ pub(crate) struct Store<'a> {
     pub hub_objects: HashSet<Id>,
     /// In the order of their indexes.
     pub partitions: Vec<OwnedPartition>,
-    /// Whether joins look for triples that are there, as those of a deletion do.
-    wants_live: bool,
     /// How much more of its segments this worker may hold in memory.
     room_bytes: u64,
 }
@@ -127,7 +121,7 @@ impl<'a> Store<'a> {
         let mut partitions = Vec::new();
         for index in (0..execution.owners.len()).filter(|&index| execution.owners[index] == worker) {
             let segments = host.segments(index).map_err(Error::Host)?;
-            partitions.push(OwnedPartition::new(Partition { index, segments }, Vec::new()));
+            partitions.push(OwnedPartition::new(Partition { index, segments }));
         }
         let layout = execution.start.layout.clone();
         Ok(Self {
@@ -137,45 +131,28 @@ impl<'a> Store<'a> {
             hub_objects: layout.hubs.keys().copied().collect(),
             layout,
             partitions,
-            wants_live: false,
             room_bytes: execution.budget().segment_bytes,
         })
     }
 
-    /// For reading the closure as it was after `generation`, and as [`Age::Doomed`] what was retired after `doomed_after`.
-    pub fn view(&self, generation: u64, doomed_after: u64) -> Self {
-        let view = |stored: &Partition| {
-            let then = Partition { index: stored.index, segments: made_in(stored, ..=generation) };
-            OwnedPartition::new(then, made_in(stored, doomed_after + 1..))
-        };
+    /// For reading the closure as it was after `generation`.
+    pub fn as_of(&self, generation: u64) -> Self {
+        let then = |now: &Partition| Partition { index: now.index, segments: made_in(now, ..=generation) };
         Self {
+            generation,
             layout: self.layout.clone(),
             hub_objects: self.hub_objects.clone(),
-            partitions: self.stored().map(view).collect(),
-            wants_live: generation < self.generation,
+            partitions: self.stored().map(then).map(OwnedPartition::new).collect(),
             ..*self
         }
     }
 
-    /// For finding which stored triples follow, from triggers that read the `questions` of each partition as [`Age::Doomed`].
-    pub fn with_questions(&self, questions: &[Vec<Arc<Segment>>]) -> Self {
-        let mut view = Self { wants_live: true, ..self.view(u64::MAX, self.generation) };
-        view.partitions.iter_mut().zip(questions).for_each(|(owned, it)| owned.doomed.clone_from(it));
-        view
-    }
-
-    /// Keeps the segments so far apart from all later ones, so that a [view](Store::view) of them stays possible.
-    pub fn begin_deleting(&mut self) {
-        self.deleting_from = Some(self.generation);
+    /// Keeps the segments up to generation `from` apart from all later ones, so that [`Store::as_of`] can tell them.
+    pub fn begin_deleting(&mut self, from: u64) {
+        self.deleting_from = Some(from);
         for owned in &mut self.partitions {
-            owned.inherited = made_in(&owned.stored, ..=self.generation).len();
+            owned.inherited = owned.inherited.max(made_in(&owned.stored, ..=from).len());
         }
-    }
-
-    /// Whether a derived triple can make a difference, given what is `known` of it.
-    #[inline]
-    pub fn wants(&self, known: Option<Flags>) -> bool {
-        known.is_some_and(Flags::is_live) == self.wants_live
     }
 
     pub fn stored(&self) -> impl Iterator<Item = &Partition> + Clone {
@@ -232,11 +209,7 @@ impl<'a> Store<'a> {
             Age::Delta => Reader::new(delta),
             Age::Old => Reader::new(old).amended_by(delta),
             Age::All => Reader::new(old.chain(delta)),
-            Age::Doomed => {
-                let owned = self.partitions.iter().filter(|owned| owned.stored.index == partition.index);
-                Reader::new(owned.flat_map(|owned| &owned.doomed).map(|segment| segment.run(order)))
-                    .requiring(Flags::AMENDS)
-            }
+            Age::Given => unreachable!("they are not read from the store"),
         }
     }
 

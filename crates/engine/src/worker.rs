@@ -12,18 +12,18 @@ use tessera_store::{Id, Span};
 use crate::{
     broadcast::{Broadcast, Purpose},
     candidates::{Candidates, Derivations, SentFilter},
-    cardinalities::{Cardinalities, Count},
+    cardinalities::Cardinalities,
     degrees::Degrees,
-    deletion::{self, Deletion, Joiner},
+    deletion::{self, Context, Deletion, Retirements},
     equality, equivalence,
     exchange::Exchange,
     execution::{Error, Execution, Header, Host, RoundEnd},
     graphs::Feed,
-    insert::{Inserted, Replicated, insert, keep_changes},
-    join::{Doubling, Neighbours, RunAhead, join},
+    insert::{Inserted, Replicated, insert},
+    join::{Doubling, Input, Neighbours, RunAhead, join},
     load::{Loaded, load},
     numbering::number,
-    plan::{DeletionJoins, Plan, Planner, Program, questions_for},
+    plan::{Plan, Planner, Program, questions_for},
     statistics::{Phases, Statistics},
     store::Store,
 };
@@ -62,7 +62,9 @@ pub(crate) struct Worker<'a> {
     run_ahead: RunAhead,
     sent: SentFilter,
     statistics: Statistics,
-    deletion: Option<Deletion>,
+    /// The present round, and when it began.
+    round: u32,
+    started: Instant,
 }
 
 impl<'a> Worker<'a> {
@@ -78,10 +80,13 @@ impl<'a> Worker<'a> {
             Program::new(&execution.rules, execution.owners.len()),
         );
         // While a deletion retires triples, the rules keep to the closure as it was before.
-        let store = whole.view(whole.deleting_from.unwrap_or(whole.generation), whole.generation);
-        let is_new = store.generation == 0;
-        let cardinalities =
-            if is_new { Cardinalities::default() } else { Cardinalities::of(&store, .., &mut exchange) };
+        let store = whole.as_of(whole.deleting_from.unwrap_or(whole.generation));
+        let is_new = whole.generation == 0;
+        let cardinalities = if is_new {
+            Cardinalities::default()
+        } else {
+            Cardinalities::of(store.stored(), store.generation, &mut exchange)
+        };
         let replicated = Replicated { cardinalities, broadcast: Broadcast::new(execution) };
         let (degrees, doubling, run_ahead, sent, statistics) = Default::default();
         let planner = Planner::new(execution, &program);
@@ -99,7 +104,8 @@ impl<'a> Worker<'a> {
             run_ahead,
             sent,
             statistics,
-            deletion: None,
+            round: execution.first_round,
+            started,
         };
         if !is_new {
             let Self { program, store, exchange, statistics, .. } = &mut worker;
@@ -110,15 +116,15 @@ impl<'a> Worker<'a> {
             worker.program.settle(&execution.start.unsettled);
             worker.program.set_closed(execution.start.equivalences.clone());
         }
-        worker.deletion = Deletion::of(&whole, &worker.program, &mut worker.exchange);
         worker.store = whole;
         worker.statistics.phases.prepare = started.elapsed().as_secs_f64();
+        worker.started = Instant::now();
         Ok(worker)
     }
 
     /// Runs rounds until there is a fixpoint and no more input.
     pub fn run(mut self) -> Result<(), Error> {
-        let outcome = self.run_rounds();
+        let outcome = self.run_feeds();
         // All workers learn of the need for a rebuild at once, and can leave in order.
         if matches!(outcome, Ok(()) | Err(Error::NeedsRebuild)) {
             self.exchange.finish();
@@ -126,97 +132,118 @@ impl<'a> Worker<'a> {
         outcome
     }
 
-    fn run_rounds(&mut self) -> Result<(), Error> {
-        let (mut feed, mut is_fixpoint) = (0, self.execution.start.fixpoint);
-        for round in self.execution.first_round.. {
-            let input = if is_fixpoint { self.shared.open_feed(feed, self.host)? } else { None };
+    fn run_feeds(&mut self) -> Result<(), Error> {
+        self.resume()?;
+        for number in 0.. {
+            let feed = self.shared.open_feed(number, self.host)?;
             // Even with no input, a new closure needs a first round: rules may have empty bodies.
-            if is_fixpoint && input.is_none() && self.store.generation > 0 {
+            if feed.is_none() && self.store.generation > 0 {
                 break;
             }
-            let started = Instant::now();
-            let candidates = if is_fixpoint {
-                feed += 1;
-                self.timed(|phases| &mut phases.load, |worker| worker.load(input))?
-            } else if self.deletion.is_some() {
-                self.timed(|phases| &mut phases.join, Self::delete)?
-            } else {
-                let (plans, runs_ahead) = self.timed(|phases| &mut phases.upkeep, Self::plan);
-                self.timed(|phases| &mut phases.join, |worker| worker.join(&plans, runs_ahead))
+            self.started = Instant::now();
+            let candidates = match self.timed(|phases| &mut phases.load, |worker| worker.load(feed))? {
+                Loaded::Gained(candidates) => candidates,
+                Loaded::Lost { triples, on_all_workers } => {
+                    deletion::check_cost(
+                        (on_all_workers, 0),
+                        self.execution,
+                        &self.replicated.cardinalities,
+                    )?;
+                    let deletion = Deletion::begin(self.store.generation, &mut self.context());
+                    let lost = self.timed(
+                        |phases| &mut phases.load,
+                        |it| deletion::retract(&triples, &mut it.context()),
+                    );
+                    self.retract(deletion, lost)?
+                }
             };
-            self.store.generation += 1;
-            self.replicated.cardinalities.begin_round();
-            let changed = if self.deletion.is_some() {
-                self.timed(|phases| &mut phases.absorb, |worker| worker.retire(candidates));
-                true
-            } else {
-                let inserted = self.timed(|phases| &mut phases.absorb, |worker| worker.insert(candidates));
-                inserted.changed | self.timed(|phases| &mut phases.equality, |worker| worker.equate(inserted))
-            };
-            self.timed(|phases| &mut phases.upkeep, |worker| worker.store.merge_segments());
-            self.doubling.advance(self.statistics.new, &self.execution.tuning);
-
-            let header = self.header(changed);
-            is_fixpoint = header.fixpoint;
-            self.report(round, header, started)?;
+            self.derive(candidates)?;
         }
         Ok(())
     }
 
-    fn load(&mut self, feed: Option<Feed>) -> Result<Candidates, Error> {
+    /// Completes the feed that the checkpoint was in the middle of, if any.
+    fn resume(&mut self) -> Result<(), Error> {
+        let candidates = match self.store.deleting_from {
+            Some(from) => {
+                let mut deletion = Deletion::begin(from, &mut self.context());
+                let next = self.timed(|phases| &mut phases.join, |it| deletion.resume(&mut it.context()))?;
+                self.retract(deletion, next)?
+            }
+            None if self.execution.start.fixpoint => return Ok(()),
+            None => self.apply_rules(),
+        };
+        self.derive(candidates)
+    }
+
+    /// Rounds that retire triples, until all that is left is true. Returns the candidates that make it complete again.
+    fn retract(&mut self, mut deletion: Deletion, mut next: Retirements) -> Result<Candidates, Error> {
+        loop {
+            self.begin_delta();
+            let retired =
+                self.timed(|phases| &mut phases.absorb, |it| deletion.retire(next, &mut it.context()));
+            if retired.is_empty() {
+                break;
+            }
+            self.end_round(true)?;
+            next = self
+                .timed(|phases| &mut phases.join, |it| deletion.consequences(&retired, &mut it.context()))?;
+        }
+        self.timed(|phases| &mut phases.upkeep, Self::forget_retired)?;
+        Ok(self.timed(|phases| &mut phases.join, |it| deletion.rederive(&mut it.context())))
+    }
+
+    /// Rounds that add triples, until the fixpoint.
+    fn derive(&mut self, mut candidates: Candidates) -> Result<(), Error> {
+        loop {
+            self.begin_delta();
+            let inserted = self.timed(|phases| &mut phases.absorb, |it| it.insert(candidates));
+            let changed =
+                inserted.changed | self.timed(|phases| &mut phases.equality, |it| it.equate(inserted));
+            self.doubling.advance(self.statistics.new, &self.execution.tuning);
+            if self.end_round(changed)? {
+                return Ok(());
+            }
+            candidates = self.apply_rules();
+        }
+    }
+
+    fn load(&mut self, feed: Option<Feed>) -> Result<Loaded, Error> {
         (self.doubling, self.run_ahead) = Default::default();
         let has_input = feed.is_some();
         let input = || if has_input { self.host.next_chunk().map_err(Error::Host) } else { Ok(None) };
         let Self { program, store, exchange, statistics, .. } = self;
-        match load((&feed.unwrap_or_default(), input), &mut program.constants, store, exchange, statistics)? {
-            Loaded::Gained(candidates) => Ok(candidates),
-            Loaded::Lost { triples, on_all_workers } => {
-                deletion::check_cost((on_all_workers, 0), self.execution, &self.replicated.cardinalities)?;
-                store.begin_deleting();
-                self.deletion = Deletion::of(store, program, exchange);
-                Ok(deletion::retract(&triples, store, exchange))
-            }
-        }
+        load((&feed.unwrap_or_default(), input), &mut program.constants, store, exchange, statistics)
     }
 
-    /// Returns the triples that the last round's retirements put in doubt. If there were none, the deletion ends, and
-    /// the candidates are those that bring back what still holds.
-    fn delete(&mut self) -> Result<Candidates, Error> {
-        let mut deletion = self.deletion.take().expect("a deletion is going on");
-        if deletion.is_spreading() {
-            let (store, program, mut joiner) = self.joiner();
-            let suspects = deletion.suspects(store, program, &mut joiner);
-            self.deletion = Some(deletion);
-            return suspects;
-        }
+    /// What is filed from now on is the delta.
+    fn begin_delta(&mut self) {
+        self.store.generation += 1;
+        self.replicated.cardinalities.begin_round();
+    }
 
-        // All that was worked out from the old closure is now out of date.
-        (self.store.deleting_from, self.sent, self.doubling) = Default::default();
-        self.replicated.broadcast = Broadcast::new(self.execution);
+    fn context(&mut self) -> Context<'_, 'a> {
+        let Self { store, replicated, program, planner, degrees, exchange, statistics, .. } = self;
+        Context { host: self.host, store, replicated, program, planner, degrees, exchange, statistics }
+    }
+
+    /// Ends the retiring. The rules lose the schema that has gone, and the representatives of dissolved cliques.
+    fn forget_retired(&mut self) -> Result<(), Error> {
+        (self.store.deleting_from, self.sent) = Default::default();
+        self.replicated.broadcast.forget_births();
         let Self { program, store, exchange, statistics, .. } = self;
         drop(number(&mut program.constants, || Ok(None), store, exchange, &mut statistics.work)?);
         self.program.forget_schema();
         self.update_program();
         let closed = self.program.equivalences().into_iter().filter(|it| it.was_closed);
         self.program.set_closed(closed.map(|it| it.predicate).collect());
-
-        let (joins, left) =
-            (DeletionJoins::rederiving(&self.program), self.store.view(u64::MAX, deletion.from));
-        let tasks = joins.tasks(&self.replicated.cardinalities, deletion.retired(), Count::all);
-        let mut candidates = self.joiner().2.join(tasks, &left);
-        deletion::reassert(deletion.from, &left, &mut candidates, &mut self.exchange, &mut self.statistics);
-        Ok(candidates)
+        Ok(())
     }
 
-    fn joiner(&mut self) -> (&Store<'a>, &Program, Joiner<'_, 'a>) {
-        let Self { store, program, planner, replicated, degrees, exchange, statistics, .. } = self;
-        (store, program, Joiner { host: self.host, planner, replicated, degrees, exchange, statistics })
-    }
-
-    fn retire(&mut self, suspects: Candidates) {
-        let Self { deletion, program, store, exchange, statistics, .. } = self;
-        let deletion = deletion.as_mut().expect("a deletion is going on");
-        deletion.retire(suspects, program, store, exchange, statistics);
+    /// What follows from the delta.
+    fn apply_rules(&mut self) -> Candidates {
+        let (plans, runs_ahead) = self.timed(|phases| &mut phases.upkeep, Self::plan);
+        self.timed(|phases| &mut phases.join, |worker| worker.join(&plans, runs_ahead))
     }
 
     /// The plans for the round, with the broadcast tables that they want, and whether to run ahead of them.
@@ -260,9 +287,10 @@ impl<'a> Worker<'a> {
             );
         }
         let plans: Vec<&Plan> = plans.iter().map(Rc::as_ref).collect();
+        let Replicated { cardinalities, broadcast } = &*replicated;
         let candidates = join(
             &plans,
-            (store, replicated),
+            Input { store, broadcast, cardinalities, given: None },
             derivations,
             &mut self.doubling,
             exchange,
@@ -279,7 +307,7 @@ impl<'a> Worker<'a> {
         let same_as = self.program.constants.same_as();
         insert(
             candidates,
-            (&mut keep_changes, same_as),
+            same_as,
             &mut self.store,
             &mut self.replicated,
             &mut self.exchange,
@@ -370,8 +398,12 @@ impl<'a> Worker<'a> {
         outcome
     }
 
-    fn report(&mut self, round: u32, header: Header, started: Instant) -> Result<(), Error> {
-        let (traffic, elapsed) = (mem::take(&mut self.exchange.traffic), started.elapsed());
+    /// Hands the host a checkpoint. Returns whether that is the fixpoint.
+    fn end_round(&mut self, changed: bool) -> Result<bool, Error> {
+        self.timed(|phases| &mut phases.upkeep, |worker| worker.store.merge_segments());
+        let (header, round) = (self.header(changed), self.round);
+        let (is_fixpoint, traffic, elapsed) =
+            (header.fixpoint, mem::take(&mut self.exchange.traffic), self.started.elapsed());
         let statistics = Statistics {
             work: self.statistics.work + self.statistics.derived,
             bytes_shipped: traffic.bytes_shipped,
@@ -382,6 +414,8 @@ impl<'a> Worker<'a> {
         };
         let partitions = self.store.stored().cloned().collect();
         let end = RoundEnd { worker: self.exchange.index(), round, header, partitions, statistics };
-        self.host.round_ended(end).map_err(Error::Host)
+        self.host.round_ended(end).map_err(Error::Host)?;
+        (self.round, self.started) = (round + 1, Instant::now());
+        Ok(is_fixpoint)
     }
 }

@@ -61,6 +61,11 @@ impl<'a> Derivations<'a> {
         }
     }
 
+    /// For when no hubs are going to be declared.
+    pub fn withhold_nothing(&mut self) {
+        self.triples.withhold_nothing();
+    }
+
     #[inline]
     pub fn derive(&mut self, exchange: &mut Exchange, rule: usize, candidate: Entry) {
         self.count(rule, candidate.predicate(), 1);

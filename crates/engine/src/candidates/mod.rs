@@ -9,7 +9,7 @@ mod products;
 
 use std::mem;
 
-use tessera_store::Entry;
+use tessera_store::{Entry, Flags};
 
 use self::products::{ProductInbox, Products};
 pub(crate) use self::{
@@ -63,36 +63,42 @@ impl Candidates {
         }
     }
 
-    /// Drops the duplicates and the known triples among derived candidates, so that what waits is no more than what
-    /// is new. Returns how many are left.
-    pub fn reduce(&mut self, store: &Store, exchange: &mut Exchange, work: &mut u64) -> usize {
+    /// Drops the duplicates among derived candidates, and the known triples unless it `keeps_known`. Returns how many are left.
+    pub fn reduce(
+        &mut self,
+        store: &Store,
+        keeps_known: bool,
+        exchange: &mut Exchange,
+        work: &mut u64,
+    ) -> usize {
         let lists = self.by_partition.iter_mut().zip(store.partitions.iter().map(Some));
         let mut left = 0;
         for (waiting, stored) in lists.chain([(&mut self.withheld, None)]) {
             let mut unreduced = mem::take(waiting);
             while !unreduced.is_empty() {
                 let mut portion = unreduced.take_portion(exchange);
-                if let Some(stored) = stored {
+                if let Some(stored) = stored.filter(|_| !keeps_known) {
                     let mut found = stored.find(&portion.entries).into_iter();
-                    portion.entries.retain(|_| store.wants(found.next().flatten()));
+                    portion.entries.retain(|_| !found.next().flatten().is_some_and(Flags::is_live));
                 }
                 portion.entries.shrink_to_fit();
                 (left, *work) = (left + portion.entries.len(), *work + portion.work);
-                waiting.put_back(portion.entries, exchange);
+                waiting.triples.push(exchange.keep(portion.entries));
             }
         }
         left
     }
 }
 
+impl From<Vec<Delivery<Vec<Entry>>>> for Waiting {
+    fn from(triples: Vec<Delivery<Vec<Entry>>>) -> Self {
+        Self { triples, products: Vec::new() }
+    }
+}
+
 impl Waiting {
     pub fn is_empty(&self) -> bool {
         self.triples.is_empty() && self.products.is_empty()
-    }
-
-    /// Has `entries` that were taken wait again.
-    pub fn put_back(&mut self, entries: Vec<Entry>, exchange: &mut Exchange) {
-        self.triples.push(exchange.keep(entries));
     }
 
     /// Opens as many messages as the budget allows.

@@ -59,6 +59,10 @@ impl<'a> CandidateOutbox<'a> {
         }
     }
 
+    pub(super) fn withhold_nothing(&mut self) {
+        self.sent.fill(-(1 << 48));
+    }
+
     #[inline]
     pub fn push(&mut self, exchange: &mut Exchange, candidate: Entry) {
         let owner = candidate.key().partition();

@@ -3,11 +3,13 @@
 //! An asserted triple is stored as it was written, and stands behind the same triple in the terms that represent its cliques.
 //! When that one is retired, the written one is found under the same subject or one of its aliases.
 
-use tessera_store::{Entry, Flags, Id, Order, Partition, QuadReader, SortedRun, SortedRunWriter, Span};
+use tessera_store::{Entry, Flags, Id, Order, Partition, Reader, SortedRun, SortedRunWriter, Span};
 
 use super::{
-    suspect::{CERTAIN, LOST},
+    context::Context,
+    retirements::{LOST, Retirements, UNSPARED},
     terms,
+    triples::Triples,
 };
 use crate::{
     candidates::{CandidateOutbox, Candidates},
@@ -16,35 +18,38 @@ use crate::{
     leapfrog::for_each_key,
     load::{assert_triple, for_each_numbered},
     numbering::Numbered,
-    statistics::Statistics,
-    store::{Age, SPILLED_BYTES_MIN, Store, made_in},
+    store::{SPILLED_BYTES_MIN, Store},
 };
 
 /// Terms whose asserted triples, or whose aliases, are wanted.
 const SUBJECTS: Channel<Vec<Id>> = Channel::new("subjects of retired triples");
 
-/// The suspects for the triples that each of this worker's partitions found to be `lost`.
-pub(crate) fn retract(lost: &[SortedRun], store: &Store, exchange: &mut Exchange) -> Candidates {
+/// The retirements of the triples that each of this worker's partitions found to be `lost`.
+pub(crate) fn retract(lost: &[SortedRun], worker: &mut Context) -> Retirements {
+    let Context { store, exchange, .. } = worker;
+    let [mut as_written, mut as_stored] = [LOST, UNSPARED].map(|channel| Outbox::new(channel, exchange));
     let lost = Vec::from_iter(lost.iter().map(std::slice::from_ref));
-    let inbox = send_numbered(&lost, store, exchange, |[subject, predicate, object], suspects, exchange| {
-        suspects.push(exchange, Entry::new(predicate.0, subject.0, object.0).with(LOST | CERTAIN));
-        suspects.push(exchange, Entry::new(predicate.1, subject.1, object.1).with(CERTAIN));
+    with_representatives(&lost, store, exchange, |[subject, predicate, object], exchange| {
+        let written = Entry::new(predicate.0, subject.0, object.0);
+        let stored = Entry::new(predicate.1, subject.1, object.1);
+        as_written.push(exchange, store.layout.decider(written), written);
+        if stored != written {
+            as_stored.push(exchange, store.layout.decider(stored), stored);
+        }
     });
-    Candidates::from_inbox(inbox, store)
+    as_written.flush(exchange);
+    as_stored.flush(exchange);
+    let mut retirements = Retirements::none(store);
+    retirements.receive(exchange.receive_all(), worker);
+    retirements
 }
 
-/// Adds to the `candidates` the input that stood behind the triples retired since generation `from`, and what the feed adds.
-pub(crate) fn reassert(
-    from: u64,
-    store: &Store,
-    candidates: &mut Candidates,
-    exchange: &mut Exchange,
-    statistics: &mut Statistics,
-) {
-    let mut inbox = find_subjects(from, store, exchange);
+/// Adds to the `candidates` the input that stood behind the `retired` triples in the closure `before`, and what the feed adds.
+pub(super) fn reassert(retired: &Triples, before: &Store, candidates: &mut Candidates, worker: &mut Context) {
+    let Context { store, exchange, statistics, .. } = worker;
+    let mut inbox = find_subjects(retired, before, exchange);
     let everywhere = inbox.take_items(SUBJECTS, Address::Everyone);
-    let of_partition = |stored: &Partition| {
-        let segments = made_in(stored, from + 1..);
+    let of_partition = |(stored, since): (&Partition, &Partition)| {
         let bytes = stored.segments.iter().map(|segment| segment.by_subject.len()).sum::<u64>();
         let room_bytes = SPILLED_BYTES_MIN.max(exchange.budget.sorted_entries as u64);
         let writer =
@@ -69,42 +74,43 @@ pub(crate) fn reassert(
             runs.push(written.finish());
         }
         let mut added = writer();
-        let (mut quads, mut last) = (QuadReader::new(segments.iter().map(|segment| &segment.quads)), None);
+        let (mut quads, mut last) = (since.quads(), None);
         let triples = quads.within(Span::ALL).map(|quad| quad.triple);
         triples.filter(|&it| last.replace(it) != Some(it)).for_each(|it| added.push(it));
         runs.push(added.finish());
         runs
     };
-    let triples = Vec::from_iter(store.stored().map(of_partition));
+    let triples = Vec::from_iter(store.stored().zip(&retired.partitions).map(of_partition));
     let triples = Vec::from_iter(triples.iter().map(|runs| &runs[..]));
-    candidates.receive(&mut send_numbered(&triples, store, exchange, assert_triple), store);
+    let mut outbox = CandidateOutbox::new(&store.layout, exchange);
+    with_representatives(&triples, store, exchange, |it, exchange| assert_triple(it, &mut outbox, exchange));
+    outbox.flush(exchange);
+    candidates.receive(&mut exchange.receive_all(), store);
 }
 
 /// Sends the subjects of the retired triples, and the aliases that they had, to the partitions that hold their triples.
-fn find_subjects(from: u64, store: &Store, exchange: &mut Exchange) -> Inbox {
+fn find_subjects(retired: &Triples, before: &Store, exchange: &mut Exchange) -> Inbox {
     let mut outbox = Outbox::new(SUBJECTS, exchange);
-    let mut send = |term: Id, order, exchange: &mut Exchange| match store.is_spread(order, term) {
+    let mut send = |term: Id, order, exchange: &mut Exchange| match before.is_spread(order, term) {
         true => outbox.push_to_everyone(exchange, term),
         false => outbox.push(exchange, term.partition(), term),
     };
-    for stored in store.stored() {
-        let mut last = None;
-        store.reader(stored, Order::BySubject, Age::Doomed).for_each(Span::FACTS, |entry| {
-            if last.replace(entry.key()) != Some(entry.key()) {
-                send(entry.key(), Order::ByObject, exchange);
-            }
-        });
-    }
+    let mut last = None;
+    retired.for_each(Span::FACTS, |entry| {
+        if last.replace(entry.key()) != Some(entry.key()) {
+            send(entry.key(), Order::ByObject, exchange);
+        }
+    });
     outbox.flush(exchange);
     let mut inbox = exchange.receive_all();
 
     let everywhere = inbox.take_items(SUBJECTS, Address::Everyone);
-    let mut send = |term: Id| match store.is_spread(Order::BySubject, term) {
+    let mut send = |term: Id| match before.is_spread(Order::BySubject, term) {
         true => outbox.push_to_everyone(exchange, term),
         false => outbox.push(exchange, term.partition(), term),
     };
-    for past in store.view(from, store.generation).stored() {
-        for subjects in take_subjects(&mut inbox, past, &everywhere, store.execution) {
+    for past in before.stored() {
+        for subjects in take_subjects(&mut inbox, past, &everywhere, before.execution) {
             subjects.iter().filter(|subject| subject.partition() == past.index).for_each(|&it| send(it));
             for_each_key(
                 &mut past.reader(Order::ByObject),
@@ -142,31 +148,22 @@ fn take_subjects(
     })
 }
 
-/// Has `send` make candidates of the `triples` of each of this worker's partitions, given their terms' representatives.
-fn send_numbered(
+/// Hands over the `triples` of each of this worker's partitions, with their terms' representatives.
+fn with_representatives(
     triples: &[&[SortedRun]],
     store: &Store,
     exchange: &mut Exchange,
-    send: impl Fn([Numbered; 3], &mut CandidateOutbox, &mut Exchange),
-) -> Inbox {
-    let of =
-        |stored: &Partition| triples[store.stored().take_while(|other| other.index < stored.index).count()];
-    let aliases = terms::ask(of, store, exchange, |stored, terms| {
+    mut take: impl FnMut([Numbered; 3], &mut Exchange),
+) {
+    let readers = triples.iter().map(|&runs| Reader::new(runs));
+    let aliases = terms::ask(readers, store, exchange, |stored, terms| {
         let pairs = terms.iter().zip(stored.representatives(&terms));
         pairs
             .filter(|(term, other)| *term != other)
             .map(|(&term, other)| Entry::new(Id::ALIAS_OF, term, other))
             .collect()
     });
-    let Some(aliases) = aliases else { return Inbox::default() };
-    let mut candidates = CandidateOutbox::new(&store.layout, exchange);
-    for (runs, aliases) in triples.iter().zip(&aliases) {
-        for run in *runs {
-            for_each_numbered(run, aliases, exchange, |triple, exchange| {
-                send(triple, &mut candidates, exchange)
-            });
-        }
+    for (runs, aliases) in triples.iter().zip(aliases.iter().flatten()) {
+        runs.iter().for_each(|run| for_each_numbered(run, aliases, exchange, &mut take));
     }
-    candidates.flush(exchange);
-    exchange.receive_all()
 }

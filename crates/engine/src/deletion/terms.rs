@@ -1,6 +1,6 @@
 //! Asks the owners of some triples' terms about their cliques.
 
-use tessera_store::{Entry, Id, Order, Partition, Reader, SortedRun, Span};
+use tessera_store::{Entry, Id, Order, Partition, Reader, Span};
 
 use crate::{
     exchange::{Address, Channel, Exchange, Outbox, Votes},
@@ -19,16 +19,16 @@ pub(super) fn of(entry: Entry) -> [Id; 3] {
 
 /// Has each term of the `triples` of each partition looked up at its owner, where `answer` makes [`Id::ALIAS_OF`] entries for
 /// some of them. Returns those entries for each of this worker's partitions, unless no worker had a triple.
-pub(super) fn ask<'r, T: IntoIterator<Item = &'r SortedRun>>(
-    triples: impl Fn(&Partition) -> T,
+pub(super) fn ask<'r>(
+    triples: impl Iterator<Item = Reader<'r>>,
     store: &Store,
     exchange: &mut Exchange,
     answer: impl Fn(&Partition, Vec<Id>) -> Vec<Entry>,
 ) -> Option<Vec<Partition>> {
     let (mut questions, mut votes) = (Outbox::new(QUESTIONS, exchange), Votes::default());
     let (mut entries, mut terms) = (Vec::new(), Vec::new());
-    for stored in store.stored() {
-        let (mut reader, mut span, mut is_last) = (Reader::new(triples(stored)), Span::ALL, false);
+    for (stored, mut reader) in store.stored().zip(triples) {
+        let (mut span, mut is_last) = (Span::ALL, false);
         while !is_last {
             is_last = !reader.read(&mut span, &mut entries);
             votes.pending += entries.len() as u64;

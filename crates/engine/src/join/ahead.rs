@@ -103,6 +103,7 @@ impl RunAhead {
         let site = |index| {
             partitions.get(&index).map(|partition| Site {
                 partition,
+                given: None,
                 store,
                 broadcast,
                 work,

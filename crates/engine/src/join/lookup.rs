@@ -1,6 +1,9 @@
 //! Finds the entries that match one atom, or says which partitions have them.
 
-use std::{cell::Cell, sync::atomic::AtomicBool};
+use std::{
+    cell::{Cell, RefCell},
+    sync::atomic::AtomicBool,
+};
 
 use hashbrown::HashMap;
 use tessera_store::{Births, Entry, Flags, Id, Order, Partition, Reader, Span};
@@ -17,6 +20,7 @@ use crate::{
 /// All that can be looked up without a message.
 pub(super) struct Site<'a> {
     pub partition: &'a Partition,
+    pub given: Option<&'a Partition>,
     pub store: &'a Store<'a>,
     pub broadcast: &'a Broadcast,
     /// Entries read, look-ups made and rows taken up.
@@ -34,7 +38,10 @@ impl<'a> Site<'a> {
     }
 
     pub fn reader(&self, order: Order, age: Age) -> Reader<'a> {
-        self.store.reader(self.partition, order, age)
+        match self.given {
+            Some(given) if age == Age::Given => given.reader(order),
+            _ => self.store.reader(self.partition, order, age),
+        }
     }
 }
 
@@ -81,9 +88,8 @@ pub(super) struct Lookup<'a> {
     readers: HashMap<Id, Option<Reader<'a>>>,
     /// Flags that entries need beyond the probe's.
     flags: Flags,
-    /// If the probe [asks for older triples](Probe::born_before): the present limit, and where births are found.
-    born_before: Id,
-    births: Option<Births<'a>>,
+    /// If the probe [asks for older triples](Probe::born_before).
+    births: RefCell<Option<Births<'a>>>,
     /// If the atom has a key but no predicate: the entries for all shipped rows, by key and value.
     prefetched: Vec<Entry>,
     buffer: Vec<Entry>,
@@ -99,22 +105,15 @@ impl<'a> Lookup<'a> {
         self.wanted.is_some_and(|own| own[1] == key && own[2] == value && own[0] == predicate)
     }
 
-    /// Forgets the latest look-up if the row asks for triples from before another birth.
-    #[inline(always)]
-    pub fn limit_births(&mut self, probe: &Probe, registers: &[Id]) {
-        if let Some(birth) = probe.born_before.map(|it| registers[it]).filter(|&it| it != self.born_before) {
-            (self.born_before, self.wanted) = (birth, None);
+    /// Whether one of the matches is asserted, or was born before `limit`.
+    pub fn is_older(&self, entry: Entry, limit: Id, site: &Site<'a>, order: Order) -> bool {
+        let is_older = |birth: u32| u64::from(birth) < limit.bits();
+        if let Route::Broadcast(_) = self.route {
+            return site.broadcast.birth(entry, order).is_none_or(is_older);
         }
-    }
-
-    #[inline(always)]
-    fn drop_younger(&mut self, site: &Site<'a>, probe: &Probe) {
-        if probe.born_before.is_some() {
-            let births = self.births.get_or_insert_with(|| Births::new(site.partition, probe.order));
-            let mut is_older =
-                |it| births.get(it).is_some_and(|birth| u64::from(birth) < self.born_before.bits());
-            self.matches.retain(|&entry| entry.flags().has(Flags::ASSERTED) || is_older(entry));
-        }
+        let new = || Births::new(site.partition, order);
+        entry.flags().has(Flags::ASSERTED)
+            || self.births.borrow_mut().get_or_insert_with(new).get(entry).is_some_and(is_older)
     }
 
     /// Works out the route. For a row that `has_arrived`, what this partition has is all that is asked for.
@@ -163,12 +162,6 @@ impl<'a> Lookup<'a> {
     /// Reads the first matches, if the route is [`Route::Here`].
     #[inline(always)]
     pub fn fetch(&mut self, site: &Site<'a>, probe: &Probe) {
-        self.read_first(site, probe);
-        self.drop_younger(site, probe);
-    }
-
-    #[inline(always)]
-    fn read_first(&mut self, site: &Site<'a>, probe: &Probe) {
         self.matches.clear();
         self.rest = None;
         let (Route::Here, Some([predicate, key, value])) = (self.route, self.wanted) else { return };
@@ -211,7 +204,6 @@ impl<'a> Lookup<'a> {
         self.matches.clear();
         for (probe, part) in probes.iter().zip(&mut self.parts) {
             let Some(wanted) = wanted(probe, registers) else { return true };
-            part.limit_births(probe, registers);
             if !part.is_for(wanted) {
                 part.aim(site, probe, wanted, false);
                 part.matches.clear();
@@ -289,7 +281,6 @@ impl<'a> Lookup<'a> {
         self.matches.clear();
         self.wanted = None;
         self.read_on(site, probe);
-        self.drop_younger(site, probe);
     }
 
     #[inline]

@@ -3,7 +3,7 @@
 //! Triggers and shipped rows come sorted by the key that the next atom is looked up by, so the look-ups only move forward
 //! and amount to a merge join.
 
-use tessera_store::{Entry, Id, Reader, Span};
+use tessera_store::{Births, Entry, Id, Order, Reader, Span};
 
 use super::{
     lookup::{Lookup, Site},
@@ -39,6 +39,8 @@ pub(super) struct Matcher<'a> {
     pub done_before: Entry,
     next_hub: Id,
     old_triggers: Option<Reader<'a>>,
+    /// Of the given triples.
+    births: Option<Births<'a>>,
 }
 
 impl<'a> Matcher<'a> {
@@ -51,6 +53,7 @@ impl<'a> Matcher<'a> {
             done_before: Entry::default(),
             next_hub: Id::MIN,
             old_triggers: None,
+            births: None,
         }
     }
 
@@ -69,6 +72,9 @@ impl<'a> Matcher<'a> {
             if entry < self.done_before {
                 taken = count_before(entries, self.done_before);
             } else if has_flags(&&entry) && bind(&trigger.probe, entry, &mut self.search.registers) {
+                if let Some(register) = trigger.probe.born_before {
+                    self.search.registers[register] = self.birth(entry);
+                }
                 let mut is_due =
                     trigger.grouping != Grouping::OncePerNewKey || !self.was_triggered(&trigger.probe, key);
                 match trigger.grouping {
@@ -95,6 +101,11 @@ impl<'a> Matcher<'a> {
             entries = &entries[taken..];
         }
         self.finish(sink);
+    }
+
+    fn birth(&mut self, given: Entry) -> Id {
+        let new = || Births::new(self.search.site.given.expect("triples were given"), Order::BySubject);
+        Id::from_bits(self.births.get_or_insert_with(new).get(given).expect("with their births").into())
     }
 
     /// Where the trigger can go on after a `key` that matches nothing. If that is because a look-up by the same key found

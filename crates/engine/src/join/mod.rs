@@ -26,7 +26,7 @@ mod values;
 
 use std::{cell::Cell, mem, time::Instant};
 
-use tessera_store::{Entry, Id};
+use tessera_store::{Entry, Id, Partition};
 
 pub(crate) use self::{
     ahead::{Neighbours, RunAhead},
@@ -42,10 +42,11 @@ use self::{
     values::{SetValues, Slice},
 };
 use crate::{
+    broadcast::Broadcast,
     candidates::{Candidates, Derivations},
+    cardinalities::Cardinalities,
     exchange::{Address, Delivery, Exchange, Inbox, Votes},
     execution::SLICED_CELLS_FACTOR,
-    insert::Replicated,
     plan::{Action, Plan},
     sets::Sets,
     statistics::Statistics,
@@ -57,27 +58,47 @@ const ROW_CELLS_MAX: usize = 1 << 21;
 /// How many times wider than the last one a slice may be.
 const SLICE_GROWTH_MAX: f64 = 8.0;
 
+/// What a join reads.
+#[derive(Clone, Copy)]
+pub(crate) struct Input<'a> {
+    pub store: &'a Store<'a>,
+    pub broadcast: &'a Broadcast,
+    pub cardinalities: &'a Cardinalities,
+    /// Triples to start from in place of the delta, for each of the store's partitions. Such a join is about triples that
+    /// are known, so it does not drop those.
+    pub given: Option<&'a [Partition]>,
+}
+
 /// Returns the candidates for this worker's partitions, those already in `derivations` included.
 pub(crate) fn join(
     plans: &[&Plan],
-    (store, replicated): (&Store, &Replicated),
+    input: Input,
     derivations: Derivations,
     doubling: &mut Doubling,
     exchange: &mut Exchange,
     statistics: &mut Statistics,
 ) -> Candidates {
-    let (work, broadcast, abandoned) = (&Cell::new(0), &replicated.broadcast, exchange.abandoned);
+    let Input { store, broadcast, cardinalities, given } = input;
+    let (work, abandoned) = (&Cell::new(0), exchange.abandoned);
     let slice = &Cell::new(Slice::first_of(plans.iter().map(|plan| plan.slices).fold(1.0, f64::max)));
     let sites: Vec<Site> = store
         .stored()
-        .map(|partition| Site { partition, store, broadcast, work, slice, abandoned })
+        .enumerate()
+        .map(|(place, partition)| Site {
+            partition,
+            given: given.map(|all| &all[place]),
+            store,
+            broadcast,
+            work,
+            slice,
+            abandoned,
+        })
         .collect();
     let (execution, budget) = (exchange.execution, exchange.budget);
     // A barrier between machines is dear, so there the quota is at least a wave.
     let floor =
         execution.tuning.join_cells_min / if exchange.is_distributed() { 1 } else { execution.workers };
-    let share = (replicated.cardinalities.total.all() as f64 * execution.tuning.join_cells_per_triple)
-        as usize
+    let share = (cardinalities.total.all() as f64 * execution.tuning.join_cells_per_triple) as usize
         / execution.owning_workers();
     let quota = |floor: usize| floor.max(share).min(budget.sorted_entries / 4).max(1);
     let has_sets = plans.iter().any(|plan| plan.slices * SLICED_CELLS_FACTOR as f64 > 1.0);
@@ -87,6 +108,7 @@ pub(crate) fn join(
         plans,
         sites: &sites,
         store,
+        input,
         rows: RowOutbox::default(),
         cells_max,
         quota,
@@ -106,7 +128,7 @@ pub(crate) fn join(
     loop {
         sites.iter().for_each(|site| triggers.fire(site, &mut join));
         while join.barrier(false) {}
-        let room = execution.cells_per_slice(replicated.cardinalities.total.all());
+        let room = execution.cells_per_slice(cardinalities.total.all());
         let growth = room / mem::take(&mut join.peak_cells).max(1) as f64;
         let Some(next) = slice.get().next(growth.clamp(0.5, SLICE_GROWTH_MAX)) else { return join.report() };
         slice.set(next);
@@ -118,6 +140,7 @@ struct Join<'a, 'd, 'e> {
     plans: &'a [&'a Plan],
     sites: &'a [Site<'a>],
     store: &'a Store<'a>,
+    input: Input<'a>,
     rows: RowOutbox<'a>,
     /// How many cells of rows may be sent between two barriers.
     cells_max: usize,
@@ -158,7 +181,8 @@ impl Join<'_, '_, '_> {
         self.peak_cells = self.peak_cells.max(votes.pending);
         self.candidates.receive(&mut inbox, self.store);
         if votes.floods > 0 {
-            let left = self.candidates.reduce(self.store, self.exchange, &mut self.statistics.work);
+            let (keeps_known, work) = (self.input.given.is_some(), &mut self.statistics.work);
+            let left = self.candidates.reduce(self.store, keeps_known, self.exchange, work);
             self.pause_at_size = self.derivations.size() + 2 * (self.quota + left);
         }
         if votes.pending > 0 {

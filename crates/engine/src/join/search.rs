@@ -173,7 +173,6 @@ impl<'a> Search<'a> {
         sink: &mut impl Sink,
     ) -> bool {
         let Some(wanted) = wanted(probe, &self.registers) else { return false };
-        lookup.limit_births(probe, &self.registers);
         if !lookup.is_for(wanted) {
             let mut product = self.product.as_mut().filter(|_| probe.is_factor);
             if let Some(product) = product.as_mut().filter(|product| product.doubles) {
@@ -209,7 +208,6 @@ impl<'a> Search<'a> {
         has_arrived: bool,
         sink: &mut impl Sink,
     ) -> Option<u64> {
-        lookup.limit_births(probe, &self.registers);
         let count = lookup.count(self.site, probe, wanted(probe, &self.registers)?, has_arrived);
         match lookup.route {
             Route::Away(Address::Everyone) => Some(MANY),
@@ -242,7 +240,10 @@ impl<'a> Search<'a> {
             }
             let is_empty_set = probe.is_set && self.values.is_empty();
             let mut go_on = |entry: &Entry| {
-                if bind(probe, *entry, &mut self.registers) {
+                let limit = probe.born_before.map(|register| self.registers[register]);
+                if bind(probe, *entry, &mut self.registers)
+                    && limit.is_none_or(|limit| lookup.is_older(*entry, limit, self.site, probe.order))
+                {
                     furthest = furthest.max(self.extend(step.next, later, sink));
                 }
                 (furthest >= step.enough).then_some(())

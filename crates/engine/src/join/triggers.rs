@@ -101,7 +101,7 @@ impl<'a> Triggers<'a> {
         let new_matcher = |number: usize| Matcher::new(number, self.plans[number], site);
         let read = |reader: &mut Reader, span: &mut Span, entries: &mut Vec<Entry>| {
             let found = reader.read(span, entries);
-            entries.retain(|entry| entry.is_live() || age == Age::Doomed);
+            entries.retain(|entry| entry.is_live() || age == Age::Given);
             found
         };
         let mut scanning = Vec::new();

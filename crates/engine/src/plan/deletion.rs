@@ -1,32 +1,27 @@
-//! The joins of a [deletion](crate::deletion). Each starts from retired triples, and is planned like any other.
+//! The joins of a [deletion](crate::deletion). Each starts from triples that it is [given](Age::Given), and is planned like any
+//! other.
 
 use std::{ops::Range, rc::Rc};
 
-use tessera_store::Id;
-
 use super::{
-    form::{Atom, Condition, Form, Register, Shape},
+    form::{Condition, Form, Shape},
     instance::{Instance, Strategy},
     planner::{Planned, Task},
     program::Program,
-    table::Row,
+    table::{self, Row},
 };
-use crate::{
-    broadcast::Broadcast,
-    cardinalities::{Cardinalities, Count},
-    store::Age,
-};
+use crate::{broadcast::Broadcast, cardinalities::Cardinalities, store::Age};
 
-/// Instances, each with the atoms that are matched against retired triples.
+/// Instances, each with the atoms that are matched against the given triples.
 #[derive(Default)]
 pub(crate) struct DeletionJoins {
     instances: Vec<(Planned, Range<usize>)>,
-    /// Whether the object of such an atom is a birth, which the triples of the others must be older than.
+    /// Whether the triples of the other atoms must be older than the given one.
     limits_births: bool,
 }
 
 impl DeletionJoins {
-    /// The joins that find what the rules have derived from retired triples.
+    /// The joins that find what the rules have derived from the given triples.
     ///
     /// They make no test that two terms differ. Two that did are one term now, if the rule has made them equal.
     pub fn overdeleting(program: &Program) -> Self {
@@ -44,55 +39,43 @@ impl DeletionJoins {
         joins
     }
 
-    /// The joins that find which retired triples follow in one step from live ones: each head atom joins its rule's body.
-    ///
-    /// Where both its ends are variables, only the subject has to match a retired triple. That also derives some triples that
-    /// are there, but a subject that has lost many objects is looked at once, and gets them back as sets.
+    /// The joins that find which of the given triples follow in one step from live ones.
     pub fn rederiving(program: &Program) -> Self {
         let mut joins = Self::default();
         for (form, mut rows) in program.tables() {
             rows.retain(|row| !program.is_closed(form.shape, row));
-            let is_open =
-                |form: &Form, head: Atom| !form.is_in_table(head.subject) && head.object < form.variables;
-            joins.push_for_heads(&form, program.group(form.shape, rows), |form, head, any| {
-                Some(if is_open(form, head) { Atom { object: any, ..head } } else { head })
-            });
+            joins.push_for_heads(&form, &program.group(form.shape, rows));
         }
         joins
     }
 
-    /// The joins that find which triples of a subject follow in one step from older ones, and from the `asserted` schema.
+    /// The same from older triples, and from what is asserted of the `schema`.
     ///
     /// They leave out linear chains, whose output is never spared. Nor do they use a rule that holds only because one of its
     /// terms is the same as another, since nothing tells how old that reason is.
-    pub fn supporting(program: &Program, asserted: &Broadcast) -> Self {
+    pub fn supporting(program: &Program, schema: &Broadcast) -> Self {
         let mut joins = Self { limits_births: true, ..Self::default() };
-        for (form, rows) in program.tables().filter(|(form, _)| !form.mentions_an_alias(&program.constants)) {
-            let mut groups = program.group(form.shape, program.rows_within((&form, rows), asserted));
+        for (form, mut rows) in
+            program.tables().filter(|(form, _)| !form.mentions_an_alias(&program.constants))
+        {
+            rows.retain(|row| table::is_asserted(&form, row, schema));
+            let mut groups = program.group(form.shape, rows);
             groups.retain(|(_, strategy)| *strategy == Strategy::Plain);
-            joins.push_for_heads(&form, groups, |form, head, birth| {
-                (!form.is_in_table(head.subject)).then_some(Atom { object: birth, ..head })
-            });
+            joins.push_for_heads(&form, &groups);
         }
         joins
     }
 
-    /// Adds a join for each head atom that has a `trigger`, which may use a variable that nothing else does.
-    fn push_for_heads(
-        &mut self,
-        form: &Form,
-        mut groups: Vec<(Vec<Row>, Strategy)>,
-        trigger: impl Fn(&Form, Atom, Register) -> Option<Atom>,
-    ) {
-        let (form, new) = form.with_another_variable();
-        for row in groups.iter_mut().flat_map(|(rows, _)| rows) {
-            *row = [&row[..new], &[Id::MIN], &row[new..]].concat().into();
-        }
+    /// Adds a join for each atom of the head, in which that atom is part of the body too.
+    fn push_for_heads(&mut self, form: &Form, groups: &[(Vec<Row>, Strategy)]) {
         for &head in &form.head {
-            let Some(trigger) = trigger(&form, head, new) else { continue };
-            let data = [&form.data[..], &[trigger]].concat();
+            let data = [&form.data[..], &[head]].concat();
             let last = form.data.len()..data.len();
-            self.push(Form { data, head: vec![head], ..form.clone() }, groups.clone(), last);
+            self.push(
+                Form { data, head: vec![head], shape: Shape::Plain, ..form.clone() },
+                groups.into(),
+                last,
+            );
         }
     }
 
@@ -102,20 +85,15 @@ impl DeletionJoins {
         self.instances.extend(groups.into_iter().map(|group| (planned(group), atoms.clone())));
     }
 
-    /// The joins that have triples to start from. Of those that were `retired`, they read the `part` given.
-    pub fn tasks(
-        &self,
-        cardinalities: &Cardinalities,
-        retired: &Cardinalities,
-        part: fn(Count) -> u64,
-    ) -> Vec<Task<'_>> {
+    /// The joins that have `given` triples to start from.
+    pub fn tasks(&self, cardinalities: &Cardinalities, given: &Cardinalities) -> Vec<Task<'_>> {
         let task = |planned, atom| {
             let Planned { instance, .. }: &Planned = planned;
-            let size = instance.counts(atom, retired).map(|(_, count)| part(count)).sum::<u64>();
+            let size = instance.counts(atom, given).map(|(_, count)| count.all()).sum::<u64>();
             let mut variant = (size > 0).then(|| instance.variant(None, cardinalities))??;
             (variant.delta, variant.starts_with_delta) = (Some(atom), true);
-            (variant.ages[atom], variant.sizes[atom]) = (Age::Doomed, size);
-            variant.born_before = self.limits_births.then(|| instance.form.data[atom].object);
+            (variant.ages[atom], variant.sizes[atom]) = (Age::Given, size);
+            variant.limits_births = self.limits_births;
             Some(Task(planned, variant))
         };
         let all =

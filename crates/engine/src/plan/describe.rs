@@ -26,7 +26,7 @@ pub(super) fn describe(rules: &RuleSet, instance: &Instance, variant: &Variant, 
             Age::Delta => "new",
             Age::Old => "old",
             Age::All => "all",
-            Age::Doomed => "retired",
+            Age::Given => "given",
         };
         let key = if order == Order::BySubject { "subject" } else { "object" };
         format!("{} by {key} ({age}: {})", written(form.data[atom]), variant.sizes[atom])

@@ -61,8 +61,8 @@ pub(super) struct Variant {
     /// Whether the plan has to start with the delta.
     pub starts_with_delta: bool,
     pub doubles: bool,
-    /// The register with the birth that the other atoms' triples must be older than, unless they are asserted.
-    pub born_before: Option<Register>,
+    /// Whether the other atoms' triples must be asserted, or older than the given one. Those are then read by subject.
+    pub limits_births: bool,
 }
 
 impl Variant {
@@ -163,7 +163,7 @@ impl Instance {
             ages.push(age);
             sizes.push(size);
         }
-        Some(Variant { delta, ages, sizes, starts_with_delta: false, doubles: false, born_before: None })
+        Some(Variant { delta, ages, sizes, starts_with_delta: false, doubles: false, limits_births: false })
     }
 }
 

@@ -26,7 +26,7 @@ pub(crate) use self::{
     constants::Constants,
     deletion::DeletionJoins,
     form::{Atom, Comparison},
-    planner::{Planner, Task, questions_for},
+    planner::{Planner, questions_for},
     program::Program,
     steps::{Action, Grouping, Plan, Probe, Side, Step, Trigger},
     table::Group,

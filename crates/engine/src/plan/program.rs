@@ -227,17 +227,6 @@ impl Program {
         self.states.iter().map(|it| (it.form.without_making_tuples(), it.table.iter().cloned().collect()))
     }
 
-    /// Those of the `rows` of a `form` that a part of the `schema` gives too.
-    pub(super) fn rows_within(&self, (form, mut rows): (&Form, Vec<Row>), schema: &Broadcast) -> Vec<Row> {
-        if let Some(constants) =
-            form.constant_rows(&self.constants).next().filter(|_| !form.schema.is_empty())
-        {
-            let within = table::evaluate(form, constants, schema, SPARE_ROWS, &mut 0).unwrap_or_default();
-            rows.retain(|row| within.contains(row));
-        }
-        rows
-    }
-
     /// Whether a chain carries `predicate` along itself.
     pub fn is_transitive(&self, predicate: Id) -> bool {
         self.chains.get(&predicate).is_some_and(|along| along.contains(&predicate))

@@ -34,7 +34,7 @@ pub(crate) struct Probe {
     pub checked: [bool; 3],
     /// The flags that an entry needs.
     pub flags: Flags,
-    /// The register with the birth that an entry must be older than, unless it is asserted.
+    /// The register with the birth that an entry must be older than, unless it is asserted. The trigger puts its own there.
     pub born_before: Option<Register>,
     /// The values that the rule's table allows.
     pub allowed: Option<Rc<Index>>,

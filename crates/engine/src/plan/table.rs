@@ -21,6 +21,18 @@ pub(super) fn selection(form: &Form, atom: Atom, constants: &[Id]) -> Selection 
     Selection { predicate: constants[atom.predicate], order, keys }
 }
 
+/// Whether the triples that gave a `row` are all asserted, and still in the `broadcast` tables.
+pub(super) fn is_asserted(form: &Form, row: &[Id], broadcast: &Broadcast) -> bool {
+    form.schema.iter().all(|&atom| {
+        let selection = selection(form, atom, row);
+        let [key, value] = atom.ends(selection.order).map(|register| row[register]);
+        let entry = Entry::new(selection.predicate, key, value);
+        let entries = broadcast.table(selection).and_then(|table| table.get(&key));
+        entries.is_some_and(|it| it.binary_search(&entry).is_ok())
+            && broadcast.birth(entry, selection.order).is_none()
+    })
+}
+
 /// Joins a form's schema atoms, always going on with the smallest that is connected, and counts the rows made as `work`.
 /// `None` if one of their broadcast tables has been dropped, or if they multiply by far more than their size.
 pub(super) fn evaluate(

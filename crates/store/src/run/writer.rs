@@ -38,7 +38,7 @@ impl SortedRunWriter {
 
     /// The same with the entry's birth. Either all of a run's entries have one, or none.
     #[inline]
-    pub(crate) fn push_born(&mut self, entry: Entry, birth: u32) {
+    pub fn push_born(&mut self, entry: Entry, birth: u32) {
         self.push(entry);
         self.births.push(birth);
     }

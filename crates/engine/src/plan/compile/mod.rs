@@ -58,7 +58,7 @@ pub(super) fn compile(instance: &Instance, variant: &Variant, order: Option<&Joi
         leapfrog_step = mark_per_key(&mut steps, &trigger.probe, instance);
     }
     Plan {
-        registers: instance.rows[0].iter().copied().chain([Id::MIN]).collect(),
+        registers: instance.rows[0].iter().copied().chain([Id::MIN; 2]).collect(),
         trigger,
         steps,
         head: form.head.clone(),
@@ -156,8 +156,8 @@ impl Compiler<'_> {
             probe
         };
         let [probes, counted] = [(); 2].map(|()| Vec::from_iter(group.iter().map(&mut probe)));
-        // The rows for a shared key have to meet.
-        if !matches!(self.instance.form.shape, Shape::SharedKey { .. }) {
+        // The rows for a shared key have to meet, and only look-ups test births.
+        if !matches!(self.instance.form.shape, Shape::SharedKey { .. }) && !self.variant.limits_births {
             let after = self.steps.len() + 2 + group.len() + group.len() * group.len();
             self.push(Action::Intersect { probes, after });
         }
@@ -214,7 +214,8 @@ impl Compiler<'_> {
             given,
             checked,
             flags,
-            born_before: self.variant.born_before.filter(|_| age != Age::Doomed),
+            // Its register follows the one for counts.
+            born_before: self.variant.limits_births.then_some(self.instance.sources.len() + 1),
             allowed,
             ignores_value: false,
             is_factor: false,

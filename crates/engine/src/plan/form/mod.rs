@@ -232,19 +232,6 @@ impl Form {
         self.head.iter().chain(&self.columns).flat_map(|atom| atom.registers())
     }
 
-    /// The same rule without its shape, and with one more variable, whose register is returned. The constants move up.
-    pub fn with_another_variable(&self) -> (Self, Register) {
-        let (mut form, new) = (Self { shape: Shape::Plain, ..self.clone() }, self.variables);
-        for Atom { subject, predicate, object, .. } in
-            form.schema.iter_mut().chain(&mut form.data).chain(&mut form.head)
-        {
-            [subject, predicate, object].into_iter().filter(|it| **it >= new).for_each(|it| *it += 1);
-        }
-        form.variables += 1;
-        form.labels.insert(new, "[]".into());
-        (form, new)
-    }
-
     /// Schema atoms say which predicates a rule is about. There are few predicates, so they seldom have many matches.
     /// They are an atom that binds a predicate variable and all that are connected to it, but for those about the
     /// subjects and objects of that predicate. Only one such group is taken: unrelated ones would multiply.

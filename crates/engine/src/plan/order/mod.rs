@@ -58,7 +58,12 @@ pub(super) fn choose(
         } else {
             MARGINS[usize::from(estimates.len() <= 2)]
         };
-        for order in start_orders(instance, form.data[atom]) {
+        let orders = if variant.limits_births {
+            vec![Order::BySubject]
+        } else {
+            start_orders(instance, form.data[atom])
+        };
+        for order in orders {
             let mut found =
                 Search::start((instance, variant), estimates, plain_matches_max, (atom, order)).finish();
             found.cost *= margin;

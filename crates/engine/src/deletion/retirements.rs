@@ -1,0 +1,58 @@
+//! What a round is going to retire.
+
+use tessera_store::{Entry, Flags};
+
+use super::{context::Context, triples::Triples};
+use crate::{
+    candidates::Waiting,
+    exchange::{Address, Channel, Inbox},
+    insert::amend,
+    store::Store,
+};
+
+/// Triples that are retired whatever else speaks for them, for the partitions that decide on them.
+pub(super) const UNSPARED: Channel<Vec<Entry>> = Channel::new("triples to retire");
+/// The same for triples that are no longer asserted, as they were written.
+pub(super) const LOST: Channel<Vec<Entry>> = Channel::new("lost triples");
+
+/// Stored entries, less [`Flags::ASSERTED`] if they have lost it. They lie at the partitions that decide on them.
+pub(crate) struct Retirements(Triples);
+
+impl Retirements {
+    pub(super) fn none(store: &Store) -> Self {
+        Self(Triples::none(store))
+    }
+
+    pub(super) fn add(&mut self, stored: impl IntoIterator<Item = Triples>) {
+        self.0.extend(stored);
+    }
+
+    /// Adds those that an exchange brought.
+    pub(super) fn receive(&mut self, mut inbox: Inbox, worker: &mut Context) {
+        let [unspared, lost] = [UNSPARED, LOST].map(|channel| {
+            let at = |index| Waiting::from(inbox.take(channel, Address::Partition(index)));
+            Vec::from_iter(worker.store.stored().map(|stored| stored.index).map(at))
+        });
+        self.add([
+            Triples::stored(unspared, worker, |entry| entry.is_live().then_some(entry)),
+            Triples::stored(lost, worker, |entry| Some(entry.without(Flags::ASSERTED))),
+        ]);
+    }
+
+    /// Adds them to the delta.
+    pub(super) fn file(self, worker: &mut Context) {
+        let mut retired = 0;
+        let retire = |entry: Entry| {
+            retired += u64::from(entry.is_live() && entry.predicate().is_resource());
+            // A lost triple is retired already if another stands for it, in the terms that represent its cliques.
+            if entry.is_live() {
+                entry.with(Flags::RETIRED | Flags::AMENDS)
+            } else {
+                entry.without(Flags::AMENDS)
+            }
+        };
+        let Context { store, replicated, exchange, statistics, .. } = worker;
+        amend((self.0.readers().collect(), retire), store, replicated, exchange, statistics);
+        statistics.retired += retired;
+    }
+}
