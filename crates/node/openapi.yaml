@@ -70,6 +70,18 @@ paths:
         "200": { $ref: "#/components/responses/Withdrawal" }
         "404": { $ref: "#/components/responses/Problem", description: It has not. }
         default: { $ref: "#/components/responses/Problem" }
+  /batches/{id}/content:
+    parameters: [$ref: "#/components/parameters/Batch"]
+    get:
+      summary: What a batch contained, even if it has been withdrawn
+      security: [token: [write]]
+      responses:
+        "200":
+          description: Its rows. Comments say where it clears a graph, or deletes from every graph.
+          content: { application/rdf-patch: {} }
+        "404": { $ref: "#/components/responses/Problem", description: No such batch was saved. }
+        "410": { $ref: "#/components/responses/Problem", description: A purge has rewritten it. }
+        default: { $ref: "#/components/responses/Problem" }
   /batches/{id}/undone-by:
     parameters: [$ref: "#/components/parameters/Batch"]
     get:
@@ -451,6 +463,28 @@ paths:
       security: [token: [admin]]
       responses:
         "200": { $ref: "#/components/responses/Status" }
+        default: { $ref: "#/components/responses/Problem" }
+  /admin/mentions:
+    post:
+      summary: All that the latest version asserts about some terms and their aliases, and the batches that sent it
+      security: [token: [admin]]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Term" } } } }
+      responses:
+        "200":
+          description: What `tessera erase` would delete.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version, terms, quads, batches]
+                properties:
+                  version: { type: integer }
+                  terms: { $ref: "#/components/schemas/Names", description: "Those that its files have, and their aliases." }
+                  quads: { type: array, items: { $ref: "#/components/schemas/Names" }, description: "Three terms each, and a fourth for a named graph." }
+                  batches: { type: array, items: { $ref: "#/components/schemas/ListedBatch" } }
+        "422": { $ref: "#/components/responses/Problem", description: "There are over 100,000 triples." }
         default: { $ref: "#/components/responses/Problem" }
   /admin/purge:
     post:

@@ -22,17 +22,18 @@ Data: TypeAlias = Path | rdflib.Graph | Iterable[Path | rdflib.Graph]
 class Closure(ABC):
     """Some triples and all that the rules derive from them. `reason` and `connect` give one."""
 
-    def query(self, sparql: str, *, infer: bool = True, raw: bool = False) -> pandas.DataFrame:
+    def query(self, sparql: str, *, infer: bool = True, canonical: bool = False, raw: bool = False) -> pandas.DataFrame:
         """The answer, with a column for each variable; for a graph, `subject`, `predicate` and `object`.
 
         IRIs and text are strings; numbers, booleans, dates and times are Python's. With `raw`, each term is a string as
-        in N-Triples, which loses nothing. Without `infer`, only asserted triples are seen.
+        in N-Triples, which loses nothing. Without `infer`, only asserted triples are seen. With `canonical`, equal terms
+        are seen as one, so that a count counts things and not their names.
         """
-        return to_frame(self._query(sparql, infer), raw)
+        return to_frame(self._query(sparql, infer, canonical), raw)
 
-    def ask(self, sparql: str, *, infer: bool = True) -> bool:
+    def ask(self, sparql: str, *, infer: bool = True, canonical: bool = False) -> bool:
         """The answer to an ASK query."""
-        answer = self._query(sparql, infer).strip()
+        answer = self._query(sparql, infer, canonical).strip()
         if answer not in ("true", "false"):
             raise InputError("that is no ASK query: use query()")
         return answer == "true"
@@ -43,16 +44,14 @@ class Closure(ABC):
         Each term is an IRI, a name whose prefix is well known or was in a file, a term as in N-Triples,
         or one of rdflib's.
         """
-        return Proof.from_json(self._explain([_to_text(term) for term in (subject, predicate, object)]))
+        return Proof.from_json(self._explain([to_text(term) for term in (subject, predicate, object)]))
 
     def extend(self, data: Data, *, graph: str | None = None, imports: bool = True) -> None:
         """Adds `data`, and derives only what is new.
 
         Triples that name no graph go in `graph`. With `imports`, `owl:imports` is followed through local catalogs.
         """
-        items = [data] if isinstance(data, (str, os.PathLike, rdflib.Graph)) else list(data)
-        with TemporaryDirectory() as folder:
-            files = [_to_file(item, os.path.join(folder, f"rdflib-{index}")) for index, item in enumerate(items)]
+        with as_files(data) as files:
             self._extend(files, None if graph is None else str(graph), imports)
 
     def export(self, path: Path, *, canonical: bool = False) -> None:
@@ -81,7 +80,7 @@ class Closure(ABC):
                 yield lines
 
     @abstractmethod
-    def _query(self, sparql: str, infer: bool) -> str:
+    def _query(self, sparql: str, infer: bool, canonical: bool) -> str:
         """The answer as tab-separated values, or as N-Triples if it is a graph."""
 
     @abstractmethod
@@ -95,6 +94,14 @@ class Closure(ABC):
     def _export(self, path: str, canonical: bool) -> None: ...
 
 
+@contextmanager
+def as_files(data: Data) -> Iterator[list[str]]:
+    """The paths of `data`, with rdflib's graphs in temporary files."""
+    items = [data] if isinstance(data, (str, os.PathLike, rdflib.Graph)) else list(data)
+    with TemporaryDirectory() as folder:
+        yield [_to_file(item, os.path.join(folder, f"rdflib-{index}")) for index, item in enumerate(items)]
+
+
 def _to_file(item: Path | rdflib.Graph, stem: str) -> str:
     if not isinstance(item, rdflib.Graph):
         return os.path.abspath(item)
@@ -106,7 +113,7 @@ def _to_file(item: Path | rdflib.Graph, stem: str) -> str:
     return path
 
 
-def _to_text(term: str) -> str:
+def to_text(term: str) -> str:
     if isinstance(term, rdflib.Literal):
         # Its own n3() may write Turtle's long strings.
         graph = rdflib.Graph().add((rdflib.RDF.nil, rdflib.RDF.value, term))

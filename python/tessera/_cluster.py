@@ -1,13 +1,19 @@
 """The closure of a cluster, by way of the `tessera` command, which knows how to retry and to turn to another node."""
 
 import importlib.metadata
+import json
 import os
 import subprocess
 import warnings
 from collections.abc import Iterable
 from functools import cache
+from typing import Any
 
-from ._closure import Closure, Path
+import pandas
+import rdflib
+
+from ._answers import to_frame
+from ._closure import Closure, Path, as_files, to_text
 from ._native import Error, InputError
 
 
@@ -37,34 +43,99 @@ class Cluster(Closure):
 
     def __init__(self, environment: dict[str, str], version: int | None, timeout: int | None) -> None:
         self._environment = environment
-        self._version = [] if version is None else [f"--version={version}"]
-        self._timeout = [] if timeout is None else [f"--timeout={timeout}"]
+        self._version = _options(version=version)
+        self._timeout = timeout
 
     def __repr__(self) -> str:
         return f"<tessera.Cluster at {self._environment.get('TESSERA_URL', 'the default URL')}>"
 
+    def update(
+        self,
+        sparql: str,
+        *,
+        infer: bool = True,
+        canonical: bool = False,
+        only_unnamed: bool = False,
+        if_version: int | None = None,
+        batch: str | None = None,
+        wait: bool = True,
+    ) -> dict[str, Any]:
+        """Applies a SPARQL update, and gives its `batch`, `version`, `added`, `deleted` and `still_holding`.
+
+        A DELETE that names no graph is from every graph, unless `only_unnamed`. With `if_version` the update is refused
+        if anything has changed since. With a `batch` id it takes effect only once. Without `wait` it is only saved.
+        """
+        options = _options(no_infer=not infer, canonical=canonical, only_unnamed=only_unnamed, no_wait=not wait)
+        options += _options(if_version=if_version, id=batch, timeout=self._timeout)
+        return dict(json.loads(self._change(["update", "-", "--json", *options], sparql).stdout))
+
+    def replace(self, graph: str, data: Path | rdflib.Graph, *, imports: bool = True) -> None:
+        """Makes `graph` hold exactly `data`, and each of its imports the graph of its own IRI."""
+        with as_files(data) as files:
+            self._ingest(files, _options(graph=str(graph), replace=True, no_imports=not imports))
+
+    def withdraw(self, *batches: str) -> None:
+        """Takes these batches back, and returns once a version lacks them."""
+        self._change(["withdraw", "--", *batches])
+        self.run()
+
+    def run(self, *, rebuild: bool = False) -> dict[str, Any]:
+        """Publishes a version with every saved batch, and gives the run's report."""
+        return dict(json.loads(self._change(["run", "--json", *_options(rebuild=rebuild)]).stdout))
+
+    def erase(self, *terms: str) -> None:
+        """Deletes all that is asserted about these terms and their aliases, and purges. It cannot be undone."""
+        self._change(["erase", "--yes", "--", *map(to_text, terms)])
+
+    def batches(self) -> pandas.DataFrame:
+        """The record of each batch, in the order in which they take effect."""
+        return pandas.DataFrame(map(json.loads, self._lines("batches", "--json")))
+
+    def graphs(self) -> pandas.DataFrame:
+        """The graphs and their sizes. The unnamed one has no `graph`."""
+        listed = map(json.loads, self._lines("graphs", "--json", *self._version))
+        return pandas.DataFrame([(it["graph"], it["triples"]) for it in listed], columns=["graph", "triples"])
+
+    def changes(self, since: int | None = None, *, canonical: bool = False, raw: bool = False) -> pandas.DataFrame:
+        """The triples that were `added`, or else removed, since that version or the one before."""
+        rows = self._lines("diff", *self._version, *_options(since=since, canonical=canonical))
+        frame = to_frame("".join(row[2:] + "\n" for row in rows), raw)
+        return frame.assign(added=pandas.Series([row.startswith("A") for row in rows], dtype=bool))
+
+    def status(self) -> dict[str, Any]:
+        """The state of the cluster, with its latest `version`."""
+        return dict(json.loads(self.command("status", "--json")))
+
     def command(self, *arguments: str) -> str:
-        """What any `tessera` command prints for this cluster, as in `command("withdraw", batch)`."""
+        """What any `tessera` command prints for this cluster, as in `command("verify")`."""
         return self._run(list(arguments)).stdout.decode()
 
-    def _query(self, sparql: str, infer: bool) -> str:
-        options = self._version + self._timeout + ([] if infer else ["--no-infer"])
+    def _lines(self, *arguments: str) -> list[str]:
+        return self.command(*arguments).split("\n")[:-1]
+
+    def _query(self, sparql: str, infer: bool, canonical: bool) -> str:
+        options = self._version + _options(timeout=self._timeout, no_infer=not infer, canonical=canonical)
         return self._run(["query", "-", *options], sparql).stdout.decode()
 
     def _explain(self, terms: list[str]) -> str:
         return self.command("explain", "--json", *self._version, "--", *terms)
 
     def _extend(self, files: list[str], graph: str | None, imports: bool) -> None:
-        if self._version:
-            raise InputError("a published version never changes: connect without `version`")
-        options = ([] if graph is None else [f"--graph={graph}"]) + ([] if imports else ["--no-imports"])
-        for line in self._run(["ingest", *options, *files]).stderr.decode().splitlines() if files else []:
+        self._ingest(files, _options(graph=graph, no_imports=not imports))
+
+    def _ingest(self, files: list[str], options: list[str]) -> None:
+        for line in self._change(["ingest", *options, *files]).stderr.decode().splitlines() if files else []:
             if line.startswith("not found"):
-                warnings.warn(line, stacklevel=3)
-        self.command("run")
+                warnings.warn(line, stacklevel=4)
+        self.run()
 
     def _export(self, path: str, canonical: bool) -> None:
-        self.command("export", f"--output={path}", *self._version, *(["--canonical"] if canonical else []))
+        self.command("export", *self._version, *_options(output=path, canonical=canonical))
+
+    def _change(self, arguments: list[str], stdin: str = "") -> subprocess.CompletedProcess[bytes]:
+        if self._version:
+            raise InputError("a published version never changes: connect without `version`")
+        return self._run(arguments, stdin)
 
     def _run(self, arguments: list[str], stdin: str = "") -> subprocess.CompletedProcess[bytes]:
         environment = os.environ | self._environment
@@ -73,6 +144,12 @@ class Cluster(Closure):
             message = ("\n" + done.stderr.decode()).split("\nerror: ", 1)[-1].strip()
             raise (InputError if done.returncode == 2 else Error)(message)
         return done
+
+
+def _options(**values: str | int | bool | None) -> list[str]:
+    """As the command line takes them. True is a switch, and False and None are left out."""
+    given = {name.replace("_", "-"): value for name, value in values.items() if value is not None and value is not False}
+    return [f"--{name}" if value is True else f"--{name}={value}" for name, value in given.items()]
 
 
 @cache

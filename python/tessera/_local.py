@@ -36,8 +36,8 @@ class _Local(Closure):
     def __repr__(self) -> str:
         return "<tessera.Closure in this process>"
 
-    def _query(self, sparql: str, infer: bool) -> str:
-        return self._native.query(sparql, infer)
+    def _query(self, sparql: str, infer: bool, canonical: bool) -> str:
+        return self._native.query(sparql, infer, canonical)
 
     def _explain(self, terms: list[str]) -> str:
         return self._native.explain(terms)

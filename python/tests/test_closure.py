@@ -138,6 +138,33 @@ def test_a_version_stays_as_it_was(url: str) -> None:
         tessera.connect(url, version=1).extend(DRUGS)
 
 
+def test_merged_things_are_counted_once_in_the_canonical_form(closure: tessera.Closure) -> None:
+    closure.extend(turtle(f":a a :Donor ; <{rdflib.OWL.sameAs}> :b ."))
+    count = f"SELECT (COUNT(*) AS ?n) {{ ?donor a <{EX.Donor}> }}"
+    assert [closure.query(count, canonical=canonical).n[0] for canonical in (False, True)] == [2, 1]
+    assert not closure.ask(f"ASK {{ <{EX.b}> a <{EX.Donor}> }}", canonical=True)
+    with pytest.raises(tessera.InputError, match="no cliques"):
+        closure.query(count, infer=False, canonical=True)
+
+
+def test_a_cluster_is_edited(url: str) -> None:
+    cluster = tessera.connect(url)
+    for number in (1, 2, 1):
+        cluster.replace(EX.g, turtle(f":s :p {number}, 0 ."))
+        assert cluster.query("SELECT ?o { ?s ?p ?o } ORDER BY ?o").o.tolist() == [0, number]
+    assert cluster.changes()[["object", "added"]].values.tolist() == [[2, False], [1, True]]
+    assert cluster.changes(since=1).empty and cluster.graphs().values.tolist() == [[str(EX.g), 2]]
+
+    with pytest.raises(tessera.Error, match="412"):
+        cluster.update("CLEAR ALL", if_version=0)
+    done = cluster.update("DELETE WHERE { ?s ?p 0 }", if_version=cluster.status()["version"])
+    assert (done["deleted"], len(cluster)) == (1, 1)
+    cluster.withdraw(done["batch"])
+    assert len(cluster) == 2 and cluster.batches().kind.tolist() == ["replace"] * 3 + ["patch"]
+    cluster.erase(EX.s)
+    assert len(cluster) == 0
+
+
 def test_a_proof_may_be_deeper_than_the_stack() -> None:
     step = '{"triple":"<e:s> <e:p> \\"}{\\" .",'
     leaf = step + '"batch":"b","graphs":[null]}'

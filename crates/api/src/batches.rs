@@ -126,3 +126,17 @@ pub struct ListedGraph {
     /// The version's last batch whose request named the graph. Quads that name it themselves do not count.
     pub last_batch: Option<ListedBatch>,
 }
+
+/// The answer to `POST /admin/mentions`: all that a version asserts about some terms. Terms are as in N-Triples.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mentions {
+    /// The latest version.
+    pub version: u64,
+    /// Those of the terms that its files have, even if no triple does any more, and their aliases.
+    pub terms: Vec<String>,
+    /// The triples that name any of those, and those of the blank nodes that hang from them. Each is three terms, and a
+    /// fourth for its graph unless that is the unnamed one.
+    pub quads: Vec<Vec<String>>,
+    /// The version's batches that added any of these triples, in order.
+    pub batches: Vec<ListedBatch>,
+}

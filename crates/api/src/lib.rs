@@ -11,7 +11,7 @@ mod status;
 
 pub use backup::{History, PastBatch, PastVersion, Restore};
 pub use batches::{
-    Batch, BatchKind, Effect, Graphs, ListedBatch, ListedGraph, Purged, Source, Withdrawal, Written,
+    Batch, BatchKind, Effect, Graphs, ListedBatch, ListedGraph, Mentions, Purged, Source, Withdrawal, Written,
 };
 pub use changes::{Changes, Clique, Contradictions, IgnoredConstruct, PredicateChange};
 pub use prefixes::Prefixes;

@@ -82,6 +82,13 @@ impl Batch {
         self.purged.is_some_and(|purged| purged.triples_left < purged.triples_sent)
     }
 
+    /// Whether its chunks are known to have all that it was sent with. A purge may have taken some away.
+    pub fn is_as_sent(&self) -> bool {
+        self.purged.is_none_or(|Purged { triples_sent, triples_left, version }| {
+            version.is_none() || (self.source.kind == BatchKind::Add && triples_left == triples_sent)
+        })
+    }
+
     /// Whether its chunk `file` may delete or clear. A replacement clears its graph in its first.
     pub fn may_remove_in(&self, file: FileId) -> bool {
         match self.source.kind {

@@ -4,13 +4,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use reqwest::header::ACCEPT;
+use reqwest::header::{ACCEPT, IF_MATCH};
 use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessera_api::{
-    Batch, Graphs, History, Init, ListedBatch, Restore, Run, RunStarted, RunState, Status, Version,
-    Withdrawal,
+    BATCH_HEADER, Batch, Graphs, History, Init, ListedBatch, Restore, Run, RunStarted, RunState, Status,
+    Version, Withdrawal, Written,
 };
 
 use crate::retry::Failure;
@@ -45,6 +45,31 @@ pub struct Query {
     /// `Some(true)` asks for the plan instead of the answer.
     pub plan: Option<bool>,
     /// The time limit in seconds, if not the node's own.
+    pub timeout: Option<u32>,
+}
+
+/// A SPARQL update and its parameters.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Update {
+    /// The text.
+    pub update: String,
+    /// The id of its batch, which makes it safe to retry.
+    #[serde(skip)]
+    pub batch: String,
+    /// It is refused if anything has changed since this version.
+    #[serde(skip)]
+    pub if_match: Option<u64>,
+    /// `Some(false)` only saves it.
+    pub wait: Option<bool>,
+    /// `Some("unnamed")` has a `DELETE` that names no graph touch only the unnamed one.
+    #[serde(rename = "default-graph")]
+    pub default_graph: Option<&'static str>,
+    /// `Some(false)` has its `WHERE` see only asserted triples.
+    pub infer: Option<bool>,
+    /// The form that its `WHERE` sees, if not the expanded one.
+    #[serde(rename = "same-as")]
+    pub same_as: Option<Form>,
+    /// The time limit of its `WHERE` in seconds, if not the node's own.
     pub timeout: Option<u32>,
 }
 
@@ -159,6 +184,19 @@ impl Client {
     /// The answer to `query`, in a format that `accept` allows.
     pub fn query(&self, query: &Query, accept: &str) -> Result<Stream<'_>, Error> {
         self.open(Method::POST, &["sparql"], |request| request.header(ACCEPT, accept).form(query))
+    }
+
+    /// Saves `update`. Also says whether a version holds it, which is so unless it was not to wait or its run failed.
+    pub fn update(&self, update: &Update) -> Result<(Written, bool), Error> {
+        let answer = self.open(Method::POST, &["sparql"], |request| {
+            let request = request.header(BATCH_HEADER, &update.batch).form(update);
+            match update.if_match {
+                Some(version) => request.header(IF_MATCH, format!("\"{version}\"")),
+                None => request,
+            }
+        })?;
+        let is_published = answer.version().is_some();
+        Ok((serde_json::from_reader(answer)?, is_published))
     }
 
     /// What a backup needs of the catalog.

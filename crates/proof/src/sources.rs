@@ -102,7 +102,8 @@ impl Wanted {
 /// An operation of a chunk, as far as it concerns the wanted facts.
 #[derive(Serialize, Deserialize)]
 pub struct Mention {
-    action: Action,
+    /// What is done to them.
+    pub action: Action,
     graph: Option<Vec<u8>>,
     /// Positions among the wanted facts.
     pub facts: Vec<usize>,

@@ -96,9 +96,16 @@ impl PyClosure {
     }
 
     /// The answer as tab-separated values, or as N-Triples if it is a graph.
-    fn query(&self, py: Python, text: String, infer: bool) -> PyResult<String> {
+    fn query(&self, py: Python, text: String, infer: bool, canonical: bool) -> PyResult<String> {
         self.with(py, move |this, stop| {
-            let view = if infer { View::Expanded } else { View::Asserted };
+            let view = match (infer, canonical) {
+                (true, false) => View::Expanded,
+                (true, true) => View::Canonical,
+                (false, false) => View::Asserted,
+                (false, true) => {
+                    return Err(bad_input("infer=False sees no cliques, so it excludes canonical=True"));
+                }
+            };
             let query = Query { text: &text, base_iri: None, view, dataset: &Dataset::default() };
             let memory_bytes = host::memory_budget_bytes() as usize;
             let choose = |shape: Shape| {

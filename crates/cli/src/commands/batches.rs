@@ -3,6 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use tessera_api::{BatchKind, ListedBatch, Source};
+use tessera_client::Method;
 
 use crate::connection::Connection;
 use crate::output::print;
@@ -11,6 +12,9 @@ use crate::units::{count, size};
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// Show what this batch contained, as the rows of an RDF Patch
+    #[arg(conflicts_with_all = ["last", "json"])]
+    batch: Option<String>,
     /// List only so many, those that were saved or withdrawn last
     #[arg(long, value_name = "N")]
     last: Option<usize>,
@@ -22,7 +26,11 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let mut batches = args.connection.client()?.batches(args.last.unwrap_or(usize::MAX))?;
+    let client = args.connection.client()?;
+    if let Some(id) = &args.batch {
+        return super::query::copy(client.open(Method::GET, &["batches", id, "content"], |request| request)?);
+    }
+    let mut batches = client.batches(args.last.unwrap_or(usize::MAX))?;
     batches.sort_by_key(|listed| listed.batch.sequence);
     if args.json {
         return batches.iter().try_for_each(|batch| print(serde_json::to_string(batch)?));

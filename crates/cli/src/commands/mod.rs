@@ -7,6 +7,7 @@ mod batches;
 mod bench;
 mod completions;
 mod demo;
+mod erase;
 mod explain;
 mod export;
 mod generate;
@@ -25,6 +26,7 @@ mod search;
 mod status;
 mod token;
 mod up;
+mod update;
 mod verify;
 mod withdraw;
 
@@ -48,7 +50,7 @@ pub enum Command {
     Init(init::Args),
     /// Save files in a cluster, each as one batch
     Ingest(ingest::Args),
-    /// List the batches in the order in which they take effect, with sizes, dates and senders
+    /// List the batches in the order in which they take effect, with sizes, dates and senders; or show what one contained
     Batches(batches::Args),
     /// List the graphs of a version, with their sizes and the batches that last named them
     Graphs(graphs::Args),
@@ -60,6 +62,8 @@ pub enum Command {
     Status(status::Args),
     /// Ask a SPARQL query
     Query(query::Args),
+    /// Change the data with a SPARQL update, and wait for a version that holds it
+    Update(update::Args),
     /// Find things by their labels and synonyms
     Search(search::Args),
     /// Measure latency under a steady load of checked queries, on a cluster that holds generated data
@@ -74,6 +78,8 @@ pub enum Command {
     Verify(verify::Args),
     /// Leave a batch out from the next version on
     Withdraw(withdraw::Args),
+    /// Show all that is asserted about some terms, such as a person, and then delete it and purge
+    Erase(erase::Args),
     /// Copy the batches and the catalog to a directory or to S3, adding only what is new
     Backup(backup::Args),
     /// Fill an empty cluster, of any size, from a backup; or give a cluster back the batches that it has lost
@@ -111,6 +117,7 @@ impl Command {
             Self::Report(args) => report::run(args),
             Self::Status(args) => status::run(args),
             Self::Query(args) => query::run(args),
+            Self::Update(args) => update::run(args),
             Self::Search(args) => search::run(args),
             Self::QueryLoad(args) => query_load::run(args),
             Self::Export(args) => export::run(args),
@@ -118,6 +125,7 @@ impl Command {
             Self::Explain(args) => explain::run(args),
             Self::Verify(args) => verify::run(args),
             Self::Withdraw(args) => withdraw::run(args),
+            Self::Erase(args) => erase::run(args),
             Self::Backup(args) => backup::run(args),
             Self::Restore(args) => backup::restore::run(args),
             Self::Salvage(args) => backup::salvage::run(args),

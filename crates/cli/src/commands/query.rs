@@ -1,7 +1,7 @@
 //! `tessera query`
 
 use std::io::{self, BufRead, IsTerminal, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use tessera_client::{Client, Form, Query, Stream};
@@ -58,13 +58,8 @@ enum Format {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let text = match (&args.file, args.query) {
-        (Some(file), _) => std::fs::read_to_string(file),
-        (None, Some(text)) if text != "-" => Ok(text),
-        _ => io::read_to_string(io::stdin()),
-    };
     let query = Query {
-        query: text.map_err(|error| bad_input(format!("cannot read the query: {error}")))?,
+        query: read_text(args.file.as_deref(), args.query)?,
         version: args.version,
         infer: args.no_infer.then_some(false),
         same_as: args.canonical.then_some(Form::Canonical),
@@ -78,6 +73,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     } else {
         copy(client.query(&query, accept(format))?)
     }
+}
+
+/// The text of a query or an update, which is in a file, in an argument, or on stdin.
+pub fn read_text(file: Option<&Path>, argument: Option<String>) -> anyhow::Result<String> {
+    let text = match (file, argument) {
+        (Some(file), _) => std::fs::read_to_string(file),
+        (None, Some(text)) if text != "-" => Ok(text),
+        _ => io::read_to_string(io::stdin()),
+    };
+    text.map_err(|error| bad_input(format!("cannot read the SPARQL: {error}")))
 }
 
 /// Prints the answer to `query` for a person.
@@ -117,7 +122,8 @@ pub fn show_timed_from(started: Instant, client: &Client, query: &Query) -> anyh
     Ok(writeln!(io::stderr(), "{} row{plural}{version} in {milliseconds} ms", count(rows))?)
 }
 
-fn copy(mut answer: Stream) -> anyhow::Result<()> {
+/// Writes an answer to stdout as it is.
+pub fn copy(mut answer: Stream) -> anyhow::Result<()> {
     let mut output = Output::stdout();
     io::copy(&mut answer, &mut output)?;
     output.finish()

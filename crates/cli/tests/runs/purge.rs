@@ -302,3 +302,47 @@ fn a_purge_erases_a_term_that_a_prefix_spelled_out() {
     assert_eq!(site.put("prefixes", "text/turtle", "@prefix donor: <x:other/> .").status, 201);
     assert_eq!(site.ask("GET", "/prefixes", &[])["donor"], "x:other/");
 }
+
+#[test]
+fn one_command_erases_a_person_under_every_name_and_nobody_else() {
+    let cluster = tessera_testkit::cluster::Cluster::start(crate::TESSERA, 3);
+    let send = |target: &str, text: &str| {
+        let text = format!("PREFIX : <x:> PREFIX owl: <http://www.w3.org/2002/07/owl#> {text}");
+        let path = format!("/batches/{target}");
+        assert_eq!(retried(|| cluster.send(0, "PUT", &path, "application/trig", &text)).status, 201);
+    };
+    send("schema", ":mail a owl:InverseFunctionalProperty . :other :lives [ :in 'kept-town' ] .");
+    send(
+        "clinic?graph=x:clinic",
+        ":gone-donor :mail 'gone-mail' ; :lives [ :at ( 'gone-street' [ :flat 'gone-flat' ] ) ] .
+         :other :knows :gone-donor ; :lists ( :gone-donor :kept-donor ) .
+         [] :about :gone-donor ; :says 'gone-note' .",
+    );
+    send(
+        "mirror?graph=x:mirror",
+        ":gone-donor :mail 'gone-mail' . [] :mail 'gone-mail' ; :has 'gone-gene' .",
+    );
+    cluster.tessera(&["run"]);
+    send("waiting", ":gone-alias owl:sameAs :gone-donor . :lab { :sample :from :gone-alias }");
+
+    let asked = cluster.command(&["erase", "<x:gone-donor>"]).output().unwrap();
+    let [shown, told] = [&asked.stdout, &asked.stderr].map(|text| String::from_utf8_lossy(text));
+    assert_eq!((asked.status.code(), shown.lines().count()), (Some(2), 17), "{shown}{told}");
+    assert!(
+        ["x:clinic", "x:mirror", "waiting"].iter().all(|it| told.contains(it)) && !told.contains("schema")
+    );
+    assert!(cluster.tessera(&["export"]).contains("gone-gene"));
+
+    assert_eq!(cluster.tessera(&["erase", "<x:gone-donor>", "--yes"]), shown);
+    let export = cluster.tessera(&["export"]);
+    assert!(
+        !export.contains("gone-") && export.contains("kept-town") && export.contains("kept-donor"),
+        "{export}"
+    );
+    for node in 0..3 {
+        assert_eq!(files_with(&cluster.data(node), "gone-"), [] as [PathBuf; 0]);
+        assert!(!cluster.log(node).contains("gone-"));
+    }
+    // The name of a graph stays, and the command must not say otherwise.
+    assert_eq!(cluster.command(&["erase", "<x:clinic>", "--yes"]).output().unwrap().status.code(), Some(1));
+}

@@ -142,6 +142,37 @@ fn an_answer_says_what_came_what_went_and_what_still_holds() {
 }
 
 #[test]
+fn the_command_line_updates_and_shows_what_a_batch_contained() {
+    let cluster = Cluster::start(BINARY, 1);
+    let status = |arguments: &[&str]| cluster.command(arguments).output().unwrap().status.code();
+    let first = "INSERT DATA { <e:a> <e:p> <e:b> GRAPH <e:g> { <e:a> <e:p> <e:b> } }";
+    assert!(cluster.tessera(&["update", first, "--id=first"]).ends_with("version 1: 2 added, 0 deleted\n"));
+    let told = cluster.tessera(&["update", "DELETE DATA { <e:a> <e:p> <e:b> }", "--only-unnamed"]);
+    assert!(told.contains("0 added, 1 deleted\n1 of the triples to delete still hold"), "{told}");
+    assert_eq!(status(&["update", "CLEAR ALL", "--if-version=1"]), Some(1));
+    assert_eq!(status(&["update", "oops"]), Some(2));
+
+    let last = "DROP GRAPH <e:h> ; DELETE DATA { <e:a> <e:p> <e:b> GRAPH <e:g> { <e:a> <e:p> 'c' } }";
+    assert_eq!(
+        cluster.tessera(&["update", last, "--id=last", "--no-wait"]),
+        "batch last is saved, for version 3\n"
+    );
+    assert_eq!(
+        cluster.tessera(&["batches", "first"]),
+        "A <e:a> <e:p> <e:b> .\nA <e:a> <e:p> <e:b> <e:g> .\n"
+    );
+    assert_eq!(
+        cluster.tessera(&["batches", "last"]),
+        "# clears <e:h>\nD <e:a> <e:p> <e:b> . # from every graph\nD <e:a> <e:p> \"c\" <e:g> .\n"
+    );
+    cluster.tessera(&["admin", "purge"]);
+    assert_eq!(
+        ["first", "last"].map(|id| cluster.get(0, &format!("/batches/{id}/content")).status),
+        [410; 2]
+    );
+}
+
+#[test]
 fn batches_and_withdrawals_take_a_condition_too() {
     let cluster = Cluster::start(BINARY, 3);
     let send = |method, id, version| {

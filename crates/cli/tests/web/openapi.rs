@@ -72,6 +72,8 @@ const EXCHANGES: &[(&str, &str, &str, u16)] = &[
     ("get /store?graph=x:g", "", "", 200),
     ("get /store?graph=x:none", "", "", 404),
     ("delete /store?graph=x:g", "", "", 200),
+    ("get /batches/genes/content", "", "", 200),
+    ("post /admin/mentions", JSON, r#"["<x:a>"]"#, 200),
     ("get /batches/genes/undone-by?limit=5", "", "", 200),
     ("get /batches", "", "", 200),
     ("get /prefixes", "", "", 200),

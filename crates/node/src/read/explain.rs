@@ -72,7 +72,7 @@ async fn origins(
     Ok(leaves.iter().zip(graphs).map(origin).collect())
 }
 
-fn canonical(term: &str) -> Result<String, Problem> {
+pub(super) fn canonical(term: &str) -> Result<String, Problem> {
     term.parse::<oxrdf::Term>().map(|term| term.to_string()).map_err(|error| {
         Problem::bad_request(format!(
             "{term} is not a term as N-Triples writes it, like <http://a.example/b>: {error}"

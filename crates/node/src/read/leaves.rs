@@ -20,7 +20,7 @@ use tessera_proof::{
     sources::{Mention, Summary, Wanted, earliest_in_force},
 };
 use tessera_query::Error;
-use tessera_rdf::Chunk;
+use tessera_rdf::{Action, Chunk};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::owner::Weight;
@@ -39,7 +39,7 @@ struct Find {
     facts: Arc<[Fact]>,
     /// Those of earlier batches first.
     files: Vec<FileId>,
-    /// Whether no batch deletes, so that the first to have a fact is all that matters.
+    /// Whether no batch deletes, and the first to have a fact is all that matters.
     only_adds: bool,
 }
 
@@ -61,16 +61,38 @@ pub(super) async fn batches(
     version: u64,
     facts: Arc<[Fact]>,
 ) -> Result<HashMap<Fact, String>, Error> {
-    if facts.is_empty() {
-        return Ok(HashMap::new());
-    }
     let catalog = node.consensus.local();
-    check_kept(&catalog, version)?;
+    let earliest = earliest_in_force(mentions(node, &catalog, version, &facts, true).await?);
+    Ok(earliest.into_iter().map(|(fact, batch)| (facts[fact].clone(), batch.clone())).collect())
+}
+
+/// Every batch of `version` that added any of `facts`, in order.
+pub(super) async fn all_batches(node: &Node, version: u64, facts: Arc<[Fact]>) -> Result<Vec<String>, Error> {
+    let catalog = node.consensus.local();
+    let mut found = mentions(node, &catalog, version, &facts, false).await?;
+    found.retain(|(_, mention)| mention.action == Action::Add);
+    found.dedup_by_key(|(batch, _)| *batch);
+    Ok(found.into_iter().map(|(batch, _)| batch.clone()).collect())
+}
+
+/// What the batches of `version` do to `facts`, in order. With `first_will_do`, additions that change nothing may be left out.
+async fn mentions<'c>(
+    node: &Node,
+    catalog: &'c Catalog,
+    version: u64,
+    facts: &Arc<[Fact]>,
+    first_will_do: bool,
+) -> Result<Vec<(&'c String, Mention)>, Error> {
+    if facts.is_empty() {
+        return Ok(Vec::new());
+    }
+    check_kept(catalog, version)?;
     let mut shares = BTreeMap::<NodeId, (Vec<usize>, Vec<FileId>)>::new();
-    let chunks = chunks(&catalog, version);
-    let only_adds = chunks.iter().all(|(batch, _)| catalog.batches[*batch].source.kind == BatchKind::Add);
+    let chunks = chunks(catalog, version);
+    let only_adds = first_will_do
+        && chunks.iter().all(|(batch, _)| catalog.batches[*batch].source.kind == BatchKind::Add);
     for (position, &(batch, file)) in chunks.iter().enumerate() {
-        let holder = finder(&catalog, file)
+        let holder = finder(catalog, file)
             .ok_or_else(|| Error::Unavailable(format!("no node that is up has all of batch {batch}")))?;
         let (positions, files) = shares.entry(holder).or_default();
         positions.push(position);
@@ -88,12 +110,7 @@ pub(super) async fn batches(
         .flatten()
         .collect();
     found.sort_by_key(|&(position, _)| position);
-    let mentions =
-        found.into_iter().flat_map(|(position, mentions)| repeat(chunks[position].0).zip(mentions));
-    Ok(earliest_in_force(mentions)
-        .into_iter()
-        .map(|(fact, batch)| (facts[fact].clone(), batch.clone()))
-        .collect())
+    Ok(found.into_iter().flat_map(|(position, mentions)| repeat(chunks[position].0).zip(mentions)).collect())
 }
 
 /// After a purge the batches no longer have what an earlier version asserted.

@@ -5,12 +5,14 @@
 //! says so. Nothing here can turn a missing reply into an empty one.
 
 mod admission;
+mod batch_content;
 mod changes;
 mod explain;
 mod export;
 mod graph_list;
 mod holds;
 mod leaves;
+mod mentions;
 mod negotiate;
 mod owner;
 mod parameters;
@@ -226,6 +228,8 @@ async fn keep_warm(node: Arc<Node>) {
 pub(crate) fn routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/sparql", get(sparql::endpoint).post(sparql::endpoint))
+        .route("/admin/mentions", post(mentions::endpoint))
+        .route("/batches/{id}/content", get(batch_content::endpoint))
         .route("/batches/{id}/undone-by", get(undone::endpoint))
         .route("/graphs", get(graph_list::endpoint))
         .route("/store", get(store::read).put(store::write).post(store::write).delete(store::write))

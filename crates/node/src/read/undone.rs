@@ -64,14 +64,10 @@ fn clashing<'a>(other: &'a Batch, batch: &'a Batch) -> impl Iterator<Item = &'a 
 }
 
 fn can_compare(batch: &Batch, later: &[&Batch]) -> bool {
-    let is_whole = batch.purged.is_none_or(|purged| {
-        purged.version.is_none()
-            || (batch.source.kind == BatchKind::Add && purged.triples_left == purged.triples_sent)
-    });
     let chunks = later.iter().flat_map(|other| clashing(other, batch));
     let (count, triples) = chunks.fold((0, 0), |(count, triples), it| (count + 1, triples + it.triples));
     let patches = later.iter().chain([&batch]).filter(|it| it.source.kind == BatchKind::Patch);
-    is_whole
+    batch.is_as_sent()
         && count <= LATER_CHUNKS_MAX
         && triples <= LATER_TRIPLES_MAX
         && patches.flat_map(|it| &it.chunks).map(|it| it.triples).sum::<u64>() <= PATCH_ROWS_MAX
