@@ -99,3 +99,22 @@ cores, so the CPU times say more than the seconds. The peers' times include star
 | relation-graph 2.3.2 | edges | 56 to 112 | 93 to 118 | 3.0 to 4.9 GB |
 
 With four workers free to use any core it took 1.4 and 1.6 s, and with one 2.7 s. The engine before 8033a7e, in a development build, took 9 s and 3.7 GB.
+
+## An edge is no fact
+"One ambiguity cannot be mended in rules", above, was true, and it gave false triples: with `A` and `B` both classes and individuals, the edge `A p B` came back as a fact.
+No rule file can mend that. Rules give the same closure whether or not one of their conclusions is also asserted, and here the two must differ.
+
+| option | |
+|---|---|
+| Read no facts between individuals | Sound, but Wine loses 23 of ELK's pairs again. |
+| Show edges that rules do not see | Every reader, count and diff would have to merge two relations, or every join test a flag. |
+| Let an atom ask for the flag `ASSERTED` | Broadcast tables do not keep flags, and a triple that loses the flag but stays would have to count as deleted. |
+| **Load each triple into a helper relation as well** | One function in the loader, which deletions share. Joins, deletion and proofs see ordinary asserted entries. |
+
+So there is `tessera:asserted`, filled only for rules that read it. It has its own range of predicate ids, since `owl-el` uses all three that hold an argument.
+The test of random ontologies had been excusing this very case. It no longer does, and now two of its three individuals are named like classes.
+
+## Expressions that are written alike
+ELK shares equal expressions, and so finds `D` below `A` from `A = p some (B or C)` and `D < p some (B or C)`. In RDF those are two blank nodes. Intersections and
+restrictions need no comparing, since the calculus takes one apart and builds the other. Unions and complements do, with all that is inside them. Comparing only those keeps the
+cost at nothing for the Gene Ontology, which has none. Putting one union below any other that has its members would be as easy, and sound, but the pairs would no longer be ELK's.

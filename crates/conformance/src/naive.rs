@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tessera_rules::{Rule, SAME_AS, Slot, Test};
+use tessera_rules::{ASSERTED, Rule, SAME_AS, Slot, Test};
 
 use crate::Triple;
 
@@ -14,6 +14,9 @@ type Facts<'a> = BTreeSet<(Option<u32>, Vec<&'a str>)>;
 pub fn closure(rules: &[Rule], triples: &[Triple], facts_max: usize) -> Option<Vec<String>> {
     let mut facts: Facts =
         triples.iter().map(|triple| (None, triple.iter().map(String::as_str).collect())).collect();
+    if rules.iter().flat_map(|rule| &rule.body).any(|atom| atom[1].is_asserted()) {
+        facts.extend(facts.clone().into_iter().map(|(_, triple)| (Some(ASSERTED), triple)));
+    }
     loop {
         let before = facts.clone();
         for rule in rules {

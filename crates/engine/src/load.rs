@@ -4,6 +4,7 @@
 //! triple that gains its first graph is a candidate.
 
 use tessera_rdf::Chunk;
+use tessera_rules::RuleSet;
 use tessera_store::{Entry, Flags, Id, Partition, Reader, SortedRun, Span};
 
 use crate::{
@@ -54,9 +55,12 @@ pub(crate) fn load(
             store.partitions[place].new_quads = quads;
         }
     } else {
+        let mut take = with_asserted(&store.execution.rules, |it, exchange| {
+            assert_triple(it, &mut candidates, exchange)
+        });
         for NumberedChunk { ids, chunk } in chunks {
             for triple in chunk.triples {
-                assert_triple(triple.map(|position| ids[position as usize]), &mut candidates, exchange);
+                take(triple.map(|position| ids[position as usize]), exchange);
             }
         }
     }
@@ -72,13 +76,14 @@ pub(crate) fn load(
     })
 }
 
-/// Hands over each of `triples`, with the representatives that `aliases` has for its terms.
+/// Hands over each of the input's `triples`, with the representatives that `aliases` has for its terms.
 pub(crate) fn for_each_numbered(
     triples: &SortedRun,
     aliases: &Partition,
     exchange: &mut Exchange,
-    mut take: impl FnMut([Numbered; 3], &mut Exchange),
+    take: impl FnMut([Numbered; 3], &mut Exchange),
 ) {
+    let mut take = with_asserted(&exchange.execution.rules, take);
     let (mut reader, mut span) = (Reader::new([triples]), Span::ALL);
     let (mut entries, mut ids) = (Vec::new(), Vec::new());
     // Each look-up of representatives goes through all the aliases, so it is made for many triples at once.
@@ -95,6 +100,23 @@ pub(crate) fn for_each_numbered(
         }
         if is_last {
             return;
+        }
+    }
+}
+
+/// Gives `take` each triple of the input, and also its fact of `tessera:asserted` if the rules read that. So the two are
+/// loaded and deleted together.
+fn with_asserted(
+    rules: &RuleSet,
+    mut take: impl FnMut([Numbered; 3], &mut Exchange),
+) -> impl FnMut([Numbered; 3], &mut Exchange) {
+    const { assert!(Id::ASSERTED_RELATION == tessera_rules::ASSERTED) };
+    let is_read = rules.reads_asserted();
+    move |[subject, predicate, object], exchange| {
+        take([subject, predicate, object], exchange);
+        if is_read {
+            let predicate = predicate.0.asserted();
+            take([subject, (predicate, predicate), object], exchange);
         }
     }
 }

@@ -65,8 +65,9 @@ impl Backward {
 
     /// For each of `triples`, all the asserted triples that differ from it only by equal terms.
     pub fn spellings(&mut self, triples: &[Triple]) -> Result<Vec<Vec<Triple>>, Error> {
-        // Of helper facts, only the columns of tuples are asserted, and their relations are binary.
-        let facts = || triples.iter().enumerate().filter(|(_, triple)| triple[1].helper_argument().is_none());
+        // Of helper facts, only `tessera:asserted` and the columns of tuples are asserted. The latter are binary.
+        let may_be_asserted = |p: Id| p.helper_argument().is_none_or(|it| it.0 == Id::ASSERTED_RELATION);
+        let facts = || triples.iter().enumerate().filter(|(_, triple)| may_be_asserted(triple[1]));
         let mut unknown: Vec<Id> =
             facts().flat_map(|(_, &[s, p, o])| [s, if p.is_helper() { s } else { p }, o]).collect();
         unknown.sort_unstable();

@@ -12,7 +12,7 @@ use std::rc::Rc;
 
 use hashbrown::{HashMap, HashSet};
 use tessera_rdf::{Chunk, Interner, Kind};
-use tessera_rules::{Rule, RuleError, RuleFile, RuleSet, Slot};
+use tessera_rules::{ASSERTED, Rule, RuleError, RuleFile, RuleSet, Slot};
 
 use crate::cliques::Cliques;
 use crate::facts::Facts;
@@ -20,12 +20,16 @@ use crate::join::NumberedRule;
 use crate::lists::ListRules;
 use crate::{CLOSURE, Fact, ReferenceClosure, Relation, SAME_AS, Term};
 
+/// The relation `tessera:asserted`.
+const INPUT: Relation = CLOSURE + 1;
+
 /// Takes triples, then computes their closure.
 pub struct Reasoner {
     rules: Vec<NumberedRule>,
     lists: Vec<ListRules>,
     /// The terms that `lists` name.
     vocabulary: HashMap<&'static str, Term>,
+    reads_asserted: bool,
     known: Known,
 }
 
@@ -47,7 +51,13 @@ impl Reasoner {
         let atoms = rules.rules.iter().flat_map(|rule| rule.body.iter().chain(&rule.head));
         let new = vec![Vec::new(); atoms.map(relation).max().unwrap_or(CLOSURE) + 1];
         let known = Known { equality: rules.equality, new, ..Known::default() };
-        let mut reasoner = Self { rules: Vec::new(), lists: Vec::new(), vocabulary: HashMap::new(), known };
+        let mut reasoner = Self {
+            rules: Vec::new(),
+            lists: Vec::new(),
+            vocabulary: HashMap::new(),
+            reads_asserted: rules.reads_asserted(),
+            known,
+        };
         assert_eq!(reasoner.known.number(tessera_rules::SAME_AS.as_bytes()), SAME_AS);
         reasoner.rules = rules.rules.iter().map(|rule| reasoner.number_rule(rule)).collect();
         reasoner
@@ -57,13 +67,17 @@ impl Reasoner {
     pub fn load(&mut self, chunk: &Chunk) {
         let numbers: Vec<Term> = chunk.terms.iter().map(|term| self.known.number(term)).collect();
         for triple in &chunk.triples {
-            self.known.add(CLOSURE, triple.map(|position| numbers[position as usize]));
+            let triple = triple.map(|position| numbers[position as usize]);
+            self.known.add(CLOSURE, triple);
+            if self.reads_asserted {
+                self.known.add(INPUT, triple);
+            }
         }
     }
 
     /// Applies the rules until nothing is new. Tells `on_round` how many new facts each round starts from.
     pub fn close(self, mut on_round: impl FnMut(usize)) -> ReferenceClosure {
-        let Self { mut rules, lists, mut vocabulary, mut known } = self;
+        let Self { mut rules, lists, mut vocabulary, mut known, .. } = self;
         let mut all: Vec<Facts> = known.new.iter().map(|_| Facts::default()).collect();
         loop {
             on_round(known.new[CLOSURE].len());
@@ -159,7 +173,8 @@ impl Reasoner {
 
 fn relation(atom: &[Slot; 3]) -> Relation {
     match atom[1] {
-        Slot::Helper { relation, .. } => CLOSURE + 1 + relation as usize,
+        Slot::Helper { relation: ASSERTED, .. } => INPUT,
+        Slot::Helper { relation, .. } => INPUT + 1 + relation as usize,
         _ => CLOSURE,
     }
 }

@@ -29,8 +29,8 @@ pub enum RuleError {
     MixedWithEl,
     /// This rule tells terms apart, and others make terms equal.
     #[error(
-        "{0}: tessera:IRI, tessera:BlankNode and tessera:notSameTerm would tell equal terms apart; use them only \
-         without the rules of equality"
+        "{0}: tessera:IRI, tessera:BlankNode, tessera:notSameTerm and tessera:asserted would tell equal terms apart; \
+         use them only without the rules of equality"
     )]
     TellsEqualTermsApart(String),
 }
@@ -64,6 +64,8 @@ pub enum Refusal {
     MisplacedDifferent,
     #[error("a helper relation is a predicate: write `?u helper:name ?v` or `?u (helper:name ?a ?b) ?v`")]
     MisplacedHelper,
+    #[error("write `?s (tessera:asserted ?p) ?o`, and only in a body")]
+    MisplacedAsserted,
     #[error("backward rules are not supported; write `{{ body }} => {{ head }}`")]
     Backward,
     #[error("a formula in braces may only stand on either side of a top-level `=>`; remove or unnest it")]

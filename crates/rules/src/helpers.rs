@@ -10,6 +10,13 @@ use crate::Slot;
 /// Where the names of helper relations are.
 pub(crate) const NAMESPACE: &str = "urn:tessera:helper:";
 
+/// The name of the relation [`ASSERTED`].
+pub(crate) const ASSERTED_NAME: &str = "urn:tessera:asserted";
+
+/// The number of the relation that has `?s (tessera:asserted ?p) ?o` for each triple `?s ?p ?o` of the input. No rule
+/// concludes it: whoever loads a triple adds it. It lets rules tell their input from their own output.
+pub const ASSERTED: u32 = 1 << 31;
+
 /// Numbers the helper relations of a rule set, file by file.
 #[derive(Default)]
 pub(crate) struct Helpers {
@@ -25,6 +32,9 @@ impl Helpers {
     }
 
     pub fn slot(&mut self, name: &str, arguments: Vec<usize>) -> Slot {
+        if name == ASSERTED_NAME {
+            return Slot::Helper { relation: ASSERTED, arguments };
+        }
         let next = self.earlier + self.numbers.len() as u32;
         Slot::Helper {
             relation: *self.numbers.entry((name.to_owned(), arguments.len())).or_insert(next),

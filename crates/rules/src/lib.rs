@@ -26,6 +26,7 @@ use std::collections::HashMap;
 pub use constructs::{Construct, Omission, Reading};
 pub use error::{Refusal, RuleError};
 pub use file::RuleFile;
+pub use helpers::ASSERTED;
 pub use lowering::LoweredRule;
 pub use model::{Atom, Rule, RuleSet, SAME_AS, Slot, Test};
 pub use value_test::{Operator, ValueTest};

@@ -12,9 +12,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{Atom, Rule, RuleSet, Slot, Test};
+use crate::{ASSERTED, Atom, Rule, RuleSet, Slot, Test};
 
-/// A rule in which no helper relation has more than one argument. Those that have one are numbered from 0.
+/// A rule in which no helper relation has more than one argument. Those that have one are numbered from 0, but for
+/// [`ASSERTED`], which is always packed and keeps its number.
 #[derive(Clone, Debug)]
 pub struct LoweredRule {
     /// The position in the rule set of the rule that this is, or is part of.
@@ -53,7 +54,8 @@ impl RuleSet {
 }
 
 fn helper(atom: &Atom) -> Option<(u32, &[usize])> {
-    if let Slot::Helper { relation, arguments } = &atom[1] { Some((*relation, arguments)) } else { None }
+    let Slot::Helper { relation, arguments } = &atom[1] else { return None };
+    (!atom[1].is_asserted()).then_some((*relation, arguments))
 }
 
 fn binary(relation: u32) -> Slot {
@@ -112,6 +114,7 @@ impl Lowering {
         let mut atom = atom.clone();
         if let Slot::Helper { relation, arguments } = &mut atom[1]
             && !arguments.is_empty()
+            && *relation != ASSERTED
         {
             *relation = self.packed.iter().position(|packed| packed == relation)? as u32;
         }

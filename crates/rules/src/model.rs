@@ -1,6 +1,6 @@
 //! Safe positive Datalog over triples.
 
-use crate::{Operator, ValueTest};
+use crate::{ASSERTED, Operator, ValueTest};
 
 /// The predicate that equates terms.
 pub const SAME_AS: &str = "<http://www.w3.org/2002/07/owl#sameAs>";
@@ -15,7 +15,7 @@ pub enum Slot {
     /// In place of a predicate, a relation that only the atoms that name it can see. Its facts are no part of the
     /// closure. Like any others they have no literal as subject, and equal terms replace each other in them.
     Helper {
-        /// Counted from 0 across the rule set.
+        /// Counted from 0 across the rule set, or [`ASSERTED`].
         relation: u32,
         /// The variables in its further places. The first of them, like a predicate, holds only resources.
         arguments: Vec<usize>,
@@ -26,6 +26,11 @@ impl Slot {
     /// The arguments of a helper relation. Any other slot has none.
     pub fn arguments(&self) -> &[usize] {
         if let Self::Helper { arguments, .. } = self { arguments } else { &[] }
+    }
+
+    /// Whether it is the relation [`ASSERTED`].
+    pub fn is_asserted(&self) -> bool {
+        matches!(self, Self::Helper { relation: ASSERTED, .. })
     }
 
     /// The variable that it is, or the arguments that it has.
@@ -81,11 +86,16 @@ impl Rule {
 
     /// Whether it could conclude something of one term and not of an equal one.
     pub(crate) fn tells_terms_apart(&self) -> bool {
-        self.tests.iter().any(|test| match *test {
+        let tells = |test: &Test| match *test {
             Test::Iri(_) | Test::Blank(_) => true,
             Test::Different(a, b) => !self.equates(a, b),
             Test::Resource(_) | Test::Values(_) => false,
-        })
+        };
+        self.tests.iter().any(tells) || self.reads_asserted()
+    }
+
+    fn reads_asserted(&self) -> bool {
+        self.body.iter().any(|atom| atom[1].is_asserted())
     }
 }
 
@@ -97,4 +107,11 @@ pub struct RuleSet {
     /// Whether the rules said that `owl:sameAs` is symmetric and replaces terms in every position.
     /// Equal terms may then be stored as one.
     pub equality: bool,
+}
+
+impl RuleSet {
+    /// Whether the relation [`ASSERTED`] must be filled. That is never so with `equality`.
+    pub fn reads_asserted(&self) -> bool {
+        self.rules.iter().any(Rule::reads_asserted)
+    }
 }

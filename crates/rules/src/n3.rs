@@ -196,7 +196,18 @@ impl Document {
             }
         }
         for statement in patterns {
-            push_new(&mut rule.body, self.pattern(&variables, &statement.terms, helpers), statement.line)?;
+            let atom = self.pattern(&variables, &statement.terms, helpers);
+            // The triple itself is a premise too, and the one that a proof shows.
+            if let Ok([subject, relation, object]) = &atom
+                && relation.is_asserted()
+            {
+                let triple = match relation.arguments() {
+                    &[predicate] => Ok([subject.clone(), Slot::Variable(predicate), object.clone()]),
+                    _ => Err(Refusal::MisplacedAsserted),
+                };
+                push_new(&mut rule.body, triple, statement.line)?;
+            }
+            push_new(&mut rule.body, atom, statement.line)?;
         }
         for statement in head {
             let atom = self.check_conclusion(&statement.terms);
@@ -243,6 +254,8 @@ impl Document {
         // A label's scope is its formula, so one that the body uses too still asks for a new node.
         if terms.iter().flat_map(|term| self.members(term)).any(|term| matches!(term, N3Term::BlankNode(_))) {
             Err(Refusal::InventsTerm)
+        } else if is(&self.members(&terms[1])[0], helpers::ASSERTED_NAME) {
+            Err(Refusal::MisplacedAsserted)
         } else if is(&terms[1], NOT_EQUAL_TO) {
             Err(Refusal::MisplacedDifferent)
         } else if kind_test(terms).is_some() {
@@ -280,7 +293,9 @@ fn is(term: &N3Term, iri: &str) -> bool {
 }
 
 fn helper_name(term: &N3Term) -> Option<&str> {
-    if let N3Term::NamedNode(node) = term { node.as_str().strip_prefix(helpers::NAMESPACE) } else { None }
+    let N3Term::NamedNode(node) = term else { return None };
+    let iri = node.as_str();
+    iri.strip_prefix(helpers::NAMESPACE).or((iri == helpers::ASSERTED_NAME).then_some(iri))
 }
 
 /// Removes the cells of each list `(helper:name ?a ?b)`. Returns its members, by its first cell.

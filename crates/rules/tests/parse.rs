@@ -112,6 +112,8 @@ fn refusals_give_file_line_and_reason() {
         ("{ ?a :p (helper:h ?b) } => { ?a :q ?b } .", 2, "is a predicate"),
         ("{ ?a :p ?b . ?a t:notSameTerm :c } => { ?a :q ?b } .", 2, "apply it to variables"),
         ("{ ?a :q ?b } <= { ?a :p ?b } .", 2, "backward"),
+        ("{ ?a ?p ?b } => { ?a (t:asserted ?p) ?b } .", 2, "only in a body"),
+        ("{ ?a t:asserted ?b } => { ?a :p ?b } .", 2, "(tessera:asserted ?p)"),
         ("{ ?a :p ?b } => false .", 2, "`false`"),
         ("{ ?a :p ?b } => { { ?a :q ?c } => { ?a :r ?c } } .", 2, "formula"),
         ("{ :a :p :b } .", 2, "formula"),
@@ -147,6 +149,8 @@ fn tests_on_terms_are_refused_with_equality() {
         let message = parse(&(rule + equality)).unwrap_err().to_string();
         assert!(message.starts_with("my.n3:2: ") && message.contains("equal terms apart"), "{message}");
     }
+    let asserted = parse(&format!("{{ ?a (t:asserted ?p) ?b }} => {{ ?a :q ?b }} .\n{equality}"));
+    assert!(matches!(asserted, Err(RuleError::TellsEqualTermsApart(_))));
 }
 
 #[test]

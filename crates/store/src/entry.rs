@@ -235,6 +235,9 @@ impl Span {
     /// The facts of one ternary helper relation, whatever their argument.
     #[inline]
     pub const fn helper(relation: u32) -> Self {
+        if relation == Id::ASSERTED_RELATION {
+            return Self::predicates(Id::FIRST_ASSERTED, Id::ALIAS_OF);
+        }
         Self::predicates(Id::first_of_relation(relation), Id::first_of_relation(relation + 1))
     }
 

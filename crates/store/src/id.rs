@@ -39,6 +39,11 @@ impl Id {
     /// no text and no kind. Each member but the representative has exactly one such live triple.
     pub const ALIAS_OF: Self = Self(Self::first_of_relation(BINARY).0 | 1 << (RELATION_SHIFT - 1));
 
+    /// The number of the ternary helper relation that repeats the asserted triples. It has ids of its own, after those
+    /// of the binary relations, so it fits whatever the number of partitions.
+    pub const ASSERTED_RELATION: u32 = 1 << 31;
+    pub(crate) const FIRST_ASSERTED: Self = Self(Self::helper(u32::MAX).0 + 1);
+
     /// The predicate under which the facts of a binary helper relation are stored.
     #[inline]
     pub const fn helper(relation: u32) -> Self {
@@ -53,6 +58,10 @@ impl Id {
     /// The predicate under which one of those stores the facts whose argument is the resource `term`.
     #[inline]
     pub fn helper_of(relation: u32, term: Self) -> Self {
+        if relation == Self::ASSERTED_RELATION {
+            // A term beyond the range is no IRI, or has a place that `Id::asserted` refuses. So it matches nothing.
+            return Self((Self::FIRST_ASSERTED.0 + term.0).min(Self::ALIAS_OF.0 - 1));
+        }
         debug_assert!(
             relation < BINARY && term.is_resource() && term.partition() < 1 << ARGUMENT_PARTITION_BITS
         );
@@ -60,9 +69,22 @@ impl Id {
         Self(Self::first_of_relation(relation).0 | argument)
     }
 
+    /// The predicate under which [`Id::ASSERTED_RELATION`] repeats the triples of this one.
+    pub fn asserted(self) -> Self {
+        let predicate = Self::helper_of(Self::ASSERTED_RELATION, self);
+        assert!(
+            predicate.0 < Self::ALIAS_OF.0 - 1,
+            "a partition has too many terms for rules that read tessera:asserted: rebuild with more partitions"
+        );
+        predicate
+    }
+
     /// The relation and the term that [`Id::helper_of`] made this predicate of, if it did.
     #[inline]
     pub fn helper_argument(self) -> Option<(u32, Self)> {
+        if (Self::FIRST_ASSERTED..Self::ALIAS_OF).contains(&self) {
+            return Some((Self::ASSERTED_RELATION, Self(self.0 - Self::FIRST_ASSERTED.0)));
+        }
         let relation = (self.0 >> RELATION_SHIFT) as u32 % 4;
         let argument = self.0 % (1 << RELATION_SHIFT);
         let term = argument >> ARGUMENT_PARTITION_BITS << PARTITION_BITS
@@ -142,6 +164,9 @@ fn helper_predicates_keep_their_argument_and_stay_out_of_the_facts() {
             assert!((0..BINARY).all(|other| holds(Span::helper(other), predicate) == (other == relation)));
         }
     }
+    let (relation, term) = (Id::ASSERTED_RELATION, Id::new(Kind::Iri, PARTITIONS_MAX - 1, 30_000_000));
+    assert_eq!(term.asserted().helper_argument(), Some((relation, term)));
+    assert!(term.asserted().is_helper() && holds(Span::helper(relation), term.asserted()));
     for predicate in [Id::helper(0), Id::helper(u32::MAX), Id::ALIAS_OF] {
         assert!(predicate.helper_argument().is_none() && !holds(Span::FACTS, predicate));
         assert_eq!(holds(Span::FACTS_AND_HELPERS, predicate), predicate.is_helper());

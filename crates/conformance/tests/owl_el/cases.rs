@@ -5,6 +5,11 @@
 pub const ENTAILED: &[(&str, &str)] = &[
     // An asserted edge is not read as an axiom.
     (":A :p :B . :B rdfs:subClassOf :C . :p a owl:TransitiveProperty ; rdfs:domain :D", "A p B, B subClassOf C"),
+    // Nor is an edge read as a fact, though its ends name individuals too. The same triple is one if it is asserted.
+    (":A a owl:Thing ; rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom :B ] . :B a owl:Thing . :p rdfs:domain :D . \
+        :C rdfs:subClassOf [ owl:onProperty :q ; owl:hasValue :A ]", "A p B, A subClassOf D"),
+    (":A a owl:Thing ; rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom :B ] . :B a owl:Thing . :p rdfs:domain :D . \
+        :C rdfs:subClassOf [ owl:onProperty :q ; owl:hasValue :A ] . :A :p :B", "A p B, A subClassOf D, C q D"),
     // Only the declaration makes :A a class.
     (":A a owl:Class . :x a :A . owl:Thing rdfs:subClassOf :B", "A subClassOf B, Thing subClassOf B"),
     (":A owl:intersectionOf (:B :C) . :D rdfs:subClassOf :B, :C",
@@ -90,9 +95,6 @@ pub const IGNORED: &[(&str, &str)] = &[
         owl:topObjectProperty a owl:ObjectProperty ; rdfs:domain :C ; rdfs:range :D ; rdfs:subPropertyOf :r . \
         :p rdfs:subPropertyOf owl:topObjectProperty", "5 owl:topObjectProperty"),
     (":A owl:onProperty :p ; owl:someValuesFrom :B . :p rdfs:range :C", "1 the filler or range of a restriction with an IRI"),
-    (":A rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom :B ] . :A a owl:NamedIndividual", ""),
-    (":A rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom :B ] . :A a owl:NamedIndividual . :B a owl:Class, owl:NamedIndividual",
-        "1 the difference between an edge and a fact"),
     (":p a owl:ObjectProperty . :x a owl:NamedIndividual ; :p :y ; :note :z . :u :p :x", "2 an undeclared individual"),
     (":A owl:equivalentClass :B . :C owl:equivalentClass :D . :D a owl:Class . :Age a rdfs:Datatype ; owl:equivalentClass xsd:int",
         "1 an undeclared class"),

@@ -67,11 +67,6 @@ fn check_entailments(rules: &RuleSet, seed: u64) -> Result<(), String> {
         let is_noticed = found.iter().any(|fact| fact.ends_with("el-inconsistent"));
         return if is_noticed { Ok(()) } else { Err(format!("seed {seed} is inconsistent:\n{text}")) };
     };
-    // An edge between two names of individuals is taken for a fact, and the list of what is ignored says so.
-    let has_loop = |p| expected.contains(&format!("A {p} A"));
-    if unsatisfiable.contains(&"A") || ontology::PROPERTIES.into_iter().any(has_loop) {
-        return Ok(());
-    }
     // An unsatisfiable class is below everything, so whatever else is shown of it is right.
     let signs = ["subClassOf Nothing", "violates el-unsatisfiable"];
     found.retain(|fact| signs.contains(&&fact[2..]) || !unsatisfiable.contains(&&fact[..1]));

@@ -6,8 +6,8 @@ use fastrand::Rng;
 
 pub const CLASSES: [&str; 6] = ["A", "B", "C", "D", "E", "F"];
 pub const PROPERTIES: [&str; 3] = ["p", "q", "r"];
-/// One has the name of a class, which must make no difference to either.
-pub const INDIVIDUALS: [&str; 3] = ["x", "y", "A"];
+/// Two have the name of a class, which must make no difference to either.
+pub const INDIVIDUALS: [&str; 3] = ["x", "B", "A"];
 
 pub type Individual = &'static str;
 pub type Property = &'static str;
