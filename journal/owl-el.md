@@ -118,3 +118,30 @@ The test of random ontologies had been excusing this very case. It no longer doe
 ELK shares equal expressions, and so finds `D` below `A` from `A = p some (B or C)` and `D < p some (B or C)`. In RDF those are two blank nodes. Intersections and
 restrictions need no comparing, since the calculus takes one apart and builds the other. Unions and complements do, with all that is inside them. Comparing only those keeps the
 cost at nothing for the Gene Ontology, which has none. Putting one union below any other that has its members would be as easy, and sound, but the pairs would no longer be ELK's.
+
+On OBI's sources (July 2026) that gives the 13 pairs of ELK's that were missing.
+
+## Beside `owl-rl`
+Curators want the classes of `owl-el` and the merging of `owl-rl` in one cluster. Two things stood in the way.
+
+**Edges.** `owl-rl` would read them as facts. `tessera:asserted` does not help, since `owl-rl` must read its own output. So beside another set the rules for edges are dropped.
+
+**Tests on terms.** The calculus asks whether a term is an IRI, a blank node, or different from another. Under equality it would ask that of whichever member represents a clique just then.
+
+| option | |
+|---|---|
+| Two layers: classify the input as written, then run `owl-rl` | The cleanest definition. But the engine would need helper facts that merges leave alone, and heads that look up representatives. |
+| A second calculus with no tests | Without them a restriction cannot stand in for its successor, so ranges are lost, and with them some of ELK's pairs. |
+| Let a test hold if it holds of some member | Rules would have to read the records of aliases, in joins, deletions and proofs. |
+| **Let every test hold of a term that has an equal** | A rewriting of the rules, in 15 lines: each test may give way to an `owl:sameAs` atom. No order of merges can show. |
+
+The price is that a restriction with an equal is both a class and a stand-in, which is unsound. OWL 2 DL has no such thing, and rules cannot hold it back, so it is reported as a contradiction.
+Random histories that equate any terms of an ontology, blank ones too, agree with the reference reasoner.
+
+| subclass pairs | ELK | `owl-rl` lacks | both together lack |
+|---|---|---|---|
+| Cell Ontology, sources | 30,612 | 4,393 | 0 |
+| OBI, sources | 21,245 | 5,231 | 0 |
+
+With 100,000 samples and their donors added to the Cell Ontology, a development build took 38 CPU seconds for both and 10 for `owl-rl` alone, on a crowded machine. `owl-el` classifies each individual again.
+Only those near a `hasValue` can change a class, but leaving out the others would lose the simple definition, and was not tried.

@@ -184,6 +184,23 @@ fn under_owl_el(seed: u64) -> Case {
     Case { seed, rules: vec!["owl-el".to_owned()], increments: vec![triples.collect()] }
 }
 
+/// Any two terms of the ontology may be made equal, IRIs and blank nodes alike.
+fn under_owl_el_and_owl_rl(seed: u64) -> Case {
+    let (mut case, mut rng) = (under_owl_el(seed), Rng::with_seed(seed));
+    let subjects = Vec::from_iter(case.triples().into_iter().map(|[subject, ..]| subject));
+    for _ in 0..3 {
+        let [one, other] = [(); 2].map(|()| rng.choice(&subjects).unwrap().clone());
+        case.increments[0].push([one, tessera_rules::SAME_AS.to_owned(), other]);
+    }
+    case.rules.push("owl-rl".to_owned());
+    case
+}
+
+#[test]
+fn classes_follow_merges_and_splits() {
+    check_cases(under_owl_el_and_owl_rl, 0..6, check_history);
+}
+
 fn of_any_kind(seed: u64) -> Case {
     [varied, tangled, with_hubs, under_owl_el][seed as usize % 4](seed / 4)
 }
@@ -218,6 +235,7 @@ fn thousands_more() {
     check_cases(Case::random_wide, 1000..1150, check_history);
     check_cases(tangled, 10_000..11_500, check_history);
     check_cases(varied, 10_000..10_600, check_history);
+    check_cases(under_owl_el_and_owl_rl, 10_000..10_040, check_history);
     check_cases(of_any_kind, 10_000..10_120, check_long_history);
 }
 

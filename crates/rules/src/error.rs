@@ -21,12 +21,6 @@ pub enum RuleError {
         /// What is wrong there.
         refusal: Refusal,
     },
-    /// `owl-el` was named together with another built-in set.
-    #[error(
-        "owl-el cannot be used with another built-in set, which would take its edges between classes for facts \
-         about individuals; run them apart"
-    )]
-    MixedWithEl,
     /// This rule tells terms apart, and others make terms equal.
     #[error(
         "{0}: tessera:IRI, tessera:BlankNode, tessera:notSameTerm and tessera:asserted would tell equal terms apart; \

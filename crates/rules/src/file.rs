@@ -105,17 +105,16 @@ impl RuleFile {
         Self::built_in(CONSISTENCY_LISTS)
     }
 
-    /// The other built-in sets would misread the edges that `owl-el` shows. `datatypes` reads only literals.
-    pub(crate) fn check_el_is_alone(files: &[Self]) -> Result<(), RuleError> {
-        let is_el = |file: &Self| file.name == OWL_EL.0;
-        let is_other_set = |file: &Self| {
-            !is_el(file) && file.name != DATATYPES.0 && Self::built_in_set(&file.name).is_some()
+    /// Whether `files` have `owl-el`, and no built-in set that would misread its edges. It shows them only then.
+    pub fn is_el_alone(files: &[Self]) -> bool {
+        let misreads = |file: &Self| {
+            !file.is_el() && file.name != DATATYPES.0 && Self::built_in_set(&file.name).is_some()
         };
-        if files.iter().any(is_el) && files.iter().any(is_other_set) {
-            Err(RuleError::MixedWithEl)
-        } else {
-            Ok(())
-        }
+        files.iter().any(Self::is_el) && !files.iter().any(misreads)
+    }
+
+    pub(crate) fn is_el(&self) -> bool {
+        self.name == OWL_EL.0
     }
 
     pub(crate) fn equality() -> Self {

@@ -18,6 +18,7 @@ mod literal;
 mod lowering;
 mod model;
 mod n3;
+mod owl_el;
 mod shape;
 mod value_test;
 
@@ -37,12 +38,16 @@ const RENAMINGS_MAX: usize = 2_000_000;
 impl RuleSet {
     /// The rules of all `files`, each once, with the four rules of equality replaced by the flag.
     pub fn parse(files: &[RuleFile]) -> Result<Self, RuleError> {
-        RuleFile::check_el_is_alone(files)?;
+        let is_el_alone = RuleFile::is_el_alone(files);
+        // Its helper relations are the largest, and the first three with an argument are the cheapest.
+        let (el, others): (Vec<_>, Vec<_>) = files.iter().partition(|file| file.is_el());
         let mut rules: Vec<Rule> = Vec::new();
         let mut by_constants = HashMap::<_, Vec<usize>>::new();
         let mut renamings = 0;
         let mut helpers = helpers::Helpers::default();
-        for file in files {
+        let el = el.first().map(|file| file.rules_after(&mut helpers)).transpose()?;
+        let mut el = owl_el::select(el.unwrap_or_default(), is_el_alone);
+        for file in others {
             for rule in file.rules_after(&mut helpers)? {
                 let alike = by_constants.entry(rule.constants()).or_default();
                 renamings += alike.len() * rule.renamings();
@@ -56,11 +61,14 @@ impl RuleSet {
         let equality = four.iter().all(|wanted| rules.iter().any(|rule| rule.same_shape(wanted)));
         if equality {
             rules.retain(|rule| !four.iter().any(|implied| implied.same_shape(rule)));
-            if let Some(rule) = rules.iter().find(|rule| rule.tells_terms_apart()) {
+            let mut checked = el.iter().filter(|_| is_el_alone).chain(&rules);
+            if let Some(rule) = checked.find(|rule| rule.tells_terms_apart()) {
                 return Err(RuleError::TellsEqualTermsApart(rule.name.clone()));
             }
+            el = el.iter().flat_map(owl_el::under_equality).collect();
         }
-        Ok(Self { rules, equality })
+        el.append(&mut rules);
+        Ok(Self { rules: el, equality })
     }
 }
 

@@ -47,11 +47,12 @@ pub type Atom = [Slot; 3];
 pub enum Test {
     /// The variable is not a literal.
     Resource(usize),
-    /// The variable is an IRI. Never with [`RuleSet::equality`].
+    /// The variable is an IRI. With [`RuleSet::equality`], only in `owl-el`, which is written for that.
     Iri(usize),
-    /// The variable is a blank node. Never with [`RuleSet::equality`].
+    /// The variable is a blank node. The same holds of it.
     Blank(usize),
-    /// The variables are two different terms. With [`RuleSet::equality`], only where the head equates just these two.
+    /// The variables are two different terms. With [`RuleSet::equality`], only there, or where the head equates just
+    /// these two.
     Different(usize, usize),
     /// Two literals have values that compare in a given way.
     Values(ValueTest),

@@ -129,13 +129,18 @@ fn refusals_give_file_line_and_reason() {
 }
 
 #[test]
-fn owl_el_goes_only_with_a_users_rules() {
+fn owl_el_shows_no_edges_to_a_set_that_would_misread_them() {
     let with = |other: Vec<RuleFile>| RuleSet::parse(&[other, RuleFile::resolve("owl-el").unwrap()].concat());
-    for set in ["rdfs", "equality", "owl-horst", "owl-rl", "owl-rl-restrictions", "consistency"] {
-        assert!(matches!(with(RuleFile::resolve(set).unwrap()), Err(RuleError::MixedWithEl)), "{set}");
+    let has_edges = |other| with(other).unwrap().rules.iter().any(|rule| rule.name == "el-edge");
+    for set in RuleFile::BUILT_IN_SETS {
+        assert_eq!(
+            has_edges(RuleFile::resolve(set).unwrap()),
+            ["datatypes", "owl-el"].contains(&set),
+            "{set}"
+        );
     }
     let own = |text: &str| vec![RuleFile { name: "my.n3".into(), text: text.into() }];
-    assert!(with(own("{ ?a <x:p> ?b } => { ?b <x:q> ?a } .")).is_ok());
+    assert!(has_edges(own("{ ?a <x:p> ?b } => { ?b <x:q> ?a } .")));
     let equality = own(&RuleFile::resolve("equality").unwrap()[0].text);
     assert!(matches!(with(equality), Err(RuleError::TellsEqualTermsApart(_))));
 }

@@ -11,7 +11,7 @@ use tessera_api::{Attempt, Changes, Derivations, Load, Phase, Round, Run, RunSta
 use tessera_engine::{Error, RuleStatistics, Statistics, StoredClosure, Tuning};
 use tessera_query::{Comparison, Form};
 use tessera_rdf::Source;
-use tessera_rules::RuleSet;
+use tessera_rules::{RuleFile, RuleSet};
 use tessera_store::{Layout, PARTITIONS_MAX, Partition};
 
 use super::inputs::Inputs;
@@ -46,7 +46,7 @@ pub struct Args {
     /// Write the statistics of the run as JSON
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
-    /// Exit with 1 if the closure has a contradiction. Adds the rule sets `datatypes` and, except to `owl-el`, `consistency`
+    /// Exit with 1 if the closure has a contradiction. Adds the rule sets `datatypes` and, except to `owl-el` alone, `consistency`
     #[arg(long)]
     fail_on_contradiction: bool,
     /// Show how each rule is joined whenever that is decided, and at the end what each has cost
@@ -59,10 +59,9 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     // Each part of a segment that does not fit the memory is an open file.
     rlimit::increase_nofile_limit(u64::MAX)?;
     if args.fail_on_contradiction {
-        let sets = &mut args.inputs.rules;
-        sets.push("datatypes".to_owned());
-        if !sets.iter().any(|set| set == "owl-el") {
-            sets.push("consistency".to_owned());
+        args.inputs.rules.push("datatypes".to_owned());
+        if !RuleFile::is_el_alone(&args.inputs.rule_files()?) {
+            args.inputs.rules.push("consistency".to_owned());
         }
     }
     let inputs = &args.inputs;

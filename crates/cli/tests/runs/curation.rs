@@ -18,7 +18,7 @@ impl Site {
         (report.clone(), report.changes.unwrap())
     }
 
-    fn holds(&self, pattern: &str) -> bool {
+    pub(crate) fn holds(&self, pattern: &str) -> bool {
         let query = format!("ASK {{ {pattern} }}");
         let answer = super::retried(|| self.send(0, "POST", "/sparql", "application/sparql-query", &query));
         answer.json()["boolean"].as_bool().unwrap()

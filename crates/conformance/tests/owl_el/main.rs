@@ -1,6 +1,7 @@
 //! `owl-el` against cases worked out by hand, and against a plain EL reasoner on random ontologies.
 
 mod cases;
+mod combined;
 mod model;
 mod ontology;
 

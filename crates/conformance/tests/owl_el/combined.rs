@@ -1,0 +1,68 @@
+//! `owl-el` beside `owl-rl`.
+
+use std::collections::BTreeSet;
+
+use tessera_conformance::{agreed_closure, turtle, turtle_lines};
+use tessera_rules::{RuleFile, RuleSet};
+
+use crate::{by_reference, model, ontology, owl_el, pairs_and_edges};
+
+fn rules(sets: &[&str]) -> RuleSet {
+    RuleSet::parse(&RuleFile::resolve_all(sets).unwrap()).unwrap()
+}
+
+#[test]
+fn merged_individuals_are_in_the_classes_that_only_owl_el_finds() {
+    let graph = turtle(
+        ":TCell rdfs:subClassOf :Cell, [ owl:onProperty :hasPart ; owl:someValuesFrom :Nucleus ] . :Nucleus rdfs:subClassOf :Organelle . \
+         :Complex owl:equivalentClass [ owl:intersectionOf (:Cell [ owl:onProperty :hasPart ; owl:someValuesFrom :Organelle ]) ] . \
+         :hasPart owl:inverseOf :partOf ; rdfs:range :Part . :Complex = :Alias . \
+         :id a owl:InverseFunctionalProperty . :a :id 1 ; a :TCell . :b :id 1",
+    );
+    let closure = agreed_closure(&rules(&["owl-rl", "owl-el"]), &graph);
+    let holds = |triple| closure.contains(&turtle_lines(triple)[0]);
+    assert!([":TCell rdfs:subClassOf :Complex", ":b a :Complex", ":b a :Alias"].into_iter().all(holds));
+    let misread = [
+        ":TCell :hasPart :Nucleus",
+        ":Nucleus :partOf :TCell",
+        ":Nucleus a :Part",
+        ":TCell rdfs:subClassOf :TCell",
+    ];
+    assert!(!misread.into_iter().any(holds));
+}
+
+#[test]
+fn a_restriction_with_an_equal_is_reported() {
+    let graph =
+        turtle(":A rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom :B ; = :R ] . :p rdfs:range :C");
+    let found = pairs_and_edges(&agreed_closure(&rules(&["owl-el", "equality"]), &graph));
+    assert!(found.contains("R violates el-equal-restriction"));
+}
+
+/// On these ontologies `owl-el` is complete, so `owl-rl` can add no pair that is right, and no fact that is an edge.
+#[test]
+fn random_ontologies_have_the_pairs_of_owl_el_and_no_edges() {
+    let (both, el) = (rules(&["owl-el", "owl-rl"]), owl_el());
+    for seed in 0..500 {
+        let (axioms, text) = ontology::with_text(seed);
+        if model::entailments(&axioms).is_none_or(|(unsatisfiable, _)| !unsatisfiable.is_empty()) {
+            continue;
+        }
+        let [together, alone] =
+            [&both, &el].map(|rules| pairs_and_edges(&by_reference(rules, &turtle(&text))));
+        let is_class = |name: &str| ontology::CLASSES.contains(&name);
+        let between_classes = |fact: &&String| {
+            let terms = Vec::from_iter(fact.split(' '));
+            terms[1] == "subClassOf" && terms[0] != terms[2] && is_class(terms[0]) && is_class(terms[2])
+        };
+        let [pairs, expected] =
+            [&together, &alone].map(|it| BTreeSet::from_iter(it.iter().filter(between_classes)));
+        assert_eq!(pairs, expected, "seed {seed}:\n{text}");
+        let is_individual = |name: &str| ontology::INDIVIDUALS.contains(&name);
+        let is_edge = |fact: &&String| match fact.split(' ').collect::<Vec<_>>()[..] {
+            [s, p, o] => ontology::PROPERTIES.contains(&p) && !(is_individual(s) && is_individual(o)),
+            _ => unreachable!("three terms"),
+        };
+        assert_eq!(together.iter().find(is_edge), None, "seed {seed}:\n{text}");
+    }
+}

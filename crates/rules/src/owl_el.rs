@@ -1,0 +1,40 @@
+//! What `owl-el` becomes beside another built-in set.
+//!
+//! It shows no edges there, since the other set would read them as facts about individuals. With no edges to be told
+//! from facts, it can read derived facts too.
+
+use crate::{Rule, SAME_AS, Slot, Test};
+
+/// The labels of the rules that apply only when it is alone, and only when it is not.
+const ONLY_ALONE: &str = "el-edge";
+const ONLY_BESIDE_OTHERS: &str = "el-equal-restriction";
+
+/// The file's `rules` that apply.
+pub(crate) fn select(mut rules: Vec<Rule>, is_alone: bool) -> Vec<Rule> {
+    rules.retain(|rule| rule.name != if is_alone { ONLY_BESIDE_OTHERS } else { ONLY_ALONE });
+    for rule in rules.iter_mut().filter(|_| !is_alone) {
+        rule.body.retain(|atom| !atom[1].is_asserted());
+    }
+    rules
+}
+
+/// `rule`, and each form of it in which `owl:sameAs` stands in for some of its tests on terms.
+///
+/// A test sees whichever member represents a clique at the time, so its outcome would depend on the order of merges.
+/// Together these rules do not: a term with an equal counts as an IRI, as a blank node, and as different from itself.
+pub(crate) fn under_equality(rule: &Rule) -> Vec<Rule> {
+    let mut forms = vec![rule.clone()];
+    for test in &rule.tests {
+        let (a, b) = match *test {
+            Test::Iri(a) | Test::Blank(a) => (a, a),
+            Test::Different(a, b) => (a, b),
+            Test::Resource(_) | Test::Values(_) => continue,
+        };
+        for mut form in forms.clone() {
+            form.tests.retain(|other| other != test);
+            form.body.push([Slot::Variable(a), Slot::Constant(SAME_AS.to_owned()), Slot::Variable(b)]);
+            forms.push(form);
+        }
+    }
+    forms
+}
