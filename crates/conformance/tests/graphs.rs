@@ -201,6 +201,20 @@ fn classes_follow_merges_and_splits() {
     check_cases(under_owl_el_and_owl_rl, 0..6, check_history);
 }
 
+/// Each triple may be asserted, derived, or both, and a rule tells which.
+#[test]
+fn rules_see_a_derived_triple_become_asserted_and_cease_to_be() {
+    let case = |seed| {
+        let rules = [
+            "{ ?x <t:p> ?y } => { ?y <t:p> ?x } .",
+            "{ ?x (<urn:tessera:asserted> ?p) ?y } => { ?x <t:said> ?y } .",
+        ];
+        let triple = |at| [format!("<t:{}>", at / 3), "<t:p>".to_owned(), format!("<t:{}>", at % 3)];
+        Case { seed, rules: rules.map(String::from).into(), increments: vec![(0..9).map(triple).collect()] }
+    };
+    check_cases(case, 0..10, check_history);
+}
+
 fn of_any_kind(seed: u64) -> Case {
     [varied, tangled, with_hubs, under_owl_el][seed as usize % 4](seed / 4)
 }
