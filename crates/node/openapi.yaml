@@ -774,6 +774,7 @@ components:
         batch: { type: [string, "null"], description: The earliest batch that asserts it. }
         graphs: { type: array, items: { type: [string, "null"] }, description: "The IRI of every graph that holds it, and null for the unnamed one." }
         rule: { type: string, description: The rule that concludes it. }
+        axioms: { type: array, items: { type: string }, description: "For a step of owl-el, the axioms that it follows from, in Manchester syntax with labels. None can be dropped." }
         premises: { type: array, items: { $ref: "#/components/schemas/Proof" } }
         repeated: { const: true, description: "In a huge proof, in place of premises that were given before." }
     Run:
@@ -873,6 +874,7 @@ components:
           count: { type: integer, description: How many things violate it. A clique counts once. }
           new: { type: integer, description: "How many of them did not in the version before. If count is over 50,000, there may be more." }
           examples: { type: array, items: { $ref: "#/components/schemas/Term" }, description: A few of the new ones. }
+          roots: { type: array, items: { $ref: "#/components/schemas/Term" }, description: "Of unsatisfiable classes, a few that are not so because another is." }
     Clique:
       type: object
       required: [member, members, members_before]

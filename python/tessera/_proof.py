@@ -24,6 +24,8 @@ class Proof:
     """The graphs that assert it. None is the unnamed graph."""
     repeated: bool = False
     """In a very large proof: its premises are left out, since they came earlier."""
+    axioms: list[str] = field(default_factory=list)
+    """For a step of owl-el, the axioms that it follows from, none of which can be dropped. They are printed for its premises."""
 
     @staticmethod
     def from_json(text: str) -> "Proof":
@@ -45,16 +47,21 @@ class Proof:
         return list({step.triple: step for _, step in self._steps() if step.rule is None}.values())
 
     def __repr__(self) -> str:
-        return "\n".join(f"{'  ' * depth}{step.triple}  # {step._reason()}" for depth, step in self._steps())
+        lines = []
+        for depth, step in self._steps(below_axioms=False):
+            lines.append(f"{'  ' * depth}{step.triple}  # {step._reason()}")
+            lines.extend("  " * (depth + 1) + axiom for axiom in step.axioms)
+        return "\n".join(lines)
 
     def _reason(self) -> str:
         if self.rule is None:
             return "asserted" if self.batch is None else f"in batch {self.batch}"
         return "shown above" if self.repeated else f"by {self.rule}"
 
-    def _steps(self) -> Iterator[tuple[int, "Proof"]]:
+    def _steps(self, below_axioms: bool = True) -> Iterator[tuple[int, "Proof"]]:
         waiting = [(0, self)]
         while waiting:
             depth, step = waiting.pop()
             yield depth, step
-            waiting.extend((depth + 1, premise) for premise in reversed(step.premises))
+            if below_axioms or not step.axioms:
+                waiting.extend((depth + 1, premise) for premise in reversed(step.premises))

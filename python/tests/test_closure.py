@@ -128,6 +128,12 @@ def test_two_years_of_birth_are_a_contradiction() -> None:
     assert len(closure.explain(EX.donor, "<urn:tessera:violates>", "<urn:tessera:dt-diff>").asserted()) == 3
 
 
+def test_a_proof_about_classes_is_in_axioms() -> None:
+    classes = turtle(f":A <{rdflib.RDFS.subClassOf}> :B . :B <{rdflib.RDFS.subClassOf}> :C .")
+    proof = tessera.reason(classes, rules="owl-el").explain(EX.A, "rdfs:subClassOf", EX.C)
+    assert len(proof.axioms) == 2 and f"  <{EX.A}> SubClassOf <{EX.B}>" in str(proof).splitlines()
+
+
 def test_a_version_stays_as_it_was(url: str) -> None:
     cluster = tessera.connect([url])
     for number in (1, 2, 2):

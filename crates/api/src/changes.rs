@@ -39,6 +39,9 @@ pub struct Contradictions {
     pub new: u64,
     /// A few of the new ones, as N-Triples writes them.
     pub examples: Vec<String>,
+    /// Of unsatisfiable classes, a few that are not so because another is. They are the ones to mend.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub roots: Vec<String>,
 }
 
 impl Contradictions {

@@ -67,7 +67,7 @@ export async function contradictionsPage({ version, rules }) {
     }),
     listed("Classes that can have no member", "rdfs:subClassOf", expand("owl:Nothing"), "more"),
   ]);
-  const advice = note(`The rules are ${rules.join(", ")}. Contradictions are looked for by the sets consistency and owl-el.`);
+  const advice = note(`The rules are ${rules.join(", ")}. Contradictions are looked for by the sets consistency, datatypes and owl-el.`);
   cards.find(Boolean)?.querySelector("button").click();
   return cards.some(Boolean) ? cards : [card("Contradictions", note(`Version ${version} has none.`), advice)];
 }

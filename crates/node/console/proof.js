@@ -45,13 +45,14 @@ function asserted(batch, graphs) {
   return Object.assign(badge(`asserted in ${batch.replace(/-[0-9a-f]{16}$/, "")}`), { title });
 }
 
-function step({ triple, batch, graphs, rule, premises, repeated }, show, unfolded) {
+function step({ triple, batch, graphs, rule, axioms, premises, repeated }, show, unfolded) {
   const reason = rule ? byRule(rule, repeated) : asserted(batch, graphs ?? []);
   const line = [splitTriple(triple).map((text) => [show(text), " "]), reason];
   if (!premises?.length) return html("div", { class: "leaf" }, line);
 
   const details = html("details", {}, html("summary", {}, line));
-  const unfold = (budget) => details.children.length === 1 && details.append(...premises.map((it) => step(it, show, budget)));
+  const below = (budget) => axioms?.map((text) => html("div", { class: "leaf" }, text)) ?? premises.map((it) => step(it, show, budget));
+  const unfold = (budget) => details.children.length === 1 && details.append(...below(budget));
   details.addEventListener("toggle", () => unfold({ left: STEPS_UNFOLDED }));
   details.open = unfolded.left-- > 0;
   if (details.open) unfold(unfolded);

@@ -52,4 +52,6 @@ export const CONTRADICTIONS = byRule({
   "prp-asyp": "Related both ways by an asymmetric property",
   "prp-pdw prp-adp": "Related by two disjoint properties",
   "prp-npa": "Related in a way that is denied",
+  "dt-diff": "Two values where there may be one",
+  "dt-not-type": "A value outside its datatype",
 });

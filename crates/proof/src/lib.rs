@@ -7,6 +7,7 @@
 //! Whatever is wrong with the closure or the guess, a proof that comes out is a real one.
 
 pub mod audit;
+mod axioms;
 mod backward;
 mod context;
 mod forward;
@@ -23,7 +24,7 @@ use tessera_rules::RuleSet;
 use tessera_store::Id;
 
 use backward::Backward;
-pub use proof::{Fact, Origin, Proof, Reason, Step};
+pub use proof::{Axiom, Fact, Origin, Proof, Reason, Step};
 use rules::Rules;
 use search::Search;
 
@@ -42,6 +43,18 @@ pub enum Verdict {
     Absent,
     /// The fact is in the closure but does not follow from its asserted triples: the closure is wrong.
     Unfounded,
+}
+
+/// A proof of `fact` for a person to read: one whose steps of `owl-el` have their [`Step::axioms`].
+pub fn explain(closure: &Closure, rules: &RuleSet, fact: &Fact) -> Result<Verdict, Error> {
+    // Facts with a blank predicate serve as premises, but are not part of what users see.
+    if !fact[1].starts_with('<') {
+        return Ok(Verdict::Absent);
+    }
+    Ok(match Prover::new(closure, rules)?.prove(fact)? {
+        Verdict::Proved(proof) => Verdict::Proved(proof.with_axioms(closure, rules)?),
+        other => other,
+    })
 }
 
 /// Proves facts of one closure, remembering what it has read.

@@ -26,6 +26,17 @@ pub struct Step {
     pub fact: Fact,
     /// Why it holds.
     pub reason: Reason,
+    /// For a step of `owl-el`, the axioms that it follows from, none of which can be dropped.
+    pub axioms: Vec<Axiom>,
+}
+
+/// An axiom of OWL that is asserted.
+#[derive(Clone, Debug)]
+pub struct Axiom {
+    /// In Manchester syntax, with labels.
+    pub text: String,
+    /// Its main triple, which is a leaf of the proof.
+    pub triple: Fact,
 }
 
 /// Why one fact of a proof holds.
@@ -81,7 +92,7 @@ impl Proof {
             );
         }
         let (mut text, mut open) = (String::new(), 0);
-        for (depth, step, is_repeat) in self.as_tree(sizes[sizes.len() - 1] > TREE_STEPS_MAX) {
+        for (depth, step, is_repeat) in self.as_tree(sizes[sizes.len() - 1] > TREE_STEPS_MAX, |_| true) {
             text += &"]}".repeat(open - depth);
             text += if depth > 0 && !text.ends_with('[') { "," } else { "" };
             let triple = json!(step.fact.join(" ") + " .");
@@ -96,42 +107,58 @@ impl Proof {
                 }
                 Reason::Rule { name, .. } => {
                     open += 1;
-                    format!(r#"{{"triple":{triple},"rule":{},"premises":["#, json!(name))
+                    let axioms = Vec::from_iter(step.axioms.iter().map(|axiom| &axiom.text));
+                    let axioms = if axioms.is_empty() {
+                        String::new()
+                    } else {
+                        format!(r#""axioms":{},"#, json!(axioms))
+                    };
+                    format!(r#"{{"triple":{triple},"rule":{},{axioms}"premises":["#, json!(name))
                 }
             };
         }
         text + &"]}".repeat(open)
     }
 
-    /// The proof as indented lines, each premise below its conclusion, given the origin of each leaf.
+    /// The proof as indented lines, each premise below its conclusion, given the origin of each leaf. Where a step has
+    /// axioms, they take the place of its premises.
     pub fn to_text(&self, origins: &HashMap<Fact, Origin>) -> String {
         let mut text = String::new();
-        for (depth, step, is_repeat) in self.as_tree(true) {
+        let origin = |fact| origins.get(fact).unwrap_or(&Origin::default()).to_string();
+        for (depth, step, is_repeat) in self.as_tree(true, |step| step.axioms.is_empty()) {
             let why = match &step.reason {
-                Reason::Asserted => origins.get(&step.fact).unwrap_or(&Origin::default()).to_string(),
+                Reason::Asserted => origin(&step.fact),
                 Reason::Rule { .. } if is_repeat => "shown above".to_owned(),
                 Reason::Rule { name, .. } => format!("by {name}"),
             };
-            writeln!(text, "{}{} .  # {why}", "  ".repeat(depth), step.fact.join(" "))
-                .expect("writing to memory");
+            let indent = "  ".repeat(depth);
+            writeln!(text, "{indent}{} .  # {why}", step.fact.join(" ")).expect("writing to memory");
+            for axiom in step.axioms.iter().filter(|_| !is_repeat) {
+                writeln!(text, "{indent}  {}  # {}", axiom.text, origin(&axiom.triple))
+                    .expect("writing to memory");
+            }
         }
         text
     }
 
-    /// Each step before its premises, with its depth, and whether those are left out because they came earlier.
-    fn as_tree(&self, abridged: bool) -> impl Iterator<Item = (usize, &Step, bool)> {
+    /// Each step, with its depth and whether it came earlier. Its premises follow if it did not, and it `is_unfolded`.
+    fn as_tree(
+        &self,
+        abridged: bool,
+        is_unfolded: fn(&Step) -> bool,
+    ) -> impl Iterator<Item = (usize, &Step, bool)> {
         let (mut seen, mut waiting) = (vec![false; self.steps.len()], vec![(0, self.steps.len() - 1)]);
         std::iter::from_fn(move || {
             let (depth, step) = waiting.pop()?;
             let is_repeat = std::mem::replace(&mut seen[step], true) && abridged;
-            if !is_repeat {
+            if !is_repeat && is_unfolded(&self.steps[step]) {
                 waiting.extend(self.premises(step).iter().rev().map(|&premise| (depth + 1, premise)));
             }
             Some((depth, &self.steps[step], is_repeat))
         })
     }
 
-    fn premises(&self, step: usize) -> &[usize] {
+    pub(crate) fn premises(&self, step: usize) -> &[usize] {
         match &self.steps[step].reason {
             Reason::Asserted => &[],
             Reason::Rule { premises, .. } => premises,
@@ -145,6 +172,7 @@ fn a_proof_is_written_as_a_tree_unless_that_is_too_large() {
         let rule = |level: usize| Reason::Rule { name: "twice".into(), premises: vec![level - 1; 2] };
         let step = |level| Step {
             fact: ["<s>".into(), "<p>".into(), format!("\"{level}\"")],
+            axioms: Vec::new(),
             reason: if level == 0 { Reason::Asserted } else { rule(level) },
         };
         Proof { steps: (0..=levels).map(step).collect() }

@@ -63,6 +63,7 @@ impl<'a> Steps<'a> {
         let names = closure.names(View::Stored, order.concat())?;
         let step = |triple: &Triple| Step {
             fact: triple.map(|term| String::from_utf8_lossy(names.one(term)).into_owned()),
+            axioms: Vec::new(),
             reason: self.shown[triple].as_ref().map_or(Reason::Asserted, |(rule, premises)| Reason::Rule {
                 name: (*rule).to_owned(),
                 premises: premises.iter().map(|premise| numbers[premise]).collect(),

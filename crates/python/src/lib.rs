@@ -19,7 +19,7 @@ use tessera_cli::exit::bad_input;
 use tessera_cli::host;
 use tessera_cli::output::Output;
 use tessera_engine::Tuning;
-use tessera_proof::{Fact, Origin, Prover, Verdict};
+use tessera_proof::{Fact, Origin, Verdict};
 use tessera_query::sparql::{Dataset, Limits, Query, Shape};
 use tessera_query::{Form, View};
 use tessera_rdf::{BadLines, Imports, Opening, Source};
@@ -125,11 +125,10 @@ impl PyClosure {
         self.with(py, move |this, stop| {
             let [subject, predicate, object] = terms.each_ref().map(|term| this.canonical(term));
             let (fact, closure) = ([subject?, predicate?, object?], this.reader(stop));
-            let proof = match Prover::new(&closure, &this.rules)?.prove(&fact)? {
-                // Facts with a blank predicate serve as premises, but are not part of what users see.
-                Verdict::Proved(proof) if fact[1].starts_with('<') => proof,
+            let proof = match tessera_proof::explain(&closure, &this.rules, &fact)? {
+                Verdict::Proved(proof) => proof,
                 Verdict::Unfounded => bail!("the closure has the fact, but it has no proof"),
-                _ => return Err(bad_input("the fact does not hold")),
+                Verdict::Absent => return Err(bad_input("the fact does not hold")),
             };
             let leaves = Vec::from_iter(proof.leaves().map(|fact| fact.each_ref().map(String::as_bytes)));
             let origins =

@@ -65,7 +65,13 @@ impl Closure {
             let short = name.strip_prefix("<urn:tessera:").and_then(|name| name.strip_suffix('>'));
             examples.sort();
             let new = if culprits.len() as u64 == count { new } else { new.max(gain) };
-            found.push(Contradictions { rule: abridged(short.unwrap_or(&name)), count, new, examples });
+            found.push(Contradictions {
+                rule: abridged(short.unwrap_or(&name)),
+                count,
+                new,
+                examples,
+                roots: Vec::new(),
+            });
         }
         found.sort_by(|one, other| {
             (other.new, other.count, &one.rule).cmp(&(one.new, one.count, &other.rule))

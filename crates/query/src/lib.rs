@@ -21,6 +21,7 @@ mod mentions;
 mod names;
 mod owner;
 mod recent;
+mod roots;
 mod search;
 mod shards;
 pub mod sparql;

@@ -51,10 +51,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     output.finish()
 }
 
-/// A line of a proof, with prefixed names in its triple.
+/// A line of a proof, with prefixed names before its first literal.
 fn shortened(line: &str, prefixes: &Prefixes) -> String {
-    let (indent, step) = line.split_at(line.len() - line.trim_start().len());
-    indent.to_owned() + &Vec::from_iter(step.splitn(4, ' ').map(|term| prefixes.shorten(term))).join(" ")
+    let (terms, rest) = line.split_at(line.find('"').unwrap_or(line.len()));
+    let pieces = terms.split_inclusive('>').map(|piece| piece.split_at(piece.rfind('<').unwrap_or(0)));
+    String::from_iter(pieces.map(|(before, iri)| format!("{before}{}", prefixes.shorten(iri)))) + rest
 }
 
 fn parse_prefix(text: &str) -> Result<(String, String), &'static str> {

@@ -92,12 +92,14 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     if let Some(mut file) = report_file {
         let nothing =
             tessera_query::Closure::local(Layout::new(1), vec![Partition { index: 0, segments: vec![] }]);
-        let changes = Comparison { from: (0, &nothing), to: (1, &closure), same_ids: false }.changes()?;
+        let mut changes = Comparison { from: (0, &nothing), to: (1, &closure), same_ids: false }.changes()?;
+        closure.name_roots(&mut changes.contradictions, &rules, CONTRADICTIONS_NAMED)?;
         report.changes = Some(Changes { ignored_constructs, ..changes });
         writeln!(file, "{}", serde_json::to_string_pretty(&report)?)?;
         file.finish()?;
     }
-    let found = closure.contradictions(None, CONTRADICTIONS_NAMED)?;
+    let mut found = closure.contradictions(None, CONTRADICTIONS_NAMED)?;
+    closure.name_roots(&mut found, &rules, CONTRADICTIONS_NAMED)?;
     if let Some(table) = contradictions::one_by_one(&found) {
         writeln!(std::io::stderr(), "{table}")?;
     }

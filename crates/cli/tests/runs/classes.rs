@@ -30,8 +30,18 @@ fn one_cluster_classifies_an_ontology_and_merges_its_samples() {
     site.run(false);
     assert!(site.holds("<urn:b> a <urn:Complex>") && !site.holds("?part <urn:partOf> ?whole"));
     let proof = site.tessera(&["explain", "<urn:b>", TYPE, "<urn:Complex>"]);
-    assert!(proof.contains("Organelle") && proof.contains("urn:id"), "{proof}");
+    assert!(
+        proof.contains("<urn:Nucleus> SubClassOf <urn:Organelle>  # in batch cells")
+            && proof.contains("urn:id"),
+        "{proof}"
+    );
     site.tessera(&["verify"]);
+
+    site.ingest_owl("wrong", "Ontology(DisjointClasses(<urn:Nucleus> <urn:Organelle>))");
+    let found = site.run_for_changes().1.contradictions;
+    let unsatisfiable = found.iter().find(|it| it.rule == "el-unsatisfiable").unwrap();
+    assert!(unsatisfiable.count == 2 && unsatisfiable.roots == ["<urn:Nucleus>"], "{found:?}");
+    assert!(site.tessera(&["report"]).contains("depend:\n  <urn:Nucleus>"));
 
     site.tessera(&["withdraw", "cells"]);
     site.run(false);

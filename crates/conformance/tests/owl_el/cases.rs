@@ -100,3 +100,14 @@ pub const IGNORED: &[(&str, &str)] = &[
         "1 an undeclared class"),
     (":x a owl:Nothing ; owl:sameAs :y . :A owl:oneOf (:x), (:y)", "2 owl:oneOf, 1 owl:sameAs"),
 ];
+
+/// (ontology, the roots among its unsatisfiable classes)
+#[rustfmt::skip]
+pub const ROOTS: &[(&str, &str)] = &[
+    (":C rdfs:subClassOf :B . :B rdfs:subClassOf :X, :Y . :X owl:disjointWith :Y . :A rdfs:subClassOf :C . :D rdfs:subClassOf owl:Nothing", "B D"),
+    (":A rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom :B ] . :B rdfs:subClassOf owl:Nothing", "B"),
+    (":A rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom [ owl:intersectionOf (:B :C) ] ] . :B rdfs:subClassOf owl:Nothing", "B"),
+    // The filler is sound, but not within the range.
+    (":A rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom :B ] . :p rdfs:range :C . :B owl:disjointWith :C . :D rdfs:subClassOf :A", "A"),
+    (":A owl:equivalentClass :B . :B rdfs:subClassOf owl:Nothing . :C rdfs:subClassOf :A", "A B"),
+];

@@ -7,7 +7,7 @@ mod ontology;
 
 use std::collections::BTreeSet;
 
-use cases::{ENTAILED, IGNORED};
+use cases::{ENTAILED, IGNORED, ROOTS};
 use fastrand::Rng;
 use tessera_conformance::engine::{Checkpoint, Setting};
 use tessera_conformance::{agreed_closure, chunk, compare, naive, turtle};
@@ -59,6 +59,21 @@ fn what_is_left_out_is_listed() {
     }
 }
 
+fn roots(rules: &RuleSet, ontology: &str) -> String {
+    let closure =
+        Setting::usual(1).finish(rules, &Checkpoint::empty(2), &[vec![turtle(ontology)]]).unwrap().closure();
+    let mut contradictions = closure.contradictions(None, 0).unwrap();
+    closure.name_roots(&mut contradictions, rules, 10).unwrap();
+    contradictions[0].roots.join(" ").replace("<x:", "").replace('>', "")
+}
+
+#[test]
+fn the_roots_of_unsatisfiable_classes_are_named() {
+    for (ontology, expected) in ROOTS {
+        assert_eq!(roots(&owl_el(), ontology), *expected, "{ontology}");
+    }
+}
+
 /// Whether `rules` show just what the random ontology of `seed` entails.
 fn check_entailments(rules: &RuleSet, seed: u64) -> Result<(), String> {
     let (axioms, text) = ontology::with_text(seed);
@@ -97,6 +112,9 @@ fn without_any_one_rule_some_case_fails() {
         let lists_otherwise = |&(ontology, expected): &(&str, &str)| ignored(&rules, ontology) != expected;
         if all.rules[rule].name.ends_with("ignored") {
             return IGNORED.iter().any(lists_otherwise);
+        }
+        if all.rules[rule].name == "el-depends" {
+            return ROOTS.iter().any(|&(ontology, expected)| roots(&rules, ontology) != expected);
         }
         ENTAILED.iter().any(differs) || (0..2000).any(|seed| check_entailments(&rules, seed).is_err())
     };

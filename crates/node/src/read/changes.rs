@@ -59,7 +59,9 @@ async fn note(node: &Arc<Node>, catalog: &Catalog, run: u64, version: u64) -> Re
     let labels = BTreeSet::from_iter(rules.rules.iter().map(|rule| rule.name.clone()));
     let compare = move |later: &Closure| {
         let [earlier, later] = [&earlier.closure, later].map(|closure| closure.naming_within(names_bytes));
-        let changes = Comparison { from: (since, &earlier), to: (version, &later), same_ids }.changes()?;
+        let mut changes =
+            Comparison { from: (since, &earlier), to: (version, &later), same_ids }.changes()?;
+        later.name_roots(&mut changes.contradictions, &rules, Contradictions::EXAMPLES_MAX)?;
         Ok(Changes { ignored_constructs: later.ignored_constructs(&rules)?, ..changes })
     };
     let mut changes = later.run(compare).await?;

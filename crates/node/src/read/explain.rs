@@ -6,7 +6,7 @@ use axum::extract::{Query, State};
 use axum::http::{HeaderMap, header::ACCEPT, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
-use tessera_proof::{Fact, Origin, Prover, Verdict};
+use tessera_proof::{Fact, Origin, Verdict, explain};
 use tessera_query::Closure;
 use tessera_rules::RuleSet;
 
@@ -32,11 +32,7 @@ pub(super) async fn endpoint(
     let _until_answered = reading.closure.clone();
     let _permit = node.reads.admission.export().await?;
     let rules = RuleSet::parse(catalog.rules_of(&catalog.versions[&version])).map_err(Problem::internal)?;
-    // Facts with a blank predicate serve as premises, but are not part of what users see.
-    let verdict = match fact[1].starts_with('<') {
-        true => reading.run(move |closure| Prover::new(closure, &rules)?.prove(&fact)).await?,
-        false => Verdict::Absent,
-    };
+    let verdict = reading.run(move |closure| explain(closure, &rules, &fact)).await?;
     let proof = match verdict {
         Verdict::Proved(proof) => proof,
         Verdict::Absent => {
