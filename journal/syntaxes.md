@@ -81,3 +81,22 @@ The W3C's cases were not enough. Small random documents, which mix containers an
 property that has its own, leaves plain values of a `@graph` container as they are, and keeps what is said below an undefined key. All that is refused now. Of 10,000 more, without `@graph` containers,
 6,363 agree and 4 differ, all in an `@id` map, where the parser leaves the type's context and PyLD does not. The rest are refused by one or the other.
 The price: 53 of the W3C's cases that were read well are now refused, 33 of them for a `@graph` container. A parser without these faults would let `json_gaps.rs` go.
+
+## Manchester syntax, SSSOM, and what else curators had
+Of 287 ontology files under 4 MiB from OBI, Uberon, the Cell Ontology and Biolink, 22 were refused. Now 5 are, and 1 of those has no content.
+
+| refused | cause | now |
+|---|---|---|
+| 13 in Manchester syntax | no reader | 12 are read. One has a relative IRI |
+| 4 OBO files | a few bytes of another encoding | read, with U+FFFD as in the OWL API |
+| Uberon's `musculoskeletal.obo` | a relation in quotes | read |
+| Biolink's context | a thousand terms are defined as `"x": {"@id": "x"}`, and our guard against long chains of definitions counted each as a link | read |
+| 2 OBO files that the OWL API refuses too, and a remote context | | refused |
+
+horned-owl still loses by its licence, and we found no crate for SSSOM. Both readers give the same tree of keywords as the others, so Manchester syntax is only a parser. Its one difficulty is that
+`p min 1 X` does not say whether `p` has literals as values. The file is held whole, and searched for `DataProperty:` first.
+
+The OWL API wrote OBI, SIO and Wine in that syntax, and read them back. Compared with blank nodes all alike, we have each of its 127,459 triples, but that it spells five lists `owl:distinctMembers`.
+We have 225 more, which are symmetric axioms such as `DisjointWith:` that it writes in both frames and reads as one.
+
+SSSOM's own RDF has an `owl:Axiom` for each row, with its justification, author and confidence. That is about ten triples for each one that a rule would read, so only the mapping itself is kept.

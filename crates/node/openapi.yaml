@@ -37,7 +37,7 @@ paths:
       requestBody:
         required: true
         content:
-          { application/n-triples: {}, application/n-quads: {}, text/turtle: {}, application/trig: {}, application/rdf+xml: {}, application/ld+json: {}, text/owl-functional: {}, application/owl+xml: {}, text/obo: {}, application/rdf-patch: {} }
+          { application/n-triples: {}, application/n-quads: {}, text/turtle: {}, application/trig: {}, application/rdf+xml: {}, application/ld+json: {}, text/owl-functional: {}, application/owl+xml: {}, text/owl-manchester: {}, text/obo: {}, text/sssom+tsv: {}, application/rdf-patch: {} }
       responses:
         "201": { $ref: "#/components/responses/Batch", description: "The acknowledgement: the batch is saved for good." }
         "200": { $ref: "#/components/responses/Batch", description: "It was saved before, with the same content." }
@@ -296,7 +296,7 @@ paths:
         - { name: If-None-Match, in: header, schema: { enum: ["*"] }, description: The graph must not exist. }
       requestBody: &graph
         required: true
-        content: { application/n-triples: {}, application/n-quads: {}, text/turtle: {}, application/trig: {}, application/rdf+xml: {}, application/ld+json: {}, text/owl-functional: {}, application/owl+xml: {}, text/obo: {} }
+        content: { application/n-triples: {}, application/n-quads: {}, text/turtle: {}, application/trig: {}, application/rdf+xml: {}, application/ld+json: {}, text/owl-functional: {}, application/owl+xml: {}, text/owl-manchester: {}, text/obo: {}, text/sssom+tsv: {} }
       responses: &write-responses
         "200": { $ref: "#/components/responses/Written" }
         "201": { $ref: "#/components/responses/Written", description: The graph held nothing before. }

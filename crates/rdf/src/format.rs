@@ -2,7 +2,6 @@
 
 use std::path::Path;
 
-use crate::document::manchester;
 use crate::{Compression, Error};
 
 /// A way to write RDF.
@@ -24,15 +23,19 @@ pub enum Format {
     Functional,
     /// `.owx`
     OwlXml,
+    /// `.omn`
+    Manchester,
     /// `.obo`
     Obo,
+    /// `.sssom.tsv`, a table of mappings
+    Sssom,
     /// `.rdfp`, the text form of RDF Patch
     Patch,
 }
 
 impl Format {
     /// Every format.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 12] = [
         Self::NTriples,
         Self::NQuads,
         Self::Turtle,
@@ -41,7 +44,9 @@ impl Format {
         Self::JsonLd,
         Self::Functional,
         Self::OwlXml,
+        Self::Manchester,
         Self::Obo,
+        Self::Sssom,
         Self::Patch,
     ];
 
@@ -64,12 +69,13 @@ impl Format {
             Some((_, "ofn")) => Self::Functional,
             Some((_, "owx")) => Self::OwlXml,
             Some((_, "obo")) => Self::Obo,
-            Some((_, "omn")) => return Err(manchester().in_file(&path.to_string_lossy())),
+            Some((_, "omn")) => Self::Manchester,
+            Some((_, "tsv")) => Self::Sssom,
             Some((_, "rdfp")) => Self::Patch,
             _ => {
                 let message = "unknown format. Give the file a name that ends in .nt, .nq, .ttl, .trig, \
-                               .rdf, .owl, .jsonld, .ofn, .owx, .obo or .rdfp, and then in .gz or .zst if it is \
-                               compressed";
+                               .rdf, .owl, .jsonld, .ofn, .owx, .omn, .obo, .sssom.tsv or .rdfp, and then in .gz or \
+                               .zst if it is compressed";
                 return Err(Error::unusable(message).in_file(&path.to_string_lossy()));
             }
         };
@@ -93,7 +99,9 @@ impl Format {
             Self::JsonLd => "application/ld+json",
             Self::Functional => "text/owl-functional",
             Self::OwlXml => "application/owl+xml",
+            Self::Manchester => "text/owl-manchester",
             Self::Obo => "text/obo",
+            Self::Sssom => "text/sssom+tsv",
             Self::Patch => "application/rdf-patch",
         }
     }

@@ -50,6 +50,18 @@ fn owl() -> Vec<(String, &'static str)> {
         (format!("[Term]\nid: A:{long}\n{}", "is_a: A:0\n".repeat(1000)), "expand"),
         (format!("[Term]\nid: A:1\ndef: \"\" [{}]", "a,".repeat(1_000_000)), "256 MiB"),
         (format!("[Term]\nid: A:1\nname: {}", "{".repeat(1_000_000)), ""),
+        (format!("Class: <e:A> SubClassOf: {}", "(not ".repeat(100_000)), "nest"),
+        (format!("Class: <e:A> SubClassOf: {}", "Annotations: ".repeat(100_000)), "nest"),
+        (format!("Prefix: : <e:{}> DisjointClasses: {} a", "a".repeat(8000), "a,".repeat(100_000)), "expand"),
+        (
+            format!(
+                "Prefix: : <e:> Class: {} a SubClassOf: {} a",
+                "not a or ".repeat(3000),
+                "a,".repeat(3000)
+            ),
+            "expand",
+        ),
+        (numbered(100_000, |n| format!("Class: <e:{n}> SubClassOf: <e:p> some <e:0>\n")), ""),
         (format!("remark: {}", long.repeat(40)), "held whole"),
     ]
 }

@@ -10,7 +10,7 @@ use crate::imports;
 
 #[derive(clap::Args)]
 pub struct Inputs {
-    /// Files (.nt, .ttl, .nq, .trig, .rdf, .jsonld, .owl, .ofn, .owx or .obo, perhaps .gz or .zst), or - for
+    /// Files (.nt, .ttl, .nq, .trig, .rdf, .jsonld, .owl, .ofn, .owx, .omn, .obo or .sssom.tsv, perhaps .gz or .zst), or - for
     /// N-Triples on stdin
     #[arg(required = true, value_name = "INPUT")]
     paths: Vec<PathBuf>,

@@ -14,7 +14,7 @@ pub fn format_of(start: &[u8], named: Format) -> Result<Format, Error> {
             "it is in UTF-16, which is not read. Convert it to UTF-8, as `iconv` does",
         ));
     }
-    if matches!(named, Format::Turtle | Format::TriG | Format::JsonLd) {
+    if matches!(named, Format::Turtle | Format::TriG | Format::JsonLd | Format::Sssom) {
         return Ok(named);
     }
     let text = String::from_utf8_lossy(start);
@@ -23,7 +23,7 @@ pub fn format_of(start: &[u8], named: Format) -> Result<Format, Error> {
     let word_end = first.find(|it: char| !it.is_ascii_alphabetic() && !"@-_".contains(it));
     let (word, rest) = first.split_at(word_end.unwrap_or(first.len()));
     Ok(match (word, rest.trim_start().chars().next()) {
-        ("Prefix" | "Ontology", Some(':')) => return Err(manchester()),
+        ("Prefix" | "Ontology" | "Class" | "ObjectProperty", Some(':')) => Format::Manchester,
         ("Prefix" | "Ontology", Some('(') | None) => Format::Functional,
         ("version", _) if rest.contains("git-lfs") => {
             return Err(Error::unusable("it is only a pointer of Git LFS. Get the file with `git lfs pull`"));
@@ -71,10 +71,4 @@ fn format_in_angle_brackets(text: &str, first_line: &str, named: Format) -> Resu
             Ok(_) => {}
         }
     }
-}
-
-pub fn manchester() -> Error {
-    Error::unusable(
-        "it is in Manchester syntax, which is not read. Save it in another syntax with Protégé or `robot convert`",
-    )
 }

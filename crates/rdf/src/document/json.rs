@@ -125,7 +125,7 @@ fn explain(error: JsonLdParseError) -> Error {
 /// At most how much memory the parser needs for `document`.
 fn weigh(document: &Value, bytes_max: u64) -> Result<u64, Error> {
     let mut scale = Scale { bytes_max, ..Scale::default() };
-    scale.measure(document, false);
+    scale.measure("", document, false);
     if !scale.has_keywords && document.as_object().is_some_and(|top| top.contains_key("graphs")) {
         return Err(Error::unusable(
             "it is OBO Graphs JSON, which is not read. Use the ontology's .owl or .obo file",
@@ -187,10 +187,11 @@ impl InScope {
 }
 
 impl<'a> Scale<'a> {
-    fn measure(&mut self, value: &'a Value, is_in_context: bool) {
+    /// In a context, `value` is part of the definition of `term`. If that is by its own name, it uses no other term.
+    fn measure(&mut self, term: &str, value: &'a Value, is_in_context: bool) {
         match value {
-            Value::String(text) if is_in_context => self.note_use(text),
-            Value::Array(items) => items.iter().for_each(|item| self.measure(item, is_in_context)),
+            Value::String(text) if is_in_context && text != term => self.note_use(text),
+            Value::Array(items) => items.iter().for_each(|item| self.measure(term, item, is_in_context)),
             Value::Object(entries) => {
                 for (key, value) in entries {
                     self.has_keywords |= key.starts_with('@') || key.contains(':');
@@ -200,7 +201,8 @@ impl<'a> Scale<'a> {
                     if is_in_context && value.get("@context").is_some() {
                         self.scoped.insert(key);
                     }
-                    self.measure(value, is_in_context || key == "@context");
+                    let term = if key == "@id" { term } else { key };
+                    self.measure(term, value, is_in_context || key == "@context");
                 }
             }
             _ => {}

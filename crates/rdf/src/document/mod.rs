@@ -17,7 +17,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use hashbrown::HashMap;
 use oxrdf::{Quad, TermRef};
 
-pub use self::detect::manchester;
 use crate::compression::Counted;
 use crate::text::write_text;
 use crate::{Action, BYTE_ORDER_MARK, Chunk, ChunkBuilder, Error, Format, Room, Scope};
@@ -122,29 +121,34 @@ fn open<'a>(mut text: impl Read + Send + 'a, named: Format, room: Room) -> Resul
     match format {
         Format::RdfXml => Ok(xml::quads(text, room)),
         Format::JsonLd => json::quads(text, room),
-        Format::Functional | Format::OwlXml | Format::Obo => owl::quads(text, format, room),
+        Format::Functional | Format::OwlXml | Format::Manchester | Format::Obo | Format::Sssom => {
+            owl::quads(text, format, room)
+        }
         _ => Ok(turtle::quads(text, format, room)),
     }
 }
 
 /// For the formats in which the end of a document can change the meaning of its start.
-fn read_whole(mut text: impl Read, room: &mut Room) -> Result<String, Error> {
-    let mut whole = Vec::new();
-    loop {
-        let more = whole.len() / 4 + (64 << 10);
-        // Growing may copy it.
-        room.grow_to(2 * whole.len() + more, "a JSON-LD or OBO file, which is held whole,")?;
-        whole.reserve_exact(more);
-        room.shrink_to(whole.capacity());
-        if text.by_ref().take(more as u64).read_to_end(&mut whole)? < more {
-            break;
-        }
-    }
-    String::from_utf8(whole).map_err(|error| {
+fn read_whole(text: impl Read, room: &mut Room) -> Result<String, Error> {
+    String::from_utf8(read_bytes(text, room)?).map_err(|error| {
         let mut position = Position::default();
         position.advance(&error.as_bytes()[..error.utf8_error().valid_up_to()]);
         position.error("the text is not UTF-8")
     })
+}
+
+fn read_bytes(mut text: impl Read, room: &mut Room) -> Result<Vec<u8>, Error> {
+    let mut whole = Vec::new();
+    loop {
+        let more = whole.len() / 4 + (64 << 10);
+        // Growing may copy it.
+        room.grow_to(2 * whole.len() + more, "a file in this syntax, which is held whole,")?;
+        whole.reserve_exact(more);
+        room.shrink_to(whole.capacity());
+        if text.by_ref().take(more as u64).read_to_end(&mut whole)? < more {
+            return Ok(whole);
+        }
+    }
 }
 
 /// How far a guard has read.

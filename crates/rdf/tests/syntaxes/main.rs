@@ -1,5 +1,7 @@
 //! JSON-LD and the syntaxes of OWL against the same in Turtle; telling them apart; and following imports.
 
+mod curators;
+
 use std::path::{Path, PathBuf};
 
 use oxrdf::dataset::CanonicalizationAlgorithm;
@@ -134,8 +136,7 @@ fn a_document_that_is_cut_short_is_refused() {
 
 #[test]
 fn refusals_say_what_is_wrong() {
-    let cases: [(&[u8], &str); 13] = [
-        (b"Prefix: rdf: <e:>\nOntology: <e:o>", "Manchester syntax"),
+    let cases: [(&[u8], &str); 12] = [
         (b"<!DOCTYPE html><html><body>Not found", "web page"),
         (b"version https://git-lfs.github.com/spec/v1\n", "Git LFS"),
         (b"\xff\xfe<\0", "UTF-16"),

@@ -30,7 +30,7 @@ const BUFFER_BYTES: usize = 256 << 10;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Files (.nt, .ttl, .nq, .trig, .rdf, .jsonld, .owl, .ofn, .owx or .obo) or patches (.rdfp), perhaps .gz or
+    /// Files (.nt, .ttl, .nq, .trig, .rdf, .jsonld, .owl, .ofn, .owx, .omn, .obo or .sssom.tsv) or patches (.rdfp), perhaps .gz or
     /// .zst, or - for N-Triples on stdin.
     /// Stdin is kept, compressed, in the temporary folder until it is saved, in case it must be sent again
     #[arg(required = true, value_name = "FILE")]

@@ -199,7 +199,7 @@ impl<R: Read> Functional<R> {
 }
 
 /// Only `\"` and `\\` are escapes. As in the OWL API, any other backslash stands for itself.
-fn unescape(written: &str) -> String {
+pub fn unescape(written: &str) -> String {
     let (mut text, mut rest) = (String::with_capacity(written.len()), written.chars().peekable());
     while let Some(character) = rest.next() {
         let escaped = rest.next_if(|&next| character == '\\' && matches!(next, '"' | '\\'));

@@ -1,4 +1,4 @@
-//! The syntaxes of OWL that are not RDF: functional syntax, OWL/XML and OBO.
+//! The syntaxes of OWL that are not RDF: functional syntax, OWL/XML, Manchester syntax and OBO. And tables of mappings.
 //!
 //! Each reader gives axioms as trees in the shape of the functional syntax, and one mapping turns those into
 //! triples. Only an axiom, or a stanza of OBO, is held as a tree at a time, and all of it is counted against
@@ -6,8 +6,10 @@
 
 mod expressions;
 mod functional;
+mod manchester;
 mod mapping;
 mod obo;
+mod sssom;
 mod xml;
 
 use std::borrow::Cow;
@@ -37,6 +39,8 @@ pub fn quads<'a>(text: impl Read + Send + 'a, format: Format, room: Room) -> Res
     let mut reader: Box<dyn Reader + Send + 'a> = match format {
         Format::OwlXml => Box::new(xml::OwlXml::new(text, &room)),
         Format::Obo => Box::new(obo::Obo::new(text, &room)?),
+        Format::Manchester => Box::new(manchester::Manchester::new(text, &room)?),
+        Format::Sssom => Box::new(sssom::Sssom::new(text, &room)?),
         _ => Box::new(functional::Functional::new(text, &room)),
     };
     let (mut mapping, mut memory) = (Mapping::new(room.another()), Memory::new(room));
@@ -55,7 +59,7 @@ pub fn quads<'a>(text: impl Read + Send + 'a, format: Format, room: Room) -> Res
 }
 
 trait Reader {
-    /// The first is `Ontology(IRI version)`, with as many of the two as there are.
+    /// In an ontology, the first is `Ontology(IRI version)`, with as many of the two as there are.
     fn next_axioms(&mut self, memory: &mut Memory) -> Result<Option<Vec<Node>>, Fault>;
 
     fn position(&self) -> Position;
@@ -79,6 +83,14 @@ impl Node {
 
     fn is_call_of(&self, keyword: &str) -> bool {
         matches!(self, Self::Call(name, _) if name == keyword)
+    }
+
+    fn parts(&self) -> usize {
+        if let Self::Call(_, arguments) = self {
+            1 + arguments.iter().map(Self::parts).sum::<usize>()
+        } else {
+            1
+        }
     }
 
     fn text_bytes(&self) -> usize {

@@ -12,7 +12,7 @@ use self::lines::{Stanza, Values};
 use self::names::Names;
 use super::functional::Functional;
 use super::{Fault, Memory, Node, Position, Reader};
-use crate::document::read_whole;
+use crate::document::read_bytes;
 use crate::{Error, Room};
 
 pub struct Obo {
@@ -31,7 +31,14 @@ pub struct Obo {
 impl Obo {
     pub fn new(text: impl Read, room: &Room) -> Result<Self, Error> {
         let mut room = room.another();
-        let text = read_whole(text, &mut room)?;
+        let text = match String::from_utf8(read_bytes(text, &mut room)?) {
+            Ok(text) => text,
+            // Old files have stray bytes of other encodings. Each becomes three, in a string that grows by doubling.
+            Err(error) => {
+                room.grow_to(8 * error.as_bytes().len(), "an OBO file that is not UTF-8")?;
+                String::from_utf8_lossy(error.as_bytes()).into_owned()
+            }
+        };
         let longest_line = text.lines().map(str::len).max().unwrap_or(0);
         room.grow_to(text.capacity() + 4 * longest_line, "an OBO file, which is held whole,")?;
         // Any `word: text` is a line of a header, and so is many an error message.

@@ -210,7 +210,7 @@ impl<'a> Translation<'a> {
                 string(id)
             }
             "property_value" | "relationship" => {
-                property = names.node(&values.id()?)?;
+                property = names.node(&values.quoted()?.map_or_else(|| values.id(), Ok)?)?;
                 property_value(names, &mut values)?
             }
             "subset" | "replaced_by" | "consider" => names.node(&values.id()?)?,

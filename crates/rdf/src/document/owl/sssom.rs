@@ -1,0 +1,111 @@
+//! A table of mappings in [SSSOM/TSV](https://mapping-commons.github.io/sssom/spec-formats-tsv/).
+//!
+//! Each row gives its triple, or denies it if its `predicate_modifier` is `Not`. The other columns are not read.
+
+use std::io::{Cursor, Read};
+
+use super::{Fault, Memory, Node, Position, Prefixes, Reader, fault};
+use crate::document::read_whole;
+use crate::{Error, Room};
+
+/// Those that need no declaration, beside the standard ones of OWL.
+const BUILT_IN_PREFIXES: [(&str, &str); 3] = [
+    ("skos", "http://www.w3.org/2004/02/skos/core#"),
+    ("semapv", "https://w3id.org/semapv/vocab/"),
+    ("sssom", "https://w3id.org/sssom/"),
+];
+/// In the order of an assertion's arguments.
+const COLUMNS: [&str; 3] = ["predicate_id", "subject_id", "object_id"];
+/// The reader keeps a row's text, and where each of its fields ends.
+const BYTES_PER_BYTE: usize = 20;
+
+pub struct Sssom {
+    rows: csv::Reader<Cursor<String>>,
+    row: csv::StringRecord,
+    columns: [usize; 3],
+    modifier_column: Option<usize>,
+    prefixes: Prefixes,
+    metadata_lines: u64,
+    _room: Room,
+}
+
+impl Sssom {
+    pub fn new(text: impl Read, room: &Room) -> Result<Self, Error> {
+        let (mut room, mut prefixes) = (room.another(), Prefixes::new(room.another()));
+        let mut text = read_whole(text, &mut room)?;
+        // A quoted field may span lines, so a row may be all of the text.
+        let longest_line = text.lines().map(str::len).max().unwrap_or(0);
+        let row_bytes = if text.contains('"') { text.len() } else { longest_line };
+        room.grow_to(
+            text.capacity() + BYTES_PER_BYTE * row_bytes,
+            "a table of mappings, which is held whole,",
+        )?;
+
+        let metadata = text.split_inclusive('\n').take_while(|line| line.starts_with('#'));
+        let (bytes, metadata_lines) = metadata.fold((0, 0), |sum, line| (sum.0 + line.len(), sum.1 + 1));
+        declare(&mut prefixes, &text[..bytes]).map_err(|fault| fault.at(Position::default()))?;
+        text.drain(..bytes);
+        let mut rows =
+            csv::ReaderBuilder::new().delimiter(b'\t').flexible(true).from_reader(Cursor::new(text));
+        let header = rows.headers().map_err(Error::unusable)?;
+        let column = |name| header.iter().position(|it| it == name);
+        let [Some(predicate), Some(subject), Some(object)] = COLUMNS.map(column) else {
+            return Err(Error::unusable("it is no SSSOM table, with subject_id, predicate_id and object_id"));
+        };
+        let (columns, modifier_column) = ([predicate, subject, object], column("predicate_modifier"));
+        Ok(Self {
+            rows,
+            row: Default::default(),
+            columns,
+            modifier_column,
+            prefixes,
+            metadata_lines,
+            _room: room,
+        })
+    }
+}
+
+/// The `metadata` is YAML behind `#`. Only its `curie_map` is read, with one prefix on each line.
+fn declare(prefixes: &mut Prefixes, metadata: &str) -> Result<(), Fault> {
+    BUILT_IN_PREFIXES.iter().try_for_each(|(name, namespace)| prefixes.declare(name, namespace))?;
+    let indent = |line: &str| line.len() - line.trim_start().len();
+    let mut lines = metadata.lines().map(|line| &line[1..]).filter(|line| !line.trim().is_empty());
+    let Some(heading) = lines.find(|line| line.trim() == "curie_map:") else { return Ok(()) };
+    for line in lines.take_while(|line| indent(line) > indent(heading)) {
+        let pair = line
+            .split_once(": ")
+            .ok_or_else(|| fault(format!("expected `prefix: IRI`, and not `{line}`")))?;
+        let [name, namespace] = [pair.0, pair.1].map(|it| it.trim().trim_matches(['"', '\'']));
+        prefixes.declare(name, namespace)?;
+    }
+    Ok(())
+}
+
+impl Reader for Sssom {
+    fn next_axioms(&mut self, memory: &mut Memory) -> Result<Option<Vec<Node>>, Fault> {
+        if !self.rows.read_record(&mut self.row).map_err(fault)? {
+            return Ok(None);
+        }
+        memory.add(self.row.as_slice().len())?;
+        let field = |column| self.row.get(column).unwrap_or_default().trim();
+        let ids = self.columns.map(field);
+        if ids.contains(&"sssom:NoTermFound") {
+            return Ok(Some(Vec::new()));
+        }
+        let keyword = match self.modifier_column.map_or("", field) {
+            "" => "ObjectPropertyAssertion",
+            "Not" => "NegativeObjectPropertyAssertion",
+            other => return Err(fault(format!("the predicate_modifier `{other}` is not known"))),
+        };
+        let term = |id: &str| match id.contains(':') {
+            true => self.prefixes.expand(id).map(Node::term),
+            false => Err(fault(format!("expected an identifier such as GO:0005634, and not `{id}`"))),
+        };
+        Ok(Some(vec![Node::call(keyword, ids.into_iter().map(term).collect::<Result<Vec<_>, _>>()?)]))
+    }
+
+    fn position(&self) -> Position {
+        let in_table = self.row.position().map_or(0, |it| it.line() - 1);
+        Position { lines_before: self.metadata_lines + in_table, bytes_before_in_line: 0 }
+    }
+}

@@ -1,0 +1,63 @@
+//! Manchester syntax, tables of mappings, and what real files have that their standards do not foresee.
+
+use tessera_rdf::Format;
+
+use crate::read;
+
+#[test]
+fn manchester_syntax_says_what_functional_syntax_says() {
+    let (text, expected) =
+        (include_str!("pets.omn"), read(include_str!("pets.ofn"), Format::Functional).unwrap());
+    for format in [Format::Manchester, Format::RdfXml] {
+        assert_eq!(read(text, format).unwrap(), expected);
+    }
+    for end in (0..text.len()).step_by(3) {
+        assert!(read(&text[..end], Format::Manchester).err().is_none_or(|it| it.is_bad_input()), "{end}");
+    }
+    let refusals = [
+        ("Ontology:\nClass: <e:A>\n  SubClassOf: <e:p> some", ":3:25: the document is cut short"),
+        ("Class: <e:A> Range: <e:B>", "`Class:` cannot have `Range:"),
+        ("Ontology: Class: <e:A> SubClassOf: 'a label'", "expected a name"),
+        ("Ontology: Rule: <e:A>(?x) -> <e:B>(?x)", "rules are not read"),
+    ];
+    for (text, expected) in refusals {
+        let error = read(text, Format::Manchester).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[test]
+fn each_row_of_mappings_gives_or_denies_its_triple() {
+    let table = "# curie_map:\n#   A: http://a/\n#   'B': \"http://b/#\"\n# license: http://c/\n\
+        subject_id\tsubject_label\tpredicate_id\tpredicate_modifier\tobject_id\n\
+        A:1\t\"one\t\"\"1\"\"\nuno\"\tskos:exactMatch\t\tB:1\r\n\
+        A:2\t\towl:sameAs\tNot\tB:1\n\
+        A:3\t\tskos:exactMatch\t\tsssom:NoTermFound\n";
+    let turtle = "PREFIX : <http://www.w3.org/2002/07/owl#> <http://a/1> <http://www.w3.org/2004/02/skos/core#exactMatch> <http://b/#1> . \
+        [] a :NegativePropertyAssertion ; :sourceIndividual <http://a/2> ; :assertionProperty :sameAs ; :targetIndividual <http://b/#1> .";
+    assert_eq!(read(table, Format::Sssom).unwrap(), read(turtle, Format::Turtle).unwrap());
+    let error =
+        read(format!("{table}license:1\t\towl:sameAs\t\tB:1\n"), Format::Sssom).unwrap_err().to_string();
+    assert!(error.contains(":10:1: the prefix license: is not declared"), "{error}");
+}
+
+#[test]
+fn obo_is_read_as_leniently_as_by_the_owl_api() {
+    let found = read(b"[Term]\nid: A:1\nname: pt\x8erygie\nproperty_value: \"near\" A:2\n", Format::Obo)
+        .unwrap()
+        .concat();
+    assert!(
+        found.contains("\"pt\u{fffd}rygie\"")
+            && found.contains("#near> <http://purl.obolibrary.org/obo/A_2>"),
+        "{found}"
+    );
+}
+
+/// Biolink's has a thousand.
+#[test]
+fn a_term_of_a_context_may_be_defined_by_its_own_name() {
+    let terms =
+        String::from_iter((0..100).map(|n| format!(r#""t{n}": {{"@id": "t{n}", "@type": "@id"}}, "#)));
+    let document = format!(r#"{{"@context": {{{terms} "@vocab": "http://e/"}}, "@id": "e:s", "t7": "e:o"}}"#);
+    assert_eq!(read(document, Format::JsonLd).unwrap(), ["<e:s> <http://e/t7> <e:o>"]);
+}
