@@ -123,6 +123,31 @@ fn all_nodes_can_be_restarted_in_turn() {
 }
 
 #[test]
+fn all_nodes_can_move_to_other_addresses_at_once() {
+    // Five vote, and only two are seeds.
+    let mut cluster = Cluster::start(TESSERA, 2);
+    (2..6).for_each(|node| cluster.start_node(node, &[]));
+    cluster.wait_ready();
+    save(&cluster, 0, "a");
+    // First to addresses that nobody had, and then to each other's.
+    for places in [6, 1] {
+        wait_until("five nodes vote", || voters(&cluster).len() == 5);
+        kill_all(&mut cluster);
+        cluster.shift_addresses(places);
+        cluster.start_all();
+        cluster.wait_ready();
+        check_known(&cluster, "a");
+        save(&cluster, 5, &format!("moved-by-{places}"));
+        cluster.tessera(&["run"]);
+        let status = cluster.status(0);
+        assert!(
+            status["nodes"].as_array().unwrap().len() == 6 && status["under_replicated"] == 0,
+            "{status}"
+        );
+    }
+}
+
+#[test]
 fn voters_that_are_gone_are_replaced_and_can_be_forgotten() {
     let mut cluster = Cluster::start(TESSERA, 7);
     save(&cluster, 0, "a");

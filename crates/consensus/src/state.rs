@@ -17,7 +17,7 @@ use crate::identity::Identity;
 use crate::raft::Instance;
 use crate::raft::earlier::Keeper;
 use crate::read::SharedRead;
-use crate::recovery::{Epoch, Rank};
+use crate::recovery::{Caller, Epoch, Rank};
 use crate::replica::{Applied, CatchUp, Position};
 use crate::slow::verdict::Fitness;
 use crate::system::blocking;
@@ -36,8 +36,8 @@ pub(crate) struct Shared {
     pub network: Network,
     pub identity: Mutex<Identity>,
     pub saving_identity: tokio::sync::Mutex<()>,
-    /// Who has probed this node, and whether as a member of a cluster.
-    pub callers: Mutex<BTreeMap<String, bool>>,
+    /// Who has probed this node, by address.
+    pub callers: Mutex<BTreeMap<String, Caller>>,
     /// The latest committed entry that any of them has told of, since this node last had a leader.
     pub callers_committed: Mutex<Option<Rank>>,
 

@@ -51,6 +51,8 @@ impl Consensus {
         tracing::info!(term, epoch = instance.epoch.count, "leading");
         let leader = Leader { epoch: instance.epoch, term, address: self.0.profile.address.clone() };
         let predecessor = self.leader_address().filter(|address| *address != leader.address);
+        // Heartbeats go to the addresses in the catalog. If all have changed, nobody would hear of this leader and join.
+        self.follow(leader.clone()).await.ok();
         self.0.heartbeat_replies.send_replace(BTreeMap::new());
         let mut applied = instance.applied.clone();
         let (slow, changing) = (self.slow_nodes().into(), Default::default());

@@ -32,7 +32,7 @@ use tokio::time::{Instant, sleep};
 
 pub use decide::{Bootstrap, Epoch, InstanceId, Location, LogEnd, Rank, Voters, Witness, witnesses_needed};
 use survey::Observation;
-pub(crate) use survey::Probe;
+pub(crate) use survey::{Caller, Probe};
 
 use crate::entry::{LogId, StoredMembership};
 use crate::keeper::{Fence, Found};

@@ -19,11 +19,18 @@ const CALLERS_MAX: usize = 10_000;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Probe {
     from: String,
-    is_member: bool,
+    caller: Caller,
     /// What the caller's history file shows to be committed. No survey may reach a node that does not vote, so it tells.
     committed: Option<Rank>,
     /// Whether to name everyone who has called, which only `init` needs.
     everyone: bool,
+}
+
+/// What a node remembers of another that has probed it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Caller {
+    is_member: bool,
+    has_log: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -51,14 +58,21 @@ impl Request for Probe {
         {
             let mut callers = node.0.callers.lock();
             if callers.len() < CALLERS_MAX {
-                callers.insert(self.from, self.is_member);
+                callers.insert(self.from, self.caller);
             }
+            let named = |is_wanted: fn(&Caller) -> bool| {
+                callers
+                    .iter()
+                    .filter(move |(_, caller)| is_wanted(caller))
+                    .map(|(address, _)| address.clone())
+            };
+            // Voters that have all moved find each other through the seeds.
+            others.extend(named(|caller| caller.has_log));
             if self.everyone {
                 others.extend(callers.keys().chain(&node.0.config.seeds).cloned());
             } else if identity.cluster.is_none() {
                 // An emptied node may know of its cluster in no other way.
-                let members = callers.iter().filter(|(_, is_member)| **is_member);
-                others.extend(members.take(MEMBERS_NAMED).map(|(address, _)| address.clone()));
+                others.extend(named(|caller| caller.is_member).take(MEMBERS_NAMED));
             }
         }
         let committed = {
@@ -97,7 +111,7 @@ impl Consensus {
         let mut cluster = self.identity().cluster;
         let probe = Probe {
             from: self.0.profile.address.clone(),
-            is_member: cluster.is_some(),
+            caller: Caller { is_member: cluster.is_some(), has_log: self.log_end().await.is_some() },
             committed: self.committed_here(),
             everyone,
         };

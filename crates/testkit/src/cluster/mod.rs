@@ -91,6 +91,12 @@ impl Cluster {
         self.processes[node] = Some(command.stdin(Stdio::piped()).stderr(log).spawn().expect("the binary"));
     }
 
+    /// Gives each node the address of the one that is `places` after it. None may be running.
+    pub fn shift_addresses(&mut self, places: usize) {
+        assert!(self.running().is_empty());
+        self.ports.shift += places;
+    }
+
     /// Waits until every running node is ready.
     pub fn wait_ready(&self) {
         for node in self.running() {

@@ -12,6 +12,8 @@ const BLOCK_PORTS: u16 = 200;
 /// Ports for 20 nodes, which no other test takes while this value lives.
 pub struct Ports {
     first: u16,
+    /// How many nodes' worth of ports are left unused at the start of the block.
+    pub shift: usize,
     _lock: File,
 }
 
@@ -25,14 +27,15 @@ impl Ports {
 
     /// The client port of a node. The nine after it are the node's too.
     pub fn of_node(&self, node: usize) -> u16 {
-        assert!(10 * node < BLOCK_PORTS.into(), "too many nodes");
-        self.first + 10 * node as u16
+        let offset = 10 * (self.shift + node);
+        assert!(offset < BLOCK_PORTS.into(), "too many nodes");
+        self.first + offset as u16
     }
 
     fn try_block(first: u16) -> Option<Self> {
         let lock = File::create(std::env::temp_dir().join(format!("tessera-ports-{first}.lock"))).ok()?;
         lock.try_lock().ok()?;
         let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
-        (first..first + BLOCK_PORTS).all(is_free).then_some(Self { first, _lock: lock })
+        (first..first + BLOCK_PORTS).all(is_free).then_some(Self { first, shift: 0, _lock: lock })
     }
 }
