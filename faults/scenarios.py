@@ -115,6 +115,7 @@ SUITE = {
         beginning=integrity.after_an_earlier_cluster,
     ),
     "hanging-disk": Scenario(5, [integrity.hanging_disk(coordinator) for coordinator in (False, True)]),
+    "hanging-catalog": Scenario(5, [integrity.hanging_catalog]),
     "hanging-disk-in-a-run": Scenario(5, [integrity.hanging_disk_in_a_run], load=False),
     "membership": Scenario(6, MEMBERSHIP),
     "three-nodes": Scenario(

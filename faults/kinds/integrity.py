@@ -145,12 +145,12 @@ def pipes_for_files(t):
 
 
 @contextmanager
-def reads_hanging(t, victim):
+def reads_hanging(t, victim, paths=None):
     """Each file is replaced by a copy under a lease, for which Linux lets whoever opens it wait 45 seconds."""
     t.strike("hanging disk", victim)
     signal.signal(signal.SIGIO, signal.SIG_IGN)
     with ExitStack() as leases:
-        for path in victim.files():
+        for path in paths or victim.files():
             with suppress(FileNotFoundError):
                 copy = shutil.copy(path, victim.disk / "leased")
                 fcntl.fcntl(leases.enter_context(open(copy)), fcntl.F_SETLEASE, fcntl.F_WRLCK)
@@ -170,6 +170,15 @@ def hanging_disk(coordinator):
         sound_again(t)
 
     return fault
+
+
+def hanging_catalog(t):
+    """Only a file of the leader's catalog hangs, which nothing but its scrub reads."""
+    victim = t.ranked()[0]
+    with reads_hanging(t, victim, [victim.data / "catalog" / "identity"]):
+        t.notice(victim, "notice a hanging catalog")
+        t.carry_on(victim)
+    sound_again(t)
 
 
 def hanging_disk_in_a_run(t):

@@ -37,8 +37,8 @@ pub struct HeartbeatReply {
     pub instance: Option<InstanceId>,
     /// It can be called by the leader, but cannot call it.
     pub is_mute: bool,
-    /// Its disk hangs, so it is to be taken for dead.
-    pub disk_hangs: bool,
+    /// Its disk hangs or takes no writes, so it is to be taken for dead.
+    pub disk_fails: bool,
     /// It gets the log from another node.
     pub is_relayed: bool,
     pub fitness: Fitness,

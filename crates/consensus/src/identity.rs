@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
+use tessera_store::disk;
 
 use crate::recovery::Epoch;
 use crate::system::random;
@@ -37,7 +38,7 @@ impl Identity {
         }
         let identity = Self { disk: random(), ..Self::default() };
         identity.save(dir)?;
-        File::open(dir.join(".."))?.sync_all()?;
+        disk::sync_folder(&dir.join(".."))?;
         Ok(identity)
     }
 
@@ -50,11 +51,11 @@ impl Identity {
     pub fn save(&self, dir: &Path) -> io::Result<()> {
         let draft = dir.join("identity.draft");
         for name in FILES {
-            let mut file = File::create(&draft)?;
-            file.write_all(&checked::encode(self))?;
-            file.sync_all()?;
-            fs::rename(&draft, dir.join(name))?;
+            let file = disk::watched(|| File::create(&draft))?;
+            disk::Watched(&file).write_all(&checked::encode(self))?;
+            disk::sync(&file)?;
+            disk::watched(|| fs::rename(&draft, dir.join(name)))?;
         }
-        File::open(dir)?.sync_all()
+        disk::sync_folder(dir)
     }
 }

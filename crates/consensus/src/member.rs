@@ -35,7 +35,7 @@ impl Request for Heartbeat {
             position: node.position(),
             instance,
             is_mute,
-            disk_hangs: *node.0.disk_hangs.lock(),
+            disk_fails: node.disk_fails(),
             is_relayed: node.is_relayed(),
             fitness: *node.0.fitness.lock(),
         })
@@ -65,13 +65,12 @@ impl Consensus {
         }
     }
 
-    /// While its disk hangs this node is not ready, and the leader calls it down, and in time gone.
-    pub fn set_disk_hangs(&self, hangs: bool) {
-        if !std::mem::replace(&mut *self.0.disk_hangs.lock(), hangs) && hangs {
-            tracing::error!("the disk hangs; the others will do without this node");
-        }
-        if hangs {
-            self.wait_for("its disk, which hangs".into());
+    /// Says what is wrong with the disk, such as "hangs". Meanwhile this node is not ready and does not lead, and the
+    /// leader calls it down, and in time gone.
+    pub fn set_disk_fault(&self, fault: Option<String>) {
+        if std::mem::replace(&mut *self.0.disk_fault.lock(), fault.clone()) != fault {
+            fault.inspect(|fault| tracing::error!("the disk {fault}; the others will do without this node"));
+            self.wait_for("the catalog to accept this node".into());
         }
     }
 
@@ -82,7 +81,7 @@ impl Consensus {
             copy.mark_unchanged();
             let ready = self.holder().filter(|holder| {
                 self.local().is_up(holder.node)
-                    && !*self.0.disk_hangs.lock()
+                    && !self.disk_fails()
                     && self.was_pushed_within(LEADER_LOST)
                     && (was_ready || self.votes_if_due(holder.node))
             });
@@ -110,7 +109,7 @@ impl Consensus {
 
     async fn report_in(&self) -> Result<(), Error> {
         match self.holder() {
-            _ if *self.0.disk_hangs.lock() => Ok(()),
+            _ if self.disk_fails() => Ok(()),
             None if self.0.leader.borrow().is_some() => self.join().await,
             Some(holder) if !self.local().is_up(holder.node) && self.local().must_erase(holder.node) => {
                 self.wait_for("its disk to be rid of what was purged".into());

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tessera_store::disk;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::checked;
@@ -29,11 +30,13 @@ impl RecordFile {
     /// Durably replaces whatever is at `path`, all at once.
     pub fn create<T: Serialize>(path: &Path, records: &[T]) -> io::Result<Self> {
         let draft = path.with_extension(DRAFT);
-        let file = File::options().read(true).write(true).create(true).truncate(true).open(&draft)?;
+        let file = disk::watched(|| {
+            File::options().read(true).write(true).create(true).truncate(true).open(&draft)
+        })?;
         let mut created = Self { path: path.to_owned(), file, bytes: 0, hash: Xxh3::new() };
         created.append(records).inspect_err(|_| drop(fs::remove_file(&draft)))?;
-        fs::rename(draft, path)?;
-        File::open(path.parent().expect("the file is in a directory"))?.sync_all()?;
+        disk::watched(|| fs::rename(draft, path))?;
+        disk::sync_folder(path.parent().expect("the file is in a directory"))?;
         Ok(created)
     }
 
@@ -44,10 +47,10 @@ impl RecordFile {
             bytes.extend(cobs::encode_vec(&checked::encode(record)));
             bytes.push(0);
         }
-        self.file.write_all(&bytes)?;
+        disk::Watched(&self.file).write_all(&bytes)?;
         self.bytes += bytes.len() as u64;
         self.hash.update(&bytes);
-        self.file.sync_data()
+        disk::sync(&self.file)
     }
 
     pub fn path(&self) -> &Path {
@@ -57,12 +60,12 @@ impl RecordFile {
     /// Whether the disk still has exactly what was written, under the same name.
     pub fn is_intact(&self) -> bool {
         let check = || {
-            let (named, open) = (fs::metadata(&self.path)?, self.file.metadata()?);
+            let (named, open) = (disk::watched(|| fs::metadata(&self.path))?, self.file.metadata()?);
             let (mut hash, mut buffer) = (Xxh3::new(), vec![0; READ_BYTES]);
             forget_cached(&self.file);
             for offset in (0..self.bytes).step_by(READ_BYTES) {
                 let part = &mut buffer[..READ_BYTES.min((self.bytes - offset) as usize)];
-                self.file.read_exact_at(part, offset)?;
+                disk::watched(|| self.file.read_exact_at(part, offset))?;
                 hash.update(part);
             }
             io::Result::Ok(
@@ -75,12 +78,9 @@ impl RecordFile {
 
 /// A file's content as the disk has it.
 pub fn read_uncached(path: &Path) -> io::Result<Vec<u8>> {
-    // Opening anything else, such as a pipe, might never return.
-    if !fs::metadata(path)?.is_file() {
-        return Err(io::Error::new(io::ErrorKind::InvalidData, "not a regular file"));
-    }
-    forget_cached(&File::open(path)?);
-    fs::read(path)
+    let file = disk::open(path)?;
+    forget_cached(&file);
+    disk::read(&file, 0, file.metadata()?.len() as usize)
 }
 
 /// The records in order, with `None` in the place of damaged ones.

@@ -68,7 +68,7 @@ impl Consensus {
             lost_at: (Instant::now() + PATIENCE).into(),
             unreachable_leader: Default::default(),
             fitness: Default::default(),
-            disk_hangs: Default::default(),
+            disk_fault: Default::default(),
             slow: Default::default(),
             heartbeat_replies: Default::default(),
             working_relay: Default::default(),

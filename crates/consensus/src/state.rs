@@ -59,7 +59,7 @@ pub(crate) struct Shared {
     pub lost_at: Mutex<Instant>,
     pub unreachable_leader: Mutex<Option<Leader>>,
     pub fitness: Mutex<Fitness>,
-    pub disk_hangs: Mutex<bool>,
+    pub disk_fault: Mutex<Option<String>>,
     pub slow: Mutex<BTreeSet<NodeId>>,
     pub working_relay: Mutex<Option<String>>,
     pub copy: watch::Sender<Applied>,
@@ -98,6 +98,10 @@ impl Consensus {
 
     pub(crate) fn is_slow(&self) -> bool {
         self.holder().is_some_and(|me| self.0.slow.lock().contains(&me.node))
+    }
+
+    pub(crate) fn disk_fails(&self) -> bool {
+        self.0.disk_fault.lock().is_some()
     }
 
     /// The address of the latest leader that this node knows of.
@@ -207,8 +211,9 @@ impl Consensus {
         self.check_cluster(cluster)
     }
 
-    /// Says what stands between the node and being ready.
+    /// Says what stands between the node and being ready. A failing disk comes before all else.
     pub(crate) fn wait_for(&self, what: String) {
+        let what = self.0.disk_fault.lock().as_ref().map_or(what, |fault| format!("its disk, which {fault}"));
         let mut waiting_for = self.0.waiting_for.lock();
         if *waiting_for != what {
             tracing::info!("waiting for {what}");

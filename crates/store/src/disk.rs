@@ -19,6 +19,8 @@ use std::{
 pub const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// 18 seconds, which leaves two of the documented 20 for acting on it.
 const LOOKS_MAX: u32 = 36;
+/// Three minutes. A sync cannot be cut into pieces, and may wait for all else that is being written.
+const SYNC_LOOKS_MAX: u32 = 360;
 /// Reads and writes are cut to this size, so that a large one is not taken for one that hangs.
 const CALL_BYTES_MAX: usize = 1 << 20;
 
@@ -26,7 +28,7 @@ const CALL_BYTES_MAX: usize = 1 << 20;
 static THREADS: Mutex<Vec<Weak<AtomicU32>>> = Mutex::new(Vec::new());
 
 thread_local! {
-    /// 0 outside a call. Within one it starts at 1, and each look adds 1.
+    /// 0 outside a call. Within one, each look takes 1 away, down to 1.
     static LOOKS: Arc<AtomicU32> = {
         let (looks, mut threads) = (Arc::default(), THREADS.lock().unwrap_or_else(PoisonError::into_inner));
         threads.retain(|thread| thread.strong_count() > 0);
@@ -37,16 +39,29 @@ thread_local! {
 
 /// Looks once more, and says whether some thread of this process has been in one call for too long.
 pub fn hangs() -> bool {
-    let look =
-        |looks: Arc<AtomicU32>| looks.fetch_update(Relaxed, Relaxed, |it| (it > 0).then(|| it + 1)).ok();
+    let look = |looks: Arc<AtomicU32>| looks.fetch_update(Relaxed, Relaxed, |it| (it > 1).then(|| it - 1));
     let threads = THREADS.lock().unwrap_or_else(PoisonError::into_inner);
-    threads.iter().filter_map(Weak::upgrade).filter_map(look).max().is_some_and(|looks| looks > LOOKS_MAX)
+    threads.iter().filter_map(Weak::upgrade).map(look).filter(|left| *left == Err(1)).count() > 0
 }
 
 /// Makes a call that a sound disk finishes quickly, where [`hangs`] can see it.
 pub fn watched<T>(call: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+    watched_for(LOOKS_MAX, call)
+}
+
+/// Makes a file's content durable.
+pub fn sync(file: &File) -> io::Result<()> {
+    watched_for(SYNC_LOOKS_MAX, || file.sync_data())
+}
+
+/// Makes the names in a folder durable.
+pub fn sync_folder(path: &Path) -> io::Result<()> {
+    watched_for(SYNC_LOOKS_MAX, || File::open(path)?.sync_all())
+}
+
+fn watched_for<T>(looks_max: u32, call: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
     LOOKS.with(|looks| {
-        looks.store(1, Relaxed);
+        looks.store(looks_max + 1, Relaxed);
         let outcome = call();
         looks.store(0, Relaxed);
         outcome

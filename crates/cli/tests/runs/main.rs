@@ -4,6 +4,7 @@ mod classes;
 mod contradictions;
 mod curation;
 mod deletion;
+mod disks;
 mod failures;
 mod graphs;
 mod integrity;

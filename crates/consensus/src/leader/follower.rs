@@ -59,7 +59,7 @@ impl LeaderState {
             let answer = self.node.deliver(&member.profile.address, push, limit).await;
             let is_dead = match &answer {
                 Ok(Ok(reply)) => {
-                    reply.disk_hangs
+                    reply.disk_fails
                         || (reply.incarnation != member.profile.incarnation && member.health == Health::Up)
                 }
                 Err(PeerError::Unreachable(error)) => error.kind() == io::ErrorKind::ConnectionRefused,
@@ -69,10 +69,10 @@ impl LeaderState {
             position = reply.map(|reply| reply.position);
             let reply = reply.filter(|reply| reply.incarnation == member.profile.incarnation);
             self.set_reply(node, reply);
-            if reply.is_some_and(|reply| !reply.is_mute && !reply.disk_hangs) {
+            if reply.is_some_and(|reply| !reply.is_mute && !reply.disk_fails) {
                 silence.store(0, Relaxed);
             } else if is_dead {
-                // A closed port, another process or a hung disk is no sign of mere slowness, so there is no need to wait.
+                // A closed port, another process or a failing disk is no sign of mere slowness, so there is no need to wait.
                 silence.fetch_max(TICKS_UNTIL_DOWN, Relaxed);
             }
             let keeps_up = reply.is_some_and(|reply| reply.is_relayed && reply.position >= due);

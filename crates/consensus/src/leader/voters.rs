@@ -46,7 +46,7 @@ impl LeaderState {
 
         if let Some(successor) = self.successor(&current, &replies) {
             self.instance.raft.trigger().transfer_leader(successor).await.map_err(Error::unavailable)?;
-            return Err(Error::unavailable("the leader is slow or cannot be called, and hands over"));
+            return Err(Error::unavailable("the leader is unfit, and hands over"));
         }
 
         let instance_for = async |node: &NodeId| match (current.get(node), replies.get(node)) {
@@ -96,7 +96,7 @@ impl LeaderState {
         failure.map_or(Ok(()), Err)
     }
 
-    /// Who should lead instead, if this node is slow or most voters cannot call it.
+    /// Who should lead instead, if this node is slow, its disk fails, or most voters cannot call it.
     fn successor(
         &self,
         voters: &BTreeMap<NodeId, InstanceId>,
@@ -107,9 +107,10 @@ impl LeaderState {
             Some((node, replies.get(node).filter(|it| it.instance == Some(*instance))?))
         });
         let is_unfit = 2 * others.clone().filter(|(_, reply)| reply.is_mute).count() > voters.len()
-            || self.node.is_slow();
+            || self.node.is_slow()
+            || self.node.disk_fails();
         let slow = self.node.slow_nodes();
-        let fit = others.filter(|(node, _)| is_unfit && !slow.contains(node));
+        let fit = others.filter(|(node, reply)| is_unfit && !slow.contains(node) && !reply.disk_fails);
         fit.max_by_key(|(_, reply)| reply.position)?.1.instance
     }
 

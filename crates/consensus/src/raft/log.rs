@@ -7,6 +7,7 @@ use std::ops::RangeBounds;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use futures::future::OptionFuture;
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt};
 use parking_lot::Mutex;
@@ -75,17 +76,16 @@ impl Log {
         self.contents.lock().snapshot.clone()
     }
 
-    pub async fn save_snapshot(&self, replica: Replica) -> io::Result<()> {
-        let written = {
-            let mut contents = self.contents.lock();
-            // One that was being built must not replace a later one that was installed meanwhile.
-            if contents.snapshot.as_ref().is_some_and(|saved| saved.applied > replica.applied) {
-                return Ok(());
-            }
+    /// Replaces the snapshot and queues the write at once; the future only waits for that.
+    pub fn save_snapshot(&self, replica: Replica) -> impl Future<Output = io::Result<()>> + use<> {
+        let mut contents = self.contents.lock();
+        // One that was being built must not replace a later one that was installed meanwhile.
+        let is_latest = contents.snapshot.as_ref().is_none_or(|saved| saved.applied <= replica.applied);
+        let written = is_latest.then(|| {
             contents.snapshot = Some(replica);
             contents.rewritten()
-        };
-        written.await
+        });
+        async { OptionFuture::from(written).await.unwrap_or(Ok(())) }
     }
 
     /// Where the log ends, including what is still on its way to the disk.

@@ -122,8 +122,8 @@ impl FileStore {
                 return Ok(fs::remove_file(bundle)?);
             }
             // Its writer may have died before the sync.
-            File::open(bundle)?.sync_data()?;
-            File::open(self.folder(BUNDLES))?.sync_all()?;
+            disk::sync(&File::open(bundle)?)?;
+            disk::sync_folder(&self.folder(BUNDLES))?;
         }
         let mut torn = files.iter().filter(|part| !self.is_sound(part.label.id));
         torn.try_for_each(|part| self.write_part(part, leave_unsynced))?;
@@ -138,7 +138,7 @@ impl FileStore {
 
     fn sync_bundle(&self, path: &Path) -> io::Result<()> {
         sync_file(&File::open(path)?)?;
-        File::open(self.folder(BUNDLES))?.sync_all()
+        disk::sync_folder(&self.folder(BUNDLES))
     }
 }
 

@@ -7,6 +7,7 @@
 mod bundle;
 mod collect;
 mod erase;
+mod health;
 mod repair;
 mod scrub;
 mod store;
@@ -21,7 +22,6 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Catalog, FileId};
 use tessera_peer::{Network, PeerError};
-use tessera_store::disk;
 use tokio::sync::watch;
 
 pub(crate) use self::store::EIO;
@@ -133,13 +133,5 @@ pub(crate) fn start(node: &Arc<Node>) {
     node.spawn("erasing", erase::keep_erasing(node.clone()));
     node.spawn("settling", bundle::keep_settling(node.clone()));
     node.spawn("scrub", scrub::keep_scrubbing(node.clone()));
-    node.spawn("watching the disk", keep_watching(node.clone()));
-}
-
-/// A node whose disk hangs still answers heartbeats, so nobody else can tell that it is of no use.
-async fn keep_watching(node: Arc<Node>) {
-    loop {
-        tokio::time::sleep(disk::LOOK_EVERY).await;
-        node.consensus.set_disk_hangs(disk::hangs());
-    }
+    node.spawn("watching the disk", health::keep_watching(node.clone()));
 }

@@ -59,7 +59,7 @@ impl FileStore {
         for folder in [FILES, BUNDLES, INCOMING, STAGING, DAMAGED] {
             fs::create_dir_all(root.join(folder))?;
         }
-        File::open(root)?.sync_all()?;
+        disk::sync_folder(root)?;
         let reserve_bytes = reserve_bytes.unwrap_or((fs4::total_space(root)? / 20).min(1 << 30));
         Ok(Self { root: root.to_owned(), reserve_bytes, unrestored: Arc::default(), catalog: Arc::default() })
     }
@@ -250,7 +250,7 @@ impl FileStore {
 
     /// Makes durable every name that is in `files/` now, even if its writer has not got that far.
     pub(super) fn sync_names(&self) -> io::Result<()> {
-        File::open(self.root.join(FILES))?.sync_all()
+        disk::sync_folder(&self.folder(FILES))
     }
 
     /// Syncs whatever is in `files/`. A file that the disk cannot write is discarded.
@@ -357,7 +357,7 @@ type Syncing = fn(&File) -> io::Result<()>;
 
 pub(super) fn sync_file(file: &File) -> io::Result<()> {
     tessera_failpoints::failpoint("file-before-sync");
-    file.sync_data()
+    disk::sync(file)
 }
 
 /// For a file that is in a bundle.

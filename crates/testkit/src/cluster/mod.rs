@@ -18,7 +18,7 @@ use tempfile::TempDir;
 
 pub use self::http::{Answer, request, retried, wait_until};
 use self::ports::Ports;
-pub use self::small_disk::SmallDisk;
+pub use self::small_disk::{Frozen, SmallDisk};
 
 /// Small nodes that tidy up promptly.
 const SETTINGS: [(&str, &str); 6] = [
