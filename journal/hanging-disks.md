@@ -24,7 +24,25 @@ With pipes refused, the test needed a regular file that hangs. A lease (`F_SETLE
 any build. In the fault suite the node was down 22 s after the fault, of which up to 3 passed before the scrub came to read. At 0.1
 it was still up after 120 s.
 
+## Frozen and read-only file systems
+An outside check froze the leader's file system (`fsfreeze`) during a purge, and four healthy nodes answered nothing. There were three causes.
+- Applying a purge waited for its snapshot to be written, so the leader's state machine stood still while Raft's heartbeats went on.
+  It now only queues that write. The wait had bought nothing: a node flushes its log anyway before it says that it has erased.
+- Syncs and the catalog's files were not watched, so nobody noticed.
+- A leader whose disk hung was called down, and stayed leader. It now hands over, as a slow one does.
+
+A read-only file system fails at once and hangs nothing, and each failure was put down to its own request.
+
+Of these ways to notice both, only the last was built.
+- *Watch every sync for 18 s.* A sync waits for whatever else the file system is writing, so equally slow disks under a rebuild could
+  have all nodes called down together. Syncs are watched, but get three minutes.
+- *Ask `statvfs` whether the file system is read-only.* After an error, ext4 on Linux 7.3 refuses writes while its mount still says `rw`.
+- *Count failed writes where they happen.* There are many such places, an idle node has none, and nothing would say when it is over.
+- **Write one byte in place and sync it, every 2 s** (`node/files/health`). Unlike a read, that cannot be served by the page cache. It needs no
+  room and no commit of the journal, so it gets the 18 s of any other call. One mechanism finds both faults, and their end.
+
+The tests mount ext4 on loop devices. `mount -o remount,ro` is refused while a node has files open, so they use `remount,abort`.
+Without the fix both still failed after 120 s.
+
 ## Limits
-A disk that nobody reads is not found out. Syncs are not watched, as their time grows with the file: those of a round have their own
-limit, and those of a copy have the limit of its call.
-The catalog's files, and those into which an exchange overflows, are not watched either.
+A sector that nobody reads or writes is not found out. For the 20 s until a frozen node is down, a run that includes it stands still.

@@ -73,3 +73,11 @@ of under one. Each node now measures how late its own timers fire and says so in
 leave stalling nodes out. Calling such a node *down* was the alternative, not built: with three machines it would stop uploads. The
 first job under the fault, which includes noticing it, then took 7, 7 and 19 s with seeds 1, 3 and 2, and the next was within the 20 s
 that the suite allows.
+
+## When every address changes
+Recovery knew a voter by its disk, and founded a group at the new addresses. But heartbeats go to the addresses in the catalog, a node
+changes its own there by joining, and it joins only once it has heard of a leader. So nobody did. A leader now follows itself from the start.
+It joins, gets its own heartbeat, and the others' surveys then find it. Sending heartbeats to the addresses of the Raft instances would have
+done too, but makes two sources for one address.
+
+With fewer seeds than voters, the voters did not even find each other. A node now also names those of its callers that have a log.
