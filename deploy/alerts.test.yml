@@ -9,6 +9,7 @@ tests:
       - { series: tessera_catalog_repairs_total, values: 0x30 1x30 }
       - { series: tessera_disk_room_bytes, values: 20e9x30 1e9x30 }
       - { series: tessera_new_contradictions, values: 0x30 2x30 }
+      - { series: tessera_unfinished_purge, values: 0x30 1x30 }
       - { series: tessera_run_in_progress, values: 1x60 }
       - { series: tessera_run_round, values: 0+1x30 30x30 }
       - { series: tessera_version_published_timestamp_seconds, values: -91200x60 }
@@ -26,5 +27,6 @@ tests:
           - { labels: '{alertname="TesseraCatalogDamaged"}', value: 1 }
           - { labels: '{alertname="TesseraDiskFillingUp"}', value: 1 }
           - { labels: '{alertname="TesseraNewContradictions"}', value: 1 }
+          - { labels: '{alertname="TesseraPurgeUnfinished"}', value: 1 }
           - { labels: '{alertname="TesseraRunStalled"}', value: 1 }
           - { labels: '{alertname="TesseraVersionOld"}', value: 1 }

@@ -17,6 +17,8 @@ groups:
         for: 5m
       - alert: TesseraNewContradictions
         expr: max(tessera_new_contradictions) > 0
+      - alert: TesseraPurgeUnfinished
+        expr: max(tessera_unfinished_purge) > 0
       - alert: TesseraRunStalled
         expr: max(min_over_time(tessera_run_in_progress[20m])) == 1 and max(changes(tessera_run_round[20m])) == 0
       - alert: TesseraVersionOld

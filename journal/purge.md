@@ -40,6 +40,19 @@ cluster that takes lost history back. Each batch's record names the last purge t
 The first rule for salvage was to refuse every old record up to the purge's last sequence number. That would have lost a batch from the other
 side of a forked history, which has such a number too. Now such a batch is refused only if no rewritten batch has its number.
 
+## A purge that stops
+An outside check let a purge outgrow the disks. Its error advised withdrawing a batch, which the purge had made a 409, and the next run
+published as if nothing were owed. We considered making that next run the purge again. But a purge makes all batches so far final, holds
+back patches and needs room for a rebuild, so one that cannot finish would stop every night, and nobody would have asked for it. Instead
+the cluster says that it is unfinished. That needs no new state: such a batch is marked as final, and names no purge that rewrote it.
+
+## Erased, but still open
+The same check read erased segments through `/proc` after the purge was `published`. The cache of open segments was tidied once a second, and
+a merge kept its parts until it ended. The summaries of erased chunks, nameless files of hashes, stayed as long as runs followed each other.
+Truncating a file before deleting it would reach every reader, but not a file that was collected earlier, and would destroy an operator's
+hard links. So the store keeps a weak reference to each user of a file (`node/files/in_use`), and a node says that it has erased only when none
+of a purged file is left. A large merge can thus delay the end of a purge.
+
 ## Found on the way
 - `/readyz` trusted the node's own copy of the catalog about being up. A node that wakes from a pause has not heard otherwise yet.
 - A paused node's copy of an old segment can arrive after the receiver has erased. The store now refuses it; without that the simulation fails.

@@ -814,6 +814,7 @@ components:
         peak_memory_bytes: { type: integer, description: Of any one process. }
         closure_bytes: { type: integer, description: One copy of the closure's segments. }
         written_bytes: { type: integer, description: One copy of those that its last attempt wrote. }
+        unfinished_purge: { type: boolean, description: "Present once the run has ended, for as long as the status says the same." }
     Round:
       type: object
       required: [round, derived, shipped, new, retired, seconds]
@@ -895,6 +896,7 @@ components:
         pending_batches: { type: integer, description: Those that no version holds yet. }
         pending_withdrawals: { type: integer, description: Withdrawals that no version shows yet. }
         pending_rules: { type: boolean, description: Whether the rules differ from those of the latest version. }
+        unfinished_purge: { type: boolean, description: "Whether a purge has failed or was cancelled, and none has been accepted since. What it was to erase is still on the disks." }
         run: { type: [integer, "null"], description: The run in progress. }
         last_run: { type: [integer, "null"], description: The run that was started last. }
         under_replicated: { type: integer, description: "The files that are short of copies. Those of an earlier version whose holders are all gone are not counted, though that version answers 503 until one returns." }

@@ -52,6 +52,9 @@ pub struct Run {
     pub closure_bytes: u64,
     /// The size of one copy of the segments that its last attempt wrote, those merged away included.
     pub written_bytes: u64,
+    /// Once it has ended: as in the present [`Status`](crate::Status).
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub unfinished_purge: bool,
     /// Why it failed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,

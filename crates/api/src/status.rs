@@ -26,6 +26,8 @@ pub struct Status {
     pub pending_withdrawals: u64,
     /// Whether `rules` differ from those of the latest version.
     pub pending_rules: bool,
+    /// Whether a purge has failed or was cancelled, so that what it was to erase is still on the disks.
+    pub unfinished_purge: bool,
     /// The run in progress.
     pub run: Option<u64>,
     /// The run that was started last, whether or not it has ended.

@@ -60,6 +60,12 @@ impl Catalog {
         self.running_purge().filter(|purge| purge.rewritten.is_none())
     }
 
+    /// Whether a purge has failed or was cancelled, and none has been accepted since. Only another purge erases what it was to.
+    pub fn is_purge_unfinished(&self) -> bool {
+        let is_left = |purged: &Purged| purged.version.is_none();
+        self.purge.is_none() && self.batches.values().any(|batch| batch.purged.as_ref().is_some_and(is_left))
+    }
+
     /// The chunks of a batch as the run in progress is to load them.
     pub fn chunks_to_load(&self, id: &str) -> &[Chunk] {
         let rewritten = self.purge.as_ref().and_then(|purge| purge.rewritten.as_ref()?.get(id));

@@ -175,7 +175,8 @@ async fn forge_inferred_triples(cluster: &Cluster, forge: fn(Entry) -> Vec<Entry
             entries.extend(if entry.flags().has(Flags::ASSERTED) { vec![entry] } else { forge(entry) });
         });
         entries.sort_unstable();
-        let forged = Segment { by_subject: entries.into_iter().collect(), ..segment };
+        let forged =
+            Segment { by_subject: entries.into_iter().collect(), ..Arc::into_inner(segment).unwrap() };
         let open = consensus.open(Purpose::Write).await.unwrap();
         let job = open.id();
         let label = store.stage(FileId { job, number: 0 }, 0, |mut out| forged.write_to(&mut out)).unwrap();

@@ -81,6 +81,9 @@ pub fn follow(
         rounds_seen = rounds_seen.max(report.rounds.len());
         progress.show(format!("run {run}: round {}", report.round), None);
     })?;
+    if report.unfinished_purge {
+        progress.line(super::status::UNFINISHED_PURGE);
+    }
     match report.state {
         RunState::Failed => bail!(
             "run {run} failed, and published nothing: {}",

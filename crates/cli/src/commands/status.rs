@@ -8,6 +8,9 @@ use crate::output::print;
 use crate::table::table;
 use crate::units::{count, size};
 
+pub const UNFINISHED_PURGE: &str =
+    "A PURGE HAS STOPPED AND ERASED NOTHING. No other run erases: repeat `tessera admin purge`.";
+
 #[derive(clap::Args)]
 pub struct Args {
     /// Print the answer of `GET /status`
@@ -51,7 +54,8 @@ pub fn describe(status: &Status) -> String {
     let contradictions = contradictions::by_rule(&status.contradictions);
     let contradictions =
         contradictions.map(|table| format!("\n\nIn version {}:\n{table}", status.contradictions_version));
-    lines.join("\n") + &contradictions.unwrap_or_default()
+    let purge = if status.unfinished_purge { format!("\n\n{UNFINISHED_PURGE}") } else { String::new() };
+    lines.join("\n") + &purge + &contradictions.unwrap_or_default()
 }
 
 fn row(node: &NodeStatus) -> Vec<String> {

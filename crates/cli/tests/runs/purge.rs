@@ -261,6 +261,18 @@ fn a_purge_waits_for_copies_can_be_cancelled_and_keeps_later_batches_in_order() 
 }
 
 #[test]
+fn a_purge_ends_only_when_no_erased_segment_is_open() {
+    let mut site = Site::start(1);
+    site.restart(|_| vec![("TESSERA_FAILPOINTS", "merge-before-sync=sleep:5000@1")]);
+    site.save_night(0);
+    site.run(false);
+    wait_until("a merge has segments open", || site.log(0).contains("failpoint"));
+    site.tessera(&["withdraw", "night-0"]);
+    site.await_publication(site.start_purge());
+    assert_eq!(site.deleted_but_open(0), [] as [PathBuf; 0]);
+}
+
+#[test]
 fn a_purge_erases_what_an_update_wrote_just_before_it_was_refused() {
     let (site, _) = Site::with_a_past(3);
     let headers = [("content-type", "application/sparql-update"), ("if-match", "\"1\"")];

@@ -118,3 +118,26 @@ fn a_runaway_stops_by_itself_and_names_its_cause() {
         site.assert_exact(1, 1);
     }
 }
+
+#[test]
+fn a_purge_that_fills_the_disk_gives_advice_that_works_and_is_not_forgotten() {
+    let mut cluster = Cluster::stopped(TESSERA, 1);
+    let Some(_disk) = SmallDisk::mount(&cluster.data(0), "64m") else { return };
+    cluster.start_all();
+    cluster.init();
+    let site = Site::of(cluster);
+    site.ask("PUT", "/batches/exploding?graph=e:g", long_chain().as_bytes());
+    let said_by =
+        |arguments: &[&str]| String::from_utf8(site.command(arguments).output().unwrap().stderr).unwrap();
+    let failure = said_by(&["admin", "purge"]);
+    assert!(failure.contains("with a patch") && !failure.contains("Withdraw"), "{failure}");
+
+    site.ask("PUT", "/batches/emptied?graph=e:g&replace=true", b"");
+    for said in [failure, said_by(&["run"]), site.tessera(&["status"])] {
+        assert!(said.contains("repeat `tessera admin purge`"), "{said}");
+    }
+    assert_eq!(site.status(0)["version"], 1);
+    assert!(site.get(0, "/metrics").text.contains("\ntessera_unfinished_purge 1"));
+    site.tessera(&["admin", "purge"]);
+    assert_eq!(site.status(0)["unfinished_purge"], false);
+}

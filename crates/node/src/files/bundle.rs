@@ -76,7 +76,7 @@ impl FileStore {
     /// Waits for the writes under way, and returns once none of the bundles made up to then is left.
     pub(super) fn settle_present_bundles(&self) -> Result<(), FileError> {
         let present = {
-            let _no_writes = self.catalog.write();
+            let _no_writes = self.writes.write();
             self.older_than(BUNDLES, Duration::ZERO)?
         };
         // A write that has failed may have left its bundle unfinished, as a crash would.

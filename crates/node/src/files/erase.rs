@@ -48,5 +48,15 @@ async fn erase(node: &Node) -> Result<(), Error> {
         node.consensus.erase_logs(version).await?;
     }
     drop(collecting);
+    // A merge or a request that is under way may still have old segments open.
+    while is_purged_file_in_use(node) {
+        tokio::time::sleep(RETRY_AFTER).await;
+    }
     node.propose(Command::Erased { holder, version }).await.map(drop)
+}
+
+fn is_purged_file_in_use(node: &Node) -> bool {
+    node.close_unused();
+    let catalog = node.consensus.local();
+    node.files.store.is_any_in_use(|id| catalog.is_purged(id))
 }

@@ -8,6 +8,7 @@ mod bundle;
 mod collect;
 mod erase;
 mod health;
+mod in_use;
 mod repair;
 mod scrub;
 mod store;

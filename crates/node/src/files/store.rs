@@ -10,7 +10,7 @@ use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,6 +21,7 @@ use tokio::sync::watch;
 
 use super::FileError;
 use super::bundle::BUNDLED_BYTES_MAX;
+use super::in_use::InUse;
 use super::stored::{Labelling, PART_BYTES_MAX, Part, has_content, label_of, read_label, write_trailer};
 
 pub(super) const FILES: &str = "files";
@@ -47,11 +48,12 @@ pub struct FileStore {
     reserve_bytes: u64,
     /// The bundles from before this node started whose files have yet to be written again.
     pub(super) unrestored: Arc<Mutex<Vec<PathBuf>>>,
-    /// Says which files have been purged. Each write holds it from asking until it is done.
-    pub(super) catalog: Arc<RwLock<Following>>,
+    /// Says which files have been purged.
+    catalog: Arc<OnceLock<watch::Receiver<Arc<Catalog>>>>,
+    /// Each write holds it from asking about that until it is done.
+    pub(super) writes: Arc<RwLock<()>>,
+    pub(super) in_use: Arc<InUse>,
 }
-
-type Following = Option<watch::Receiver<Arc<Catalog>>>;
 
 impl FileStore {
     /// Opens the files under `root`. Writes will leave `reserve_bytes` of the disk free.
@@ -61,12 +63,13 @@ impl FileStore {
         }
         disk::sync_folder(root)?;
         let reserve_bytes = reserve_bytes.unwrap_or((fs4::total_space(root)? / 20).min(1 << 30));
-        Ok(Self { root: root.to_owned(), reserve_bytes, unrestored: Arc::default(), catalog: Arc::default() })
+        let (unrestored, catalog, writes, in_use) = Default::default();
+        Ok(Self { root: root.to_owned(), reserve_bytes, unrestored, catalog, writes, in_use })
     }
 
-    /// From now on writes no file that `catalog` shows to have been purged.
+    /// From now on writes or opens no file that `catalog` shows to have been purged.
     pub(super) fn refuse_purged(&self, catalog: watch::Receiver<Arc<Catalog>>) {
-        *self.catalog.write() = Some(catalog);
+        self.catalog.get_or_init(|| catalog);
     }
 
     /// Has `write` make a file of about `bytes`, for [`FileStore::adopt`]. The label is of what `write` wrote, whatever
@@ -117,12 +120,12 @@ impl FileStore {
     }
 
     /// Opens a segment, which checks each block as it is read. A corrupt or foreign file is discarded.
-    pub fn open_segment(&self, label: Label) -> Result<Segment, FileError> {
-        let path = self.path(FILES, label.id);
-        Segment::from_file(self.open_file(label)?, &path, label.bytes).map_err(|error| match error {
-            tessera_store::Error::Corrupt { .. } => self.discard_corrupt(label.id),
-            other => FileError::Io(other.to_string()),
-        })
+    pub fn open_segment(&self, label: Label) -> Result<Arc<Segment>, FileError> {
+        match Segment::from_file(self.open_file(label)?, &self.path(FILES, label.id), label.bytes) {
+            Ok(segment) => self.track(label.id, segment),
+            Err(tessera_store::Error::Corrupt { .. }) => Err(self.discard_corrupt(label.id)),
+            Err(other) => Err(FileError::Io(other.to_string())),
+        }
     }
 
     /// A file's content, checked. A corrupt or foreign file is discarded.
@@ -279,7 +282,7 @@ impl FileStore {
         if !has_content(file, label)? {
             return Err(FileError::Corrupt(label.id));
         }
-        let cluster = self.catalog.read_recursive().as_ref().map_or(0, |catalog| catalog.borrow().cluster);
+        let cluster = self.catalog.get().map_or(0, |catalog| catalog.borrow().cluster);
         write_trailer(file, label, cluster)?;
         sync(file)?;
         Ok(fs::rename(path, self.path(FILES, label.id))?)
@@ -307,13 +310,17 @@ impl FileStore {
     fn begin_writing(
         &self,
         ids: impl IntoIterator<Item = FileId>,
-    ) -> Result<RwLockReadGuard<'_, Following>, FileError> {
-        let writing = self.catalog.read();
-        let is_purged = |id: &FileId| writing.as_ref().is_some_and(|catalog| catalog.borrow().is_purged(*id));
-        match ids.into_iter().find(is_purged) {
-            Some(id) => Err(FileError::Io(format!("file {id} has been purged"))),
-            None => Ok(writing),
-        }
+    ) -> Result<RwLockReadGuard<'_, ()>, FileError> {
+        let writing = self.writes.read();
+        self.check_unpurged(ids).map(|()| writing)
+    }
+
+    pub(super) fn check_unpurged(&self, ids: impl IntoIterator<Item = FileId>) -> Result<(), FileError> {
+        let is_purged =
+            |id: &FileId| self.catalog.get().is_some_and(|catalog| catalog.borrow().is_purged(*id));
+        ids.into_iter()
+            .find(is_purged)
+            .map_or(Ok(()), |id| Err(FileError::Io(format!("file {id} has been purged"))))
     }
 
     fn check_room(&self, bytes: u64) -> Result<(), FileError> {

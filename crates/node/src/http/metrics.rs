@@ -124,6 +124,11 @@ fn of_cluster(node: &Node, catalog: &Catalog) -> Vec<Metric> {
             "Whether the rules have changed since the latest version.",
             status.pending_rules.into(),
         ),
+        (
+            "unfinished_purge",
+            "Whether a purge has stopped, and is to be asked for again.",
+            status.unfinished_purge.into(),
+        ),
         ("run_in_progress", "Whether a run is in progress.", status.run.is_some().into()),
         ("run_round", "The last round of that run that has a checkpoint.", round.into()),
         ("under_replicated_files", "Files that are short of copies.", status.under_replicated),

@@ -76,6 +76,7 @@ pub(super) fn describe(node: &Node, catalog: &Catalog) -> Status {
             .filter(|batch| batch.withdrawn > Some(latest.version))
             .count() as u64,
         pending_rules: catalog.rules != *catalog.rules_of(latest),
+        unfinished_purge: catalog.is_purge_unfinished(),
         run: catalog.run.as_ref().map(|run| run.id),
         last_run: catalog.reports.get_max().map(|(run, _)| *run),
         under_replicated: catalog.under_replicated() as u64,

@@ -32,7 +32,7 @@ const ROOM_BYTES_MIN: u64 = 1 << 30;
 const SUMMARISE_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
-pub(super) struct Summaries(Mutex<HashMap<FileId, Arc<Summary>>>);
+pub(super) struct Summaries(pub Mutex<HashMap<FileId, Arc<Summary>>>);
 
 #[derive(Serialize, Deserialize)]
 struct Find {
@@ -197,7 +197,6 @@ async fn keep_summarising(node: Arc<Node>) {
             continue;
         };
         let held = |file: &FileId| catalog.files.get(file).is_some_and(|file| file.holders.contains(&me));
-        summaries.lock().retain(|file, _| held(file));
         let files = chunks(&catalog, latest).into_iter().map(|(_, file)| file);
         let due = files.filter(|file| {
             held(file) && !summaries.lock().contains_key(file) && finder(&catalog, *file) == Some(me)
@@ -210,8 +209,9 @@ async fn keep_summarising(node: Arc<Node>) {
             }
             let scratch = node.config.data.clone();
             if let Ok(Ok(summary)) = with_chunk(&node, file, move |chunk| Summary::of(&chunk, &scratch)).await
+                && let Ok(summary) = node.files.store.track(file, summary)
             {
-                summaries.lock().insert(file, Arc::new(summary));
+                summaries.lock().insert(file, summary);
             }
         }
     }

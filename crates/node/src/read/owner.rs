@@ -56,7 +56,7 @@ pub(super) fn start(node: &Arc<Node>) {
     let encode = |replies| postcard::to_stdvec(&replies).expect("replies are plain data").into();
     node.network.handle(move |ask| answer(owner.clone(), ask, encode));
     node.spawn("opening segments", open_published(node.clone()));
-    node.spawn("closing segments", close_unused(node.clone()));
+    node.spawn("closing segments", keep_closing(node.clone()));
 }
 
 pub(super) async fn answer<T: Send + 'static>(
@@ -156,7 +156,7 @@ fn open_segment(node: &Node, catalog: &Catalog, id: FileId) -> Result<Arc<Segmen
     if let Some(segment) = open.read().get(&id) {
         return Ok(segment.clone());
     }
-    let segment = Arc::new(node.files.store.open_segment(catalog.label(id).ok_or(FileError::Missing(id))?)?);
+    let segment = node.files.store.open_segment(catalog.label(id).ok_or(FileError::Missing(id))?)?;
     open.write().insert(id, segment.clone());
     Ok(segment)
 }
@@ -186,16 +186,23 @@ async fn open_published(node: Arc<Node>) {
     }
 }
 
-/// Lets go of the segments and versions that the catalog has dropped, so that their space is freed.
-async fn close_unused(node: Arc<Node>) {
+async fn keep_closing(node: Arc<Node>) {
     let mut changes = node.consensus.watch();
     while changes.changed().await.is_ok() {
         tokio::time::sleep(CLOSE_EVERY).await;
-        let (catalog, me) =
-            (changes.borrow_and_update().clone(), node.consensus.holder().map(|holder| holder.node));
+        changes.mark_unchanged();
+        node.close_unused();
+    }
+}
+
+impl Node {
+    /// Lets go of what reads have kept of the files and versions that the catalog has dropped, so that their space is freed.
+    pub(crate) fn close_unused(&self) {
+        let (catalog, me) = (self.consensus.local(), self.consensus.holder().map(|holder| holder.node));
         let is_held =
             |id: &FileId| catalog.files.get(id).zip(me).is_some_and(|(file, me)| file.holders.contains(&me));
-        node.reads.segments.0.write().retain(|id, _| is_held(id));
-        node.reads.versions.lock().retain(|&number, _| catalog.closure(number).is_some());
+        self.reads.segments.0.write().retain(|id, _| is_held(id));
+        self.reads.summaries.0.lock().retain(|id, _| is_held(id));
+        self.reads.versions.lock().retain(|&number, _| catalog.closure(number).is_some());
     }
 }

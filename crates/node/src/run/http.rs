@@ -113,7 +113,8 @@ async fn report(
         None => Some(report.details.clone()),
     };
     let details = details.and_then(|json| serde_json::from_str(&json).ok());
-    Ok(Json(describe(run, report, details.unwrap_or_default())))
+    let unfinished_purge = report.state != RunState::Running && catalog.is_purge_unfinished();
+    Ok(Json(api::Run { unfinished_purge, ..describe(run, report, details.unwrap_or_default()) }))
 }
 
 /// The catalog's record of a run, with the `details` that the coordinator of its last attempt gathered.

@@ -118,6 +118,14 @@ impl Cluster {
         peak.and_then(|kibibytes| kibibytes.trim().parse::<u64>().ok()).expect("a peak") << 10
     }
 
+    /// The chunks and segments that have been deleted, but that a node's own process still has open.
+    pub fn deleted_but_open(&self, node: usize) -> Vec<PathBuf> {
+        let process = self.processes[node].as_ref().expect("a running node");
+        let descriptors = fs::read_dir(format!("/proc/{}/fd", process.id())).expect("our own child");
+        let paths = descriptors.flatten().filter_map(|it| fs::read_link(it.path()).ok());
+        paths.filter(|path| path.starts_with(self.data(node).join("files")) && !path.exists()).collect()
+    }
+
     /// Kills a node as a crash would.
     pub fn kill(&mut self, node: usize) {
         self.signal(node, Signal::KILL);

@@ -76,7 +76,7 @@ impl ClusterHost {
 
 /// Each partition's segments. Their tables of contents take long enough to read that all cores should.
 fn open_segments(spec: &AttemptSpec, store: &FileStore) -> Result<Vec<Vec<Arc<Segment>>>, FileError> {
-    let open = |labels: &[Label]| labels.iter().map(|it| store.open_segment(*it).map(Arc::new)).collect();
+    let open = |labels: &[Label]| labels.iter().map(|it| store.open_segment(*it)).collect();
     std::thread::scope(|scope| {
         let threads =
             spec.segments.iter().map(|labels| (!labels.is_empty()).then(|| scope.spawn(|| open(labels))));

@@ -24,10 +24,16 @@ pub fn answer_calls(node: &Arc<Node>) {
 
 /// A sentence for the run's report.
 pub async fn describe(node: &Node, attempt: JobId, derived: Derived, names: &Names) -> String {
-    if derived.is_empty() {
-        return "No rule has derived much. Make room, add machines, or withdraw a batch".to_owned();
-    }
     let catalog = node.consensus.local();
+    let remedy = match catalog.batches.values().any(|batch| batch.purged.is_some()) {
+        true => {
+            "Delete the triples that are the cause with a patch (batches from before a purge cannot be withdrawn)"
+        }
+        false => "Withdraw the batch that is the cause",
+    };
+    if derived.is_empty() {
+        return format!("No rule has derived much. {remedy}, make room, or add machines");
+    }
     let rules = checkpoint(&catalog, attempt).and_then(|closure| RuleSet::parse(&closure.rules).ok());
     let causes = derived.iter().map(async |&((rule, predicate), triples)| {
         let rule = rules.as_ref().map_or("?", |set| &set.rules[rule].name);
@@ -40,7 +46,7 @@ pub async fn describe(node: &Node, attempt: JobId, derived: Derived, names: &Nam
         format!("rule {rule} derived about {triples} triples of {predicate:.NAME_CHARS_MAX$}")
     });
     let causes = join_all(causes).await.join("; ");
-    format!("Growing most: {causes}. Withdraw the batch that is the cause, change the rules, or make room")
+    format!("Growing most: {causes}. {remedy}, change the rules, or make room")
 }
 
 fn checkpoint(catalog: &Catalog, attempt: JobId) -> Option<&ClosureFiles> {
@@ -58,7 +64,7 @@ async fn read_text(node: &Node, attempt: JobId, id: Id) -> Option<String> {
     let files = checkpoint(&catalog, attempt)?.partitions.get(id.partition())?;
     let labels: Vec<_> = files.iter().map(|file| catalog.label(*file)).collect::<Option<_>>()?;
     let read = node.files.on_disk(move |store| {
-        let segments = labels.iter().map(|label| store.open_segment(*label).map(Arc::new));
+        let segments = labels.iter().map(|label| store.open_segment(*label));
         let partition = Partition { index: id.partition(), segments: segments.collect::<Result<_, _>>()? };
         let mut found = None;
         if id.sequence() < partition.term_count() {

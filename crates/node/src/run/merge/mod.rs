@@ -83,8 +83,7 @@ async fn carry_out(node: &Node, me: NodeId, merges: Vec<Merge>) -> Result<(), Er
 }
 
 fn write_merged(config: &Config, store: &FileStore, parts: &[Label], id: FileId) -> Result<Label, FileError> {
-    let parts =
-        parts.iter().map(|part| store.open_segment(*part).map(Arc::new)).collect::<Result<Vec<_>, _>>()?;
+    let parts = parts.iter().map(|part| store.open_segment(*part)).collect::<Result<Vec<_>, _>>()?;
     let merged = guarded(|| Segment::merge(&parts, config.memory().merge(), &config.data))
         .map_err(|error| file_error(store, &error))?;
     let label = stage(store, id, &merged)?;
