@@ -174,6 +174,8 @@ def hanging_disk(coordinator):
 
 def hanging_catalog(t):
     """Only a file of the leader's catalog hangs, which nothing but its scrub reads."""
+    # In its first moments a node writes that file anew, which would undo the fault.
+    t.carry_on()
     victim = t.ranked()[0]
     with reads_hanging(t, victim, [victim.data / "catalog" / "identity"]):
         t.notice(victim, "notice a hanging catalog")
