@@ -1,4 +1,5 @@
-//! The W3C's entailment tests for RDF under `owl-horst`, and for OWL 2 RL under `owl-rl` with `owl-rl-restrictions`.
+//! The W3C's entailment tests for RDF under `owl-horst`, and for OWL 2 RL under `owl-rl` with `owl-rl-restrictions`
+//! and `datatypes`.
 //!
 //! Every non-entailment must hold, no consistent premise may give a contradiction, and every entailment and inconsistency
 //! must be found, but those in `w3c-unmet.txt`, which must still fail.
@@ -61,7 +62,7 @@ fn owl_2_rl() {
     };
     let tests = Vec::from_iter(manifest.lines().skip(1).map(test));
     // Of 95 entailments, 32 inconsistencies, and 46 tests in which nothing must follow.
-    assert_eq!(check(&["owl-rl", "owl-rl-restrictions"], &tests), (58 + 31 + 46, 173));
+    assert_eq!(check(&["owl-rl", "owl-rl-restrictions", "datatypes"], &tests), (58 + 32 + 46, 173));
 }
 
 /// Returns how many of the tests pass, and how many tests there are in all.
