@@ -108,6 +108,20 @@ fn a_classification_fails_exactly_if_a_rule_is_missing_or_extra() {
     }
 }
 
+#[test]
+fn a_classification_with_equal_classes_and_shared_names_passes() {
+    let text = ":A rdfs:subClassOf [ owl:onProperty :p ; owl:hasValue :B ] ; = :F, [ rdfs:subClassOf :G ] . :B a owl:Thing ; :p :C . \
+        :C a :D ; = [ a :G ] . :D a owl:Class . :p a owl:TransitiveProperty . \
+        :E owl:equivalentClass [ owl:onProperty :p ; owl:someValuesFrom [ owl:intersectionOf (:D :G) ; = :H ] ]";
+    let triples = Vec::from_iter(turtle_lines(text).iter().map(|line| naive::terms(line).map(String::from)));
+    for sets in [&["owl-el"][..], &["owl-el", "owl-rl"]] {
+        let rules = sets.iter().map(ToString::to_string).collect();
+        let case = Case { seed: 1, rules, increments: vec![triples.clone()] };
+        assert!(!is_large(&case, &case.rule_set()));
+        check_passes(&case).unwrap();
+    }
+}
+
 /// The engine is given one rule more or fewer than the audit is.
 fn check_without_one_rule(
     case: &Case,
