@@ -20,7 +20,7 @@ use timely::communication::{
 };
 
 use crate::{
-    exchange::{Abandoned, Cork, Exchange, Grid, Neighbour, route},
+    exchange::{Abandoned, Exchange, Grid, Neighbour, route},
     execution::{Error, Execution, Host},
     worker::{Shared, Worker},
 };
@@ -67,10 +67,10 @@ pub fn run<S: Stream + 'static>(
     // A process that is alone needs no router.
     let mut local = allocators(execution.workers + usize::from(processes > 1));
     let router = local.split_off(execution.workers).pop();
-    let (cork, mut remote, mut connections) = (&Cork::default(), Vec::new(), Vec::new());
+    let (mut remote, mut connections) = (Vec::new(), Vec::new());
     for hop in grid.hops() {
         let members = grid.members(hop, process);
-        let sockets = members.iter().map(|&member| sockets.remove(&(hop, member)).map(|it| cork.put_on(it)));
+        let sockets = members.iter().map(|&member| sockets.remove(&(hop, member)));
         let position = members.binary_search(&process).expect("a process is in its own row and column");
         let (builders, guard) =
             initialize_networking_from_sockets(allocators(1), sockets.collect(), position, 1, hooks())
@@ -87,7 +87,7 @@ pub fn run<S: Stream + 'static>(
                 let local = timely_worker(Allocator::Process(router.build()));
                 let remote =
                     remote.into_iter().map(|(hop, it)| (hop, timely_worker(Allocator::Tcp(it.build()))));
-                route(local, remote.collect(), (grid, process), execution, cork, abandoned);
+                route(local, remote.collect(), (grid, process), execution, abandoned);
                 Ok(())
             })
         }));

@@ -10,7 +10,6 @@
 //! Timely has no back-pressure, so messages leave in waves, each with its own timestamp, and a worker waits
 //! when it is more waves ahead of the slowest than its budget allows.
 
-mod cork;
 mod grid;
 mod inbox;
 mod message;
@@ -29,20 +28,19 @@ use std::{
 use tessera_failpoints::planted;
 
 pub use self::grid::{Grid, Hop, Neighbour};
+use self::{
+    inbox::SpillBuffer,
+    message::{Body, Message, Recipient},
+    tally::Tally,
+    transport::{END, Envelope, Transport},
+};
 pub(crate) use self::{
-    cork::Cork,
     inbox::{Delivery, Inbox},
     message::{Address, Channel, Item, Payload, decode, encode},
     outbox::Outbox,
     router::route,
     tally::Votes,
     transport::Mail,
-};
-use self::{
-    inbox::SpillBuffer,
-    message::{Body, Message, Recipient},
-    tally::Tally,
-    transport::{END, Envelope, Transport},
 };
 use crate::execution::{Budget, Execution};
 

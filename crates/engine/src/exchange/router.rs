@@ -17,7 +17,7 @@ use std::{
 use timely::worker::Worker;
 
 use super::{
-    ABANDON_CHECK, Cork,
+    ABANDON_CHECK,
     grid::{Grid, Hop},
     message::Recipient,
     transport::{END, Mail, Transport},
@@ -66,7 +66,6 @@ pub(crate) fn route(
     remote: Vec<(Hop, Worker)>,
     (grid, process): (Grid, usize),
     execution: &Execution,
-    cork: &Cork,
     abandoned: &AtomicBool,
 ) {
     let (mut outward, inward) = local_transports(&mut local);
@@ -86,11 +85,8 @@ pub(crate) fn route(
         let (mut mail, mut frontier) = outward.receive();
         for (hop, members, relay, timely) in hops.iter_mut() {
             if relay.hold(mail, frontier) {
-                cork.hold_during(|| {
-                    let process_of = |to: Recipient| to.map(|worker| worker / execution.workers);
-                    relay.send(|to| grid.next(*hop, members, process_of(to)), frontier);
-                    timely.step();
-                });
+                let process_of = |to: Recipient| to.map(|worker| worker / execution.workers);
+                relay.send(|to| grid.next(*hop, members, process_of(to)), frontier);
             }
             timely.step();
             (mail, frontier) = relay.transport.receive();
