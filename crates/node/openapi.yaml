@@ -912,6 +912,7 @@ components:
         address: { type: string }
         machine: { type: string }
         workers: { type: integer }
+        speed_percent: { type: integer, description: "How quickly its workers have reasoned lately. The typical node has 100, and a much slower one is given less work." }
         live: { type: boolean, description: Whether it has been heard from lately. }
         gone: { type: boolean, description: Whether its copies are being made anew. }
         voter: { type: boolean }

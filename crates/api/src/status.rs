@@ -56,6 +56,8 @@ pub struct NodeStatus {
     pub machine: String,
     /// The number of its reasoning threads.
     pub workers: usize,
+    /// How quickly they have reasoned lately. The typical node has 100, and a much slower one is given less work.
+    pub speed_percent: u16,
     /// Whether it has been heard from lately.
     pub live: bool,
     /// Whether it has been silent for so long that its copies are being made anew.

@@ -33,6 +33,8 @@ pub enum Command {
     Silent { holder: Holder, health: Health },
     /// Starts, or calls off, moving all data away from a node.
     Drain { node: NodeId, draining: bool },
+    /// Records how quickly these nodes reason, by which they are given work.
+    NoteSpeeds { percent: Vec<(NodeId, u16)> },
     /// Forgets a node whose files all have their copies elsewhere.
     Remove { node: NodeId },
     /// An operator changes the numbers of copies.

@@ -49,6 +49,8 @@ pub struct Node {
     pub draining: bool,
     /// The version of the last purge after which its latest process has erased.
     pub erased: u64,
+    /// How quickly its workers have reasoned lately. The typical node has 100.
+    pub speed_percent: u16,
 }
 
 /// How many copies, each on a different machine.
@@ -139,10 +141,22 @@ impl Catalog {
         Ok(id)
     }
 
+    pub(crate) fn note_speeds(&mut self, percent: &[(NodeId, u16)]) -> Result<(), Refusal> {
+        percent
+            .iter()
+            .try_for_each(|&(node, percent)| self.node_mut(node).map(|node| node.speed_percent = percent))
+    }
+
     fn admit(&mut self, profile: &Profile) -> NodeId {
         let id = NodeId(self.next_node);
         self.next_node += 1;
-        let node = Node { profile: profile.clone(), health: Health::Down, draining: false, erased: 0 };
+        let node = Node {
+            profile: profile.clone(),
+            health: Health::Down,
+            draining: false,
+            erased: 0,
+            speed_percent: 100,
+        };
         self.nodes.insert(id, Arc::new(node));
         let machines = self.machines_staying();
         self.copies.batch = self.copies.batch.max(self.copies_wanted.batch.min(machines));

@@ -115,6 +115,7 @@ impl Catalog {
             C::Overridden => self.overridden()?,
             C::Silent { holder, health } => self.silent(*holder, *health)?,
             C::Drain { node, draining } => self.drain(*node, *draining)?,
+            C::NoteSpeeds { percent } => self.note_speeds(percent)?,
             C::Remove { node } => self.remove(*node)?,
             C::SetCopies { copies } => self.set_copies(*copies)?,
             C::KeepVersions { count } => self.keep_versions(*count)?,

@@ -82,6 +82,32 @@ fn the_work_of_a_lost_node_goes_where_its_copies_are() {
 }
 
 #[test]
+fn a_slow_node_sheds_work_by_trading_roles() {
+    // (case, seconds that the nodes took for equal work, the partitions that they then work on)
+    let cases = [
+        ("noise", [90.0, 95.0, 100.0, 100.0, 110.0, 120.0], [16; 6]),
+        ("half as quick", [100.0, 100.0, 100.0, 100.0, 100.0, 200.0], [20, 20, 16, 16, 16, 8]),
+        ("twice as quick", [50.0, 100.0, 100.0, 100.0, 100.0, 100.0], [28, 16, 16, 12, 12, 12]),
+        ("too short to tell", [0.1, 0.1, 0.1, 0.1, 0.1, 0.9], [16; 6]),
+    ];
+    for (case, seconds, expected) in cases {
+        let mut catalog = cluster(7, 1, &[4]);
+        let (before, effort) = (current(&catalog), |busy_seconds| policy::Effort { work: 1.0, busy_seconds });
+        let nodes = before.nodes();
+        if let Some(speeds) =
+            policy::note_speeds(&catalog, &nodes.iter().copied().zip(seconds.map(effort)).collect())
+        {
+            catalog.apply(&speeds).unwrap();
+        }
+        let after =
+            policy::place(&catalog, catalog.run.as_ref().unwrap().closure.as_deref(), &nodes).unwrap();
+        let given = |node: &NodeId| after.homes.iter().filter(|homes| homes[0] == *node).count();
+        assert_eq!(Vec::from_iter(nodes.iter().map(given)), expected, "{case}");
+        assert_eq!(movement(&before, &after), (0, 0), "{case}");
+    }
+}
+
+#[test]
 fn a_new_node_takes_little_more_than_its_share() {
     for (machines, nodes_each, workers) in SHAPES {
         let mut catalog = cluster(machines, nodes_each, workers);

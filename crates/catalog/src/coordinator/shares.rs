@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use crate::policy::{PARTITIONS_PER_WORKER, capacities};
 use crate::{Catalog, FileId, NodeId, planted};
 
 /// The chunks of each member, with their positions in the feed.
@@ -18,27 +19,28 @@ pub fn share_out(catalog: &Catalog, members: &[NodeId], batches: &[String]) -> S
     let chunks = (0..)
         .zip(chunks)
         .map(|(at, chunk)| ((at, chunk.file), chunk.triples, catalog.files[&chunk.file].holders.as_slice()));
-    let workers = members.iter().map(|member| (*member, catalog.nodes[member].profile.workers.into()));
-    deal(chunks.collect(), &workers.collect())
+    deal(chunks.collect(), &capacities(catalog, &members.iter().copied().collect()))
 }
 
 /// The largest chunks go first, each to the least loaded of its holders unless that would put the holder
 /// over its due, and otherwise to the least loaded of all.
 fn deal<C>(
     mut chunks: Vec<(C, u64, &[NodeId])>,
-    workers: &BTreeMap<NodeId, u64>,
+    capacities: &BTreeMap<NodeId, usize>,
 ) -> BTreeMap<NodeId, Vec<C>> {
     chunks.sort_by_key(|(_, triples, _)| Reverse(*triples));
     let all_triples: u64 = chunks.iter().map(|(_, triples, _)| triples).sum();
-    let due = all_triples.div_ceil(workers.values().sum());
-    let mut shares: BTreeMap<_, _> = workers.keys().map(|member| (*member, (0, Vec::new()))).collect();
+    // Loads are for a worker of typical speed.
+    let scale = PARTITIONS_PER_WORKER as u64;
+    let due = (all_triples * scale).div_ceil(capacities.values().sum::<usize>() as u64);
+    let mut shares: BTreeMap<_, _> = capacities.keys().map(|member| (*member, (0, Vec::new()))).collect();
     for (file, triples, holders) in chunks {
-        let load_with = |member: &&NodeId| (shares[*member].0 + triples) / workers[*member];
+        let load_with = |member: &&NodeId| (shares[*member].0 + triples) * scale / capacities[*member] as u64;
         let holder = holders
             .iter()
-            .filter(|it| workers.contains_key(it) && load_with(it) <= due)
+            .filter(|it| capacities.contains_key(it) && load_with(it) <= due)
             .min_by_key(load_with);
-        let lightest = || workers.keys().min_by_key(|it| (load_with(it), !holders.contains(it)));
+        let lightest = || capacities.keys().min_by_key(|it| (load_with(it), !holders.contains(it)));
         let member = *holder.or_else(lightest).expect("an attempt has members");
         let (load, files) = shares.get_mut(&member).expect("every member has a share");
         *load += triples;
@@ -58,7 +60,7 @@ fn each_chunk_is_dealt_once_evenly_and_mostly_to_a_holder() {
         let file = |number| FileId { job: crate::JobId(0), number };
         let chunks =
             holders.iter().zip(0..).map(|(holders, number)| (file(number), 1_000, holders.as_slice()));
-        let shares = deal(chunks.collect(), &(0..members).map(|member| (NodeId(member), 4)).collect());
+        let shares = deal(chunks.collect(), &(0..members).map(|member| (NodeId(member), 16)).collect());
 
         let mut dealt: Vec<_> = shares.values().flatten().copied().collect();
         dealt.sort();

@@ -29,7 +29,7 @@ impl<'a> Backups<'a> {
         preferred: &[Vec<NodeId>],
     ) -> Self {
         let copies = catalog.copies.segment;
-        let shares = Shares::new(catalog, nodes, given.len() * copies);
+        let shares = Shares::of_copies(catalog, nodes, given.len() * copies);
         let homes = vec![Vec::new(); given.len()];
         let mut backups = Self { catalog, partners, homes, shares, pairs: BTreeMap::new() };
         for (partition, (given, preferred)) in given.iter().zip(preferred).enumerate() {

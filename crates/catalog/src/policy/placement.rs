@@ -1,7 +1,7 @@
 //! Where partitions and chunks go.
 //!
-//! Each node works on a share of the partitions in proportion to its workers. A partition stays where its
-//! files are whenever the shares allow. Its backups are on partners of its machine, so when a machine is lost,
+//! Each node works on a share of the partitions in proportion to its workers and their speed. A partition
+//! stays where its files are whenever the shares allow. Its backups are on partners of its machine, so when a machine is lost,
 //! those few take over its work and supply its repair.
 
 use std::collections::BTreeSet;
@@ -9,10 +9,9 @@ use std::collections::BTreeSet;
 use super::backups::Backups;
 use super::partners::Partners;
 use super::shares::{Shares, workers};
-use super::{primaries, rank};
+use super::{PARTITIONS_PER_WORKER, primaries, rank};
 use crate::{Catalog, ClosureFiles, Command, FileId, Health, NodeId, Placement};
 
-const PARTITIONS_PER_WORKER: usize = 4;
 const PARTITIONS_MAX: usize = 4096;
 
 /// How many partitions a closure that is built from nothing should have.
@@ -42,7 +41,7 @@ fn stay_with_the_files(
     nodes: &BTreeSet<NodeId>,
     placement: &Placement,
 ) -> Placement {
-    let mut shares = Shares::new(catalog, nodes, placement.homes.len());
+    let mut shares = Shares::of_work(catalog, nodes, placement.homes.len());
     placement.homes.iter().for_each(|homes| shares.add(homes[0], 1.0));
     let holders = |(homes, mut holders): (&Vec<NodeId>, Vec<NodeId>)| {
         holders.retain(|node| nodes.contains(node));

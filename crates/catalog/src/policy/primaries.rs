@@ -13,7 +13,7 @@ pub(super) fn choose(
     partners: &Partners,
     preferred: &[Vec<NodeId>],
 ) -> Vec<NodeId> {
-    let shares = Shares::new(catalog, nodes, preferred.len());
+    let shares = Shares::of_work(catalog, nodes, preferred.len());
     let spare = preferred.len() - nodes.iter().map(|node| shares.lack(*node)).sum::<usize>();
     let mut primaries = Primaries { preferred, shares, spare, partitions: BTreeMap::new() };
 

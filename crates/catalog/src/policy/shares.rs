@@ -1,7 +1,8 @@
-//! A node's share of the partitions is in proportion to its workers.
+//! A node's share of the copies is in proportion to its workers. Its share of the work also goes by their speed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::capacities;
 use crate::{Catalog, NodeId};
 
 pub(super) fn workers(catalog: &Catalog, node: NodeId) -> usize {
@@ -17,10 +18,20 @@ struct Share {
 }
 
 impl Shares {
-    pub fn new(catalog: &Catalog, nodes: &BTreeSet<NodeId>, total: usize) -> Self {
-        let all: usize = nodes.iter().map(|node| workers(catalog, *node)).sum();
-        let share = |node| Share { given: 0.0, due: (total * workers(catalog, node)) as f64 / all as f64 };
-        Self(nodes.iter().map(|node| (*node, share(*node))).collect())
+    /// Of `total` partitions to work on.
+    pub fn of_work(catalog: &Catalog, nodes: &BTreeSet<NodeId>, total: usize) -> Self {
+        Self::new(&capacities(catalog, nodes), total)
+    }
+
+    /// Of `total` copies to keep. So a slow node sheds work by trading roles with a backup, and nothing is copied.
+    pub fn of_copies(catalog: &Catalog, nodes: &BTreeSet<NodeId>, total: usize) -> Self {
+        Self::new(&nodes.iter().map(|node| (*node, workers(catalog, *node))).collect(), total)
+    }
+
+    fn new(weights: &BTreeMap<NodeId, usize>, total: usize) -> Self {
+        let all: usize = weights.values().sum();
+        let share = |weight| Share { given: 0.0, due: (total * weight) as f64 / all as f64 };
+        Self(weights.iter().map(|(node, weight)| (*node, share(weight))).collect())
     }
 
     /// Whether one more would leave the node within its share, rounded up.

@@ -49,7 +49,10 @@ pub fn describe(status: &Status) -> String {
         format!("copies   {batch_copies} of a batch, {segment_copies} of a segment; {missing}"),
         format!("nodes    {live} of {} up", status.nodes.len()),
         String::new(),
-        table(&["node", "address", "machine", "workers", "stored", "state"], status.nodes.iter().map(row)),
+        table(
+            &["node", "address", "machine", "workers", "speed", "stored", "state"],
+            status.nodes.iter().map(row),
+        ),
     ];
     let contradictions = contradictions::by_rule(&status.contradictions);
     let contradictions =
@@ -73,6 +76,7 @@ fn row(node: &NodeStatus) -> Vec<String> {
         node.address.clone(),
         node.machine.clone(),
         node.workers.to_string(),
+        format!("{}%", node.speed_percent),
         size(node.stored_bytes),
         states.join(", "),
     ]

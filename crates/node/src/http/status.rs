@@ -49,6 +49,7 @@ pub(super) fn describe(node: &Node, catalog: &Catalog) -> Status {
         address: member.profile.address.clone(),
         machine: member.profile.machine.clone(),
         workers: member.profile.workers as usize,
+        speed_percent: member.speed_percent,
         live: member.health == Health::Up,
         gone: member.health == Health::Gone,
         voter: consensus.voters.contains(id),

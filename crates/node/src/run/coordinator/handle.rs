@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tessera_catalog::coordinator::{Conduct, Coordinator, Observation, Share, Step};
-use tessera_catalog::{Catalog, Command, JobId, NodeId, Refusal};
+use tessera_catalog::{Catalog, Command, JobId, NodeId, Refusal, policy};
 use tessera_peer::Call;
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
@@ -115,6 +115,11 @@ impl CoordinatorHandle {
             .flat_map(|(_, statistics)| statistics)
             .flat_map(|statistics| statistics.names.clone())
             .collect()
+    }
+
+    /// The command that records how quick those members have been, if that can be told.
+    pub fn speeds(&self, catalog: &Catalog) -> Option<Command> {
+        policy::note_speeds(catalog, &self.current.lock().as_ref()?.1.as_ref()?.efforts)
     }
 
     pub fn answering(&self, nodes: BTreeSet<NodeId>) {

@@ -96,6 +96,10 @@ async fn propose(node: &Node, handle: &CoordinatorHandle, mut command: Command) 
         Ok(Outcome::Version(version)) => {
             tracing::info!(version, "published");
             failpoint("after-publication");
+            if let Some(speeds) = handle.speeds(&node.consensus.local()) {
+                // The next run measures them again.
+                _ = node.consensus.propose(speeds).await;
+            }
         }
         Ok(_) if is_checkpoint => failpoint("checkpoint-after-commit"),
         Ok(_) => {}

@@ -1,9 +1,10 @@
-//! Gathers what rounds cost the members of an attempt, for the run's report and to find a straggler.
+//! Gathers what rounds cost the members of an attempt, for the run's report and to tell how quick each is.
 
 use std::collections::BTreeMap;
 use std::time::Instant;
 
 use tessera_api::{Load, Phase};
+use tessera_catalog::policy::{Effort, median};
 use tessera_catalog::{Catalog, Checkpoint, NodeId, Round, RuleCounts};
 use tessera_engine::{RuleStatistics, Statistics};
 use tessera_rules::RuleSet;
@@ -21,6 +22,7 @@ pub struct AttemptStatistics {
     /// What each member has derived most, in the rounds that have not ended too.
     pub derived: BTreeMap<NodeId, Derived>,
     pub names: Names,
+    pub efforts: BTreeMap<NodeId, Effort>,
     started: Instant,
     /// The names of the rules, as the engine numbers them.
     rules: Vec<String>,
@@ -43,6 +45,7 @@ impl AttemptStatistics {
             straggler: None,
             derived: BTreeMap::new(),
             names: Names::new(),
+            efforts: BTreeMap::new(),
             started: Instant::now(),
             rules: rules.into_iter().map(|rule| rule.name).collect(),
             waiting: BTreeMap::new(),
@@ -89,7 +92,7 @@ impl AttemptStatistics {
     }
 
     fn find_straggler(&self) -> Option<NodeId> {
-        let typical = median(self.member_seconds.values().copied().collect());
+        let typical = median(self.member_seconds.values().copied());
         let (member, seconds) = self.member_seconds.iter().max_by(|a, b| a.1.total_cmp(b.1))?;
         (*seconds > STRAGGLER_RATIO * typical && *seconds > typical + STRAGGLER_SECONDS).then_some(*member)
     }
@@ -124,6 +127,10 @@ impl AttemptStatistics {
             self.peak_memory_bytes = self.peak_memory_bytes.max(costs.peak_memory_bytes);
             let work = self.work.entry(*member).or_insert_with(|| vec![0; costs.work.len()]);
             work.iter_mut().zip(&costs.work).for_each(|(sum, more)| *sum += more);
+            let (effort, workers) =
+                (self.efforts.entry(*member).or_default(), costs.busy_seconds.len() as f64);
+            effort.work += costs.work.iter().sum::<u64>() as f64 / workers;
+            effort.busy_seconds += costs.busy_seconds.iter().sum::<f64>() / workers;
             costs
                 .save_seconds
                 .iter()
@@ -134,7 +141,7 @@ impl AttemptStatistics {
             let saving = median(saves.remove(member).unwrap_or_default());
             // The median, since a slow machine slows all of its workers, and skewed data mostly one.
             *self.member_seconds.entry(*member).or_default() +=
-                median(costs.busy_seconds.clone()).max(saving);
+                median(costs.busy_seconds.iter().copied()).max(saving);
         }
         let part = 1.0 / reports.len() as f64;
         for costs in reports.values() {
@@ -154,12 +161,6 @@ impl AttemptStatistics {
             None => self.phase_seconds.push((phase, seconds)),
         }
     }
-}
-
-/// The lower median, or 0 of nothing.
-fn median(mut values: Vec<f64>) -> f64 {
-    values.sort_by(f64::total_cmp);
-    values.get(values.len().saturating_sub(1) / 2).copied().unwrap_or(0.0)
 }
 
 #[test]

@@ -1,0 +1,72 @@
+//! A slow machine gets less work, since every exchange waits for the slowest.
+//!
+//! Each run measures how much work its members did in a second, and the catalog keeps a moving average. All the workers of a node
+//! get the same number of partitions: a single further one would hold up the others as much as one for each.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::{Catalog, Command, NodeId};
+
+/// For a node of typical speed.
+pub(crate) const PARTITIONS_PER_WORKER: usize = 4;
+/// With less, a node's time would be mostly the fixed cost of rounds, which says little about its speed.
+const PARTITIONS_PER_WORKER_MIN: usize = 2;
+/// Partitions move only if their new node would still finish in this part of the time, since speeds vary from run to run.
+const TIME_AFTER_MOVING_MAX: f64 = 0.9;
+/// A run whose typical worker was busy for this long counts as much as all earlier runs. A much shorter one is ignored.
+const TELLING_SECONDS: f64 = 1.0;
+
+/// What one worker of a member did in a run, on average.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Effort {
+    /// Counted, so that it does not depend on the machine.
+    pub work: f64,
+    /// The time that it did not wait for others.
+    pub busy_seconds: f64,
+}
+
+/// The command that takes a run's `efforts` into the nodes' speeds, unless the run was too short to tell.
+pub fn note_speeds(catalog: &Catalog, efforts: &BTreeMap<NodeId, Effort>) -> Option<Command> {
+    let working = || efforts.iter().filter(|(_, effort)| effort.work > 0.0 && effort.busy_seconds > 0.0);
+    let seconds = median(working().map(|(_, effort)| effort.busy_seconds));
+    let typical = median(working().map(|(_, effort)| effort.work / effort.busy_seconds));
+    let weight = seconds / (seconds + TELLING_SECONDS);
+    let speed = |(node, effort): (&NodeId, &Effort)| {
+        let measured = 100.0 * effort.work / effort.busy_seconds / typical;
+        let known = f64::from(catalog.nodes.get(node)?.speed_percent);
+        Some((*node, (known + weight * (measured - known)).round() as u16))
+    };
+    (seconds >= TELLING_SECONDS / 2.0)
+        .then(|| Command::NoteSpeeds { percent: working().filter_map(speed).collect() })
+}
+
+/// How many partitions each of `nodes` should work on, were there [`PARTITIONS_PER_WORKER`] for each of all their workers.
+pub(crate) fn capacities(catalog: &Catalog, nodes: &BTreeSet<NodeId>) -> BTreeMap<NodeId, usize> {
+    let mut per_worker = BTreeMap::from_iter(nodes.iter().map(|node| (*node, PARTITIONS_PER_WORKER)));
+    let time =
+        |node: &NodeId, partitions| partitions as f64 / f64::from(catalog.nodes[node].speed_percent.max(1));
+    loop {
+        let givers = per_worker.iter().filter(|(_, partitions)| **partitions > PARTITIONS_PER_WORKER_MIN);
+        let slowest = givers.map(|(node, its)| (time(node, *its), *node)).max_by(|a, b| a.0.total_cmp(&b.0));
+        let quickest = per_worker
+            .iter()
+            .map(|(node, its)| (time(node, its + 1), *node))
+            .min_by(|a, b| a.0.total_cmp(&b.0));
+        match slowest.zip(quickest) {
+            Some(((before, giver), (after, taker))) if after < TIME_AFTER_MOVING_MAX * before => {
+                per_worker.entry(giver).and_modify(|partitions| *partitions -= 1);
+                per_worker.entry(taker).and_modify(|partitions| *partitions += 1);
+            }
+            _ => break,
+        }
+    }
+    per_worker.iter_mut().for_each(|(node, its)| *its *= catalog.nodes[node].profile.workers as usize);
+    per_worker
+}
+
+/// The lower median, or 0 of nothing.
+pub fn median(values: impl IntoIterator<Item = f64>) -> f64 {
+    let mut values = Vec::from_iter(values);
+    values.sort_by(f64::total_cmp);
+    values.get(values.len().saturating_sub(1) / 2).copied().unwrap_or(0.0)
+}
