@@ -10,14 +10,12 @@ use tessera_store::{Id, Order, Span};
 
 use crate::{
     cardinalities::Cardinalities,
-    exchange::{Address, Channel, Exchange, Item},
+    exchange::{Exchange, Item},
     store::Store,
 };
 
 /// How many entries all workers together sample for one question.
 const SAMPLES: u64 = 256;
-
-pub(crate) const SUMS: Channel<Vec<Sums>> = Channel::new("degrees");
 
 /// The entries of a predicate in one order: all of them, or those under one key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,7 +37,7 @@ pub(crate) struct Answer {
 
 /// One worker's part of the answer to the question at this position.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Sums {
+struct Sums {
     question: usize,
     keys: f64,
     degree: f64,
@@ -71,16 +69,15 @@ impl Degrees {
         if due.is_empty() {
             return;
         }
+        let worker = exchange.index();
         let parts = due.iter().enumerate().map(|(position, question)| Sums {
             question: position,
-            ..answer_here(*question, triples(question), store, exchange.index())
+            ..answer_here(*question, triples(question), store, worker)
         });
-        let parts: Vec<Sums> = parts.filter(|sums| sums.degree > 0.0).collect();
-        exchange.broadcast(SUMS, parts);
-
+        let parts = exchange.all_gather(parts.filter(|sums| sums.degree > 0.0));
         let mut answers: Vec<_> =
             due.iter().map(|due| Answer { triples: triples(due), ..Answer::default() }).collect();
-        for Sums { question, keys, degree } in exchange.receive_all().take_items(SUMS, Address::Everyone) {
+        for Sums { question, keys, degree } in parts {
             answers[question].keys += keys;
             answers[question].degree += degree;
         }

@@ -63,8 +63,6 @@ const OBJECTS: Channel<Vec<Object>> = Channel::new("objects of components");
 const TOUCHED: Channel<Vec<Member>> = Channel::new("touched members");
 /// Members that stand for an old component.
 const FIRSTS: Channel<Vec<Member>> = Channel::new("first members");
-/// Those, each with its root.
-const ROOTED: Channel<Vec<(Member, Member)>> = Channel::new("rooted first members");
 
 /// Returns the pairs that the `equivalences` lack, and a few that they have.
 pub(crate) fn close(
@@ -106,30 +104,26 @@ pub(crate) fn close(
     let roots: HashMap<Member, Member> = components::roots(links, exchange, work).into_iter().collect();
     let root = |member: Member| roots.get(&member).copied().unwrap_or(member);
 
-    let mut rooted = Outbox::new(ROOTED, exchange);
-    for first in firsts {
-        holders(first.term, store).for_each(|holder| rooted.push(exchange, holder, (first, root(first))));
-    }
-    rooted.flush(exchange);
-    let mut inbox = exchange.receive_all();
-
-    let mut objects = Outbox::new(OBJECTS, exchange);
-    for new in new_objects {
-        let component = root(new.component);
-        objects.push(exchange, component.partition(), Object { component, ..new });
-    }
-    for stored in store.stored() {
-        let mut reader = store.reader(stored, Order::BySubject, Age::Old);
-        for (first, component) in inbox.take_items(ROOTED, Address::Partition(stored.index)) {
-            reader.for_each(Span::key(equivalences[first.equivalence].predicate, first.term), |entry| {
-                let old = Object { component, old_component: Some(first.term), object: entry.value() };
-                entry.is_live().then(|| objects.push(exchange, component.partition(), old));
-            });
+    let to_holders =
+        |first: Member| holders(first.term, store).map(move |holder| (holder, (first, root(first))));
+    let rooted = BTreeSet::from_iter(exchange.shuffle(firsts.into_iter().flat_map(to_holders)));
+    let mut objects = exchange.shuffle_with(|send| {
+        for new in new_objects {
+            let component = root(new.component);
+            send(component.partition(), Object { component, ..new });
         }
-    }
-    objects.flush(exchange);
-
-    let mut objects = exchange.receive_all().take_all(OBJECTS);
+        for stored in store.stored() {
+            let mut reader = store.reader(stored, Order::BySubject, Age::Old);
+            for &(first, component) in
+                rooted.iter().filter(|it| holders(it.0.term, store).contains(&stored.index))
+            {
+                reader.for_each(Span::key(equivalences[first.equivalence].predicate, first.term), |entry| {
+                    let old = Object { component, old_component: Some(first.term), object: entry.value() };
+                    entry.is_live().then(|| send(component.partition(), old));
+                });
+            }
+        }
+    });
     *work += objects.len() as u64;
     objects.sort_unstable();
     for component in objects.chunk_by(|a, b| a.component == b.component) {

@@ -138,8 +138,7 @@ impl<V: Vertex> Links<V> {
         if self.total > exchange.execution.tuning.shared_links_max as u64 {
             return Known::Around(self.around);
         }
-        exchange.broadcast(channel(), self.around.into_iter().filter(|(a, b)| a < b));
-        Known::All(exchange.receive_all().take_all(channel()))
+        Known::All(exchange.all_gather(self.around.into_iter().filter(|(a, b)| a < b)))
     }
 }
 

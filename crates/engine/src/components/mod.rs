@@ -36,8 +36,7 @@ pub(crate) fn roots<V: Vertex>(links: Known<V>, exchange: &mut Exchange, work: &
     flatten(&mut parents, exchange, work);
 
     let halfway = links.iter().filter(|(a, b)| a < b).map(|(a, b)| (b.partition(), (*b, parents[a])));
-    exchange.send_each(channel(), halfway);
-    let halfway: Vec<Link<V>> = exchange.receive_all().take_all(channel());
+    let halfway: Vec<Link<V>> = exchange.shuffle(halfway);
     *work += halfway.len() as u64;
     let mut between: Vec<Link<V>> =
         halfway.into_iter().map(|(b, a)| (a, parents[&b])).filter(|(a, b)| a != b).collect();

@@ -1,8 +1,9 @@
 //! Moves messages between workers, and decides when an exchange is over.
 //!
-//! All workers go through the same sequence of exchanges. In each they send what they like and then call
-//! [`Exchange::barrier`], which returns once timely's frontier has passed the exchange. The frontier cannot overtake a
-//! message, so silence proves nothing and no clock is involved. The [`Tally`] then confirms it independently.
+//! All workers go through the same sequence of exchanges. A simple one is a single call of one of the [`operators`]. In the
+//! others they send on several channels and then call [`Exchange::barrier`]. Either way an exchange is over once timely's
+//! frontier has passed it. The frontier cannot overtake a message, so silence proves nothing and no clock is involved.
+//! The [`Tally`] then confirms it independently, and also that all workers were at the same step.
 //!
 //! All the messages that one worker has for another at a time travel in one [`Envelope`]. Between processes a
 //! [`router`] carries it. A message then waits in an [`Inbox`] until it is opened.
@@ -13,6 +14,7 @@
 mod grid;
 mod inbox;
 mod message;
+mod operators;
 mod outbox;
 mod router;
 mod tally;
@@ -20,12 +22,14 @@ mod transport;
 
 use std::{
     cell::Cell,
-    mem, panic,
+    mem,
+    panic::{self, Location},
     sync::atomic::{AtomicBool, Ordering},
     time::{Duration, Instant},
 };
 
 use tessera_failpoints::planted;
+use xxhash_rust::const_xxh32::xxh32;
 
 pub use self::grid::{Grid, Hop, Neighbour};
 use self::{
@@ -162,7 +166,10 @@ impl<'a> Exchange<'a> {
     }
 
     /// Ends this exchange. Returns all that was sent here in it, and the sum of all workers' votes.
+    #[track_caller]
     pub fn barrier(&mut self, votes: Votes) -> (Inbox, Votes) {
+        let step = Location::caller();
+        self.open[0].1.step = xxh32(step.file().as_bytes(), step.line());
         let next = (self.number + 1) << WAVE_BITS;
         self.ship(Some(votes), next);
         self.wait_for(next);
@@ -172,10 +179,11 @@ impl<'a> Exchange<'a> {
         self.open.swap(0, 1);
         let (inbox, tally) = mem::take(&mut self.open[1]);
         let votes = tally.close(self.index, self.wave.len());
-        (inbox, votes.unwrap_or_else(|mismatch| panic!("the frontier passed, but {mismatch}")))
+        (inbox, votes.unwrap_or_else(|mismatch| panic!("the frontier passed {step}, but {mismatch}")))
     }
 
     /// A [barrier](Self::barrier) without votes.
+    #[track_caller]
     pub fn receive_all(&mut self) -> Inbox {
         self.barrier(Votes::default()).0
     }

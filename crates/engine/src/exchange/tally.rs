@@ -60,6 +60,8 @@ pub(super) struct Closing {
     workers: usize,
     /// Which they are.
     senders: Count,
+    /// The sum of their [`Tally::step`]s.
+    steps: Count,
     /// By recipient. Those at the end that were sent nothing are left out.
     sent: Vec<Count>,
     sent_to_all: Count,
@@ -70,6 +72,7 @@ impl Closing {
     pub fn add(&mut self, other: &Self) {
         self.workers += other.workers;
         self.senders += other.senders;
+        self.steps += other.steps;
         self.sent.resize(self.sent.len().max(other.sent.len()), Count::default());
         self.sent.iter_mut().zip(&other.sent).for_each(|(sum, more)| *sum += more);
         self.sent_to_all += other.sent_to_all;
@@ -80,6 +83,8 @@ impl Closing {
 /// One worker's books for one exchange.
 #[derive(Debug, Default)]
 pub(super) struct Tally {
+    /// A hash of the place in the code at which this worker ends the exchange.
+    pub step: u32,
     own: Closing,
     received: Count,
     /// The sum of the closings that have arrived.
@@ -95,7 +100,13 @@ impl Tally {
 
     /// This worker's closing, once it has sent its last messages.
     pub fn closing(&mut self, from: usize, votes: Votes) -> Closing {
-        Closing { workers: 1, senders: hash(from, 0), votes, ..mem::take(&mut self.own) }
+        Closing {
+            workers: 1,
+            senders: hash(from, 0),
+            steps: Wrapping(self.step),
+            votes,
+            ..mem::take(&mut self.own)
+        }
     }
 
     pub fn count_received(&mut self, from: usize, messages: &[Message]) {
@@ -104,12 +115,14 @@ impl Tally {
 
     /// The sum of the votes, or what does not add up for `worker`, which is one of so many `workers`.
     pub fn close(self, worker: usize, workers: usize) -> Result<Votes, String> {
-        let Self { closings, received, .. } = self;
+        let Self { closings, received, step, .. } = self;
         let sent = closings.sent_to_all + closings.sent.get(worker).copied().unwrap_or_default();
         if closings.workers != workers {
             Err(format!("{} of {workers} workers have closed", closings.workers))
         } else if closings.senders != (0..workers).map(|from| hash(from, 0)).sum() {
             Err("one worker has closed twice, and another not at all".to_owned())
+        } else if closings.steps != Wrapping(step.wrapping_mul(workers as u32)) {
+            Err("another worker is at another step".to_owned())
         } else if sent != received {
             Err(format!(
                 "worker {worker} was sent messages that count {sent}, and those that arrived count {received}"
@@ -148,6 +161,17 @@ mod tests {
             }
             arrived.into_iter().for_each(|(from, bytes)| tally.count_received(from, &message(bytes)));
             assert_eq!(tally.close(0, 2).is_ok(), closes, "{case}");
+        }
+    }
+
+    #[test]
+    fn all_workers_must_be_at_the_same_step() {
+        for (steps, closes) in [([7, 7], true), ([7, 8], false)] {
+            let [mut own, mut other] = steps.map(|step| Tally { step, ..Tally::default() });
+            for closing in [own.closing(0, Votes::default()), other.closing(1, Votes::default())] {
+                own.closings.add(&closing);
+            }
+            assert_eq!(own.close(0, 2).is_ok(), closes);
         }
     }
 
