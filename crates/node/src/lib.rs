@@ -22,6 +22,6 @@ pub mod salvage;
 pub use config::{Config, TlsFiles};
 pub use error::Error;
 pub use life::run_until;
-pub use memory::peak_memory_bytes;
+pub use memory::{allow_huge_pages, peak_memory_bytes};
 pub use node::Node;
 pub use run::reason_for_parent;

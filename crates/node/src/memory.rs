@@ -79,6 +79,13 @@ impl Shares {
     }
 }
 
+/// Huge pages speed up work on much data. But each new thread waits for one of its own to be cleared, which holds up a
+/// process that starts many.
+pub fn allow_huge_pages(_allowed: bool) {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::thread::disable_transparent_huge_pages(!_allowed);
+}
+
 /// The most memory that this process has had resident, or 0 if the system does not say.
 pub fn peak_memory_bytes() -> u64 {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();

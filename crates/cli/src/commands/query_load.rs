@@ -81,6 +81,7 @@ struct Load<'a> {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    tessera_node::allow_huge_pages(false);
     let client = args.connection.client()?;
     let connect = |number: usize| client.another_connection(number);
     let connections = (0..args.connections as usize).map(connect).collect::<Result<Vec<_>, _>>()?;

@@ -13,7 +13,7 @@ use tessera_catalog::Label;
 use tessera_engine::{Feed, Host, HostError, RoundEnd};
 use tessera_failpoints::failpoint;
 use tessera_rdf::Chunk;
-use tessera_store::{Id, Segment};
+use tessera_store::{Entry, Id, Segment};
 
 use super::growth::Meter;
 use super::parent::Parent;
@@ -23,6 +23,7 @@ use crate::run::calls::{Fault, fault_of_files};
 use crate::run::pipe::{AttemptSpec, Event};
 
 const UNSAVED_ROUNDS_MAX: u32 = 3;
+const HUGE_PAGES_FROM_BYTES: u64 = 1 << 20;
 
 pub struct ClusterHost {
     parent: Parent,
@@ -57,6 +58,13 @@ impl ClusterHost {
         let workers = (0..spec.workers).map(worker).collect();
         let meter = Meter::start(spec.member(), parent.clone(), store.clone());
         Ok(Self { parent: parent.clone(), start, input: Mutex::default(), meter, workers })
+    }
+
+    /// A worker has so many bytes to deal with at once.
+    fn note_bytes(&self, bytes: u64) {
+        if bytes >= HUGE_PAGES_FROM_BYTES {
+            crate::allow_huge_pages(true);
+        }
     }
 
     /// The first worker out of a round decides, as it may open another feed before the last is out.
@@ -112,6 +120,7 @@ impl Host for ClusterHost {
         input.chunks_left = left;
         drop(input);
         let (position, bytes) = self.parent.chunk();
+        self.note_bytes(bytes.len() as u64);
         Ok(Some(Chunk { position, ..Chunk::decode(&bytes)? }))
     }
 
@@ -127,6 +136,7 @@ impl Host for ClusterHost {
         let (next_round, fixpoint) = (end.round + 1, end.header.fixpoint);
         failpoint("worker-after-round");
         let feeds_taken = self.feeds_in(end.round);
+        self.note_bytes(end.statistics.work * size_of::<Entry>() as u64);
         self.meter.set_segment_bytes(end.partitions.iter().map(|partition| {
             let made = partition.segments.iter().skip(self.start[partition.index].len());
             (partition.index, made.map(|segment| segment.bytes()).sum())

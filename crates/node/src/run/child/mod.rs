@@ -28,6 +28,7 @@ use crate::files::FileStore;
 /// The whole life of `tessera attempt`, which a node starts and talks to over stdin and stdout.
 pub fn reason_for_parent() -> io::Result<()> {
     system::tie_to_parent()?;
+    crate::allow_huge_pages(false);
     let (spec, parent) = Parent::connect()?;
     report_panics(parent.clone());
     if let Err(fault) = reason(&spec, &parent) {
