@@ -85,7 +85,16 @@ pub struct Measurement {
     pub names: Names,
 }
 
-/// One worker has finished a round, and its new segments are staged.
+/// A segment on its way into a checkpoint.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NewSegment {
+    pub partition: u32,
+    pub label: Label,
+    /// If it is small enough for a bundle. Otherwise it is staged.
+    pub content: Option<Bytes>,
+}
+
+/// One worker has finished a round, and has written its new segments.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Written {
     /// Which of the process's workers.
@@ -94,8 +103,7 @@ pub struct Written {
     pub state: RoundState,
     /// Their holders are for the member to fill in.
     pub changes: Vec<Change>,
-    /// Each new segment, with its partition.
-    pub new: Vec<(u32, Label)>,
+    pub new: Vec<NewSegment>,
     pub lines: u64,
     pub statistics: Statistics,
     pub held_seconds: f64,
