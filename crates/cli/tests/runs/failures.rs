@@ -275,14 +275,8 @@ fn a_closure_whose_segments_are_all_destroyed_is_recomputed_unasked() {
 
 #[test]
 fn a_power_loss_that_tears_the_unsynced_segments_costs_no_checkpoint() {
-    // In the middle of a run most small segments are only in bundles. At its end they are also files.
-    survives_a_power_loss("checkpoint-after-commit=crash@31", false);
-    survives_a_power_loss("before-publication=crash", true);
-}
-
-fn survives_a_power_loss(failpoint: &'static str, must_tear: bool) {
     let mut site = Site::before_a_night(1);
-    site.restart(|_| vec![(FAILPOINTS, failpoint)]);
+    site.restart(|_| vec![(FAILPOINTS, "checkpoint-after-commit=crash@31")]);
     let run = site.start_run(false);
     await_failpoint(&site);
     site.wait_for_exit(0);
@@ -297,7 +291,7 @@ fn survives_a_power_loss(failpoint: &'static str, must_tear: bool) {
             torn += 1;
         }
     }
-    assert!(!bundles.is_empty() && (torn > 0 || !must_tear), "the last checkpoint's segments are small");
+    assert!(torn > 0, "the last checkpoint's segments are small");
     site.start_all();
     let report = site.await_publication(run);
     assert!(!report.rebuild && report.attempts.last().unwrap().from_round >= 28, "{:?}", report.attempts);

@@ -1,10 +1,10 @@
 //! Makes several small files durable with one wait for the disk.
 //!
-//! A round leaves a segment in every partition, and most are tiny and soon merged away. Creating a file for each would cost
-//! more than the round. So their contents are synced together as one *bundle*, and stay *packed* in memory. Those that still
-//! exist when one is opened, or a little later, are written as files. Then those are synced, and the bundle goes.
+//! A round leaves a segment in every partition, and most are tiny and soon merged away. So their contents are synced
+//! together as one *bundle*, and the files themselves are written without a sync. Those that still exist a little
+//! later are synced then, and the bundle goes.
 //!
-//! Invariant: a file is either synced or in a synced bundle, from which a starting node writes it again.
+//! Invariant: a file in `files/` is either synced or in a synced bundle, from which a starting node writes it again.
 //! So a bundle stays until all its files have been restored and synced, even if it no longer says which they are.
 
 use std::fs::{self, File};
@@ -16,18 +16,16 @@ use std::time::Duration;
 use tessera_catalog::FileId;
 use tessera_store::disk;
 
-use super::store::{
-    BUNDLES, FILES, STAGING, is_damage, leave_unsynced, remove_if_present, side_by_side, sync_file,
-};
+use super::store::{BUNDLES, FILES, is_damage, leave_unsynced, remove_if_present, side_by_side, sync_file};
 use super::stored::{Part, has_content, label_of, read_label};
 use super::{FileError, FileStore};
 use crate::Node;
 
 /// A larger file takes longer to write twice than to sync.
-pub(crate) const BUNDLED_BYTES_MAX: u64 = 128 << 10;
+pub(super) const BUNDLED_BYTES_MAX: u64 = 128 << 10;
 const SETTLE_AFTER: Duration = Duration::from_secs(2);
-/// Marks a bundle that is known to be whole and durable.
-const SYNCED: &str = "synced";
+/// Marks a bundle whose files have all been written.
+const UNPACKED: &str = "unpacked";
 
 pub(super) async fn keep_settling(node: Arc<Node>) {
     loop {
@@ -39,33 +37,27 @@ pub(super) async fn keep_settling(node: Arc<Node>) {
 }
 
 impl FileStore {
-    /// Makes whole `files` durable as a bundle.
-    pub(super) fn bundle(&self, files: Vec<Part>) -> Result<(), FileError> {
-        let _writing = self.begin_writing(files.iter().map(|part| part.label.id))?;
-        self.check_room(files.iter().map(|part| part.label.bytes).sum())?;
+    /// Makes whole `files` durable as a bundle, and only then has `install` give each its name.
+    pub(super) fn bundle(
+        &self,
+        files: &[Part],
+        install: impl Fn(&Part) -> Result<(), FileError>,
+    ) -> Result<(), FileError> {
+        if files.is_empty() {
+            return Ok(());
+        }
         if let Some(bad) = files.iter().find(|it| !it.is_intact()) {
             return Err(FileError::Corrupt(bad.label.id));
         }
         let path = self.folder(BUNDLES).join(format!("{:x}", fastrand::u64(..)));
-        let content = postcard::to_stdvec(&files).map_err(io::Error::other)?;
+        let content = postcard::to_stdvec(files).map_err(io::Error::other)?;
         if let Err(error) = fs::write(&path, content).and_then(|()| self.sync_bundle(&path)) {
             remove_if_present(&path)?;
             return Err(error.into());
         }
-        self.packed.lock().extend(files.into_iter().map(|part| (part.label.id, part)));
-        Ok(fs::rename(&path, path.with_extension(SYNCED))?)
-    }
-
-    /// Writes every packed file under its own name, without a sync.
-    pub fn unpack(&self) -> Result<(), FileError> {
-        let _alone = self.unpacking.lock();
-        let files = Vec::from_iter(self.packed.lock().values().cloned());
-        let unpack = |part: &Part| {
-            self.write_part_in(&self.path(STAGING, part.label.id), part, leave_unsynced)?;
-            self.packed.lock().remove(&part.label.id);
-            Ok(())
-        };
-        side_by_side(&files, unpack).map_err(FileError::blaming_the_disk)
+        let installed = files.iter().try_for_each(install);
+        fs::rename(&path, path.with_extension(UNPACKED))?;
+        installed
     }
 
     /// Syncs the files of the bundles that have reached `age`, and removes those bundles.
@@ -73,10 +65,7 @@ impl FileStore {
         // Settling would take a file that has yet to be restored for one that was merged away.
         let unrestored = self.restore_the_rest();
         let mut bundles = self.older_than(BUNDLES, age)?;
-        if !bundles.is_empty() {
-            self.unpack()?;
-        }
-        bundles.retain(|it| is_synced(it) && !unrestored.contains(it) && succeeds(it, self.settle(it)));
+        bundles.retain(|it| is_unpacked(it) && !unrestored.contains(it) && succeeds(it, self.settle(it)));
         if !bundles.is_empty() {
             self.sync_names()?;
         }
@@ -91,10 +80,9 @@ impl FileStore {
             self.older_than(BUNDLES, Duration::ZERO)?
         };
         // A write that has failed may have left its bundle unfinished, as a crash would.
-        self.unrestored.lock().extend(present.iter().filter(|bundle| !is_synced(bundle)).cloned());
-        self.unpack()?;
+        self.unrestored.lock().extend(present.iter().filter(|bundle| !is_unpacked(bundle)).cloned());
         self.settle_bundles(Duration::ZERO)?;
-        match present.iter().find(|bundle| bundle.exists() || bundle.with_extension(SYNCED).exists()) {
+        match present.iter().find(|bundle| bundle.exists() || bundle.with_extension(UNPACKED).exists()) {
             Some(left) => Err(FileError::Io(format!("cannot remove {}", left.display()))),
             None => Ok(()),
         }
@@ -128,7 +116,7 @@ impl FileStore {
 
     fn restore(&self, bundle: &Path) -> Result<(), FileError> {
         let files = Contents::of(bundle)?.files;
-        if !is_synced(bundle) {
+        if !is_unpacked(bundle) {
             if files.is_empty() {
                 // It was cut short before anyone relied on it.
                 return Ok(fs::remove_file(bundle)?);
@@ -139,7 +127,7 @@ impl FileStore {
         }
         let mut torn = files.iter().filter(|part| !self.is_sound(part.label.id));
         torn.try_for_each(|part| self.write_part(part, leave_unsynced))?;
-        Ok(fs::rename(bundle, bundle.with_extension(SYNCED))?)
+        Ok(fs::rename(bundle, bundle.with_extension(UNPACKED))?)
     }
 
     /// Whether a file matches its own trailer. If so it is never written over, as the bundle may be another cluster's.
@@ -161,8 +149,8 @@ fn succeeds(bundle: &Path, outcome: Result<(), FileError>) -> bool {
         .is_ok()
 }
 
-fn is_synced(bundle: &Path) -> bool {
-    bundle.extension().is_some_and(|extension| extension == SYNCED)
+fn is_unpacked(bundle: &Path) -> bool {
+    bundle.extension().is_some_and(|extension| extension == UNPACKED)
 }
 
 /// What can be read of a bundle.

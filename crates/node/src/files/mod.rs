@@ -25,7 +25,6 @@ use tessera_catalog::{Catalog, FileId};
 use tessera_peer::{Network, PeerError};
 use tokio::sync::watch;
 
-pub(crate) use self::bundle::BUNDLED_BYTES_MAX;
 pub(crate) use self::store::EIO;
 pub(crate) use self::store::FOLDERS_WITH_COPIES;
 pub use self::store::FileStore;

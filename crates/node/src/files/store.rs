@@ -20,6 +20,7 @@ use tessera_store::{Segment, disk};
 use tokio::sync::watch;
 
 use super::FileError;
+use super::bundle::BUNDLED_BYTES_MAX;
 use super::in_use::InUse;
 use super::stored::{Labelling, PART_BYTES_MAX, Part, has_content, label_of, read_label, write_trailer};
 
@@ -28,7 +29,7 @@ pub(super) const BUNDLES: &str = "bundles";
 /// Transfers under way.
 const INCOMING: &str = "incoming";
 /// What jobs on this node have written, but not handed over yet.
-pub(super) const STAGING: &str = "staging";
+const STAGING: &str = "staging";
 /// Corrupt files wait here for a good copy: if there is none, they are all that an operator has.
 const DAMAGED: &str = "damaged";
 /// Where a good copy of a chunk may lie.
@@ -47,9 +48,6 @@ pub struct FileStore {
     reserve_bytes: u64,
     /// The bundles from before this node started whose files have yet to be written again.
     pub(super) unrestored: Arc<Mutex<Vec<PathBuf>>>,
-    /// The files that are only in bundles so far.
-    pub(super) packed: Arc<Mutex<HashMap<FileId, Part>>>,
-    pub(super) unpacking: Arc<Mutex<()>>,
     /// Says which files have been purged.
     catalog: Arc<OnceLock<watch::Receiver<Arc<Catalog>>>>,
     /// Each write holds it from asking about that until it is done.
@@ -65,8 +63,8 @@ impl FileStore {
         }
         disk::sync_folder(root)?;
         let reserve_bytes = reserve_bytes.unwrap_or((fs4::total_space(root)? / 20).min(1 << 30));
-        let (unrestored, packed, unpacking, catalog, writes, in_use) = Default::default();
-        Ok(Self { root: root.to_owned(), reserve_bytes, unrestored, packed, unpacking, catalog, writes, in_use })
+        let (unrestored, catalog, writes, in_use) = Default::default();
+        Ok(Self { root: root.to_owned(), reserve_bytes, unrestored, catalog, writes, in_use })
     }
 
     /// From now on writes or opens no file that `catalog` shows to have been purged.
@@ -95,12 +93,30 @@ impl FileStore {
     pub fn adopt(&self, labels: &[Label]) -> Result<(), FileError> {
         let _writing = self.begin_writing(labels.iter().map(|label| label.id))?;
         self.check_room(0)?;
-        let install = |&label: &Label| {
+        let is_small = |label: &&Label| labels.len() > 1 && label.bytes <= BUNDLED_BYTES_MAX;
+        let (small, large): (Vec<Label>, Vec<Label>) = labels.iter().partition(is_small);
+        let read = |label: Label| Ok(Part::whole(label, fs::read(self.path(STAGING, label.id))?.into()));
+        let small = small.into_iter().map(read).collect::<io::Result<Vec<_>>>()?;
+        let install = |label: Label, sync: Syncing| {
             let path = self.path(STAGING, label.id);
-            self.install(&path, &File::options().read(true).write(true).open(&path)?, label, sync_file)
+            self.install(&path, &File::options().read(true).write(true).open(&path)?, label, sync)
         };
-        side_by_side(labels, install).map_err(FileError::blaming_the_disk)?;
-        Ok(self.sync_names()?)
+        self.bundle(&small, |part| install(part.label, leave_unsynced))
+            .and_then(|()| side_by_side(&large, |&label| install(label, sync_file)))
+            .map_err(FileError::blaming_the_disk)?;
+        if !large.is_empty() {
+            self.sync_names()?;
+        }
+        Ok(())
+    }
+
+    /// The checked contents of those of the staged files that are small enough for a bundle.
+    pub fn read_small_staged(&self, labels: &[Label]) -> Result<HashMap<FileId, Bytes>, FileError> {
+        let read = |label: &Label| match fs::read(self.path(STAGING, label.id))? {
+            content if label_of(label.id, &content) == *label => Ok((label.id, content.into())),
+            _ => Err(FileError::Corrupt(label.id).blaming_the_disk()),
+        };
+        labels.iter().filter(|label| label.bytes <= BUNDLED_BYTES_MAX).map(read).collect()
     }
 
     /// Opens a segment, which checks each block as it is read. A corrupt or foreign file is discarded.
@@ -144,12 +160,11 @@ impl FileStore {
 
     /// Whether a file of this name is here.
     pub fn has(&self, id: FileId) -> bool {
-        self.is_packed(id) || self.path(FILES, id).exists()
+        self.path(FILES, id).exists()
     }
 
     /// Deletes a file, if it is here. Whoever has it open can go on reading.
     pub fn remove(&self, id: FileId) -> io::Result<()> {
-        self.packed.lock().remove(&id);
         remove_if_present(&self.path(FILES, id))
     }
 
@@ -167,9 +182,7 @@ impl FileStore {
 
     /// Every file that is here.
     pub(super) fn list(&self) -> io::Result<HashSet<FileId>> {
-        // In this order, a file that is unpacked meanwhile is not missed.
-        let packed = HashSet::from_iter(self.packed.lock().keys().copied());
-        Ok(&packed | &self.list_folder(FILES)?)
+        self.list_folder(FILES)
     }
 
     /// Removes the staged files for which `abandoned` holds.
@@ -223,12 +236,16 @@ impl FileStore {
     pub(super) fn write(&self, parts: &[Part]) -> Result<(), FileError> {
         let _writing = self.begin_writing(parts.iter().map(|part| part.label.id))?;
         let rest_bytes = parts.iter().map(|part| part.label.bytes.saturating_sub(part.offset)).sum();
-        let written = self
-            .check_room(rest_bytes)
-            .and_then(|()| side_by_side(parts, |part| self.write_part(part, sync_file)));
+        let is_small =
+            |part: &Part| parts.len() > 1 && part.offset == 0 && part.label.bytes <= BUNDLED_BYTES_MAX;
+        let (small, large): (Vec<_>, Vec<_>) = parts.iter().cloned().partition(is_small);
+        let written = self.check_room(rest_bytes).and_then(|()| {
+            self.bundle(&small, |part| self.write_part(part, leave_unsynced))?;
+            side_by_side(&large, |part| self.write_part(part, sync_file))
+        });
         if written.is_err() {
             parts.iter().try_for_each(|part| remove_if_present(&self.incoming_path(part)))?;
-        } else if parts.iter().any(Part::is_last) {
+        } else if large.iter().any(Part::is_last) {
             self.sync_names()?;
         }
         written
@@ -251,16 +268,13 @@ impl FileStore {
     }
 
     pub(super) fn write_part(&self, part: &Part, sync: Syncing) -> Result<(), FileError> {
-        self.write_part_in(&self.incoming_path(part), part, sync)
-    }
-
-    pub(super) fn write_part_in(&self, path: &Path, part: &Part, sync: Syncing) -> Result<(), FileError> {
-        let file = File::options().read(true).write(true).create(part.offset == 0).open(path)?;
+        let (path, label) = (self.incoming_path(part), part.label);
+        let file = File::options().read(true).write(true).create(part.offset == 0).open(&path)?;
         file.write_all_at(&part.bytes, part.offset)?;
         if !part.is_last() {
             return Ok(());
         }
-        self.install(path, &file, part.label, sync)
+        self.install(&path, &file, label, sync)
     }
 
     fn install(&self, path: &Path, file: &File, label: Label, sync: Syncing) -> Result<(), FileError> {
@@ -279,14 +293,7 @@ impl FileStore {
         if found == label { Ok(file) } else { Err(self.discard_corrupt(label.id)) }
     }
 
-    fn is_packed(&self, id: FileId) -> bool {
-        self.packed.lock().contains_key(&id)
-    }
-
     fn open_by_name(&self, id: FileId) -> Result<(File, Label), FileError> {
-        if self.is_packed(id) {
-            self.unpack()?;
-        }
         let file = disk::open(&self.path(FILES, id)).map_err(|error| self.unreadable(id, error))?;
         let label = read_label(id, &file).map_err(|error| self.unreadable(id, error))?;
         Ok((file, label.ok_or_else(|| self.discard_corrupt(id))?))
@@ -300,7 +307,7 @@ impl FileStore {
         }
     }
 
-    pub(super) fn begin_writing(
+    fn begin_writing(
         &self,
         ids: impl IntoIterator<Item = FileId>,
     ) -> Result<RwLockReadGuard<'_, ()>, FileError> {
@@ -316,7 +323,7 @@ impl FileStore {
             .map_or(Ok(()), |id| Err(FileError::Io(format!("file {id} has been purged"))))
     }
 
-    pub(super) fn check_room(&self, bytes: u64) -> Result<(), FileError> {
+    fn check_room(&self, bytes: u64) -> Result<(), FileError> {
         if bytes < self.room_bytes()? { Ok(()) } else { Err(FileError::Full) }
     }
 

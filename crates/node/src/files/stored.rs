@@ -25,7 +25,7 @@ const TRAILER_BYTES: u64 = 16;
 const TAIL_BYTES: usize = 256;
 
 /// A stretch of a file on its way to a disk. The parts of one transfer are written in order.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Part {
     pub label: Label,
     /// Keeps two transfers of the same file apart.

@@ -11,7 +11,7 @@ use tessera_catalog::{Catalog, Content, File, FileId, JobId, Label};
 use tessera_peer::Network;
 use tessera_store::{Entry, Id, Segment};
 
-use super::stored::{PART_BYTES_MAX, Part};
+use super::stored::PART_BYTES_MAX;
 use super::{FileError, FileStore, Files, label_of};
 
 async fn node(reserve_bytes: u64) -> (Files, TempDir) {
@@ -48,14 +48,6 @@ fn stage(store: &FileStore, files: &[(Label, Bytes)]) -> Vec<Label> {
     let stage =
         |(label, content): &(Label, Bytes)| store.stage(label.id, label.bytes, |out| out.write_all(content));
     files.iter().map(|file| stage(file).unwrap()).collect()
-}
-
-/// Leaves `files` in a bundle and, unsynced, under their own names.
-fn bundle_and_unpack(store: &FileStore, files: &[(Label, Bytes)]) {
-    store
-        .bundle(files.iter().map(|(label, content)| Part::whole(*label, content.clone())).collect())
-        .unwrap();
-    store.unpack().unwrap();
 }
 
 fn damages() -> [fn(&mut Vec<u8>); 4] {
@@ -158,6 +150,7 @@ fn a_segment_opens_only_if_it_is_the_one_on_record_even_under_the_right_trailer(
 fn a_file_that_is_damaged_in_staging_is_not_adopted() {
     let directory = TempDir::new().unwrap();
     let store = FileStore::open(directory.path(), Some(0)).unwrap();
+    // Alone, in a bundle, and too large for one.
     for files in [vec![file(1000)], vec![file(1000), file(10)], vec![file(1 << 20), file(10)]] {
         for damage in damages() {
             let labels = stage(&store, &files);
@@ -170,7 +163,7 @@ fn a_file_that_is_damaged_in_staging_is_not_adopted() {
 #[tokio::test]
 async fn a_bundle_of_another_cluster_replaces_no_sound_file() {
     let ((a, _a), ours) = (node(0).await, file(1000));
-    bundle_and_unpack(&a.store, &[namesake(&ours), file(10)]);
+    a.store.adopt(&stage(&a.store, &[namesake(&ours), file(10)])).unwrap();
     a.put(&a.address, ours.0, ours.1).await.unwrap();
     a.store.restore_from_bundles().unwrap();
     a.store.settle_bundles(Duration::ZERO).unwrap();
@@ -181,10 +174,10 @@ async fn a_bundle_of_another_cluster_replaces_no_sound_file() {
 async fn small_files_that_were_not_synced_yet_are_written_again_after_a_power_loss() {
     let ((a, at_a), (b, at_b)) = (node(0).await, node(0).await);
     let files = [10, 2000, 30_000].map(file);
-    let (labels, ids) = (files.each_ref().map(|it| it.0), files.each_ref().map(|(label, _)| label.id));
+    let (labels, ids) = (stage(&a.store, &files), files.each_ref().map(|(label, _)| label.id));
+    a.store.adopt(&labels).unwrap();
+    a.copy(&b.address, labels.clone()).await.unwrap();
     for (node, directory) in [(&a, &at_a), (&b, &at_b)] {
-        a.put_small(&node.address, &files).await.unwrap();
-        node.store.unpack().unwrap();
         fs::remove_file(directory.path().join(format!("files/{}", ids[0]))).unwrap();
         fs::write(directory.path().join(format!("files/{}", ids[1])), "torn").unwrap();
         fs::write(directory.path().join("bundles/cut-short"), [200; 3]).unwrap();
@@ -195,42 +188,22 @@ async fn small_files_that_were_not_synced_yet_are_written_again_after_a_power_lo
     }
 
     // A bundle whose writer may not have finished is left alone.
-    bundle_and_unpack(&b.store, &files);
+    a.copy(&b.address, labels.clone()).await.unwrap();
     fs::write(at_b.path().join("bundles/being-written"), []).unwrap();
     // So is one that cannot be read, and a file that is still torn is mended before its bundle goes.
-    fs::create_dir(at_b.path().join("bundles/unreadable.synced")).unwrap();
+    fs::create_dir(at_b.path().join("bundles/unreadable.unpacked")).unwrap();
     fs::write(at_b.path().join(format!("files/{}", ids[1])), "torn").unwrap();
     b.store.settle_bundles(Duration::ZERO).unwrap();
     assert!(b.store.read(labels[1]).unwrap() == files[1].1);
-    fs::remove_dir(at_b.path().join("bundles/unreadable.synced")).unwrap();
+    fs::remove_dir(at_b.path().join("bundles/unreadable.unpacked")).unwrap();
     let left = fs::read_dir(at_b.path().join("bundles")).unwrap().map(|entry| entry.unwrap().file_name());
     assert_eq!(Vec::from_iter(left), ["being-written"]);
-}
-
-#[tokio::test]
-async fn a_small_file_is_durable_at_once_but_created_only_if_it_lasts() {
-    let [(kept, content), (merged_away, _)] = &[10, 2000].map(file);
-    // What makes the file appear.
-    for way in ["read", "settle", "restart"] {
-        let (a, directory) = node(0).await;
-        a.put_small(&a.address, &[10, 2000].map(file)).await.unwrap();
-        let on_disk = || fs::read_dir(a.store.folder("files")).unwrap().count();
-        assert!(a.store.has(kept.id) && a.store.list().unwrap().len() == 2 && on_disk() == 0);
-        a.store.remove(merged_away.id).unwrap();
-        let restarted = FileStore::open(directory.path(), Some(0)).unwrap();
-        match way {
-            "read" => assert!(a.store.read(*kept).unwrap() == content),
-            "settle" => a.store.settle_bundles(Duration::ZERO).unwrap(),
-            _ => restarted.restore_from_bundles().unwrap(),
-        }
-        assert!(restarted.read(*kept).unwrap() == content && (on_disk() == 1 || way == "restart"), "{way}");
-    }
 }
 
 /// A store with two files in one bundle, and the path of that bundle.
 fn bundled(directory: &Path) -> (FileStore, [(Label, Bytes); 2], PathBuf) {
     let (store, files) = (FileStore::open(directory, Some(0)).unwrap(), [10, 2000].map(file));
-    bundle_and_unpack(&store, &files);
+    store.adopt(&stage(&store, &files)).unwrap();
     (store, files, fs::read_dir(directory.join("bundles")).unwrap().next().unwrap().unwrap().path())
 }
 

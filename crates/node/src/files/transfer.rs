@@ -28,14 +28,6 @@ impl Call for Write {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Bundle(Vec<Part>);
-
-impl Call for Bundle {
-    const NAME: &'static str = "files.bundle";
-    type Reply = Result<(), FileError>;
-}
-
-#[derive(Serialize, Deserialize)]
 struct Read {
     id: FileId,
     offset: u64,
@@ -59,7 +51,6 @@ impl Files {
     /// Answers other nodes' requests for this node's files.
     pub(super) fn serve(&self, copies_bytes: u64) {
         self.network.set_quota::<Write>(copies_bytes);
-        self.answer(|store, Bundle(parts)| store.bundle(parts));
         self.answer(|store, Write(parts)| store.write(&parts));
         self.answer(|store, Read { id, offset, transfer }| store.read_part(id, offset, transfer));
         let files = self.clone();
@@ -77,16 +68,11 @@ impl Files {
         Ok(())
     }
 
-    /// The same for files that are small enough for a [bundle](super::bundle).
-    pub async fn put_small(&self, address: &str, files: &[(Label, Bytes)]) -> Result<(), FileError> {
+    /// The same for files that are small enough for a bundle, which share a call.
+    pub async fn put_small(&self, address: &str, files: Vec<(Label, Bytes)>) -> Result<(), FileError> {
         for files in files.chunks((PART_BYTES_MAX / BUNDLED_BYTES_MAX) as usize) {
             let parts = files.iter().map(|(label, content)| Part::whole(*label, content.clone()));
-            let parts = Vec::from_iter(parts);
-            if address == self.address {
-                self.on_disk(move |store| store.bundle(parts)).await?;
-            } else {
-                self.network.call(address, &Bundle(parts), CALL_TIME_MAX).await??;
-            }
+            self.write(address, parts.collect()).await.map_err(FileError::blaming_the_disk)?;
         }
         Ok(())
     }

@@ -85,16 +85,7 @@ pub struct Measurement {
     pub names: Names,
 }
 
-/// A segment on its way into a checkpoint.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct NewSegment {
-    pub partition: u32,
-    pub label: Label,
-    /// If it is small enough for a bundle. Otherwise it is staged.
-    pub content: Option<Bytes>,
-}
-
-/// One worker has finished a round, and has written its new segments.
+/// One worker has finished a round, and its new segments are staged.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Written {
     /// Which of the process's workers.
@@ -103,7 +94,8 @@ pub struct Written {
     pub state: RoundState,
     /// Their holders are for the member to fill in.
     pub changes: Vec<Change>,
-    pub new: Vec<NewSegment>,
+    /// Each new segment, with its partition.
+    pub new: Vec<(u32, Label)>,
     pub lines: u64,
     pub statistics: Statistics,
     pub held_seconds: f64,

@@ -14,9 +14,9 @@ use tessera_rdf::Kind;
 use tessera_store::{Entry, Id, Order, Partition, Segment, Span, guarded};
 
 use super::parent::Parent;
-use crate::files::{BUNDLED_BYTES_MAX, FileError, FileStore, label_of};
+use crate::files::{FileError, FileStore};
 use crate::run::calls::{RoundState, fault_of_files};
-use crate::run::pipe::{AttemptSpec, Event, NewSegment, Written};
+use crate::run::pipe::{AttemptSpec, Event, Written};
 use crate::run::{file_error, stage};
 
 /// A worker's state after a round, on its way to the disk.
@@ -112,7 +112,7 @@ impl Writer {
             lines: guarded(count).map_err(|error| file_error(&self.store, &error))?,
             state: RoundState { header: patch, fixpoint: end.header.fixpoint, feeds_taken },
             changes,
-            new,
+            new: new.into_iter().map(|(partition, file)| (partition, file.label)).collect(),
             statistics: end.statistics,
             held_seconds,
             write_seconds: started.elapsed().as_secs_f64(),
@@ -123,7 +123,7 @@ impl Writer {
     fn write_partition(
         &mut self,
         partition: &Partition,
-        new: &mut Vec<NewSegment>,
+        new: &mut Vec<(u32, WrittenSegment)>,
     ) -> Result<Option<Change>, FileError> {
         let mut files = self.partitions.remove(&partition.index).expect("a partition of this worker");
         let keep = files.iter().zip(&partition.segments).take_while(|(file, it)| file.is(it)).count();
@@ -132,8 +132,9 @@ impl Writer {
             files.push(match replaced.iter().find(|file| file.is(segment)) {
                 Some(moved) => moved.clone(),
                 None => {
-                    let label = new.push_mut(self.write_segment(partition.index, segment)?).label;
-                    WrittenSegment { segment: Arc::downgrade(segment), label }
+                    let file = self.write_segment(segment)?;
+                    new.push((partition.index as u32, file.clone()));
+                    file
                 }
             });
         }
@@ -147,15 +148,10 @@ impl Writer {
         Ok(change)
     }
 
-    fn write_segment(&mut self, partition: usize, segment: &Segment) -> Result<NewSegment, FileError> {
-        let (id, partition) = (self.next_file, partition as u32);
+    fn write_segment(&mut self, segment: &Arc<Segment>) -> Result<WrittenSegment, FileError> {
+        let id = self.next_file;
         self.next_file.number += self.all_workers;
-        if segment.bytes() > BUNDLED_BYTES_MAX {
-            return Ok(NewSegment { partition, label: stage(&self.store, id, segment)?, content: None });
-        }
-        let mut content = Vec::new();
-        segment.write_to(&mut content)?;
-        Ok(NewSegment { partition, label: label_of(id, &content), content: Some(content.into()) })
+        Ok(WrittenSegment { segment: Arc::downgrade(segment), label: stage(&self.store, id, segment)? })
     }
 }
 

@@ -5,8 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use futures::future::{try_join, try_join_all};
+use futures::future::try_join_all;
 use futures::{FutureExt, TryStreamExt, stream};
 use tessera_catalog::{Catalog, FileId, Label, NodeId};
 use tessera_failpoints::{failpoint, is_armed};
@@ -20,13 +19,6 @@ use crate::run::pipe::{Order, Written};
 /// A disk hangs if syncing a round's segments takes longer than this, plus their size at the pace below.
 const SYNC_TIME_MAX: Duration = Duration::from_secs(20);
 const SYNC_BYTES_PER_SECOND_MIN: u64 = 5_000_000;
-
-/// What one home gets of a round.
-#[derive(Default)]
-struct NewFiles {
-    small: Vec<(Label, Bytes)>,
-    staged: Vec<Label>,
-}
 
 impl Member {
     /// Saves each round that all `workers` have written. The rounds that lack a checkpoint are few, and
@@ -55,12 +47,6 @@ impl Member {
         if parts.iter().any(|part| part.state != state) {
             return Err(Fault::Stopped(format!("its workers disagree about round {round}")));
         }
-        if state.fixpoint {
-            // This may become a version, whose readers should not have to wait. All copies are here once the round before is recorded.
-            let mut catalogs = self.node.consensus.watch();
-            _ = catalogs.wait_for(|catalog| catalog.next_round() >= round).await;
-            self.unpack().await?;
-        }
         let (lines, costs) = (parts.iter().map(|part| part.lines).sum(), self.costs(&parts, copies));
         let mut changes: Vec<_> = parts.into_iter().flat_map(|part| part.changes).collect();
         for change in &mut changes {
@@ -75,70 +61,62 @@ impl Member {
     /// Has every home sync the new segments, and returns how long each took. Small ones are sent while this node syncs
     /// its own, since short rounds go no faster than their checkpoints.
     async fn make_durable(&self, parts: &[Written]) -> Result<Vec<(NodeId, f64)>, Fault> {
-        let mut by_home = BTreeMap::<NodeId, NewFiles>::new();
-        for new in parts.iter().flat_map(|part| &part.new) {
-            for home in &self.placement.homes[new.partition as usize] {
-                let files = by_home.entry(*home).or_default();
-                match &new.content {
-                    Some(content) => files.small.push((new.label, content.clone())),
-                    None => files.staged.push(new.label),
-                }
+        let (started, new) = (Instant::now(), parts.iter().flat_map(|part| &part.new));
+        let write_seconds = parts.iter().map(|part| part.write_seconds).fold(0.0, f64::max);
+        let labels = Vec::from_iter(new.clone().map(|(_, label)| *label));
+        if labels.is_empty() {
+            failpoint("checkpoint-before-copies");
+            return Ok(vec![(self.id, write_seconds)]);
+        }
+        let mut by_backup = BTreeMap::<NodeId, Vec<Label>>::new();
+        for &(partition, label) in new {
+            for backup in &self.placement.homes[partition as usize][1..] {
+                by_backup.entry(*backup).or_default().push(label);
             }
         }
-        let (started, files) = (Instant::now(), &self.node.files);
-        let write_seconds = parts.iter().map(|part| part.write_seconds).fold(0.0, f64::max);
-        let NewFiles { small, staged } = by_home.remove(&self.id).unwrap_or_default();
-        let own = async {
-            let staged_bytes = staged.iter().map(|label| label.bytes).sum();
-            let adopt = async {
-                if staged.is_empty() {
-                    Ok(())
-                } else {
-                    files.on_disk(move |store| store.adopt(&staged)).await
-                }
-            };
-            self.on_own_disk(
-                staged_bytes,
-                try_join(adopt, files.put_small(&self.node.config.advertise, &small)),
-            )
-            .await?;
+        let small = &self.on_own_disk(labels.clone(), FileStore::read_small_staged).await?;
+        let adopted = async {
+            self.on_own_disk(labels, FileStore::adopt).await?;
             failpoint("checkpoint-before-copies");
             Ok((self.id, write_seconds + started.elapsed().as_secs_f64()))
         };
-        let own = &own.shared();
-        let copy = async |(backup, NewFiles { small, staged }): (NodeId, NewFiles)| {
-            if !staged.is_empty() || is_armed("checkpoint-before-copies") {
-                own.clone().await?;
+        let (adopted, files) = (&adopted.shared(), &self.node.files);
+        let copy = async |(backup, labels): (NodeId, Vec<Label>)| {
+            let contents = labels.iter().map(|label| Some((*label, small.get(&label.id)?.clone())));
+            let (address, contents) = (self.address(backup), contents.collect::<Option<Vec<_>>>());
+            if contents.is_none() || is_armed("checkpoint-before-copies") {
+                adopted.clone().await?;
             }
-            let (started, address) = (Instant::now(), self.address(backup));
-            let copied = try_join(files.put_small(address, &small), files.copy(address, staged)).await;
+            let started = Instant::now();
+            let copied = match contents {
+                Some(contents) => files.put_small(address, contents).await,
+                None => files.copy(address, labels).await,
+            };
             copied.map_err(|error| fault_of_files(backup, &error))?;
             Ok((backup, started.elapsed().as_secs_f64()))
         };
-        let (own, mut homes) = tokio::try_join!(own.clone(), try_join_all(by_home.into_iter().map(copy)))?;
+        let (own, mut homes) =
+            tokio::try_join!(adopted.clone(), try_join_all(by_backup.into_iter().map(copy)))?;
         homes.push(own);
         Ok(homes)
     }
 
-    /// Makes files of the segments that are only in bundles, so that another process can open them.
-    pub(super) async fn unpack(&self) -> Result<(), Fault> {
-        self.on_own_disk(0, self.node.files.on_disk(FileStore::unpack)).await
-    }
-
-    /// Nobody else would notice a disk that hangs in this `work` on so many `bytes`. It is waited for only if the run
-    /// needs this node.
-    async fn on_own_disk<T>(
+    /// Nobody else would notice a disk that hangs here. It is waited for only if the run needs this node.
+    async fn on_own_disk<T: Send + 'static>(
         &self,
-        bytes: u64,
-        work: impl Future<Output = Result<T, FileError>>,
+        labels: Vec<Label>,
+        work: fn(&FileStore, &[Label]) -> Result<T, FileError>,
     ) -> Result<T, Fault> {
+        let bytes: u64 = labels.iter().map(|label| label.bytes).sum();
         let hangs = async {
             tokio::time::sleep(SYNC_TIME_MAX + Duration::from_secs(bytes / SYNC_BYTES_PER_SECOND_MIN)).await;
             let others = self.placement.nodes().into_iter().filter(|node| *node != self.id);
             self.catalog.machines(others) >= self.catalog.copies.segment
         };
         tokio::select! {
-            done = work => done.map_err(|error| fault_of_files(self.id, &error)),
+            done = self.node.files.on_disk(move |store| work(store, &labels)) => {
+                done.map_err(|error| fault_of_files(self.id, &error))
+            }
             true = hangs => Err(Fault::Disk(self.id, "it hangs".into())),
         }
     }
@@ -148,7 +126,7 @@ impl Member {
             Costs { save_seconds, start_seconds: self.pace.lock().start_seconds, ..Costs::default() };
         for part in parts {
             costs.statistics.add(&part.statistics);
-            costs.written_bytes += part.new.iter().map(|new| new.label.bytes).sum::<u64>();
+            costs.written_bytes += part.new.iter().map(|(_, label)| label.bytes).sum::<u64>();
             costs.peak_memory_bytes = costs.peak_memory_bytes.max(part.peak_memory_bytes);
         }
         (costs.statistics.seconds, costs.statistics.phases) =

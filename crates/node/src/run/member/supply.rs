@@ -20,7 +20,6 @@ impl Member {
     /// fetches those that it backs up, which only publication has to wait for.
     pub(super) async fn fetch_segments(&self) -> Result<(), Fault> {
         self.fetch_partitions(|position| position == 0).await?;
-        self.unpack().await?;
         self.order(Order::Begin);
         self.fetch_partitions(|position| position > 0).await
     }
