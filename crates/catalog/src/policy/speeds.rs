@@ -11,6 +11,8 @@ use crate::{Catalog, Command, NodeId};
 pub(crate) const PARTITIONS_PER_WORKER: usize = 4;
 /// With less, a node's time would be mostly the fixed cost of rounds, which says little about its speed.
 const PARTITIONS_PER_WORKER_MIN: usize = 2;
+/// A quick machine has no more memory or disk than the others.
+const PARTITIONS_PER_WORKER_MAX: usize = 5;
 /// Partitions move only if their new node would still finish in this part of the time, since speeds vary from run to run.
 const TIME_AFTER_MOVING_MAX: f64 = 0.9;
 /// A run whose typical worker was busy for this long counts as much as all earlier runs. A much shorter one is ignored.
@@ -48,10 +50,9 @@ pub(crate) fn capacities(catalog: &Catalog, nodes: &BTreeSet<NodeId>) -> BTreeMa
     loop {
         let givers = per_worker.iter().filter(|(_, partitions)| **partitions > PARTITIONS_PER_WORKER_MIN);
         let slowest = givers.map(|(node, its)| (time(node, *its), *node)).max_by(|a, b| a.0.total_cmp(&b.0));
-        let quickest = per_worker
-            .iter()
-            .map(|(node, its)| (time(node, its + 1), *node))
-            .min_by(|a, b| a.0.total_cmp(&b.0));
+        let takers = per_worker.iter().filter(|(_, partitions)| **partitions < PARTITIONS_PER_WORKER_MAX);
+        let quickest =
+            takers.map(|(node, its)| (time(node, its + 1), *node)).min_by(|a, b| a.0.total_cmp(&b.0));
         match slowest.zip(quickest) {
             Some(((before, giver), (after, taker))) if after < TIME_AFTER_MOVING_MAX * before => {
                 per_worker.entry(giver).and_modify(|partitions| *partitions -= 1);
