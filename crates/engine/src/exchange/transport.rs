@@ -1,13 +1,19 @@
-//! A timely dataflow that carries mail from some workers to others, through timely's own exchange.
+//! A timely channel for envelopes, beside a dataflow that carries only time.
+//!
+//! A sender pushes its envelopes and then advances its input, and timely delivers all that one worker sends
+//! another in order. So whoever sees the frontier pass a time already has every envelope from before it. Were
+//! the envelopes inside the dataflow, each receiver would have to tell all others that it has consumed them,
+//! which is a second trip over the network. The tally would notice if the order did not hold.
 
-use std::{cell::RefCell, collections::BTreeMap, iter, mem, ops::Range, rc::Rc};
+use std::{collections::BTreeMap, iter, ops::Range};
 
 use serde::{Deserialize, Serialize};
 use timely::{
+    Bincode,
+    communication::{Pull, Push},
     dataflow::{
-        InputHandleVec,
-        channels::pact::Exchange,
-        operators::{Input, Operator},
+        InputHandleVec, ProbeHandle,
+        operators::{Input, Probe},
     },
     worker::Worker,
 };
@@ -30,7 +36,7 @@ pub(super) struct Envelope {
 }
 
 /// All that goes the same way at the same time.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Mail {
     pub(super) envelopes: Vec<Envelope>,
     /// For all workers, by exchange.
@@ -58,56 +64,55 @@ impl Mail {
 
 /// One timely worker's end of the channel. All the workers of an allocator must make theirs in the same order.
 pub(super) struct Transport {
-    receivers: Range<usize>,
+    receivers: Vec<Box<dyn Push<Bincode<Mail>>>>,
+    arrivals: Box<dyn Pull<Bincode<Mail>>>,
     /// Held by each sender until the [`END`].
-    input: Option<InputHandleVec<u64, (u64, Mail)>>,
-    /// With the frontier.
-    arrived: Rc<RefCell<(Mail, u64)>>,
+    clock: Option<InputHandleVec<u64, ()>>,
+    probe: ProbeHandle<u64>,
 }
 
 impl Transport {
     pub fn new(worker: &mut Worker, senders: Range<usize>, receivers: Range<usize>) -> Self {
-        let (mut input, arrived) = (InputHandleVec::new(), Rc::new(RefCell::new((Mail::default(), 0))));
-        let (sink, by_receiver) = (arrived.clone(), Exchange::new(|(to, _): &(u64, Mail)| *to));
-        worker.dataflow(|scope| {
-            scope.input_from(&mut input).sink(by_receiver, "Receive", move |(input, frontier)| {
-                let mut sink = sink.borrow_mut();
-                input.for_each(|_, mails| mails.drain(..).for_each(|(_, mail)| sink.0.add(mail)));
-                sink.1 = frontier.frontier().first().copied().unwrap_or(END);
-            });
+        let (mut clock, probe) = (InputHandleVec::new(), ProbeHandle::new());
+        let (mut everyone, arrivals) = worker.dataflow(|scope| {
+            scope.input_from(&mut clock).probe_with(&probe);
+            scope.worker().allocate(scope.worker().new_identifier(), scope.addr())
         });
+        // Until it has first run, the probe knows of no frontier at all.
         worker.step();
-        Self { receivers, input: senders.contains(&worker.index()).then_some(input), arrived }
+        let clock = senders.contains(&worker.index()).then_some(clock);
+        Self { receivers: everyone.drain(receivers).collect(), arrivals, clock, probe }
     }
 
     /// The time at which this end sends.
     pub fn time(&self) -> u64 {
-        self.input.as_ref().map_or(END, |input| *input.time())
+        self.clock.as_ref().map_or(END, |clock| *clock.time())
     }
 
     /// Sends each part of `mail` to the receivers that `route` counts off, and moves on to the time `next`.
     pub fn send(&mut self, mail: Mail, route: impl Fn(Recipient) -> Range<usize>, next: u64) {
-        let mut shares: Vec<_> = self.receivers.clone().map(|_| Mail::default()).collect();
+        let mut shares: Vec<_> = self.receivers.iter().map(|_| Mail::default()).collect();
         for envelope in mail.envelopes {
             let shares = &mut shares[route(envelope.to)];
             let copies = iter::repeat_n(envelope, shares.len());
             shares.iter_mut().zip(copies).for_each(|(share, copy)| share.envelopes.push(copy));
         }
         shares[route(None)].iter_mut().for_each(|share| share.closings.clone_from(&mail.closings));
-        let input = self.input.as_mut().expect("only a sender sends, and not after the end");
-        for (receiver, share) in self.receivers.clone().zip(shares) {
+        for (receiver, share) in self.receivers.iter_mut().zip(shares) {
             if !share.envelopes.is_empty() || !share.closings.is_empty() {
-                input.send((receiver as u64, share));
+                receiver.send(share.into());
+                receiver.done();
             }
         }
-        input.flush();
-        input.advance_to(next);
-        self.input.take_if(|_| next == END);
+        self.clock.as_mut().expect("only a sender sends, and not after the end").advance_to(next);
+        self.clock.take_if(|_| next == END);
     }
 
     /// What has arrived, and the time before which nothing more can.
     pub fn receive(&mut self) -> (Mail, u64) {
-        let mut arrived = self.arrived.borrow_mut();
-        (mem::take(&mut arrived.0), arrived.1)
+        let frontier = self.probe.with_frontier(|frontier| frontier.first().copied().unwrap_or(END));
+        let mut mail = Mail::default();
+        iter::from_fn(|| self.arrivals.recv()).for_each(|arrival| mail.add(arrival.payload));
+        (mail, frontier)
     }
 }
