@@ -64,7 +64,7 @@ fn check_nights(case: &Case, nights: usize) -> Result<(), String> {
         let mut feeds = vec![history.feed()];
         let setting = loop {
             let mut setting = cramped(case, workers(&mut rng), &mut rng);
-            setting.tuning.retired_share_max = f64::INFINITY;
+            setting.tuning.deletion_work_max = f64::INFINITY;
             let mut checkpoints = setting.run_feeds(&rules, &closure, &feeds)?;
             let last = checkpoints.len() - 1;
             let kept = if rng.u8(..3) == 0 { rng.usize(..=last) } else { last };
@@ -229,7 +229,7 @@ fn fifty_nights_leave_no_trace() {
 #[test]
 fn withdrawing_a_batch_leaves_what_the_others_assert() {
     let (rules, mut setting) = (RuleSet::parse(&[]).unwrap(), Setting::usual(2));
-    setting.tuning.retired_share_max = f64::INFINITY;
+    setting.tuning.deletion_work_max = f64::INFINITY;
     for seed in 0..40 {
         let triples = (0..6).map(|it| [format!("<e:{}>", it % 2), "<e:p>".to_owned(), format!("<e:{it}>")]);
         let (mut history, mut rng) = (History::new(triples.collect(), seed), Rng::with_seed(!seed));

@@ -114,12 +114,14 @@ pub struct Header {
     pub equivalences: Vec<Id>,
     /// While triples are being deleted: the generation of the last fixpoint. All later segments hold what has been retired.
     pub deleting_from: Option<u64>,
+    /// How much [work](Statistics::work) each stored triple took when the closure last doubled, or 0.
+    pub work_per_triple: u64,
 }
 
 impl Header {
     /// The header of a closure that has no triples and no segments yet.
     pub fn empty(partitions: usize) -> Self {
-        let (unsettled, equivalences, deleting_from) = Default::default();
+        let (unsettled, equivalences, deleting_from, work_per_triple) = Default::default();
         Self {
             layout: Layout::new(partitions),
             generation: 0,
@@ -127,6 +129,7 @@ impl Header {
             unsettled,
             equivalences,
             deleting_from,
+            work_per_triple,
         }
     }
 }
@@ -168,8 +171,9 @@ pub struct Tuning {
     pub matches_max: usize,
     /// A cyclic body is joined by intersection unless a key is expected to have no more matches than this.
     pub plain_matches_max: f64,
-    /// A deletion that would cost more than retiring this share of the closure gives way to a rebuild.
-    pub retired_share_max: f64,
+    /// A deletion gives way to a rebuild when it has done this share of one's work. Its look-ups are scattered, so it takes
+    /// about twice as long for the same work.
+    pub deletion_work_max: f64,
     /// Whether [`Statistics::plans`] describes each new plan.
     pub describe_plans: bool,
 }
@@ -192,7 +196,7 @@ impl Default for Tuning {
             join_cells_per_triple: 1.0,
             matches_max: 1 << 16,
             plain_matches_max: 4.0,
-            retired_share_max: 0.125,
+            deletion_work_max: 0.2,
             describe_plans: false,
             round_cost_triples: 32_000,
             set_members_min: 4,

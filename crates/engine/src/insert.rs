@@ -72,22 +72,24 @@ pub(crate) fn insert(
 }
 
 /// Adds to the delta what `change` makes of stored entries. There is a reader of them for each of the worker's partitions,
-/// which must be the one that decides on them.
+/// which must be the one that decides on them. Returns whether any worker `is_exhausted`, and then stops early.
 pub(crate) fn amend(
     (readers, mut change): (Vec<Reader>, impl FnMut(Entry) -> Entry),
+    is_exhausted: bool,
     store: &mut Store,
     replicated: &mut Replicated,
     exchange: &mut Exchange,
     statistics: &mut Statistics,
-) {
+) -> bool {
     let mut unread = Vec::from_iter(readers.into_iter().map(|reader| (reader, Span::ALL)));
     let (room, mut links) = (exchange.budget.sorted_entries, Links::default());
     loop {
         let mut pass = Pass::new(&links, None, store, replicated, exchange, statistics);
+        pass.votes.exhausted = is_exhausted.into();
         let (mut by_subject, mut read) = (Vec::new(), Vec::new());
         for (place, (reader, span)) in unread.iter_mut().enumerate() {
             let mut entries = Vec::new();
-            while entries.len() <= room / 2 && reader.read(span, &mut read) {
+            while !is_exhausted && entries.len() <= room / 2 && reader.read(span, &mut read) {
                 entries.extend(read.iter().copied().map(&mut change));
             }
             pass.votes.pending += u64::from(!span.is_empty());
@@ -95,8 +97,8 @@ pub(crate) fn amend(
         }
         let (mut inbox, votes) = pass.finish(&mut links);
         file(by_subject, &mut inbox, store, statistics);
-        if votes.pending == 0 {
-            return;
+        if votes.pending == 0 || votes.exhausted > 0 {
+            return votes.exhausted > 0;
         }
     }
 }

@@ -107,6 +107,7 @@ pub(crate) struct Store<'a> {
     pub generation: u64,
     /// As in the [`Header`](crate::Header).
     pub deleting_from: Option<u64>,
+    pub work_per_triple: u64,
     /// The layout's hub objects, for asking quickly, and those that this worker has just declared.
     pub hub_objects: HashSet<Id>,
     /// In the order of their indexes.
@@ -128,6 +129,7 @@ impl<'a> Store<'a> {
             execution,
             generation: execution.start.generation,
             deleting_from: execution.start.deleting_from,
+            work_per_triple: execution.start.work_per_triple,
             hub_objects: layout.hubs.keys().copied().collect(),
             layout,
             partitions,

@@ -14,9 +14,9 @@ use crate::{
     candidates::{Candidates, Derivations, SentFilter},
     cardinalities::Cardinalities,
     degrees::Degrees,
-    deletion::{self, Context, Deletion, Retirements},
+    deletion::{Context, Deletion, Retirements},
     equality, equivalence,
-    exchange::Exchange,
+    exchange::{Exchange, Votes},
     execution::{Error, Execution, Header, Host, RoundEnd},
     graphs::Feed,
     insert::{Inserted, Replicated, insert},
@@ -27,6 +27,16 @@ use crate::{
     statistics::{Phases, Statistics},
     store::Store,
 };
+
+/// Any execution does as much work as so many triples take. That says nothing of what more of them would.
+const FIXED_COST_TRIPLES: u64 = 1 << 16;
+
+type Phase = fn(&mut Phases) -> &mut f64;
+const LOAD: Phase = |phases| &mut phases.load;
+const JOIN: Phase = |phases| &mut phases.join;
+const ABSORB: Phase = |phases| &mut phases.absorb;
+const EQUALITY: Phase = |phases| &mut phases.equality;
+const UPKEEP: Phase = |phases| &mut phases.upkeep;
 
 /// What the workers of one process have in common.
 #[derive(Debug, Default)]
@@ -65,6 +75,9 @@ pub(crate) struct Worker<'a> {
     /// The present round, and when it began.
     round: u32,
     started: Instant,
+    /// The triples that the execution began with, on all workers, and this worker's work in its rounds so far.
+    first_triples: u64,
+    earlier_work: u64,
 }
 
 impl<'a> Worker<'a> {
@@ -87,6 +100,7 @@ impl<'a> Worker<'a> {
         } else {
             Cardinalities::of(store.stored(), store.generation, &mut exchange)
         };
+        let first_triples = cardinalities.total.all();
         let replicated = Replicated { cardinalities, broadcast: Broadcast::new(execution) };
         let (degrees, doubling, run_ahead, sent, statistics) = Default::default();
         let planner = Planner::new(execution, &program);
@@ -106,6 +120,8 @@ impl<'a> Worker<'a> {
             statistics,
             round: execution.first_round,
             started,
+            first_triples,
+            earlier_work: 0,
         };
         if !is_new {
             let Self { program, store, exchange, statistics, .. } = &mut worker;
@@ -141,19 +157,11 @@ impl<'a> Worker<'a> {
                 break;
             }
             self.started = Instant::now();
-            let candidates = match self.timed(|phases| &mut phases.load, |worker| worker.load(feed))? {
+            let candidates = match self.timed(LOAD, |worker| worker.load(feed))? {
                 Loaded::Gained(candidates) => candidates,
                 Loaded::Lost { triples, on_all_workers } => {
-                    deletion::check_cost(
-                        (on_all_workers, 0),
-                        self.execution,
-                        &self.replicated.cardinalities,
-                    )?;
-                    let deletion = Deletion::begin(self.store.generation, &mut self.context());
-                    let lost = self.timed(
-                        |phases| &mut phases.load,
-                        |it| deletion::retract(&triples, &mut it.context()),
-                    );
+                    let deletion = self.lend(LOAD, |it| Deletion::begin(it.store.generation, it));
+                    let lost = self.lend(LOAD, |it| deletion.start(&triples, on_all_workers, it))?;
                     self.retract(deletion, lost)?
                 }
             };
@@ -166,8 +174,8 @@ impl<'a> Worker<'a> {
     fn resume(&mut self) -> Result<(), Error> {
         let candidates = match self.store.deleting_from {
             Some(from) => {
-                let mut deletion = Deletion::begin(from, &mut self.context());
-                let next = self.timed(|phases| &mut phases.join, |it| deletion.resume(&mut it.context()))?;
+                let mut deletion = self.lend(LOAD, |it| Deletion::begin(from, it));
+                let next = self.lend(JOIN, |it| deletion.resume(it))?;
                 self.retract(deletion, next)?
             }
             None if self.execution.start.fixpoint => return Ok(()),
@@ -180,26 +188,23 @@ impl<'a> Worker<'a> {
     fn retract(&mut self, mut deletion: Deletion, mut next: Retirements) -> Result<Candidates, Error> {
         loop {
             self.begin_delta();
-            let retired =
-                self.timed(|phases| &mut phases.absorb, |it| deletion.retire(next, &mut it.context()));
+            let retired = self.lend(ABSORB, |it| deletion.retire(next, it))?;
             if retired.is_empty() {
                 break;
             }
             self.end_round(true)?;
-            next = self
-                .timed(|phases| &mut phases.join, |it| deletion.consequences(&retired, &mut it.context()))?;
+            next = self.lend(JOIN, |it| deletion.consequences(&retired, it))?;
         }
-        self.timed(|phases| &mut phases.upkeep, Self::forget_retired)?;
-        Ok(self.timed(|phases| &mut phases.join, |it| deletion.rederive(&mut it.context())))
+        self.timed(UPKEEP, Self::forget_retired)?;
+        self.lend(JOIN, |it| deletion.rederive(it))
     }
 
     /// Rounds that add triples, until the fixpoint.
     fn derive(&mut self, mut candidates: Candidates) -> Result<(), Error> {
         loop {
             self.begin_delta();
-            let inserted = self.timed(|phases| &mut phases.absorb, |it| it.insert(candidates));
-            let changed =
-                inserted.changed | self.timed(|phases| &mut phases.equality, |it| it.equate(inserted));
+            let inserted = self.timed(ABSORB, |it| it.insert(candidates));
+            let changed = inserted.changed | self.timed(EQUALITY, |it| it.equate(inserted));
             self.doubling.advance(self.statistics.new, &self.execution.tuning);
             if self.end_round(changed)? {
                 return Ok(());
@@ -222,9 +227,23 @@ impl<'a> Worker<'a> {
         self.replicated.cardinalities.begin_round();
     }
 
-    fn context(&mut self) -> Context<'_, 'a> {
-        let Self { store, replicated, program, planner, degrees, exchange, statistics, .. } = self;
-        Context { host: self.host, store, replicated, program, planner, degrees, exchange, statistics }
+    /// Takes a step of a deletion.
+    fn lend<T>(&mut self, phase: Phase, step: impl FnOnce(&mut Context<'_, 'a>) -> T) -> T {
+        self.timed(phase, |it| {
+            let &mut Self { host, earlier_work, .. } = it;
+            let Self { store, replicated, program, planner, degrees, exchange, statistics, .. } = it;
+            step(&mut Context {
+                host,
+                store,
+                replicated,
+                program,
+                planner,
+                degrees,
+                exchange,
+                statistics,
+                earlier_work,
+            })
+        })
     }
 
     /// Ends the retiring. The rules lose the schema that has gone, and the representatives of dissolved cliques.
@@ -242,8 +261,8 @@ impl<'a> Worker<'a> {
 
     /// What follows from the delta.
     fn apply_rules(&mut self) -> Candidates {
-        let (plans, runs_ahead) = self.timed(|phases| &mut phases.upkeep, Self::plan);
-        self.timed(|phases| &mut phases.join, |worker| worker.join(&plans, runs_ahead))
+        let (plans, runs_ahead) = self.timed(UPKEEP, Self::plan);
+        self.timed(JOIN, |worker| worker.join(&plans, runs_ahead))
     }
 
     /// The plans for the round, with the broadcast tables that they want, and whether to run ahead of them.
@@ -290,7 +309,7 @@ impl<'a> Worker<'a> {
         let Replicated { cardinalities, broadcast } = &*replicated;
         let candidates = join(
             &plans,
-            Input { store, broadcast, cardinalities, given: None },
+            Input { store, broadcast, cardinalities, given: None, work_max: u64::MAX },
             derivations,
             &mut self.doubling,
             exchange,
@@ -300,7 +319,7 @@ impl<'a> Worker<'a> {
             shared.neighbours.withdraw(store);
         }
         self.program.settle(&[]);
-        candidates
+        candidates.expect("its work has no limit")
     }
 
     fn insert(&mut self, candidates: Candidates) -> Inserted {
@@ -375,9 +394,15 @@ impl<'a> Worker<'a> {
         self.program.update(broadcast);
     }
 
-    fn header(&self, changed: bool) -> Header {
+    fn header(&mut self, changed: bool) -> Header {
         let mut unsettled = self.program.unsettled();
         let fixpoint = !changed && unsettled.is_empty();
+        let triples = self.replicated.cardinalities.total.all();
+        if fixpoint && triples > 2 * self.first_triples {
+            let work = self.earlier_work + self.statistics.work + self.statistics.derived;
+            let (_, all) = self.exchange.barrier(Votes { work, ..Votes::default() });
+            self.store.work_per_triple = all.work / (triples - self.first_triples + FIXED_COST_TRIPLES);
+        }
         // An execution with more memory would take the schema triples in this delta for rows that are settled.
         unsettled.extend(self.program.without_schema().filter(|_| changed));
         let (layout, generation) = (self.store.layout.clone(), self.store.generation);
@@ -388,10 +413,11 @@ impl<'a> Worker<'a> {
             unsettled: Vec::from_iter(unsettled),
             equivalences: self.program.closed().to_vec(),
             deleting_from: self.store.deleting_from,
+            work_per_triple: self.store.work_per_triple,
         }
     }
 
-    fn timed<T>(&mut self, phase: fn(&mut Phases) -> &mut f64, step: impl FnOnce(&mut Self) -> T) -> T {
+    fn timed<T>(&mut self, phase: Phase, step: impl FnOnce(&mut Self) -> T) -> T {
         let started = Instant::now();
         let outcome = step(self);
         *phase(&mut self.statistics.phases) += started.elapsed().as_secs_f64();
@@ -400,7 +426,7 @@ impl<'a> Worker<'a> {
 
     /// Hands the host a checkpoint. Returns whether that is the fixpoint.
     fn end_round(&mut self, changed: bool) -> Result<bool, Error> {
-        self.timed(|phases| &mut phases.upkeep, |worker| worker.store.merge_segments());
+        self.timed(UPKEEP, |worker| worker.store.merge_segments());
         let (header, round) = (self.header(changed), self.round);
         let (is_fixpoint, traffic, elapsed) =
             (header.fixpoint, mem::take(&mut self.exchange.traffic), self.started.elapsed());
@@ -412,6 +438,7 @@ impl<'a> Worker<'a> {
             busy_seconds: elapsed.saturating_sub(traffic.waited).as_secs_f64(),
             ..mem::take(&mut self.statistics)
         };
+        self.earlier_work += statistics.work;
         let partitions = self.store.stored().cloned().collect();
         let end = RoundEnd { worker: self.exchange.index(), round, header, partitions, statistics };
         self.host.round_ended(end).map_err(Error::Host)?;

@@ -45,6 +45,8 @@ pub(crate) struct Derivations<'a> {
     set_members_min: usize,
     /// By rule.
     derived: Vec<u64>,
+    /// Of all rules.
+    pub total: u64,
 }
 
 impl<'a> Derivations<'a> {
@@ -57,6 +59,7 @@ impl<'a> Derivations<'a> {
             triples_shipped: 0,
             products: ProductOutbox::new(exchange),
             set_members_min: store.execution.tuning.set_members_min,
+            total: 0,
             derived: vec![0; store.execution.rules.rules.len()],
         }
     }
@@ -106,6 +109,7 @@ impl<'a> Derivations<'a> {
     fn count(&mut self, rule: usize, predicate: Id, triples: u64) {
         let untold = self.derived[rule] % TOLD_TRIPLES + triples;
         self.derived[rule] += triples;
+        self.total += triples;
         if untold >= TOLD_TRIPLES {
             self.host.derived(rule, predicate, untold - untold % TOLD_TRIPLES);
         }

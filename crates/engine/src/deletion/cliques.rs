@@ -68,6 +68,7 @@ pub(super) fn dissolve(
 
 /// Those of the `spared` triples that had a clique among their terms `before` the deletion, if any did.
 pub(super) fn find_among(spared: &Triples, before: &Store, worker: &mut Context) -> Option<Retirements> {
+    (worker.replicated.cardinalities.get(Id::ALIAS_OF).all() > 0).then_some(())?;
     let (same_as, exchange) = (worker.program.constants.same_as()?, &mut *worker.exchange);
     let record = |term| Entry::new(Id::ALIAS_OF, term, term);
     let representatives = terms::ask(spared.readers(), before, exchange, |stored, mut terms| {

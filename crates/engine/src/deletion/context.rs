@@ -2,19 +2,25 @@
 
 use std::rc::Rc;
 
-use super::triples::Triples;
+use super::{allowance::Allowance, triples::Triples};
 use crate::{
     broadcast::{Broadcast, Purpose},
     candidates::{Candidates, Derivations, SentFilter},
     degrees::Degrees,
     exchange::Exchange,
-    execution::Host,
+    execution::{Error, Host},
     insert::Replicated,
     join::{Doubling, Input, join},
     plan::{DeletionJoins, Plan, Planner, Program, questions_for},
     statistics::Statistics,
     store::Store,
 };
+
+/// The closure before a deletion. The worker's own broadcast tables follow the retirements.
+pub(super) struct Earlier<'a> {
+    pub store: Store<'a>,
+    pub broadcast: Broadcast,
+}
 
 pub(crate) struct Context<'c, 'a> {
     pub host: &'a dyn Host,
@@ -25,20 +31,28 @@ pub(crate) struct Context<'c, 'a> {
     pub degrees: &'c mut Degrees,
     pub exchange: &'c mut Exchange<'a>,
     pub statistics: &'c mut Statistics,
+    /// In the execution's rounds before this one.
+    pub earlier_work: u64,
 }
 
 impl Context<'_, '_> {
-    /// Joins the `given` triples with the worker's closure, or with an `earlier` one and its broadcast tables. What that
-    /// derives waits at the partitions that decide on it, whether it is stored or not.
-    pub(super) fn join(
+    /// All that the worker has done in this execution.
+    pub(super) fn work(&self) -> u64 {
+        self.earlier_work + self.statistics.work + self.statistics.derived
+    }
+
+    /// Plans `joins` that start from the `given` triples. Fetches the broadcast tables that they want, of the worker's closure or
+    /// else of an `earlier` one.
+    pub(super) fn plan(
         &mut self,
         joins: &DeletionJoins,
         given: &Triples,
-        earlier: Option<(&Store, &mut Broadcast)>,
-    ) -> Candidates {
+        earlier: Option<&mut Earlier>,
+    ) -> Vec<Rc<Plan>> {
         let Self { exchange, degrees, statistics, .. } = self;
         let Replicated { cardinalities, broadcast } = self.replicated;
-        let (store, broadcast) = earlier.unwrap_or((self.store, broadcast));
+        let (store, broadcast) =
+            earlier.map_or((&*self.store, broadcast), |it| (&it.store, &mut it.broadcast));
         let tasks = joins.tasks(cardinalities, &given.counts);
         degrees.measure(questions_for(&tasks, cardinalities), cardinalities, store, exchange);
         let describes = store.execution.tuning.describe_plans && exchange.index() == 0;
@@ -47,13 +61,27 @@ impl Context<'_, '_> {
         let wanted = plans.iter().flat_map(|plan| plan.wanted.iter().copied()).collect();
         statistics.work +=
             broadcast.fetch(wanted, Purpose::Lookups, &[], (store, cardinalities), exchange) as u64;
+        plans
+    }
 
+    /// Carries them out. What they derive waits at the partitions that decide on it, whether it is stored or not.
+    pub(super) fn join(
+        &mut self,
+        plans: &[Rc<Plan>],
+        given: &Triples,
+        earlier: Option<&Earlier>,
+        allowance: &Allowance,
+    ) -> Result<Candidates, Error> {
+        let work_max = self.statistics.work.saturating_add(allowance.left_for(given.len(), self));
+        let Replicated { cardinalities, broadcast } = &*self.replicated;
+        let (store, broadcast) = earlier.map_or((&*self.store, broadcast), |it| (&it.store, &it.broadcast));
         // A suspect that was spared has to be sent again when it loses another reason.
         let mut sent = SentFilter::default();
-        let mut derivations = Derivations::new(store, &mut sent, self.host, exchange);
+        let mut derivations = Derivations::new(store, &mut sent, self.host, self.exchange);
         derivations.withhold_nothing();
-        let plans: Vec<&Plan> = plans.iter().map(Rc::as_ref).collect();
-        let input = Input { store, broadcast, cardinalities, given: Some(&given.partitions) };
-        join(&plans, input, derivations, &mut Doubling::default(), exchange, statistics)
+        let plans = Vec::from_iter(plans.iter().map(Rc::as_ref));
+        let input = Input { store, broadcast, cardinalities, given: Some(&given.partitions), work_max };
+        join(&plans, input, derivations, &mut Doubling::default(), self.exchange, self.statistics)
+            .ok_or(Error::NeedsRebuild)
     }
 }

@@ -25,7 +25,7 @@ use crate::{
 const SUBJECTS: Channel<Vec<Id>> = Channel::new("subjects of retired triples");
 
 /// The retirements of the triples that each of this worker's partitions found to be `lost`.
-pub(crate) fn retract(lost: &[SortedRun], worker: &mut Context) -> Retirements {
+pub(super) fn retract(lost: &[SortedRun], worker: &mut Context) -> Retirements {
     let Context { store, exchange, .. } = worker;
     let [mut as_written, mut as_stored] = [LOST, UNSPARED].map(|channel| Outbox::new(channel, exchange));
     let lost = Vec::from_iter(lost.iter().map(std::slice::from_ref));

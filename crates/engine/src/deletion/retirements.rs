@@ -2,10 +2,11 @@
 
 use tessera_store::{Entry, Flags};
 
-use super::{context::Context, triples::Triples};
+use super::{allowance::Allowance, context::Context, triples::Triples};
 use crate::{
     candidates::Waiting,
     exchange::{Address, Channel, Inbox},
+    execution::Error,
     insert::amend,
     store::Store,
 };
@@ -39,8 +40,12 @@ impl Retirements {
         ]);
     }
 
-    /// Adds them to the delta.
-    pub(super) fn file(self, worker: &mut Context) {
+    /// Adds them to the delta, unless they are more than the `allowance` is enough for.
+    pub(super) fn file(self, allowance: &Allowance, worker: &mut Context) -> Result<(), Error> {
+        let own =
+            self.0.partitions.iter().flat_map(|it| &it.segments).map(|it| it.by_subject.len()).sum::<u64>();
+        let is_exhausted =
+            allowance.left_for(own * worker.store.execution.owning_workers() as u64, worker) == 0;
         let mut retired = 0;
         let retire = |entry: Entry| {
             retired += u64::from(entry.is_live() && entry.predicate().is_resource());
@@ -52,7 +57,11 @@ impl Retirements {
             }
         };
         let Context { store, replicated, exchange, statistics, .. } = worker;
-        amend((self.0.readers().collect(), retire), store, replicated, exchange, statistics);
+        if amend((self.0.readers().collect(), retire), is_exhausted, store, replicated, exchange, statistics)
+        {
+            return Err(Error::NeedsRebuild);
+        }
         statistics.retired += retired;
+        Ok(())
     }
 }

@@ -4,18 +4,23 @@
 //! itself, and the suspect holds for as long as that reason does. If the reason is retired, it is a suspect again.
 //! Missing a reason is harmless, since the triple is then retired and rederived.
 
-use std::mem;
+use std::{mem, rc::Rc};
 
 use tessera_failpoints::planted;
 use tessera_store::{Births, Flags, Order, Reader, SortedRun, SortedRunWriter, Span};
 
 use super::{
+    allowance::Allowance,
     context::Context,
     triples::{Triples, find, for_each_portion},
 };
 use crate::{
-    broadcast::Purpose, candidates::Candidates, insert::Replicated, plan::DeletionJoins, store::Store,
+    broadcast::Purpose, candidates::Candidates, execution::Error, insert::Replicated, plan::DeletionJoins,
+    store::Store,
 };
+
+/// Finding all reasons for a suspect takes about as long as deriving this many triples.
+const SEARCH_COST: u64 = 16;
 
 /// The live triples that were derived from retired ones, by what can spare them.
 pub(super) struct Suspects {
@@ -71,9 +76,14 @@ pub(super) struct Support {
 
 impl Support {
     /// Returns the `suspects` that have an older reason, and the others.
-    pub fn divide(&mut self, suspects: Triples, worker: &mut Context) -> [Triples; 2] {
+    pub fn divide(
+        &mut self,
+        mut suspects: Triples,
+        allowance: &Allowance,
+        worker: &mut Context,
+    ) -> Result<[Triples; 2], Error> {
         if suspects.is_empty() {
-            return [Triples::none(worker.store), suspects];
+            return Ok([Triples::none(worker.store), suspects]);
         }
         let (Replicated { cardinalities, broadcast, .. }, schema) =
             (&mut *worker.replicated, worker.program.whole_schema());
@@ -82,12 +92,27 @@ impl Support {
         self.joins.take_if(|_| !schema.is_disjoint(&changed));
         let joins = self.joins.get_or_insert_with(|| DeletionJoins::supporting(worker.program, broadcast));
 
-        let (derived, mut supported) = (worker.join(joins, &suspects, None), Triples::none(worker.store));
-        for_each_portion(derived.by_partition, worker, |place, entries, store| {
-            supported.push(place, SortedRun::of_sorted(&entries), store);
-        });
-        let unsupported = without(&suspects, &supported, worker.store);
-        [supported, unsupported]
+        // Most suspects have many reasons, and those that lie elsewhere cannot be tried one after the other. So if that is worth
+        // the further exchanges, one is tried for each, and then all for those that are left.
+        let (mut first, mut second) = (worker.plan(joins, &suspects, None), Vec::new());
+        let round_cost = worker.store.execution.tuning.round_cost_triples;
+        if suspects.len() * SEARCH_COST > round_cost * worker.store.execution.owning_workers() as u64 {
+            for plan in &mut first {
+                second.extend(plan.with_first_matches().map(|quick| mem::replace(plan, Rc::new(quick))));
+            }
+        }
+        let mut supported = Triples::none(worker.store);
+        for plans in [first, second].iter().filter(|plans| !plans.is_empty()) {
+            let derived = worker.join(plans, &suspects, None, allowance)?;
+            for_each_portion(derived.by_partition, worker, |place, entries, store| {
+                supported.push(place, SortedRun::of_sorted(&entries), store);
+            });
+            suspects = Triples {
+                counts: mem::take(&mut suspects.counts),
+                ..without(&suspects, &supported, worker.store)
+            };
+        }
+        Ok([supported, suspects])
     }
 }
 

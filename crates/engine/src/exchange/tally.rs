@@ -28,6 +28,10 @@ pub(crate) struct Votes {
     pub floods: u64,
     /// Triples that have lost their last graph.
     pub lost: u64,
+    /// Workers that have done as much work as a join may take.
+    pub exhausted: u64,
+    /// As in [`Statistics::work`](crate::Statistics::work).
+    pub work: u64,
 }
 
 impl Votes {
@@ -39,6 +43,8 @@ impl Votes {
         self.paused += other.paused;
         self.floods += other.floods;
         self.lost += other.lost;
+        self.exhausted += other.exhausted;
+        self.work += other.work;
     }
 }
 

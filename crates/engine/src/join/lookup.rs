@@ -237,7 +237,8 @@ impl<'a> Lookup<'a> {
         let Some(wanted) = self.wanted.filter(|wanted| !self.counts.contains_key(wanted)) else {
             return false;
         };
-        if let (Route::Here, [predicate, key, _]) = (self.route, wanted) {
+        // Blocks do not tell how many of their entries have a flag, but a reader passes over those that have none.
+        if let (Route::Here, [predicate, key, _], Flags::NONE) = (self.route, wanted, probe.flags) {
             let at_least = self.reader(site, probe).entries_in_whole_blocks(Span::key(predicate, key));
             if at_least > 0 {
                 self.counts.insert(wanted, at_least);

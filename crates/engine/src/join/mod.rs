@@ -67,9 +67,11 @@ pub(crate) struct Input<'a> {
     /// Triples to start from in place of the delta, for each of the store's partitions. Such a join is about triples that
     /// are known, so it does not drop those.
     pub given: Option<&'a [Partition]>,
+    /// The join is given up when some worker's [work in the round](Statistics::work) reaches this.
+    pub work_max: u64,
 }
 
-/// Returns the candidates for this worker's partitions, those already in `derivations` included.
+/// Returns the candidates for this worker's partitions, those already in `derivations` included, unless it was given up.
 pub(crate) fn join(
     plans: &[&Plan],
     input: Input,
@@ -77,8 +79,8 @@ pub(crate) fn join(
     doubling: &mut Doubling,
     exchange: &mut Exchange,
     statistics: &mut Statistics,
-) -> Candidates {
-    let Input { store, broadcast, cardinalities, given } = input;
+) -> Option<Candidates> {
+    let Input { store, broadcast, cardinalities, given, .. } = input;
     let (work, abandoned) = (&Cell::new(0), exchange.abandoned);
     let slice = &Cell::new(Slice::first_of(plans.iter().map(|plan| plan.slices).fold(1.0, f64::max)));
     let sites: Vec<Site> = store
@@ -119,6 +121,8 @@ pub(crate) fn join(
         candidates: Candidates::from_inbox(Inbox::default(), store),
         doubling,
         costs: vec![(0, 0.0); plans.len()],
+        worked: 0,
+        is_given_up: false,
         working_on: None,
         work,
         exchange,
@@ -130,7 +134,8 @@ pub(crate) fn join(
         while join.barrier(false) {}
         let room = execution.cells_per_slice(cardinalities.total.all());
         let growth = room / mem::take(&mut join.peak_cells).max(1) as f64;
-        let Some(next) = slice.get().next(growth.clamp(0.5, SLICE_GROWTH_MAX)) else { return join.report() };
+        let next = slice.get().next(growth.clamp(0.5, SLICE_GROWTH_MAX)).filter(|_| !join.is_given_up);
+        let Some(next) = next else { return join.report() };
         slice.set(next);
         triggers = Triggers::new(plans, |plan| plan.slices > 1.0);
     }
@@ -156,6 +161,9 @@ struct Join<'a, 'd, 'e> {
     doubling: &'a mut Doubling,
     /// Each plan's work and seconds.
     costs: Vec<(u64, f64)>,
+    /// The work of all of them.
+    worked: u64,
+    is_given_up: bool,
     working_on: Option<(usize, Instant)>,
     work: &'a Cell<u64>,
     exchange: &'a mut Exchange<'e>,
@@ -174,10 +182,16 @@ impl Join<'_, '_, '_> {
         let sent = self.rows.size() as u64;
         self.rows_sent += self.rows.flush(self.exchange, texts);
         let is_flooding = self.derivations.size() >= self.pause_at_size;
-        let votes =
-            Votes { pending: sent, paused: is_paused.into(), floods: is_flooding.into(), ..Votes::default() };
+        let votes = Votes {
+            pending: sent,
+            paused: is_paused.into(),
+            floods: is_flooding.into(),
+            exhausted: self.is_exhausted().into(),
+            ..Votes::default()
+        };
         let (mut inbox, votes) = self.exchange.barrier(votes);
 
+        self.is_given_up |= votes.exhausted > 0;
         self.peak_cells = self.peak_cells.max(votes.pending);
         self.candidates.receive(&mut inbox, self.store);
         if votes.floods > 0 {
@@ -252,6 +266,9 @@ impl Join<'_, '_, '_> {
                 ));
             }
             for (place, group) in rows::groups(step, &cells).enumerate() {
+                if self.is_exhausted() {
+                    break;
+                }
                 let fill = |registers: &mut [Id], values: &mut SetValues| {
                     rows::unpack(step, group, registers);
                     tuples.iter().for_each(|(register, ids)| registers[*register] = ids[place]);
@@ -280,7 +297,7 @@ impl Join<'_, '_, '_> {
         }
     }
 
-    fn report(self) -> Candidates {
+    fn report(self) -> Option<Candidates> {
         self.derivations.report(self.statistics);
         self.statistics.rows_shipped += self.rows_sent;
         for (plan, (work, seconds)) in self.plans.iter().zip(self.costs).filter(|(_, (work, _))| *work > 0) {
@@ -296,7 +313,7 @@ impl Join<'_, '_, '_> {
                 rule.seconds += seconds * share as f64 / total;
             }
         }
-        self.candidates
+        (!self.is_given_up).then_some(self.candidates)
     }
 }
 
@@ -345,12 +362,19 @@ impl Sink for Join<'_, '_, '_> {
 }
 
 impl Accounting for Join<'_, '_, '_> {
+    #[inline]
+    fn is_exhausted(&self) -> bool {
+        let work = self.statistics.work + self.worked + self.work.get() + self.derivations.total;
+        self.is_given_up || work >= self.input.work_max
+    }
+
     fn working_on(&mut self, plan: Option<usize>) {
         if plan.is_none() && self.working_on.is_none() {
             return;
         }
         let now = Instant::now();
         if let Some((before, since)) = mem::replace(&mut self.working_on, plan.map(|plan| (plan, now))) {
+            self.worked += self.work.get();
             self.costs[before].0 += self.work.take();
             self.costs[before].1 += (now - since).as_secs_f64();
         }

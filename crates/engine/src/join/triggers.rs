@@ -10,9 +10,10 @@ use crate::{
     store::Age,
 };
 
-/// A sink that wants to know which plan is at work.
+/// A sink that wants to know which plan is at work, and may have no use for more.
 pub(super) trait Accounting: Sink {
     fn working_on(&mut self, plan: Option<usize>);
+    fn is_exhausted(&self) -> bool;
 }
 
 /// The plans that read one age in one order.
@@ -116,14 +117,14 @@ impl<'a> Triggers<'a> {
                     sink.working_on(Some(number));
                     new_matcher(number)
                 });
-                while read(reader, &mut span, &mut entries) {
+                while !sink.is_exhausted() && read(reader, &mut span, &mut entries) {
                     matcher.trigger(&entries, sink);
                 }
             });
         }
         while let Some(done_before) = scanning.iter().map(|(_, matcher)| matcher.done_before).min() {
             span.start = span.start.max(done_before);
-            if !read(reader, &mut span, &mut entries) {
+            if sink.is_exhausted() || !read(reader, &mut span, &mut entries) {
                 break;
             }
             for (number, matcher) in

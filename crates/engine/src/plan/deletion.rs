@@ -26,13 +26,22 @@ impl DeletionJoins {
     /// They make no test that two terms differ. Two that did are one term now, if the rule has made them equal.
     pub fn overdeleting(program: &Program) -> Self {
         let mut joins = Self::default();
-        for (form, rows) in program.tables() {
+        for (form, mut rows) in program.tables() {
             let mut lenient = Form { shape: Shape::Plain, ..form.clone() };
             lenient.conditions.retain(|condition| !matches!(condition, Condition::Different(..)));
             if !form.schema.is_empty() && !rows.is_empty() {
                 let constants = form.constant_rows(&program.constants).map(Row::from).collect();
                 let schema = form.data.len()..form.data.len() + form.schema.len();
                 joins.push(lenient.without_schema(), vec![(constants, Strategy::Plain)], schema);
+            }
+            // A closed component goes as a whole, so a subject that loses one pair loses all. Joining would be cubic.
+            let is_closed_chain = |row: &mut Row| {
+                matches!(form.shape, Shape::Chain { .. }) && program.is_closed(form.shape, row)
+            };
+            let closed = Vec::from_iter(rows.extract_if(.., is_closed_chain));
+            if !closed.is_empty() {
+                let data = vec![form.data[0], form.head[0]];
+                joins.push(Form { data, ..lenient.clone() }, vec![(closed, Strategy::Plain)], 0..1);
             }
             joins.push(lenient, program.group(form.shape, rows), 0..form.data.len());
         }

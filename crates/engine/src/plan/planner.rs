@@ -31,6 +31,8 @@ use crate::{
 const SIZE_SHIFT: u64 = 2;
 /// A predicate with more triples than this is not broadcast whole, nor searched for hub objects.
 const BROADCAST_TRIPLES_MAX: f64 = (1 << 20) as f64;
+/// A deletion has to fetch its tables twice. It wants those of hubs only if it has a row for so many triples in them.
+const TRIPLES_PER_ROW_MAX: f64 = 4.0;
 /// A look-up that may be under more predicates than this wants no broadcast tables.
 const BROADCAST_PREDICATES_MAX: usize = 16;
 
@@ -225,13 +227,15 @@ impl<'a> Planner<'a> {
                 let is_small = triples <= BROADCAST_TRIPLES_MAX;
                 let is_cheap =
                     triples * workers <= BROADCAST_TRIPLES_MAX.max(cardinalities.total.all() as f64 / 2.0);
+                let has_few_rows = stage.rows * TRIPLES_PER_ROW_MAX < triples.min(BROADCAST_TRIPLES_MAX);
                 let keys = match order {
                     _ if is_small && is_cheap && stage.shipments > 4.0 * triples * workers => Keys::All,
-                    Order::BySubject => Keys::Hubs,
                     // A row for a hub object would go to every partition.
                     Order::ByObject if is_small && stage.rows * partitions > 8.0 * triples * workers => {
                         Keys::Hubs
                     }
+                    _ if has_few_rows && variant.ages.contains(&Age::Given) => continue,
+                    Order::BySubject => Keys::Hubs,
                     Order::ByObject => Keys::HubSubjects,
                 };
                 wanted.extend(listed.into_iter().flatten().map(|&predicate| Selection {

@@ -21,7 +21,7 @@ pub(crate) enum Side {
 }
 
 /// A data atom, as one order sees it.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Probe {
     pub order: Order,
     pub age: Age,
@@ -48,7 +48,7 @@ pub(crate) struct Probe {
     pub gathers: bool,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Trigger {
     pub probe: Probe,
     /// The predicates and the keys to read, if not all. Sorted.
@@ -73,7 +73,7 @@ pub(crate) enum Grouping {
     SetPerKey,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) enum Action {
     /// Checks registers against the rule's table, and takes others from it.
     Table(Rc<Index>),
@@ -110,7 +110,7 @@ pub(crate) enum Action {
     },
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Step {
     pub action: Action,
     /// A later step. After the last one comes the head.
@@ -133,7 +133,7 @@ pub(crate) struct Step {
     pub may_repeat: bool,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Plan {
     /// The registers to start with.
     pub registers: Vec<Id>,
@@ -157,4 +157,16 @@ pub(crate) struct Plan {
     pub doubles: bool,
     /// The broadcast tables that would save it messages.
     pub wanted: Vec<Selection>,
+}
+
+impl Plan {
+    /// The same plan, but each look-up before the last goes on only with its first match. `None` if that makes no difference,
+    /// or if it is an intersection that finds the matches, most of whose proposals fail.
+    pub fn with_first_matches(&self) -> Option<Self> {
+        let mut plan = self.clone();
+        let intersects = plan.steps.iter().any(|step| matches!(step.action, Action::Branch { .. }));
+        let lookups = plan.steps.iter_mut().filter(|step| matches!(step.action, Action::Lookup(_)));
+        let changed = lookups.rev().skip(1).map(|step| step.enough = step.next).count();
+        (changed > 0 && !intersects).then_some(plan)
+    }
 }

@@ -1,0 +1,182 @@
+//! Deletions that are easy to make dear. Each counts its work against that of building the closure.
+
+use std::sync::Mutex;
+
+use tessera_conformance::turtle;
+use tessera_engine::{Error, Statistics, StoredClosure, Tuning};
+use tessera_rdf::{Action, BadLines, Chunk, ChunkBuilder, Source};
+use tessera_rules::{RuleFile, RuleSet};
+
+struct Outcome {
+    gave_way: bool,
+    /// Of the rounds that were finished.
+    statistics: Statistics,
+    share_of_build: f64,
+}
+
+fn extend(
+    rules: &RuleSet,
+    closure: StoredClosure,
+    chunks: Vec<Chunk>,
+) -> (Result<StoredClosure, Error>, Statistics) {
+    let (input, mut all) = (Mutex::new(chunks), Statistics::default());
+    let report = |_, workers: &[Statistics], _: &StoredClosure| workers.iter().for_each(|it| all.add(it));
+    (closure.extend(rules, 2, Tuning::default(), || Ok(input.lock().unwrap().pop()), report), all)
+}
+
+fn fingerprint(closure: StoredClosure) -> String {
+    let closure = tessera_query::Closure::local(closure.header.layout, closure.partitions);
+    closure.fingerprint(&closure.all_partitions(), 2).unwrap().to_string()
+}
+
+/// Builds the closure of the `input`, deletes the triples that are `doomed`, and holds the outcome against a rebuild.
+fn delete(rules: &[RuleFile], input: Vec<Chunk>, mut doomed: impl FnMut([&[u8]; 3]) -> bool) -> Outcome {
+    let (rules, [mut patch, mut rest]) =
+        (RuleSet::parse(rules).unwrap(), [(); 2].map(|()| ChunkBuilder::default()));
+    for triple in input.iter().flat_map(Chunk::iter) {
+        match doomed(triple) {
+            true => patch.push(Action::Delete, None, triple),
+            false => rest.push(Action::Add, None, triple),
+        }
+    }
+    let (closure, build) = extend(&rules, StoredClosure::empty(4), input);
+    let (closure, statistics) = extend(&rules, closure.unwrap(), vec![patch.finish()]);
+    let gave_way = matches!(closure, Err(Error::NeedsRebuild));
+    if !gave_way {
+        let (rebuilt, _) = extend(&rules, StoredClosure::empty(4), vec![rest.finish()]);
+        assert_eq!(fingerprint(closure.unwrap()), fingerprint(rebuilt.unwrap()));
+    }
+    let share_of_build = statistics.work as f64 / build.work as f64;
+    println!("{share_of_build:.3} of the build's work, with {} retired", statistics.retired);
+    Outcome { gave_way, statistics, share_of_build }
+}
+
+/// The same for statements in Turtle, each with whether it is deleted.
+fn delete_among(
+    rules: &[RuleFile],
+    schema: &str,
+    statements: impl Iterator<Item = (String, bool)>,
+) -> Outcome {
+    let (deleted, staying): (Vec<_>, Vec<_>) = statements.partition(|&(_, is_deleted)| is_deleted);
+    let text = |list: Vec<(String, bool)>| String::from_iter(list.into_iter().map(|(it, _)| it + " .\n"));
+    let [deleted, staying] =
+        [text(deleted), format!("{schema}\n{}", text(staying))].map(|it| turtle(it.trim()));
+    let mut count = deleted.triples.len();
+    delete(rules, vec![deleted, staying], |_| count.checked_sub(1).map(|less| count = less).is_some())
+}
+
+fn owl_horst() -> Vec<RuleFile> {
+    RuleFile::resolve("owl-horst").unwrap()
+}
+
+#[track_caller]
+fn assert_at_most(share: f64, outcome: &Outcome) {
+    assert!(!outcome.gave_way && outcome.share_of_build <= share, "{}", outcome.share_of_build);
+}
+
+/// Each start reaches 300 nodes, and loses one in each of ten rounds.
+#[test]
+fn cutting_paths_near_their_ends_does_not_follow_them_again() {
+    let text = "{ ?x <x:reaches> ?y . ?y <x:edge> ?z } => { ?x <x:reaches> ?z } .".to_owned();
+    let edge = |path, step| (format!(":p{path}_{step} :edge :p{path}_{}", step + 1), step == 290);
+    let starts = String::from_iter((0..100).map(|path| format!(":s{path} :reaches :p{path}_0 .")));
+    let edges = (0..100).flat_map(|path| (0..300).map(move |step| edge(path, step)));
+    assert_at_most(0.15, &delete_among(&[RuleFile { name: "paths.n3".into(), text }], &starts, edges));
+}
+
+/// As in SKOS. The root loses a few of its 20,000 descendants.
+#[test]
+fn a_hierarchy_that_is_transitive_both_ways_loses_only_what_lay_below() {
+    let schema =
+        ":broader rdfs:subPropertyOf :above . :above owl:inverseOf :below ; a owl:TransitiveProperty .
+                  :below a owl:TransitiveProperty ; rdfs:domain :Concept .";
+    let edges = (1..20_000).map(|it| (format!(":c{it} :broader :c{}", it / 4), it % 500 == 499));
+    assert_at_most(0.2, &delete_among(&owl_horst(), schema, edges));
+}
+
+#[test]
+fn a_transitive_path_is_rederived_from_its_edges() {
+    let edges = (0..800).map(|it| (format!(":a{it} :to :a{}", it + 1), it == 10));
+    assert_at_most(0.25, &delete_among(&owl_horst(), ":to a owl:TransitiveProperty .", edges));
+}
+
+#[test]
+fn a_component_of_an_equivalence_is_not_joined_with_itself() {
+    let edges = (0..150).map(|it| (format!(":a{it} :like :a{}", it + 1), it == 75));
+    let outcome =
+        delete_among(&owl_horst(), ":like a owl:TransitiveProperty, owl:SymmetricProperty .", edges);
+    assert!(!outcome.gave_way && outcome.statistics.work < 30 * 150 * 150, "{:?}", outcome.statistics);
+}
+
+/// Layers of 2,000 nodes, each with 20 edges from the layer before.
+fn flood(is_deleted: impl Fn(u32, u32) -> bool) -> Outcome {
+    let sources = String::from_iter((0..2000).map(|node| format!(":n0_{node} a :K .")));
+    let edge = |layer, number| {
+        let (to, from) = (number / 20, (number / 20 * 7 + number % 20 * 97) % 2000);
+        (format!(":n{layer}_{from} :to :n{}_{to}", layer + 1), is_deleted(layer, number))
+    };
+    let edges = (0..6).flat_map(|layer| (0..40_000).map(move |number| edge(layer, number)));
+    delete_among(&owl_horst(), &format!(":K owl:onProperty :to ; owl:allValuesFrom :K . {sources}"), edges)
+}
+
+#[test]
+fn a_flood_with_one_class_on_each_edge_loses_only_edges() {
+    let outcome = flood(|_, number| number % 199 == 0);
+    assert_at_most(0.06, &outcome);
+    assert_eq!(outcome.statistics.retired, 6 * 202);
+}
+
+/// Every node has lost an edge, and has 19 other reasons.
+#[test]
+fn of_many_reasons_that_lie_elsewhere_one_is_tried_first() {
+    let outcome = flood(|_, number| number % 20 == 0);
+    assert!(!outcome.gave_way && outcome.statistics.rows_shipped < 2 * 12_000, "{:?}", outcome.statistics);
+}
+
+/// The class has all instances as their hub, and 20,000 superclasses that no row needs to know.
+#[test]
+fn one_triple_does_not_fetch_what_hubs_have() {
+    let things = (0..20_000).map(|it| (format!(":t{it} :in :big . :big :has :v{it}"), false));
+    let text = "{ ?x <x:seen> ?y . ?y <x:has> ?z } => { ?x <x:saw> ?z } .".to_owned();
+    let statements = things.chain([(":a :seen :b".to_owned(), true)]);
+    let outcome = delete_among(&[RuleFile { name: "hub.n3".into(), text }], ":b :has :c .", statements);
+    assert!(!outcome.gave_way && outcome.statistics.work < 1000, "{:?}", outcome.statistics);
+}
+
+#[test]
+fn a_thousandth_of_the_gene_ontology() {
+    let Some(path) = tessera_testkit::shared("data/go/go-2013-logical.nt.gz") else { return };
+    let source = Source::open(&[path], BadLines::Refuse).unwrap();
+    let (input, mut number) = (std::iter::from_fn(|| source.next_chunk().unwrap()).collect(), 0);
+    let one_in_a_thousand = |_: [&[u8]; 3]| {
+        number += 1;
+        number % 1000 == 0
+    };
+    assert_at_most(0.3, &delete(&RuleFile::resolve("owl-el").unwrap(), input, one_in_a_thousand));
+}
+
+/// One link gives 2,000 things 300 classes each, and one clique has 600,000 triples. Both would go in one round.
+#[test]
+fn a_deletion_gives_way_before_it_retires_most_of_the_closure() {
+    let things = (0..2000).map(|it| format!(":t{it} a :Kind"));
+    let classes = things.chain((0..300).map(|it| format!(":Link rdfs:subClassOf :C{it}")));
+    let clique = (0..600_000).map(|it| format!(":m{} :has {it}", it % 2));
+    let cases = [(Vec::from_iter(classes), ":Kind rdfs:subClassOf :Link"), (clique.collect(), ":m0 = :m1")];
+    for (staying, deleted) in cases {
+        let statements = staying.into_iter().map(|it| (it, false)).chain([(deleted.to_owned(), true)]);
+        let outcome = delete_among(&owl_horst(), "", statements);
+        assert!(outcome.gave_way && outcome.share_of_build < 0.05, "{deleted}: {}", outcome.share_of_build);
+    }
+}
+
+/// It retires few triples, but each has 2,000 ways to be derived, and none of them holds.
+#[test]
+fn a_deletion_whose_searches_are_dear_gives_way() {
+    let text = "{ ?x <x:in> ?g . ?g <x:to> ?y . ?y <x:on> ?z } => { ?x <x:sees> ?z } .".to_owned();
+    let ways = (0..2000).map(|it| format!(":g :to :y{it} . :w{it} :on :z . :h{it} :to :w{it} ."));
+    let members = (0..3000).map(|it| (format!(":x{it} :in :g"), false));
+    let statements = members.chain([(":y0 :on :z".to_owned(), true)]);
+    let outcome =
+        delete_among(&[RuleFile { name: "ways.n3".into(), text }], &String::from_iter(ways), statements);
+    assert!(outcome.gave_way || outcome.statistics.work < 2_500_000, "{:?}", outcome.statistics);
+}
