@@ -3,18 +3,18 @@
 //! A few links are known to all workers, who each work out every replacement. Of many, nearly all are pairs and
 //! stars, which elect at their centres. The rest are usually few, and else need a search for their components.
 
-use std::{cmp::Reverse, collections::BTreeSet};
+use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 use tessera_rdf::Kind;
 use tessera_store::{Id, Order, Span};
 
-use super::replacements::{Replacements, mentioning};
+use super::Replacements;
 use crate::{
     cardinalities::Cardinalities,
     components::{self, Known, Link, Links, union_find},
     exchange::{Channel, Exchange, Item, Outbox},
-    leapfrog::{find_keys, for_each_key},
+    leapfrog::for_each_key,
     plan::Constants,
     store::Store,
 };
@@ -25,12 +25,7 @@ const WINNERS: Channel<Vec<(Id, Id)>> = Channel::new("winners");
 /// A term, and the one that replaces it.
 const REPLACEMENTS: Channel<Vec<(Id, Id)>> = Channel::new("replacements");
 
-/// To count a term's triples takes a look under every predicate. So only a sample of a partition's terms gets that, and for
-/// the others only those predicates count that the sample has.
-const SAMPLED_TERMS_MIN: usize = 4;
-const SAMPLE_STRIDE_MAX: usize = 16;
-
-/// Bits of a rank, from the most telling down. Below them is the number of triples that mention the term.
+/// Bits of a rank, from the most telling down. Below them is the number of the term's aliases.
 mod rank {
     /// `sameAs` always stays, so that old triples never turn into links unnoticed.
     pub const SAME_AS: u64 = 1 << 39;
@@ -57,7 +52,7 @@ fn cliques(ballots: &[Ballot]) -> impl Iterator<Item = &[Ballot]> {
     ballots.chunk_by(|a, b| a.root == b.root)
 }
 
-/// Of equals it is the older, which is dearer to look up.
+/// Of equals it is the older, which is likely to have more triples.
 fn best(clique: &[Ballot]) -> Ballot {
     *clique.iter().max_by_key(|ballot| (ballot.rank, Reverse(ballot.member))).expect("a clique has members")
 }
@@ -186,25 +181,12 @@ impl Election<'_, '_> {
     /// How dear it would be to replace each of `terms`, which are sorted and from one of this worker's partitions.
     fn ranks(&self, terms: &[Id]) -> Vec<u64> {
         let stored = self.store.partition(terms[0].partition()).expect("members come to their owners");
-        let (mut mentions, mut entries) = (vec![0; terms.len()], Vec::new());
-        let sample = Vec::from_iter(
-            terms.iter().copied().step_by((terms.len() / SAMPLED_TERMS_MIN).clamp(1, SAMPLE_STRIDE_MAX)),
-        );
-        for order in [Order::BySubject, Order::ByObject] {
-            let sampled = find_keys(stored, order, mentioning(order), &sample).into_iter().map(|it| it.0);
-            // Aliases always count, so that a large clique is not moved again and again.
-            let predicates =
-                BTreeSet::from_iter(sampled.chain((order == Order::ByObject).then_some(Id::ALIAS_OF)));
-            let mut reader = stored.reader(order);
-            for predicate in predicates {
-                // One read is enough to tell a large side from a small one.
-                for_each_key(&mut reader, Span::predicate(predicate), terms, |reader, position, mut span| {
-                    reader.read(&mut span, &mut entries);
-                    mentions[position] += entries.iter().filter(|entry| entry.is_live()).count() as u64;
-                });
-            }
-        }
-        let rank = |(&term, mentions): (&Id, u64)| {
+        // The larger clique stays, so a triple is rewritten only when its clique at least doubles.
+        let (mut aliases, mut reader) = (vec![0; terms.len()], stored.reader(Order::ByObject));
+        for_each_key(&mut reader, Span::predicate(Id::ALIAS_OF), terms, |reader, position, span| {
+            aliases[position] = reader.count(span);
+        });
+        let rank = |(&term, aliases): (&Id, u64)| {
             let is_hub =
                 [Order::BySubject, Order::ByObject].iter().any(|&order| self.store.is_spread(order, term));
             let traits = [
@@ -215,8 +197,8 @@ impl Election<'_, '_> {
                 (is_hub, rank::HUB),
             ];
             traits.iter().filter(|(has, _)| *has).map(|(_, bit)| bit).sum::<u64>()
-                | mentions.min(rank::HUB - 1)
+                | aliases.min(rank::HUB - 1)
         };
-        terms.iter().zip(mentions).map(rank).collect()
+        terms.iter().zip(aliases).map(rank).collect()
     }
 }

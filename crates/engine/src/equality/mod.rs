@@ -6,9 +6,9 @@
 //! like any others.
 
 mod election;
-mod replacements;
 mod rewrite;
 
+use hashbrown::HashMap;
 use tessera_store::{Id, Order, Span};
 
 use self::election::Election;
@@ -23,6 +23,9 @@ use crate::{
     statistics::Statistics,
     store::{Age, Store},
 };
+
+/// Each term that stops being a representative, and the one that replaces it.
+type Replacements = HashMap<Id, Id>;
 
 /// Elects a representative for each clique that `links` make, and puts it in place of the others among the rules'
 /// `constants`. Returns the candidates that retire and replace the triples concerned.

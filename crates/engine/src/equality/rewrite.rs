@@ -5,7 +5,7 @@
 
 use tessera_store::{Entry, Flags, Id, Order, Partition, Span};
 
-use super::replacements::{Replacements, mentioning};
+use super::Replacements;
 use crate::{
     candidates::{CandidateOutbox, Candidates},
     exchange::{Address, Channel, Exchange, Inbox, Outbox},
@@ -142,7 +142,9 @@ fn directness(entry: Entry) -> Flags {
 /// Hands over the live entries that have one of the sorted representatives as their key.
 pub(crate) fn for_each_live(stored: &Partition, order: Order, keys: &[Id], mut take: impl FnMut(Entry)) {
     let (mut reader, mut entries) = (stored.reader(order), Vec::new());
-    for (predicate, key) in find_keys(stored, order, mentioning(order), keys) {
+    // A representative is no one's alias.
+    let predicates = if order == Order::BySubject { Span::FACTS_AND_HELPERS } else { Span::ALL };
+    for (predicate, key) in find_keys(stored, order, predicates, keys) {
         let mut span = Span::key(predicate, key);
         while reader.read(&mut span, &mut entries) {
             entries.iter().copied().filter(|entry| entry.is_live()).for_each(&mut take);
