@@ -338,7 +338,11 @@ impl<'a> Worker<'a> {
     /// Returns whether the closing added anything.
     fn equate(&mut self, Inserted { mut links, .. }: Inserted) -> bool {
         while !links.is_empty() {
+            self.update_program();
             let Self { program, store, replicated, exchange, statistics, .. } = self;
+            let mut functionals = program.functionals();
+            functionals.retain(|it| replicated.cardinalities.get(it.predicate).all() > 0);
+            equality::follow(&mut links, &functionals, store, exchange, statistics);
             let some_were_dropped = links.some_were_dropped;
             let rewritten = equality::merge(
                 links,

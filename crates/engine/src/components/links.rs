@@ -58,7 +58,6 @@ impl<V> FoundLinks<V> {
 /// What one worker has received, in one exchange or in several.
 #[derive(Debug)]
 pub(crate) struct Links<V> {
-    /// Each of this worker's vertices with each of its neighbours.
     around: Vec<Link<V>>,
     sent: usize,
     /// The same on every worker, as is `total`.
@@ -121,6 +120,20 @@ impl<V: Vertex> Links<V> {
         let (mut inbox, votes) = exchange.barrier(votes);
         links.receive(&mut inbox, votes);
         (links, inbox)
+    }
+
+    /// Ends an exchange that has nothing but more links. Returns whether any worker `found` one.
+    pub fn add(&mut self, found: FoundLinks<V>, exchange: &mut Exchange) -> bool {
+        let mut votes = Votes::default();
+        self.send(found, exchange, &mut votes);
+        let (mut inbox, votes) = exchange.barrier(votes);
+        self.receive(&mut inbox, votes);
+        votes.links > 0
+    }
+
+    /// Each of this worker's vertices with each of its neighbours, in the order of the exchanges that brought them.
+    pub fn around(&self) -> &[Link<V>] {
+        &self.around
     }
 
     /// Whether no worker found any.

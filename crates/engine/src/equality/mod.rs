@@ -5,6 +5,7 @@
 //! itself triples, with the predicate [`Id::ALIAS_OF`], which makes it partitioned, checkpointed and rewritten
 //! like any others.
 
+mod congruence;
 mod election;
 mod rewrite;
 
@@ -12,7 +13,7 @@ use hashbrown::HashMap;
 use tessera_store::{Id, Order, Span};
 
 use self::election::Election;
-pub(crate) use self::rewrite::for_each_live;
+pub(crate) use self::{congruence::follow, rewrite::for_each_live};
 use crate::{
     candidates::Candidates,
     cardinalities::Cardinalities,
@@ -45,7 +46,8 @@ pub(crate) fn merge(
     statistics.merged +=
         replacements.keys().filter(|term| store.partition(term.partition()).is_some()).count() as u64;
     constants.replace(|constant| replacements.get(&constant).copied().unwrap_or(constant));
-    rewrite::rewrite(&replacements, are_all, store, exchange, statistics)
+    let same_as = constants.same_as().expect("links are triples of sameAs");
+    rewrite::rewrite((&replacements, are_all), same_as, store, exchange, statistics)
 }
 
 /// The links that are yet to be merged, or as many as fit. Merging retires a link or restates it in the new terms, so

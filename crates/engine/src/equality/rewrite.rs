@@ -21,8 +21,8 @@ const MOVED: Channel<Vec<Entry>> = Channel::new("moved by object");
 
 /// Returns the candidates that do so. If `replacements` `are_all` there are, they are so on every worker.
 pub(super) fn rewrite(
-    replacements: &Replacements,
-    are_all: bool,
+    (replacements, are_all): (&Replacements, bool),
+    same_as: Id,
     store: &Store,
     exchange: &mut Exchange,
     statistics: &mut Statistics,
@@ -42,7 +42,7 @@ pub(super) fn rewrite(
 
     let [mut retired, mut moved] = [RETIRED, MOVED].map(|channel| Outbox::new(channel, exchange));
     let candidates = CandidateOutbox::new(layout, exchange);
-    let mut rewriter = Rewriter { replacements, candidates, exchange, statistics };
+    let mut rewriter = Rewriter { replacements, same_as, candidates, exchange, statistics };
     for stored in store.stored() {
         for_each_live(stored, Order::ByObject, &keys(stored.index, &hub_objects), |entry| {
             let (predicate, subject, object) = (entry.predicate(), entry.value(), entry.key());
@@ -70,6 +70,7 @@ pub(super) fn rewrite(
 
 struct Rewriter<'a, 'e> {
     replacements: &'a Replacements,
+    same_as: Id,
     candidates: CandidateOutbox<'a>,
     exchange: &'a mut Exchange<'e>,
     statistics: &'a mut Statistics,
@@ -103,7 +104,10 @@ impl Rewriter<'_, '_> {
             });
         }
         for subject in subjects.iter().filter(|subject| subject.partition() == stored.index) {
-            self.candidates.push(self.exchange, Entry::new(Id::ALIAS_OF, *subject, replacements[subject]));
+            let winner = replacements[subject];
+            self.candidates.push(self.exchange, Entry::new(Id::ALIAS_OF, *subject, winner));
+            // A link that was followed is no triple that could be rewritten to this.
+            self.candidates.push(self.exchange, Entry::new(self.same_as, winner, winner).with(Flags::DIRECT));
         }
     }
 

@@ -27,7 +27,7 @@ pub(crate) use self::{
     deletion::DeletionJoins,
     form::{Atom, Comparison},
     planner::{Planner, questions_for},
-    program::Program,
+    program::{Functional, Program},
     steps::{Action, Grouping, Plan, Probe, Side, Step, Trigger},
     table::Group,
 };

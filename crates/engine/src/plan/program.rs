@@ -11,7 +11,7 @@ use std::{
 };
 
 use tessera_rules::RuleSet;
-use tessera_store::Id;
+use tessera_store::{Id, Order};
 
 use super::{
     constants::Constants,
@@ -28,6 +28,14 @@ use crate::{
 const SPARE_ROWS: usize = 1 << 14;
 /// How many rows may be made in an execution to keep one table up to date.
 const TABLE_WORK_MAX: usize = 1 << 22;
+
+/// A predicate under which all the values of one key are equal: a functional one, or by object an inverse functional one.
+pub(crate) struct Functional {
+    pub predicate: Id,
+    pub order: Order,
+    /// The rule that says so.
+    pub rule: usize,
+}
 
 /// A form, and what the schema and equality have made of it.
 struct FormState {
@@ -171,6 +179,15 @@ impl Program {
         };
         let all = self.symmetric_and_transitive.iter().map(equivalence);
         all.filter(|it| Some(it.predicate) != self.constants.same_as()).collect()
+    }
+
+    /// The predicates that a rule makes functional or inverse functional, with no further condition.
+    pub fn functionals(&self) -> Vec<Functional> {
+        let of = |FormState { form, table, .. }: &FormState| {
+            let ((predicate, order), rule) = (form.functional()?, form.rules[0].0);
+            Some(Vec::from_iter(table.iter().map(|row| Functional { predicate: row[predicate], order, rule })))
+        };
+        self.with_shape.iter().filter_map(|&position| of(&self.states[position])).flatten().collect()
     }
 
     fn find_symmetric_and_transitive(&self) -> BTreeMap<Id, usize> {

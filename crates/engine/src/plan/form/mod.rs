@@ -10,7 +10,7 @@ mod atom;
 use hashbrown::{HashMap, HashSet};
 use tessera_rdf::Kind;
 use tessera_rules::{LoweredRule, Rule, RuleSet, SAME_AS, Slot, Test};
-use tessera_store::Id;
+use tessera_store::{Id, Order};
 
 pub(crate) use self::atom::{Atom, Comparison, Condition, Predicate, Register};
 use super::constants::Constants;
@@ -335,6 +335,15 @@ impl Form {
         let second_from = self.data.iter().position(|atom| atom.registers().contains(&second))?;
         (fits && merges && self.conditions.iter().all(is_harmless))
             .then_some(Shape::SharedKey { first, second_from })
+    }
+
+    /// If the shared key is one end of a single atom: that atom's predicate, and the order that goes by that end.
+    pub fn functional(&self) -> Option<(Register, Order)> {
+        let (Shape::SharedKey { first, .. }, &[atom, _]) = (self.shape, &self.data[..]) else { return None };
+        let (key, order) =
+            if atom.object == first { (atom.subject, Order::BySubject) } else { (atom.object, Order::ByObject) };
+        let fits = [atom.subject, atom.object].contains(&first) && self.are_free(&[key, first, self.head[0].object]);
+        (fits && self.is_in_table(atom.predicate)).then_some((atom.predicate, order))
     }
 
     /// How many of the data atoms, counted from the first, can set the rule off. The others are joined after those.

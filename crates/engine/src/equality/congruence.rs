@@ -1,0 +1,99 @@
+//! Follows links along functional and inverse functional predicates, before any triple is rewritten.
+//!
+//! If two terms are equal, so are their values under such a predicate. The rules would find that in the next round, and
+//! so take a round, an election and a rewriting for each step of a chain. Here a step takes two look-ups and two
+//! exchanges, and the whole chain is merged at once. Every link that is found is true. One that is missed is left to the rules.
+
+use hashbrown::HashSet;
+use serde::{Deserialize, Serialize};
+use tessera_store::{Id, Span};
+
+use crate::{
+    components::{Link, Links},
+    exchange::{Channel, Exchange, Item, Votes},
+    leapfrog::for_each_key,
+    plan::Functional,
+    statistics::Statistics,
+    store::Store,
+};
+
+const VALUES: Channel<Vec<Value>> = Channel::new("values of equal terms");
+
+/// Tells `term` the value that an equal term has under one of the functional predicates.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Value {
+    functional: usize,
+    term: Id,
+    value: Id,
+    /// Whether the sender had not met that value before.
+    is_new: bool,
+}
+
+impl Item for Value {}
+
+/// Adds to `links` those that follow from them by the `functionals`, as far as they fit.
+pub(crate) fn follow(
+    links: &mut Links<Id>,
+    functionals: &[Functional],
+    store: &Store,
+    exchange: &mut Exchange,
+    statistics: &mut Statistics,
+) {
+    // A link is followed only if it meets a new value. So there are no more links than triples, even in cycles.
+    let (mut met, mut followed) = (HashSet::new(), 0);
+    while !functionals.is_empty() {
+        let mut last = Vec::from_iter(links.around()[followed..].iter().copied().filter(|(a, b)| a < b));
+        followed = links.around().len();
+        last.sort_unstable_by_key(|&link| (link.0.partition(), link));
+        let mut told = Vec::new();
+        for (functional, predicate) in functionals.iter().enumerate() {
+            for_each_value(predicate, &last, |link: &Link<Id>| link.0, store, |&(_, term), value| {
+                told.push((term.partition(), Value { functional, term, value, is_new: met.insert(value) }));
+            });
+        }
+        statistics.work += (last.len() + told.len()) as u64;
+        let votes = Votes { pending: told.len() as u64, ..Votes::default() };
+        exchange.send_each(VALUES, told);
+        let (mut inbox, votes) = exchange.barrier(votes);
+        if votes.pending == 0 {
+            return;
+        }
+
+        let (mut heard, mut found) = (inbox.take_all(VALUES), links.find_more(exchange));
+        heard.sort_unstable_by_key(|it| (it.functional, it.term.partition(), it.term));
+        for heard in heard.chunk_by(|a, b| a.functional == b.functional) {
+            let predicate = &functionals[heard[0].functional];
+            for_each_value(predicate, heard, |it| it.term, store, |other, value| {
+                if value != other.value && met.insert(value) | other.is_new {
+                    found.push((other.value, value));
+                    statistics.derived += 1;
+                    statistics.rules.entry(predicate.rule).or_default().derived += 1;
+                }
+            });
+        }
+        if !links.add(found, exchange) {
+            return;
+        }
+    }
+}
+
+/// Calls `take` with each of `items` whose `term` has a resource as its value, and with one such value. The items are this
+/// worker's, and sorted by partition and term.
+fn for_each_value<T>(
+    &Functional { predicate, order, .. }: &Functional,
+    items: &[T],
+    term: impl Fn(&T) -> Id,
+    store: &Store,
+    mut take: impl FnMut(&T, Id),
+) {
+    let mut entries = Vec::new();
+    for items in items.chunk_by(|a, b| term(a).partition() == term(b).partition()) {
+        let terms = Vec::from_iter(items.iter().map(&term));
+        let stored = store.partition(terms[0].partition()).expect("terms come to their owners");
+        for_each_key(&mut stored.reader(order), Span::predicate(predicate), &terms, |reader, position, mut span| {
+            reader.read(&mut span, &mut entries);
+            let values = entries.iter().filter(|entry| entry.is_live()).map(|entry| entry.value());
+            values.take(1).filter(|value| value.is_resource()).for_each(|value| take(&items[position], value));
+        });
+    }
+}
