@@ -5,8 +5,8 @@ use std::{ops::Range, sync::Arc};
 use tessera_rdf::{Kind, Terms};
 
 use crate::{
-    Entry, Flags, Id, Order, QuadReader, Reader, Segment, Span,
-    dictionary::{Page, index_span},
+    Dictionary, Entry, Flags, Id, Order, QuadReader, Reader, Segment, Span,
+    dictionary::{Wanted, index_span},
 };
 
 /// The terms that hash to one partition, and the entries filed under them. Cheap to clone.
@@ -69,7 +69,7 @@ impl Partition {
                 candidates.extend(entries.iter().map(|entry| (entry.value().bits() as u32, position)));
             }
         }
-        self.visit_terms(candidates, |sequence, position, text| {
+        self.visit_terms(candidates, |(sequence, position), text| {
             if text == terms.get(position) {
                 ids[position] = Some(Id::new(Kind::of(text), self.index, sequence));
             }
@@ -82,7 +82,7 @@ impl Partition {
     pub fn texts(&self, ids: &[Id], mut take: impl FnMut(usize, &[u8])) {
         assert!(ids.iter().all(|id| id.partition() == self.index), "a term of another partition");
         let wanted = ids.iter().map(|id| id.sequence()).zip(0..).collect();
-        self.visit_terms(wanted, |_, position, text| take(position, text));
+        self.visit_terms(wanted, |(_, position), text| take(position, text));
     }
 
     /// The representative of each of `ids`, which must belong to this partition. Most terms are their own.
@@ -105,20 +105,19 @@ impl Partition {
         representatives
     }
 
-    /// Unpacks each block of text once, however many of the `wanted` sequence numbers lie in it.
-    fn visit_terms(&self, mut wanted: Vec<(u32, usize)>, mut take: impl FnMut(u32, usize, &[u8])) {
+    /// Unpacks each page of text once, however many of the `wanted` lie in it.
+    fn visit_terms(&self, mut wanted: Vec<Wanted>, mut take: impl FnMut(Wanted, &[u8])) {
         wanted.sort_unstable();
-        let mut page = Page::default();
-        for (sequence, position) in wanted {
-            if page.get(sequence).is_none() {
-                let mut dictionaries = self.segments.iter().map(|segment| &segment.dictionary);
-                let holder = dictionaries.find(|dictionary| dictionary.sequences().contains(&sequence));
-                if holder.is_none() {
-                    self.segments.iter().for_each(|segment| segment.dictionary.check_index());
-                }
-                page = holder.expect("an id from this closure").page(sequence);
-            }
-            take(sequence, position, page.get(sequence).expect("the page that holds the term"));
+        let (dictionaries, mut wanted) =
+            (self.segments.iter().map(|segment| &segment.dictionary), &wanted[..]);
+        while let Some((sequence, _)) = wanted.first() {
+            let Some(holder) = dictionaries.clone().find(|it| it.sequences().contains(sequence)) else {
+                dictionaries.for_each(Dictionary::check_index);
+                panic!("an id from another closure");
+            };
+            let own;
+            (own, wanted) = wanted.split_at(wanted.partition_point(|it| it.0 < holder.sequences().end));
+            holder.visit(own, &mut take);
         }
     }
 }

@@ -47,9 +47,18 @@ pub(crate) fn follow(
         last.sort_unstable_by_key(|&link| (link.0.partition(), link));
         let mut told = Vec::new();
         for (functional, predicate) in functionals.iter().enumerate() {
-            for_each_value(predicate, &last, |link: &Link<Id>| link.0, store, |&(_, term), value| {
-                told.push((term.partition(), Value { functional, term, value, is_new: met.insert(value) }));
-            });
+            for_each_value(
+                predicate,
+                &last,
+                |link: &Link<Id>| link.0,
+                store,
+                |&(_, term), value| {
+                    told.push((
+                        term.partition(),
+                        Value { functional, term, value, is_new: met.insert(value) },
+                    ));
+                },
+            );
         }
         statistics.work += (last.len() + told.len()) as u64;
         let votes = Votes { pending: told.len() as u64, ..Votes::default() };
@@ -63,13 +72,19 @@ pub(crate) fn follow(
         heard.sort_unstable_by_key(|it| (it.functional, it.term.partition(), it.term));
         for heard in heard.chunk_by(|a, b| a.functional == b.functional) {
             let predicate = &functionals[heard[0].functional];
-            for_each_value(predicate, heard, |it| it.term, store, |other, value| {
-                if value != other.value && met.insert(value) | other.is_new {
-                    found.push((other.value, value));
-                    statistics.derived += 1;
-                    statistics.rules.entry(predicate.rule).or_default().derived += 1;
-                }
-            });
+            for_each_value(
+                predicate,
+                heard,
+                |it| it.term,
+                store,
+                |other, value| {
+                    if value != other.value && met.insert(value) | other.is_new {
+                        found.push((other.value, value));
+                        statistics.derived += 1;
+                        statistics.rules.entry(predicate.rule).or_default().derived += 1;
+                    }
+                },
+            );
         }
         if !links.add(found, exchange) {
             return;
@@ -90,10 +105,18 @@ fn for_each_value<T>(
     for items in items.chunk_by(|a, b| term(a).partition() == term(b).partition()) {
         let terms = Vec::from_iter(items.iter().map(&term));
         let stored = store.partition(terms[0].partition()).expect("terms come to their owners");
-        for_each_key(&mut stored.reader(order), Span::predicate(predicate), &terms, |reader, position, mut span| {
-            reader.read(&mut span, &mut entries);
-            let values = entries.iter().filter(|entry| entry.is_live()).map(|entry| entry.value());
-            values.take(1).filter(|value| value.is_resource()).for_each(|value| take(&items[position], value));
-        });
+        for_each_key(
+            &mut stored.reader(order),
+            Span::predicate(predicate),
+            &terms,
+            |reader, position, mut span| {
+                reader.read(&mut span, &mut entries);
+                let values = entries.iter().filter(|entry| entry.is_live()).map(|entry| entry.value());
+                values
+                    .take(1)
+                    .filter(|value| value.is_resource())
+                    .for_each(|value| take(&items[position], value));
+            },
+        );
     }
 }

@@ -185,7 +185,11 @@ impl Program {
     pub fn functionals(&self) -> Vec<Functional> {
         let of = |FormState { form, table, .. }: &FormState| {
             let ((predicate, order), rule) = (form.functional()?, form.rules[0].0);
-            Some(Vec::from_iter(table.iter().map(|row| Functional { predicate: row[predicate], order, rule })))
+            Some(Vec::from_iter(table.iter().map(|row| Functional {
+                predicate: row[predicate],
+                order,
+                rule,
+            })))
         };
         self.with_shape.iter().filter_map(|&position| of(&self.states[position])).flatten().collect()
     }

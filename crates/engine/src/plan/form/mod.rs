@@ -340,9 +340,13 @@ impl Form {
     /// If the shared key is one end of a single atom: that atom's predicate, and the order that goes by that end.
     pub fn functional(&self) -> Option<(Register, Order)> {
         let (Shape::SharedKey { first, .. }, &[atom, _]) = (self.shape, &self.data[..]) else { return None };
-        let (key, order) =
-            if atom.object == first { (atom.subject, Order::BySubject) } else { (atom.object, Order::ByObject) };
-        let fits = [atom.subject, atom.object].contains(&first) && self.are_free(&[key, first, self.head[0].object]);
+        let (key, order) = if atom.object == first {
+            (atom.subject, Order::BySubject)
+        } else {
+            (atom.object, Order::ByObject)
+        };
+        let fits =
+            [atom.subject, atom.object].contains(&first) && self.are_free(&[key, first, self.head[0].object]);
         (fits && self.is_in_table(atom.predicate)).then_some((atom.predicate, order))
     }
 
