@@ -7,6 +7,7 @@ use std::{
     borrow::Cow,
     fs::File,
     io::{self, Write},
+    ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
@@ -15,7 +16,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Error, disk};
+use crate::{CacheRoom, Error, cache::Cache, disk};
 
 /// An open file that knows its name.
 #[derive(Debug)]
@@ -68,19 +69,21 @@ pub struct Blocks {
     ends: Vec<(u64, u32)>,
     #[serde(skip)]
     place: Place,
+    #[serde(skip)]
+    cache: Option<Arc<Cache>>,
 }
 
 impl Blocks {
     /// None yet, with room for `bytes`.
     pub(crate) fn with_capacity(bytes: usize) -> Self {
-        Self { ends: Vec::new(), place: Place::Memory(Vec::with_capacity(bytes)) }
+        Self { place: Place::Memory(Vec::with_capacity(bytes)), ..Self::default() }
     }
 
     /// No blocks yet. With a `scratch` directory, they will go straight to a nameless file there.
     pub(crate) fn new(scratch: Option<&Path>) -> Self {
         let in_file = |directory| Source::nameless(directory).unwrap_or_else(|error| error.raise());
         let place = scratch.map(in_file).map(|source| Place::File { source, offset: 0 });
-        Self { ends: Vec::new(), place: place.unwrap_or_default() }
+        Self { place: place.unwrap_or_default(), ..Self::default() }
     }
 
     /// Adds a block. A failed write unwinds to [`guarded`](crate::guarded).
@@ -106,22 +109,44 @@ impl Blocks {
     /// One block. If it is damaged, this unwinds to [`guarded`](crate::guarded).
     #[inline]
     pub fn get(&self, index: usize) -> Cow<'_, [u8]> {
-        let start = if index == 0 { 0 } else { self.ends[index - 1].0 };
-        let (end, checksum) = self.ends[index];
-        match &self.place {
-            Place::Memory(bytes) => Cow::Borrowed(&bytes[start as usize..end as usize]),
-            Place::File { source, offset } => {
-                let block = source.read(offset + start, (end - start) as usize).unwrap_or_else(|e| e.raise());
-                if xxh3_64(&block) as u32 != checksum {
-                    source.corrupt("a block fails its checksum").raise();
-                }
-                Cow::Owned(block)
+        let (source, offset) = match &self.place {
+            Place::Memory(bytes) => return Cow::Borrowed(self.within(bytes, 0, index)),
+            Place::File { source, offset } => (source, offset),
+        };
+        let read = |blocks: Range<usize>| {
+            let (first, length) = (blocks.start, self.bytes_of(blocks.clone()));
+            let bytes =
+                source.read(offset + self.start(first), length as usize).unwrap_or_else(|e| e.raise());
+            if blocks.into_iter().any(|it| xxh3_64(self.within(&bytes, first, it)) as u32 != self.ends[it].1)
+            {
+                source.corrupt("a block fails its checksum").raise();
             }
+            bytes
+        };
+        match self.cache.as_ref().and_then(|cache| cache.get(index, |blocks| self.bytes_of(blocks), read)) {
+            Some((first, bytes)) => Cow::Borrowed(self.within(bytes, first, index)),
+            None => Cow::Owned(read(index..index + 1)),
         }
     }
 
-    pub(crate) fn block_bytes(&self, index: usize) -> u64 {
-        self.ends[index].0 - index.checked_sub(1).map_or(0, |before| self.ends[before].0)
+    /// One block, out of `bytes` that begin with the block `first`.
+    #[inline]
+    fn within<'a>(&self, bytes: &'a [u8], first: usize, index: usize) -> &'a [u8] {
+        &bytes[self.bytes_of(first..index) as usize..self.bytes_of(first..index + 1) as usize]
+    }
+
+    #[inline]
+    fn start(&self, index: usize) -> u64 {
+        index.checked_sub(1).map_or(0, |before| self.ends[before].0)
+    }
+
+    #[inline]
+    pub(crate) fn bytes_of(&self, blocks: Range<usize>) -> u64 {
+        self.start(blocks.end) - self.start(blocks.start)
+    }
+
+    pub(crate) fn cache_in(&mut self, room: &CacheRoom) {
+        self.cache = Some(Arc::new(Cache::new(self.len(), room.clone())));
     }
 
     /// Reports a block that passed its checksum and yet makes no sense.

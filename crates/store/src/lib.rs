@@ -8,6 +8,7 @@
 //! [`guarded`], which returns the error. So look-ups return plain values and nobody can forget to check.
 
 mod blocks;
+mod cache;
 mod dictionary;
 pub mod disk;
 mod entry;
@@ -21,6 +22,7 @@ mod run;
 mod segment;
 
 pub use blocks::Blocks;
+pub use cache::CacheRoom;
 pub use dictionary::Dictionary;
 pub use entry::{Entry, Flags, Order, Span};
 pub use error::{Error, guarded};

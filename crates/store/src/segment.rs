@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    Dictionary, Error, Flags, Order, QuadReader, QuadRun, SortedRun, SortedRunWriter,
+    CacheRoom, Dictionary, Error, Flags, Order, QuadReader, QuadRun, SortedRun, SortedRunWriter,
     blocks::{Blocks, Source},
     guarded,
     run::births,
@@ -150,6 +150,11 @@ impl Segment {
             offset += part.bytes();
         }
         Ok(segment)
+    }
+
+    /// Has the segment keep in memory the blocks that are read often, while there is `room`. They are not checked again.
+    pub fn cache_in(&self, room: &CacheRoom) {
+        self.parts().iter().for_each(|part| part.cache_in(room));
     }
 
     /// Reads every block, and so checks it.

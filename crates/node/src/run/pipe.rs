@@ -37,6 +37,11 @@ pub struct AttemptSpec {
 }
 
 impl AttemptSpec {
+    /// The part of `memory_bytes` in which blocks of the `segments` are cached.
+    pub fn cache_bytes(&self) -> u64 {
+        self.segments.iter().flatten().map(|label| label.bytes).sum::<u64>().min(self.memory_bytes / 4)
+    }
+
     /// The member that the process belongs to.
     pub fn member(&self) -> NodeId {
         self.members[self.process].0

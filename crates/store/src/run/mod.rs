@@ -113,7 +113,7 @@ impl SortedRun {
                 .headers
                 .iter()
                 .enumerate()
-                .all(|(index, header)| header.fits(self.blocks.block_bytes(index)))
+                .all(|(index, header)| header.fits(self.blocks.bytes_of(index..index + 1)))
     }
 }
 

@@ -13,7 +13,7 @@ use tessera_catalog::Label;
 use tessera_engine::{Feed, Host, HostError, RoundEnd};
 use tessera_failpoints::failpoint;
 use tessera_rdf::Chunk;
-use tessera_store::{Entry, Id, Segment};
+use tessera_store::{CacheRoom, Entry, Id, Segment};
 
 use super::growth::Meter;
 use super::parent::Parent;
@@ -84,7 +84,9 @@ impl ClusterHost {
 
 /// Each partition's segments. Their tables of contents take long enough to read that all cores should.
 fn open_segments(spec: &AttemptSpec, store: &FileStore) -> Result<Vec<Vec<Arc<Segment>>>, FileError> {
-    let open = |labels: &[Label]| labels.iter().map(|it| store.open_segment(*it)).collect();
+    let room = CacheRoom::new(spec.cache_bytes());
+    let cached = |label: &Label| store.open_segment(*label).inspect(|segment| segment.cache_in(&room));
+    let open = |labels: &[Label]| labels.iter().map(cached).collect();
     std::thread::scope(|scope| {
         let threads =
             spec.segments.iter().map(|labels| (!labels.is_empty()).then(|| scope.spawn(|| open(labels))));

@@ -64,7 +64,7 @@ fn reason(spec: &AttemptSpec, parent: &Parent) -> Result<(), Fault> {
         workers: spec.workers,
         owners: spec.owners.clone(),
         tuning: Tuning {
-            memory_bytes: Some(spec.memory_bytes),
+            memory_bytes: Some(spec.memory_bytes - spec.cache_bytes()),
             scratch: config.data.clone(),
             ..Tuning::default()
         },

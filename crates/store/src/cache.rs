@@ -1,0 +1,72 @@
+//! Keeps the blocks of a file in memory once they have been read again and again, for as long as there is room.
+//!
+//! Fresh memory costs more than one read from the page cache, so a block that is read only once is not worth keeping.
+//! Nothing is ever evicted: a cache is meant to end with its run.
+
+use std::{
+    ops::Range,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
+    },
+};
+
+/// So many consecutive blocks are counted, read and kept together.
+const EXTENT_BLOCKS: usize = 16;
+
+/// An extent is kept once it has been read more often than one pass over its blocks would explain.
+const UNCACHED_READS_MAX: u32 = EXTENT_BLOCKS as u32;
+
+/// The memory that the caches of some segments share.
+#[derive(Clone, Debug)]
+pub struct CacheRoom(Arc<AtomicU64>);
+
+impl CacheRoom {
+    /// Room for so many `bytes` of blocks.
+    pub fn new(bytes: u64) -> Self {
+        Self(Arc::new(bytes.into()))
+    }
+
+    fn take(&self, bytes: u64) -> bool {
+        self.0.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(bytes)).is_ok()
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Cache {
+    room: CacheRoom,
+    blocks: usize,
+    extents: Vec<Extent>,
+}
+
+#[derive(Debug, Default)]
+struct Extent {
+    reads: AtomicU32,
+    bytes: OnceLock<Vec<u8>>,
+}
+
+impl Cache {
+    pub fn new(blocks: usize, room: CacheRoom) -> Self {
+        Self {
+            room,
+            blocks,
+            extents: (0..blocks.div_ceil(EXTENT_BLOCKS)).map(|_| Extent::default()).collect(),
+        }
+    }
+
+    /// The first block of the extent that `block` is in, and the extent's bytes, if it is kept or is now worth keeping.
+    #[inline]
+    pub fn get(
+        &self,
+        block: usize,
+        bytes_of: impl FnOnce(Range<usize>) -> u64,
+        read: impl FnOnce(Range<usize>) -> Vec<u8>,
+    ) -> Option<(usize, &[u8])> {
+        let (Extent { reads, bytes }, first) =
+            (&self.extents[block / EXTENT_BLOCKS], block - block % EXTENT_BLOCKS);
+        let blocks = first..self.blocks.min(first + EXTENT_BLOCKS);
+        let is_due =
+            || reads.fetch_add(1, Relaxed) == UNCACHED_READS_MAX && self.room.take(bytes_of(blocks.clone()));
+        (bytes.get().is_some() || is_due()).then(|| (first, &bytes.get_or_init(|| read(blocks))[..]))
+    }
+}
