@@ -70,13 +70,35 @@ fn a_giant_clique_takes_linear_space_and_few_rounds() {
 }
 
 #[test]
-fn a_small_merge_adds_three_exchanges_to_a_round() {
-    let step = |n| format!(":a{n} :next :a{0} . :b{n} :next :b{0} .\n", n + 1);
-    let start = ":next a owl:FunctionalProperty . :a0 owl:sameAs :b0 .".to_owned();
-    let chunk = turtle((0..20).map(step).chain([start]));
+fn a_chain_of_dependent_equalities_is_merged_at_once() {
+    let step =
+        |n| format!(":a{n} :next :a{0} . :b{n} :next :b{0} . :c{0} :up :c{n} . :d{0} :up :d{n} .\n", n + 1);
+    let start = ":next a owl:FunctionalProperty . :up a owl:InverseFunctionalProperty .
+        :a0 owl:sameAs :b0 . :c0 owl:sameAs :d0 .";
+    let chunk = turtle((0..20).map(step).chain([start.to_owned()]));
     let (closure, rounds) = extend(StoredClosure::empty(16), &chunk, Tuning::default());
     assert_exact(&closure, &[chunk], "equalities that depend on each other");
-    assert!(rounds[2..=20].iter().all(|round| (round.merged, round.exchanges) == (1, 5)), "{rounds:?}");
+    assert!(rounds[0].merged == 42 && rounds[0].exchanges < 2 * 20 + 12 && rounds.len() <= 3, "{rounds:?}");
+
+    // Walking two cycles side by side would meet all 101 * 103 pairs.
+    let cycle =
+        |name, length| (0..length).map(move |n| format!(":{name}{n} :next :{name}{} .\n", (n + 1) % length));
+    let chunk = turtle(cycle("a", 101).chain(cycle("b", 103)).chain([start.to_owned()]));
+    let (closure, rounds) = extend(StoredClosure::empty(16), &chunk, Tuning::default());
+    assert_exact(&closure, &[chunk], "two cycles");
+    assert!(sum(&rounds, |round| round.exchanges) < 500, "{rounds:?}");
+}
+
+#[test]
+fn a_small_merge_adds_three_exchanges_to_a_round() {
+    let rule = "{ ?u <t:next> ?v . ?u <t:other> ?w } => { ?v = ?w } .";
+    let files =
+        [RuleFile::resolve("equality").unwrap(), vec![RuleFile { name: "mine".into(), text: rule.into() }]];
+    let step = |n| format!(":a{n} <t:next> :a{0} . :b{n} <t:other> :b{0} .\n", n + 1);
+    let chunk = turtle((0..20).map(step).chain([":a0 owl:sameAs :b0 .".to_owned()]));
+    let rules = RuleSet::parse(&files.concat()).unwrap();
+    let (_, rounds) = extend_by(&rules, StoredClosure::empty(16), &chunk, Tuning::default());
+    assert!(rounds[3..=20].iter().all(|round| (round.merged, round.exchanges) == (1, 5)), "{rounds:?}");
 }
 
 #[test]
