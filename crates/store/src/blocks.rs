@@ -18,6 +18,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{CacheRoom, Error, cache::Cache, disk};
 
+/// How many blocks are copied from a file at a time.
+const COPIED_BLOCKS: usize = 32;
+
 /// An open file that knows its name.
 #[derive(Debug)]
 pub(crate) struct Source {
@@ -108,25 +111,26 @@ impl Blocks {
 
     /// One block. If it is damaged, this unwinds to [`guarded`](crate::guarded).
     #[inline]
-    pub fn get(&self, index: usize) -> Cow<'_, [u8]> {
-        let (source, offset) = match &self.place {
-            Place::Memory(bytes) => return Cow::Borrowed(self.within(bytes, 0, index)),
-            Place::File { source, offset } => (source, offset),
-        };
-        let read = |blocks: Range<usize>| {
-            let (first, length) = (blocks.start, self.bytes_of(blocks.clone()));
-            let bytes =
-                source.read(offset + self.start(first), length as usize).unwrap_or_else(|e| e.raise());
-            if blocks.into_iter().any(|it| xxh3_64(self.within(&bytes, first, it)) as u32 != self.ends[it].1)
-            {
-                source.corrupt("a block fails its checksum").raise();
-            }
-            bytes
-        };
-        match self.cache.as_ref().and_then(|cache| cache.get(index, |blocks| self.bytes_of(blocks), read)) {
-            Some((first, bytes)) => Cow::Borrowed(self.within(bytes, first, index)),
-            None => Cow::Owned(read(index..index + 1)),
+    pub fn get<'a>(&'a self, index: usize) -> Cow<'a, [u8]> {
+        if let Place::Memory(bytes) = &self.place {
+            return Cow::Borrowed(self.within(bytes, 0, index));
         }
+        let cached = |cache: &'a Arc<Cache>| cache.get(index, |it| self.bytes_of(it), |it| self.read(it));
+        match self.cache.as_ref().and_then(cached) {
+            Some((first, bytes)) => Cow::Borrowed(self.within(bytes, first, index)),
+            None => Cow::Owned(self.read(index..index + 1)),
+        }
+    }
+
+    /// Reads some `blocks` from the file, and checks them.
+    fn read(&self, mut blocks: Range<usize>) -> Vec<u8> {
+        let Place::File { source, offset } = &self.place else { unreachable!("the blocks are in memory") };
+        let (first, length) = (blocks.start, self.bytes_of(blocks.clone()));
+        let bytes = source.read(offset + self.start(first), length as usize).unwrap_or_else(|e| e.raise());
+        if blocks.any(|index| xxh3_64(self.within(&bytes, first, index)) as u32 != self.ends[index].1) {
+            source.corrupt("a block fails its checksum").raise();
+        }
+        bytes
     }
 
     /// One block, out of `bytes` that begin with the block `first`.
@@ -182,7 +186,9 @@ impl Blocks {
                 assert!(self.are_sound(), "a block in memory fails its checksum");
                 out.write_all(bytes)
             }
-            Place::File { .. } => (0..self.len()).try_for_each(|index| out.write_all(&self.get(index))),
+            Place::File { .. } => (0..self.len()).step_by(COPIED_BLOCKS).try_for_each(|first| {
+                out.write_all(&self.read(first..self.len().min(first + COPIED_BLOCKS)))
+            }),
         }
     }
 

@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
 use proptest::prelude::*;
 use tessera_rdf::{Kind, Terms};
 use tessera_store::{
-    Dictionary, Entry, Error, Flags, Id, Order, Partition, Reader, Segment, SortedRun, Span, guarded,
+    CacheRoom, Dictionary, Entry, Error, Flags, Id, Order, Partition, Reader, Segment, SortedRun, Span,
+    guarded,
 };
 
 type Model = BTreeMap<Entry, Flags>;
@@ -115,7 +116,8 @@ fn with_terms(first: u32, count: u32, compress: bool) -> Segment {
 #[test]
 fn terms_are_told_apart_by_their_text() {
     // With this many, some of the unknown terms share their 32 bits of hash with a known one.
-    let parts = [with_terms(0, 100_000, true), Segment::default(), with_terms(100_000, 100_000, false)];
+    let parts = [(0, 99_000, true), (99_000, 0, true), (99_000, 1000, true), (100_000, 100_000, false)];
+    let parts = parts.map(|(first, count, compress)| with_terms(first, count, compress));
     let segments = parts.map(Arc::new).to_vec();
     for segments in [vec![Arc::new(Segment::merge(&segments, 0, &std::env::temp_dir()))], segments] {
         let partition = Partition { index: 5, segments };
@@ -145,6 +147,23 @@ fn any_damage_to_a_file_is_noticed_even_after_it_was_opened() {
             let in_blocks = (at as u64) < opened.segments[0].bytes();
             assert_eq!(guarded(|| opened.ids(&terms(0..20))).is_err(), in_blocks, "byte {at}");
         }
+    }
+}
+
+#[test]
+fn a_block_is_cached_only_if_it_is_sound_and_there_is_room() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, segment) = (directory.path().join("segment"), with_terms(0, 2000, true));
+    // (room, reads before the damage, whether the damage is met)
+    for (room_bytes, reads, is_met) in [(1 << 20, 20, false), (1 << 20, 0, true), (0, 20, true)] {
+        let cached = through_file(&segment, &path).cached_in(&CacheRoom::new(room_bytes));
+        let partition = Partition { index: 0, segments: vec![Arc::new(cached)] };
+        let read = || guarded(|| assert!(partition.ids(&terms(0..2000)).iter().all(Option::is_some)));
+        (0..reads).for_each(|_| read().unwrap());
+        let mut damaged = fs::read(&path).unwrap();
+        damaged[segment.bytes() as usize - 1] ^= 4;
+        fs::write(&path, damaged).unwrap();
+        assert!((0..20).all(|_| read().is_err() == is_met), "{room_bytes} bytes, {reads} reads");
     }
 }
 
