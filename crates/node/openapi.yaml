@@ -784,7 +784,8 @@ components:
         run: { type: integer }
         state: { enum: [running, published, failed, cancelled] }
         error: { type: string, description: Why it failed. }
-        rebuild: { type: boolean }
+        rebuild: { type: boolean, description: Whether it computes the closure anew. }
+        from_batches: { type: boolean, description: Whether it does so from the saved batches alone. }
         version: { type: integer, description: "The version that it published, or is going to." }
         seconds: { type: number, description: "The time to publish, or so far." }
         round: { type: integer, description: "The latest round, from 0." }

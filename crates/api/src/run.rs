@@ -23,8 +23,10 @@ pub struct Run {
     pub run: u64,
     /// Whether it has ended, and how.
     pub state: RunState,
-    /// Whether it starts from the saved batches rather than from the published closure.
+    /// Whether it computes the closure anew, rather than extending the published one.
     pub rebuild: bool,
+    /// Whether it does so from the saved batches alone, rather than from the published version's terms and quads.
+    pub from_batches: bool,
     /// The version that it published, or is going to.
     pub version: u64,
     /// The time to publish, or the time so far.

@@ -133,7 +133,13 @@ impl Catalog {
             }
             None => {
                 let version = self.next_version() + u64::from(self.run.is_some());
-                self.add_report(Report { version, rebuild: true, started_ms: at_ms, ..Report::default() })
+                self.add_report(Report {
+                    version,
+                    rebuild: true,
+                    from_batches: true,
+                    started_ms: at_ms,
+                    ..Report::default()
+                })
             }
         };
         for (id, batch) in self.batches.clone().into_iter().filter(|(_, batch)| batch.purged.is_none()) {
@@ -222,7 +228,7 @@ impl Catalog {
     /// Begins a purge whose turn has come, and ends those after which every node that is up has erased.
     pub(crate) fn advance_purges(&mut self) {
         if let Some(run) = self.purge.as_ref().filter(|_| self.run.is_none()).map(|purge| purge.run) {
-            self.begin_run(run, None);
+            self.begin_run(run);
             self.report_mut().version = self.next_version();
         }
         let erasing = self.reports.iter().filter(|(_, report)| report.state == RunState::Erasing);

@@ -19,8 +19,10 @@ pub struct Report {
     pub state: RunState,
     /// The version that it published, or is to publish.
     pub version: u64,
-    /// Whether it built its closure from nothing.
+    /// Whether it computed its closure anew.
     pub rebuild: bool,
+    /// Whether it did so from the batches alone, and not from the terms and quads of the version before.
+    pub from_batches: bool,
     /// When it started, in Unix time.
     pub started_ms: u64,
     /// When it ended.

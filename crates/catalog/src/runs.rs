@@ -22,7 +22,7 @@ const FEEDS_MAX: usize = 3;
 pub struct Run {
     /// Its number, from 1.
     pub id: u64,
-    /// What the next attempt goes on from: at first the latest version. `None` if it must build from nothing.
+    /// What the next attempt goes on from: at first the latest version. `None` if it must build from the batches.
     pub closure: Option<Arc<ClosureFiles>>,
     /// The last round that `closure` includes; `None` before the run's first checkpoint.
     pub round: Option<u32>,
@@ -93,19 +93,15 @@ impl Catalog {
         if !rebuild && !self.has_news() && !policy::needs_recomputing(self) {
             return self.add_idle_report(at_ms);
         }
-        let closure = self.extensible_version().filter(|_| !rebuild);
-        let id = self.add_report(Report {
-            version: self.next_version(),
-            rebuild: closure.is_none(),
-            started_ms: at_ms,
-            ..Report::default()
-        });
-        self.begin_run(id, closure);
+        let id =
+            self.add_report(Report { version: self.next_version(), started_ms: at_ms, ..Report::default() });
+        self.begin_run(id);
+        self.go_back_to(self.extensible_version().or_else(|| self.terms_and_quads()).filter(|_| !rebuild));
         id
     }
 
-    pub(crate) fn begin_run(&mut self, id: u64, closure: Option<Arc<ClosureFiles>>) {
-        self.run = Some(Run { id, closure, round: None, setbacks: 0, guarded: false, attempt: None });
+    pub(crate) fn begin_run(&mut self, id: u64) {
+        self.run = Some(Run { id, closure: None, round: None, setbacks: 0, guarded: false, attempt: None });
     }
 
     pub(crate) fn start_attempt(
@@ -224,6 +220,15 @@ impl Catalog {
         self.closures.get(&self.latest().version).filter(|closure| closure.rules == self.rules).cloned()
     }
 
+    /// What a rebuild can start from in place of the batches: the latest version without a header. Not if the cluster has
+    /// outgrown that version's partitions.
+    fn terms_and_quads(&self) -> Option<Arc<ClosureFiles>> {
+        let latest = self.closures.get(&self.latest().version)?;
+        let (rules, header) = (self.rules.clone(), Arc::default());
+        (2 * latest.partitions.len() > policy::partition_count(self, &self.usable_nodes()))
+            .then(|| Arc::new(ClosureFiles { rules, header, fixpoint: false, ..ClosureFiles::clone(latest) }))
+    }
+
     /// A batch may be withdrawn because the run has got out of hand. So the run does not carry on with what it has made of
     /// the batch, but goes back to where it began.
     pub(crate) fn set_back_for_withdrawal(&mut self, id: &str) -> Result<(), Refusal> {
@@ -234,9 +239,10 @@ impl Catalog {
         if is_lost || (is_held && run.attempt.is_some()) || fed.any(|fed| fed == id) {
             self.set_back("a batch was withdrawn")?;
         }
-        if is_lost {
-            let start = self.extensible_version().filter(|_| !self.report_mut().rebuild);
-            self.go_back_to(start);
+        match is_lost {
+            true if self.report_mut().rebuild => self.restart_as_rebuild(),
+            true => self.go_back_to(self.extensible_version()),
+            false => {}
         }
         Ok(())
     }
@@ -244,7 +250,7 @@ impl Catalog {
     pub(crate) fn set_back_for_rules(&mut self) -> Result<(), Refusal> {
         if self.run.as_ref().and_then(|run| run.closure.as_ref()).is_some_and(|it| it.rules != self.rules) {
             self.set_back("the rules were changed")?;
-            self.discard_checkpoint();
+            self.restart_as_rebuild();
         }
         Ok(())
     }
@@ -263,7 +269,7 @@ impl Catalog {
             self.note_setback();
         }
         self.end_attempt("a rebuild is cheaper than the deletion");
-        self.discard_checkpoint();
+        self.restart_as_rebuild();
         Ok(())
     }
 
@@ -293,8 +299,16 @@ impl Catalog {
         self.go_back_to(None);
     }
 
+    /// A run that has started from the batches, as a purge must, does so again.
+    fn restart_as_rebuild(&mut self) {
+        let start = self.terms_and_quads().filter(|_| !self.report_mut().from_batches);
+        self.go_back_to(start);
+    }
+
     fn go_back_to(&mut self, start: Option<Arc<ClosureFiles>>) {
-        self.report_mut().rebuild = start.is_none();
+        let report = self.report_mut();
+        (report.rebuild, report.from_batches) =
+            (start.as_ref().is_none_or(|it| !it.fixpoint), start.is_none());
         let closure = std::mem::replace(&mut self.run_mut().closure, start);
         self.run_mut().round = None;
         self.drop_closure(closure);

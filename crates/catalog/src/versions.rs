@@ -40,7 +40,8 @@ pub struct ClosureFiles {
     pub layout: LayoutId,
     /// The segments of each partition, oldest first.
     pub partitions: Vec<Vec<FileId>>,
-    /// What the engine needs beside the segments. Empty before the first checkpoint.
+    /// What the engine needs beside the segments. Empty before a rebuild's first checkpoint, and then only the
+    /// segments' terms and quads count.
     pub header: Arc<[u8]>,
     /// The batches that went into it.
     pub batches: OrdSet<String>,
@@ -86,12 +87,12 @@ impl Catalog {
         if version == 0 { Some(Arc::default()) } else { self.closures.get(&version).cloned() }
     }
 
-    /// Whether two versions are kept and no rebuild lies between them, so that they number their terms alike.
+    /// Whether two versions are kept, follow the same rules and number their terms alike.
     pub fn have_same_ids(&self, one: u64, other: u64) -> bool {
         self.closures
             .get(&one)
             .zip(self.closures.get(&other))
-            .is_some_and(|(one, other)| one.layout == other.layout)
+            .is_some_and(|(one, other)| one.layout == other.layout && one.rules == other.rules)
     }
 
     /// The nodes that are up and hold every segment of a partition, its homes first.

@@ -12,6 +12,7 @@ use fastrand::Rng;
 use tessera_conformance::engine::{Checkpoint, Setting};
 use tessera_conformance::history::{Dataset, History, union};
 use tessera_conformance::{Case, check_cases, turtle};
+use tessera_engine::Header;
 use tessera_rdf::{
     Action, Budget, Chunk, ChunkBuilder, Compression, Format, Pieces, Scope, label_by_component,
 };
@@ -42,7 +43,7 @@ fn dataset(closure: &Checkpoint) -> Dataset {
     dataset
 }
 
-/// Each night takes a few steps, and now and then is a rebuild. Otherwise it must not turn to a rebuild, and may
+/// Each night takes a few steps, and now and then is a rebuild, from the batches or from the stored quads. Otherwise it must not turn to a rebuild, and may
 /// lose its workers after any round.
 fn check_nights(case: &Case, nights: usize) -> Result<(), String> {
     let (rules, mut rng) = (case.rule_set(), Rng::with_seed(!case.seed));
@@ -59,6 +60,9 @@ fn check_nights(case: &Case, nights: usize) -> Result<(), String> {
         if night < 7 && rng.u8(..20) == 0 {
             history.start_over();
             closure = Checkpoint::empty(rng.usize(1..6));
+        }
+        if night % 7 == case.seed as usize % 14 {
+            closure.header = Header::empty(closure.partitions.len());
         }
         let asserted = Case { increments: vec![Vec::from_iter(union(&history.replay()))], ..case.clone() };
         let mut feeds = vec![history.feed()];

@@ -119,7 +119,8 @@ pub struct Header {
 }
 
 impl Header {
-    /// The header of a closure that has no triples and no segments yet.
+    /// The header of a closure that has no triples yet. If it is given the segments of another, it takes over their terms
+    /// and quads, and so computes that closure anew, under any rules.
     pub fn empty(partitions: usize) -> Self {
         let (unsettled, equivalences, deleting_from, work_per_triple) = Default::default();
         Self {
@@ -250,7 +251,7 @@ pub struct RoundEnd {
     /// The same from every worker.
     pub header: Header,
     /// The worker's partitions. A segment that was there before is the same `Arc`. None that the execution
-    /// started with is ever merged away, but those that it made may be.
+    /// started with is ever merged away, but those that it made may be. One that starts from [`Header::empty`] keeps none.
     pub partitions: Vec<Partition>,
     /// What the worker did.
     pub statistics: Statistics,

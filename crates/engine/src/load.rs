@@ -1,11 +1,11 @@
 //! Turns the input into candidates.
 //!
 //! Its chunks get their ids from [`numbering`](crate::numbering), and are then changes to [`graphs`](crate::graphs). Only a
-//! triple that gains its first graph is a candidate.
+//! triple that gains its first graph is a candidate, or, when a closure is computed anew, each that a graph holds.
 
 use tessera_rdf::Chunk;
 use tessera_rules::RuleSet;
-use tessera_store::{Entry, Flags, Id, Partition, Reader, SortedRun, Span};
+use tessera_store::{Entry, Flags, Id, Partition, QuadReader, SortedRun, Span};
 
 use crate::{
     candidates::{CandidateOutbox, Candidates},
@@ -38,6 +38,7 @@ pub(crate) fn load(
     let (mut loaded, mut votes, layout) = (0, Votes::default(), store.layout.clone());
     let chunks = chunks.inspect(|numbered| loaded += numbered.chunk.triples.len() as u64);
     let (mut candidates, mut losses) = (CandidateOutbox::new(&layout, exchange), Vec::new());
+    let is_new = store.generation == 0;
     if store.execution.tuning.keep_graphs {
         let mut changes = ChangeOutbox::new(&layout, exchange);
         chunks.for_each(|chunk| changes.push(exchange, &chunk));
@@ -45,12 +46,20 @@ pub(crate) fn load(
         let mut received = Received::new(store.execution, exchange.receive_all());
         for place in 0..store.partitions.len() {
             let stored = &store.partitions[place].stored;
-            let Netted { mut quads, gained, lost } = received.net(feed, stored);
+            let aliases = received.aliases(stored.index);
+            let send = |triple, exchange: &mut Exchange| assert_triple(triple, &mut candidates, exchange);
+            let Netted { mut quads, lost } = for_each_numbered(&aliases, exchange, send, |take| {
+                if !is_new || stored.quads().next().is_none() {
+                    return received.net(feed, stored, take);
+                }
+                let netted = received.net(feed, stored, &mut drop);
+                let runs = stored.segments.iter().map(|segment| &segment.quads).chain([&netted.quads]);
+                let mut quads = QuadReader::new(runs);
+                loaded += quads.within(Span::ALL).map(|quad| take(quad.triple)).count() as u64;
+                netted
+            });
             votes.lost += lost.len();
             losses.push(lost);
-            for_each_numbered(&gained, &received.aliases(stored.index), exchange, |triple, exchange| {
-                assert_triple(triple, &mut candidates, exchange);
-            });
             store.fit(quads.memory_bytes(), |scratch| quads.spill(scratch));
             store.partitions[place].new_quads = quads;
         }
@@ -69,39 +78,40 @@ pub(crate) fn load(
     candidates.flush(exchange);
     let (inbox, votes) = exchange.barrier(votes);
     // A triple that a withdrawal brings back is in no chunk, so its representatives were not at hand above.
-    Ok(if votes.lost > 0 || !feed.forgotten.is_empty() {
+    Ok(if !is_new && (votes.lost > 0 || !feed.forgotten.is_empty()) {
         Loaded::Lost { triples: losses, on_all_workers: votes.lost }
     } else {
         Loaded::Gained(Candidates::from_inbox(inbox, store))
     })
 }
 
-/// Hands over each of the input's `triples`, with the representatives that `aliases` has for its terms.
-pub(crate) fn for_each_numbered(
-    triples: &SortedRun,
+/// Gives `take` the triples of the input that `find` comes up with, with the representatives that `aliases` has for their terms.
+pub(crate) fn for_each_numbered<T>(
     aliases: &Partition,
     exchange: &mut Exchange,
     take: impl FnMut([Numbered; 3], &mut Exchange),
-) {
+    find: impl FnOnce(&mut dyn FnMut(Entry)) -> T,
+) -> T {
     let mut take = with_asserted(&exchange.execution.rules, take);
-    let (mut reader, mut span) = (Reader::new([triples]), Span::ALL);
-    let (mut entries, mut ids) = (Vec::new(), Vec::new());
     // Each look-up of representatives goes through all the aliases, so it is made for many triples at once.
-    let ids_max = if aliases.segments.is_empty() { 0 } else { exchange.budget.wave_bytes / size_of::<Id>() };
-    loop {
-        let is_last = !reader.read(&mut span, &mut entries);
-        ids.extend(entries.iter().flat_map(|entry| [entry.key(), entry.predicate(), entry.value()]));
-        if is_last || ids.len() >= ids_max {
-            let representatives = aliases.representatives(&ids);
-            for (own, others) in ids.as_chunks::<3>().0.iter().zip(representatives.as_chunks::<3>().0) {
-                take([0, 1, 2].map(|place| (own[place], others[place])), exchange);
-            }
-            ids.clear();
+    let ids_max =
+        if aliases.segments.is_empty() { 1 << 10 } else { exchange.budget.wave_bytes / size_of::<Id>() };
+    let mut hand_over = |ids: &mut Vec<Id>| {
+        let representatives = aliases.representatives(ids);
+        for (own, others) in ids.as_chunks::<3>().0.iter().zip(representatives.as_chunks::<3>().0) {
+            take([0, 1, 2].map(|place| (own[place], others[place])), exchange);
         }
-        if is_last {
-            return;
+        ids.clear();
+    };
+    let mut ids = Vec::new();
+    let outcome = find(&mut |triple| {
+        ids.extend([triple.key(), triple.predicate(), triple.value()]);
+        if ids.len() >= ids_max {
+            hand_over(&mut ids);
         }
-    }
+    });
+    hand_over(&mut ids);
+    outcome
 }
 
 /// Gives `take` each triple of the input, and also its fact of `tessera:asserted` if the rules read that. So the two are

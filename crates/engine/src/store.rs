@@ -121,7 +121,11 @@ impl<'a> Store<'a> {
     pub fn open(execution: &'a Execution, worker: usize, host: &dyn Host) -> Result<Self, Error> {
         let mut partitions = Vec::new();
         for index in (0..execution.owners.len()).filter(|&index| execution.owners[index] == worker) {
-            let segments = host.segments(index).map_err(Error::Host)?;
+            let mut segments = host.segments(index).map_err(Error::Host)?;
+            if execution.start.generation == 0 {
+                segments =
+                    segments.iter().filter_map(|segment| segment.terms_and_quads()).map(Arc::new).collect();
+            }
             partitions.push(OwnedPartition::new(Partition { index, segments }));
         }
         let layout = execution.start.layout.clone();

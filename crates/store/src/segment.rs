@@ -81,6 +81,12 @@ impl Segment {
         }
     }
 
+    /// The segment without its entries, as one of generation 0, unless nothing would be left.
+    pub fn terms_and_quads(&self) -> Option<Self> {
+        let (dictionary, quads) = (self.dictionary.clone(), self.quads.clone());
+        Some(Self { dictionary, quads, ..Self::default() }).filter(|rest| rest.bytes() > 0)
+    }
+
     /// The size of the blocks, which is nearly that of the file.
     pub fn bytes(&self) -> u64 {
         self.parts().iter().map(|part| part.bytes()).sum()

@@ -195,7 +195,7 @@ impl Coordinator {
         if let [last, earlier @ ..] = &Vec::from_iter(failed)[..]
             && idle >= RETRY_PAUSES.1.min(RETRY_PAUSES.0 * (1 << earlier.len().min(16)))
         {
-            return Some(Command::StartRun { rebuild: last.rebuild, at_ms });
+            return Some(Command::StartRun { rebuild: last.from_batches, at_ms });
         }
         policy::rebalance(catalog, &(&self.suspects.all(observed.now) | &observed.slow))
     }

@@ -7,7 +7,7 @@ use super::leader::{ask, share};
 use super::planted;
 use super::world::{Fact, World, give_way, label};
 use crate::coordinator::{DiskUse, Fault, Saved, Share};
-use crate::{Catalog, Change, FileId, JobId, NodeId};
+use crate::{Catalog, Change, FileId, JobId, NodeId, Patch};
 
 pub const DEPTH: u32 = 3;
 
@@ -61,18 +61,24 @@ impl Members {
         self.lists.iter().flatten().try_for_each(|id| read(*id))?;
         let facts: BTreeSet<_> =
             self.lists.iter().flatten().flat_map(|id| world.state().contents[id].clone()).collect();
+        let rules = self.start.checkpointed().rules.len();
         let pending = facts.iter().filter_map(deeper).filter(|fact| !facts.contains(fact));
         let mut delta: Vec<_> = pending.filter(|_| !planted("resume-without-delta")).collect();
         if world.has_faults() && world.one_in(8) {
             return Err(Fault::Stopped("for no reason".into()));
         }
-        let rules = self.start.checkpointed().rules.len();
+        let is_new = self.start.checkpointed().header.is_empty();
+        if is_new {
+            let loaded = facts.iter().filter(|fact| fact.depth == 0);
+            delta = loaded.map(|fact| Fact { rules, ..fact.clone() }).collect();
+            self.lists.iter_mut().for_each(Vec::clear);
+        }
         while let Some((chunks, forgotten)) = self.next_feed().await {
             let catalog = world.catalog();
             let is_forgotten = |id: &&String| forgotten.contains(&catalog.batches[*id].sequence);
             self.forgotten = catalog.batches.keys().filter(is_forgotten).cloned().collect();
             delta.retain(|fact| !self.forgotten.contains(&fact.batch));
-            let is_first = self.feeds_taken == 0 && facts.is_empty();
+            let is_first = self.feeds_taken == 0 && (is_new || facts.is_empty());
             for chunk in chunks {
                 read(chunk)?;
                 let catalog = world.catalog();
@@ -142,7 +148,8 @@ impl Members {
     /// Stores a round's new facts, without waiting for them to be saved. Returns whether this was the fixpoint.
     async fn round(&mut self, new: &[Fact]) -> bool {
         let mut changed: BTreeSet<_> = new.iter().map(|fact| fact.partition).collect();
-        changed.extend((0..self.lists.len()).filter(|_| !self.forgotten.is_empty()));
+        let is_first = self.round == 0 && self.start.checkpointed().header.is_empty();
+        changed.extend((0..self.lists.len()).filter(|_| is_first || !self.forgotten.is_empty()));
         let changes = Vec::from_iter(changed.into_iter().map(|partition| self.write(partition, new)));
         self.forgotten.clear();
         for &member in &self.members {
@@ -151,7 +158,7 @@ impl Members {
                 round: self.round,
                 feeds_taken: self.feeds_taken,
                 fixpoint: new.is_empty(),
-                header: Default::default(),
+                header: Patch::between(&[], b"header"),
                 changes: changes.iter().filter(|change| change.holders[0] == member).cloned().collect(),
                 lines: 0,
             };

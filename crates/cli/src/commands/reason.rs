@@ -166,6 +166,7 @@ fn close(args: &Args, rules: &RuleSet, workers: usize) -> anyhow::Result<(Stored
         run: 1,
         state: RunState::Published,
         rebuild: true,
+        from_batches: true,
         version: 1,
         seconds: started.elapsed().as_secs_f64(),
         attempts: vec![Attempt { last_round: report.round, ..Attempt::default() }],

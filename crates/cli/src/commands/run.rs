@@ -56,7 +56,7 @@ pub fn publish(
     mut on_round: impl FnMut(&Round),
 ) -> anyhow::Result<Run> {
     let report = follow(client, client.start_run(rebuild)?, progress, &mut on_round)?;
-    if rebuild && !report.rebuild {
+    if rebuild && !report.from_batches {
         progress.line(format!("run {} was in progress, and has ended; now the rebuild", report.run));
         return publish(client, rebuild, progress, on_round);
     }

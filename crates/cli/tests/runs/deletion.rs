@@ -81,7 +81,7 @@ fn a_deletion_that_takes_most_of_the_closure_turns_to_a_rebuild() {
     site.run(false);
     let expected = site.delete(&input, |number, _| number == 0);
     let report = site.run(false);
-    assert!(report.rebuild && site.export(2) == expected, "{report:?}");
+    assert!(report.rebuild && !report.from_batches && site.export(2) == expected, "{report:?}");
     assert_an_attempt_ended_by(&report, "a rebuild is cheaper");
 }
 

@@ -117,7 +117,8 @@ fn a_withdrawal_counts_even_in_mid_run_and_other_rules_make_a_rebuild() {
 
     site.rules = "rdfs";
     site.tessera(&["admin", "rules", "rdfs"]);
-    assert!(site.run(false).rebuild);
+    let report = site.run(false);
+    assert!(report.rebuild && !report.from_batches);
     site.assert_exact(3, 1);
 }
 

@@ -164,6 +164,8 @@ fn with_representatives(
             .collect()
     });
     for (runs, aliases) in triples.iter().zip(aliases.iter().flatten()) {
-        runs.iter().for_each(|run| for_each_numbered(run, aliases, exchange, &mut take));
+        for_each_numbered(aliases, exchange, &mut take, |take| {
+            runs.iter().for_each(|run| Reader::new([run]).for_each(Span::ALL, &mut *take));
+        });
     }
 }

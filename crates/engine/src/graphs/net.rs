@@ -13,21 +13,19 @@ use super::{Clearings, Feed};
 pub(crate) struct Netted {
     /// For the partition's next segment. Read alone, it tells rightly whether a graph holds a triple, if it has both.
     pub quads: QuadRun,
-    /// The triples that no graph held before, and some graph holds now.
-    pub gained: SortedRun,
     /// The triples that some graph held before, and none holds now.
     pub lost: SortedRun,
 }
 
-/// With a `scratch` directory, the results are written to nameless files there.
+/// Tells `gain` each triple that no graph held before, and some graph holds now. With a `scratch` directory, the results are written to nameless files there.
 pub(super) fn net(
     changes: impl Iterator<Item = Quad>,
     (feed, clearings): (&Feed, &Clearings),
     mut stored: QuadReader,
     scratch: Option<&Path>,
+    gain: &mut dyn FnMut(Entry),
 ) -> Netted {
-    let mut quads = QuadWriter::new(scratch);
-    let (mut gained, mut lost) = (SortedRunWriter::new(scratch), SortedRunWriter::new(scratch));
+    let (mut quads, mut lost) = (QuadWriter::new(scratch), SortedRunWriter::new(scratch));
     let (mut changes, mut history) = (changes.peekable(), History::default());
     while let Some(first @ Quad { triple, graph, stamp }) = changes.next() {
         let mut old = stored.history(Span::triple(triple)).peekable();
@@ -39,7 +37,7 @@ pub(super) fn net(
                 graph,
                 stamp: Stamp::new(feed.sequence_at(stamp.time()), Change::Added),
             });
-            gained.push(triple);
+            gain(triple);
             continue;
         }
         let same = iter::from_fn(|| changes.next_if(|change| change.triple == triple));
@@ -70,12 +68,12 @@ pub(super) fn net(
             history.write_difference(triple, graph, &mut quads);
         }
         match (was_asserted, is_asserted) {
-            (false, true) => gained.push(triple),
+            (false, true) => gain(triple),
             (true, false) => lost.push(triple),
             _ => {}
         }
     }
-    Netted { quads: quads.finish(), gained: gained.finish(), lost: lost.finish() }
+    Netted { quads: quads.finish(), lost: lost.finish() }
 }
 
 #[inline]

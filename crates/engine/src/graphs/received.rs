@@ -3,7 +3,7 @@
 use std::{iter, mem, path::Path, sync::Arc};
 
 use tessera_store::{
-    Change, Partition, Quad, QuadReader, QuadRun, Segment, SortedRun, Span, Stamp, segments_to_merge,
+    Change, Entry, Partition, Quad, QuadReader, QuadRun, Segment, SortedRun, Span, Stamp, segments_to_merge,
 };
 
 use super::{
@@ -44,8 +44,8 @@ impl<'a> Received<'a> {
         Self { execution, inbox, clearings }
     }
 
-    /// What the changes to one of the worker's partitions come to.
-    pub fn net(&mut self, feed: &Feed, stored: &Partition) -> Netted {
+    /// What the changes to one of the worker's partitions come to. Tells `gain` each triple that gains its first graph.
+    pub fn net(&mut self, feed: &Feed, stored: &Partition, gain: &mut dyn FnMut(Entry)) -> Netted {
         let messages = self.inbox.take(CHANGES, Address::Partition(stored.index));
         let cleared = Vec::from_iter(self.clearings.keys().copied());
         let touched = [
@@ -59,14 +59,14 @@ impl<'a> Received<'a> {
         let (feed, scratch, mut unpacked) =
             ((feed, &self.clearings), self.scratch_for(bytes), last_portion.into_iter());
         if changes.is_empty() {
-            return net(unpacked, feed, stored.quads(), scratch);
+            return net(unpacked, feed, stored.quads(), scratch, gain);
         }
         let mut packed = QuadReader::new(&changes).peekable();
         let merged = iter::from_fn(|| {
             let next = unpacked.as_slice().first();
             packed.next_if(|quad| next.is_none_or(|next| quad < next)).or_else(|| unpacked.next())
         });
-        net(merged, feed, stored.quads(), scratch)
+        net(merged, feed, stored.quads(), scratch, gain)
     }
 
     /// The representatives of the terms in the changes to a partition, as [`Partition::representatives`] reads them.

@@ -152,6 +152,7 @@ fn describe(run: u64, report: &Report, mut details: api::Run) -> api::Run {
         state,
         error,
         rebuild: report.rebuild,
+        from_batches: report.from_batches,
         version: report.version,
         seconds: seconds_until(report.ended_ms.unwrap_or_else(now_ms)),
         round: report

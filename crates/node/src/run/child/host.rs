@@ -140,7 +140,8 @@ impl Host for ClusterHost {
         let feeds_taken = self.feeds_in(end.round);
         self.note_bytes(end.statistics.work * size_of::<Entry>() as u64);
         self.meter.set_segment_bytes(end.partitions.iter().map(|partition| {
-            let made = partition.segments.iter().skip(self.start[partition.index].len());
+            let kept = partition.segments.iter().zip(&self.start[partition.index]);
+            let made = partition.segments.iter().skip(kept.take_while(|(a, b)| Arc::ptr_eq(a, b)).count());
             (partition.index, made.map(|segment| segment.bytes()).sum())
         }));
         let mut worker = self.workers[end.worker % self.workers.len()].lock();
