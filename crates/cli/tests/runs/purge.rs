@@ -63,7 +63,8 @@ fn batches() -> Vec<(&'static str, &'static str, String)> {
         (
             "alias",
             QUADS,
-            format!("<x:aliased-donor> {SAME_AS} <x:b> .\n<x:aliased-donor> {SAME_AS} <x:c> .\n"),
+            // A report names a clique by any one of its members.
+            [2, 3].map(|other| format!("<x:aliased-donor> {SAME_AS} <x:aliased-donor-{other}> .\n")).concat(),
         ),
         ("first?graph=x:source&replace=true", QUADS, release("replaced-donor")),
         (
