@@ -10,7 +10,7 @@ use std::{
     ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use serde::{Deserialize, Serialize};
@@ -18,8 +18,21 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{CacheRoom, Error, cache::Cache, disk};
 
-/// How many blocks are copied from a file at a time.
-const COPIED_BLOCKS: usize = 32;
+/// The most blocks that are read at a time.
+const BLOCKS_AT_ONCE: usize = 32;
+/// One call to the system costs as much as reading this many blocks in vain.
+const NEAR_BLOCKS: usize = 6;
+
+/// Blocks that have been read before they were asked for. A reader gets the more of them, the longer it has kept asking
+/// for blocks that are near each other.
+#[derive(Debug, Default)]
+pub(crate) struct ReadAhead {
+    /// The block after the last one that was asked for.
+    next: usize,
+    streak: usize,
+    blocks: Range<usize>,
+    bytes: Vec<u8>,
+}
 
 /// An open file that knows its name.
 #[derive(Debug)]
@@ -38,10 +51,14 @@ impl Source {
     }
 
     pub fn read(&self, offset: u64, bytes: usize) -> Result<Vec<u8>, Error> {
-        disk::read(&self.file, offset, bytes).map_err(|error| match error.kind() {
+        disk::read(&self.file, offset, bytes).map_err(|error| self.unreadable(error))
+    }
+
+    fn unreadable(&self, error: io::Error) -> Error {
+        match error.kind() {
             io::ErrorKind::UnexpectedEof => self.corrupt("it is cut short"),
             _ => self.failed(error),
-        })
+        }
     }
 
     fn failed(&self, source: io::Error) -> Error {
@@ -73,7 +90,7 @@ pub struct Blocks {
     #[serde(skip)]
     place: Place,
     #[serde(skip)]
-    cache: Option<Arc<Cache>>,
+    cache: OnceLock<Arc<Cache>>,
 }
 
 impl Blocks {
@@ -110,27 +127,54 @@ impl Blocks {
     }
 
     /// One block. If it is damaged, this unwinds to [`guarded`](crate::guarded).
+    pub fn get(&self, index: usize) -> Cow<'_, [u8]> {
+        self.get_next(index, &mut ReadAhead::default())
+    }
+
+    /// The same for a reader that keeps `ahead` between calls.
     #[inline]
-    pub fn get<'a>(&'a self, index: usize) -> Cow<'a, [u8]> {
+    pub(crate) fn get_next<'a>(&'a self, index: usize, ahead: &mut ReadAhead) -> Cow<'a, [u8]> {
         if let Place::Memory(bytes) = &self.place {
             return Cow::Borrowed(self.within(bytes, 0, index));
         }
         let cached = |cache: &'a Arc<Cache>| cache.get(index, |it| self.bytes_of(it), |it| self.read(it));
-        match self.cache.as_ref().and_then(cached) {
-            Some((first, bytes)) => Cow::Borrowed(self.within(bytes, first, index)),
-            None => Cow::Owned(self.read(index..index + 1)),
+        if let Some((first, bytes)) = self.cache.get().and_then(cached) {
+            return Cow::Borrowed(self.within(bytes, first, index));
         }
+        let is_near = (ahead.next..ahead.next + NEAR_BLOCKS).contains(&index);
+        (ahead.next, ahead.streak) = (index + 1, if is_near { ahead.streak + 1 } else { 0 });
+        if !ahead.blocks.contains(&index) {
+            let count = ahead.streak.saturating_sub(1).saturating_mul(NEAR_BLOCKS).min(BLOCKS_AT_ONCE);
+            if count == 0 {
+                return Cow::Owned(self.read(index..index + 1));
+            }
+            ahead.blocks = index..self.len().min(index + count);
+            self.read_unchecked(ahead.blocks.clone(), &mut ahead.bytes);
+        }
+        Cow::Owned(self.checked(&ahead.bytes, ahead.blocks.start, index).to_vec())
     }
 
     /// Reads some `blocks` from the file, and checks them.
-    fn read(&self, mut blocks: Range<usize>) -> Vec<u8> {
-        let Place::File { source, offset } = &self.place else { unreachable!("the blocks are in memory") };
-        let (first, length) = (blocks.start, self.bytes_of(blocks.clone()));
-        let bytes = source.read(offset + self.start(first), length as usize).unwrap_or_else(|e| e.raise());
-        if blocks.any(|index| xxh3_64(self.within(&bytes, first, index)) as u32 != self.ends[index].1) {
-            source.corrupt("a block fails its checksum").raise();
-        }
+    fn read(&self, blocks: Range<usize>) -> Vec<u8> {
+        let (first, mut bytes) = (blocks.start, Vec::new());
+        self.read_unchecked(blocks.clone(), &mut bytes);
+        blocks.for_each(|index| _ = self.checked(&bytes, first, index));
         bytes
+    }
+
+    fn read_unchecked(&self, blocks: Range<usize>, bytes: &mut Vec<u8>) {
+        let Place::File { source, offset } = &self.place else { unreachable!("the blocks are in memory") };
+        bytes.resize(self.bytes_of(blocks.clone()) as usize, 0);
+        let outcome = disk::read_into(&source.file, offset + self.start(blocks.start), bytes);
+        outcome.unwrap_or_else(|error| source.unreadable(error).raise());
+    }
+
+    fn checked<'a>(&self, bytes: &'a [u8], first: usize, index: usize) -> &'a [u8] {
+        let block = self.within(bytes, first, index);
+        if xxh3_64(block) as u32 != self.ends[index].1 {
+            self.refuse("a block fails its checksum");
+        }
+        block
     }
 
     /// One block, out of `bytes` that begin with the block `first`.
@@ -149,11 +193,11 @@ impl Blocks {
         self.start(blocks.end) - self.start(blocks.start)
     }
 
-    pub(crate) fn cache_in(&mut self, room: &CacheRoom) {
-        self.cache = Some(Arc::new(Cache::new(self.len(), room.clone())));
+    pub(crate) fn cache_in(&self, room: &CacheRoom) {
+        self.cache.get_or_init(|| Arc::new(Cache::new(self.len(), room.clone())));
     }
 
-    /// Reports a block that passed its checksum and yet makes no sense.
+    /// Reports a block that is damaged, or makes no sense.
     pub(crate) fn refuse(&self, problem: &'static str) -> ! {
         match &self.place {
             Place::Memory(_) => panic!("{problem}"),
@@ -186,8 +230,8 @@ impl Blocks {
                 assert!(self.are_sound(), "a block in memory fails its checksum");
                 out.write_all(bytes)
             }
-            Place::File { .. } => (0..self.len()).step_by(COPIED_BLOCKS).try_for_each(|first| {
-                out.write_all(&self.read(first..self.len().min(first + COPIED_BLOCKS)))
+            Place::File { .. } => (0..self.len()).step_by(BLOCKS_AT_ONCE).try_for_each(|first| {
+                out.write_all(&self.read(first..self.len().min(first + BLOCKS_AT_ONCE)))
             }),
         }
     }

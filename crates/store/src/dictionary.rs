@@ -12,7 +12,10 @@ use serde::{Deserialize, Serialize};
 use tessera_rdf::term_hash;
 use zstd::bulk::{Compressor, Decompressor};
 
-use crate::{Entry, Error, Id, Reader, SortedRun, SortedRunWriter, Span, blocks::Blocks};
+use crate::{
+    Entry, Error, Id, Reader, SortedRun, SortedRunWriter, Span,
+    blocks::{Blocks, ReadAhead},
+};
 
 /// Of text, before it is compressed. Without a zstd dictionary a block is one page.
 const BLOCK_BYTES: usize = 8 << 10;
@@ -49,9 +52,9 @@ struct PageHeader {
     unpacked_bytes: Option<u32>,
 }
 
-/// Where the index lists the terms that may be `term`.
-pub(crate) fn index_span(term: &[u8]) -> Span {
-    Span::key(Id::MIN, Id::from_bits(term_hash(term) & u64::from(u32::MAX)))
+/// The key under which the index lists the terms that may be `term`.
+pub(crate) fn index_hash(term: &[u8]) -> u32 {
+    term_hash(term) as u32
 }
 
 impl Dictionary {
@@ -90,7 +93,7 @@ impl Dictionary {
         text.shrink_to_fit();
 
         let indexed =
-            |(sequence, term): (u32, &&[u8])| index_span(term).start.key().bits() << 32 | u64::from(sequence);
+            |(sequence, term): (u32, &&[u8])| u64::from(index_hash(term)) << 32 | u64::from(sequence);
         let mut index = Vec::from_iter(sequences.clone().zip(terms).map(indexed));
         index.sort_unstable();
         let entry =
@@ -107,7 +110,8 @@ impl Dictionary {
             whole.sequences = start..part.sequences.end;
             whole.firsts.extend(&part.firsts);
             whole.zstd_dictionaries.extend_from_slice(&part.zstd_dictionaries);
-            (0..part.text.len()).for_each(|block| whole.text.push(&part.text.get(block)));
+            let mut ahead = ReadAhead::default();
+            (0..part.text.len()).for_each(|block| whole.text.push(&part.text.get_next(block, &mut ahead)));
         }
         whole.zstd_dictionaries.dedup_by(|later, earlier| later.1 == earlier.1);
         let mut index = SortedRunWriter::new(scratch);
@@ -155,15 +159,15 @@ impl Dictionary {
     /// Calls `take` with each of the `wanted` and its text. They must be sorted, and this dictionary's.
     pub(crate) fn visit(&self, wanted: &[Wanted], take: &mut impl FnMut(Wanted, &[u8])) {
         let zstd_dictionary = |it: &Wanted| self.zstd_dictionaries.partition_point(|from| from.0 <= it.0) - 1;
-        let mut zstd = DECOMPRESSOR.take().unwrap_or_default();
+        let (mut zstd, mut ahead) = (DECOMPRESSOR.take().unwrap_or_default(), ReadAhead::default());
         for mut wanted in wanted.chunk_by(|a, b| zstd_dictionary(a) == zstd_dictionary(b)) {
             let trained = &self.zstd_dictionaries[zstd_dictionary(&wanted[0])].1;
             zstd.set_dictionary(trained)
                 .unwrap_or_else(|_| self.text.refuse("a zstd dictionary does not load"));
             while let Some(&(sequence, _)) = wanted.first() {
                 let block = self.firsts.partition_point(|&first| first <= sequence) - 1;
-                if visit_block(&self.text.get(block), self.firsts[block], &mut wanted, &mut zstd, take)
-                    .is_none()
+                let bytes = self.text.get_next(block, &mut ahead);
+                if visit_block(&bytes, self.firsts[block], &mut wanted, &mut zstd, take).is_none()
                     || wanted.first().is_some_and(|next| next.0 == sequence)
                 {
                     self.text.refuse("a block of text does not unpack, or lacks a term");

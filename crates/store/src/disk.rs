@@ -79,10 +79,12 @@ pub fn open(path: &Path) -> io::Result<File> {
 /// Reads exactly `bytes` from `offset` on.
 pub fn read(file: &File, offset: u64, bytes: usize) -> io::Result<Vec<u8>> {
     let mut buffer = vec![0; bytes];
-    for (piece, offset) in buffer.chunks_mut(CALL_BYTES_MAX).zip((offset..).step_by(CALL_BYTES_MAX)) {
-        watched(|| file.read_exact_at(piece, offset))?;
-    }
-    Ok(buffer)
+    read_into(file, offset, &mut buffer).map(|()| buffer)
+}
+
+pub(crate) fn read_into(file: &File, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+    let mut pieces = buffer.chunks_mut(CALL_BYTES_MAX).zip((offset..).step_by(CALL_BYTES_MAX));
+    pieces.try_for_each(|(piece, offset)| watched(|| file.read_exact_at(piece, offset)))
 }
 
 /// A file whose writes are [`watched`].

@@ -6,7 +6,7 @@ use tessera_rdf::{Kind, Terms};
 
 use crate::{
     Dictionary, Entry, Flags, Id, Order, QuadReader, Reader, Segment, Span,
-    dictionary::{Wanted, index_span},
+    dictionary::{Wanted, index_hash},
 };
 
 /// The terms that hash to one partition, and the entries filed under them. Cheap to clone.
@@ -60,11 +60,12 @@ impl Partition {
         if self.term_count() == 0 {
             return ids;
         }
-        let mut spans: Vec<_> = terms.iter().map(index_span).zip(0..).collect();
-        spans.sort_unstable_by_key(|(span, _)| span.start);
+        let mut hashes = Vec::from_iter(terms.iter().map(index_hash).zip(0..));
+        hashes.sort_unstable_by_key(|&(hash, _)| hash);
         let mut index = Reader::new(self.segments.iter().map(|segment| &segment.dictionary.index));
         let (mut candidates, mut entries) = (Vec::new(), Vec::new());
-        for (mut span, position) in spans {
+        for (hash, position) in hashes {
+            let mut span = Span::key(Id::MIN, Id::from_bits(hash.into()));
             while index.read(&mut span, &mut entries) {
                 candidates.extend(entries.iter().map(|entry| (entry.value().bits() as u32, position)));
             }
@@ -92,13 +93,13 @@ impl Partition {
         if reader.first_from(Span::predicate(Id::ALIAS_OF).start).is_none() {
             return representatives;
         }
-        let mut rising: Vec<(Id, usize)> = ids.iter().copied().zip(0..).collect();
-        rising.sort_unstable();
-        for (id, position) in rising {
-            let mut span = Span::key(Id::ALIAS_OF, id);
+        let mut rising = Vec::from_iter(ids.iter().copied().zip(0..));
+        rising.sort_unstable_by_key(|&(id, _)| id);
+        for same in rising.chunk_by(|a, b| a.0 == b.0) {
+            let mut span = Span::key(Id::ALIAS_OF, same[0].0);
             while reader.read(&mut span, &mut entries) {
                 if let Some(alias) = entries.iter().find(|entry| entry.is_live()) {
-                    representatives[position] = alias.value();
+                    same.iter().for_each(|&(_, position)| representatives[position] = alias.value());
                 }
             }
         }
@@ -107,7 +108,7 @@ impl Partition {
 
     /// Unpacks each page of text once, however many of the `wanted` lie in it.
     fn visit_terms(&self, mut wanted: Vec<Wanted>, mut take: impl FnMut(Wanted, &[u8])) {
-        wanted.sort_unstable();
+        wanted.sort_unstable_by_key(|&(sequence, _)| sequence);
         let (dictionaries, mut wanted) =
             (self.segments.iter().map(|segment| &segment.dictionary), &wanted[..]);
         while let Some((sequence, _)) = wanted.first() {

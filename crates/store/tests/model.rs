@@ -156,7 +156,8 @@ fn a_block_is_cached_only_if_it_is_sound_and_there_is_room() {
     let (path, segment) = (directory.path().join("segment"), with_terms(0, 2000, true));
     // (room, reads before the damage, whether the damage is met)
     for (room_bytes, reads, is_met) in [(1 << 20, 20, false), (1 << 20, 0, true), (0, 20, true)] {
-        let cached = through_file(&segment, &path).cached_in(&CacheRoom::new(room_bytes));
+        let cached = through_file(&segment, &path);
+        cached.cache_in(&CacheRoom::new(room_bytes));
         let partition = Partition { index: 0, segments: vec![Arc::new(cached)] };
         let read = || guarded(|| assert!(partition.ids(&terms(0..2000)).iter().all(Option::is_some)));
         (0..reads).for_each(|_| read().unwrap());

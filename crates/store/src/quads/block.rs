@@ -12,6 +12,9 @@ const PARTITION_BITS: u32 = PARTITIONS_MAX.ilog2();
 /// Added to the step from one subject to the next, which may be backwards.
 const STEP_BIAS: u32 = 1 << 30;
 
+/// How many bits fit in eight bytes, wherever in the first of them they start.
+const WORD_BITS_MAX: u32 = 56;
+
 type Column = [u32; BLOCK_QUADS];
 
 fn upper(id: Id) -> u32 {
@@ -94,9 +97,9 @@ fn write<T>(rows: &[T], out: &mut Vec<u8>, mut number: impl FnMut(&T) -> u32) {
     let (mut at, end) = (out.len(), out.len() + (rows.len() * width as usize).div_ceil(8));
     out.resize(end + 8, 0);
     let (out_bytes, mut word, mut filled) = (&mut out[..], 0_u64, 0);
-    for &mut number in column {
-        word |= u64::from(number - least) << filled;
-        filled += width;
+    for numbers in column.chunks((WORD_BITS_MAX / width) as usize) {
+        word |= numbers.iter().rfold(0, |bits, number| bits << width | u64::from(number - least)) << filled;
+        filled += width * numbers.len() as u32;
         out_bytes[at..at + 8].copy_from_slice(&word.to_le_bytes());
         at += filled as usize / 8;
         word >>= filled & !7;

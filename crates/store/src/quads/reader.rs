@@ -1,7 +1,7 @@
 //! Reads a stack of runs of quads as if it were one.
 
 use super::{Change, Quad, QuadRun, block, graph_bit};
-use crate::{Entry, Id, Span};
+use crate::{Entry, Id, Span, blocks::ReadAhead};
 
 /// Yields one quad for each triple, graph and time, whatever its change: the one in the newest run.
 /// Any sequence of look-ups is right; a rising one reads each block at most once.
@@ -23,6 +23,7 @@ struct Cursor<'a> {
     /// The times that are wanted, unless all are.
     times: Option<&'a [u64]>,
     next_block: usize,
+    ahead: ReadAhead,
     /// Those of the block before `next_block`, and how many of them have been passed.
     quads: Vec<Quad>,
     passed: usize,
@@ -31,8 +32,15 @@ struct Cursor<'a> {
 impl<'a> QuadReader<'a> {
     /// Reads `runs`, which come oldest first.
     pub fn new(runs: impl IntoIterator<Item = &'a QuadRun>) -> Self {
-        let cursor =
-            |run| Cursor { run, wanted: None, times: None, next_block: 0, quads: Vec::new(), passed: 0 };
+        let cursor = |run| Cursor {
+            run,
+            wanted: None,
+            times: None,
+            next_block: 0,
+            ahead: ReadAhead::default(),
+            quads: Vec::new(),
+            passed: 0,
+        };
         let cursors = runs.into_iter().filter(|run| run.bytes() > 0).map(cursor).collect();
         Self { cursors, start: Entry::default(), untouched: Entry::default() }
     }
@@ -138,7 +146,9 @@ impl Cursor<'_> {
         {
             return;
         }
-        if block::unpack(&mut &self.run.blocks.get(block)[..], &mut self.quads).is_none() {
+        if block::unpack(&mut &self.run.blocks.get_next(block, &mut self.ahead)[..], &mut self.quads)
+            .is_none()
+        {
             self.run.blocks.refuse("a block of quads does not unpack");
         }
         if let Some((graphs, _)) = self.wanted {

@@ -4,7 +4,7 @@
 //! the blocks of a merged run end with them. An asserted triple needs none, since it holds whatever else does.
 
 use super::{Cursor, SortedRun, block::Block};
-use crate::{Entry, Flags, Id, Order, Partition};
+use crate::{Entry, Flags, Id, Order, Partition, blocks::ReadAhead};
 
 /// What an entry has in place of a birth if it is asserted or retired, or amends a triple that was born earlier.
 const NONE: u32 = 0;
@@ -96,6 +96,7 @@ struct Source<'a> {
     run: &'a SortedRun,
     generation: u64,
     next_block: usize,
+    ahead: ReadAhead,
     /// What has been unpacked, all of one predicate, and how much of that has been merged.
     predicate: Id,
     unpacked: Vec<Born>,
@@ -113,7 +114,7 @@ impl Source<'_> {
         (self.predicate, self.merged) = (first.predicate(), 0);
         self.unpacked.clear();
         for _ in firsts.iter().take(BLOCKS_PER_MERGE).take_while(|it| it.predicate() == first.predicate()) {
-            let block = Block::open(self.run, self.next_block);
+            let block = Block::open(self.run, self.next_block, &mut self.ahead);
             let header = &self.run.headers[self.next_block];
             self.next_block += 1;
             entries.clear();
@@ -135,6 +136,7 @@ pub(crate) fn merge<'a>(runs: impl Iterator<Item = (&'a SortedRun, u64)>, mut ta
         run,
         generation,
         next_block: 0,
+        ahead: ReadAhead::default(),
         predicate: Id::MIN,
         unpacked: Vec::new(),
         merged: 0,

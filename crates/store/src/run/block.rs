@@ -12,7 +12,7 @@ use super::{
     SortedRun,
     wanted::{HASH_FACTORS, hash},
 };
-use crate::{Entry, Flags, Id};
+use crate::{Entry, Flags, Id, blocks::ReadAhead};
 
 pub(super) const BLOCK_ENTRIES: usize = 256;
 /// A field is read as eight bytes, so the last one needs some after it.
@@ -103,7 +103,7 @@ fn bits_from(bytes: &[u8], bit: usize) -> u64 {
 }
 
 impl<'a> Block<'a> {
-    pub fn open(run: &'a SortedRun, index: usize) -> Self {
+    pub fn open(run: &'a SortedRun, index: usize, ahead: &mut ReadAhead) -> Self {
         let (header, first) = (&run.headers[index], run.firsts[index]);
         let [key_bits, value_bits, flags_bits] = header.widths.map(usize::from);
         let layout = Record {
@@ -114,7 +114,7 @@ impl<'a> Block<'a> {
             offsets: [0, key_bits, key_bits + value_bits],
             record_bits: key_bits + value_bits + flags_bits,
         };
-        Self { bytes: run.blocks.get(index), layout, entries: usize::from(header.entries) }
+        Self { bytes: run.blocks.get_next(index, ahead), layout, entries: usize::from(header.entries) }
     }
 
     #[inline(always)]

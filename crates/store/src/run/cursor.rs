@@ -5,7 +5,7 @@ use super::{
     block::{BLOCK_ENTRIES, Block, gallop},
     wanted::Wanted,
 };
-use crate::{Entry, Flags, Span};
+use crate::{Entry, Flags, Span, blocks::ReadAhead};
 
 /// After this many searches a block is unpacked, since more are likely and they are then much cheaper.
 const PACKED_SEARCHES_MAX: usize = 8;
@@ -21,6 +21,7 @@ pub(crate) struct Cursor<'a> {
     /// The number of blocks that start at or before the cursor, the last of which is `block`.
     blocks_begun: usize,
     block: Block<'a>,
+    ahead: ReadAhead,
     index: usize,
     /// How often the block has been searched, and all its entries once that was often enough.
     searches: usize,
@@ -39,6 +40,7 @@ impl<'a> Cursor<'a> {
             needed,
             blocks_begun: 0,
             block: Block::default(),
+            ahead: ReadAhead::default(),
             index: 0,
             searches: 0,
             unpacked: Vec::new(),
@@ -85,7 +87,7 @@ impl<'a> Cursor<'a> {
         let wanted = blocks_begun
             .checked_sub(1)
             .filter(|&last| is_wanted && passes(self.run.headers[last].possible_flags(), self.needed));
-        self.block = wanted.map(|last| Block::open(self.run, last)).unwrap_or_default();
+        self.block = wanted.map(|last| Block::open(self.run, last, &mut self.ahead)).unwrap_or_default();
         (self.blocks_begun, self.index, self.searches) = (blocks_begun, 0, 0);
         self.unpacked.clear();
     }

@@ -16,7 +16,10 @@ pub(crate) use self::{
     cursor::Cursor,
     wanted::{WANTED_MAX, Wanted},
 };
-use crate::{Entry, Error, Id, blocks::Blocks};
+use crate::{
+    Entry, Error, Id,
+    blocks::{Blocks, ReadAhead},
+};
 
 /// Entries in rising order, one at most for each triple.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -74,7 +77,8 @@ impl SortedRun {
 
     /// Appends all the entries to `all`.
     pub fn unpack_into(&self, all: &mut Vec<Entry>) {
-        (0..self.headers.len()).for_each(|index| Block::open(self, index).unpack_into(0, all));
+        let mut ahead = ReadAhead::default();
+        (0..self.headers.len()).for_each(|index| Block::open(self, index, &mut ahead).unpack_into(0, all));
     }
 
     /// The predicate of each block and its number of entries, live or not. Reads no block.
@@ -94,7 +98,7 @@ impl SortedRun {
         {
             let entries = u64::from(self.headers[index].entries);
             while *skip < entries {
-                sample.push(Block::open(self, index).entry(*skip as usize));
+                sample.push(Block::open(self, index, &mut ReadAhead::default()).entry(*skip as usize));
                 *skip += stride;
             }
             *skip -= entries;
