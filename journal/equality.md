@@ -69,3 +69,20 @@ Eight nodes of four workers on a quiet machine, 40 million triples with `--depen
 The sample then had at least 16 terms, which in those nights was all of them, and ranking was three quarters of a merge. It has been four since 2c9a88c, which was not timed. **The rebuild was to be 1.5 times quicker, and
 is not.** A step still takes five to seven exchanges. Ranking by the size of cliques alone would need no look-up, but would move a protein to its alias half of the time.
 An index from a term to its predicates would spare the rest, at a few bytes for each term. Neither was built.
+
+## No counting, and chains at once
+Ranking was a tenth of a night, and with dependent equalities each of 50 steps ranked, rewrote and filed again. By then the losers also had
+their derived triples, so 2 million merges rewrote 15.6 million.
+
+- **A rank is now the term's traits, the number of its aliases, and its age.** That takes one look-up, under one predicate. In a first run age says
+  nothing, so a protein does move to its alias half of the time, which an earlier trial put at 15% more rewriting. In a night the old term stays.
+- **Links are followed before anything is merged** (`equality/congruence`). If `a = b`, their values under a functional predicate are linked, and so on.
+  A step is two look-ups and two exchanges, and then one election and one rewriting do for the whole chain.
+
+We had planned a distributed union-find over the key predicates, which finds every such equality. But the search need only be sound, since the rules
+still run afterwards. So it compares the two ends of each link and keeps no classes. It misses a link whose middle term has no value, and keys of several atoms;
+those cost a round each, as before. Two cycles of 101 and 103 terms would have been walked for 10,403 steps, so a link is followed only if it meets a new value.
+One exchange for a step is possible while links are few enough for all workers to know them. That would have been a second way, and was not built.
+
+[Times against 0.1](reading.md#against-01). In them a night's `equality` fell from 0.96 s to between 0.11 and 0.35 with dependent equalities, and from 0.26 to 0.14 with
+small cliques everywhere. A merge in a closure that has functional predicates takes one or two exchanges more, even if they lead nowhere.

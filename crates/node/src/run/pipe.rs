@@ -37,9 +37,10 @@ pub struct AttemptSpec {
 }
 
 impl AttemptSpec {
-    /// The part of `memory_bytes` in which blocks of the `segments` are cached.
+    /// The part of `memory_bytes` in which blocks of the `segments` are cached. It is never what the workers need anyway.
     pub fn cache_bytes(&self) -> u64 {
-        self.segments.iter().flatten().map(|label| label.bytes).sum::<u64>().min(self.memory_bytes / 4)
+        let spare_bytes = self.memory_bytes.saturating_sub(self.workers as u64 * (256 << 20));
+        self.segments.iter().flatten().map(|label| label.bytes).sum::<u64>().min(spare_bytes / 4)
     }
 
     /// The member that the process belongs to.
