@@ -45,3 +45,9 @@ Two pairs of faults could still lose one copy of a segment. Both were found by r
 
 A bundle that is damaged *and* a power loss before it is settled is simply a damaged copy: for those two to four seconds the bundle is
 this node's durable copy, and repair fetches another.
+
+## Files only for segments that last
+In a night's small rounds on 16 machines, checkpoints took twice as much processor time as the workers, and over half of that went to creating, renaming and removing
+files. cef1088 kept a small segment in its bundle and in memory, and made a file of it only when it was opened, had lasted two seconds, or was about to be published.
+Nights took 3.40 s on average against 3.52 with the files made at once, four of each in turn, and the median round was 28 ms in both. Two thirds of the cores are idle in such a round, so
+what it saved was not what the round waits for. eeeff3b took it out again.

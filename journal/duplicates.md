@@ -97,3 +97,5 @@ At e698d91, on 50 machines and 3 billion triples, rounds 25 to 40 of twenty-one 
 A night's late rounds wait for the network's delay and not for its speed, so we do not credit this with the time that nights have gained.
 
 The caveat above stands: 21 of a step's 22 records are still duplicates, and the gain is the 16 classes that share each of them.
+
+These sets were [deleted later](what-pays.md).

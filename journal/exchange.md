@@ -39,3 +39,20 @@ processor time to other tenants, and a round waits for the unluckiest twice. We 
   Only its changed end does now (fdea33d), which spares the leader 2 MB a round. No gain in time showed.
 
 Later: [rows and columns](grid.md), and what a fair trial of timely's own exchange would need.
+
+## Timely's own edges, timed at last
+bf65be1 puts the mail through timely's `Exchange` pact and changes nothing else; bf410e6 takes that back. The same code was timed behind a switch, in nights that followed one another, with 60 million triples
+on each virtual machine of 4 cores (10 million on the four). Seconds for a night, and in brackets milliseconds for its median round:
+
+| machines | beside the dataflow | on its edges |
+|---|---|---|
+| 4 | 1.26 (11) | 1.63 (22) |
+| 16 | 5.98 (44), 3.85 (30), 4.30 (34) | 6.24 (57), 4.54 (38), 8.46 (91) |
+| 50, all connected to all | 7.67 (64); earlier 9.58 and 9.63 (86, 89) | 9.94 (115) |
+| 50, in rows and columns | 7.72, 7.03, 7.18 (63 to 64) | 8.59 (88) |
+
+The machines were noisy, but a small round was at least a quarter longer in every pair, and a night about a sixth by the median. On 50 machines even the slowest worker of each exchange waited
+3.7 s in a night instead of 1.2. That is the second trip, in which receivers report what they have consumed. It is more than the tenth that we were willing to pay, so the mail stays on timely's channels, beside the dataflow.
+
+What timely's operators would have given is that nobody can end the wrong exchange. So 92107d1 has `shuffle` and `all_gather`, which own their barrier, for the exchanges of one kind of item. For all
+exchanges, the tally now compares the place in the code at which each worker ended it. The steps that send on several channels at once, to save trips, still call the barrier themselves.

@@ -57,6 +57,8 @@ The envelopes travel on timely's channels, but outside its dataflow, and [that g
 put `Mail` through an `Exchange` pact in `exchange/transport`, and change nothing else. It needs separate machines, since the cost is that each receiver must tell
 all senders what it has consumed: one more trip and one more packet to each neighbour, in each hop. On loopback that trip is free, and the trial would flatter it.
 
+It has since been [timed](exchange.md#timelys-own-edges-timed-at-last), and the one packet [has gone](what-pays.md).
+
 ## On 50 machines
 3 billion triples at ae7a799. Nights took 5.8, 5.4 and 5.7 s with rows and columns, and then, after a restart without them, 6.2, 6.1, 6.4 and 5.7 s. A gain of a
 twelfth is within those machines' drift, so the threshold of 32 nodes is still a guess. 0.1 took 7.1 to 7.7 s. Three fifths of a night are now its first three rounds.

@@ -1,0 +1,69 @@
+# What many machines lose, and giving slow ones less
+
+## The problem
+With the same load on each machine, a night took 9 s on 200 machines and 3.5 s on 16. Nobody knew where the difference went.
+
+## What a trace showed
+A throw-away build of 29ef0f3 had every worker note, for each exchange, how long it had worked and how long it then waited. 50 virtual machines
+of 4 cores, 3 billion triples, seed 901. The answers after the last night were right. Seconds, summed over the exchanges:
+
+| | exchanges | in all | the mean worker works | the slowest of each exchange works | even that one waits |
+|---|---|---|---|---|---|
+| the first run | 196 | 94.7 | 51.3 | 90.1 | 2.4 |
+| a night | 117 | 6.9 | 1.4 | 4.6 | 1.2 |
+
+So **the network is a sixth of a night, and waiting for the slowest worker nearly half**. Counted work was even to within 7%. The machines were not:
+for the same work they needed 0.85 to 2.8 s. The same two were the slowest in 90 of the night's 117 exchanges, and in 126 of the first run's 196.
+A machine's time in one run predicted its time in the next, with correlations of 0.78 to 0.92.
+
+Replaying the traces of six nights gave these sums for the slowest workers, which really took 4.2 to 5.9 s:
+
+| | seconds |
+|---|---|
+| each machine gets work in proportion to its speed in the run before | 3.0 to 3.9 |
+| the machines that were 1.3 times slower than the median are left out | 3.2 to 3.6, before their work is given to others |
+| the four workers of a machine share its work perfectly | 3.0 to 4.2 |
+
+The third would have workers borrow each other's partitions in every step of the engine, and was not built. The second needs the others to fetch copies.
+
+## What was built (4936fc0, b3c9892)
+Each run that is long enough measures work over busy time for every node, and the catalog keeps a moving average. Placement then gives a node's
+workers two to five partitions each, in place of four. Shares of *copies* stay as they were, so a slow node only trades roles with its backups, and
+nothing is copied. Shares move four partitions at a time on four workers, because one worker with a further partition holds up all.
+
+16 machines, a billion triples, nights in turn with a switch in a throw-away build, which allowed a quick node any number. Seconds:
+
+| | equal shares | by speed |
+|---|---|---|
+| the machines as they came, whose speeds ranged from 73 to 156% | 3.89, 3.57, 3.47, 3.33 | 3.61, 3.19, 3.38, 3.41 |
+| one of them confined to one core | 4.94, 4.85, 8.03 | 4.26, 3.42, 4.12 |
+
+That is 5% on ordinary machines, which is within their noise, and a fifth or more with a bad one. The first night after the confinement took 6.8 s, and the second 3.7.
+
+**A wrong guess:** that a speed is a property of the machine alone. Rounds have a fixed cost, so a node with more partitions looks quicker, and got up to seven
+for each worker. That suits a night, but two rebuilds after such nights took 77 and 89 s, where the first run had taken 72. Hence the limit of five, which was not timed by itself.
+
+**Left:** a cluster's first run knows no speeds. It could end its attempt after loading and go on with better shares.
+
+## Huge pages (8c74690)
+The allocator asks for huge pages, so every new thread waits until 2 MiB have been cleared, which in a virtual machine may also fault in the host.
+
+- An attempt starts two threads for each peer. On the 16 machines, starting and preparing took 0.35 to 0.7 s, and 0.15 to 0.2 s without huge pages. Adding one triple went from 0.50 to 0.78 s
+  down to 0.23 to 0.26. They are now allowed once a worker has a mebibyte to deal with.
+- **The slow queries "at rest" were the measuring tool's.** `query-load` starts 460 threads, and its p99 was 260 to 390 ms in the first second and 20 to 45 ms in most others.
+  We first blamed the making of the threads, but starting the clock later changed nothing. With huge pages off in the client alone, the first second had 19 ms.
+  On 50 machines single seconds still reached 110 and 150 ms, for reasons that were not found.
+
+## Tried on the 16, without a gain
+| | with | without |
+|---|---|---|
+| [creating a file for a small segment only if it lasts](bundles.md#files-only-for-segments-that-last) | 3.61, 3.19, 3.38, 3.41 | 3.63, 3.72, 3.35, 3.39 |
+| idle cores kept spinning, so that a woken thread need not wait for its core | 6.22, 5.64, 6.51 | 5.90, 6.67, 6.89 |
+| an allocator that never gives memory back: nights | 4.16, 3.77, 4.21 | 3.85, 4.30, 4.83 |
+
+The machines' speed drifted by half within minutes, so compare only within a row.
+
+## What is left of a small round
+It takes 25 to 30 ms on 16 machines and 63 on 50, of which a worker computes for 2 to 6. With no segment written at all it took 21 against 37 and 41 on 16, 48 against 63 on 50,
+and 6 against 11 on 4. A node's checkpoint is eight calls to its partners and 18 syncs in each round, and those are the suspects now. One exchange a round would halve
+the rest, but joins of several steps need both orders of the delta at once.
