@@ -13,6 +13,10 @@ PREFIXES = {
     "rdf": "http://www.w3.org/1999/02/22-rdf-syntax-ns#",
     "rdfs": "http://www.w3.org/2000/01/rdf-schema#",
 }
+N3_PREFIXES = """@prefix helper: <urn:tessera:helper:> .
+@prefix math: <http://www.w3.org/2000/10/swap/math#> .
+@prefix string: <http://www.w3.org/2000/10/swap/string#> .
+"""
 
 
 def term(name):
@@ -40,7 +44,7 @@ def make(name, seed, path):
     if rules:
         (path / "rules.dl").write_text(workload.rules)
     if not workload.builtin:
-        (path / "rules.n3").write_text(datalog.to_n3(rules, workload.reverse))
+        (path / "rules.n3").write_text(N3_PREFIXES + datalog.to_n3(rules, workload.reverse) + workload.n3)
     if seed == DEFAULT_SEED:
         (path / "count").write_text(f"{workload.count}\n")
     # Written last: a folder without it is made again.

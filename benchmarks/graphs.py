@@ -1,4 +1,5 @@
 """The workloads' data. Each function takes a source of random numbers and yields facts as `(relation, term...)`."""
+from datetime import datetime, timedelta
 
 
 def uneven(random, count, skew=2.0):
@@ -128,6 +129,84 @@ def drugs(random, size):
         yield "targets", f"drug{random.randrange(size // 3)}", f"protein{zipf(random, size)}"
         yield "encodes", f"gene{random.randrange(size)}", f"protein{i}"
         yield "causes", f"gene{i}", f"disease{zipf(random, 10_000)}"
+
+
+def integer(number):
+    return f'"{number}"^^<http://www.w3.org/2001/XMLSchema#integer>'
+
+
+def genome(random, variants, genes):
+    """Variants lie at a position of a chromosome, and genes span a range. Both crowd towards one end."""
+    for variant in range(variants):
+        yield "on", f"v{variant}", f"chr{uneven(random, 24, 1.5)}"
+        yield "at", f"v{variant}", integer(uneven(random, 10**8, 1.3))
+    for gene in range(genes):
+        start = uneven(random, 10**8, 1.3)
+        yield "of", f"g{gene}", f"chr{uneven(random, 24, 1.5)}"
+        yield "from", f"g{gene}", integer(start)
+        yield "to", f"g{gene}", integer(start + 1000 + uneven(random, 10**6, 4))
+
+
+def stays(random, count):
+    """Periods on a ward, most of them short."""
+    for stay in range(count):
+        start = random.randrange(10**6)
+        begins, ends = (datetime(2020, 1, 1) + timedelta(minutes=it) for it in (start, start + uneven(random, 3000, 3)))
+        yield "ward", f"s{stay}", f"w{uneven(random, 100)}"
+        for name, time in ("begins", begins), ("ends", ends):
+            yield name, f"s{stay}", f'"{time.isoformat()}"^^<http://www.w3.org/2001/XMLSchema#dateTime>'
+
+
+def codes(random, records, groups):
+    def code(digits):
+        return f'"{chr(65 + uneven(random, 26))}{random.randrange(10**digits):0{digits}}"'
+
+    yield from (("code", f"r{record}", code(4)) for record in range(records))
+    yield from (("prefix", f"g{group}", code(1 + uneven(random, 3, 0.5))) for group in range(groups))
+
+
+def records(random, count):
+    """No attribute says much by itself."""
+    for record in range(count):
+        for name, values in ("surname", 5000), ("born", 3000), ("town", 2000):
+            yield name, f"r{record}", f'"{name}{uneven(random, values)}"'
+
+
+def annotations(random, count):
+    """Each is about the values that one subject has for one property."""
+    for _ in range(2 * count):
+        yield f"p{uneven(random, 20)}", f"n{uneven(random, count // 2, 1.5)}", f"m{random.randrange(count)}"
+    for annotation in range(count):
+        yield "about", f"a{annotation}", f"n{random.randrange(count // 2)}"
+        yield "property", f"a{annotation}", f"p{uneven(random, 20)}"
+
+
+def fields(random, modules):
+    """Like `statements`, with loads and stores of one of many fields."""
+    for module in range(modules):
+        size = int(100 * (1 + 3 * random.random() ** 4))
+        own_fields = [f"f{uneven(random, 5000)}" for _ in range(3)]
+
+        def variable():
+            return f"v{module}_{uneven(random, size, 1.3)}"
+
+        yield from (("new", variable(), f"o{module}_{made}") for made in range(size // 2))
+        yield from (("assign", variable(), variable()) for _ in range(size * 2 // 3))
+        for number in range(size // 3):
+            for kind in "load", "store":
+                statement = f"{kind}{module}_{number}"
+                yield f"{kind}Base", statement, variable()
+                yield f"{kind}Field", statement, random.choice(own_fields)
+                yield f"{kind}Value", statement, variable()
+
+
+def calls(random, functions):
+    """Values are passed from function to function, and each call is a context."""
+    for function in range(functions):
+        yield "makes", f"f{function}", f"o{function}"
+        for call in range(1 + uneven(random, 3)):
+            yield "caller", f"c{function}_{call}", f"f{function}"
+            yield "callee", f"c{function}_{call}", f"f{function // 30 * 30 + uneven(random, 30)}"
 
 
 # The rest are for `owl-horst`.

@@ -11,6 +11,7 @@ class Workload(NamedTuple):
     count: int  # of the closure, with the default seed
     reverse: bool = False  # tessera gets every body backwards, while the peers keep the good order
     builtin: str = ""  # tessera gets this rule set instead; `rules`, if any, are what it comes to on these facts
+    n3: str = ""  # rules that the notation has no words for, which only tessera gets
 
 
 CLOSURE = """
@@ -84,6 +85,24 @@ related(x, z) :- related(x, y), related(y, z).
 """
 REACH = "Reached(y) :- Reached(x), edge(x, y)."
 THREE_WAY = "mayTreat(drug, disease) :- [encodes(gene, protein), causes(gene, disease)], targets(drug, protein)."
+RANGES = """{ ?v :on ?c ; :at ?p . ?g :of ?c ; :from ?s ; :to ?e . ?p math:notLessThan ?s . ?p math:notGreaterThan ?e }
+    => { ?v :within ?g } ."""
+OVERLAPS = """{ ?a :ward ?w ; :begins ?s ; :ends ?e . ?b :ward ?w ; :begins ?t ; :ends ?f .
+    ?s math:lessThan ?f . ?t math:lessThan ?e } => { ?a :meets ?b } ."""
+PREFIXES = "{ ?r :code ?c . ?g :prefix ?p . ?c string:startsWith ?p } => { ?r :in ?g } ."
+AGREEING = "alike(a, b) :- surname(a, s), born(a, d), town(a, t), surname(b, s), born(b, d), town(b, t)."
+ANNOTATIONS = "{ ?a :about ?s ; :property ?p . ?s ?p ?o } => { ?a :value ?o } ."
+FIELDS = """
+{ ?v :new ?o } => { ?v :pointsTo ?o } .
+{ ?v :assign ?w . ?w :pointsTo ?o } => { ?v :pointsTo ?o } .
+{ ?s :storeBase ?b ; :storeField ?f ; :storeValue ?v . ?b :pointsTo ?x . ?v :pointsTo ?y } => { ?x ?f ?y } .
+{ ?l :loadBase ?b ; :loadField ?f ; :loadValue ?v . ?b :pointsTo ?x . ?x ?f ?y } => { ?v :pointsTo ?y } .
+"""
+CONTEXTS = """
+{ ?c :caller ?f ; :callee ?g . ?f :makes ?o } => { ?g (helper:gets ?c ?c) ?o } .
+{ ?f (helper:gets ?c ?before) ?o . ?d :caller ?f ; :callee ?g } => { ?g (helper:gets ?d ?c) ?o } .
+{ ?f (helper:gets ?c ?before) ?o } => { ?f :sees ?o } .
+"""
 
 random_graph = partial(graphs.power_law, nodes=3000, edges=12_000, skew=1.5)
 large_and_tiny = partial(graphs.large_and_tiny, size=1_000_000)
@@ -120,6 +139,13 @@ WORKLOADS = {
     "three-way": Workload(partial(graphs.drugs, size=333_333), THREE_WAY, 1_320_975, reverse=True),
     "rule-chain": Workload(partial(graphs.permutation, count=1000), RULE_CHAIN, 3_002_000),
     "reach-path": Workload(partial(graphs.path, length=200_000), REACH, 400_001),
+    "ranges": Workload(partial(graphs.genome, variants=100_000, genes=20_000), "", 475_310, n3=RANGES),
+    "overlaps": Workload(partial(graphs.stays, count=60_000), "", 354_209, n3=OVERLAPS),
+    "prefixes": Workload(partial(graphs.codes, records=50_000, groups=500), "", 83_982, n3=PREFIXES),
+    "agreeing": Workload(partial(graphs.records, count=300_000), AGREEING, 1_200_076),
+    "annotations": Workload(partial(graphs.annotations, count=500_000), "", 2_175_255, n3=ANNOTATIONS),
+    "fields": Workload(partial(graphs.fields, modules=1000), "", 4_985_113, n3=FIELDS),
+    "contexts": Workload(partial(graphs.calls, functions=30_000), "", 494_375, n3=CONTEXTS),
     "equivalence": Workload(groups, EQUIVALENCE, 5_042_541),
     "horst-equivalence": Workload(partial(groups, declared=True), EQUIVALENCE, 5_042_543, builtin="owl-horst"),
     "horst-predicates": Workload(partial(graphs.predicates, size=1_000_000), "", 3_476_880, builtin="owl-horst"),
