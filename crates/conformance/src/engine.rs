@@ -98,6 +98,7 @@ impl Setting {
             ..tuning
         };
         let processes = rng.usize(1..=8);
+        let tuning = Tuning { schema_triples_min: [1, 4, u64::MAX, u64::MAX][placement as usize % 4], ..tuning };
         Self {
             workers,
             processes: if workers.is_multiple_of(processes) { processes } else { 1 },

@@ -172,6 +172,8 @@ pub struct Tuning {
     pub matches_max: usize,
     /// A cyclic body is joined by intersection unless a key is expected to have no more matches than this.
     pub plain_matches_max: f64,
+    /// An atom with up to so many triples may be part of a schema, however small the closure.
+    pub schema_triples_min: u64,
     /// A deletion gives way to a rebuild when it has done this share of one's work. Its look-ups are scattered, so it takes
     /// about twice as long for the same work.
     pub deletion_work_max: f64,
@@ -197,6 +199,7 @@ impl Default for Tuning {
             join_cells_per_triple: 1.0,
             matches_max: 1 << 16,
             plain_matches_max: 4.0,
+            schema_triples_min: 1 << 14,
             deletion_work_max: 0.2,
             describe_plans: false,
             round_cost_triples: 32_000,

@@ -20,12 +20,15 @@ use super::{
     table::{self, Row, Table},
 };
 use crate::{
-    broadcast::{Broadcast, Selection},
+    broadcast::{Broadcast, Keys, Selection},
+    cardinalities::Cardinalities,
     equivalence::Equivalence,
 };
 
 /// How many rows a table may have beyond a few for each of its schema's triples.
 const SPARE_ROWS: usize = 1 << 14;
+/// Every worker holds a schema, and reads it anew in each execution. So beyond a floor, it is at most one in so many triples.
+const TRIPLES_PER_SCHEMA_TRIPLE: u64 = 64;
 /// How many rows may be made in an execution to keep one table up to date.
 const TABLE_WORK_MAX: usize = 1 << 22;
 
@@ -94,6 +97,20 @@ impl Program {
         }
     }
 
+    /// Makes data of the schemas that have more triples than the `floor`, and than is their share of the closure.
+    pub fn give_up_large_schemas(&mut self, cardinalities: &Cardinalities, floor: u64) {
+        let triples_max = floor.max(cardinalities.total.all() / TRIPLES_PER_SCHEMA_TRIPLE);
+        for &position in &self.with_schema {
+            let mut selections = self.selections(&self.states[position].form);
+            // Those with one object list predicates, and their count would be that of all objects.
+            selections.retain(|selection| selection.keys == Keys::All);
+            if selections.iter().any(|selection| cardinalities.get(selection.predicate).all() > triples_max) {
+                self.states[position].give_up_schema();
+                self.constants.renamed = true;
+            }
+        }
+    }
+
     /// The broadcast tables that [`Program::update`] needs, beyond those that it has had before.
     pub fn schema(&self) -> BTreeSet<Selection> {
         if self.constants.renamed { self.whole_schema() } else { BTreeSet::new() }
@@ -123,7 +140,7 @@ impl Program {
         let mut shapes_changed = false;
         for position in due {
             let state = &mut self.states[position];
-            let has_shape = state.form.shape != Shape::Plain;
+            let has_shape = state.former_shape.unwrap_or(state.form.shape) != Shape::Plain;
             if state.update(&self.constants, broadcast) {
                 self.stale.insert(position);
                 self.with_fresh_rows.insert(position);
@@ -311,6 +328,11 @@ impl Program {
 }
 
 impl FormState {
+    fn give_up_schema(&mut self) {
+        (self.former_shape, self.form) = (Some(self.form.shape), Rc::new(self.form.without_schema()));
+        self.table.clear();
+    }
+
     /// Returns whether the table has changed.
     fn update(&mut self, constants: &Constants, broadcast: &Broadcast) -> bool {
         let rows = Vec::from_iter(self.form.constant_rows(constants));
@@ -321,8 +343,7 @@ impl FormState {
             table.filter(|table| self.work <= TABLE_WORK_MAX && table.len() <= rows_max)
         });
         if evaluated == Some(None) {
-            (self.former_shape, self.form) = (Some(self.form.shape), Rc::new(self.form.without_schema()));
-            self.table.clear();
+            self.give_up_schema();
         }
         let table = evaluated.flatten().unwrap_or_else(|| rows.into_iter().map(Row::from).collect());
         if table == self.table {
