@@ -98,7 +98,11 @@ impl Setting {
             ..tuning
         };
         let processes = rng.usize(1..=8);
-        let tuning = Tuning { schema_triples_min: [1, 4, u64::MAX, u64::MAX][placement as usize % 4], ..tuning };
+        let tuning = Tuning {
+            index_cost: [-1e9, 0.0, tuning.index_cost][placement as usize % 3],
+            schema_triples_min: [1, 4, u64::MAX, u64::MAX][placement as usize % 4],
+            ..tuning
+        };
         Self {
             workers,
             processes: if workers.is_multiple_of(processes) { processes } else { 1 },

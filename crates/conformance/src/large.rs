@@ -20,7 +20,7 @@ const HELPER: &str = "<urn:tessera:helper:binary>";
 const TERNARY_HELPER: &str = "<urn:tessera:helper:ternary>";
 
 /// Bodies and heads. A case has most of these.
-const RECURSIVE_RULES: [(&str, &str); 14] = [
+const RECURSIVE_RULES: [(&str, &str); 16] = [
     ("?x <p:like> ?y", "?y <p:like> ?x"),
     ("?x <p:like> ?y . ?y <p:like> ?z", "?x <p:like> ?z"),
     ("?p <s:is> <s:Symmetric> . ?x ?p ?y", "?y ?p ?x"),
@@ -35,6 +35,8 @@ const RECURSIVE_RULES: [(&str, &str); 14] = [
     ("?x a <c:0> . ?x <p:next> ?y", "?y a <c:0>"),
     ("?x a ?c . ?c <s:below> ?d", "?x a ?d"),
     ("?x <p:key> ?k . ?y <p:key> ?k", "?x = ?y"),
+    ("?x <p:2> ?k . ?x a ?c . ?y <p:2> ?k . ?y a ?c", "?x = ?y"),
+    ("?x <p:0> ?k . ?x <p:1> ?l . ?y <p:0> ?k . ?y <p:1> ?l . ?y a <c:0>", "?x <o:alike> ?y"),
 ];
 
 /// In each rule of a family, `C`, `D` and `E` become classes, `N` a node and `P` a predicate.

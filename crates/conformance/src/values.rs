@@ -20,10 +20,11 @@ const TYPED: [(&str, &str); 8] = [
 
 /// Bodies and heads in which `?v` and `?w` are tested. `P`, `Q` and `R` stand for predicates. Some have a shape that a
 /// planner may recognise and must not apply without the test.
-const RULES: [(&str, &str); 9] = [
+const RULES: [(&str, &str); 10] = [
     ("?x P ?v . ?x P ?w", "?x R ?v"),
     ("?x P ?v . ?x Q ?w", "?x R ?w"),
     ("?x P ?v . ?y Q ?w", "?x R ?y"),
+    ("?x P ?v . ?x Q ?z . ?y Q ?z . ?y P ?w", "?x R ?y"),
     ("?x P ?v . ?x Q ?y . ?y P ?w", "?y P ?v"),
     ("?x ?p ?v . ?y ?p ?w . ?x Q ?y", "?y R ?x . ?x ?p ?w"),
     ("?x P ?v . ?y P ?v . ?y Q ?w", "?x = ?y"),

@@ -174,6 +174,8 @@ pub struct Tuning {
     pub plain_matches_max: f64,
     /// An atom with up to so many triples may be part of a schema, however small the closure.
     pub schema_triples_min: u64,
+    /// What an index for one join costs however small it is, in look-ups.
+    pub index_cost: f64,
     /// A deletion gives way to a rebuild when it has done this share of one's work. Its look-ups are scattered, so it takes
     /// about twice as long for the same work.
     pub deletion_work_max: f64,
@@ -200,6 +202,7 @@ impl Default for Tuning {
             matches_max: 1 << 16,
             plain_matches_max: 4.0,
             schema_triples_min: 1 << 14,
+            index_cost: 10_000.0,
             deletion_work_max: 0.2,
             describe_plans: false,
             round_cost_triples: 32_000,

@@ -19,6 +19,7 @@ mod lowering;
 mod model;
 mod n3;
 mod owl_el;
+mod ranges;
 mod shape;
 mod value_test;
 
@@ -30,6 +31,7 @@ pub use file::RuleFile;
 pub use helpers::ASSERTED;
 pub use lowering::LoweredRule;
 pub use model::{Atom, Rule, RuleSet, SAME_AS, Slot, Test};
+pub use ranges::SortKey;
 pub use value_test::{Operator, ValueTest};
 
 /// How many renamings are tried in all. Then rules are no longer compared: a repeated one only costs time.

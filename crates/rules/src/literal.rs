@@ -21,7 +21,7 @@ pub(crate) struct Literal<'a> {
 }
 
 #[derive(Clone, Copy)]
-enum Value {
+pub(crate) enum Value {
     String,
     LanguageString,
     Boolean(Boolean),
@@ -91,7 +91,7 @@ impl<'a> Literal<'a> {
         self.suffix.strip_prefix(XSD)?.strip_suffix('>')
     }
 
-    fn value(&self) -> Value {
+    pub fn value(&self) -> Value {
         match self.suffix.as_bytes().first() {
             None => Value::String,
             Some(b'@') => Value::LanguageString,

@@ -26,6 +26,10 @@ pub(crate) struct Votes {
     pub paused: u64,
     /// Workers that have sent their quota of candidates.
     pub floods: u64,
+    /// Texts of literals that have been requested.
+    pub texts: u64,
+    /// Workers that have no room for more rows in a join's index.
+    pub full_indexes: u64,
     /// Triples that have lost their last graph.
     pub lost: u64,
     /// Workers that have done as much work as a join may take.
@@ -42,6 +46,8 @@ impl Votes {
         self.pending += other.pending;
         self.paused += other.paused;
         self.floods += other.floods;
+        self.texts += other.texts;
+        self.full_indexes += other.full_indexes;
         self.lost += other.lost;
         self.exhausted += other.exhausted;
         self.work += other.work;

@@ -14,10 +14,11 @@ use hashbrown::{HashMap, HashSet};
 use tessera_store::{Entry, Id, Order, Partition, Reader, Span};
 
 use super::{
-    compare::holds_at_hand,
+    index::JoinIndex,
     lookup::Site,
     matcher::Matcher,
     sink::{Sink, Stage},
+    texts::{self, Texts},
     values::{SetValues, Slice},
 };
 use crate::{
@@ -118,9 +119,9 @@ impl RunAhead {
             .iter()
             .map(|site| site.as_ref().map(|site| site.reader(Order::BySubject, Age::All)))
             .collect();
-        let (seen, rows, cells) = Default::default();
+        let (seen, rows, cells, texts) = Default::default();
         let mut frontier =
-            Frontier { delta, seen, stored, rows, cells, credit, no_credit: 0, derivations, exchange };
+            Frontier { delta, seen, stored, rows, cells, texts, credit, no_credit: 0, derivations, exchange };
         follow(&mut frontier, &sites, plans_for);
         self.found += frontier.seen.len();
     }
@@ -170,12 +171,15 @@ fn follow<'a, 'p: 'a>(
             let at_hand = |index: usize| sites[index].as_ref().map(|site| site.partition);
             match &plans[number].steps[step].action {
                 Action::Lookup(probe) => matcher.expect_keys(step, || vec![registers[probe.registers[1]]]),
-                Action::Compare { comparison, rule }
-                    if !holds_at_hand(comparison, *rule, &registers, at_hand) =>
-                {
-                    continue;
+                Action::Compare { comparison, .. } => {
+                    let literals = Vec::from_iter(comparison.sides.iter().flatten().map(|&it| registers[it]));
+                    frontier.texts.clear();
+                    texts::read(&literals, at_hand, &mut frontier.texts);
+                    if !literals.iter().all(|literal| frontier.texts.contains_key(literal)) {
+                        continue;
+                    }
                 }
-                Action::MakeTuple { .. } => continue,
+                Action::MakeTuple { .. } | Action::SearchIndex { .. } => continue,
                 _ => {}
             }
             let fill = |own: &mut [Id], values: &mut SetValues| {
@@ -197,6 +201,7 @@ struct Frontier<'a, 'd, 'e> {
     /// Matches to be carried on at a partition, and where their registers and then their set's values start in `cells`.
     rows: Vec<(Stage, usize, usize)>,
     cells: Vec<Id>,
+    texts: Texts,
     credit: usize,
     no_credit: i64,
     derivations: &'a mut Derivations<'d>,
@@ -237,6 +242,14 @@ impl Sink for Frontier<'_, '_, '_> {
             self.rows.push((stage, partition, self.cells.len()));
             self.cells.extend(registers.iter().chain(values.members()));
         }
+    }
+
+    fn text(&self, literal: Id) -> Option<&[u8]> {
+        self.texts.get(&literal).map(Box::as_ref)
+    }
+
+    fn index(&self) -> &JoinIndex {
+        unreachable!("no row is taken up that would search it")
     }
 
     fn doubling_credit(&mut self) -> &mut i64 {

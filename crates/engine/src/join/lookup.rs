@@ -95,6 +95,10 @@ pub(super) struct Lookup<'a> {
     buffer: Vec<Entry>,
     /// The number of matches of each long list that has been counted.
     counts: HashMap<Wanted, usize>,
+    /// The rows of the join's index that were found last.
+    pub found: Vec<usize>,
+    /// The terms and the rule of the latest comparison, and its outcome.
+    pub compared: Option<([Option<Id>; 3], bool)>,
     /// For an intersection, the look-up of each atom.
     parts: Vec<Self>,
 }

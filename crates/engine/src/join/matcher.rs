@@ -149,7 +149,7 @@ impl<'a> Matcher<'a> {
         }
     }
 
-    /// Goes on with a row that was shipped here for `position`. If that is a comparison, it has been found to hold.
+    /// Goes on with a row that was shipped here for `position`.
     #[inline]
     pub fn resume(
         &mut self,

@@ -12,14 +12,15 @@
 //! the quota, is run several times: each time for one slice of the values of its set variable.
 
 mod ahead;
-mod compare;
 mod doubling;
+mod index;
 mod lookup;
 mod matcher;
 mod product;
 mod rows;
 mod search;
 mod sink;
+mod texts;
 mod triggers;
 mod tuples;
 mod values;
@@ -34,10 +35,12 @@ pub(crate) use self::{
     rows::ROWS,
 };
 use self::{
+    index::{IndexRows, JoinIndex},
     lookup::Site,
     matcher::Matcher,
     rows::{RowOutbox, Rows},
     sink::{Sink, Stage},
+    texts::Texts,
     triggers::{Accounting, Triggers},
     values::{SetValues, Slice},
 };
@@ -55,6 +58,8 @@ use crate::{
 
 /// How many cells of shipped rows are sorted and matched at a time.
 const ROW_CELLS_MAX: usize = 1 << 21;
+/// An index with more cells than this on one worker is searched before it is complete, and then begun anew.
+const INDEX_CELLS_MAX: usize = 1 << 26;
 /// How many times wider than the last one a slice may be.
 const SLICE_GROWTH_MAX: f64 = 8.0;
 
@@ -82,6 +87,8 @@ pub(crate) fn join(
 ) -> Option<Candidates> {
     let Input { store, broadcast, cardinalities, given, .. } = input;
     let (work, abandoned) = (&Cell::new(0), exchange.abandoned);
+    let (main, builders) = (plans.len(), plans.iter().filter_map(|plan| plan.index_builder.as_deref()));
+    let plans = &Vec::from_iter(plans.iter().copied().chain(builders));
     let slice = &Cell::new(Slice::first_of(plans.iter().map(|plan| plan.slices).fold(1.0, f64::max)));
     let sites: Vec<Site> = store
         .stored()
@@ -120,6 +127,10 @@ pub(crate) fn join(
         pause_at_size: 2 * quota,
         candidates: Candidates::from_inbox(Inbox::default(), store),
         doubling,
+        texts: Default::default(),
+        indexing: None,
+        index_rows: IndexRows::default(),
+        index: JoinIndex::default(),
         costs: vec![(0, 0.0); plans.len()],
         worked: 0,
         is_given_up: false,
@@ -128,16 +139,20 @@ pub(crate) fn join(
         exchange,
         statistics,
     };
-    let mut triggers = Triggers::new(plans, |_| true);
+    let has_index = |number: usize| plans[number].index_builder.is_some();
+    for (searcher, builder) in (0..main).filter(|&it| has_index(it)).zip(main..) {
+        join.indexing = Some([builder, searcher]);
+        join.run(|number| number == builder);
+        join.search_index();
+    }
+    join.run(|number| number < main && !has_index(number));
     loop {
-        sites.iter().for_each(|site| triggers.fire(site, &mut join));
-        while join.barrier(false) {}
         let room = execution.cells_per_slice(cardinalities.total.all());
         let growth = room / mem::take(&mut join.peak_cells).max(1) as f64;
         let next = slice.get().next(growth.clamp(0.5, SLICE_GROWTH_MAX)).filter(|_| !join.is_given_up);
         let Some(next) = next else { return join.report() };
         slice.set(next);
-        triggers = Triggers::new(plans, |plan| plan.slices > 1.0);
+        join.run(|number| plans[number].slices > 1.0);
     }
 }
 
@@ -159,6 +174,12 @@ struct Join<'a, 'd, 'e> {
     pause_at_size: usize,
     candidates: Candidates,
     doubling: &'a mut Doubling,
+    /// For the rows that are being matched: the texts that other workers sent, and those read here.
+    texts: [Texts; 2],
+    /// The plan that is building an index, and the one that searches it.
+    indexing: Option<[usize; 2]>,
+    index_rows: IndexRows,
+    index: JoinIndex,
     /// Each plan's work and seconds.
     costs: Vec<(u64, f64)>,
     /// The work of all of them.
@@ -171,22 +192,41 @@ struct Join<'a, 'd, 'e> {
 }
 
 impl Join<'_, '_, '_> {
+    /// Carries out the plans that are `due`, to their end on all workers.
+    fn run(&mut self, due: impl Fn(usize) -> bool) {
+        let triggers = Triggers::new(self.plans, due);
+        self.sites.iter().for_each(|site| triggers.fire(site, self));
+        while self.barrier(false) {}
+    }
+
+    /// Joins with the rows that have come for the index so far, and drops them.
+    fn search_index(&mut self) {
+        let [builder, searcher] = self.indexing.expect("an index is being built");
+        let step = self.plans[builder].steps.last().expect("it adds to the index");
+        let Action::AddToIndex { key, .. } = &step.action else { unreachable!("it adds to the index") };
+        self.index = JoinIndex::new(mem::take(&mut self.index_rows), step, key);
+        self.run(|number| number == searcher);
+        self.index = JoinIndex::default();
+    }
+
     /// Waits for all workers, and finishes all the rows that they have shipped. Returns whether any worker `is_paused`.
     fn barrier(&mut self, is_paused: bool) -> bool {
         let interrupted = self.working_on.map(|(plan, _)| plan);
         self.working_on(None);
         self.derivations.flush(self.exchange);
-        let texts = |stage: Stage, cells: &[u128]| {
-            compare::texts_to_send(self.plans[stage.plan], stage.step, cells, self.store)
-        };
         let sent = self.rows.size() as u64;
-        self.rows_sent += self.rows.flush(self.exchange, texts);
+        let (rows, texts) = self.rows.flush(self.plans, self.exchange);
+        self.rows_sent += rows;
+        let full_indexes =
+            (self.index_rows.size() > self.exchange.budget.sorted_entries.min(INDEX_CELLS_MAX)).into();
         let is_flooding = self.derivations.size() >= self.pause_at_size;
         let votes = Votes {
             pending: sent,
             paused: is_paused.into(),
             floods: is_flooding.into(),
             exhausted: self.is_exhausted().into(),
+            texts,
+            full_indexes,
             ..Votes::default()
         };
         let (mut inbox, votes) = self.exchange.barrier(votes);
@@ -200,7 +240,12 @@ impl Join<'_, '_, '_> {
             self.pause_at_size = self.derivations.size() + 2 * (self.quota + left);
         }
         if votes.pending > 0 {
-            let sites = self.sites;
+            let brought = if votes.texts > 0 {
+                texts::trade(&mut inbox, self.store, self.exchange)
+            } else {
+                Texts::new()
+            };
+            let (sites, paused_texts) = (self.sites, mem::replace(&mut self.texts, [brought, Texts::new()]));
             for site in sites {
                 self.carry_on(
                     inbox.take(ROWS, Address::Partition(site.partition.index)),
@@ -208,7 +253,11 @@ impl Join<'_, '_, '_> {
                 );
             }
             self.carry_on(inbox.take(ROWS, Address::Everyone), sites);
+            self.texts = paused_texts;
             while self.barrier(false) {}
+        }
+        if votes.full_indexes > 0 {
+            self.search_index();
         }
         self.working_on(interrupted);
         votes.paused > 0
@@ -233,7 +282,7 @@ impl Join<'_, '_, '_> {
 
     fn match_rows(&mut self, messages: &mut [Rows], sites: &[Site]) {
         let Stage { plan: number, step: position } = messages[0].stage;
-        let (plan, mut texts, mut sets) = (self.plans[number], Vec::new(), Sets::default());
+        let (plan, mut sets) = (self.plans[number], Sets::default());
         let (step, width) = (&plan.steps[position], rows::width(&plan.steps[position]));
         for rows in messages.iter_mut().filter(|rows| !rows.sets.is_empty()) {
             let numbers: Vec<usize> = rows.sets.drain(..).map(|set| sets.number(set)).collect();
@@ -243,10 +292,19 @@ impl Join<'_, '_, '_> {
         cells.reserve_exact(messages.iter().map(|rows| rows.cells.len()).sum());
         for rows in messages {
             cells.extend(mem::take(&mut rows.cells));
-            texts.append(&mut rows.texts);
         }
         rows::sort(&mut cells, width);
-        compare::filter(plan, position, &mut cells, texts, self.store);
+        let literals = texts::needed(plan, step, &cells);
+        self.texts[1].clear();
+        texts::read(&literals, |index| self.store.partition(index), &mut self.texts[1]);
+        if let (Action::AddToIndex { .. }, Some(site)) = (&step.action, sites.first()) {
+            site.count(cells.len() / width);
+            let texts = Vec::from_iter(
+                literals.iter().map(|&it| (it, self.text(it).expect("it was fetched").into())),
+            );
+            self.index_rows.texts.extend(texts);
+            return self.index_rows.cells.append(&mut cells);
+        }
         if step.needs_one_row {
             // The least row for a key is the same at every partition, so it links all their matches together.
             cells = rows::groups(step, &cells).flat_map(|group| &group[..width]).copied().collect();
@@ -354,6 +412,14 @@ impl Sink for Join<'_, '_, '_> {
         if self.rows.size() >= self.cells_max {
             self.pause_unless_rows_repeat();
         }
+    }
+
+    fn text(&self, literal: Id) -> Option<&[u8]> {
+        self.texts.iter().chain([&self.index.texts]).find_map(|texts| texts.get(&literal)).map(Box::as_ref)
+    }
+
+    fn index(&self) -> &JoinIndex {
+        &self.index
     }
 
     fn doubling_credit(&mut self) -> &mut i64 {

@@ -12,10 +12,10 @@ use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 use tessera_store::Id;
 
-use super::{sink::Stage, values::SetValues};
+use super::{sink::Stage, texts, values::SetValues};
 use crate::{
     exchange::{Address, Channel, Exchange, Payload},
-    plan::Step,
+    plan::{Plan, Step},
     sets::{Packer, Set, Sets},
     sort::sort_by_bits,
 };
@@ -32,15 +32,11 @@ pub(crate) struct Rows {
     pub(super) stage: Stage,
     pub(super) cells: Vec<u128>,
     pub(super) sets: Vec<Set>,
-    /// For a comparison of two variables, the texts of the first one's values.
-    pub(super) texts: Vec<(Id, Vec<u8>)>,
 }
 
 impl Payload for Rows {
     fn bytes(&self) -> usize {
-        size_of_val(&self.cells[..])
-            + self.sets.iter().map(Set::bytes).sum::<usize>()
-            + self.texts.iter().map(|text| size_of_val(text) + text.1.len()).sum::<usize>()
+        size_of_val(&self.cells[..]) + self.sets.iter().map(Set::bytes).sum::<usize>()
     }
 }
 
@@ -201,13 +197,9 @@ impl<'a> RowOutbox<'a> {
         }
     }
 
-    /// Sends the rows, with the texts that `texts_for` says they need. Returns their number.
-    pub fn flush(
-        &mut self,
-        exchange: &mut Exchange,
-        texts_for: impl Fn(Stage, &[u128]) -> Vec<(Id, Vec<u8>)>,
-    ) -> u64 {
-        let mut sent = 0;
+    /// Sends the rows of these `plans`, and asks for the texts that they need. Returns the number of each.
+    pub fn flush(&mut self, plans: &[&Plan], exchange: &mut Exchange) -> (u64, u64) {
+        let (mut sent, mut requested) = (0, 0);
         let Self { stages, sets, .. } = mem::take(self);
         let mut packer = Packer::new(&sets);
         for (stage, step, lists) in stages {
@@ -218,10 +210,13 @@ impl<'a> RowOutbox<'a> {
                 if step.has_set && sets.member_count > 0 {
                     renumber(step, &mut cells, |number| packer.position(number));
                 }
-                let (texts, sets) = (texts_for(stage, &cells), packer.finish_message());
-                exchange.send(ROWS, address, Rows { stage, cells, sets, texts });
+                if !step.texts.is_empty() {
+                    requested +=
+                        texts::request(texts::needed(plans[stage.plan], step, &cells), address, exchange);
+                }
+                exchange.send(ROWS, address, Rows { stage, cells, sets: packer.finish_message() });
             }
         }
-        sent
+        (sent, requested)
     }
 }

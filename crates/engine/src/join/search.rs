@@ -3,10 +3,11 @@
 use tessera_store::{Entry, Flags, Id};
 
 use super::{
+    index,
     lookup::{Lookup, Route, Site, wanted},
     product::Product,
     sink::{Sink, Stage},
-    tuples,
+    texts, tuples,
     values::SetValues,
 };
 use crate::{
@@ -153,11 +154,48 @@ impl<'a> Search<'a> {
                 }
                 self.extend(step.next, later, sink)
             }
-            Action::Visit(_) | Action::Compare { .. } if has_arrived => self.extend(step.next, later, sink),
-            Action::Visit(register) => self.ship_to_literal(position, *register, sink),
-            Action::Compare { comparison, .. } => {
-                let last = comparison.sides[1].or(comparison.sides[0]).expect("a comparison has a variable");
-                self.ship_to_literal(position, last, sink)
+            Action::AddToIndex { key, .. } => {
+                let address = index::address(key, &self.registers, self.site.store.layout.partitions);
+                self.ship(position, address.unwrap_or(Address::Everyone), sink);
+                position
+            }
+            Action::SearchIndex { key, .. } if !has_arrived => {
+                let owner = || {
+                    Address::Partition(
+                        step.texts
+                            .first()
+                            .map_or(self.site.partition.index, |&it| self.registers[it].partition()),
+                    )
+                };
+                let address = index::address(key, &self.registers, self.site.store.layout.partitions);
+                self.ship(position, address.unwrap_or_else(owner), sink);
+                position
+            }
+            Action::SearchIndex { key, outputs } => {
+                let text = |literal| sink.text(literal).expect("it came with the row");
+                sink.index().search(key, &self.registers, text, &mut lookup.found);
+                self.site.count(lookup.found.len());
+                let go_on = |&row: &usize| {
+                    let found = outputs.iter().zip(sink.index().outputs(row, outputs.len()));
+                    found.for_each(|(&register, &id)| self.registers[register] = id);
+                    self.extend(step.next, later, sink)
+                };
+                until_enough(step, position, lookup.found.iter().map(go_on))
+            }
+            Action::Compare { comparison, rule } => {
+                let [left, right] = comparison.sides.map(|side| side.map(|it| self.registers[it]));
+                let (terms, rule) =
+                    ([left, right, Some(self.registers[*rule])], self.registers[*rule].bits() as usize);
+                let known = lookup.compared.filter(|latest| latest.0 == terms).map(|latest| latest.1);
+                let Some(holds) =
+                    known.or_else(|| texts::compare(comparison, rule, &self.registers, |it| sink.text(it)))
+                else {
+                    let last = right.or(left).expect("a comparison has a variable");
+                    self.ship(position, Address::Partition(last.partition()), sink);
+                    return position;
+                };
+                lookup.compared = Some((terms, holds));
+                if holds { self.extend(step.next, later, sink) } else { nothing }
             }
         }
     }
@@ -269,14 +307,6 @@ impl<'a> Search<'a> {
                 .filter(|_| probe.is_factor)
                 .for_each(|it| it.restart(lookup.values(), sink));
         }
-    }
-
-    fn ship_to_literal(&mut self, position: usize, register: usize, sink: &mut impl Sink) -> Reached {
-        let term = self.registers[register];
-        if !term.is_resource() {
-            self.ship(position, Address::Partition(term.partition()), sink);
-        }
-        position
     }
 
     #[inline]

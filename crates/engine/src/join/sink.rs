@@ -1,8 +1,8 @@
-//! Where a matcher puts what it finds.
+//! Where a matcher puts what it finds, and what has come for it from elsewhere.
 
 use tessera_store::{Entry, Id};
 
-use super::values::SetValues;
+use super::{index::JoinIndex, values::SetValues};
 use crate::exchange::Address;
 
 /// The step at which a row goes on, and the position of its plan among those of the join.
@@ -20,6 +20,12 @@ pub(super) trait Sink {
 
     /// Has the match in `registers` carried on elsewhere. If the step's row has the set variable, it has all the `values`.
     fn ship(&mut self, stage: Stage, to: Address, registers: &mut [Id], values: &mut SetValues);
+
+    /// The text of a literal, if it has been fetched for the rows that are being matched.
+    fn text(&self, literal: Id) -> Option<&[u8]>;
+
+    /// The index that the running plan searches.
+    fn index(&self) -> &JoinIndex;
 
     /// How many more triples may be derived by [doubling paths](super::Doubling).
     fn doubling_credit(&mut self) -> &mut i64;

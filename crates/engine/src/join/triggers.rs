@@ -31,10 +31,10 @@ pub(super) struct Triggers<'a> {
 
 impl<'a> Triggers<'a> {
     /// For those of `plans` that are `due`.
-    pub fn new(plans: &'a [&'a Plan], due: impl Fn(&Plan) -> bool) -> Self {
+    pub fn new(plans: &'a [&'a Plan], due: impl Fn(usize) -> bool) -> Self {
         let mut all = Vec::<(Age, Order, Readers)>::new();
         let mut without_body = Vec::new();
-        for (number, plan) in plans.iter().enumerate().filter(|(_, plan)| due(plan)) {
+        for (number, plan) in plans.iter().enumerate().filter(|&(number, _)| due(number)) {
             let Some(Trigger { probe, predicates, .. }) = &plan.trigger else {
                 without_body.push(number);
                 continue;

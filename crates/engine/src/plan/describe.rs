@@ -54,6 +54,14 @@ pub(super) fn describe(rules: &RuleSet, instance: &Instance, variant: &Variant, 
             Operation::Intersect(group) => {
                 ("intersect", Vec::from_iter(group.iter().map(access)).join(" with "))
             }
+            Operation::SearchIndex(star) => {
+                let bounded = star.key.bounds.iter().flatten().map(|bound| &bound.indexed);
+                let mut key =
+                    Vec::from_iter(star.key.equal.iter().chain(bounded).map(|&it| &*form.labels[it]));
+                key.dedup();
+                let atoms = Vec::from_iter(star.atoms.iter().map(|&(atom, _)| written(form.data[atom])));
+                ("search", format!("an index of {} by {}", atoms.join(" . "), key.join(", ")))
+            }
             Operation::Compare(comparison) => {
                 let sides = form.comparisons[*comparison]
                     .sides

@@ -155,7 +155,7 @@ impl<'a> Planner<'a> {
                 let order = self.order(instance, &variant, cardinalities, degrees);
                 let mut plan = compile(instance, &variant, order.as_ref());
                 if let Some(order) = &order {
-                    if plan.set.is_some() {
+                    if plan.set.is_some() && plan.index_builder.is_none() {
                         plan.slices =
                             order.peak_cells / self.execution.cells_per_slice(cardinalities.total.all());
                     }
@@ -199,12 +199,7 @@ impl<'a> Planner<'a> {
         cardinalities: &Cardinalities,
         degrees: &Degrees,
     ) -> Option<JoinOrder> {
-        choose(
-            instance,
-            variant,
-            &estimates(instance, variant, cardinalities, degrees),
-            self.execution.tuning.plain_matches_max,
-        )
+        choose(instance, variant, &estimates(instance, variant, cardinalities, degrees), self.execution)
     }
 
     /// A predicate is worth broadcasting if that moves less than shipping the rows to it would.

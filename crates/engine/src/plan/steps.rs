@@ -5,6 +5,7 @@
 
 use std::rc::Rc;
 
+use tessera_rules::Operator;
 use tessera_store::{Flags, Id, Order};
 
 use super::{
@@ -73,6 +74,27 @@ pub(crate) enum Grouping {
     SetPerKey,
 }
 
+/// What the rows of an index that is built for one join are found by.
+#[derive(Clone, Debug)]
+pub(crate) struct IndexKey {
+    pub equal: Vec<Register>,
+    /// By the first, an indexed range must start no later than a given one ends. By the second, it must end no sooner than
+    /// a given one starts.
+    pub bounds: [Option<Bound>; 2],
+    /// Whether every worker holds all rows. Otherwise they are spread by the terms that must be `equal`.
+    pub is_replicated: bool,
+}
+
+/// A comparison between a variable in an index and one that is given, by their [ranges](Operator::range).
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Bound {
+    pub operator: Operator,
+    /// The side of the operator that `indexed` is on.
+    pub side: usize,
+    pub indexed: Register,
+    pub given: Register,
+}
+
 #[derive(Clone, Debug)]
 pub(crate) enum Action {
     /// Checks registers against the rule's table, and takes others from it.
@@ -96,9 +118,17 @@ pub(crate) enum Action {
         fewest: Register,
         steps: Vec<usize>,
     },
-    /// Goes to the owner of a literal, from where its text can go along to the next step.
-    Visit(Register),
-    /// Goes to the owner of the last variable that is compared, and compares there by the test of the `rule`.
+    /// Ends the plan of an [index builder](Plan::index_builder), by adding the key and the `outputs` to the index.
+    AddToIndex {
+        key: IndexKey,
+        outputs: Vec<Register>,
+    },
+    /// Goes on with each row of that index that the key admits. Comparisons that follow decide on its bounds.
+    SearchIndex {
+        key: IndexKey,
+        outputs: Vec<Register>,
+    },
+    /// Makes the test of the `rule`. Unless the texts are at hand, it goes to the owner of the last variable.
     Compare {
         comparison: Comparison,
         rule: Register,
@@ -123,6 +153,8 @@ pub(crate) struct Step {
     pub enough: usize,
     /// The registers that a row shipped to this step holds, in the order in which rows are sorted.
     pub row: Vec<Register>,
+    /// Those of them whose texts are at hand where the row arrives. They hold literals.
+    pub texts: Vec<Register>,
     /// Whether the plan's set variable, which earlier steps have read, becomes a set of its one value here.
     pub collects: bool,
     /// Whether the last of the row is the plan's set variable.
@@ -140,6 +172,8 @@ pub(crate) struct Plan {
     /// Absent if the body is empty.
     pub trigger: Option<Trigger>,
     pub steps: Vec<Step>,
+    /// The plan that fills the index which one of the steps searches.
+    pub index_builder: Option<Box<Plan>>,
     pub head: Vec<Atom>,
     pub head_flags: Flags,
     /// The side of the head that takes the values of the last look-up as a set, if one does.

@@ -49,6 +49,13 @@ fn each_operator_agrees_with_its_filter() {
         for (x, y) in (0..terms.len()).flat_map(|x| (0..terms.len()).map(move |y| (x, y))) {
             let (left, right) = (terms[x], terms[y]);
             let expected = rows.contains(&format!("<http://e/t{x}>\t<http://e/t{y}>"));
+            let ranges = [operator.range(0, left.as_bytes()), operator.range(1, right.as_bytes())];
+            for side in (0..2).filter(|&side| expected && operator.starts_first()[side]) {
+                assert!(
+                    ranges[side][0] <= ranges[1 - side][1],
+                    "the ranges deny {left} {operator:?} {right}"
+                );
+            }
             for slot in [Slot::Variable(1), Slot::Constant(right.to_owned())] {
                 let test = ValueTest::new(Slot::Variable(0), operator, slot);
                 let holds = test.is_ok_and(|test| test.holds(left.as_bytes(), right.as_bytes()));

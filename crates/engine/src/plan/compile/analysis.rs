@@ -33,7 +33,12 @@ fn reads_and_writes(action: &Action) -> (Vec<Register>, Vec<Register>) {
             of_probe(probe, true).into_iter().chain((*branch > 0).then_some(*fewest)).collect(),
             vec![*fewest],
         ),
-        Action::Branch { fewest, .. } | Action::Visit(fewest) => (vec![*fewest], Vec::new()),
+        Action::Branch { fewest, .. } => (vec![*fewest], Vec::new()),
+        Action::AddToIndex { key, outputs } => ([&key.equal[..], outputs].concat(), Vec::new()),
+        Action::SearchIndex { key, outputs } => {
+            let given = key.bounds.iter().flatten().map(|bound| bound.given);
+            (key.equal.iter().copied().chain(given).collect(), outputs.clone())
+        }
         Action::MakeTuple { columns, rule } => {
             (columns.iter().map(|column| column.object).chain([*rule]).collect(), vec![columns[0].subject])
         }
@@ -59,6 +64,9 @@ pub(super) fn mark_needs(steps: &mut [Step], concluded: Registers, instance: &In
         }
         if let Action::Lookup(probe) = &mut step.action {
             probe.ignores_value = !probe.checked[2] && !later.contains(&probe.registers[2]);
+        }
+        if let Action::SearchIndex { outputs, .. } = &mut step.action {
+            outputs.retain(|register| later.contains(register));
         }
         later.retain(|register| !writes.contains(register));
         for register in reads.into_iter().chain(later) {
@@ -184,10 +192,14 @@ pub(super) fn mark_shared_key(first: Register, trigger: &mut Trigger, steps: &mu
         trigger.grouping = Grouping::Each;
     }
     for step in &mut steps[leading..] {
-        let (Action::Lookup(probe) | Action::Count { probe, .. }) = &mut step.action else { continue };
+        match &mut step.action {
+            Action::Lookup(probe) | Action::Count { probe, .. } => probe.gathers = !is_grouped,
+            Action::SearchIndex { .. } => {}
+            _ => continue,
+        }
         let place = step.row.iter().position(|&register| register == first).expect("the head needs it");
         step.row[place..].rotate_left(1);
-        (step.needs_one_row, probe.gathers) = (true, !is_grouped);
+        step.needs_one_row = true;
         return;
     }
 }

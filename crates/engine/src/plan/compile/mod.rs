@@ -2,6 +2,7 @@
 
 mod analysis;
 
+use tessera_rdf::Kind;
 use tessera_store::{Flags, Id};
 
 use self::analysis::{
@@ -10,7 +11,7 @@ use self::analysis::{
 use super::{
     form::{Condition, Register, Shape},
     instance::{Instance, Source, Strategy, Variant},
-    order::{Access, JoinOrder, Operation, Stage},
+    order::{Access, IndexedStar, JoinOrder, Operation, Stage},
     steps::{Action, Grouping, Plan, Probe, Step, Trigger},
 };
 use crate::store::Age;
@@ -19,16 +20,8 @@ use crate::store::Age;
 const PREDICATES_TRIED_MAX: f64 = 8.0;
 
 pub(super) fn compile(instance: &Instance, variant: &Variant, order: Option<&JoinOrder>) -> Plan {
-    let (form, count) = (&instance.form, instance.sources.len());
-    let mut compiler = Compiler {
-        instance,
-        variant,
-        steps: Vec::new(),
-        bound: (0..count).filter(|&register| instance.is_fixed(register)).collect(),
-        checked_columns: Registers::new(),
-        conditions: form.conditions.clone(),
-    };
-    let mut trigger = order.map(|order| compiler.trigger(order));
+    let (form, mut compiler) = (&instance.form, Compiler::new(instance, variant));
+    let mut trigger = order.map(|order| compiler.trigger(order.start));
     let (mut leading_steps, mut collected) = (0, None);
     for stage in order.iter().flat_map(|order| &order.stages) {
         compiler.stage(stage);
@@ -57,19 +50,43 @@ pub(super) fn compile(instance: &Instance, variant: &Variant, order: Option<&Joi
         }
         leapfrog_step = mark_per_key(&mut steps, &trigger.probe, instance);
     }
+    let star = order.iter().flat_map(|order| &order.stages).find_map(|stage| match &stage.operation {
+        Operation::SearchIndex(star) => Some(star),
+        _ => None,
+    });
+    let outputs = steps.iter().find_map(|step| match &step.action {
+        Action::SearchIndex { outputs, .. } => Some(outputs.clone()),
+        _ => None,
+    });
+    let index_builder = star
+        .zip(outputs)
+        .map(|(star, outputs)| Compiler::new(instance, variant).index_builder(star, outputs).into());
+    Plan {
+        index_builder,
+        head: form.head.clone(),
+        factor,
+        set,
+        leapfrog_step,
+        doubles: variant.doubles,
+        ..without_head(instance, trigger, steps)
+    }
+}
+
+fn without_head(instance: &Instance, trigger: Option<Trigger>, steps: Vec<Step>) -> Plan {
     Plan {
         registers: instance.rows[0].iter().copied().chain([Id::MIN; 2]).collect(),
         trigger,
         steps,
-        head: form.head.clone(),
+        index_builder: None,
+        head: Vec::new(),
         head_flags: if instance.strategy == Strategy::Plain { Flags::DIRECT } else { Flags::NONE },
-        factor,
-        set,
+        factor: None,
+        set: None,
         slices: 0.0,
-        leapfrog_step,
+        leapfrog_step: None,
         rules: instance.rules.clone(),
-        rule: form.rule_register(),
-        doubles: variant.doubles,
+        rule: instance.form.rule_register(),
+        doubles: false,
         wanted: Vec::new(),
     }
 }
@@ -85,15 +102,47 @@ struct Compiler<'a> {
     conditions: Vec<Condition>,
 }
 
-impl Compiler<'_> {
-    fn trigger(&mut self, order: &JoinOrder) -> Trigger {
-        let probe = self.probe(order.start);
+impl<'a> Compiler<'a> {
+    fn new(instance: &'a Instance, variant: &'a Variant) -> Self {
+        let compared: Registers =
+            instance.form.comparisons.iter().flat_map(|it| it.sides).flatten().collect();
+        let are_literals = compared.into_iter().map(|register| Condition::Kind(register, Kind::Literal));
+        Self {
+            instance,
+            variant,
+            steps: Vec::new(),
+            bound: (0..instance.sources.len()).filter(|&register| instance.is_fixed(register)).collect(),
+            checked_columns: Registers::new(),
+            conditions: instance.form.conditions.iter().copied().chain(are_literals).collect(),
+        }
+    }
+
+    fn index_builder(mut self, star: &IndexedStar, outputs: Vec<Register>) -> Plan {
+        let trigger = self.trigger(star.atoms[0]);
+        for &access in &star.atoms[1..] {
+            let probe = self.probe(access);
+            self.push(Action::Lookup(probe));
+        }
+        self.consult_table([]);
+        let texts = self.compared(star).filter(|it| outputs.contains(it)).collect();
+        self.push(Action::AddToIndex { key: star.key.clone(), outputs }).texts = texts;
+        mark_needs(&mut self.steps, Registers::new(), self.instance);
+        without_head(self.instance, Some(trigger), self.steps)
+    }
+
+    fn compared(&self, star: &IndexedStar) -> impl Iterator<Item = Register> + use<> {
+        let sides = star.comparisons.iter().flat_map(|&it| self.instance.form.comparisons[it].sides);
+        Registers::from_iter(sides.flatten()).into_iter()
+    }
+
+    fn trigger(&mut self, start: Access) -> Trigger {
+        let probe = self.probe(start);
         let [predicate, key, _] = probe.registers;
         let is_keyed = self.instance.sources[key] != Source::Data;
         // Reading only what the table lists has checked one column.
         self.checked_columns
             .extend([key, predicate].into_iter().find(|&register| self.instance.is_column(register)));
-        let predicates = self.instance.predicates[order.start.0].clone();
+        let predicates = self.instance.predicates[start.0].clone();
         Trigger {
             probe,
             predicates,
@@ -110,17 +159,29 @@ impl Compiler<'_> {
                 self.push(Action::Lookup(probe));
             }
             Operation::Intersect(group) => return self.intersect(group, stage),
-            Operation::Compare(comparison) => {
-                let comparison = self.instance.form.comparisons[*comparison].clone();
-                let rule = self.instance.form.rule_register();
-                self.consult_table(comparison.sides.into_iter().flatten().chain([rule]));
-                if let [Some(left), Some(_)] = comparison.sides {
-                    self.push(Action::Visit(left));
-                }
-                self.push(Action::Compare { comparison, rule });
+            Operation::Compare(comparison) => self.compare(*comparison),
+            Operation::SearchIndex(star) => {
+                self.consult_table([]);
+                let texts = self
+                    .compared(star)
+                    .filter(|it| !star.open.contains(it) && !self.instance.is_fixed(*it))
+                    .collect();
+                let step =
+                    self.push(Action::SearchIndex { key: star.key.clone(), outputs: star.open.clone() });
+                (step.texts, step.may_repeat) = (texts, stage.may_repeat);
+                self.bound.extend(&star.open);
+                return star.comparisons.iter().for_each(|&comparison| self.compare(comparison));
             }
         }
         self.steps.last_mut().expect("just pushed").may_repeat = stage.may_repeat;
+    }
+
+    fn compare(&mut self, comparison: usize) {
+        let form = &self.instance.form;
+        let (comparison, rule) = (form.comparisons[comparison].clone(), form.rule_register());
+        let texts = Vec::from_iter(comparison.sides.into_iter().flatten());
+        self.consult_table(texts.iter().copied().chain([rule]));
+        self.push(Action::Compare { comparison, rule }).texts = texts;
     }
 
     /// Takes no more from the table than the look-up needs. A table can be large, and the data narrows it better.
@@ -187,6 +248,7 @@ impl Compiler<'_> {
             is_per_key: false,
             enough: usize::MAX,
             row: Vec::new(),
+            texts: Vec::new(),
             may_repeat: false,
             collects: false,
             has_set: false,

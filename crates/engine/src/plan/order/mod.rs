@@ -10,6 +10,7 @@
 //!
 //! The arithmetic is exactly rounded, so all workers come to the same order.
 
+mod index;
 mod rows;
 mod search;
 mod stages;
@@ -17,13 +18,13 @@ mod stages;
 use tessera_store::Order;
 
 use self::search::Search;
-pub(super) use self::stages::{Access, JoinOrder, Operation, Stage};
+pub(super) use self::stages::{Access, IndexedStar, JoinOrder, Operation, Stage};
 use super::{
     estimate::Estimate,
     form::{Atom, Shape},
     instance::{Instance, Variant},
 };
-use crate::store::Age;
+use crate::{execution::Execution, store::Age};
 
 /// How many times cheaper a plan must seem in order to start from something other than the delta, whose cost is
 /// known best: with and without measured degrees.
@@ -33,12 +34,12 @@ const STARTS_MAX: usize = 8;
 /// A long body gets fewer, so that their number times its atoms stays within this.
 const START_ATOMS_MAX: usize = 96;
 
-/// `None` if there is no data atom. A cycle is joined like any other body if a key has at most `plain_matches_max`.
+/// `None` if there is no data atom.
 pub(super) fn choose(
     instance: &Instance,
     variant: &Variant,
     estimates: &[Estimate],
-    plain_matches_max: f64,
+    execution: &Execution,
 ) -> Option<JoinOrder> {
     let (form, mut starts) = (&instance.form, Vec::from_iter(0..instance.form.leading_atoms()));
     let matches =
@@ -64,8 +65,7 @@ pub(super) fn choose(
             start_orders(instance, form.data[atom])
         };
         for order in orders {
-            let mut found =
-                Search::start((instance, variant), estimates, plain_matches_max, (atom, order)).finish();
+            let mut found = Search::start((instance, variant), estimates, execution, (atom, order)).finish();
             found.cost *= margin;
             best = best.filter(|best| best.cost <= found.cost).or(Some(found));
         }

@@ -7,6 +7,7 @@ use super::{
     stages::{Access, JoinOrder, Operation, Stage},
 };
 use crate::{
+    execution::Execution,
     plan::{
         estimate::Estimate,
         form::{Atom, Register, Shape},
@@ -26,8 +27,10 @@ const SET_SIZE_MIN: f64 = 4.0;
 /// Estimates of how many rows are alike can be wrong by any factor. So rows that may be are gathered if what is left
 /// to do costs this many times more than that.
 const GATHERING_MARGIN: f64 = 8.0;
+/// An index is built in full, while look-ups end at the first match that is enough. So it must seem this many times cheaper.
+const INDEX_MARGIN: f64 = 4.0;
 /// The share of rows that a test on values is supposed to let through.
-const COMPARISON_SELECTIVITY: f64 = 0.3;
+pub(super) const COMPARISON_SELECTIVITY: f64 = 0.3;
 
 /// A join order that is being built.
 #[derive(Clone)]
@@ -35,7 +38,7 @@ pub(super) struct Search<'a> {
     pub instance: &'a Instance,
     pub variant: &'a Variant,
     pub estimates: &'a [Estimate],
-    pub plain_matches_max: f64,
+    pub execution: &'a Execution,
     pub order: JoinOrder,
     pub atoms_left: Vec<usize>,
     pub comparisons_left: Vec<usize>,
@@ -57,7 +60,7 @@ impl<'a> Search<'a> {
     pub fn start(
         (instance, variant): (&'a Instance, &'a Variant),
         estimates: &'a [Estimate],
-        plain_matches_max: f64,
+        execution: &'a Execution,
         start: Access,
     ) -> Self {
         let ((atom, order), form) = (start, &instance.form);
@@ -66,7 +69,7 @@ impl<'a> Search<'a> {
             instance,
             variant,
             estimates,
-            plain_matches_max,
+            execution,
             order: JoinOrder { start, stages: Vec::new(), peak_cells: 0.0, cost: 0.0 },
             atoms_left: (0..form.data.len()).filter(|&other| other != atom).collect(),
             comparisons_left: (0..form.comparisons.len()).collect(),
@@ -95,7 +98,9 @@ impl<'a> Search<'a> {
 
     pub fn finish(mut self) -> JoinOrder {
         let (form, is_connected) = (&self.instance.form, self.instance.connected_to_head());
+        let mut with_index = Vec::new();
         loop {
+            with_index.extend(self.with_index());
             // A part of the body that only needs a match leaves one row. Later it would be matched for each row of the rest.
             let has_separate_part = self.atoms_due().any(|atom| !is_connected[atom]);
             let may_wait = |atom: usize| {
@@ -129,7 +134,12 @@ impl<'a> Search<'a> {
         for stage in &mut self.order.stages {
             stage.gathers |= stage.gathers_beyond.is_some_and(|limit| cost > limit);
         }
-        JoinOrder { cost, ..self.order }
+        let others =
+            with_index.into_iter().filter(|other| INDEX_MARGIN * other.order.cost < cost).map(Self::finish);
+        others.fold(
+            JoinOrder { cost, ..self.order },
+            |best, other| if other.cost < best.cost { other } else { best },
+        )
     }
 
     /// The atoms that may come next.
@@ -140,7 +150,7 @@ impl<'a> Search<'a> {
     }
 
     /// Better by a variable than by a constant, which all rows would share, and better here than elsewhere.
-    fn access(&self, atom: usize) -> Access {
+    pub fn access(&self, atom: usize) -> Access {
         let Atom { subject, object, .. } = self.instance.form.data[atom];
         let merit =
             |key| (self.is_joined(key), Some(key) == self.here && self.is_joined(key), self.is_known(key));
@@ -164,7 +174,7 @@ impl<'a> Search<'a> {
         let key = |&(atom, order): &Access| data[atom].ends(order)[0];
         let has_long_lists = |&(atom, order): &Access| {
             let (estimate, end) = (&self.estimates[atom], self.estimates[atom].ends[order as usize]);
-            estimate.triples / end.keys * end.skew > self.plain_matches_max
+            estimate.triples / end.keys * end.skew > self.execution.tuning.plain_matches_max
         };
         if group.iter().all(|access| key(access) == key(&own)) || !group.iter().all(has_long_lists) {
             return Operation::Lookup(own);
@@ -194,13 +204,14 @@ impl<'a> Search<'a> {
         }
     }
 
-    fn then(mut self, operation: Operation) -> Self {
+    /// Adds a stage for `operation`, and what it costs to get the rows there.
+    pub fn arrive(&mut self, operation: Operation) {
         let data = &self.instance.form.data;
         let key = match &operation {
             Operation::Lookup((atom, order)) => {
                 self.is_known(data[*atom].predicate).then(|| data[*atom].ends(*order)[0])
             }
-            Operation::Intersect(_) | Operation::Compare(_) => None,
+            _ => None,
         };
         if matches!(operation, Operation::Compare(_)) {
             self.rows *= self.rules_per_row();
@@ -219,7 +230,7 @@ impl<'a> Search<'a> {
         self.order.stages.push(Stage {
             collects,
             gathers_beyond,
-            operation: operation.clone(),
+            operation,
             rows: self.rows,
             shipments: if is_local { 0.0 } else { self.rows },
             is_local,
@@ -232,7 +243,12 @@ impl<'a> Search<'a> {
             self.order.cost += self.rows / self.set_size;
         }
         self.factor = None;
+    }
+
+    fn then(mut self, operation: Operation) -> Self {
+        self.arrive(operation.clone());
         match operation {
+            Operation::SearchIndex(_) => unreachable!("an index is never the greedy choice"),
             Operation::Lookup(access) => self.look_up(access),
             Operation::Intersect(group) => self.intersect(&group),
             Operation::Compare(comparison) => {
@@ -244,7 +260,7 @@ impl<'a> Search<'a> {
         self
     }
 
-    fn look_up(&mut self, (atom, order): Access) {
+    pub fn look_up(&mut self, (atom, order): Access) {
         let data = self.instance.form.data[atom];
         let ([key, value], matches) = (data.ends(order), self.matches(atom));
         self.atoms_left.retain(|&other| other != atom);

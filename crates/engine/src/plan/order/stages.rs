@@ -1,8 +1,10 @@
 //! A join order as it is handed to the compiler: a start, and then stages.
 
+use std::rc::Rc;
+
 use tessera_store::Order;
 
-use crate::plan::form::Register;
+use crate::plan::{form::Register, steps::IndexKey};
 
 /// An atom, and the order in which it is read.
 pub(crate) type Access = (usize, Order);
@@ -14,6 +16,19 @@ pub(crate) enum Operation {
     Intersect(Vec<Access>),
     /// The comparison at this position.
     Compare(usize),
+    SearchIndex(Rc<IndexedStar>),
+}
+
+/// Atoms about one variable, whose matches are put into an index.
+#[derive(Debug)]
+pub(crate) struct IndexedStar {
+    /// The one to start from comes first.
+    pub atoms: Vec<Access>,
+    pub key: IndexKey,
+    /// The variables that it binds, and the comparisons that can then be made.
+    pub open: Vec<Register>,
+    pub comparisons: Vec<usize>,
+    pub matches: f64,
 }
 
 impl Operation {
@@ -21,7 +36,7 @@ impl Operation {
         match self {
             Self::Lookup(access) => std::slice::from_ref(access),
             Self::Intersect(group) => group,
-            Self::Compare(_) => &[],
+            Self::Compare(_) | Self::SearchIndex(_) => &[],
         }
     }
 }

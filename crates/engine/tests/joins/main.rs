@@ -1,6 +1,9 @@
 //! What a user's rules cost: however they are written, whatever stands beside them, and on skewed data.
 //! Costs are counted, never timed.
 
+mod indexes;
+mod schema;
+
 use tessera_conformance::{
     engine::{Checkpoint, Setting},
     turtle,

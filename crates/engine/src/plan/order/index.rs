@@ -1,0 +1,122 @@
+//! Considers joining a star of atoms through an index that is built for the one join.
+//!
+//! Stored triples are found by one term at a time. That multiplies the rows if a star must agree with them on several
+//! variables of which none says much, or on values that compare. An index on the combination costs the star's matches once.
+
+use std::rc::Rc;
+
+use tessera_store::Order;
+
+use super::{
+    search::{COMPARISON_SELECTIVITY, Search},
+    stages::{Access, IndexedStar, Operation},
+};
+use crate::plan::{
+    form::{Register, Shape},
+    instance::Source,
+    steps::{Bound, IndexKey},
+};
+
+/// What a match of the star costs to ship and to sort, in look-ups.
+const INDEXING: f64 = 8.0;
+/// A star is not indexed if it may have more matches than this for each of its triples.
+const MATCHES_PER_TRIPLE_MAX: f64 = 4.0;
+
+impl Search<'_> {
+    /// The ways to go on from here by an index.
+    pub fn with_index(&self) -> Vec<Self> {
+        let is_open = |&it: &Register| self.instance.sources[it] == Source::Data && !self.is_joined(it);
+        let has_index = self.order.stages.iter().any(|it| matches!(it.operation, Operation::SearchIndex(_)));
+        // An index does not know when its triples were born.
+        let is_possible = !has_index && !self.variant.limits_births;
+        let centres = (0..self.instance.form.variables).filter(is_open).filter(|_| is_possible);
+        centres.filter_map(|centre| Some(self.clone().search_index(self.star(centre)?))).collect()
+    }
+
+    /// All atoms about `centre`, if they are worth an index.
+    fn star(&self, centre: Register) -> Option<IndexedStar> {
+        let (instance, form) = (self.instance, &self.instance.form);
+        let (mut atoms, mut variables) = (Vec::<Access>::new(), vec![centre]);
+        for &atom in self.atoms_left.iter().filter(|&&it| form.data[it].registers().contains(&centre)) {
+            let order = if form.data[atom].subject == centre { Order::BySubject } else { Order::ByObject };
+            let other = form.data[atom].ends(order)[1];
+            (instance.is_fixed(form.data[atom].predicate) && !instance.is_column(other)).then_some(())?;
+            variables.extend((!instance.is_fixed(other) && !variables.contains(&other)).then_some(other));
+            atoms.push((atom, order));
+        }
+        let (equal, open): (Vec<_>, Vec<_>) = variables.into_iter().partition(|&it| self.is_joined(it));
+        let is_ready = |side: &Register| self.is_joined(*side) || open.contains(side);
+        let mut comparisons = self.comparisons_left.clone();
+        comparisons.retain(|&it| form.comparisons[it].sides.iter().flatten().all(is_ready));
+        let bounds = self.bounds(&comparisons, &open);
+        let is_last =
+            atoms.len() == self.atoms_left.len() && atoms.iter().all(|it| it.0 >= form.leading_atoms());
+        ((equal.len() > 1 || bounds.iter().any(Option::is_some)) && (form.shape == Shape::Plain || is_last))
+            .then_some(())?;
+
+        let triples = |&(atom, order): &Access| {
+            self.estimates[atom].triples * self.estimates[atom].ends[1 - order as usize].share
+        };
+        let per_centre = |access: &Access| {
+            let end = self.estimates[access.0].ends[access.1 as usize];
+            (triples(access) / end.keys * end.skew).max(1.0)
+        };
+        atoms.sort_by(|a, b| triples(a).total_cmp(&triples(b)));
+        let matches = triples(&atoms[0]) * atoms[1..].iter().map(per_centre).product::<f64>();
+        (matches <= MATCHES_PER_TRIPLE_MAX * atoms.iter().map(triples).sum::<f64>()).then_some(())?;
+        if instance.is_fixed(form.data[atoms[0].0].ends(atoms[0].1)[1]) {
+            atoms[0].1 = [Order::ByObject, Order::BySubject][atoms[0].1 as usize];
+        }
+        // Terms that must be equal may be few, and then they would not spread the rows over the workers.
+        let is_small = matches * self.execution.owning_workers() as f64 <= self.rows;
+        let is_replicated = equal.is_empty() || (is_small && bounds.iter().any(Option::is_some));
+        Some(IndexedStar {
+            atoms,
+            key: IndexKey { equal, bounds, is_replicated },
+            open,
+            comparisons,
+            matches,
+        })
+    }
+
+    /// Those of the `comparisons` that limit where an `open` variable's range starts, and where one's ends.
+    fn bounds(&self, comparisons: &[usize], open: &[Register]) -> [Option<Bound>; 2] {
+        let mut bounds = [None; 2];
+        for comparison in comparisons.iter().map(|&it| &self.instance.form.comparisons[it]) {
+            let mut operators = comparison.tests.values().map(|test| test.operator);
+            let (Some(operator), [Some(left), Some(right)]) = (operators.next(), comparison.sides) else {
+                continue;
+            };
+            if open.contains(&left) == open.contains(&right) || operators.any(|other| other != operator) {
+                continue;
+            }
+            let (side, starts_first) = (usize::from(open.contains(&right)), operator.starts_first());
+            let bound = Bound { operator, side, indexed: [left, right][side], given: [right, left][side] };
+            for (known, applies) in bounds.iter_mut().zip([starts_first[side], starts_first[1 - side]]) {
+                if applies && (known.is_none() || starts_first == [true; 2]) {
+                    *known = Some(bound);
+                }
+            }
+        }
+        bounds
+    }
+
+    fn search_index(mut self, star: IndexedStar) -> Self {
+        let star = Rc::new(star);
+        self.arrive(Operation::SearchIndex(star.clone()));
+        let building = self.execution.tuning.index_cost + star.matches * (INDEXING + star.atoms.len() as f64);
+        // It leaves the rows that the look-ups would, without those in between.
+        let (cost, set, set_size) = (self.order.cost, self.set, self.set_size);
+        let mut atoms = Vec::from_iter(star.atoms.iter().map(|access| access.0));
+        atoms.sort_by_key(|&atom| {
+            !self.instance.form.data[atom].registers().iter().any(|&it| self.is_joined(it))
+        });
+        atoms.into_iter().for_each(|atom| self.look_up(self.access(atom)));
+        (self.set, self.set_size, self.factor, self.here) = (set, set_size, None, None);
+        star.comparisons.iter().for_each(|_| self.rows *= COMPARISON_SELECTIVITY);
+        self.comparisons_left.retain(|it| !star.comparisons.contains(it));
+        self.order.cost = cost + building + self.rows / self.set_size;
+        self.project();
+        self
+    }
+}

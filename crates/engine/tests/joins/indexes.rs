@@ -1,0 +1,64 @@
+//! Bodies in which nearly all pairs of two large relations fail.
+
+use super::*;
+
+const COUNT: u64 = 3000;
+
+#[test]
+fn a_join_on_values_or_on_several_attributes_costs_its_matches_and_not_its_pairs() {
+    type Record = fn(u64) -> String;
+    // The body, the record with each number, and how many triples follow.
+    let cases: [(_, Record, _); 6] = [
+        (
+            "?x :on ?c ; :at ?p . ?y :of ?c ; :from ?s ; :to ?e . ?p math:notLessThan ?s ; math:lessThan ?e",
+            |n| {
+                format!(":v{n} :on :c{0} ; :at {n}.5 . :g{n} :of :c{0} ; :from {n} ; :to {1}e0", n % 2, n + 4)
+            },
+            2 * COUNT - 2,
+        ),
+        (
+            "?x :from ?s ; :to ?e . ?y :from ?t ; :to ?f . ?s math:lessThan ?f . ?e math:greaterThan ?t",
+            // The first overlaps all, so no limit on the length of a period would help.
+            |n| format!(":p{n} :from {n} ; :to {}", if n == 0 { COUNT } else { n + 1 }),
+            3 * COUNT - 2,
+        ),
+        (
+            "?x :code ?c . ?y :prefix ?p . ?c <http://www.w3.org/2000/10/swap/string#startsWith> ?p",
+            |n| format!(":r{n} :code 'a long start {n}.1' . :g{n} :prefix 'a long start {n}.'"),
+            COUNT,
+        ),
+        ("?x :v ?a . ?y :w ?b . ?a math:equalTo ?b", |n| format!(":a{n} :v {n} . :b{n} :w {n}.0"), COUNT),
+        (
+            "?x :v ?a . ?y :w ?b . ?a math:lessThan ?b",
+            |n| format!(":a{n} :v {} . :b{n} :w {n}", n + COUNT - 3),
+            3,
+        ),
+        (
+            "?x :a ?a ; :b ?b ; :c ?c . ?y :a ?a ; :b ?b ; :c ?c",
+            |n| format!(":r{n} :a {} ; :b {} ; :c {}", n % 13, n % 16, n % 17),
+            COUNT,
+        ),
+    ];
+    for (body, record, new) in cases {
+        let (rule, input) =
+            (format!("{MATH} {{ {body} }} => {{ ?x :with ?y }} ."), graph(&[lines(COUNT, record)]));
+        // The last has room for only a part of the index at a time.
+        for (shape, memory_bytes) in [(ONE_PROCESS, None), (FOUR_PROCESSES, None), ((1, 1), Some(1 << 16))] {
+            let mut setting = setting(shape);
+            (setting.tuning.memory_bytes, setting.tuning.wave_bytes) = (memory_bytes, 1 << 15);
+            let joins = Run::new(&rule, &input, &setting).joins;
+            assert_eq!(joins.new, new, "{body}, {shape:?}");
+            assert!(memory_bytes.is_some() || joins.work < 50 * COUNT, "{body}, {shape:?}: {joins:?}");
+        }
+    }
+}
+
+#[test]
+fn a_night_of_one_record_builds_no_index() {
+    let rule = "{ ?x :a ?a ; :b ?b . ?y :a ?a ; :b ?b } => { ?x :with ?y } .";
+    let input = graph(&[lines(4 * COUNT, |n| format!(":r{n} :a {} ; :b {}", n % 127, n % 128))]);
+    let rebuild = Run::new(rule, &input, &setting(ONE_PROCESS));
+    let night = Run::after(&rebuild.closure, rule, &turtle(":new :a 1 ; :b 1"), &setting(ONE_PROCESS)).total;
+    assert_eq!(night.new, 2 + 3);
+    assert!(100 * night.work < rebuild.total.work, "{night:?}");
+}

@@ -1,0 +1,20 @@
+//! Atoms that say which predicates a rule is about, and yet are as large as the data.
+
+use super::*;
+
+#[test]
+fn a_night_of_one_triple_does_not_read_all_that_gives_a_rule_its_predicates() {
+    const COUNT: u64 = 20_000;
+    let rules = "{ ?a :about ?s ; :property ?p . ?s ?p ?o } => { ?a :value ?o } .
+        { ?a :about ?s ; :field ?f ; :stores ?o } => { ?s ?f ?o } .";
+    let record =
+        |n| format!(":a{n} :about :s{n} ; :property :p{0} ; :field :f{1} . :s{n} :p{0} {n}", n % 3, n % 500);
+    let rebuild = Run::new(rules, &graph(&[lines(COUNT, record)]), &setting(ONE_PROCESS));
+    assert_eq!(rebuild.joins.new, COUNT);
+    for triple in [":s0 :p0 :new", ":a0 :about :s3", ":a1 :property :about . :s1 :about :it", ":a0 :stores 1"]
+    {
+        let night = Run::after(&rebuild.closure, rules, &turtle(triple), &setting(ONE_PROCESS));
+        assert_eq!(night.joins.new, 1, "{triple}");
+        assert!(100 * night.total.work < rebuild.total.work, "{triple}: {:?}", night.total);
+    }
+}

@@ -1,0 +1,69 @@
+//! Places literals in one order, so that the pairs for which a test may hold can be found without trying them all.
+//!
+//! SPARQL's order is partial, and rounds when it compares numbers of two types. So a literal gets a range of sort keys that
+//! errs on the wide side, and the test still has to be made for each pair that the ranges admit.
+
+use oxsdatatypes::{DateTime, DayTimeDuration, Double, Time};
+
+use crate::Operator;
+use crate::literal::{Literal, Value};
+
+/// Compared byte by byte.
+pub type SortKey = Vec<u8>;
+
+/// Above every other key: a number has eight bytes, and no text has this one.
+const HIGHEST: [u8; 9] = [u8::MAX; 9];
+
+impl Operator {
+    /// For the left side and the right: whether the test holds only if that side's range starts no later than the other's ends.
+    pub fn starts_first(self) -> [bool; 2] {
+        match self {
+            Self::LessThan | Self::NotGreaterThan => [true, false],
+            Self::GreaterThan | Self::NotLessThan => [false, true],
+            Self::EqualTo | Self::StartsWith => [true, true],
+            _ => [false, false],
+        }
+    }
+
+    /// The start and the end of the range of `term`, as the left side (0) or the right (1).
+    pub fn range(self, side: usize, term: &[u8]) -> [SortKey; 2] {
+        let everything = || [Vec::new(), HIGHEST.to_vec()];
+        let Some(literal) = Literal::parse(term) else { return everything() };
+        let text = literal.lexical_form.as_bytes();
+        if self == Self::StartsWith {
+            return [text.to_vec(), [text, &HIGHEST[..side]].concat()];
+        }
+        let seconds = |since: Option<DayTimeDuration>| since.map(|it| around(it.as_seconds().into(), 1e-12));
+        let range = match literal.value() {
+            Value::String | Value::LanguageString | Value::Unknown => Some([text.to_vec(), text.to_vec()]),
+            Value::Decimal(number) => Some(around(number.into(), 1e-12)),
+            Value::Double(number) => Some(around(number, 0.0)),
+            Value::Float(number) => Some(around(number.into(), 1e-6)),
+            Value::DateTime(time) => seconds(since_1970(time)),
+            Value::Date(date) => seconds(DateTime::try_from(date).ok().and_then(since_1970)),
+            Value::Time(time) => seconds(since_midnight(time)),
+            Value::Boolean(_) | Value::Duration(_) => None,
+        };
+        range.unwrap_or_else(everything)
+    }
+}
+
+fn around(number: Double, relative_error: f64) -> [SortKey; 2] {
+    let number = f64::from(number);
+    let error = if number.is_finite() { number.abs() * relative_error } else { 0.0 };
+    [number - error, number + error].map(|end| {
+        // The sum makes the two zeros one.
+        let bits = (end + 0.0).to_bits();
+        (if bits >> 63 == 0 { bits | 1 << 63 } else { !bits }).to_be_bytes().to_vec()
+    })
+}
+
+/// A time without a zone is taken as UTC. It is ordered against one with a zone only if any zone would give that order.
+fn since_1970(time: DateTime) -> Option<DayTimeDuration> {
+    let start = if time.timezone().is_some() { "1970-01-01T00:00:00Z" } else { "1970-01-01T00:00:00" };
+    time.checked_sub(start.parse::<DateTime>().ok()?)
+}
+
+fn since_midnight(time: Time) -> Option<DayTimeDuration> {
+    time.checked_sub(if time.timezone().is_some() { "00:00:00Z" } else { "00:00:00" }.parse::<Time>().ok()?)
+}
