@@ -49,8 +49,8 @@ pub(crate) struct Budget {
     pub portion_bytes: usize,
 }
 
-/// Each slice of a join repeats its look-ups, so a sliced one may ship this many times [`Tuning::join_cells_min`].
-pub(crate) const SLICED_CELLS_FACTOR: usize = 4;
+/// Each bucket of a join repeats its look-ups, so one with buckets may ship this many times [`Tuning::join_cells_min`].
+pub(crate) const BUCKET_CELLS_FACTOR: usize = 4;
 /// What a worker needs whatever the data: for a chunk being parsed, for waves in flight, and for its caches.
 const WORKING_BYTES: u64 = 192 << 20;
 /// In a message, and in a hash table.
@@ -70,9 +70,9 @@ impl Execution {
 
     /// How many cells of rows all workers together can ship without a pause, and with room to spare, when the closure has
     /// so many `triples`. Unlike the budget, this is the same in every process.
-    pub(crate) fn cells_per_slice(&self, triples: u64) -> f64 {
+    pub(crate) fn cells_per_bucket(&self, triples: u64) -> f64 {
         let floor =
-            SLICED_CELLS_FACTOR * self.tuning.join_cells_min * self.owning_workers().div_ceil(self.workers);
+            BUCKET_CELLS_FACTOR * self.tuning.join_cells_min * self.owning_workers().div_ceil(self.workers);
         (triples as f64 * self.tuning.join_cells_per_triple).max(floor as f64) / 2.0
     }
 

@@ -19,7 +19,7 @@ use super::{
     matcher::Matcher,
     sink::{Sink, Stage},
     texts::{self, Texts},
-    values::{SetValues, Slice},
+    values::{Bucket, SetValues},
 };
 use crate::{
     broadcast::{Keys, Selection},
@@ -28,7 +28,7 @@ use crate::{
     exchange::{Address, Exchange},
     execution::Tuning,
     insert::Replicated,
-    plan::{Action, Plan},
+    plan::{Operator, Plan},
     store::{Age, Store},
 };
 
@@ -65,8 +65,8 @@ impl RunAhead {
     pub fn wanted_tables(plans: &[Rc<Plan>], cardinalities: &Cardinalities) -> Vec<Selection> {
         let mut wanted = Vec::new();
         for (plan, step) in plans.iter().flat_map(|plan| plan.steps.iter().map(move |step| (plan, step))) {
-            let Action::Lookup(probe) = &step.action else { continue };
-            let is_fixed = probe.given[0] && !step.row.contains(&probe.registers[0]);
+            let Some(probe) = step.operator.lookup() else { continue };
+            let is_fixed = probe.given[0] && !step.row.registers.contains(&probe.registers[0]);
             let predicate = probe.kind.stored(plan.registers[probe.registers[0]]).filter(|_| is_fixed);
             let predicate = predicate.filter(|&predicate| cardinalities.get(predicate).delta == 0);
             wanted.extend(predicate.map(|predicate| Selection {
@@ -100,7 +100,7 @@ impl RunAhead {
             return;
         }
         let (partitions, work, broadcast) = (shared().clone(), &Cell::new(0), &replicated.broadcast);
-        let (slice, abandoned) = (&Cell::new(Slice::first_of(1.0)), exchange.abandoned);
+        let (bucket, abandoned) = (&Cell::new(Bucket::first_of(1.0)), exchange.abandoned);
         let site = |index| {
             partitions.get(&index).map(|partition| Site {
                 partition,
@@ -108,7 +108,7 @@ impl RunAhead {
                 store,
                 broadcast,
                 work,
-                slice,
+                bucket,
                 abandoned,
             })
         };
@@ -169,9 +169,8 @@ fn follow<'a, 'p: 'a>(
             let matcher = matchers.entry((number, partition, Some(step)));
             let matcher = matcher.or_insert_with(|| Matcher::new(number, plans[number], site));
             let at_hand = |index: usize| sites[index].as_ref().map(|site| site.partition);
-            match &plans[number].steps[step].action {
-                Action::Lookup(probe) => matcher.expect_keys(step, || vec![registers[probe.registers[1]]]),
-                Action::Compare { comparison, .. } => {
+            match &plans[number].steps[step].operator {
+                Operator::Compare { comparison, .. } => {
                     let literals = Vec::from_iter(comparison.sides.iter().flatten().map(|&it| registers[it]));
                     frontier.texts.clear();
                     texts::read(&literals, at_hand, &mut frontier.texts);
@@ -179,14 +178,18 @@ fn follow<'a, 'p: 'a>(
                         continue;
                     }
                 }
-                Action::MakeTuple { .. } | Action::SearchIndex { .. } => continue,
-                _ => {}
+                Operator::MakeTuple { .. } | Operator::SearchIndex { .. } => continue,
+                operator => matcher.expect_keys(step, || {
+                    Vec::from_iter(operator.lookup().map(|it| registers[it.registers[1]]))
+                }),
             }
-            let fill = |own: &mut [Id], values: &mut SetValues| {
-                own.copy_from_slice(&registers[..own.len()]);
-                values.replace(registers[own.len()..].iter().copied());
-            };
-            matcher.resume(step, fill, frontier);
+            let (own, set) = registers.split_at(plans[number].registers.len());
+            matcher.resume(
+                step,
+                |it| it.copy_from_slice(own),
+                |it| it.replace(set.iter().copied()),
+                frontier,
+            );
             matcher.finish(frontier);
         }
     }

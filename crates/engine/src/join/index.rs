@@ -28,13 +28,12 @@ impl IndexRows {
     }
 }
 
-/// Where a row of the index lies, or where a match goes to search it. `None` if every worker has all rows.
-pub(super) fn address(key: &IndexKey, registers: &[Id], partitions: usize) -> Option<Address> {
+/// Where a row of the index lies, or where a match goes to search it, unless every worker has all rows.
+pub(super) fn owner(key: &IndexKey, registers: &[Id], partitions: usize) -> Address {
     let mix = |hash: u64, &register: &usize| {
         (hash.rotate_left(29) ^ registers[register].bits()).wrapping_mul(0x9e37_79b9_7f4a_7c15)
     };
-    (!key.is_replicated)
-        .then(|| Address::Partition((key.equal.iter().fold(0, mix) >> 32) as usize % partitions))
+    Address::Partition((key.equal.iter().fold(0, mix) >> 32) as usize % partitions)
 }
 
 #[derive(Default)]
@@ -54,10 +53,11 @@ impl JoinIndex {
     /// Of the rows that were shipped to `step`.
     pub fn new(IndexRows { mut cells, texts }: IndexRows, step: &Step, key: &IndexKey) -> Self {
         rows::sort(&mut cells, rows::width(step));
-        let width = step.row.len();
+        let width = step.row.registers.len();
         let mut rows = Vec::from_iter(cells.chunks_exact(rows::width(step)).map(|row| (SortKey::new(), row)));
         let limit = |bound: Bound, end: usize, row| {
-            let column = step.row.iter().position(|&it| it == bound.indexed).expect("it is compared later");
+            let column =
+                step.row.registers.iter().position(|&it| it == bound.indexed).expect("it is compared later");
             std::mem::take(&mut bound.operator.range(bound.side, &texts[&rows::column(row, column)])[end])
         };
         if let Some(bound) = key.bounds[0] {

@@ -8,7 +8,7 @@ use std::{
 use hashbrown::HashMap;
 use tessera_store::{Births, Entry, Flags, Id, Order, Partition, Reader, Span};
 
-use super::values::Slice;
+use super::values::Bucket;
 use crate::{
     broadcast::Broadcast,
     exchange::{Address, unwind_if},
@@ -25,7 +25,7 @@ pub(super) struct Site<'a> {
     pub broadcast: &'a Broadcast,
     /// Entries read, look-ups made and rows taken up.
     pub work: &'a Cell<u64>,
-    pub slice: &'a Cell<Slice>,
+    pub bucket: &'a Cell<Bucket>,
     /// A join that finds nothing may go on for hours without an exchange, so it looks at this too.
     pub abandoned: &'a AtomicBool,
 }
@@ -95,6 +95,8 @@ pub(super) struct Lookup<'a> {
     buffer: Vec<Entry>,
     /// The number of matches of each long list that has been counted.
     counts: HashMap<Wanted, usize>,
+    /// The version of the set that the matches were made into, if they were.
+    pub set_version: Option<u64>,
     /// The rows of the join's index that were found last.
     pub found: Vec<usize>,
     /// The terms and the rule of the latest comparison, and its outcome.
@@ -129,7 +131,7 @@ impl<'a> Lookup<'a> {
         }
         let tables = self.current.as_ref().map_or(&[][..], |current| current.2);
         let (is_spread, owner) = (key == ANY || site.store.is_spread(probe.order, key), key.partition());
-        self.wanted = Some(wanted);
+        (self.wanted, self.set_version) = (Some(wanted), None);
         // Without a predicate, keys are only affordable in bulk, which is how shipped rows come.
         self.route = if !is_spread && owner == site.partition.index && predicate != ANY {
             Route::Here
@@ -284,7 +286,7 @@ impl<'a> Lookup<'a> {
     /// Replaces the matches with the next ones. The first are then gone, so the look-up has to be made anew for the next row.
     pub fn fetch_more(&mut self, site: &Site<'a>, probe: &Probe) {
         self.matches.clear();
-        self.wanted = None;
+        (self.wanted, self.set_version) = (None, None);
         self.read_on(site, probe);
     }
 
@@ -311,8 +313,14 @@ impl<'a> Lookup<'a> {
 
     /// From now on, finds only the stored entries that have `flags`.
     pub fn require(&mut self, flags: Flags) {
-        (self.flags, self.current, self.wanted) = (flags, None, None);
-        self.readers.clear();
+        if !self.requires(flags) {
+            (self.flags, self.current, self.wanted) = (flags, None, None);
+            self.readers.clear();
+        }
+    }
+
+    pub fn requires(&self, flags: Flags) -> bool {
+        self.flags.has(flags)
     }
 
     /// Reads what the sorted `keys` have under any predicate.

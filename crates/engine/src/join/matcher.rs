@@ -6,14 +6,14 @@
 use tessera_store::{Births, Entry, Id, Order, Reader, Span};
 
 use super::{
+    head::Conclusions,
     lookup::{Lookup, Site},
-    product::Product,
     search::{SKIP_KEY, Search, bind},
     sink::Sink,
     values::SetValues,
 };
 use crate::{
-    plan::{Action, Grouping, Plan, Probe},
+    plan::{Grouping, Merge, Plan, Probe, Trigger},
     store::Age,
 };
 
@@ -45,10 +45,9 @@ pub(super) struct Matcher<'a> {
 
 impl<'a> Matcher<'a> {
     pub fn new(number: usize, plan: &'a Plan, site: &'a Site<'a>) -> Self {
-        let product = plan.factor.or(plan.set.map(|(_, side)| side)).map(|side| Product::new(plan, side));
-        let (registers, values) = (plan.registers.clone(), SetValues::new(site.store.layout.partitions));
+        let head = Conclusions::new(plan, site.store.layout.partitions);
         Self {
-            search: Search { number, plan, site, registers, values, factor_version: 0, product },
+            search: Search { number, plan, site, registers: plan.registers.clone(), head },
             lookups: plan.steps.iter().map(|_| Lookup::default()).collect(),
             done_before: Entry::default(),
             next_hub: Id::MIN,
@@ -81,16 +80,16 @@ impl<'a> Matcher<'a> {
                     Grouping::Each => {}
                     Grouping::OncePerKey | Grouping::OncePerNewKey => self.done_before = key.end,
                     Grouping::Once => self.done_before = Span::predicate(entry.predicate()).end,
-                    Grouping::SetPerKey => {
+                    Grouping::SetPerKey(side) => {
                         taken = count_before(entries, key.end);
-                        self.search.replace_values(
-                            entries[..taken].iter().filter(has_flags).map(|entry| entry.value()),
-                        );
-                        is_due = !self.search.values.is_empty();
+                        let values = entries[..taken].iter().filter(has_flags).map(|entry| entry.value());
+                        is_due = self.search.replace_set(side, values, sink);
                     }
                 }
                 match is_due.then(|| self.search.extend(0, &mut self.lookups, sink)) {
-                    Some(SKIP_KEY) => self.done_before = self.done_before.max(self.next_key_to_try(key)),
+                    Some(SKIP_KEY) => {
+                        self.done_before = self.done_before.max(self.next_key_to_try(trigger, key))
+                    }
                     Some(reached) if reached >= trigger.enough => {
                         self.done_before = self.done_before.max(key.end)
                     }
@@ -111,9 +110,9 @@ impl<'a> Matcher<'a> {
     /// Where the trigger can go on after a `key` that matches nothing. If that is because a look-up by the same key found
     /// nothing here, it can leap to the next key that the look-up has, or to the next hub, whose triples lie elsewhere.
     #[inline]
-    fn next_key_to_try(&mut self, key: Span) -> Entry {
-        let Search { plan, site, .. } = self.search;
-        let Some(next) = plan
+    fn next_key_to_try(&mut self, trigger: &Trigger, key: Span) -> Entry {
+        let site = self.search.site;
+        let Some(next) = trigger
             .leapfrog_step
             .and_then(|leapfrog_step| self.lookups[leapfrog_step].next_key_after(key.start.key()))
         else {
@@ -136,11 +135,11 @@ impl<'a> Matcher<'a> {
 
     /// Tells the look-up of `step` which keys the next rows will have, in order. It needs that if it has no predicate.
     pub fn expect_keys(&mut self, step: usize, keys: impl FnOnce() -> Vec<Id>) {
-        if let Action::Lookup(probe @ Probe { given: [false, true, _], .. }) =
-            &self.search.plan.steps[step].action
+        if let Some(probe @ Probe { given: [false, true, _], .. }) =
+            self.search.plan.steps[step].operator.lookup()
         {
             let [_, key, _] = probe.registers;
-            let keys = match self.search.plan.steps[step].row.first() {
+            let keys = match self.search.plan.steps[step].row.registers.first() {
                 Some(&first) if first == key => keys(),
                 _ => vec![self.search.registers[key]],
             };
@@ -154,15 +153,20 @@ impl<'a> Matcher<'a> {
     pub fn resume(
         &mut self,
         position: usize,
-        fill: impl FnOnce(&mut [Id], &mut SetValues),
+        fill: impl FnOnce(&mut [Id]),
+        fill_set: impl FnOnce(&mut SetValues),
         sink: &mut impl Sink,
     ) {
-        fill(&mut self.search.registers, &mut self.search.values);
+        let plan = self.search.plan;
+        fill(&mut self.search.registers);
+        if let Some(side) = plan.carried_set.filter(|_| plan.steps[position].row.merge == Merge::Unite) {
+            fill_set(self.search.head.set_to_change(side, sink));
+        }
         self.search.step(position, &mut self.lookups[position..], true, sink);
     }
 
     /// Derives what is still held back.
     pub fn finish(&mut self, sink: &mut impl Sink) {
-        self.search.product.iter_mut().for_each(|product| product.multiply(sink));
+        self.search.head.flush(sink);
     }
 }

@@ -9,14 +9,18 @@
 //! quota waits for each step of a plan.
 //!
 //! Duplicate rows meet only if they come between the same two barriers. So a plan that relies on that, and expects more than
-//! the quota, is run several times: each time for one slice of the values of its set variable.
+//! the quota, is run several times: each time for one bucket of the values of its carried set.
+//!
+//! A plan that searches an index runs by itself, after the plan that builds it. An index that outgrows the memory is searched
+//! as far as it has got, and then begun anew.
 
 mod ahead;
+mod costs;
 mod doubling;
+mod head;
 mod index;
 mod lookup;
 mod matcher;
-mod product;
 mod rows;
 mod search;
 mod sink;
@@ -25,7 +29,7 @@ mod triggers;
 mod tuples;
 mod values;
 
-use std::{cell::Cell, mem, time::Instant};
+use std::{cell::Cell, mem};
 
 use tessera_store::{Entry, Id, Partition};
 
@@ -35,6 +39,7 @@ pub(crate) use self::{
     rows::ROWS,
 };
 use self::{
+    costs::Costs,
     index::{IndexRows, JoinIndex},
     lookup::Site,
     matcher::Matcher,
@@ -42,26 +47,25 @@ use self::{
     sink::{Sink, Stage},
     texts::Texts,
     triggers::{Accounting, Triggers},
-    values::{SetValues, Slice},
+    values::{Bucket, SetValues},
 };
 use crate::{
     broadcast::Broadcast,
     candidates::{Candidates, Derivations},
     cardinalities::Cardinalities,
     exchange::{Address, Delivery, Exchange, Inbox, Votes},
-    execution::SLICED_CELLS_FACTOR,
-    plan::{Action, Plan},
-    sets::Sets,
+    execution::BUCKET_CELLS_FACTOR,
+    plan::{Merge, Operator, Plan},
     statistics::Statistics,
     store::Store,
 };
 
 /// How many cells of shipped rows are sorted and matched at a time.
 const ROW_CELLS_MAX: usize = 1 << 21;
-/// An index with more cells than this on one worker is searched before it is complete, and then begun anew.
+/// An index with more cells than this on one worker is full, however much memory there is.
 const INDEX_CELLS_MAX: usize = 1 << 26;
-/// How many times wider than the last one a slice may be.
-const SLICE_GROWTH_MAX: f64 = 8.0;
+/// How many times wider than the last one a bucket may be.
+const BUCKET_GROWTH_MAX: f64 = 8.0;
 
 /// What a join reads.
 #[derive(Clone, Copy)]
@@ -89,7 +93,7 @@ pub(crate) fn join(
     let (work, abandoned) = (&Cell::new(0), exchange.abandoned);
     let (main, builders) = (plans.len(), plans.iter().filter_map(|plan| plan.index_builder.as_deref()));
     let plans = &Vec::from_iter(plans.iter().copied().chain(builders));
-    let slice = &Cell::new(Slice::first_of(plans.iter().map(|plan| plan.slices).fold(1.0, f64::max)));
+    let bucket = &Cell::new(Bucket::first_of(plans.iter().map(|plan| plan.buckets).fold(1.0, f64::max)));
     let sites: Vec<Site> = store
         .stored()
         .enumerate()
@@ -99,7 +103,7 @@ pub(crate) fn join(
             store,
             broadcast,
             work,
-            slice,
+            bucket,
             abandoned,
         })
         .collect();
@@ -110,9 +114,9 @@ pub(crate) fn join(
     let share = (cardinalities.total.all() as f64 * execution.tuning.join_cells_per_triple) as usize
         / execution.owning_workers();
     let quota = |floor: usize| floor.max(share).min(budget.sorted_entries / 4).max(1);
-    let has_sets = plans.iter().any(|plan| plan.slices * SLICED_CELLS_FACTOR as f64 > 1.0);
+    let has_sets = plans.iter().any(|plan| plan.buckets * BUCKET_CELLS_FACTOR as f64 > 1.0);
     let (cells_max, quota) =
-        (quota(if has_sets { SLICED_CELLS_FACTOR * floor } else { floor }), quota(floor));
+        (quota(if has_sets { BUCKET_CELLS_FACTOR * floor } else { floor }), quota(floor));
     let mut join = Join {
         plans,
         sites: &sites,
@@ -131,11 +135,8 @@ pub(crate) fn join(
         indexing: None,
         index_rows: IndexRows::default(),
         index: JoinIndex::default(),
-        costs: vec![(0, 0.0); plans.len()],
-        worked: 0,
+        costs: Costs::new(work, plans.len()),
         is_given_up: false,
-        working_on: None,
-        work,
         exchange,
         statistics,
     };
@@ -147,12 +148,12 @@ pub(crate) fn join(
     }
     join.run(|number| number < main && !has_index(number));
     loop {
-        let room = execution.cells_per_slice(cardinalities.total.all());
+        let room = execution.cells_per_bucket(cardinalities.total.all());
         let growth = room / mem::take(&mut join.peak_cells).max(1) as f64;
-        let next = slice.get().next(growth.clamp(0.5, SLICE_GROWTH_MAX)).filter(|_| !join.is_given_up);
+        let next = bucket.get().next(growth.clamp(0.5, BUCKET_GROWTH_MAX)).filter(|_| !join.is_given_up);
         let Some(next) = next else { return join.report() };
-        slice.set(next);
-        join.run(|number| plans[number].slices > 1.0);
+        bucket.set(next);
+        join.run(|number| plans[number].buckets > 1.0);
     }
 }
 
@@ -167,7 +168,7 @@ struct Join<'a, 'd, 'e> {
     /// Half of how many candidates may be, beyond those that are new.
     quota: usize,
     rows_sent: u64,
-    /// The most that all workers together have sent between two barriers, for the present slice.
+    /// The most that all workers together have sent between two barriers, for the present bucket.
     peak_cells: u64,
     derivations: Derivations<'d>,
     /// The [size](Derivations::size) at which the candidates have used up their quota.
@@ -180,13 +181,8 @@ struct Join<'a, 'd, 'e> {
     indexing: Option<[usize; 2]>,
     index_rows: IndexRows,
     index: JoinIndex,
-    /// Each plan's work and seconds.
-    costs: Vec<(u64, f64)>,
-    /// The work of all of them.
-    worked: u64,
+    costs: Costs<'a>,
     is_given_up: bool,
-    working_on: Option<(usize, Instant)>,
-    work: &'a Cell<u64>,
     exchange: &'a mut Exchange<'e>,
     statistics: &'a mut Statistics,
 }
@@ -203,7 +199,7 @@ impl Join<'_, '_, '_> {
     fn search_index(&mut self) {
         let [builder, searcher] = self.indexing.expect("an index is being built");
         let step = self.plans[builder].steps.last().expect("it adds to the index");
-        let Action::AddToIndex { key, .. } = &step.action else { unreachable!("it adds to the index") };
+        let Operator::AddToIndex { key, .. } = &step.operator else { unreachable!("it adds to the index") };
         self.index = JoinIndex::new(mem::take(&mut self.index_rows), step, key);
         self.run(|number| number == searcher);
         self.index = JoinIndex::default();
@@ -211,8 +207,7 @@ impl Join<'_, '_, '_> {
 
     /// Waits for all workers, and finishes all the rows that they have shipped. Returns whether any worker `is_paused`.
     fn barrier(&mut self, is_paused: bool) -> bool {
-        let interrupted = self.working_on.map(|(plan, _)| plan);
-        self.working_on(None);
+        let interrupted = self.costs.switch_to(None);
         self.derivations.flush(self.exchange);
         let sent = self.rows.size() as u64;
         let (rows, texts) = self.rows.flush(self.plans, self.exchange);
@@ -282,32 +277,18 @@ impl Join<'_, '_, '_> {
 
     fn match_rows(&mut self, messages: &mut [Rows], sites: &[Site]) {
         let Stage { plan: number, step: position } = messages[0].stage;
-        let (plan, mut sets) = (self.plans[number], Sets::default());
-        let (step, width) = (&plan.steps[position], rows::width(&plan.steps[position]));
-        for rows in messages.iter_mut().filter(|rows| !rows.sets.is_empty()) {
-            let numbers: Vec<usize> = rows.sets.drain(..).map(|set| sets.number(set)).collect();
-            rows::renumber(step, &mut rows.cells, |position| numbers[position]);
-        }
-        let mut cells = mem::take(&mut messages[0].cells);
-        cells.reserve_exact(messages.iter().map(|rows| rows.cells.len()).sum());
-        for rows in messages {
-            cells.extend(mem::take(&mut rows.cells));
-        }
-        rows::sort(&mut cells, width);
+        let (plan, step) = (self.plans[number], &self.plans[number].steps[position]);
+        let ((mut cells, sets), width) = (rows::combine(step, messages), rows::width(step));
         let literals = texts::needed(plan, step, &cells);
         self.texts[1].clear();
         texts::read(&literals, |index| self.store.partition(index), &mut self.texts[1]);
-        if let (Action::AddToIndex { .. }, Some(site)) = (&step.action, sites.first()) {
+        if let (Operator::AddToIndex { .. }, Some(site)) = (&step.operator, sites.first()) {
             site.count(cells.len() / width);
             let texts = Vec::from_iter(
                 literals.iter().map(|&it| (it, self.text(it).expect("it was fetched").into())),
             );
             self.index_rows.texts.extend(texts);
             return self.index_rows.cells.append(&mut cells);
-        }
-        if step.needs_one_row {
-            // The least row for a key is the same at every partition, so it links all their matches together.
-            cells = rows::groups(step, &cells).flat_map(|group| &group[..width]).copied().collect();
         }
         for site in sites {
             let mut matcher = Matcher::new(number, plan, site);
@@ -316,7 +297,7 @@ impl Join<'_, '_, '_> {
             });
             site.count(cells.len() / width);
             let mut tuples = None;
-            if let Action::MakeTuple { columns, .. } = &step.action {
+            if let Operator::MakeTuple { columns, .. } = &step.operator {
                 let owner = (self.store, site.partition.index);
                 tuples = Some((
                     columns[0].subject,
@@ -327,14 +308,11 @@ impl Join<'_, '_, '_> {
                 if self.is_exhausted() {
                     break;
                 }
-                let fill = |registers: &mut [Id], values: &mut SetValues| {
+                let fill = |registers: &mut [Id]| {
                     rows::unpack(step, group, registers);
                     tuples.iter().for_each(|(register, ids)| registers[*register] = ids[place]);
-                    if step.has_set {
-                        rows::unpack_set(step, group, &sets, values);
-                    }
                 };
-                matcher.resume(position, fill, self);
+                matcher.resume(position, fill, |values| rows::unpack_set(step, group, &sets, values), self);
             }
             matcher.finish(self);
         }
@@ -358,19 +336,7 @@ impl Join<'_, '_, '_> {
     fn report(self) -> Option<Candidates> {
         self.derivations.report(self.statistics);
         self.statistics.rows_shipped += self.rows_sent;
-        for (plan, (work, seconds)) in self.plans.iter().zip(self.costs).filter(|(_, (work, _))| *work > 0) {
-            self.statistics.work += work;
-            let derived = |rule: &usize| self.statistics.rules.get(rule).map_or(0, |rule| rule.derived);
-            let mut shares: Vec<_> =
-                plan.rules.iter().map(|rule| (*rule, derived(rule))).filter(|it| it.1 > 0).collect();
-            shares.extend(shares.is_empty().then_some((plan.rules[0], 1)));
-            let total = shares.iter().map(|share| share.1).sum::<u64>() as f64;
-            for (rule, share) in shares {
-                let rule = self.statistics.rules.entry(rule).or_default();
-                rule.work += (work as f64 * share as f64 / total) as u64;
-                rule.seconds += seconds * share as f64 / total;
-            }
-        }
+        self.costs.report(self.plans, self.statistics);
         (!self.is_given_up).then_some(self.candidates)
     }
 }
@@ -394,7 +360,7 @@ impl Sink for Join<'_, '_, '_> {
     #[inline]
     fn ship(&mut self, stage: Stage, to: Address, registers: &mut [Id], values: &mut SetValues) {
         let (step, partitions) = (&self.plans[stage.plan].steps[stage.step], self.store.layout.partitions);
-        match step.row.last().filter(|_| step.has_set) {
+        match step.row.registers.last().filter(|_| step.row.merge == Merge::Unite) {
             None => self.rows.push(stage, step, to, registers, partitions),
             Some(&set) if values.members().len() >= self.store.execution.tuning.set_members_min => {
                 // The steps before the one that collects it still need the value.
@@ -430,19 +396,11 @@ impl Sink for Join<'_, '_, '_> {
 impl Accounting for Join<'_, '_, '_> {
     #[inline]
     fn is_exhausted(&self) -> bool {
-        let work = self.statistics.work + self.worked + self.work.get() + self.derivations.total;
+        let work = self.statistics.work + self.costs.work() + self.derivations.total;
         self.is_given_up || work >= self.input.work_max
     }
 
     fn working_on(&mut self, plan: Option<usize>) {
-        if plan.is_none() && self.working_on.is_none() {
-            return;
-        }
-        let now = Instant::now();
-        if let Some((before, since)) = mem::replace(&mut self.working_on, plan.map(|plan| (plan, now))) {
-            self.worked += self.work.get();
-            self.costs[before].0 += self.work.take();
-            self.costs[before].1 += (now - since).as_secs_f64();
-        }
+        self.costs.switch_to(plan);
     }
 }

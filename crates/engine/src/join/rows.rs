@@ -3,7 +3,7 @@
 //! A row holds only the registers that later steps need, three to a cell, with the key to be looked up first. So sorting
 //! the cells both brings duplicates together and puts the look-ups in order.
 //!
-//! The set variable comes last, so that rows that differ only in it are sorted together. In place of one value it may have
+//! The carried set comes last, so that rows that differ only in it are sorted together. In place of one value it may have
 //! a reference to one of the sets that the message brings along.
 
 use std::{mem, sync::Arc};
@@ -15,7 +15,7 @@ use tessera_store::Id;
 use super::{sink::Stage, texts, values::SetValues};
 use crate::{
     exchange::{Address, Channel, Exchange, Payload},
-    plan::{Plan, Step},
+    plan::{Merge, Plan, Step},
     sets::{Packer, Set, Sets},
     sort::sort_by_bits,
 };
@@ -42,7 +42,7 @@ impl Payload for Rows {
 
 /// How many cells a row for `step` takes.
 pub(super) fn width(step: &Step) -> usize {
-    step.row.len().div_ceil(IDS_PER_CELL).max(1)
+    step.row.registers.len().div_ceil(IDS_PER_CELL).max(1)
 }
 
 #[inline(always)]
@@ -53,12 +53,13 @@ fn shift(column: usize) -> u32 {
 #[inline(always)]
 fn pack(step: &Step, registers: &[Id], cells: &mut Vec<u128>) {
     let id = |register: usize, column| u128::from(registers[register].bits()) << shift(column);
-    match step.row[..] {
+    match step.row.registers[..] {
         [] => cells.push(0),
         [a, b] => cells.push(id(a, 0) | id(b, 1)),
         [a, b, c] => cells.push(id(a, 0) | id(b, 1) | id(c, 2)),
         _ => cells.extend(
             step.row
+                .registers
                 .chunks(IDS_PER_CELL)
                 .map(|cell| cell.iter().zip(0..).map(|(&it, n)| id(it, n)).sum::<u128>()),
         ),
@@ -73,11 +74,12 @@ pub(super) fn column(row: &[u128], column: usize) -> Id {
 #[inline(always)]
 pub(super) fn unpack(step: &Step, row: &[u128], registers: &mut [Id]) {
     let id = |column| Id::from_bits((row[0] >> shift(column)) as u64);
-    match step.row[..] {
+    match step.row.registers[..] {
         [a, b] => (registers[a], registers[b]) = (id(0), id(1)),
         [a, b, c] => (registers[a], registers[b], registers[c]) = (id(0), id(1), id(2)),
         _ => step
             .row
+            .registers
             .iter()
             .enumerate()
             .for_each(|(place, &register)| registers[register] = column(row, place)),
@@ -91,8 +93,8 @@ pub(super) fn reference(value: Id) -> Option<usize> {
 }
 
 /// Gives each set that rows refer to another number.
-pub(super) fn renumber(step: &Step, cells: &mut [u128], mut new: impl FnMut(usize) -> usize) {
-    let last = step.row.len() - 1;
+fn renumber(step: &Step, cells: &mut [u128], mut new: impl FnMut(usize) -> usize) {
+    let last = step.row.registers.len() - 1;
     for row in cells.chunks_exact_mut(width(step)) {
         if let Some(number) = reference(column(row, last)) {
             row[last / IDS_PER_CELL] ^= ((number ^ new(number)) as u128) << shift(last);
@@ -102,8 +104,11 @@ pub(super) fn renumber(step: &Step, cells: &mut [u128], mut new: impl FnMut(usiz
 
 /// Cuts sorted rows into the groups that differ only in their last column, if the step treats those as one.
 pub(super) fn groups<'c>(step: &Step, mut cells: &'c [u128]) -> impl Iterator<Item = &'c [u128]> {
-    let (width, is_grouped, set_shift) =
-        (width(step), step.has_set || step.needs_one_row, shift(step.row.len().saturating_sub(1)) + Id::BITS);
+    let (width, is_grouped, set_shift) = (
+        width(step),
+        step.row.merge != Merge::KeepAll,
+        shift(step.row.registers.len().saturating_sub(1)) + Id::BITS,
+    );
     std::iter::from_fn(move || {
         let (last, rest) = cells.get(..width)?.split_last()?;
         let is_alike = |row: &&[u128]| {
@@ -117,9 +122,27 @@ pub(super) fn groups<'c>(step: &Step, mut cells: &'c [u128]) -> impl Iterator<It
 /// Makes `values` those of a group's set variable, given the `sets` that it refers to.
 #[inline]
 pub(super) fn unpack_set(step: &Step, group: &[u128], sets: &Sets, values: &mut SetValues) {
-    let all = group.chunks_exact(width(step)).map(|row| column(row, step.row.len() - 1));
+    let all = group.chunks_exact(width(step)).map(|row| column(row, step.row.registers.len() - 1));
     values.replace(all.clone().take_while(|&value| reference(value).is_none()));
     all.rev().map_while(reference).for_each(|number| values.add_set(&sets.all()[number]));
+}
+
+/// The rows that all `messages` have for `step`, sorted, and the sets that they refer to.
+pub(super) fn combine(step: &Step, messages: &mut [Rows]) -> (Vec<u128>, Sets) {
+    let mut sets = Sets::default();
+    for rows in messages.iter_mut().filter(|rows| !rows.sets.is_empty()) {
+        let numbers: Vec<usize> = rows.sets.drain(..).map(|set| sets.number(set)).collect();
+        renumber(step, &mut rows.cells, |position| numbers[position]);
+    }
+    let mut cells = mem::take(&mut messages[0].cells);
+    cells.reserve_exact(messages.iter().map(|rows| rows.cells.len()).sum());
+    messages.iter_mut().for_each(|rows| cells.extend(mem::take(&mut rows.cells)));
+    sort(&mut cells, width(step));
+    if step.row.merge == Merge::KeepLeast {
+        // The least row for a key is the same at every partition, so it links all their matches together.
+        cells = groups(step, &cells).flat_map(|group| &group[..width(step)]).copied().collect();
+    }
+    (cells, sets)
 }
 
 /// Sorts rows of `width` cells, and leaves one of each.
@@ -188,7 +211,7 @@ impl<'a> RowOutbox<'a> {
 
     /// Drops the duplicates among the rows that may have some.
     pub fn deduplicate(&mut self) {
-        for (_, step, lists) in self.stages.iter_mut().filter(|(_, step, _)| step.may_repeat) {
+        for (_, step, lists) in self.stages.iter_mut().filter(|(_, step, _)| step.row.may_repeat) {
             for cells in lists {
                 self.cells -= cells.len();
                 sort(cells, width(step));
@@ -207,10 +230,10 @@ impl<'a> RowOutbox<'a> {
             for (address, mut cells) in addresses.zip(lists).filter(|(_, cells)| !cells.is_empty()) {
                 cells.shrink_to_fit();
                 sent += (cells.len() / width(step)) as u64;
-                if step.has_set && sets.member_count > 0 {
+                if step.row.merge == Merge::Unite && sets.member_count > 0 {
                     renumber(step, &mut cells, |number| packer.position(number));
                 }
-                if !step.texts.is_empty() {
+                if !step.row.texts.is_empty() {
                     requested +=
                         texts::request(texts::needed(plans[stage.plan], step, &cells), address, exchange);
                 }

@@ -3,16 +3,15 @@
 use tessera_store::{Entry, Flags, Id};
 
 use super::{
+    head::Conclusions,
     index,
     lookup::{Lookup, Route, Site, wanted},
-    product::Product,
     sink::{Sink, Stage},
     texts, tuples,
-    values::SetValues,
 };
 use crate::{
     exchange::Address,
-    plan::{Action, Plan, Probe, Side, Step},
+    plan::{Comparison, IndexKey, Operator, Plan, Probe, Side, Step},
 };
 
 /// The register of an intersection holds a number of matches, followed by this many bits for the branch that has them.
@@ -57,10 +56,7 @@ pub(super) struct Search<'a> {
     pub plan: &'a Plan,
     pub site: &'a Site<'a>,
     pub registers: Vec<Id>,
-    pub values: SetValues,
-    /// The version of `values` that is the product's factor, if they are.
-    pub factor_version: u64,
-    pub product: Option<Product>,
+    pub head: Conclusions<'a>,
 }
 
 impl<'a> Search<'a> {
@@ -73,7 +69,7 @@ impl<'a> Search<'a> {
         sink: &mut impl Sink,
     ) -> Reached {
         if lookups.is_empty() {
-            self.conclude(sink);
+            self.head.conclude(&self.registers, sink);
             return position;
         }
         self.step(position, lookups, false, sink)
@@ -88,23 +84,40 @@ impl<'a> Search<'a> {
     ) -> Reached {
         let step = &self.plan.steps[position];
         let (lookup, later) = lookups.split_first_mut().expect("a step is left");
-        let nothing = if step.is_per_key { SKIP_KEY } else { position };
-        match &step.action {
-            Action::Lookup(probe) => {
-                if step.collects && !has_arrived && !self.collect() {
-                    return position;
-                }
-                if !self.prepare(position, probe, lookup, has_arrived, sink) {
-                    return position;
-                }
-                let later = &mut later[step.next - position - 1..];
-                if lookup.matches().is_empty() {
-                    nothing
-                } else {
-                    self.try_all(position, probe, lookup, later, sink)
-                }
+        let (nothing, at) = (if step.is_per_key { SKIP_KEY } else { position }, (position, has_arrived));
+        match &step.operator {
+            Operator::Lookup(probe) => self.look_up(at, probe, lookup, sink, |this, lookup, sink| {
+                this.try_each(position, (probe, lookup), lookup.matches().iter(), later, sink)
+            }),
+            Operator::LookupAllowed(probe, table) => {
+                self.look_up(at, probe, lookup, sink, |this, lookup, sink| {
+                    table.find(&this.registers, &mut lookup.group);
+                    let allowed = having(lookup.matches(), table.cells(lookup.group.rows.clone()));
+                    this.try_each(position, (probe, lookup), allowed, later, sink)
+                })
             }
-            Action::Table(index) => {
+            Operator::LookupSet(probe, side) => {
+                self.look_up(at, probe, lookup, sink, |this, lookup, sink| {
+                    this.try_as_set(position, *side, lookup, later, sink)
+                })
+            }
+            Operator::DoublePaths(probe, side) => {
+                if *sink.doubling_credit() <= 0 {
+                    lookup.require(Flags::DIRECT);
+                }
+                self.look_up(at, probe, lookup, sink, |this, lookup, sink| {
+                    let ends = this.head.sets[1 - *side as usize].members().len().max(1);
+                    let paths =
+                        if lookup.requires(Flags::DIRECT) { 0 } else { lookup.matches().len() * ends };
+                    *sink.doubling_credit() -= paths as i64;
+                    this.try_as_set(position, *side, lookup, later, sink)
+                })
+            }
+            Operator::Collect(register, side) => {
+                let is_in_bucket = self.replace_set(*side, [self.registers[*register]].into_iter(), sink);
+                if is_in_bucket { self.extend(step.next, later, sink) } else { position }
+            }
+            Operator::Table(index) => {
                 index.find(&self.registers, &mut lookup.group);
                 let go_on = |row: usize| {
                     let outputs = index.outputs.iter().zip(index.cells(row..row + 1));
@@ -114,11 +127,11 @@ impl<'a> Search<'a> {
                 let rows = lookup.group.rows.clone();
                 if rows.is_empty() { nothing } else { until_enough(step, position, rows.map(go_on)) }
             }
-            Action::Test(condition) if condition.holds(&self.registers) => {
+            Operator::Filter(condition) if condition.holds(&self.registers) => {
                 self.extend(step.next, later, sink)
             }
-            Action::Test(_) => nothing,
-            Action::Intersect { probes, after } => {
+            Operator::Filter(_) => nothing,
+            Operator::Intersect { probes, after } => {
                 if !lookup.intersect(self.site, probes, &self.registers) {
                     return self.extend(step.next, later, sink);
                 }
@@ -129,7 +142,7 @@ impl<'a> Search<'a> {
                 };
                 until_enough(step, position, lookup.values().map(go_on))
             }
-            Action::Count { probe, branch, fewest } => {
+            Operator::Count { probe, branch, fewest } => {
                 let Some(matches) = self.count(position, probe, lookup, has_arrived, sink) else {
                     return position;
                 };
@@ -138,103 +151,167 @@ impl<'a> Search<'a> {
                     if *branch == 0 { noted } else { noted.min(self.registers[*fewest]) };
                 if matches == 0 { nothing } else { self.extend(step.next, later, sink) }
             }
-            Action::Branch { fewest, steps } => {
+            Operator::Branch { fewest, steps } => {
                 let next = steps[self.registers[*fewest].bits() as usize % (1 << BRANCH_BITS)];
                 self.extend(next, &mut later[next - position - 1..], sink)
             }
-            Action::MakeTuple { columns, .. } if !has_arrived => {
-                self.ship(position, tuples::owner(columns, &self.registers, self.site.store), sink);
-                position
-            }
-            Action::MakeTuple { columns, rule } => {
-                for column in columns {
-                    let [tuple, relation, term] = column.registers().map(|it| self.registers[it]);
-                    let asserted = Entry::new(relation, tuple, term).with(Flags::ASSERTED | Flags::DIRECT);
-                    sink.derive(self.registers[*rule].bits() as usize, asserted);
+            Operator::Compare { comparison, rule } => {
+                match self.compare(position, comparison, *rule, lookup, sink) {
+                    Some(true) => self.extend(step.next, later, sink),
+                    Some(false) => nothing,
+                    None => position,
                 }
+            }
+            Operator::SearchIndex { key, outputs } if has_arrived => {
+                self.search_index(position, (key, outputs), lookup, later, sink)
+            }
+            Operator::MakeTuple { columns, rule } if has_arrived => {
+                tuples::assert_columns(columns, *rule, &self.registers, sink);
                 self.extend(step.next, later, sink)
             }
-            Action::AddToIndex { key, .. } => {
-                let address = index::address(key, &self.registers, self.site.store.layout.partitions);
-                self.ship(position, address.unwrap_or(Address::Everyone), sink);
+            Operator::AddToIndex { .. } | Operator::SearchIndex { .. } | Operator::MakeTuple { .. } => {
+                self.ship(position, self.destination(step), sink);
                 position
-            }
-            Action::SearchIndex { key, .. } if !has_arrived => {
-                let owner = || {
-                    Address::Partition(
-                        step.texts
-                            .first()
-                            .map_or(self.site.partition.index, |&it| self.registers[it].partition()),
-                    )
-                };
-                let address = index::address(key, &self.registers, self.site.store.layout.partitions);
-                self.ship(position, address.unwrap_or_else(owner), sink);
-                position
-            }
-            Action::SearchIndex { key, outputs } => {
-                let text = |literal| sink.text(literal).expect("it came with the row");
-                sink.index().search(key, &self.registers, text, &mut lookup.found);
-                self.site.count(lookup.found.len());
-                let go_on = |&row: &usize| {
-                    let found = outputs.iter().zip(sink.index().outputs(row, outputs.len()));
-                    found.for_each(|(&register, &id)| self.registers[register] = id);
-                    self.extend(step.next, later, sink)
-                };
-                until_enough(step, position, lookup.found.iter().map(go_on))
-            }
-            Action::Compare { comparison, rule } => {
-                let [left, right] = comparison.sides.map(|side| side.map(|it| self.registers[it]));
-                let (terms, rule) =
-                    ([left, right, Some(self.registers[*rule])], self.registers[*rule].bits() as usize);
-                let known = lookup.compared.filter(|latest| latest.0 == terms).map(|latest| latest.1);
-                let Some(holds) =
-                    known.or_else(|| texts::compare(comparison, rule, &self.registers, |it| sink.text(it)))
-                else {
-                    let last = right.or(left).expect("a comparison has a variable");
-                    self.ship(position, Address::Partition(last.partition()), sink);
-                    return position;
-                };
-                lookup.compared = Some((terms, holds));
-                if holds { self.extend(step.next, later, sink) } else { nothing }
             }
         }
     }
 
-    /// Makes `lookup` hold the first matches and returns true, or else ships the row to where they are.
-    #[inline(always)]
-    fn prepare(
+    /// Where a step that reads no triples is carried out.
+    fn destination(&self, step: &Step) -> Address {
+        let (store, registers) = (self.site.store, &self.registers);
+        match (&step.operator, step.row.texts.first()) {
+            (Operator::MakeTuple { columns, .. }, _) => tuples::owner(columns, registers, store),
+            (Operator::AddToIndex { key, .. } | Operator::SearchIndex { key, .. }, _)
+                if !key.is_replicated =>
+            {
+                index::owner(key, registers, store.layout.partitions)
+            }
+            (Operator::AddToIndex { .. }, _) => Address::Everyone,
+            (_, literal) => {
+                Address::Partition(literal.map_or(self.site.partition.index, |&it| registers[it].partition()))
+            }
+        }
+    }
+
+    /// Whether the comparison holds, unless the row had to be shipped.
+    fn compare(
         &mut self,
         position: usize,
+        comparison: &Comparison,
+        rule: usize,
+        lookup: &mut Lookup,
+        sink: &mut impl Sink,
+    ) -> Option<bool> {
+        let ([left, right], rule) =
+            (comparison.sides.map(|side| side.map(|it| self.registers[it])), self.registers[rule]);
+        let terms = [left, right, Some(rule)];
+        if lookup.compared.is_none_or(|latest| latest.0 != terms) {
+            let holds = texts::compare(comparison, rule.bits() as usize, &self.registers, |it| sink.text(it));
+            lookup.compared = holds.map(|holds| (terms, holds));
+        }
+        if lookup.compared.is_none() {
+            self.ship(position, self.destination(&self.plan.steps[position]), sink);
+        }
+        Some(lookup.compared?.1)
+    }
+
+    fn search_index(
+        &mut self,
+        position: usize,
+        (key, outputs): (&IndexKey, &[usize]),
+        lookup: &mut Lookup<'a>,
+        later: &mut [Lookup<'a>],
+        sink: &mut impl Sink,
+    ) -> Reached {
+        let (step, text) =
+            (&self.plan.steps[position], |literal| sink.text(literal).expect("it came with the row"));
+        sink.index().search(key, &self.registers, text, &mut lookup.found);
+        self.site.count(lookup.found.len());
+        let go_on = |&row: &usize| {
+            let found = outputs.iter().zip(sink.index().outputs(row, outputs.len()));
+            found.for_each(|(&register, &id)| self.registers[register] = id);
+            self.extend(step.next, later, sink)
+        };
+        until_enough(step, position, lookup.found.iter().map(go_on))
+    }
+
+    /// Has `go_on` go on with the matches of `probe`, a portion at a time, or else ships the row to where they are.
+    #[inline(always)]
+    fn look_up<S: Sink>(
+        &mut self,
+        (position, has_arrived): (usize, bool),
         probe: &Probe,
         lookup: &mut Lookup<'a>,
-        has_arrived: bool,
-        sink: &mut impl Sink,
-    ) -> bool {
-        let Some(wanted) = wanted(probe, &self.registers) else { return false };
+        sink: &mut S,
+        mut go_on: impl FnMut(&mut Self, &mut Lookup<'a>, &mut S) -> Reached,
+    ) -> Reached {
+        let Some(wanted) = wanted(probe, &self.registers) else { return position };
         if !lookup.is_for(wanted) {
-            let mut product = self.product.as_mut().filter(|_| probe.is_factor);
-            if let Some(product) = product.as_mut().filter(|product| product.doubles) {
-                product.multiply(sink);
-                if *sink.doubling_credit() <= 0 {
-                    product.doubles = false;
-                    lookup.require(Flags::DIRECT);
-                }
-            }
             lookup.aim(self.site, probe, wanted, has_arrived);
             if probe.gathers && !has_arrived && matches!(lookup.route, Route::Here) {
                 lookup.route = Route::Away(Address::Partition(self.site.partition.index));
             }
             lookup.fetch(self.site, probe);
-            product.into_iter().for_each(|product| product.restart(lookup.values(), sink));
         }
+        let (step, mut furthest) = (&self.plan.steps[position], position);
         match lookup.route {
-            Route::Here | Route::Broadcast(_) => return true,
             Route::Away(address) => self.ship(position, address, sink),
             Route::Ends(ends) => {
                 ends.into_iter().for_each(|end| self.ship(position, Address::Partition(end), sink))
             }
+            Route::Here | Route::Broadcast(_) if lookup.matches().is_empty() => {
+                furthest = if step.is_per_key { SKIP_KEY } else { position };
+            }
+            Route::Here | Route::Broadcast(_) => loop {
+                furthest = furthest.max(go_on(self, lookup, sink));
+                if furthest >= step.enough || !lookup.has_more() {
+                    break;
+                }
+                lookup.fetch_more(self.site, probe);
+            },
         }
-        false
+        furthest
+    }
+
+    #[inline(always)]
+    fn try_each<'e>(
+        &mut self,
+        position: usize,
+        (probe, lookup): (&Probe, &Lookup<'a>),
+        matches: impl Iterator<Item = &'e Entry>,
+        later: &mut [Lookup<'a>],
+        sink: &mut impl Sink,
+    ) -> Reached {
+        let step = &self.plan.steps[position];
+        let later = &mut later[step.next - position - 1..];
+        let go_on = |&entry| {
+            let limit = probe.born_before.map(|register| self.registers[register]);
+            let fits = bind(probe, entry, &mut self.registers)
+                && limit.is_none_or(|limit| lookup.is_older(entry, limit, self.site, probe.order));
+            fits.then(|| self.extend(step.next, later, sink))
+        };
+        until_enough(step, position, matches.filter_map(go_on))
+    }
+
+    /// Rows come sorted, so the set is often the one that the last row left.
+    #[inline(always)]
+    fn try_as_set(
+        &mut self,
+        position: usize,
+        side: Side,
+        lookup: &mut Lookup<'a>,
+        later: &mut [Lookup<'a>],
+        sink: &mut impl Sink,
+    ) -> Reached {
+        if lookup.set_version != Some(self.head.sets[side as usize].version) {
+            self.replace_set(side, lookup.values(), sink);
+            lookup.set_version = Some(self.head.sets[side as usize].version);
+        }
+        if self.head.sets[side as usize].is_empty() {
+            position
+        } else {
+            self.extend(position + 1, later, sink)
+        }
     }
 
     /// The number of matches, unless the row had to be shipped. Those of a hub are not worth a visit to every partition.
@@ -257,108 +334,40 @@ impl<'a> Search<'a> {
         }
     }
 
-    /// Goes on with each of the matches of `lookup`, of which there are some.
-    #[inline(always)]
-    fn try_all(
-        &mut self,
-        position: usize,
-        probe: &Probe,
-        lookup: &mut Lookup<'a>,
-        later: &mut [Lookup<'a>],
-        sink: &mut impl Sink,
-    ) -> Reached {
-        let allowed = probe.allowed.as_ref().map(|index| {
-            index.find(&self.registers, &mut lookup.group);
-            index.cells(lookup.group.rows.clone())
-        });
-        let (step, mut furthest) = (&self.plan.steps[position], position);
-        loop {
-            if probe.is_set {
-                self.replace_values(lookup.values());
-            }
-            let is_empty_set = probe.is_set && self.values.is_empty();
-            let mut go_on = |entry: &Entry| {
-                let limit = probe.born_before.map(|register| self.registers[register]);
-                if bind(probe, *entry, &mut self.registers)
-                    && limit.is_none_or(|limit| lookup.is_older(*entry, limit, self.site, probe.order))
-                {
-                    furthest = furthest.max(self.extend(step.next, later, sink));
-                }
-                (furthest >= step.enough).then_some(())
-            };
-            let matches = lookup.matches();
-            let end = match allowed {
-                None if is_empty_set => None,
-                None if probe.is_factor || probe.is_set => matches.first().and_then(go_on),
-                None => matches.iter().find_map(go_on),
-                Some(values) if values.len() < matches.len() => values.iter().find_map(|value| {
-                    go_on(&matches[matches.binary_search_by_key(value, |entry| entry.value()).ok()?])
-                }),
-                Some(values) => {
-                    matches.iter().filter(|it| values.binary_search(&it.value()).is_ok()).find_map(go_on)
-                }
-            };
-            if end.is_some() || !lookup.has_more() {
-                return furthest;
-            }
-            lookup.fetch_more(self.site, probe);
-            self.product
-                .iter_mut()
-                .filter(|_| probe.is_factor)
-                .for_each(|it| it.restart(lookup.values(), sink));
-        }
-    }
-
     #[inline]
     fn ship(&mut self, step: usize, to: Address, sink: &mut impl Sink) {
-        sink.ship(Stage { plan: self.number, step }, to, &mut self.registers, &mut self.values);
+        let carried = &mut self.head.sets[self.plan.carried_set.unwrap_or(Side::Subject) as usize];
+        sink.ship(Stage { plan: self.number, step }, to, &mut self.registers, carried);
     }
 
-    /// Makes the set variable's one value a set. Returns false if it is not in the slice.
-    fn collect(&mut self) -> bool {
-        let value = self.plan.set.map(|(variable, _)| self.registers[variable]);
-        self.replace_values(value.into_iter());
-        !self.values.is_empty()
-    }
-
+    /// Returns false if that leaves the set empty, because none of the sorted `values` is in the present bucket.
     #[inline]
-    pub(super) fn replace_values(&mut self, values: impl Iterator<Item = Id>) {
-        let slice = self.site.slice.get();
-        if self.plan.slices > 1.0 {
-            self.values.replace(values.filter(|&value| slice.has(value)));
+    pub(super) fn replace_set(
+        &mut self,
+        side: Side,
+        values: impl Iterator<Item = Id>,
+        sink: &mut impl Sink,
+    ) -> bool {
+        let (bucket, is_split) =
+            (self.site.bucket.get(), self.plan.buckets > 1.0 && self.plan.carried_set == Some(side));
+        let set = self.head.set_to_change(side, sink);
+        if is_split {
+            set.replace(values.filter(|&value| bucket.has(value)))
         } else {
-            self.values.replace(values);
+            set.replace(values)
         }
+        !set.is_empty()
     }
+}
 
-    #[inline(always)]
-    fn conclude(&mut self, sink: &mut impl Sink) {
-        let (plan, registers) = (self.plan, &self.registers);
-        let rule = registers[plan.rule].bits() as usize;
-        for atom in &plan.head {
-            let Some(predicate) = atom.kind.stored(registers[atom.predicate]) else { continue };
-            let (subject, object) = (registers[atom.subject], registers[atom.object]);
-            match &mut self.product {
-                Some(product) if plan.factor.is_some() && plan.set.is_some() => {
-                    product.add(rule, predicate, self.values.members(), sink);
-                }
-                Some(product) => {
-                    if plan.set.is_some() && self.factor_version != self.values.version {
-                        self.factor_version = self.values.version;
-                        product.restart(self.values.members().iter().copied(), sink);
-                    }
-                    product.add(
-                        rule,
-                        predicate,
-                        &[if product.side == Side::Subject { object } else { subject }],
-                        sink,
-                    );
-                }
-                None if subject.is_resource() => {
-                    sink.derive(rule, Entry::new(predicate, subject, object).with(plan.head_flags))
-                }
-                None => {}
-            }
-        }
-    }
+/// Those of the `matches` that have one of the `values`. Both are sorted, and the longer is searched.
+#[inline(always)]
+fn having<'e>(matches: &'e [Entry], values: &'e [Id]) -> impl Iterator<Item = &'e Entry> {
+    let (few_values, few_matches) =
+        if values.len() < matches.len() { (values, &[][..]) } else { (&[][..], matches) };
+    let find = |value| Some(&matches[matches.binary_search_by_key(value, |entry| entry.value()).ok()?]);
+    few_values
+        .iter()
+        .filter_map(find)
+        .chain(few_matches.iter().filter(|it| values.binary_search(&it.value()).is_ok()))
 }

@@ -38,8 +38,8 @@ impl Payload for Answer {
 /// The literals whose texts the rows in `cells` need at `step`, by partition.
 pub(super) fn needed(plan: &Plan, step: &Step, cells: &[u128]) -> Vec<Id> {
     let mut literals = Vec::new();
-    for &register in &step.texts {
-        match step.row.iter().position(|&it| it == register) {
+    for &register in &step.row.texts {
+        match step.row.registers.iter().position(|&it| it == register) {
             Some(column) => {
                 literals.extend(cells.chunks_exact(rows::width(step)).map(|row| rows::column(row, column)))
             }

@@ -4,9 +4,9 @@
 use std::io::Write;
 
 use tessera_rdf::Terms;
-use tessera_store::Id;
+use tessera_store::{Entry, Flags, Id};
 
-use super::rows;
+use super::{rows, sink::Sink};
 use crate::{
     exchange::Address,
     plan::{Atom, Step},
@@ -27,6 +27,15 @@ pub(super) fn owner(columns: &[Atom], registers: &[Id], store: &Store) -> Addres
     let mut label = Vec::with_capacity(64);
     write_label(columns, registers, &mut label);
     Address::Partition(store.layout.partition_of(&label))
+}
+
+/// States what the tuple in `registers` stands for, in the name of the rule in the register `rule`.
+pub(super) fn assert_columns(columns: &[Atom], rule: usize, registers: &[Id], sink: &mut impl Sink) {
+    for column in columns {
+        let [tuple, relation, term] = column.registers().map(|register| registers[register]);
+        let asserted = Entry::new(relation, tuple, term).with(Flags::ASSERTED | Flags::DIRECT);
+        sink.derive(registers[rule].bits() as usize, asserted);
+    }
 }
 
 /// The tuple of each [group](rows::groups) of rows that has come to `partition` for `step`.

@@ -1,4 +1,4 @@
-//! The values of a plan's [set variable](crate::plan::Plan::set) in the match being built.
+//! The values of a variable that is a set in the match being built.
 //!
 //! Only the head uses that variable, so matches that differ in nothing else are carried on as one. When several arrive
 //! together their sets are united, but not before that is needed: the next step may well find nothing.
@@ -73,18 +73,18 @@ impl SetValues {
     }
 }
 
-/// The share of all values that one pass of a [sliced](crate::plan::Plan::slices) plan is for.
+/// The share of all values that one run of a plan with [buckets](crate::plan::Plan::buckets) is for.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Slice {
+pub(super) struct Bucket {
     start: u32,
     width: u32,
 }
 
-impl Slice {
+impl Bucket {
     const WHOLE: u32 = 1 << 16;
 
-    pub fn first_of(slices: f64) -> Self {
-        Self { start: 0, width: Self::width(f64::from(Self::WHOLE) / slices) }
+    pub fn first_of(buckets: f64) -> Self {
+        Self { start: 0, width: Self::width(f64::from(Self::WHOLE) / buckets) }
     }
 
     /// The next one, which is `growth` times as wide.

@@ -28,6 +28,6 @@ pub(crate) use self::{
     form::{Atom, Comparison},
     planner::{Planner, questions_for},
     program::{Functional, Program},
-    steps::{Action, Bound, Grouping, IndexKey, Plan, Probe, Side, Step, Trigger},
+    steps::{Bound, Grouping, Head, IndexKey, Merge, Operator, Plan, Probe, Side, Step, Trigger},
     table::Group,
 };

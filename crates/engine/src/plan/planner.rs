@@ -155,9 +155,9 @@ impl<'a> Planner<'a> {
                 let order = self.order(instance, &variant, cardinalities, degrees);
                 let mut plan = compile(instance, &variant, order.as_ref());
                 if let Some(order) = &order {
-                    if plan.set.is_some() && plan.index_builder.is_none() {
-                        plan.slices =
-                            order.peak_cells / self.execution.cells_per_slice(cardinalities.total.all());
+                    if plan.carried_set.is_some() && plan.index_builder.is_none() {
+                        plan.buckets =
+                            order.peak_cells / self.execution.cells_per_bucket(cardinalities.total.all());
                     }
                     plan.wanted = self.wanted_tables(instance, &variant, order, cardinalities);
                     descriptions

@@ -1,11 +1,11 @@
-//! A plan: one way to find a rule's matches, in the form in which `join` carries it out.
+//! The plan language: one way to find a rule's matches, as `join` carries it out.
 //!
-//! A plan starts from a *trigger*, one atom that is read in order. Each step then narrows or extends the match so far,
-//! which is held in registers. If a step needs triples from another partition, the match is shipped there as a *row*.
+//! A plan starts from a *trigger*, one atom that is read in order. The operator of each step then narrows or extends the
+//! match so far, which is held in registers. If it needs something from another partition, the match is shipped there as a
+//! *row*. A variable that only one end of the head uses may hold a whole set of values, which the steps treat as one.
 
 use std::rc::Rc;
 
-use tessera_rules::Operator;
 use tessera_store::{Flags, Id, Order};
 
 use super::{
@@ -14,39 +14,26 @@ use super::{
 };
 use crate::{broadcast::Selection, store::Age};
 
-/// One end of the head.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Side {
-    Subject,
-    Object,
-}
-
-/// A data atom, as one order sees it.
 #[derive(Clone, Debug)]
-pub(crate) struct Probe {
-    pub order: Order,
-    pub age: Age,
-    pub kind: Predicate,
-    /// Predicate, key and value.
-    pub registers: [Register; 3],
-    /// Which of them are known beforehand.
-    pub given: [bool; 3],
-    /// Which of them an entry must agree with: those given, and the repeats of a variable.
-    pub checked: [bool; 3],
-    /// The flags that an entry needs.
-    pub flags: Flags,
-    /// The register with the birth that an entry must be older than, unless it is asserted. The trigger puts its own there.
-    pub born_before: Option<Register>,
-    /// The values that the rule's table allows.
-    pub allowed: Option<Rc<Index>>,
-    /// Whether nothing uses the value, so that one entry does for each predicate and key.
-    pub ignores_value: bool,
-    /// Whether its values go only to the plan's [factor](Plan::factor), so that they are taken as one set.
-    pub is_factor: bool,
-    /// The same for the plan's [set variable](Plan::set).
-    pub is_set: bool,
-    /// Whether rows are shipped even if the triples are at hand, so that duplicates meet.
-    pub gathers: bool,
+pub(crate) struct Plan {
+    /// The registers to start with.
+    pub registers: Vec<Id>,
+    /// Absent if the body is empty.
+    pub trigger: Option<Trigger>,
+    pub steps: Vec<Step>,
+    pub head: Head,
+    pub head_flags: Flags,
+    /// The plan that fills the index which one of the steps searches.
+    pub index_builder: Option<Box<Plan>>,
+    /// The end of the head whose set goes along with the rows, if one does.
+    pub carried_set: Option<Side>,
+    /// Into how many buckets its values must be split for the rows to fit the memory, by the estimates.
+    pub buckets: f64,
+    /// The rules that it serves, and the register that says which one has matched.
+    pub rules: Rc<[usize]>,
+    pub rule: Register,
+    /// The broadcast tables that would save it messages.
+    pub wanted: Vec<Selection>,
 }
 
 #[derive(Clone, Debug)]
@@ -58,6 +45,8 @@ pub(crate) struct Trigger {
     pub grouping: Grouping,
     /// As for a [step](Step::enough), for the entries of one key.
     pub enough: usize,
+    /// A look-up by its key, under a fixed predicate. The trigger can leap over the keys that this lacks.
+    pub leapfrog_step: Option<usize>,
 }
 
 /// How many of a trigger's entries the steps are carried out for.
@@ -70,37 +59,45 @@ pub(crate) enum Grouping {
     OncePerNewKey,
     /// The first of each predicate.
     Once,
-    /// The first of each key, which stands for all. Their values are those of the plan's set variable.
-    SetPerKey,
+    /// The first of each key, with the values of all as the set for one end of the head.
+    SetPerKey(Side),
 }
 
-/// What the rows of an index that is built for one join are found by.
 #[derive(Clone, Debug)]
-pub(crate) struct IndexKey {
-    pub equal: Vec<Register>,
-    /// By the first, an indexed range must start no later than a given one ends. By the second, it must end no sooner than
-    /// a given one starts.
-    pub bounds: [Option<Bound>; 2],
-    /// Whether every worker holds all rows. Otherwise they are spread by the terms that must be `equal`.
-    pub is_replicated: bool,
-}
-
-/// A comparison between a variable in an index and one that is given, by their [ranges](Operator::range).
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Bound {
+pub(crate) struct Step {
     pub operator: Operator,
-    /// The side of the operator that `indexed` is on.
-    pub side: usize,
-    pub indexed: Register,
-    pub given: Register,
+    /// A later step. After the last one comes the head.
+    pub next: usize,
+    /// What is shipped to it.
+    pub row: RowLayout,
+    /// Whether it depends only on the trigger's predicate and key, so that if it finds nothing, it will find nothing for
+    /// the rest of that key.
+    pub is_per_key: bool,
+    /// Once one of its matches has got as far as this position, it need not try the others: from there on nothing uses
+    /// what has been bound since, so they could only repeat that. The head's position follows the last step's.
+    pub enough: usize,
 }
 
 #[derive(Clone, Debug)]
-pub(crate) enum Action {
+pub(crate) enum Operator {
     /// Checks registers against the rule's table, and takes others from it.
     Table(Rc<Index>),
-    Test(Condition),
+    Filter(Condition),
+    /// Makes the test of the `rule`. Unless the texts are at hand, it goes to the owner of one.
+    Compare {
+        comparison: Comparison,
+        rule: Register,
+    },
+    /// Goes on with each match of an atom.
     Lookup(Probe),
+    /// The same for the matches whose value the rule's table allows.
+    LookupAllowed(Probe, Rc<Index>),
+    /// Goes on once, with the values of all matches as the set for one end of the head.
+    LookupSet(Probe, Side),
+    /// The same while there is credit for [doubling paths](crate::join::Doubling), and from then on for direct triples only.
+    DoublePaths(Probe, Side),
+    /// Makes a variable's value a set, so that it can be united with others where rows meet.
+    Collect(Register, Side),
     /// If all these atoms' matches are at hand, goes on with each value that they have in common, at the step `after`.
     /// Otherwise the next steps do the same by shipping rows.
     Intersect {
@@ -128,11 +125,6 @@ pub(crate) enum Action {
         key: IndexKey,
         outputs: Vec<Register>,
     },
-    /// Makes the test of the `rule`. Unless the texts are at hand, it goes to the owner of the last variable.
-    Compare {
-        comparison: Comparison,
-        rule: Register,
-    },
     /// Goes to the owner of the tuple with these columns, who numbers it and asserts them.
     MakeTuple {
         columns: Vec<Atom>,
@@ -141,66 +133,102 @@ pub(crate) enum Action {
 }
 
 #[derive(Clone, Debug)]
-pub(crate) struct Step {
-    pub action: Action,
-    /// A later step. After the last one comes the head.
-    pub next: usize,
-    /// Whether it depends only on the trigger's predicate and key, so that if it finds nothing, it will find nothing for
-    /// the rest of that key.
-    pub is_per_key: bool,
-    /// Once one of its matches has got as far as this position, it need not try the others: from there on nothing uses
-    /// what has been bound since, so they could only repeat that. The head's position follows the last step's.
-    pub enough: usize,
-    /// The registers that a row shipped to this step holds, in the order in which rows are sorted.
-    pub row: Vec<Register>,
-    /// Those of them whose texts are at hand where the row arrives. They hold literals.
+pub(crate) enum Head {
+    Triples(Vec<Atom>),
+    /// One atom, with a set at the `shared` end that many matches in a row have in common. The other end may be a set too.
+    Product {
+        atom: Atom,
+        shared: Side,
+        other_is_set: bool,
+    },
+}
+
+/// One end of the head.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Side {
+    Subject,
+    Object,
+}
+
+/// A data atom, as one order sees it.
+#[derive(Clone, Debug)]
+pub(crate) struct Probe {
+    pub order: Order,
+    pub age: Age,
+    pub kind: Predicate,
+    /// Predicate, key and value.
+    pub registers: [Register; 3],
+    /// Which of them are known beforehand.
+    pub given: [bool; 3],
+    /// Which of them an entry must agree with: those given, and the repeats of a variable.
+    pub checked: [bool; 3],
+    /// The flags that an entry needs.
+    pub flags: Flags,
+    /// The register with the birth that an entry must be older than, unless it is asserted. The trigger puts its own there.
+    pub born_before: Option<Register>,
+    /// Whether nothing uses the value, so that one entry does for each predicate and key.
+    pub ignores_value: bool,
+    /// Whether rows are shipped even if the triples are at hand, so that duplicates meet.
+    pub gathers: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct RowLayout {
+    /// In the order in which rows are sorted.
+    pub registers: Vec<Register>,
+    /// What becomes of rows that differ only in the last of them.
+    pub merge: Merge,
+    /// The registers whose texts are at hand where the row arrives. They hold literals.
     pub texts: Vec<Register>,
-    /// Whether the plan's set variable, which earlier steps have read, becomes a set of its one value here.
-    pub collects: bool,
-    /// Whether the last of the row is the plan's set variable.
-    pub has_set: bool,
-    /// Whether, of the rows that differ only in the last, one does for all.
-    pub needs_one_row: bool,
     /// Whether the rows may well have duplicates.
     pub may_repeat: bool,
 }
 
-#[derive(Clone, Debug)]
-pub(crate) struct Plan {
-    /// The registers to start with.
-    pub registers: Vec<Id>,
-    /// Absent if the body is empty.
-    pub trigger: Option<Trigger>,
-    pub steps: Vec<Step>,
-    /// The plan that fills the index which one of the steps searches.
-    pub index_builder: Option<Box<Plan>>,
-    pub head: Vec<Atom>,
-    pub head_flags: Flags,
-    /// The side of the head that takes the values of the last look-up as a set, if one does.
-    pub factor: Option<Side>,
-    /// The set variable: one that only this side of the head uses, so that the steps can treat all its values at once.
-    pub set: Option<(Register, Side)>,
-    /// In how many slices of that variable's values the rows are expected to fit the memory.
-    pub slices: f64,
-    /// A look-up by the trigger's key, under a fixed predicate. The trigger can leap over the keys that it lacks.
-    pub leapfrog_step: Option<usize>,
-    /// The rules that it serves, and the register that says which one has matched.
-    pub rules: Rc<[usize]>,
-    pub rule: Register,
-    /// Whether it [doubles paths](crate::join::Doubling).
-    pub doubles: bool,
-    /// The broadcast tables that would save it messages.
-    pub wanted: Vec<Selection>,
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Merge {
+    #[default]
+    KeepAll,
+    /// It is the [carried set](Plan::carried_set), and they become one row.
+    Unite,
+    KeepLeast,
 }
 
-impl Plan {
-    /// The same plan, but each look-up before the last goes on only with its first match. `None` if that makes no difference,
-    /// or if it is an intersection that finds the matches, most of whose proposals fail.
-    pub fn with_first_matches(&self) -> Option<Self> {
-        let mut plan = self.clone();
-        let intersects = plan.steps.iter().any(|step| matches!(step.action, Action::Branch { .. }));
-        let lookups = plan.steps.iter_mut().filter(|step| matches!(step.action, Action::Lookup(_)));
-        let changed = lookups.rev().skip(1).map(|step| step.enough = step.next).count();
-        (changed > 0 && !intersects).then_some(plan)
+/// What the rows of an index that is built for one join are found by.
+#[derive(Clone, Debug)]
+pub(crate) struct IndexKey {
+    pub equal: Vec<Register>,
+    /// By the first, an indexed range must start no later than a given one ends. By the second, it must end no sooner than
+    /// a given one starts.
+    pub bounds: [Option<Bound>; 2],
+    /// Whether every worker holds all rows. Otherwise they are spread by the terms that must be `equal`.
+    pub is_replicated: bool,
+}
+
+/// A comparison between a variable in an index and one that is given, by their [ranges](tessera_rules::Operator::range).
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Bound {
+    pub operator: tessera_rules::Operator,
+    /// The side of the operator that `indexed` is on.
+    pub side: usize,
+    pub indexed: Register,
+    pub given: Register,
+}
+
+impl Operator {
+    /// The atom that it looks up, if it is a look-up of any kind.
+    pub fn lookup(&self) -> Option<&Probe> {
+        match self {
+            Self::Lookup(probe)
+            | Self::LookupAllowed(probe, _)
+            | Self::LookupSet(probe, _)
+            | Self::DoublePaths(probe, _) => Some(probe),
+            _ => None,
+        }
+    }
+}
+
+impl Step {
+    pub(super) fn new(operator: Operator, next: usize) -> Self {
+        Self { operator, next, row: RowLayout::default(), is_per_key: false, enough: usize::MAX }
     }
 }

@@ -1,18 +1,21 @@
-//! Turns a join order into a plan: adds the table and the tests, and works out what each step must keep.
+//! Turns a join order into a plain plan, with the table and the tests. Then [rewrites](rewrite) that by its shape, and
+//! [works out](analysis) what each step must keep.
 
 mod analysis;
+mod rewrite;
 
 use tessera_rdf::Kind;
 use tessera_store::{Flags, Id};
 
-use self::analysis::{
-    Registers, enough, grouping, mark_factor, mark_needs, mark_per_key, mark_set, mark_shared_key,
+use self::{
+    analysis::{Registers, enough, grouping, mark_needs, mark_per_key},
+    rewrite::{double_paths, link_one_term_per_key, merge_rows, take_sets},
 };
 use super::{
-    form::{Condition, Register, Shape},
+    form::{Atom, Condition, Register, Shape},
     instance::{Instance, Source, Strategy, Variant},
     order::{Access, IndexedStar, JoinOrder, Operation, Stage},
-    steps::{Action, Grouping, Plan, Probe, Step, Trigger},
+    steps::{Grouping, Head, Merge, Operator, Plan, Probe, Step, Trigger},
 };
 use crate::store::Age;
 
@@ -21,7 +24,7 @@ const PREDICATES_TRIED_MAX: f64 = 8.0;
 
 pub(super) fn compile(instance: &Instance, variant: &Variant, order: Option<&JoinOrder>) -> Plan {
     let (form, mut compiler) = (&instance.form, Compiler::new(instance, variant));
-    let mut trigger = order.map(|order| compiler.trigger(order.start));
+    let trigger = order.map(|order| compiler.trigger(order.start));
     let (mut leading_steps, mut collected) = (0, None);
     for stage in order.iter().flat_map(|order| &order.stages) {
         compiler.stage(stage);
@@ -33,62 +36,36 @@ pub(super) fn compile(instance: &Instance, variant: &Variant, order: Option<&Joi
     let (rule, tested) = (form.rule_register(), form.conditions.iter().flat_map(|it| it.registers()));
     compiler.consult_table(form.concluded().chain([rule]).chain(tested));
     if !form.columns.is_empty() {
-        compiler.push(Action::MakeTuple { columns: form.columns.clone(), rule }).may_repeat = true;
+        compiler.push(Operator::MakeTuple { columns: form.columns.clone(), rule }).row.may_repeat = true;
     }
 
+    let mut plan = compiler.into_plan(trigger, form.head.clone());
+
+    let carried = take_sets(&mut plan, collected, !matches!(form.shape, Shape::SharedKey { .. }));
+    if variant.doubles {
+        double_paths(&mut plan);
+    }
     let concluded = form.head.iter().flat_map(|atom| atom.registers()).chain([rule]).collect();
-    let mut steps = compiler.steps;
-    let needed = mark_needs(&mut steps, concluded, instance);
-    let factor = mark_factor(&mut steps, instance);
-    let (mut set, mut leapfrog_step) = (None, None);
-    if let Some(trigger) = &mut trigger {
-        trigger.grouping = grouping(&trigger.probe, &steps, &needed[0], instance);
-        trigger.enough = enough(vec![trigger.probe.registers[2]], 0, &steps, &needed);
-        match form.shape {
-            Shape::SharedKey { first, .. } => mark_shared_key(first, trigger, &mut steps, leading_steps),
-            _ => set = mark_set(trigger, collected, &mut steps, instance),
+    let needed = mark_needs(&mut plan.steps, concluded, instance);
+    if let Some((register, from)) = carried {
+        plan.steps[from..].iter_mut().for_each(|step| merge_rows(step, register, Merge::Unite));
+    }
+    if let Some(trigger) = &mut plan.trigger {
+        if trigger.grouping == Grouping::Each {
+            trigger.grouping = grouping(&trigger.probe, &plan.steps, &needed[0], instance);
         }
-        leapfrog_step = mark_per_key(&mut steps, &trigger.probe, instance);
+        trigger.enough = enough(vec![trigger.probe.registers[2]], 0, &plan.steps, &needed);
+        trigger.leapfrog_step = mark_per_key(&mut plan.steps, &trigger.probe, instance);
     }
-    let star = order.iter().flat_map(|order| &order.stages).find_map(|stage| match &stage.operation {
-        Operation::SearchIndex(star) => Some(star),
-        _ => None,
-    });
-    let outputs = steps.iter().find_map(|step| match &step.action {
-        Action::SearchIndex { outputs, .. } => Some(outputs.clone()),
-        _ => None,
-    });
-    let index_builder = star
-        .zip(outputs)
-        .map(|(star, outputs)| Compiler::new(instance, variant).index_builder(star, outputs).into());
-    Plan {
-        index_builder,
-        head: form.head.clone(),
-        factor,
-        set,
-        leapfrog_step,
-        doubles: variant.doubles,
-        ..without_head(instance, trigger, steps)
+    if let Shape::SharedKey { first, .. } = form.shape {
+        link_one_term_per_key(&mut plan, first, leading_steps);
     }
-}
-
-fn without_head(instance: &Instance, trigger: Option<Trigger>, steps: Vec<Step>) -> Plan {
-    Plan {
-        registers: instance.rows[0].iter().copied().chain([Id::MIN; 2]).collect(),
-        trigger,
-        steps,
-        index_builder: None,
-        head: Vec::new(),
-        head_flags: if instance.strategy == Strategy::Plain { Flags::DIRECT } else { Flags::NONE },
-        factor: None,
-        set: None,
-        slices: 0.0,
-        leapfrog_step: None,
-        rules: instance.rules.clone(),
-        rule: instance.form.rule_register(),
-        doubles: false,
-        wanted: Vec::new(),
+    for stage in order.iter().flat_map(|order| &order.stages) {
+        if let Operation::SearchIndex(star) = &stage.operation {
+            plan.index_builder = Some(Compiler::new(instance, variant).index_builder(star, &plan).into());
+        }
     }
+    plan
 }
 
 struct Compiler<'a> {
@@ -117,17 +94,40 @@ impl<'a> Compiler<'a> {
         }
     }
 
-    fn index_builder(mut self, star: &IndexedStar, outputs: Vec<Register>) -> Plan {
+    fn into_plan(self, trigger: Option<Trigger>, head: Vec<Atom>) -> Plan {
+        let instance = self.instance;
+        Plan {
+            registers: instance.rows[0].iter().copied().chain([Id::MIN; 2]).collect(),
+            trigger,
+            steps: self.steps,
+            head: Head::Triples(head),
+            head_flags: if instance.strategy == Strategy::Plain { Flags::DIRECT } else { Flags::NONE },
+            index_builder: None,
+            carried_set: None,
+            buckets: 0.0,
+            rules: instance.rules.clone(),
+            rule: instance.form.rule_register(),
+            wanted: Vec::new(),
+        }
+    }
+
+    /// The plan that indexes the matches of `star`, with the variables that the `searcher` takes from them.
+    fn index_builder(mut self, star: &IndexedStar, searcher: &Plan) -> Plan {
+        let outputs = searcher.steps.iter().find_map(|step| match &step.operator {
+            Operator::SearchIndex { outputs, .. } => Some(outputs.clone()),
+            _ => None,
+        });
+        let outputs = outputs.expect("it searches an index");
         let trigger = self.trigger(star.atoms[0]);
         for &access in &star.atoms[1..] {
             let probe = self.probe(access);
-            self.push(Action::Lookup(probe));
+            self.push(Operator::Lookup(probe));
         }
         self.consult_table([]);
         let texts = self.compared(star).filter(|it| outputs.contains(it)).collect();
-        self.push(Action::AddToIndex { key: star.key.clone(), outputs }).texts = texts;
+        self.push(Operator::AddToIndex { key: star.key.clone(), outputs }).row.texts = texts;
         mark_needs(&mut self.steps, Registers::new(), self.instance);
-        without_head(self.instance, Some(trigger), self.steps)
+        self.into_plan(Some(trigger), Vec::new())
     }
 
     fn compared(&self, star: &IndexedStar) -> impl Iterator<Item = Register> + use<> {
@@ -149,15 +149,13 @@ impl<'a> Compiler<'a> {
             keys: is_keyed.then(|| self.instance.values(key)),
             grouping: Grouping::Each,
             enough: usize::MAX,
+            leapfrog_step: None,
         }
     }
 
     fn stage(&mut self, stage: &Stage) {
         match &stage.operation {
-            Operation::Lookup(access) => {
-                let probe = Probe { gathers: stage.gathers, ..self.probe_after_table(*access) };
-                self.push(Action::Lookup(probe));
-            }
+            Operation::Lookup(access) => self.look_up(*access, stage.gathers),
             Operation::Intersect(group) => return self.intersect(group, stage),
             Operation::Compare(comparison) => self.compare(*comparison),
             Operation::SearchIndex(star) => {
@@ -167,13 +165,13 @@ impl<'a> Compiler<'a> {
                     .filter(|it| !star.open.contains(it) && !self.instance.is_fixed(*it))
                     .collect();
                 let step =
-                    self.push(Action::SearchIndex { key: star.key.clone(), outputs: star.open.clone() });
-                (step.texts, step.may_repeat) = (texts, stage.may_repeat);
+                    self.push(Operator::SearchIndex { key: star.key.clone(), outputs: star.open.clone() });
+                (step.row.texts, step.row.may_repeat) = (texts, stage.may_repeat);
                 self.bound.extend(&star.open);
                 return star.comparisons.iter().for_each(|&comparison| self.compare(comparison));
             }
         }
-        self.steps.last_mut().expect("just pushed").may_repeat = stage.may_repeat;
+        self.steps.last_mut().expect("just pushed").row.may_repeat = stage.may_repeat;
     }
 
     fn compare(&mut self, comparison: usize) {
@@ -181,11 +179,11 @@ impl<'a> Compiler<'a> {
         let (comparison, rule) = (form.comparisons[comparison].clone(), form.rule_register());
         let texts = Vec::from_iter(comparison.sides.into_iter().flatten());
         self.consult_table(texts.iter().copied().chain([rule]));
-        self.push(Action::Compare { comparison, rule }).texts = texts;
+        self.push(Operator::Compare { comparison, rule }).row.texts = texts;
     }
 
     /// Takes no more from the table than the look-up needs. A table can be large, and the data narrows it better.
-    fn probe_after_table(&mut self, (atom, order): Access) -> Probe {
+    fn look_up(&mut self, (atom, order): Access, gathers: bool) {
         let data = self.instance.form.data[atom];
         let ([key, value], columns) = (data.ends(order), self.bound_columns());
         let predicates = || {
@@ -198,12 +196,13 @@ impl<'a> Compiler<'a> {
         self.consult_table([key].into_iter().chain(takes_predicate.then_some(data.predicate)));
 
         let columns = Vec::from_iter(self.bound_columns());
-        let mut probe = self.probe((atom, order));
+        let probe = Probe { gathers, ..self.probe((atom, order)) };
         if probe.given == [true, true, false] && self.instance.is_column(value) {
-            probe.allowed = Some(self.instance.index(columns, vec![value]));
             self.checked_columns.insert(value);
+            self.push(Operator::LookupAllowed(probe, self.instance.index(columns, vec![value])));
+        } else {
+            self.push(Operator::Lookup(probe));
         }
-        probe
     }
 
     /// Counts each atom's matches, and then has a branch for each atom, in which it proposes and the others check.
@@ -220,13 +219,14 @@ impl<'a> Compiler<'a> {
         // The rows for a shared key have to meet, and only look-ups test births.
         if !matches!(self.instance.form.shape, Shape::SharedKey { .. }) && !self.variant.limits_births {
             let after = self.steps.len() + 2 + group.len() + group.len() * group.len();
-            self.push(Action::Intersect { probes, after });
+            self.push(Operator::Intersect { probes, after });
         }
         for (branch, probe) in counted.into_iter().enumerate() {
-            self.push(Action::Count { probe, branch, fewest }).may_repeat = stage.may_repeat && branch < 2;
+            self.push(Operator::Count { probe, branch, fewest }).row.may_repeat =
+                stage.may_repeat && branch < 2;
         }
         let first = self.steps.len() + 1;
-        self.push(Action::Branch {
+        self.push(Operator::Branch {
             fewest,
             steps: (0..group.len()).map(|branch| first + branch * group.len()).collect(),
         });
@@ -234,26 +234,14 @@ impl<'a> Compiler<'a> {
             self.bound.clone_from(&before);
             for &access in [&proposer].into_iter().chain(group.iter().filter(|&&other| other != proposer)) {
                 let probe = self.probe(access);
-                self.push(Action::Lookup(probe));
+                self.push(Operator::Lookup(probe));
             }
             self.steps.last_mut().expect("just pushed").next = first + group.len() * group.len();
         }
     }
 
-    fn push(&mut self, action: Action) -> &mut Step {
-        let next = self.steps.len() + 1;
-        self.steps.push_mut(Step {
-            action,
-            next,
-            is_per_key: false,
-            enough: usize::MAX,
-            row: Vec::new(),
-            texts: Vec::new(),
-            may_repeat: false,
-            collects: false,
-            has_set: false,
-            needs_one_row: false,
-        })
+    fn push(&mut self, operator: Operator) -> &mut Step {
+        self.steps.push_mut(Step::new(operator, self.steps.len() + 1))
     }
 
     fn probe(&mut self, (atom, order): Access) -> Probe {
@@ -267,21 +255,17 @@ impl<'a> Compiler<'a> {
             0 if self.instance.strategy != Strategy::Plain => (self.variant.ages[0], Flags::DIRECT),
             _ => (self.variant.ages[atom], Flags::NONE),
         };
-        let (kind, allowed) = (data.kind, None);
         Probe {
             order,
             age,
-            kind,
+            kind: data.kind,
             registers,
             given,
             checked,
             flags,
             // Its register follows the one for counts.
             born_before: self.variant.limits_births.then_some(self.instance.sources.len() + 1),
-            allowed,
             ignores_value: false,
-            is_factor: false,
-            is_set: false,
             gathers: false,
         }
     }
@@ -298,12 +282,12 @@ impl<'a> Compiler<'a> {
         if !outputs.is_empty() || inputs != self.checked_columns {
             self.bound.extend(&outputs);
             self.checked_columns = self.bound_columns();
-            self.push(Action::Table(self.instance.index(Vec::from_iter(inputs), Vec::from_iter(outputs))));
+            self.push(Operator::Table(self.instance.index(Vec::from_iter(inputs), Vec::from_iter(outputs))));
         }
         let is_ready =
             |condition: &mut Condition| condition.registers().iter().all(|it| self.bound.contains(it));
         for condition in Vec::from_iter(self.conditions.extract_if(.., is_ready)) {
-            self.push(Action::Test(condition));
+            self.push(Operator::Filter(condition));
         }
     }
 }

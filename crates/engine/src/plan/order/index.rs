@@ -112,7 +112,7 @@ impl Search<'_> {
             !self.instance.form.data[atom].registers().iter().any(|&it| self.is_joined(it))
         });
         atoms.into_iter().for_each(|atom| self.look_up(self.access(atom)));
-        (self.set, self.set_size, self.factor, self.here) = (set, set_size, None, None);
+        (self.set, self.set_size, self.last_list, self.here) = (set, set_size, None, None);
         star.comparisons.iter().for_each(|_| self.rows *= COMPARISON_SELECTIVITY);
         self.comparisons_left.retain(|it| !star.comparisons.contains(it));
         self.order.cost = cost + building + self.rows / self.set_size;

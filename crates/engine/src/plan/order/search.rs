@@ -53,7 +53,7 @@ pub(super) struct Search<'a> {
     pub here: Option<Register>,
     pub rows: f64,
     /// If the last look-up gives values that only the head uses: their variable, and how many there are for a row.
-    pub factor: Option<(Register, f64)>,
+    pub last_list: Option<(Register, f64)>,
 }
 
 impl<'a> Search<'a> {
@@ -80,7 +80,7 @@ impl<'a> Search<'a> {
             may_repeat: false,
             here: Some(key),
             rows: 1.0,
-            factor: None,
+            last_list: None,
         };
         let (estimate, is_keyed) = (&estimates[atom], instance.sources[key] != Source::Data);
         search.rows = search.matches(atom);
@@ -122,7 +122,7 @@ impl<'a> Search<'a> {
             }
         }
         let head = self.instance.form.head.first();
-        let sets = [self.factor, self.set.map(|set| (set, self.set_size))].into_iter().flatten();
+        let sets = [self.last_list, self.set.map(|set| (set, self.set_size))].into_iter().flatten();
         let objects = sets
             .filter(|set| Some(set.0) == head.map(|head| head.object))
             .map(|set| set.1)
@@ -242,7 +242,7 @@ impl<'a> Search<'a> {
         } else {
             self.order.cost += self.rows / self.set_size;
         }
-        self.factor = None;
+        self.last_list = None;
     }
 
     fn then(mut self, operation: Operation) -> Self {
@@ -271,12 +271,12 @@ impl<'a> Search<'a> {
             self.order.cost += self.estimates[atom].triples * SCAN;
         }
         let is_list = self.is_known(key) && self.is_only_for_head(atom, value);
-        self.factor = (is_list && self.atoms_left.is_empty()).then_some((value, matches));
+        self.last_list = (is_list && self.atoms_left.is_empty()).then_some((value, matches));
         self.rows *= if multiplies { matches } else { matches.min(1.0) };
-        if is_list && self.set.is_none() && self.factor.is_none() {
+        if is_list && self.set.is_none() && self.last_list.is_none() {
             (self.set, self.set_size) = (Some(value), matches.max(1.0));
         }
-        self.order.cost += if self.factor.is_some() { 0.0 } else { self.rows / self.set_size };
+        self.order.cost += if self.last_list.is_some() { 0.0 } else { self.rows / self.set_size };
         self.here = Some(key);
         self.bind(atom);
     }
