@@ -73,7 +73,7 @@ fn with_long_bodies_and_hundreds_of_rules() {
 
 /// Their atoms have the same registers, but the first of those is a variable in only one of them.
 #[test]
-fn rules_that_differ_by_a_constant_for_a_variable_share_no_form() {
+fn rules_that_differ_by_a_constant_for_a_variable_share_no_template() {
     let mut rules = [
         "{ ?x <c:is> <c:red> } => { <c:some> <c:are> <c:red> } .",
         "{ <c:a> <c:is> <c:blue> } => { <c:a> <c:seems> <c:cold> } .",

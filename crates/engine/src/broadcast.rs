@@ -59,7 +59,7 @@ pub(crate) enum Update {
 impl Item for Update {}
 
 #[derive(Debug)]
-struct Table {
+struct BroadcastTable {
     selection: Selection,
     purpose: Purpose,
     /// The live entries under each key, sorted and without flags.
@@ -69,7 +69,7 @@ struct Table {
 
 #[derive(Debug)]
 pub(crate) struct Broadcast {
-    tables: Vec<Table>,
+    tables: Vec<BroadcastTable>,
     by_predicate: HashMap<Id, Vec<usize>>,
     /// The keys that have been fetched for [`Keys::Hubs`] and [`Keys::HubSubjects`].
     hubs: HashSet<Id>,
@@ -143,7 +143,7 @@ impl Broadcast {
     }
 
     #[inline]
-    fn holds(&self, table: &Table, key: Id) -> bool {
+    fn holds(&self, table: &BroadcastTable, key: Id) -> bool {
         match table.selection.keys {
             Keys::All => table.dropped.is_empty(),
             Keys::One(only) => key == only && table.dropped.is_empty(),
@@ -166,7 +166,7 @@ impl Broadcast {
         for selection in wanted {
             if self.find(selection).is_none() {
                 self.by_predicate.entry(selection.predicate).or_default().push(self.tables.len());
-                self.tables.push(Table {
+                self.tables.push(BroadcastTable {
                     selection,
                     purpose,
                     entries: HashMap::new(),
@@ -355,7 +355,7 @@ fn send_if_live(
     }
 }
 
-impl Table {
+impl BroadcastTable {
     /// Takes one drop, or the changes under one key.
     fn apply(&mut self, updates: &[Update]) {
         match updates[0] {

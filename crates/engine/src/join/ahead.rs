@@ -17,7 +17,7 @@ use super::{
     index::JoinIndex,
     lookup::Site,
     matcher::Matcher,
-    sink::{Sink, Stage},
+    sink::{Sink, StepId},
     texts::{self, Texts},
     values::{Bucket, SetValues},
 };
@@ -163,7 +163,7 @@ fn follow<'a, 'p: 'a>(
                 matcher.trigger(&[entry], frontier);
             }
         }
-        while let Some((Stage { plan: number, step }, partition, start)) = frontier.rows.pop() {
+        while let Some((StepId { plan: number, step }, partition, start)) = frontier.rows.pop() {
             let registers = frontier.cells.split_off(start);
             let Some(site) = &sites[partition] else { continue };
             let matcher = matchers.entry((number, partition, Some(step)));
@@ -202,7 +202,7 @@ struct Frontier<'a, 'd, 'e> {
     /// For each partition of this process.
     stored: Vec<Option<Reader<'a>>>,
     /// Matches to be carried on at a partition, and where their registers and then their set's values start in `cells`.
-    rows: Vec<(Stage, usize, usize)>,
+    rows: Vec<(StepId, usize, usize)>,
     cells: Vec<Id>,
     texts: Texts,
     credit: usize,
@@ -238,11 +238,11 @@ impl Sink for Frontier<'_, '_, '_> {
         }
     }
 
-    fn ship(&mut self, stage: Stage, to: Address, registers: &mut [Id], values: &mut SetValues) {
+    fn ship(&mut self, step_id: StepId, to: Address, registers: &mut [Id], values: &mut SetValues) {
         if let Address::Partition(partition) = to
             && self.spend()
         {
-            self.rows.push((stage, partition, self.cells.len()));
+            self.rows.push((step_id, partition, self.cells.len()));
             self.cells.extend(registers.iter().chain(values.members()));
         }
     }

@@ -1,4 +1,4 @@
-//! Runs one plan at one partition: starts a [`Search`] from each trigger and each shipped row.
+//! Runs one plan at one partition: starts a [`PartialMatch`] from each trigger and each shipped row.
 //!
 //! Triggers and shipped rows come sorted by the key that the next atom is looked up by, so the look-ups only move forward
 //! and amount to a merge join.
@@ -8,7 +8,7 @@ use tessera_store::{Births, Entry, Id, Order, Reader, Span};
 use super::{
     head::Conclusions,
     lookup::{Lookup, Site},
-    search::{SKIP_KEY, Search, bind},
+    partial::{PartialMatch, SKIP_KEY, bind},
     sink::Sink,
     values::SetValues,
 };
@@ -32,7 +32,7 @@ fn count_before(entries: &[Entry], end: Entry) -> usize {
 }
 
 pub(super) struct Matcher<'a> {
-    search: Search<'a>,
+    partial: PartialMatch<'a>,
     /// One for each step.
     lookups: Vec<Lookup<'a>>,
     /// The trigger's entries before this one need not be looked at.
@@ -47,7 +47,7 @@ impl<'a> Matcher<'a> {
     pub fn new(number: usize, plan: &'a Plan, site: &'a Site<'a>) -> Self {
         let head = Conclusions::new(plan, site.store.layout.partitions);
         Self {
-            search: Search { number, plan, site, registers: plan.registers.clone(), head },
+            partial: PartialMatch { number, plan, site, registers: plan.registers.clone(), head },
             lookups: plan.steps.iter().map(|_| Lookup::default()).collect(),
             done_before: Entry::default(),
             next_hub: Id::MIN,
@@ -58,21 +58,21 @@ impl<'a> Matcher<'a> {
 
     /// For a rule with an empty body.
     pub fn run_once(&mut self, sink: &mut impl Sink) {
-        self.search.extend(0, &mut self.lookups, sink);
+        self.partial.extend(0, &mut self.lookups, sink);
     }
 
     /// Starts from some of one predicate's live entries, which are sorted.
     pub fn trigger(&mut self, mut entries: &[Entry], sink: &mut impl Sink) {
-        let plan = self.search.plan;
+        let plan = self.partial.plan;
         let trigger = plan.trigger.as_ref().expect("only plans with a trigger are triggered");
         let has_flags = |entry: &&Entry| entry.flags().has(trigger.probe.flags);
         while let Some(&entry) = entries.first() {
             let (key, mut taken) = (Span::key(entry.predicate(), entry.key()), 1);
             if entry < self.done_before {
                 taken = count_before(entries, self.done_before);
-            } else if has_flags(&&entry) && bind(&trigger.probe, entry, &mut self.search.registers) {
+            } else if has_flags(&&entry) && bind(&trigger.probe, entry, &mut self.partial.registers) {
                 if let Some(register) = trigger.probe.born_before {
-                    self.search.registers[register] = self.birth(entry);
+                    self.partial.registers[register] = self.birth(entry);
                 }
                 let mut is_due =
                     trigger.grouping != Grouping::OncePerNewKey || !self.was_triggered(&trigger.probe, key);
@@ -83,10 +83,10 @@ impl<'a> Matcher<'a> {
                     Grouping::SetPerKey(side) => {
                         taken = count_before(entries, key.end);
                         let values = entries[..taken].iter().filter(has_flags).map(|entry| entry.value());
-                        is_due = self.search.replace_set(side, values, sink);
+                        is_due = self.partial.replace_set(side, values, sink);
                     }
                 }
-                match is_due.then(|| self.search.extend(0, &mut self.lookups, sink)) {
+                match is_due.then(|| self.partial.extend(0, &mut self.lookups, sink)) {
                     Some(SKIP_KEY) => {
                         self.done_before = self.done_before.max(self.next_key_to_try(trigger, key))
                     }
@@ -96,14 +96,14 @@ impl<'a> Matcher<'a> {
                     _ => {}
                 }
             }
-            self.search.site.count(1);
+            self.partial.site.count(1);
             entries = &entries[taken..];
         }
         self.finish(sink);
     }
 
     fn birth(&mut self, given: Entry) -> Id {
-        let new = || Births::new(self.search.site.given.expect("triples were given"), Order::BySubject);
+        let new = || Births::new(self.partial.site.given.expect("triples were given"), Order::BySubject);
         Id::from_bits(self.births.get_or_insert_with(new).get(given).expect("with their births").into())
     }
 
@@ -111,7 +111,7 @@ impl<'a> Matcher<'a> {
     /// nothing here, it can leap to the next key that the look-up has, or to the next hub, whose triples lie elsewhere.
     #[inline]
     fn next_key_to_try(&mut self, trigger: &Trigger, key: Span) -> Entry {
-        let site = self.search.site;
+        let site = self.partial.site;
         let Some(next) = trigger
             .leapfrog_step
             .and_then(|leapfrog_step| self.lookups[leapfrog_step].next_key_after(key.start.key()))
@@ -128,7 +128,7 @@ impl<'a> Matcher<'a> {
 
     /// Whether this partition had a triple under `key` before the delta.
     fn was_triggered(&mut self, probe: &Probe, key: Span) -> bool {
-        let old = self.old_triggers.get_or_insert_with(|| self.search.site.reader(probe.order, Age::Old));
+        let old = self.old_triggers.get_or_insert_with(|| self.partial.site.reader(probe.order, Age::Old));
         let first = old.first_from(key.start).filter(|&first| first < key.end);
         first.and_then(|first| old.get(first)).is_some_and(Entry::is_live)
     }
@@ -136,15 +136,15 @@ impl<'a> Matcher<'a> {
     /// Tells the look-up of `step` which keys the next rows will have, in order. It needs that if it has no predicate.
     pub fn expect_keys(&mut self, step: usize, keys: impl FnOnce() -> Vec<Id>) {
         if let Some(probe @ Probe { given: [false, true, _], .. }) =
-            self.search.plan.steps[step].operator.lookup()
+            self.partial.plan.steps[step].operator.lookup()
         {
             let [_, key, _] = probe.registers;
-            let keys = match self.search.plan.steps[step].row.registers.first() {
+            let keys = match self.partial.plan.steps[step].row.registers.first() {
                 Some(&first) if first == key => keys(),
-                _ => vec![self.search.registers[key]],
+                _ => vec![self.partial.registers[key]],
             };
             self.lookups[step].wanted = None;
-            self.lookups[step].prefetch(self.search.site, probe, keys);
+            self.lookups[step].prefetch(self.partial.site, probe, keys);
         }
     }
 
@@ -157,16 +157,16 @@ impl<'a> Matcher<'a> {
         fill_set: impl FnOnce(&mut SetValues),
         sink: &mut impl Sink,
     ) {
-        let plan = self.search.plan;
-        fill(&mut self.search.registers);
+        let plan = self.partial.plan;
+        fill(&mut self.partial.registers);
         if let Some(side) = plan.carried_set.filter(|_| plan.steps[position].row.merge == Merge::Unite) {
-            fill_set(self.search.head.set_to_change(side, sink));
+            fill_set(self.partial.head.set_to_change(side, sink));
         }
-        self.search.step(position, &mut self.lookups[position..], true, sink);
+        self.partial.step(position, &mut self.lookups[position..], true, sink);
     }
 
     /// Derives what is still held back.
     pub fn finish(&mut self, sink: &mut impl Sink) {
-        self.search.head.flush(sink);
+        self.partial.head.flush(sink);
     }
 }

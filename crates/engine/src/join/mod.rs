@@ -21,8 +21,8 @@ mod head;
 mod index;
 mod lookup;
 mod matcher;
+mod partial;
 mod rows;
-mod search;
 mod sink;
 mod texts;
 mod triggers;
@@ -44,7 +44,7 @@ use self::{
     lookup::Site,
     matcher::Matcher,
     rows::{RowOutbox, Rows},
-    sink::{Sink, Stage},
+    sink::{Sink, StepId},
     texts::Texts,
     triggers::{Accounting, Triggers},
     values::{Bucket, SetValues},
@@ -266,9 +266,9 @@ impl Join<'_, '_, '_> {
             while let Some(delivery) = deliveries.next_if(|_| cells < ROW_CELLS_MAX) {
                 cells += portion.push_mut(delivery.open()).cells.len();
             }
-            portion.sort_by_key(|rows| rows.stage);
-            for messages in portion.chunk_by_mut(|a, b| a.stage == b.stage) {
-                self.working_on(Some(messages[0].stage.plan));
+            portion.sort_by_key(|rows| rows.step_id);
+            for messages in portion.chunk_by_mut(|a, b| a.step_id == b.step_id) {
+                self.working_on(Some(messages[0].step_id.plan));
                 self.match_rows(messages, sites);
             }
         }
@@ -276,7 +276,7 @@ impl Join<'_, '_, '_> {
     }
 
     fn match_rows(&mut self, messages: &mut [Rows], sites: &[Site]) {
-        let Stage { plan: number, step: position } = messages[0].stage;
+        let StepId { plan: number, step: position } = messages[0].step_id;
         let (plan, step) = (self.plans[number], &self.plans[number].steps[position]);
         let ((mut cells, sets), width) = (rows::combine(step, messages), rows::width(step));
         let literals = texts::needed(plan, step, &cells);
@@ -358,20 +358,21 @@ impl Sink for Join<'_, '_, '_> {
     }
 
     #[inline]
-    fn ship(&mut self, stage: Stage, to: Address, registers: &mut [Id], values: &mut SetValues) {
-        let (step, partitions) = (&self.plans[stage.plan].steps[stage.step], self.store.layout.partitions);
+    fn ship(&mut self, step_id: StepId, to: Address, registers: &mut [Id], values: &mut SetValues) {
+        let (step, partitions) =
+            (&self.plans[step_id.plan].steps[step_id.step], self.store.layout.partitions);
         match step.row.registers.last().filter(|_| step.row.merge == Merge::Unite) {
-            None => self.rows.push(stage, step, to, registers, partitions),
+            None => self.rows.push(step_id, step, to, registers, partitions),
             Some(&set) if values.members().len() >= self.store.execution.tuning.set_members_min => {
                 // The steps before the one that collects it still need the value.
                 let value = mem::replace(&mut registers[set], self.rows.refer_to(values.shared()));
-                self.rows.push(stage, step, to, registers, partitions);
+                self.rows.push(step_id, step, to, registers, partitions);
                 registers[set] = value;
             }
             Some(&set) => {
                 for &value in values.members() {
                     registers[set] = value;
-                    self.rows.push(stage, step, to, registers, partitions);
+                    self.rows.push(step_id, step, to, registers, partitions);
                 }
             }
         }

@@ -12,7 +12,7 @@ use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 use tessera_store::Id;
 
-use super::{sink::Stage, texts, values::SetValues};
+use super::{sink::StepId, texts, values::SetValues};
 use crate::{
     exchange::{Address, Channel, Exchange, Payload},
     plan::{Merge, Plan, Step},
@@ -26,10 +26,10 @@ const FIRST_REFERENCE: u64 = 3 << (Id::BITS - 2);
 
 pub(crate) const ROWS: Channel<Rows> = Channel::new("rows");
 
-/// Rows for one stage.
+/// Rows for one step.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Rows {
-    pub(super) stage: Stage,
+    pub(super) step_id: StepId,
     pub(super) cells: Vec<u128>,
     pub(super) sets: Vec<Set>,
 }
@@ -170,8 +170,8 @@ pub(super) fn sort(cells: &mut Vec<u128>, width: usize) {
 /// Rows on their way out. It must be flushed before the next barrier.
 #[derive(Default)]
 pub(super) struct RowOutbox<'a> {
-    /// For each stage that has rows: its step, and its cells by partition and then for everyone.
-    stages: Vec<(Stage, &'a Step, Vec<Vec<u128>>)>,
+    /// For each step that has rows, its cells by partition and then for everyone.
+    steps: Vec<(StepId, &'a Step, Vec<Vec<u128>>)>,
     places: HashMap<(usize, usize), usize>,
     latest: usize,
     cells: usize,
@@ -180,15 +180,22 @@ pub(super) struct RowOutbox<'a> {
 
 impl<'a> RowOutbox<'a> {
     #[inline]
-    pub fn push(&mut self, stage: Stage, step: &'a Step, to: Address, registers: &[Id], partitions: usize) {
-        if self.stages.get(self.latest).is_none_or(|latest| latest.0 != stage) {
-            self.latest = *self.places.entry((stage.plan, stage.step)).or_insert_with(|| {
-                self.stages.push((stage, step, vec![Vec::new(); partitions + 1]));
-                self.stages.len() - 1
+    pub fn push(
+        &mut self,
+        step_id: StepId,
+        step: &'a Step,
+        to: Address,
+        registers: &[Id],
+        partitions: usize,
+    ) {
+        if self.steps.get(self.latest).is_none_or(|latest| latest.0 != step_id) {
+            self.latest = *self.places.entry((step_id.plan, step_id.step)).or_insert_with(|| {
+                self.steps.push((step_id, step, vec![Vec::new(); partitions + 1]));
+                self.steps.len() - 1
             });
         }
         let list = if let Address::Partition(partition) = to { partition } else { partitions };
-        pack(step, registers, &mut self.stages[self.latest].2[list]);
+        pack(step, registers, &mut self.steps[self.latest].2[list]);
         self.cells += width(step);
     }
 
@@ -211,7 +218,7 @@ impl<'a> RowOutbox<'a> {
 
     /// Drops the duplicates among the rows that may have some.
     pub fn deduplicate(&mut self) {
-        for (_, step, lists) in self.stages.iter_mut().filter(|(_, step, _)| step.row.may_repeat) {
+        for (_, step, lists) in self.steps.iter_mut().filter(|(_, step, _)| step.row.may_repeat) {
             for cells in lists {
                 self.cells -= cells.len();
                 sort(cells, width(step));
@@ -223,9 +230,9 @@ impl<'a> RowOutbox<'a> {
     /// Sends the rows of these `plans`, and asks for the texts that they need. Returns the number of each.
     pub fn flush(&mut self, plans: &[&Plan], exchange: &mut Exchange) -> (u64, u64) {
         let (mut sent, mut requested) = (0, 0);
-        let Self { stages, sets, .. } = mem::take(self);
+        let Self { steps, sets, .. } = mem::take(self);
         let mut packer = Packer::new(&sets);
-        for (stage, step, lists) in stages {
+        for (step_id, step, lists) in steps {
             let addresses = (0..lists.len() - 1).map(Address::Partition).chain([Address::Everyone]);
             for (address, mut cells) in addresses.zip(lists).filter(|(_, cells)| !cells.is_empty()) {
                 cells.shrink_to_fit();
@@ -235,9 +242,9 @@ impl<'a> RowOutbox<'a> {
                 }
                 if !step.row.texts.is_empty() {
                     requested +=
-                        texts::request(texts::needed(plans[stage.plan], step, &cells), address, exchange);
+                        texts::request(texts::needed(plans[step_id.plan], step, &cells), address, exchange);
                 }
-                exchange.send(ROWS, address, Rows { stage, cells, sets: packer.finish_message() });
+                exchange.send(ROWS, address, Rows { step_id, cells, sets: packer.finish_message() });
             }
         }
         (sent, requested)

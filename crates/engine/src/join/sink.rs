@@ -7,7 +7,7 @@ use crate::exchange::Address;
 
 /// The step at which a row goes on, and the position of its plan among those of the join.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
-pub(super) struct Stage {
+pub(super) struct StepId {
     pub plan: usize,
     pub step: usize,
 }
@@ -19,7 +19,7 @@ pub(super) trait Sink {
     fn derive_all(&mut self, rule: usize, like: Entry, subjects: &[Id], objects: &[Id]);
 
     /// Has the match in `registers` carried on elsewhere. If the step's row has the set variable, it has all the `values`.
-    fn ship(&mut self, stage: Stage, to: Address, registers: &mut [Id], values: &mut SetValues);
+    fn ship(&mut self, step_id: StepId, to: Address, registers: &mut [Id], values: &mut SetValues);
 
     /// The text of a literal, if it has been fetched for the rows that are being matched.
     fn text(&self, literal: Id) -> Option<&[u8]>;

@@ -4,11 +4,11 @@
 use std::{ops::Range, rc::Rc};
 
 use super::{
-    form::{Condition, Form, Shape},
     instance::{Instance, Strategy},
     planner::{Planned, Task},
     program::Program,
     table::{self, Row},
+    template::{Condition, Shape, Template},
 };
 use crate::{broadcast::Broadcast, cardinalities::Cardinalities, store::Age};
 
@@ -26,24 +26,24 @@ impl DeletionJoins {
     /// They make no test that two terms differ. Two that did are one term now, if the rule has made them equal.
     pub fn overdeleting(program: &Program) -> Self {
         let mut joins = Self::default();
-        for (form, mut rows) in program.tables() {
-            let mut lenient = Form { shape: Shape::Plain, ..form.clone() };
+        for (template, mut rows) in program.tables() {
+            let mut lenient = Template { shape: Shape::Plain, ..template.clone() };
             lenient.conditions.retain(|condition| !matches!(condition, Condition::Different(..)));
-            if !form.schema.is_empty() && !rows.is_empty() {
-                let constants = form.constant_rows(&program.constants).map(Row::from).collect();
-                let schema = form.data.len()..form.data.len() + form.schema.len();
+            if !template.schema.is_empty() && !rows.is_empty() {
+                let constants = template.constant_rows(&program.constants).map(Row::from).collect();
+                let schema = template.data.len()..template.data.len() + template.schema.len();
                 joins.push(lenient.without_schema(), vec![(constants, Strategy::Plain)], schema);
             }
             // A closed component goes as a whole, so a subject that loses one pair loses all. Joining would be cubic.
             let is_closed_chain = |row: &mut Row| {
-                matches!(form.shape, Shape::Chain { .. }) && program.is_closed(form.shape, row)
+                matches!(template.shape, Shape::Chain { .. }) && program.is_closed(template.shape, row)
             };
             let closed = Vec::from_iter(rows.extract_if(.., is_closed_chain));
             if !closed.is_empty() {
-                let data = vec![form.data[0], form.head[0]];
-                joins.push(Form { data, ..lenient.clone() }, vec![(closed, Strategy::Plain)], 0..1);
+                let data = vec![template.data[0], template.head[0]];
+                joins.push(Template { data, ..lenient.clone() }, vec![(closed, Strategy::Plain)], 0..1);
             }
-            joins.push(lenient, program.group(form.shape, rows), 0..form.data.len());
+            joins.push(lenient, program.group(template.shape, rows), 0..template.data.len());
         }
         joins
     }
@@ -51,9 +51,9 @@ impl DeletionJoins {
     /// The joins that find which of the given triples follow in one step from live ones.
     pub fn rederiving(program: &Program) -> Self {
         let mut joins = Self::default();
-        for (form, mut rows) in program.tables() {
-            rows.retain(|row| !program.is_closed(form.shape, row));
-            joins.push_for_heads(&form, &program.group(form.shape, rows));
+        for (template, mut rows) in program.tables() {
+            rows.retain(|row| !program.is_closed(template.shape, row));
+            joins.push_for_heads(&template, &program.group(template.shape, rows));
         }
         joins
     }
@@ -64,33 +64,33 @@ impl DeletionJoins {
     /// terms is the same as another, since nothing tells how old that reason is.
     pub fn supporting(program: &Program, schema: &Broadcast) -> Self {
         let mut joins = Self { limits_births: true, ..Self::default() };
-        for (form, mut rows) in
-            program.tables().filter(|(form, _)| !form.mentions_an_alias(&program.constants))
+        for (template, mut rows) in
+            program.tables().filter(|(template, _)| !template.mentions_an_alias(&program.constants))
         {
-            rows.retain(|row| table::is_asserted(&form, row, schema));
-            let mut groups = program.group(form.shape, rows);
+            rows.retain(|row| table::is_asserted(&template, row, schema));
+            let mut groups = program.group(template.shape, rows);
             groups.retain(|(_, strategy)| *strategy == Strategy::Plain);
-            joins.push_for_heads(&form, &groups);
+            joins.push_for_heads(&template, &groups);
         }
         joins
     }
 
     /// Adds a join for each atom of the head, in which that atom is part of the body too.
-    fn push_for_heads(&mut self, form: &Form, groups: &[(Vec<Row>, Strategy)]) {
-        for &head in &form.head {
-            let data = [&form.data[..], &[head]].concat();
-            let last = form.data.len()..data.len();
+    fn push_for_heads(&mut self, template: &Template, groups: &[(Vec<Row>, Strategy)]) {
+        for &head in &template.head {
+            let data = [&template.data[..], &[head]].concat();
+            let last = template.data.len()..data.len();
             self.push(
-                Form { data, head: vec![head], shape: Shape::Plain, ..form.clone() },
+                Template { data, head: vec![head], shape: Shape::Plain, ..template.clone() },
                 groups.into(),
                 last,
             );
         }
     }
 
-    fn push(&mut self, form: Form, groups: Vec<(Vec<Row>, Strategy)>, atoms: Range<usize>) {
-        let form = Rc::new(form);
-        let planned = |(rows, strategy)| Planned::new(Instance::new(form.clone(), rows, strategy));
+    fn push(&mut self, template: Template, groups: Vec<(Vec<Row>, Strategy)>, atoms: Range<usize>) {
+        let template = Rc::new(template);
+        let planned = |(rows, strategy)| Planned::new(Instance::new(template.clone(), rows, strategy));
         self.instances.extend(groups.into_iter().map(|group| (planned(group), atoms.clone())));
     }
 
@@ -99,11 +99,11 @@ impl DeletionJoins {
         let task = |planned, atom| {
             let Planned { instance, .. }: &Planned = planned;
             let size = instance.counts(atom, given).map(|(_, count)| count.all()).sum::<u64>();
-            let mut variant = (size > 0).then(|| instance.variant(None, cardinalities))??;
-            (variant.delta, variant.starts_with_delta) = (Some(atom), true);
-            (variant.ages[atom], variant.sizes[atom]) = (Age::Given, size);
-            variant.limits_births = self.limits_births;
-            Some(Task(planned, variant))
+            let mut delta_rule = (size > 0).then(|| instance.delta_rule(None, cardinalities))??;
+            (delta_rule.delta, delta_rule.starts_with_delta) = (Some(atom), true);
+            (delta_rule.ages[atom], delta_rule.sizes[atom]) = (Age::Given, size);
+            delta_rule.limits_births = self.limits_births;
+            Some(Task(planned, delta_rule))
         };
         let all =
             self.instances.iter().flat_map(|(planned, atoms)| atoms.clone().map(move |atom| (planned, atom)));

@@ -6,45 +6,50 @@ use tessera_rules::RuleSet;
 use tessera_store::Order;
 
 use super::{
-    form::{Atom, Predicate},
-    instance::{Instance, Strategy, Variant},
+    instance::{DeltaRule, Instance, Strategy},
     order::{Access, JoinOrder, Operation},
+    template::{Atom, Predicate},
 };
 use crate::store::Age;
 
-pub(super) fn describe(rules: &RuleSet, instance: &Instance, variant: &Variant, order: &JoinOrder) -> String {
-    let form = &instance.form;
+pub(super) fn describe(
+    rules: &RuleSet,
+    instance: &Instance,
+    delta_rule: &DeltaRule,
+    order: &JoinOrder,
+) -> String {
+    let template = &instance.template;
     let written = |atom: Atom| {
-        let [subject, predicate, object] = atom.registers().map(|register| &form.labels[register]);
+        let [subject, predicate, object] = atom.registers().map(|register| &template.labels[register]);
         match atom.kind {
             Predicate::Argument(relation) => format!("{subject} (helper{relation} {predicate}) {object}"),
             _ => format!("{subject} {predicate} {object}"),
         }
     };
     let access = |&(atom, order): &Access| {
-        let age = match variant.ages[atom] {
+        let age = match delta_rule.ages[atom] {
             Age::Delta => "new",
             Age::Old => "old",
             Age::All => "all",
             Age::Given => "given",
         };
         let key = if order == Order::BySubject { "subject" } else { "object" };
-        format!("{} by {key} ({age}: {})", written(form.data[atom]), variant.sizes[atom])
+        format!("{} by {key} ({age}: {})", written(template.data[atom]), delta_rule.sizes[atom])
     };
 
     let mut text = rules.rules[instance.rules[0]].name.clone();
     let mut add = |part: String| text.write_str(&part).expect("a string takes anything");
     match instance.rules.len() - 1 {
         0 => {}
-        others => add(format!(" and {others} more of its form")),
+        others => add(format!(" and {others} more like it")),
     }
     match instance.strategy {
-        _ if variant.doubles => add(", doubling paths".into()),
+        _ if delta_rule.doubles => add(", doubling paths".into()),
         Strategy::Plain => {}
         Strategy::Linear | Strategy::Transitive => add(", not applied to its own output".into()),
     }
-    if !form.schema.is_empty() {
-        let atoms: Vec<String> = form.schema.iter().copied().map(written).collect();
+    if !template.schema.is_empty() {
+        let atoms: Vec<String> = template.schema.iter().copied().map(written).collect();
         add(format!("\n  table     {} ({} rows)", atoms.join(" . "), instance.rows.len()));
     }
     add(format!("\n  scan      {}", access(&order.start)));
@@ -57,15 +62,15 @@ pub(super) fn describe(rules: &RuleSet, instance: &Instance, variant: &Variant, 
             Operation::SearchIndex(star) => {
                 let bounded = star.key.bounds.iter().flatten().map(|bound| &bound.indexed);
                 let mut key =
-                    Vec::from_iter(star.key.equal.iter().chain(bounded).map(|&it| &*form.labels[it]));
+                    Vec::from_iter(star.key.equal.iter().chain(bounded).map(|&it| &*template.labels[it]));
                 key.dedup();
-                let atoms = Vec::from_iter(star.atoms.iter().map(|&(atom, _)| written(form.data[atom])));
+                let atoms = Vec::from_iter(star.atoms.iter().map(|&(atom, _)| written(template.data[atom])));
                 ("search", format!("an index of {} by {}", atoms.join(" . "), key.join(", ")))
             }
             Operation::Compare(comparison) => {
-                let sides = form.comparisons[*comparison]
+                let sides = template.comparisons[*comparison]
                     .sides
-                    .map(|side| side.map_or("a constant", |it| &form.labels[it]));
+                    .map(|side| side.map_or("a constant", |it| &template.labels[it]));
                 ("compare", sides.join(" with "))
             }
         };

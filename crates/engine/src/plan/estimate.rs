@@ -1,10 +1,10 @@
-//! What the counts and the sampled degrees say about each data atom of a variant.
+//! What the counts and the sampled degrees say about each data atom of a delta rule.
 
 use std::cmp::Reverse;
 
 use tessera_store::{Id, Order};
 
-use super::instance::{Instance, Source, Variant};
+use super::instance::{DeltaRule, Instance, Source};
 use crate::{
     cardinalities::Cardinalities,
     degrees::{Degrees, Question},
@@ -43,10 +43,10 @@ fn sampled_predicates(instance: &Instance, atom: usize, cardinalities: &Cardinal
     counts
 }
 
-/// The terms that one end of an atom is limited to: a constant, or one from each of the rules that share the form.
+/// The terms that one end of an atom is limited to: a constant, or one from each of the rules that share the template.
 fn listed_keys(instance: &Instance, atom: usize, order: Order) -> Option<Vec<Id>> {
-    let ([key, _], form) = (instance.form.data[atom].ends(order), &instance.form);
-    let is_of_rules = form.schema.is_empty() && instance.is_fixed(form.data[atom].predicate);
+    let ([key, _], template) = (instance.template.data[atom].ends(order), &instance.template);
+    let is_of_rules = template.schema.is_empty() && instance.is_fixed(template.data[atom].predicate);
     match instance.sources[key] {
         Source::Fixed => Some(vec![instance.rows[0][key]]),
         Source::Column if is_of_rules => Some(instance.values(key)),
@@ -57,7 +57,7 @@ fn listed_keys(instance: &Instance, atom: usize, order: Order) -> Option<Vec<Id>
 /// What is worth measuring before `instance` is planned. Two atoms leave too little choice.
 pub(super) fn questions(instance: &Instance, cardinalities: &Cardinalities) -> Vec<Question> {
     let mut questions = Vec::new();
-    for atom in (0..instance.form.data.len()).filter(|_| instance.form.data.len() > 2) {
+    for atom in (0..instance.template.data.len()).filter(|_| instance.template.data.len() > 2) {
         for order in [Order::BySubject, Order::ByObject] {
             let keys = listed_keys(instance, atom, order)
                 .map_or(vec![None], |listed| listed.into_iter().map(Some).collect());
@@ -71,7 +71,7 @@ pub(super) fn questions(instance: &Instance, cardinalities: &Cardinalities) -> V
 
 pub(super) fn estimates(
     instance: &Instance,
-    variant: &Variant,
+    delta_rule: &DeltaRule,
     cardinalities: &Cardinalities,
     degrees: &Degrees,
 ) -> Vec<Estimate> {
@@ -93,7 +93,7 @@ pub(super) fn estimates(
             ends: [Order::BySubject, Order::ByObject].map(end),
         }
     };
-    variant.sizes.iter().enumerate().map(estimate).collect()
+    delta_rule.sizes.iter().enumerate().map(estimate).collect()
 }
 
 /// An end that may be any term, of an atom that has `all` triples. `None` if no `sampled` predicate has been measured.

@@ -1,4 +1,4 @@
-//! A form together with the rows of its table that are planned for as one.
+//! A template together with the rows of its table that are planned for as one.
 
 use std::{cell::RefCell, rc::Rc};
 
@@ -6,8 +6,8 @@ use hashbrown::HashMap;
 use tessera_store::Id;
 
 use super::{
-    form::{Form, Register},
     table::{Index, Row},
+    template::{Register, Template},
 };
 use crate::{
     cardinalities::{Cardinalities, Count},
@@ -36,7 +36,7 @@ pub(super) enum Strategy {
 
 #[derive(Debug)]
 pub(super) struct Instance {
-    pub form: Rc<Form>,
+    pub template: Rc<Template>,
     pub rows: Vec<Row>,
     pub sources: Vec<Source>,
     pub strategy: Strategy,
@@ -47,12 +47,12 @@ pub(super) struct Instance {
     indexes: RefCell<HashMap<[Vec<Register>; 2], Rc<Index>>>,
 }
 
-/// One of the joins that an instance needs in a round.
+/// One of the joins that semi-naive evaluation makes of an instance in a round.
 ///
 /// Rows that are settled have one for each data atom with a delta. The atoms before that one see only older triples, so
 /// that no combination is found twice. Fresh rows have one join over everything.
 #[derive(Clone, Debug)]
-pub(super) struct Variant {
+pub(super) struct DeltaRule {
     /// The atom whose delta it is for.
     pub delta: Option<usize>,
     /// For each data atom, which triples it ranges over and how many those are.
@@ -65,7 +65,7 @@ pub(super) struct Variant {
     pub limits_births: bool,
 }
 
-impl Variant {
+impl DeltaRule {
     /// Whether the two differ only in the triples that there are.
     pub fn is_same_join(&self, other: &Self) -> bool {
         (self.delta, self.doubles) == (other.delta, other.doubles)
@@ -74,24 +74,24 @@ impl Variant {
 
 impl Instance {
     /// There must be some `rows`.
-    pub fn new(form: Rc<Form>, rows: Vec<Row>, strategy: Strategy) -> Self {
-        let source = |register: Register| match form.is_in_table(register) {
+    pub fn new(template: Rc<Template>, rows: Vec<Row>, strategy: Strategy) -> Self {
+        let source = |register: Register| match template.is_in_table(register) {
             true if rows.iter().all(|row| row[register] == rows[0][register]) => Source::Fixed,
             true => Source::Column,
             false => Source::Data,
         };
-        let sources: Vec<Source> = (0..=form.rule_register()).map(source).collect();
-        let predicates = form.data.iter().map(|atom| {
+        let sources: Vec<Source> = (0..=template.rule_register()).map(source).collect();
+        let predicates = template.data.iter().map(|atom| {
             let stored =
                 values(&rows, atom.predicate).into_iter().filter_map(|value| atom.kind.stored(value));
             (sources[atom.predicate] != Source::Data).then(|| stored.collect())
         });
-        let rules = values(&rows, form.rule_register()).iter().map(|rule| rule.bits() as usize).collect();
+        let rules = values(&rows, template.rule_register()).iter().map(|rule| rule.bits() as usize).collect();
         Self {
             predicates: predicates.collect(),
             sources,
             rules,
-            form,
+            template,
             rows,
             strategy,
             indexes: RefCell::default(),
@@ -108,18 +108,18 @@ impl Instance {
 
     /// For each data atom, whether variables connect it to the head or to the table. The others only need to have a match.
     pub fn connected_to_head(&self) -> Vec<bool> {
-        let form = &self.form;
-        let mut groups = Vec::from_iter(form.data.iter().map(|atom| atom.registers().to_vec()));
-        groups.extend(form.conditions.iter().map(|condition| condition.registers().to_vec()));
-        groups.extend(form.comparisons.iter().map(|it| it.sides.into_iter().flatten().collect()));
+        let template = &self.template;
+        let mut groups = Vec::from_iter(template.data.iter().map(|atom| atom.registers().to_vec()));
+        groups.extend(template.conditions.iter().map(|condition| condition.registers().to_vec()));
+        groups.extend(template.comparisons.iter().map(|it| it.sides.into_iter().flatten().collect()));
         let mut reached = Vec::from_iter((0..self.sources.len()).map(|register| self.is_column(register)));
-        form.concluded().for_each(|register| reached[register] = true);
+        template.concluded().for_each(|register| reached[register] = true);
         let touches =
             |group: &[Register], reached: &[bool]| group.iter().any(|&it| reached[it] && !self.is_fixed(it));
         while let Some(place) = groups.iter().position(|group| touches(group, &reached)) {
             groups.swap_remove(place).into_iter().for_each(|register| reached[register] = true);
         }
-        form.data.iter().map(|atom| touches(&atom.registers(), &reached)).collect()
+        template.data.iter().map(|atom| touches(&atom.registers(), &reached)).collect()
     }
 
     /// The distinct values of a register that the table gives. Sorted.
@@ -142,16 +142,17 @@ impl Instance {
     /// The predicates of a data atom that have triples.
     pub fn counts(&self, atom: usize, cardinalities: &Cardinalities) -> impl Iterator<Item = (Id, Count)> {
         let listed = self.predicates[atom].iter().flat_map(|listed| listed.iter());
-        let any =
-            self.predicates[atom].is_none().then(|| cardinalities.within(self.form.data[atom].kind.span()));
+        let any = self.predicates[atom]
+            .is_none()
+            .then(|| cardinalities.within(self.template.data[atom].kind.span()));
         let listed = listed.map(|&predicate| (predicate, cardinalities.get(predicate)));
         listed.filter(|(_, count)| count.all() > 0).chain(any.into_iter().flatten())
     }
 
     /// The join for the `delta` of one atom, or for fresh rows. `None` if an atom has no triples to range over.
-    pub fn variant(&self, delta: Option<usize>, cardinalities: &Cardinalities) -> Option<Variant> {
+    pub fn delta_rule(&self, delta: Option<usize>, cardinalities: &Cardinalities) -> Option<DeltaRule> {
         let (mut ages, mut sizes) = (Vec::new(), Vec::new());
-        for atom in 0..self.form.data.len() {
+        for atom in 0..self.template.data.len() {
             let mut count = Count::default();
             self.counts(atom, cardinalities).for_each(|(_, more)| count.add(more));
             let (age, size) = match delta {
@@ -163,7 +164,7 @@ impl Instance {
             ages.push(age);
             sizes.push(size);
         }
-        Some(Variant { delta, ages, sizes, starts_with_delta: false, doubles: false, limits_births: false })
+        Some(DeltaRule { delta, ages, sizes, starts_with_delta: false, doubles: false, limits_births: false })
     }
 }
 

@@ -2,10 +2,10 @@
 //!
 //! | step | module | changes with |
 //! |---|---|---|
-//! | rules become logical forms, in which shapes are recognised | [`form`] | nothing |
-//! | each form gets a table, of its constants and its schema | [`program`], [`table`] | the schema, and equality |
+//! | rules become templates, in which shapes are recognised | [`template`] | nothing |
+//! | each template gets a table, of its constants and its schema | [`program`], [`table`] | the schema, and equality |
 //! | the delta triggers joins | [`planner`], [`instance`] | each round |
-//! | each join gets an order, and then its steps | [`order`], [`compile`] | the sizes of its atoms |
+//! | each join gets an order, and then a plan in the language of [`steps`] | [`order`], [`compile`] | the sizes of its atoms |
 //!
 //! Every worker has the same broadcast tables, counts and degrees, and so makes the same plans.
 
@@ -14,20 +14,20 @@ mod constants;
 mod deletion;
 mod describe;
 mod estimate;
-mod form;
 mod instance;
 mod order;
 mod planner;
 mod program;
 mod steps;
 mod table;
+mod template;
 
 pub(crate) use self::{
     constants::Constants,
     deletion::DeletionJoins,
-    form::{Atom, Comparison},
     planner::{Planner, questions_for},
     program::{Functional, Program},
     steps::{Bound, Grouping, Head, IndexKey, Merge, Operator, Plan, Probe, Side, Step, Trigger},
     table::Group,
+    template::{Atom, Comparison},
 };

@@ -14,7 +14,7 @@ use super::{
     compile::compile,
     describe::describe,
     estimate::{estimates, questions},
-    instance::{Instance, Strategy, Variant},
+    instance::{DeltaRule, Instance, Strategy},
     order::{JoinOrder, choose},
     program::Program,
     steps::Plan,
@@ -40,20 +40,20 @@ const BROADCAST_PREDICATES_MAX: usize = 16;
 pub(super) struct Planned {
     pub instance: Instance,
     /// The latest for each atom's delta, with and without doubling.
-    plans: RefCell<Vec<(Variant, Rc<Plan>)>>,
+    plans: RefCell<Vec<(DeltaRule, Rc<Plan>)>>,
     /// For each atom, the plan for running ahead from it.
     plans_ahead: Vec<OnceCell<Option<Plan>>>,
 }
 
-/// A form, one of its settled instances, and one of that's data atoms.
+/// A template, one of its settled instances, and one of that's data atoms.
 type AtomAddress = (usize, usize, usize);
 
 /// One of the joins that a round needs.
-pub(crate) struct Task<'p>(pub(super) &'p Planned, pub(super) Variant);
+pub(crate) struct Task<'p>(pub(super) &'p Planned, pub(super) DeltaRule);
 
 pub(crate) struct Planner<'a> {
     execution: &'a Execution,
-    /// By form.
+    /// By template.
     settled: Vec<Vec<Planned>>,
     fresh: Vec<Planned>,
     /// The atoms that a predicate's delta can match, and those that any can.
@@ -67,7 +67,7 @@ pub(crate) struct Planner<'a> {
 
 impl<'a> Planner<'a> {
     pub fn new(execution: &'a Execution, program: &Program) -> Self {
-        let settled = (0..program.form_count()).map(|_| Vec::new()).collect();
+        let settled = (0..program.template_count()).map(|_| Vec::new()).collect();
         let (fresh, by_predicate, for_any_predicate, waiting) = Default::default();
         Self { execution, settled, fresh, by_predicate, for_any_predicate, waiting, triples_seen: 0 }
     }
@@ -76,9 +76,9 @@ impl<'a> Planner<'a> {
     pub fn update(&mut self, program: &mut Program, cardinalities: &Cardinalities) {
         self.fresh.clear();
         let stale = program.take_stale();
-        for &form in &stale {
-            let [settled, fresh] = program.instances(form);
-            self.settled[form] = settled.into_iter().map(Planned::new).collect();
+        for &template in &stale {
+            let [settled, fresh] = program.instances(template);
+            self.settled[template] = settled.into_iter().map(Planned::new).collect();
             self.fresh.extend(fresh.into_iter().map(Planned::new));
         }
         let has_missed_a_delta = self.triples_seen != cardinalities.total.old;
@@ -87,23 +87,24 @@ impl<'a> Planner<'a> {
             cardinalities.in_delta().iter().filter_map(|it| self.waiting.remove(it)).flatten().collect()
         } else {
             (self.by_predicate, self.for_any_predicate, self.waiting) = Default::default();
-            let forms = self.settled.iter().enumerate();
-            forms
-                .flat_map(|(form, instances)| (0..instances.len()).map(move |number| (form, number)))
+            let templates = self.settled.iter().enumerate();
+            templates
+                .flat_map(|(template, instances)| (0..instances.len()).map(move |number| (template, number)))
                 .collect()
         };
-        due.into_iter().for_each(|(form, number)| self.index(form, number, cardinalities));
+        due.into_iter().for_each(|(template, number)| self.index(template, number, cardinalities));
     }
 
     /// Lists the atoms of a settled instance under the predicates that can trigger them, unless it has to wait.
-    fn index(&mut self, form: usize, number: usize, cardinalities: &Cardinalities) {
-        let instance = &self.settled[form][number].instance;
+    fn index(&mut self, template: usize, number: usize, cardinalities: &Cardinalities) {
+        let instance = &self.settled[template][number].instance;
         let is_lacking = |listed: &&Rc<[Id]>| listed.len() == 1 && cardinalities.get(listed[0]).all() == 0;
         if let Some(lacking) = instance.predicates.iter().flatten().find(is_lacking) {
-            return self.waiting.entry(lacking[0]).or_default().push((form, number));
+            return self.waiting.entry(lacking[0]).or_default().push((template, number));
         }
-        for (atom, predicates) in instance.predicates[..instance.form.leading_atoms()].iter().enumerate() {
-            let address = (form, number, atom);
+        for (atom, predicates) in instance.predicates[..instance.template.leading_atoms()].iter().enumerate()
+        {
+            let address = (template, number, atom);
             match predicates {
                 Some(listed) => {
                     listed.iter().for_each(|&it| self.by_predicate.entry(it).or_default().push(address))
@@ -114,8 +115,8 @@ impl<'a> Planner<'a> {
     }
 
     fn triggered_by(&self, predicate: Id) -> impl Iterator<Item = AtomAddress> {
-        let may_match = move |&&(form, number, atom): &&AtomAddress| {
-            let span = self.settled[form][number].instance.form.data[atom].kind.span();
+        let may_match = move |&&(template, number, atom): &&AtomAddress| {
+            let span = self.settled[template][number].instance.template.data[atom].kind.span();
             (span.start.predicate()..span.end.predicate()).contains(&predicate)
         };
         self.by_predicate
@@ -132,11 +133,12 @@ impl<'a> Planner<'a> {
             cardinalities.in_delta().iter().flat_map(|&it| self.triggered_by(it)).collect();
         triggered.sort_unstable();
         triggered.dedup();
-        let for_delta =
-            triggered.into_iter().map(|(form, number, atom)| (&self.settled[form][number], Some(atom)));
+        let for_delta = triggered
+            .into_iter()
+            .map(|(template, number, atom)| (&self.settled[template][number], Some(atom)));
         let task = |(planned, delta): (&'_ Planned, Option<usize>)| {
             let doubles = doubling && delta == Some(1) && planned.instance.strategy == Strategy::Transitive;
-            Some(Variant { doubles, ..planned.instance.variant(delta, cardinalities)? })
+            Some(DeltaRule { doubles, ..planned.instance.delta_rule(delta, cardinalities)? })
         };
         let all = for_delta.chain(self.fresh.iter().map(|planned| (planned, None)));
         all.filter_map(|(planned, delta)| Some(Task(planned, task((planned, delta))?))).collect()
@@ -149,25 +151,25 @@ impl<'a> Planner<'a> {
         (cardinalities, degrees): (&Cardinalities, &Degrees),
         mut descriptions: Option<&mut Vec<String>>,
     ) -> Vec<Rc<Plan>> {
-        let plan = |Task(planned, variant): Task| {
-            planned.plan_for(&variant).unwrap_or_else(|| {
+        let plan = |Task(planned, delta_rule): Task| {
+            planned.plan_for(&delta_rule).unwrap_or_else(|| {
                 let instance = &planned.instance;
-                let order = self.order(instance, &variant, cardinalities, degrees);
-                let mut plan = compile(instance, &variant, order.as_ref());
+                let order = self.order(instance, &delta_rule, cardinalities, degrees);
+                let mut plan = compile(instance, &delta_rule, order.as_ref());
                 if let Some(order) = &order {
                     if plan.carried_set.is_some() && plan.index_builder.is_none() {
                         plan.buckets =
                             order.peak_cells / self.execution.cells_per_bucket(cardinalities.total.all());
                     }
-                    plan.wanted = self.wanted_tables(instance, &variant, order, cardinalities);
-                    descriptions
-                        .iter_mut()
-                        .for_each(|all| all.push(describe(&self.execution.rules, instance, &variant, order)));
+                    plan.wanted = self.wanted_tables(instance, &delta_rule, order, cardinalities);
+                    descriptions.iter_mut().for_each(|all| {
+                        all.push(describe(&self.execution.rules, instance, &delta_rule, order))
+                    });
                 }
                 let plan = Rc::new(plan);
                 let mut plans = planned.plans.borrow_mut();
-                plans.retain(|(before, _)| !before.is_same_join(&variant));
-                plans.push((variant, plan.clone()));
+                plans.retain(|(before, _)| !before.is_same_join(&delta_rule));
+                plans.push((delta_rule, plan.clone()));
                 plan
             })
         };
@@ -177,15 +179,15 @@ impl<'a> Planner<'a> {
     /// The plans that take one triple with `predicate` and join it with all that is stored. Each worker makes its own.
     /// Linear chains are left out, because their flags are only right for triples that are stored.
     pub fn plans_ahead(&self, predicate: Id, cardinalities: &Cardinalities, degrees: &Degrees) -> Vec<&Plan> {
-        let plan = |(form, number, atom): AtomAddress| {
-            let Planned { instance, plans_ahead, .. } = &self.settled[form][number];
+        let plan = |(template, number, atom): AtomAddress| {
+            let Planned { instance, plans_ahead, .. } = &self.settled[template][number];
             let all =
-                instance.variant(None, cardinalities).filter(|_| instance.strategy == Strategy::Plain)?;
+                instance.delta_rule(None, cardinalities).filter(|_| instance.strategy == Strategy::Plain)?;
             let new = || {
-                let mut variant = Variant { delta: Some(atom), starts_with_delta: true, ..all };
-                variant.sizes[atom] = 1;
-                let order = self.order(instance, &variant, cardinalities, degrees)?;
-                Some(compile(instance, &variant, Some(&order)))
+                let mut delta_rule = DeltaRule { delta: Some(atom), starts_with_delta: true, ..all };
+                delta_rule.sizes[atom] = 1;
+                let order = self.order(instance, &delta_rule, cardinalities, degrees)?;
+                Some(compile(instance, &delta_rule, Some(&order)))
             };
             plans_ahead[atom].get_or_init(new).as_ref()
         };
@@ -195,18 +197,18 @@ impl<'a> Planner<'a> {
     fn order(
         &self,
         instance: &Instance,
-        variant: &Variant,
+        delta_rule: &DeltaRule,
         cardinalities: &Cardinalities,
         degrees: &Degrees,
     ) -> Option<JoinOrder> {
-        choose(instance, variant, &estimates(instance, variant, cardinalities, degrees), self.execution)
+        choose(instance, delta_rule, &estimates(instance, delta_rule, cardinalities, degrees), self.execution)
     }
 
     /// A predicate is worth broadcasting if that moves less than shipping the rows to it would.
     fn wanted_tables(
         &self,
         instance: &Instance,
-        variant: &Variant,
+        delta_rule: &DeltaRule,
         order: &JoinOrder,
         cardinalities: &Cardinalities,
     ) -> Vec<Selection> {
@@ -215,10 +217,10 @@ impl<'a> Planner<'a> {
         let mut wanted = Vec::new();
         for stage in order.stages.iter().filter(|stage| !stage.gathers) {
             let accesses = stage.operation.atoms();
-            for &(atom, order) in accesses.iter().filter(|&&(atom, _)| variant.ages[atom] != Age::Delta) {
+            for &(atom, order) in accesses.iter().filter(|&&(atom, _)| delta_rule.ages[atom] != Age::Delta) {
                 let listed =
                     instance.predicates[atom].as_deref().filter(|it| it.len() <= BROADCAST_PREDICATES_MAX);
-                let triples = variant.sizes[atom] as f64;
+                let triples = delta_rule.sizes[atom] as f64;
                 let is_small = triples <= BROADCAST_TRIPLES_MAX;
                 let is_cheap =
                     triples * workers <= BROADCAST_TRIPLES_MAX.max(cardinalities.total.all() as f64 / 2.0);
@@ -229,7 +231,7 @@ impl<'a> Planner<'a> {
                     Order::ByObject if is_small && stage.rows * partitions > 8.0 * triples * workers => {
                         Keys::Hubs
                     }
-                    _ if has_few_rows && variant.ages.contains(&Age::Given) => continue,
+                    _ if has_few_rows && delta_rule.ages.contains(&Age::Given) => continue,
                     Order::BySubject => Keys::Hubs,
                     Order::ByObject => Keys::HubSubjects,
                 };
@@ -246,23 +248,23 @@ impl<'a> Planner<'a> {
 
 impl Planned {
     pub fn new(instance: Instance) -> Self {
-        let plans_ahead = instance.form.data.iter().map(|_| OnceCell::new()).collect();
+        let plans_ahead = instance.template.data.iter().map(|_| OnceCell::new()).collect();
         Self { instance, plans: RefCell::default(), plans_ahead }
     }
 
-    fn plan_for(&self, variant: &Variant) -> Option<Rc<Plan>> {
+    fn plan_for(&self, delta_rule: &DeltaRule) -> Option<Rc<Plan>> {
         let plans = self.plans.borrow();
-        let (before, plan) = plans.iter().find(|(before, _)| before.is_same_join(variant))?;
+        let (before, plan) = plans.iter().find(|(before, _)| before.is_same_join(delta_rule))?;
         let is_close = |(a, b): (&u64, &u64)| *a.max(b) <= SIZE_SHIFT * a.min(b);
-        let has_choice = variant.sizes.len() > 1;
-        let fits = before.ages == variant.ages
-            && (!has_choice || before.sizes.iter().zip(&variant.sizes).all(is_close));
+        let has_choice = delta_rule.sizes.len() > 1;
+        let fits = before.ages == delta_rule.ages
+            && (!has_choice || before.sizes.iter().zip(&delta_rule.sizes).all(is_close));
         fits.then(|| plan.clone())
     }
 }
 
 /// What should be measured before `tasks` are planned.
 pub(crate) fn questions_for(tasks: &[Task], cardinalities: &Cardinalities) -> BTreeSet<Question> {
-    let unplanned = tasks.iter().filter(|Task(planned, variant)| planned.plan_for(variant).is_none());
+    let unplanned = tasks.iter().filter(|Task(planned, delta_rule)| planned.plan_for(delta_rule).is_none());
     unplanned.flat_map(|Task(planned, _)| questions(&planned.instance, cardinalities)).collect()
 }

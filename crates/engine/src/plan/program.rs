@@ -1,7 +1,7 @@
-//! Keeps the tables of all forms in step with the schema and with equality. Does no I/O.
+//! Keeps the tables of all templates in step with the schema and with equality. Does no I/O.
 //!
 //! A row of a table is *settled* once it has met all triples: from then on it only needs to meet each delta. A row that
-//! is new, or in which a constant was renamed, is *fresh*, and gets one join over everything. If a form's schema is too
+//! is new, or in which a constant was renamed, is *fresh*, and gets one join over everything. If a template's schema is too
 //! large to broadcast or too dear to keep up, all its atoms become data atoms for the rest of the execution.
 
 use std::{
@@ -15,9 +15,9 @@ use tessera_store::{Id, Order};
 
 use super::{
     constants::Constants,
-    form::{Form, Shape, forms},
     instance::{Instance, Strategy},
     table::{self, Row, Table},
+    template::{Shape, Template, templates},
 };
 use crate::{
     broadcast::{Broadcast, Keys, Selection},
@@ -40,20 +40,20 @@ pub(crate) struct Functional {
     pub rule: usize,
 }
 
-/// A form, and what the schema and equality have made of it.
-struct FormState {
-    form: Rc<Form>,
+/// A template, and what the schema and equality have made of it.
+struct TemplateState {
+    template: Rc<Template>,
     table: Table,
     /// The rows of `table` that are not settled.
     fresh: Table,
     work: usize,
-    /// The shape that the form had, if it has given up its schema.
+    /// The shape that the template had, if it has given up its schema.
     former_shape: Option<Shape>,
 }
 
 pub(crate) struct Program {
     pub constants: Constants,
-    states: Vec<FormState>,
+    states: Vec<TemplateState>,
     /// Positions among `states`: those that were written with a schema, and those that have a shape.
     with_schema: Vec<usize>,
     with_shape: Vec<usize>,
@@ -71,19 +71,21 @@ pub(crate) struct Program {
 impl Program {
     pub fn new(rules: &RuleSet, partitions: usize) -> Self {
         let mut constants = Constants::new(rules.equality);
-        let forms = forms(rules, partitions, &mut constants);
-        let those = |have: fn(&Form) -> bool| Vec::from_iter((0..forms.len()).filter(|&it| have(&forms[it])));
+        let templates = templates(rules, partitions, &mut constants);
+        let those = |have: fn(&Template) -> bool| {
+            Vec::from_iter((0..templates.len()).filter(|&it| have(&templates[it])))
+        };
         let (with_schema, with_shape) =
-            (those(|form| !form.schema.is_empty()), those(|form| form.shape != Shape::Plain));
-        let state = |form| FormState {
-            form: Rc::new(form),
+            (those(|template| !template.schema.is_empty()), those(|template| template.shape != Shape::Plain));
+        let state = |template| TemplateState {
+            template: Rc::new(template),
             table: Table::new(),
             fresh: Table::new(),
             work: 0,
             former_shape: None,
         };
         let (with_fresh_rows, stale, chains, symmetric_and_transitive, closed) = Default::default();
-        let states = forms.into_iter().map(state).collect();
+        let states = templates.into_iter().map(state).collect();
         Self {
             constants,
             states,
@@ -101,7 +103,7 @@ impl Program {
     pub fn give_up_large_schemas(&mut self, cardinalities: &Cardinalities, floor: u64) {
         let triples_max = floor.max(cardinalities.total.all() / TRIPLES_PER_SCHEMA_TRIPLE);
         for &position in &self.with_schema {
-            let mut selections = self.selections(&self.states[position].form);
+            let mut selections = self.selections(&self.states[position].template);
             // Those with one object list predicates, and their count would be that of all objects.
             selections.retain(|selection| selection.keys == Keys::All);
             if selections.iter().any(|selection| cardinalities.get(selection.predicate).all() > triples_max) {
@@ -116,21 +118,21 @@ impl Program {
         if self.constants.renamed { self.whole_schema() } else { BTreeSet::new() }
     }
 
-    /// The broadcast tables that the forms' tables are made of.
+    /// The broadcast tables that the templates' tables are made of.
     pub fn whole_schema(&self) -> BTreeSet<Selection> {
-        self.with_schema.iter().flat_map(|&it| self.selections(&self.states[it].form)).collect()
+        self.with_schema.iter().flat_map(|&it| self.selections(&self.states[it].template)).collect()
     }
 
-    fn selections(&self, form: &Form) -> Vec<Selection> {
-        let constants = form.constant_rows(&self.constants).next().expect("a form has a rule");
-        form.schema.iter().map(|&atom| table::selection(form, atom, &constants)).collect()
+    fn selections(&self, template: &Template) -> Vec<Selection> {
+        let constants = template.constant_rows(&self.constants).next().expect("a template has a rule");
+        template.schema.iter().map(|&atom| table::selection(template, atom, &constants)).collect()
     }
 
     /// Brings the tables up to date.
     pub fn update(&mut self, broadcast: &mut Broadcast) {
         let changed = mem::take(&mut broadcast.changed);
         let is_changed =
-            |&it: &usize| self.selections(&self.states[it].form).iter().any(|it| changed.contains(it));
+            |&it: &usize| self.selections(&self.states[it].template).iter().any(|it| changed.contains(it));
         let due: Vec<usize> = match self.constants.renamed {
             true => (0..self.states.len()).collect(),
             false if changed.is_empty() => return,
@@ -140,7 +142,7 @@ impl Program {
         let mut shapes_changed = false;
         for position in due {
             let state = &mut self.states[position];
-            let has_shape = state.former_shape.unwrap_or(state.form.shape) != Shape::Plain;
+            let has_shape = state.former_shape.unwrap_or(state.template.shape) != Shape::Plain;
             if state.update(&self.constants, broadcast) {
                 self.stale.insert(position);
                 self.with_fresh_rows.insert(position);
@@ -166,8 +168,8 @@ impl Program {
         let unsettled = BTreeSet::from_iter(unsettled);
         let Self { with_fresh_rows, states, stale, .. } = self;
         with_fresh_rows.retain(|&position| {
-            let FormState { form, fresh, .. } = &mut states[position];
-            fresh.retain(|row| unsettled.contains(&(row[form.rule_register()].bits() as usize)));
+            let TemplateState { template, fresh, .. } = &mut states[position];
+            fresh.retain(|row| unsettled.contains(&(row[template.rule_register()].bits() as usize)));
             stale.insert(position);
             !fresh.is_empty()
         });
@@ -177,14 +179,14 @@ impl Program {
     pub fn unsettled(&self) -> BTreeSet<usize> {
         let states = self.with_fresh_rows.iter().map(|&position| &self.states[position]);
         states
-            .flat_map(|it| it.fresh.iter().map(|row| row[it.form.rule_register()].bits() as usize))
+            .flat_map(|it| it.fresh.iter().map(|row| row[it.template.rule_register()].bits() as usize))
             .collect()
     }
 
     /// The rules that have given up their schema.
     pub fn without_schema(&self) -> impl Iterator<Item = usize> {
         let states = self.with_schema.iter().map(|&position| &self.states[position]);
-        states.filter(|state| state.former_shape.is_some()).map(|state| state.form.rules[0].0)
+        states.filter(|state| state.former_shape.is_some()).map(|state| state.template.rules[0].0)
     }
 
     /// The predicates that are both symmetric and transitive, but for `sameAs`, whose cliques are stored once.
@@ -200,8 +202,8 @@ impl Program {
 
     /// The predicates that a rule makes functional or inverse functional, with no further condition.
     pub fn functionals(&self) -> Vec<Functional> {
-        let of = |FormState { form, table, .. }: &FormState| {
-            let ((predicate, order), rule) = (form.functional()?, form.rules[0].0);
+        let of = |TemplateState { template, table, .. }: &TemplateState| {
+            let ((predicate, order), rule) = (template.functional()?, template.rules[0].0);
             Some(Vec::from_iter(table.iter().map(|row| Functional {
                 predicate: row[predicate],
                 order,
@@ -213,12 +215,14 @@ impl Program {
 
     fn find_symmetric_and_transitive(&self) -> BTreeMap<Id, usize> {
         let (mut symmetric, mut transitive) = (BTreeSet::new(), BTreeMap::new());
-        for FormState { form, table, .. } in self.with_shape.iter().map(|&position| &self.states[position]) {
-            match form.shape {
+        for TemplateState { template, table, .. } in
+            self.with_shape.iter().map(|&position| &self.states[position])
+        {
+            match template.shape {
                 Shape::Symmetry { predicate } => symmetric.extend(table.iter().map(|row| row[predicate])),
                 Shape::Chain { carried, along } => {
                     let rows = table.iter().filter(|row| row[carried] == row[along]);
-                    transitive.extend(rows.map(|row| (row[carried], form.rules[0].0)));
+                    transitive.extend(rows.map(|row| (row[carried], template.rules[0].0)));
                 }
                 _ => {}
             }
@@ -239,30 +243,30 @@ impl Program {
         }
     }
 
-    pub(super) fn form_count(&self) -> usize {
+    pub(super) fn template_count(&self) -> usize {
         self.states.len()
     }
 
-    /// The forms whose instances have changed since this was last called.
+    /// The templates whose instances have changed since this was last called.
     pub(super) fn take_stale(&mut self) -> BTreeSet<usize> {
         mem::take(&mut self.stale)
     }
 
-    /// The instances for the settled rows of a form, and those for its fresh rows.
+    /// The instances for the settled rows of a template, and those for its fresh rows.
     pub(super) fn instances(&self, position: usize) -> [Vec<Instance>; 2] {
-        let FormState { form, table, fresh, .. } = &self.states[position];
+        let TemplateState { template, table, fresh, .. } = &self.states[position];
         [Vec::from_iter(table.difference(fresh).cloned()), Vec::from_iter(fresh.iter().cloned())].map(
             |mut rows| {
-                rows.retain(|row| !self.is_closed(form.shape, row));
-                let groups = self.group(form.shape, rows).into_iter();
-                groups.map(|(rows, strategy)| Instance::new(form.clone(), rows, strategy)).collect()
+                rows.retain(|row| !self.is_closed(template.shape, row));
+                let groups = self.group(template.shape, rows).into_iter();
+                groups.map(|(rows, strategy)| Instance::new(template.clone(), rows, strategy)).collect()
             },
         )
     }
 
-    /// Each form, with all its rows. None of them makes tuples.
-    pub(super) fn tables(&self) -> impl Iterator<Item = (Form, Vec<Row>)> {
-        self.states.iter().map(|it| (it.form.without_making_tuples(), it.table.iter().cloned().collect()))
+    /// Each template, with all its rows. None of them makes tuples.
+    pub(super) fn tables(&self) -> impl Iterator<Item = (Template, Vec<Row>)> {
+        self.states.iter().map(|it| (it.template.without_making_tuples(), it.table.iter().cloned().collect()))
     }
 
     /// Whether a chain carries `predicate` along itself.
@@ -298,7 +302,7 @@ impl Program {
     fn find_chains(&self) -> BTreeMap<Id, BTreeSet<Id>> {
         let mut chains = BTreeMap::<Id, BTreeSet<Id>>::new();
         for state in self.with_shape.iter().map(|&position| &self.states[position]) {
-            match (state.form.shape, state.former_shape) {
+            match (state.template.shape, state.former_shape) {
                 // Nobody knows what that one carries, so none counts as linear.
                 (_, Some(Shape::Chain { .. })) => return BTreeMap::new(),
                 (Shape::Chain { carried, along }, _) => {
@@ -327,19 +331,22 @@ impl Program {
     }
 }
 
-impl FormState {
+impl TemplateState {
     fn give_up_schema(&mut self) {
-        (self.former_shape, self.form) = (Some(self.form.shape), Rc::new(self.form.without_schema()));
+        (self.former_shape, self.template) =
+            (Some(self.template.shape), Rc::new(self.template.without_schema()));
         self.table.clear();
     }
 
     /// Returns whether the table has changed.
     fn update(&mut self, constants: &Constants, broadcast: &Broadcast) -> bool {
-        let rows = Vec::from_iter(self.form.constant_rows(constants));
+        let rows = Vec::from_iter(self.template.constant_rows(constants));
         // A chain gets plans for each row.
-        let rows_max = if matches!(self.form.shape, Shape::Chain { .. }) { SPARE_ROWS } else { usize::MAX };
-        let evaluated = (!self.form.schema.is_empty()).then(|| {
-            let table = table::evaluate(&self.form, rows[0].clone(), broadcast, SPARE_ROWS, &mut self.work);
+        let rows_max =
+            if matches!(self.template.shape, Shape::Chain { .. }) { SPARE_ROWS } else { usize::MAX };
+        let evaluated = (!self.template.schema.is_empty()).then(|| {
+            let table =
+                table::evaluate(&self.template, rows[0].clone(), broadcast, SPARE_ROWS, &mut self.work);
             table.filter(|table| self.work <= TABLE_WORK_MAX && table.len() <= rows_max)
         });
         if evaluated == Some(None) {

@@ -9,8 +9,8 @@ use std::rc::Rc;
 use tessera_store::{Flags, Id, Order};
 
 use super::{
-    form::{Atom, Comparison, Condition, Predicate, Register},
     table::Index,
+    template::{Atom, Comparison, Condition, Predicate, Register},
 };
 use crate::{broadcast::Selection, store::Age};
 

@@ -1,11 +1,11 @@
-//! The table of a form, which holds its rules' constants and the matches of its schema atoms, and indexes on it.
+//! The table of a template, which holds its rules' constants and the matches of its schema atoms, and indexes on it.
 
 use std::{collections::BTreeSet, ops::Range, rc::Rc};
 
 use hashbrown::{HashMap, HashTable};
 use tessera_store::{Entry, Id, Order};
 
-use super::form::{Atom, Form, Register};
+use super::template::{Atom, Register, Template};
 use crate::broadcast::{Broadcast, Keys, Selection};
 
 /// A rule's registers, with all that the table gives filled in.
@@ -13,8 +13,8 @@ pub(super) type Row = Rc<[Id]>;
 pub(super) type Table = BTreeSet<Row>;
 
 /// The broadcast table that a schema atom reads, given the rule's constants.
-pub(super) fn selection(form: &Form, atom: Atom, constants: &[Id]) -> Selection {
-    let (order, keys) = match atom.object < form.variables {
+pub(super) fn selection(template: &Template, atom: Atom, constants: &[Id]) -> Selection {
+    let (order, keys) = match atom.object < template.variables {
         true => (Order::BySubject, Keys::All),
         false => (Order::ByObject, Keys::One(constants[atom.object])),
     };
@@ -22,9 +22,9 @@ pub(super) fn selection(form: &Form, atom: Atom, constants: &[Id]) -> Selection 
 }
 
 /// Whether the triples that gave a `row` are all asserted, and still in the `broadcast` tables.
-pub(super) fn is_asserted(form: &Form, row: &[Id], broadcast: &Broadcast) -> bool {
-    form.schema.iter().all(|&atom| {
-        let selection = selection(form, atom, row);
+pub(super) fn is_asserted(template: &Template, row: &[Id], broadcast: &Broadcast) -> bool {
+    template.schema.iter().all(|&atom| {
+        let selection = selection(template, atom, row);
         let [key, value] = atom.ends(selection.order).map(|register| row[register]);
         let entry = Entry::new(selection.predicate, key, value);
         let entries = broadcast.table(selection).and_then(|table| table.get(&key));
@@ -33,26 +33,26 @@ pub(super) fn is_asserted(form: &Form, row: &[Id], broadcast: &Broadcast) -> boo
     })
 }
 
-/// Joins a form's schema atoms, always going on with the smallest that is connected, and counts the rows made as `work`.
+/// Joins a template's schema atoms, always going on with the smallest that is connected, and counts the rows made as `work`.
 /// `None` if one of their broadcast tables has been dropped, or if they multiply by far more than their size.
 pub(super) fn evaluate(
-    form: &Form,
+    template: &Template,
     constants: Vec<Id>,
     broadcast: &Broadcast,
     spare_rows: usize,
     work: &mut usize,
 ) -> Option<Table> {
     let mut atoms = Vec::new();
-    for &atom in &form.schema {
-        let selection = selection(form, atom, &constants);
+    for &atom in &template.schema {
+        let selection = selection(template, atom, &constants);
         let entries = broadcast.table(selection)?;
         atoms.push((entries.values().map(Vec::len).sum::<usize>(), atom, selection.order, entries));
     }
     let rows_max = spare_rows + 4 * atoms.iter().map(|atom| atom.0).sum::<usize>();
-    let mut bound: Vec<bool> = (0..constants.len()).map(|register| register >= form.variables).collect();
+    let mut bound: Vec<bool> = (0..constants.len()).map(|register| register >= template.variables).collect();
     let mut rows = vec![constants];
     while !rows.is_empty() {
-        let is_joined = |register: Register| register < form.variables && bound[register];
+        let is_joined = |register: Register| register < template.variables && bound[register];
         let promise = |&(size, atom, ..): &(usize, Atom, _, _)| {
             let is_check = bound[atom.subject] && bound[atom.object];
             (size > 0, !is_check, !is_joined(atom.subject) && !is_joined(atom.object), size)

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use crate::{
     plan::{
-        form::Register,
         instance::{Instance, Source},
         steps::{Grouping, Operator, Probe, Step},
+        template::Register,
     },
     store::Age,
 };

@@ -12,40 +12,40 @@ use self::{
     rewrite::{double_paths, link_one_term_per_key, merge_rows, take_sets},
 };
 use super::{
-    form::{Atom, Condition, Register, Shape},
-    instance::{Instance, Source, Strategy, Variant},
+    instance::{DeltaRule, Instance, Source, Strategy},
     order::{Access, IndexedStar, JoinOrder, Operation, Stage},
     steps::{Grouping, Head, Merge, Operator, Plan, Probe, Step, Trigger},
+    template::{Atom, Condition, Register, Shape},
 };
 use crate::store::Age;
 
 /// If the table gives a row more predicates than this, it is cheaper to read a key's triples under any predicate.
 const PREDICATES_TRIED_MAX: f64 = 8.0;
 
-pub(super) fn compile(instance: &Instance, variant: &Variant, order: Option<&JoinOrder>) -> Plan {
-    let (form, mut compiler) = (&instance.form, Compiler::new(instance, variant));
+pub(super) fn compile(instance: &Instance, delta_rule: &DeltaRule, order: Option<&JoinOrder>) -> Plan {
+    let (template, mut compiler) = (&instance.template, Compiler::new(instance, delta_rule));
     let trigger = order.map(|order| compiler.trigger(order.start));
     let (mut leading_steps, mut collected) = (0, None);
     for stage in order.iter().flat_map(|order| &order.stages) {
         compiler.stage(stage);
         collected = collected.or(stage.collects.map(|variable| (compiler.steps.len() - 1, variable)));
-        if stage.operation.atoms().iter().any(|&(atom, _)| atom < form.leading_atoms()) {
+        if stage.operation.atoms().iter().any(|&(atom, _)| atom < template.leading_atoms()) {
             leading_steps = compiler.steps.len();
         }
     }
-    let (rule, tested) = (form.rule_register(), form.conditions.iter().flat_map(|it| it.registers()));
-    compiler.consult_table(form.concluded().chain([rule]).chain(tested));
-    if !form.columns.is_empty() {
-        compiler.push(Operator::MakeTuple { columns: form.columns.clone(), rule }).row.may_repeat = true;
+    let (rule, tested) = (template.rule_register(), template.conditions.iter().flat_map(|it| it.registers()));
+    compiler.consult_table(template.concluded().chain([rule]).chain(tested));
+    if !template.columns.is_empty() {
+        compiler.push(Operator::MakeTuple { columns: template.columns.clone(), rule }).row.may_repeat = true;
     }
 
-    let mut plan = compiler.into_plan(trigger, form.head.clone());
+    let mut plan = compiler.into_plan(trigger, template.head.clone());
 
-    let carried = take_sets(&mut plan, collected, !matches!(form.shape, Shape::SharedKey { .. }));
-    if variant.doubles {
+    let carried = take_sets(&mut plan, collected, !matches!(template.shape, Shape::SharedKey { .. }));
+    if delta_rule.doubles {
         double_paths(&mut plan);
     }
-    let concluded = form.head.iter().flat_map(|atom| atom.registers()).chain([rule]).collect();
+    let concluded = template.head.iter().flat_map(|atom| atom.registers()).chain([rule]).collect();
     let needed = mark_needs(&mut plan.steps, concluded, instance);
     if let Some((register, from)) = carried {
         plan.steps[from..].iter_mut().for_each(|step| merge_rows(step, register, Merge::Unite));
@@ -57,12 +57,12 @@ pub(super) fn compile(instance: &Instance, variant: &Variant, order: Option<&Joi
         trigger.enough = enough(vec![trigger.probe.registers[2]], 0, &plan.steps, &needed);
         trigger.leapfrog_step = mark_per_key(&mut plan.steps, &trigger.probe, instance);
     }
-    if let Shape::SharedKey { first, .. } = form.shape {
+    if let Shape::SharedKey { first, .. } = template.shape {
         link_one_term_per_key(&mut plan, first, leading_steps);
     }
     for stage in order.iter().flat_map(|order| &order.stages) {
         if let Operation::SearchIndex(star) = &stage.operation {
-            plan.index_builder = Some(Compiler::new(instance, variant).index_builder(star, &plan).into());
+            plan.index_builder = Some(Compiler::new(instance, delta_rule).index_builder(star, &plan).into());
         }
     }
     plan
@@ -70,7 +70,7 @@ pub(super) fn compile(instance: &Instance, variant: &Variant, order: Option<&Joi
 
 struct Compiler<'a> {
     instance: &'a Instance,
-    variant: &'a Variant,
+    delta_rule: &'a DeltaRule,
     steps: Vec<Step>,
     bound: Registers,
     /// The bound columns that are known to occur together in a row of the table.
@@ -80,17 +80,17 @@ struct Compiler<'a> {
 }
 
 impl<'a> Compiler<'a> {
-    fn new(instance: &'a Instance, variant: &'a Variant) -> Self {
+    fn new(instance: &'a Instance, delta_rule: &'a DeltaRule) -> Self {
         let compared: Registers =
-            instance.form.comparisons.iter().flat_map(|it| it.sides).flatten().collect();
+            instance.template.comparisons.iter().flat_map(|it| it.sides).flatten().collect();
         let are_literals = compared.into_iter().map(|register| Condition::Kind(register, Kind::Literal));
         Self {
             instance,
-            variant,
+            delta_rule,
             steps: Vec::new(),
             bound: (0..instance.sources.len()).filter(|&register| instance.is_fixed(register)).collect(),
             checked_columns: Registers::new(),
-            conditions: instance.form.conditions.iter().copied().chain(are_literals).collect(),
+            conditions: instance.template.conditions.iter().copied().chain(are_literals).collect(),
         }
     }
 
@@ -106,7 +106,7 @@ impl<'a> Compiler<'a> {
             carried_set: None,
             buckets: 0.0,
             rules: instance.rules.clone(),
-            rule: instance.form.rule_register(),
+            rule: instance.template.rule_register(),
             wanted: Vec::new(),
         }
     }
@@ -131,7 +131,7 @@ impl<'a> Compiler<'a> {
     }
 
     fn compared(&self, star: &IndexedStar) -> impl Iterator<Item = Register> + use<> {
-        let sides = star.comparisons.iter().flat_map(|&it| self.instance.form.comparisons[it].sides);
+        let sides = star.comparisons.iter().flat_map(|&it| self.instance.template.comparisons[it].sides);
         Registers::from_iter(sides.flatten()).into_iter()
     }
 
@@ -175,8 +175,8 @@ impl<'a> Compiler<'a> {
     }
 
     fn compare(&mut self, comparison: usize) {
-        let form = &self.instance.form;
-        let (comparison, rule) = (form.comparisons[comparison].clone(), form.rule_register());
+        let template = &self.instance.template;
+        let (comparison, rule) = (template.comparisons[comparison].clone(), template.rule_register());
         let texts = Vec::from_iter(comparison.sides.into_iter().flatten());
         self.consult_table(texts.iter().copied().chain([rule]));
         self.push(Operator::Compare { comparison, rule }).row.texts = texts;
@@ -184,7 +184,7 @@ impl<'a> Compiler<'a> {
 
     /// Takes no more from the table than the look-up needs. A table can be large, and the data narrows it better.
     fn look_up(&mut self, (atom, order): Access, gathers: bool) {
-        let data = self.instance.form.data[atom];
+        let data = self.instance.template.data[atom];
         let ([key, value], columns) = (data.ends(order), self.bound_columns());
         let predicates = || {
             let more = &columns | &Registers::from([data.predicate]);
@@ -217,7 +217,8 @@ impl<'a> Compiler<'a> {
         };
         let [probes, counted] = [(); 2].map(|()| Vec::from_iter(group.iter().map(&mut probe)));
         // The rows for a shared key have to meet, and only look-ups test births.
-        if !matches!(self.instance.form.shape, Shape::SharedKey { .. }) && !self.variant.limits_births {
+        if !matches!(self.instance.template.shape, Shape::SharedKey { .. }) && !self.delta_rule.limits_births
+        {
             let after = self.steps.len() + 2 + group.len() + group.len() * group.len();
             self.push(Operator::Intersect { probes, after });
         }
@@ -245,15 +246,15 @@ impl<'a> Compiler<'a> {
     }
 
     fn probe(&mut self, (atom, order): Access) -> Probe {
-        let data = self.instance.form.data[atom];
+        let data = self.instance.template.data[atom];
         let [key, value] = data.ends(order);
         let registers = [data.predicate, key, value];
         let given = registers.map(|register| self.bound.contains(&register));
         let checked = registers.map(|register| !self.bound.insert(register));
         let (age, flags) = match atom {
-            0 if self.variant.doubles => (Age::All, Flags::NONE),
-            0 if self.instance.strategy != Strategy::Plain => (self.variant.ages[0], Flags::DIRECT),
-            _ => (self.variant.ages[atom], Flags::NONE),
+            0 if self.delta_rule.doubles => (Age::All, Flags::NONE),
+            0 if self.instance.strategy != Strategy::Plain => (self.delta_rule.ages[0], Flags::DIRECT),
+            _ => (self.delta_rule.ages[atom], Flags::NONE),
         };
         Probe {
             order,
@@ -264,7 +265,7 @@ impl<'a> Compiler<'a> {
             checked,
             flags,
             // Its register follows the one for counts.
-            born_before: self.variant.limits_births.then_some(self.instance.sources.len() + 1),
+            born_before: self.delta_rule.limits_births.then_some(self.instance.sources.len() + 1),
             ignores_value: false,
             gathers: false,
         }

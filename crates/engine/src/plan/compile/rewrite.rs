@@ -2,8 +2,8 @@
 
 use super::analysis::reads_and_writes;
 use crate::plan::{
-    form::Register,
     steps::{Grouping, Head, Merge, Operator, Plan, Probe, Side, Step},
+    template::Register,
 };
 
 /// Lets a variable that only one end of the head uses hold all its values at once, so that the steps run once for all.

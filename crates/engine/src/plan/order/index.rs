@@ -12,9 +12,9 @@ use super::{
     stages::{Access, IndexedStar, Operation},
 };
 use crate::plan::{
-    form::{Register, Shape},
     instance::Source,
     steps::{Bound, IndexKey},
+    template::{Register, Shape},
 };
 
 /// What a match of the star costs to ship and to sort, in look-ups.
@@ -28,30 +28,32 @@ impl Search<'_> {
         let is_open = |&it: &Register| self.instance.sources[it] == Source::Data && !self.is_joined(it);
         let has_index = self.order.stages.iter().any(|it| matches!(it.operation, Operation::SearchIndex(_)));
         // An index does not know when its triples were born.
-        let is_possible = !has_index && !self.variant.limits_births;
-        let centres = (0..self.instance.form.variables).filter(is_open).filter(|_| is_possible);
+        let is_possible = !has_index && !self.delta_rule.limits_births;
+        let centres = (0..self.instance.template.variables).filter(is_open).filter(|_| is_possible);
         centres.filter_map(|centre| Some(self.clone().search_index(self.star(centre)?))).collect()
     }
 
     /// All atoms about `centre`, if they are worth an index.
     fn star(&self, centre: Register) -> Option<IndexedStar> {
-        let (instance, form) = (self.instance, &self.instance.form);
+        let (instance, template) = (self.instance, &self.instance.template);
         let (mut atoms, mut variables) = (Vec::<Access>::new(), vec![centre]);
-        for &atom in self.atoms_left.iter().filter(|&&it| form.data[it].registers().contains(&centre)) {
-            let order = if form.data[atom].subject == centre { Order::BySubject } else { Order::ByObject };
-            let other = form.data[atom].ends(order)[1];
-            (instance.is_fixed(form.data[atom].predicate) && !instance.is_column(other)).then_some(())?;
+        for &atom in self.atoms_left.iter().filter(|&&it| template.data[it].registers().contains(&centre)) {
+            let order =
+                if template.data[atom].subject == centre { Order::BySubject } else { Order::ByObject };
+            let other = template.data[atom].ends(order)[1];
+            (instance.is_fixed(template.data[atom].predicate) && !instance.is_column(other)).then_some(())?;
             variables.extend((!instance.is_fixed(other) && !variables.contains(&other)).then_some(other));
             atoms.push((atom, order));
         }
         let (equal, open): (Vec<_>, Vec<_>) = variables.into_iter().partition(|&it| self.is_joined(it));
         let is_ready = |side: &Register| self.is_joined(*side) || open.contains(side);
         let mut comparisons = self.comparisons_left.clone();
-        comparisons.retain(|&it| form.comparisons[it].sides.iter().flatten().all(is_ready));
+        comparisons.retain(|&it| template.comparisons[it].sides.iter().flatten().all(is_ready));
         let bounds = self.bounds(&comparisons, &open);
         let is_last =
-            atoms.len() == self.atoms_left.len() && atoms.iter().all(|it| it.0 >= form.leading_atoms());
-        ((equal.len() > 1 || bounds.iter().any(Option::is_some)) && (form.shape == Shape::Plain || is_last))
+            atoms.len() == self.atoms_left.len() && atoms.iter().all(|it| it.0 >= template.leading_atoms());
+        ((equal.len() > 1 || bounds.iter().any(Option::is_some))
+            && (template.shape == Shape::Plain || is_last))
             .then_some(())?;
 
         let triples = |&(atom, order): &Access| {
@@ -64,7 +66,7 @@ impl Search<'_> {
         atoms.sort_by(|a, b| triples(a).total_cmp(&triples(b)));
         let matches = triples(&atoms[0]) * atoms[1..].iter().map(per_centre).product::<f64>();
         (matches <= MATCHES_PER_TRIPLE_MAX * atoms.iter().map(triples).sum::<f64>()).then_some(())?;
-        if instance.is_fixed(form.data[atoms[0].0].ends(atoms[0].1)[1]) {
+        if instance.is_fixed(template.data[atoms[0].0].ends(atoms[0].1)[1]) {
             atoms[0].1 = [Order::ByObject, Order::BySubject][atoms[0].1 as usize];
         }
         // Terms that must be equal may be few, and then they would not spread the rows over the workers.
@@ -82,7 +84,7 @@ impl Search<'_> {
     /// Those of the `comparisons` that limit where an `open` variable's range starts, and where one's ends.
     fn bounds(&self, comparisons: &[usize], open: &[Register]) -> [Option<Bound>; 2] {
         let mut bounds = [None; 2];
-        for comparison in comparisons.iter().map(|&it| &self.instance.form.comparisons[it]) {
+        for comparison in comparisons.iter().map(|&it| &self.instance.template.comparisons[it]) {
             let mut operators = comparison.tests.values().map(|test| test.operator);
             let (Some(operator), [Some(left), Some(right)]) = (operators.next(), comparison.sides) else {
                 continue;
@@ -109,7 +111,7 @@ impl Search<'_> {
         let (cost, set, set_size) = (self.order.cost, self.set, self.set_size);
         let mut atoms = Vec::from_iter(star.atoms.iter().map(|access| access.0));
         atoms.sort_by_key(|&atom| {
-            !self.instance.form.data[atom].registers().iter().any(|&it| self.is_joined(it))
+            !self.instance.template.data[atom].registers().iter().any(|&it| self.is_joined(it))
         });
         atoms.into_iter().for_each(|atom| self.look_up(self.access(atom)));
         (self.set, self.set_size, self.last_list, self.here) = (set, set_size, None, None);

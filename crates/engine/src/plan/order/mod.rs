@@ -1,4 +1,4 @@
-//! Chooses the order in which a variant joins its atoms, by estimated cost.
+//! Chooses the order in which a delta rule joins its atoms, by estimated cost.
 //!
 //! From each possible start it goes on greedily with the atom that leaves the fewest rows, and the cheapest outcome
 //! wins. Four things shape the cost:
@@ -21,8 +21,8 @@ use self::search::Search;
 pub(super) use self::stages::{Access, IndexedStar, JoinOrder, Operation, Stage};
 use super::{
     estimate::Estimate,
-    form::{Atom, Shape},
-    instance::{Instance, Variant},
+    instance::{DeltaRule, Instance},
+    template::{Atom, Shape},
 };
 use crate::{execution::Execution, store::Age};
 
@@ -37,35 +37,38 @@ const START_ATOMS_MAX: usize = 96;
 /// `None` if there is no data atom.
 pub(super) fn choose(
     instance: &Instance,
-    variant: &Variant,
+    delta_rule: &DeltaRule,
     estimates: &[Estimate],
     execution: &Execution,
 ) -> Option<JoinOrder> {
-    let (form, mut starts) = (&instance.form, Vec::from_iter(0..instance.form.leading_atoms()));
+    let (template, mut starts) = (&instance.template, Vec::from_iter(0..instance.template.leading_atoms()));
     let matches =
         |atom: &usize| estimates[*atom].ends.iter().fold(estimates[*atom].triples, |n, end| n * end.share);
     starts.sort_by(|a, b| {
-        (Some(*a) != variant.delta).cmp(&(Some(*b) != variant.delta)).then(matches(a).total_cmp(&matches(b)))
+        (Some(*a) != delta_rule.delta)
+            .cmp(&(Some(*b) != delta_rule.delta))
+            .then(matches(a).total_cmp(&matches(b)))
     });
-    starts.truncate(1 + (START_ATOMS_MAX / form.data.len().max(1)).clamp(1, STARTS_MAX));
-    if variant.starts_with_delta || matches!(form.shape, Shape::Chain { .. }) {
-        starts.retain(|&atom| atom == variant.delta.unwrap_or(0));
+    starts.truncate(1 + (START_ATOMS_MAX / template.data.len().max(1)).clamp(1, STARTS_MAX));
+    if delta_rule.starts_with_delta || matches!(template.shape, Shape::Chain { .. }) {
+        starts.retain(|&atom| atom == delta_rule.delta.unwrap_or(0));
     }
-    let is_all_new = variant.delta.is_none_or(|delta| variant.ages[delta] == Age::All);
+    let is_all_new = delta_rule.delta.is_none_or(|delta| delta_rule.ages[delta] == Age::All);
     let mut best: Option<JoinOrder> = None;
     for atom in starts {
-        let margin = if is_all_new || Some(atom) == variant.delta {
+        let margin = if is_all_new || Some(atom) == delta_rule.delta {
             1.0
         } else {
             MARGINS[usize::from(estimates.len() <= 2)]
         };
-        let orders = if variant.limits_births {
+        let orders = if delta_rule.limits_births {
             vec![Order::BySubject]
         } else {
-            start_orders(instance, form.data[atom])
+            start_orders(instance, template.data[atom])
         };
         for order in orders {
-            let mut found = Search::start((instance, variant), estimates, execution, (atom, order)).finish();
+            let mut found =
+                Search::start((instance, delta_rule), estimates, execution, (atom, order)).finish();
             found.cost *= margin;
             best = best.filter(|best| best.cost <= found.cost).or(Some(found));
         }
@@ -76,9 +79,9 @@ pub(super) fn choose(
 /// An atom is read under its constants if it has any, so that it costs only its matches. The exception is a schema's
 /// table of objects in a join: such rules are few, and so can afford to scan in order to stay where the subjects are.
 fn start_orders(instance: &Instance, atom: Atom) -> Vec<Order> {
-    let form = &instance.form;
+    let template = &instance.template;
     let is_listed =
-        |register| instance.is_column(register) && (form.schema.is_empty() || form.data.len() == 1);
+        |register| instance.is_column(register) && (template.schema.is_empty() || template.data.len() == 1);
     match () {
         () if instance.is_fixed(atom.subject) => vec![Order::BySubject],
         () if instance.is_fixed(atom.object) => vec![Order::ByObject],

@@ -4,8 +4,8 @@ use tessera_store::Order;
 
 use super::search::Search;
 use crate::plan::{
-    form::{Atom, Register},
     instance::Source,
+    template::{Atom, Register},
 };
 
 /// What is expected of a bound variable.
@@ -28,12 +28,15 @@ impl Search<'_> {
     }
 
     pub fn is_needed_by_body(&self, register: Register) -> bool {
-        let form = &self.instance.form;
+        let template = &self.instance.template;
         let is_undecided =
             |registers: [Register; 2]| registers.iter().any(|&it| it != register && !self.is_known(it));
-        self.atoms_left.iter().any(|&atom| form.data[atom].registers().contains(&register))
-            || self.comparisons_left.iter().any(|&it| form.comparisons[it].sides.contains(&Some(register)))
-            || form
+        self.atoms_left.iter().any(|&atom| template.data[atom].registers().contains(&register))
+            || self
+                .comparisons_left
+                .iter()
+                .any(|&it| template.comparisons[it].sides.contains(&Some(register)))
+            || template
                 .conditions
                 .iter()
                 .any(|it| it.registers().contains(&register) && is_undecided(it.registers()))
@@ -42,16 +45,16 @@ impl Search<'_> {
     pub fn is_needed(&self, register: Register) -> bool {
         self.is_needed_by_body(register)
             || self.instance.is_column(register)
-            || self.instance.form.concluded().any(|it| it == register)
+            || self.instance.template.concluded().any(|it| it == register)
     }
 
     /// Whether one end of `atom` gives values that only the head uses.
     pub fn is_only_for_head(&self, atom: usize, value: Register) -> bool {
-        let form = &self.instance.form;
+        let template = &self.instance.template;
         !self.is_known(value)
             && self.is_left_to_head(value)
-            && form.data[atom].registers().iter().filter(|&&register| register == value).count() == 1
-            && form.conditions.iter().all(|condition| !condition.registers().contains(&value))
+            && template.data[atom].registers().iter().filter(|&&register| register == value).count() == 1
+            && template.conditions.iter().all(|condition| !condition.registers().contains(&value))
     }
 
     /// Whether all that still needs the variable is one end of the head.
@@ -59,21 +62,21 @@ impl Search<'_> {
         let is_one_end = |head: &Atom| (head.subject == variable) != (head.object == variable);
         self.instance.sources[variable] == Source::Data
             && !self.is_needed_by_body(variable)
-            && self.instance.form.columns.iter().all(|column| column.object != variable)
-            && matches!(&self.instance.form.head[..], [head] if is_one_end(head) && head.predicate != variable)
+            && self.instance.template.columns.iter().all(|column| column.object != variable)
+            && matches!(&self.instance.template.head[..], [head] if is_one_end(head) && head.predicate != variable)
     }
 
     /// Whether the head is known, and the rows are alternative ways to it. The first that succeeds then spares the
     /// others, unless they have been shipped.
     pub fn rows_are_alternatives(&self) -> bool {
-        let head = || self.instance.form.concluded();
+        let head = || self.instance.template.concluded();
         head().all(|it| self.is_known(it))
             && self.carried.iter().any(|&carried| head().all(|it| it != carried))
     }
 
     /// How many matches `atom` is expected to have for one row.
     pub fn matches(&self, atom: usize) -> f64 {
-        let (estimate, data) = (&self.estimates[atom], self.instance.form.data[atom]);
+        let (estimate, data) = (&self.estimates[atom], self.instance.template.data[atom]);
         let mut matches =
             estimate.triples / if self.is_joined(data.predicate) { estimate.predicates } else { 1.0 };
         let mut columns: Vec<Register> =
@@ -111,14 +114,14 @@ impl Search<'_> {
             .product()
     }
 
-    /// For how many of the rules that share the form a row may still be. Each has its own tests on values.
+    /// For how many of the rules that share the template a row may still be. Each has its own tests on values.
     pub fn rules_per_row(&self) -> f64 {
         let columns = Vec::from_iter(self.carried.iter().copied().filter(|&it| self.instance.is_column(it)));
         (self.instance.rules.len() as f64 / self.instance.distinct(columns)).max(1.0)
     }
 
     pub fn bind(&mut self, atom: usize) {
-        let (estimate, data) = (&self.estimates[atom], self.instance.form.data[atom]);
+        let (estimate, data) = (&self.estimates[atom], self.instance.template.data[atom]);
         let domains = [estimate.ends[0].keys, estimate.predicates, estimate.ends[1].keys];
         self.project();
         for (register, domain) in data.registers().into_iter().zip(domains) {

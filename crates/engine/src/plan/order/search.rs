@@ -10,8 +10,8 @@ use crate::{
     execution::Execution,
     plan::{
         estimate::Estimate,
-        form::{Atom, Register, Shape},
-        instance::{Instance, Source, Variant},
+        instance::{DeltaRule, Instance, Source},
+        template::{Atom, Register, Shape},
     },
     store::Age,
 };
@@ -36,7 +36,7 @@ pub(super) const COMPARISON_SELECTIVITY: f64 = 0.3;
 #[derive(Clone)]
 pub(super) struct Search<'a> {
     pub instance: &'a Instance,
-    pub variant: &'a Variant,
+    pub delta_rule: &'a DeltaRule,
     pub estimates: &'a [Estimate],
     pub execution: &'a Execution,
     pub order: JoinOrder,
@@ -58,21 +58,21 @@ pub(super) struct Search<'a> {
 
 impl<'a> Search<'a> {
     pub fn start(
-        (instance, variant): (&'a Instance, &'a Variant),
+        (instance, delta_rule): (&'a Instance, &'a DeltaRule),
         estimates: &'a [Estimate],
         execution: &'a Execution,
         start: Access,
     ) -> Self {
-        let ((atom, order), form) = (start, &instance.form);
-        let [key, value] = form.data[atom].ends(order);
+        let ((atom, order), template) = (start, &instance.template);
+        let [key, value] = template.data[atom].ends(order);
         let mut search = Self {
             instance,
-            variant,
+            delta_rule,
             estimates,
             execution,
             order: JoinOrder { start, stages: Vec::new(), peak_cells: 0.0, cost: 0.0 },
-            atoms_left: (0..form.data.len()).filter(|&other| other != atom).collect(),
-            comparisons_left: (0..form.comparisons.len()).collect(),
+            atoms_left: (0..template.data.len()).filter(|&other| other != atom).collect(),
+            comparisons_left: (0..template.comparisons.len()).collect(),
             set: None,
             set_size: 1.0,
             bound: vec![None; instance.sources.len()],
@@ -97,19 +97,19 @@ impl<'a> Search<'a> {
     }
 
     pub fn finish(mut self) -> JoinOrder {
-        let (form, is_connected) = (&self.instance.form, self.instance.connected_to_head());
+        let (template, is_connected) = (&self.instance.template, self.instance.connected_to_head());
         let mut with_index = Vec::new();
         loop {
             with_index.extend(self.with_index());
             // A part of the body that only needs a match leaves one row. Later it would be matched for each row of the rest.
             let has_separate_part = self.atoms_due().any(|atom| !is_connected[atom]);
             let may_wait = |atom: usize| {
-                is_connected[atom] && !form.data[atom].registers().iter().any(|&it| self.is_joined(it))
+                is_connected[atom] && !template.data[atom].registers().iter().any(|&it| self.is_joined(it))
             };
             let atoms = self.atoms_due().filter(|&atom| !(has_separate_part && may_wait(atom)));
             let lookups = atoms.map(|atom| self.operation(atom));
             let is_ready = |&&it: &&usize| {
-                self.instance.form.comparisons[it].sides.iter().flatten().all(|&side| self.is_known(side))
+                self.instance.template.comparisons[it].sides.iter().flatten().all(|&side| self.is_known(side))
             };
             let comparisons = self.comparisons_left.iter().filter(is_ready).map(|&it| Operation::Compare(it));
             let outcomes = lookups.chain(comparisons).map(|operation| self.clone().then(operation));
@@ -121,7 +121,7 @@ impl<'a> Search<'a> {
                 None => break,
             }
         }
-        let head = self.instance.form.head.first();
+        let head = self.instance.template.head.first();
         let sets = [self.last_list, self.set.map(|set| (set, self.set_size))].into_iter().flatten();
         let objects = sets
             .filter(|set| Some(set.0) == head.map(|head| head.object))
@@ -144,14 +144,14 @@ impl<'a> Search<'a> {
 
     /// The atoms that may come next.
     fn atoms_due(&self) -> impl Iterator<Item = usize> {
-        let is_leading = |atom: &usize| *atom < self.instance.form.leading_atoms();
+        let is_leading = |atom: &usize| *atom < self.instance.template.leading_atoms();
         let any_leading = self.atoms_left.iter().any(is_leading);
         self.atoms_left.iter().copied().filter(move |atom| is_leading(atom) == any_leading)
     }
 
     /// Better by a variable than by a constant, which all rows would share, and better here than elsewhere.
     pub fn access(&self, atom: usize) -> Access {
-        let Atom { subject, object, .. } = self.instance.form.data[atom];
+        let Atom { subject, object, .. } = self.instance.template.data[atom];
         let merit =
             |key| (self.is_joined(key), Some(key) == self.here && self.is_joined(key), self.is_known(key));
         (atom, if merit(object) > merit(subject) { Order::ByObject } else { Order::BySubject })
@@ -160,11 +160,11 @@ impl<'a> Search<'a> {
     /// The look-up of `atom`, or the intersection that it is part of. A delta is never part of one. Under a hub it is not
     /// counted but taken to be long, so an old list would propose, and be read again in every round.
     fn operation(&self, atom: usize) -> Operation {
-        let data = &self.instance.form.data;
+        let data = &self.instance.template.data;
         let proposes = |(atom, order): Access| {
             let ([key, value], predicate) = (data[atom].ends(order), data[atom].predicate);
             let has_predicate = self.is_joined(predicate) || self.instance.is_fixed(predicate);
-            let is_delta = self.variant.ages[atom] == Age::Delta;
+            let is_delta = self.delta_rule.ages[atom] == Age::Delta;
             (self.is_joined(key) && has_predicate && !self.is_known(value) && !is_delta).then_some(value)
         };
         let own = self.access(atom);
@@ -206,7 +206,7 @@ impl<'a> Search<'a> {
 
     /// Adds a stage for `operation`, and what it costs to get the rows there.
     pub fn arrive(&mut self, operation: Operation) {
-        let data = &self.instance.form.data;
+        let data = &self.instance.template.data;
         let key = match &operation {
             Operation::Lookup((atom, order)) => {
                 self.is_known(data[*atom].predicate).then(|| data[*atom].ends(*order)[0])
@@ -220,7 +220,7 @@ impl<'a> Search<'a> {
         let gathers = self.may_repeat && 4.0 * self.distinct_rows() < self.rows;
         let may_gather = matches!(operation, Operation::Lookup(_))
             && self.atoms_left.len() > 1
-            && self.instance.form.shape == Shape::Plain
+            && self.instance.template.shape == Shape::Plain
             && !self.rows_are_alternatives();
         let may_collect = may_gather && !is_local && self.set.is_none();
         let collects = self.carried.iter().copied().find(|&it| may_collect && self.is_left_to_head(it));
@@ -261,7 +261,7 @@ impl<'a> Search<'a> {
     }
 
     pub fn look_up(&mut self, (atom, order): Access) {
-        let data = self.instance.form.data[atom];
+        let data = self.instance.template.data[atom];
         let ([key, value], matches) = (data.ends(order), self.matches(atom));
         self.atoms_left.retain(|&other| other != atom);
         let is_open = |register| !self.is_joined(register) && !self.instance.is_fixed(register);

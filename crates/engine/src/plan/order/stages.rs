@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use tessera_store::Order;
 
-use crate::plan::{form::Register, steps::IndexKey};
+use crate::plan::{steps::IndexKey, template::Register};
 
 /// An atom, and the order in which it is read.
 pub(crate) type Access = (usize, Order);

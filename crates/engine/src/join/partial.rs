@@ -6,7 +6,7 @@ use super::{
     head::Conclusions,
     index,
     lookup::{Lookup, Route, Site, wanted},
-    sink::{Sink, Stage},
+    sink::{Sink, StepId},
     texts, tuples,
 };
 use crate::{
@@ -51,7 +51,7 @@ fn until_enough(step: &Step, mut furthest: Reached, matches: impl Iterator<Item 
 }
 
 /// The match being built. It is apart from the look-ups, so that each step can borrow its own.
-pub(super) struct Search<'a> {
+pub(super) struct PartialMatch<'a> {
     pub number: usize,
     pub plan: &'a Plan,
     pub site: &'a Site<'a>,
@@ -59,7 +59,7 @@ pub(super) struct Search<'a> {
     pub head: Conclusions<'a>,
 }
 
-impl<'a> Search<'a> {
+impl<'a> PartialMatch<'a> {
     /// Carries out the steps from `position` on, which are those that `lookups` belong to.
     #[inline(always)]
     pub(super) fn extend(
@@ -337,7 +337,7 @@ impl<'a> Search<'a> {
     #[inline]
     fn ship(&mut self, step: usize, to: Address, sink: &mut impl Sink) {
         let carried = &mut self.head.sets[self.plan.carried_set.unwrap_or(Side::Subject) as usize];
-        sink.ship(Stage { plan: self.number, step }, to, &mut self.registers, carried);
+        sink.ship(StepId { plan: self.number, step }, to, &mut self.registers, carried);
     }
 
     /// Returns false if that leaves the set empty, because none of the sorted `values` is in the present bucket.

@@ -1,4 +1,4 @@
-//! The parts of a rule's logical form: atoms and tests, over registers.
+//! The parts of a rule's template: atoms and tests, over registers.
 
 use std::collections::BTreeMap;
 
@@ -85,7 +85,7 @@ impl Condition {
 /// A test that needs the text of one or two variables' values.
 #[derive(Clone, Debug)]
 pub(crate) struct Comparison {
-    /// The test of each rule of the form, by its position in the rule set.
+    /// The test of each rule of the template, by its position in the rule set.
     pub tests: BTreeMap<usize, ValueTest>,
     /// The registers of the two sides. A constant has none.
     pub sides: [Option<Register>; 2],

@@ -1,8 +1,8 @@
-//! The logical form of rules: what can be told about them before any data is seen.
+//! Templates: what can be told about rules before any data is seen.
 //!
 //! A body splits into *schema atoms*, whose matches every worker works out for itself as a table, and *data atoms*, which
 //! are joined where they lie. A rule's constants are a table too, of one row. So rules that differ only in their
-//! constants, such as a thousand of the kind `?x a :A => ?x a :B`, share one form with a thousand rows, and cost no more
+//! constants, such as a thousand of the kind `?x a :A => ?x a :B`, share one template with a thousand rows, and cost no more
 //! to try than one.
 
 mod atom;
@@ -49,9 +49,9 @@ pub(super) enum Shape {
 }
 
 #[derive(Clone, Debug)]
-pub(super) struct Form {
+pub(super) struct Template {
     pub variables: usize,
-    /// Each rule of this form: its position in the rule set, and its constants.
+    /// Each rule of this template: its position in the rule set, and its constants.
     pub rules: Vec<(usize, Vec<Constant>)>,
     /// How the first rule writes each variable and constant.
     pub labels: Vec<String>,
@@ -65,38 +65,39 @@ pub(super) struct Form {
     pub shape: Shape,
 }
 
-/// The forms of all `rules`.
-pub(super) fn forms(rules: &RuleSet, partitions: usize, constants: &mut Constants) -> Vec<Form> {
-    let (mut forms, mut alike) = (Vec::<Form>::new(), HashMap::new());
+/// The templates of all `rules`.
+pub(super) fn templates(rules: &RuleSet, partitions: usize, constants: &mut Constants) -> Vec<Template> {
+    let (mut templates, mut alike) = (Vec::<Template>::new(), HashMap::new());
     let all = rules.lowered(Id::packed_relations_max(partitions));
     for (lowered, head) in all.iter().flat_map(|it| heads(&it.rule).map(move |head| (it, head))) {
-        let Some(mut form) = Form::of(lowered, head, constants) else { continue };
-        form.separate_schema();
-        form.recognise_shape(rules.equality && matches!(head, [[_, Slot::Constant(p), _]] if p == SAME_AS));
-        if form.shape != Shape::Plain || !form.schema.is_empty() || !form.columns.is_empty() {
-            forms.push(form);
+        let Some(mut template) = Template::of(lowered, head, constants) else { continue };
+        template.separate_schema();
+        template
+            .recognise_shape(rules.equality && matches!(head, [[_, Slot::Constant(p), _]] if p == SAME_AS));
+        if template.shape != Shape::Plain || !template.schema.is_empty() || !template.columns.is_empty() {
+            templates.push(template);
             continue;
         }
         // Join orders depend on the body's predicates, so those must be the same too.
-        let predicates: Vec<_> = form.data.iter().map(|atom| form.constant(atom.predicate)).collect();
-        let atoms = (form.data.clone(), form.head.clone());
+        let predicates: Vec<_> = template.data.iter().map(|atom| template.constant(atom.predicate)).collect();
+        let atoms = (template.data.clone(), template.head.clone());
         // The number of variables says which of the atoms' registers are constants.
-        let compared = Vec::from_iter(form.comparisons.iter().map(|comparison| comparison.sides));
-        let likeness = (predicates, form.variables, atoms, form.conditions.clone(), compared);
-        let position = *alike.entry(likeness).or_insert(forms.len());
-        match forms.get_mut(position) {
+        let compared = Vec::from_iter(template.comparisons.iter().map(|comparison| comparison.sides));
+        let likeness = (predicates, template.variables, atoms, template.conditions.clone(), compared);
+        let position = *alike.entry(likeness).or_insert(templates.len());
+        match templates.get_mut(position) {
             Some(first) => {
-                first.rules.append(&mut form.rules);
+                first.rules.append(&mut template.rules);
                 first
                     .comparisons
                     .iter_mut()
-                    .zip(form.comparisons)
+                    .zip(template.comparisons)
                     .for_each(|(all, own)| all.tests.extend(own.tests));
             }
-            None => forms.push(form),
+            None => templates.push(template),
         }
     }
-    forms
+    templates
 }
 
 /// A body that needs a join is joined for each atom of the head apart. That may take as many times as long, but it lets each
@@ -109,7 +110,7 @@ fn heads(rule: &Rule) -> impl Iterator<Item = &[[Slot; 3]]> {
     })
 }
 
-impl Form {
+impl Template {
     /// `None` if a test between constants fails. How the rule orders its body or names its variables leaves no trace.
     fn of(lowered: &LoweredRule, head: &[[Slot; 3]], all_constants: &mut Constants) -> Option<Self> {
         let &LoweredRule { position: number, ref rule, tuple } = lowered;
