@@ -1,5 +1,7 @@
 //! Atoms that say which predicates a rule is about, and yet are as large as the data.
 
+use tessera_rdf::{Action, ChunkBuilder};
+
 use super::*;
 
 #[test]
@@ -16,5 +18,11 @@ fn a_night_of_one_triple_does_not_read_all_that_gives_a_rule_its_predicates() {
         let night = Run::after(&rebuild.closure, rules, &turtle(triple), &setting(ONE_PROCESS));
         assert_eq!(night.joins.new, 1, "{triple}");
         assert!(100 * night.total.work < rebuild.total.work, "{triple}: {:?}", night.total);
+    }
+    for triple in [":s0 :p0 0", ":a0 :property :p0"] {
+        let mut patch = ChunkBuilder::default();
+        turtle(triple).iter().for_each(|triple| patch.push(Action::Delete, None, triple));
+        let night = Run::after(&rebuild.closure, rules, &patch.finish(), &setting(ONE_PROCESS)).total;
+        assert!(night.retired > 0 && 100 * night.work < rebuild.total.work, "without {triple}: {night:?}");
     }
 }

@@ -1,0 +1,37 @@
+# Ranges, records that agree, and schemas that are data
+
+Five kinds of program took 5 to 400 times as long as in the best peer. They had two causes. The suite now has one of each kind.
+
+## Joins that no stored order serves
+Triples are found by one term at a time. So a position within a range met every range of its chromosome, and a record met all that shared its
+rarest attribute.
+
+| option | |
+|---|---|
+| keep literals in the order of their values, or keep an index on a combination | The only way to make a night cheap too. But it is a third order to store, merge, rewrite and delete from. Not built. |
+| put an approximate value into a register, and compare exactly later | Rows would need no texts. But 41 bits hold five bytes of a string, and real codes share longer prefixes. Not built. |
+| **an index for the one join** | Chosen. |
+
+A *star*, which is all the atoms about one variable, is matched first. Its rows are sorted by the terms that must agree, and form an interval tree by
+the values that compare. The rest of the plan searches that. Each literal gets a range of sort keys (`rules/ranges`), so `<`, `=`, overlaps and prefixes
+are one search, and agreeing records are the case with no range. The ranges err on the wide side, and the real test follows.
+
+The planner takes an index by its cost, so a small night makes none. One that outgrows the memory is searched and begun anew.
+
+Rows used to visit the owner of one literal, and carry its text to the owner of the other. Now the texts follow the rows to wherever those go, which serves
+both comparisons and indexes, in as many exchanges.
+
+**A wrong guess:** that the cheaper estimate should win. `cycle-5` then indexed all paths of two edges, and took 2.0 CPU seconds for 0.6. The estimates do not
+know that a search ends at its first match. An index must now seem four times cheaper.
+
+## Atoms that were taken for schema
+`?a :about ?s ; :property ?p . ?s ?p ?o` has the very shape of `owl:hasValue`, so only the data can tell them apart. Every worker held the first two atoms' matches, and
+made them anew in each run. Now an atom with over 16,384 triples, and over a 64th of the closure, makes its rule an ordinary join. The engine had that
+way already, for a schema that exceeds the memory. The price is 2 to 7% more work on GO, whose restrictions are that large a share.
+
+## What it gained
+RESULTS
+
+## What is left
+One new prefix is still compared with every code, and one new range with every position on its chromosome. So such a night costs more than a hundredth of a rebuild.
+A plan has one index at most, and its star has fixed predicates.
