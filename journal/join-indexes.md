@@ -28,6 +28,7 @@ know that a search ends at its first match. An index must now seem four times ch
 `?a :about ?s ; :property ?p . ?s ?p ?o` has the very shape of `owl:hasValue`, so only the data can tell them apart. Every worker held the first two atoms' matches, and
 made them anew in each run. Now an atom with over 16,384 triples, and over a 64th of the closure, makes its rule an ordinary join. The engine had that
 way already, for a schema that exceeds the memory. The price is 2 to 7% more work on GO, whose restrictions are that large a share.
+The table comes back once the closure has outgrown it twice over, or else an ontology that is loaded first would slow the run that loads its data.
 
 ## What it gained
 RESULTS

@@ -385,7 +385,7 @@ impl<'a> Worker<'a> {
     /// Lets the rules catch up with the schema and with their constants' representatives.
     fn update_program(&mut self) {
         let Replicated { cardinalities, broadcast, .. } = &mut self.replicated;
-        self.program.give_up_large_schemas(cardinalities, self.execution.tuning.schema_triples_min);
+        self.program.weigh_schemas(cardinalities, self.execution.tuning.schema_triples_min);
         let schema = self.program.schema();
         if !schema.is_empty() {
             self.statistics.work += broadcast.fetch(

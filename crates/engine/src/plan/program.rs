@@ -2,7 +2,8 @@
 //!
 //! A row of a table is *settled* once it has met all triples: from then on it only needs to meet each delta. A row that
 //! is new, or in which a constant was renamed, is *fresh*, and gets one join over everything. If a template's schema is too
-//! large to broadcast or too dear to keep up, all its atoms become data atoms for the rest of the execution.
+//! large to broadcast or too dear to keep up, all its atoms become data atoms for the rest of the execution. So they do
+//! while it is a large share of the closure.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -49,6 +50,8 @@ struct TemplateState {
     work: usize,
     /// The shape that the template had, if it has given up its schema.
     former_shape: Option<Shape>,
+    /// The template as it was, if that was only because the schema is a large share of the closure.
+    with_large_schema: Option<Rc<Template>>,
 }
 
 pub(crate) struct Program {
@@ -83,6 +86,7 @@ impl Program {
             fresh: Table::new(),
             work: 0,
             former_shape: None,
+            with_large_schema: None,
         };
         let (with_fresh_rows, stale, chains, symmetric_and_transitive, closed) = Default::default();
         let states = templates.into_iter().map(state).collect();
@@ -99,15 +103,23 @@ impl Program {
         }
     }
 
-    /// Makes data of the schemas that have more triples than the `floor`, and than is their share of the closure.
-    pub fn give_up_large_schemas(&mut self, cardinalities: &Cardinalities, floor: u64) {
+    /// Makes data of the schemas that have more triples than the `floor`, and than is their share of the closure. Once the
+    /// closure has outgrown one, it is a schema again.
+    pub fn weigh_schemas(&mut self, cardinalities: &Cardinalities, floor: u64) {
         let triples_max = floor.max(cardinalities.total.all() / TRIPLES_PER_SCHEMA_TRIPLE);
         for &position in &self.with_schema {
-            let mut selections = self.selections(&self.states[position].template);
+            let state = &self.states[position];
+            let selections = self.selections(state.with_large_schema.as_ref().unwrap_or(&state.template));
             // Those with one object list predicates, and their count would be that of all objects.
-            selections.retain(|selection| selection.keys == Keys::All);
-            if selections.iter().any(|selection| cardinalities.get(selection.predicate).all() > triples_max) {
-                self.states[position].give_up_schema();
+            let whole = selections.iter().filter(|selection| selection.keys == Keys::All);
+            let triples = whole.map(|it| cardinalities.get(it.predicate).all()).max().unwrap_or(0);
+            let state = &mut self.states[position];
+            if let Some(template) = state.with_large_schema.take_if(|_| 2 * triples <= triples_max) {
+                (state.template, state.former_shape, state.table) = (template, None, Table::new());
+                self.constants.renamed = true;
+            } else if triples > triples_max && state.former_shape.is_none() {
+                state.with_large_schema = Some(state.template.clone());
+                state.give_up_schema();
                 self.constants.renamed = true;
             }
         }

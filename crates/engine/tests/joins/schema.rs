@@ -26,3 +26,15 @@ fn a_night_of_one_triple_does_not_read_all_that_gives_a_rule_its_predicates() {
         assert!(night.retired > 0 && 100 * night.work < rebuild.total.work, "without {triple}: {night:?}");
     }
 }
+
+#[test]
+fn a_schema_that_came_before_its_data_is_a_table_once_the_data_has_come() {
+    let (rule, mut setting) = ("{ ?p :domain ?c . ?x ?p ?y } => { ?x a ?c } .", setting(ONE_PROCESS));
+    (setting.tuning.schema_triples_min, setting.tuning.describe_plans) = (4, true);
+    let uses_table = |run: &Run| run.joins.plans.iter().any(|plan| plan.contains("table"));
+    let schema =
+        Run::new(rule, &graph(&[lines(10, |n| format!(":p{n} :domain :C{n} . :old :p{n} 0"))]), &setting);
+    let data = graph(&[lines(2000, |n| format!(":s{n} :p{} 0", n % 10))]);
+    let data = Run::after(&schema.closure, rule, &data, &setting);
+    assert_eq!([&schema, &data].map(|run| (run.joins.new, uses_table(run))), [(10, false), (2000, true)]);
+}
