@@ -31,7 +31,21 @@ way already, for a schema that exceeds the memory. The price is 2 to 7% more wor
 The table comes back once the closure has outgrown it twice over, or else an ontology that is loaded first would slow the run that loads its data.
 
 ## What it gained
-RESULTS
+Seconds for the whole process, before and after, as medians of three on a machine that ran nothing else. The runs on one core ran side by side, and differ by
+up to a third. Work is in millions, on one worker.
+
+| | one core | 8 cores | work |
+|---|---|---|---|
+| `ranges` | over 20, 0.83 | | 425, 0.74 |
+| `overlaps` | over 20, 1.0 | | 342, 0.90 |
+| `prefixes` | 8.5, 0.13 | | |
+| `agreeing` | 2.0, 0.84 | | |
+| `annotations` | 3.8, 1.3 | 1.9, 0.24 | |
+| `fields` | 10.0, 8.0 | 5.4, 1.7 | |
+| generated, 5 million triples, `owl-horst` | 5.2, 4.9 | 1.31, 1.28 | |
+| GO under `owl-el`; under `owl-rl` | 2.7, 2.5; 1.1, 1.1 | | |
+
+The peers were not run again. What `fields` has left is one cyclic rule, with a flat profile.
 
 ## What is left
 One new prefix is still compared with every code, and one new range with every position on its chromosome. So such a night costs more than a hundredth of a rebuild.

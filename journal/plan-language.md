@@ -16,7 +16,7 @@ A plan is a list of operators (`plan/steps`). The compiler writes a plain one, a
 | `has_set`, `needs_one_row` | how a step's rows `Merge` |
 | `Visit`, and a filter outside the matcher | `Compare`, like any filter |
 
-On the 21 workloads that were compared, this left the work as it was. `MakeTuple` is already a map, and an anti-join would be one more kind of look-up.
+On the 20 workloads of the suite that were compared, this left the work as it was. `MakeTuple` is already a map, and an anti-join would be one more kind of look-up.
 A reduce would be built like the [index](join-indexes.md): its rows are held where they arrive until the plan that makes them has ended.
 
 Not done: an intersection still jumps between steps by their positions, `gathers` and the limit on births are still fields of an atom, and proofs have their own matcher.
