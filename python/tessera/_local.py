@@ -7,6 +7,7 @@ from collections.abc import Iterable
 
 from . import _native
 from ._closure import Closure, Data, Path
+from ._cluster import _executable
 
 
 def reason(
@@ -22,6 +23,8 @@ def reason(
     `owl:imports` is followed through local catalogs. By default there are 4 `workers`, and more for large files, up
     to one for each core.
     """
+    if os.path.isfile(_executable()) and os.path.isabs(_executable()):
+        _native.use_executable(_executable())
     names = [rules] if isinstance(rules, (str, os.PathLike)) else rules
     closure = _Local(_native.Closure([os.fspath(name) for name in names], workers))
     closure.extend(data, imports=imports)

@@ -2,11 +2,12 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import final
 
-__all__ = ["Closure", "Error", "InputError", "imports"]
+__all__ = ["Closure", "Error", "InputError", "imports", "use_executable"]
 
 class Error(Exception): ...
 class InputError(Error): ...
 
+def use_executable(path: str) -> None: ...
 def imports(files: Sequence[str]) -> tuple[list[Path], list[str]]: ...
 
 @final

@@ -9,5 +9,6 @@ use tessera_cli::{commands::Command, exit};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
+    drop(tessera_sandbox::own_executable().map(tessera_sandbox::use_executable));
     exit::report(Command::parse().run())
 }

@@ -4,6 +4,7 @@ use std::fmt::Display;
 
 use tessera_catalog::Refusal;
 use tessera_query::Error as QueryError;
+use tessera_sandbox::Ended;
 
 /// A message may quote a term of many megabytes.
 const DETAIL_CHARS_MAX: usize = 4096;
@@ -100,5 +101,17 @@ impl From<tessera_rdf::Error> for Error {
 impl From<crate::files::FileError> for Error {
     fn from(error: crate::files::FileError) -> Self {
         Self::unavailable(error)
+    }
+}
+
+/// Of a query or an update.
+impl From<Ended> for Error {
+    fn from(ended: Ended) -> Self {
+        let detail = format!("the query {ended}");
+        match ended {
+            Ended::OverLimit(_) => QueryError::OverLimit(detail + ": simplify it, or split it").into(),
+            Ended::Panicked(_) => Self::internal(detail),
+            Ended::Interrupted(_) => Self::Unavailable(detail),
+        }
     }
 }

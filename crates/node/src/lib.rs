@@ -25,3 +25,14 @@ pub use life::run_until;
 pub use memory::{allow_huge_pages, peak_memory_bytes};
 pub use node::Node;
 pub use run::reason_for_parent;
+
+/// The whole life of `tessera sandbox`, which does for its parent whatever depends on untrusted text.
+pub fn serve_as_sandbox() -> std::io::Result<()> {
+    use tessera_sandbox::{entry, serve};
+    serve(
+        [entry::<tessera_rdf::Parse>(), entry::<tessera_rules::Trial>()]
+            .into_iter()
+            .chain(read::tasks())
+            .collect(),
+    )
+}

@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use pyo3::exceptions::PyException;
 use pyo3::prelude::*;
-use tessera_query::sparql::THREAD_STACK_BYTES;
 use tessera_query::{Closure, LocalShards, Reply, Request, Shards};
+use tessera_sandbox::STACK_BYTES;
 
 const CHECK_EVERY: Duration = Duration::from_millis(50);
 /// How long interrupted work is waited for, so that it can remove its files before the process ends.
@@ -29,7 +29,7 @@ pub(crate) fn interruptible<T: Send + 'static>(
 ) -> PyResult<T> {
     let (stop, (done, mut outcome)) = (Stop::default(), mpsc::channel());
     let (thread, watched) = (std::thread::Builder::new().name("tessera".into()), stop.clone());
-    thread.stack_size(THREAD_STACK_BYTES).spawn(move || drop(done.send(work(&watched))))?;
+    thread.stack_size(STACK_BYTES).spawn(move || drop(done.send(work(&watched))))?;
     let mut wait = |time| {
         let outcome = &mut outcome;
         py.detach(move || outcome.recv_timeout(time))

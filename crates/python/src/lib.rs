@@ -38,9 +38,15 @@ const BYTES_PER_WORKER: u64 = 4 << 20;
 #[pymodule]
 mod _native {
     #[pymodule_export]
-    use super::{PyClosure, imports};
+    use super::{PyClosure, imports, use_executable};
     #[pymodule_export]
     use crate::interrupt::{Error, InputError};
+}
+
+/// Names the `tessera` command, in whose processes documents and rules are then read.
+#[pyfunction]
+fn use_executable(path: PathBuf) {
+    tessera_sandbox::use_executable(path);
 }
 
 /// The files that `files` import, and a message for each import that was not found.

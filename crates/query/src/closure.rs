@@ -226,7 +226,8 @@ impl Closure {
         Ok(())
     }
 
-    pub(crate) fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>> {
+    /// As [`Shards::ask`].
+    pub fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>> {
         if requests.is_empty() { Ok(Vec::new()) } else { self.shards.ask(requests) }
     }
 

@@ -3,7 +3,7 @@
 use std::io;
 
 /// Why a read gave no whole answer. Whatever it had produced by then must not be passed off as one.
-#[derive(Debug, thiserror::Error)]
+#[derive(Debug, thiserror::Error, serde::Serialize, serde::Deserialize)]
 pub enum Error {
     /// The query is malformed, or asks for what tessera does not do. A retry will not help.
     #[error("{0}")]
@@ -22,9 +22,11 @@ pub enum Error {
     Cancelled,
     /// A segment in this process is corrupt or unreadable.
     #[error(transparent)]
+    #[serde(skip)]
     Store(#[from] tessera_store::Error),
     /// The answer could not be written.
     #[error(transparent)]
+    #[serde(skip)]
     Output(#[from] io::Error),
 }
 

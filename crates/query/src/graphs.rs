@@ -134,9 +134,12 @@ impl Closure {
     }
 
     /// The named graphs that hold anything. The first call for a version has all its quads read.
-    pub(crate) fn named_graphs(&self) -> Result<&[Id]> {
+    pub fn named_graphs(&self) -> Result<&[Id]> {
         if let Some(known) = self.memory.named_graphs.get() {
             return Ok(known);
+        }
+        if let Some(known) = self.shards.named_graphs() {
+            return Ok(self.memory.named_graphs.get_or_init(|| known));
         }
         let sizes = self.graph_sizes(Id::MIN, LISTED_MAX + 1)?;
         if sizes.len() > LISTED_MAX {

@@ -35,6 +35,6 @@ pub use diff::Comparison;
 pub use error::Error;
 pub use export::Form;
 pub use graph_sizes::GraphPage;
-pub use names::Names;
+pub use names::{Names, Texts};
 pub use owner::{AliasCounts, answer};
 pub use shards::{LocalShards, Reply, Request, Shards};

@@ -17,7 +17,7 @@ pub(crate) const SAME_AS: &[u8] = b"<http://www.w3.org/2002/07/owl#sameAs>";
 const SLACK_BYTES_PER_OWNER: usize = 1 << 15;
 
 /// Some texts, each with its id, and with its representative if the view may name it by a clique.
-pub(crate) type Texts = (Terms, Vec<(Id, Option<Id>)>);
+pub type Texts = (Terms, Vec<(Id, Option<Id>)>);
 
 /// The terms that some keys stand for.
 #[derive(Debug, Default)]
@@ -188,7 +188,7 @@ impl Closure {
     }
 
     fn hub_sizes(&self, hubs: Vec<Id>) -> Result<Vec<(Id, u64)>> {
-        if !hubs.is_empty() && self.memory.hub_sizes.get().is_none() {
+        if !hubs.is_empty() {
             self.warm()?;
         }
         Ok(hubs.into_iter().filter_map(|hub| Some((hub, self.hub_size(hub)?))).collect())
@@ -200,7 +200,13 @@ impl Closure {
     }
 
     /// Learns the sizes of the hubs' cliques, so that no query has to ask every partition merely to name a hub.
-    pub fn warm(&self) -> Result<()> {
+    pub fn warm(&self) -> Result<&BTreeMap<Id, u64>> {
+        if let Some(known) = self.memory.hub_sizes.get() {
+            return Ok(known);
+        }
+        if let Some(known) = self.shards.hub_sizes() {
+            return Ok(self.memory.hub_sizes.get_or_init(|| known));
+        }
         let mut sizes: BTreeMap<Id, u64> = self.layout().hubs.keys().map(|&hub| (hub, 1)).collect();
         for reply in
             self.ask(self.all_partitions().into_iter().map(|owner| (owner, Request::HubAliases)).collect())?
@@ -209,8 +215,7 @@ impl Closure {
                 *sizes.entry(hub).or_default() += aliases;
             }
         }
-        self.memory.hub_sizes.get_or_init(|| sizes);
-        Ok(())
+        Ok(self.memory.hub_sizes.get_or_init(|| sizes))
     }
 }
 

@@ -1,5 +1,7 @@
 //! What a reader may ask of a partition, and the seam behind which partitions may be far away.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use tessera_rdf::Terms;
 use tessera_store::{Entry, Id, Layout, Order, Partition, Span};
@@ -23,6 +25,16 @@ use crate::{
 pub trait Shards: Send + Sync {
     /// The [`answer`] to each request from the partition it names, in order: all of them, or an error.
     fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error>;
+
+    /// What [`Closure::warm`](crate::Closure::warm) gives, if the requests go through a reader that remembers it.
+    fn hub_sizes(&self) -> Option<BTreeMap<Id, u64>> {
+        None
+    }
+
+    /// Likewise for [`Closure::named_graphs`](crate::Closure::named_graphs).
+    fn named_graphs(&self) -> Option<Vec<Id>> {
+        None
+    }
 }
 
 /// A bounded piece of work for one partition.

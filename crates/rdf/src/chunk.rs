@@ -25,7 +25,7 @@ const REPEATED: u32 = 1;
 const POSITION_BIAS: u32 = 2;
 
 /// Some changes to graphs, with their own term table, so that they mean the same without any dictionary.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Chunk {
     /// The distinct terms of this chunk. Blank node labels already carry the scope of their file.
     pub terms: Terms,

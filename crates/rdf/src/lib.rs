@@ -31,6 +31,7 @@ pub use budget::{Budget, Room};
 pub use chunk::{Chunk, Corrupt};
 pub use components::label_by_component;
 pub use compression::Compression;
+pub use document::Parse;
 pub use error::Error;
 pub use fingerprint::{Fingerprint, TermDigest};
 pub use format::Format;

@@ -3,6 +3,8 @@
 //! The same content always gives the same triples, however it is compressed or arrives.
 
 use std::io::{BufRead, BufReader, Read};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use crate::document::Document;
 use crate::{Budget, Chunk, Compression, Error, Format, LINE_BYTES_MAX, Opening, Room, Scope, lines};
@@ -19,6 +21,8 @@ pub struct Pieces<'a> {
     room: Room,
     /// For the prefixes that it declares.
     pub opening: Opening,
+    /// Once this is set, a parser that is busy is ended.
+    pub is_cancelled: Arc<AtomicBool>,
 }
 
 enum Rest<'a> {
@@ -63,15 +67,21 @@ impl<'a> Pieces<'a> {
         scope: Scope,
         budget: &Budget,
     ) -> Self {
-        let (room, opening) = (budget.room(), Opening::default());
+        let (room, opening, is_cancelled) = (budget.room(), Opening::default(), Arc::<AtomicBool>::default());
         let text = compression.unpack_in(stream, room.another());
         let rest = if format.is_line_based() {
             let begun = (Vec::new(), room.another());
             Rest::Lines(Lines { stream: BufReader::new(text), format, scope, lines_before: 0, begun })
         } else {
-            Rest::Document(Document::new(opening.of(text), format, scope, room.another()))
+            Rest::Document(Document::new(
+                opening.of(text),
+                format,
+                scope,
+                room.another(),
+                is_cancelled.clone(),
+            ))
         };
-        Self { rest: Some(rest), piece_bytes: PIECE_BYTES, room, opening }
+        Self { rest: Some(rest), piece_bytes: PIECE_BYTES, room, opening, is_cancelled }
     }
 
     /// Cuts after about `bytes` of N-Triples, rather than 32 MiB.
@@ -205,7 +215,7 @@ pub fn parse_document(text: impl AsRef<[u8]>, format: Format) -> Result<Chunk, E
         lines::parse(text, format, &scope, Err)
     } else {
         let mut room = Budget::unlimited().room();
-        let mut document = Document::new(text, format, scope, room.another());
+        let mut document = Document::new(text, format, scope, room.another(), Arc::default());
         Ok(document.next_chunk(usize::MAX, &mut room)?.unwrap_or_default())
     }
 }

@@ -4,6 +4,7 @@ use std::io::Write;
 use std::sync::Arc;
 
 use oxrdf::{GraphName, NamedNodeRef};
+use serde::{Deserialize, Serialize};
 
 use crate::{Error, Terms};
 
@@ -11,7 +12,7 @@ use crate::{Error, Terms};
 const STORED: &str = "tsr";
 
 /// What one file's blank node labels and its default graph stand for.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scope {
     /// What is put before each label. Made of letters and digits only, so that the mark after it keeps
     /// different scopes, and the kinds of label within one, from ever meeting.

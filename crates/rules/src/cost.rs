@@ -1,68 +1,45 @@
-//! Keeps the time and memory that a rule file takes in proportion to its size.
+//! Keeps the time and memory that rule files take in proportion to their size.
 //!
-//! The parser copies a prefix for each use, a subject for each object and a formula for each head, and reads
-//! an unfinished term anew whenever it is given more. So each of these is paid for, in bytes.
+//! They are read once in a sandbox. Reading always does the same work, so those that pass can be read anywhere.
 
-use oxttl::n3::LowLevelN3Parser;
+use std::time::Duration;
 
-use crate::Refusal;
+use serde::{Deserialize, Serialize};
+use tessera_sandbox::{Ended, Parent, Sandbox, Task, Usage};
+
+use crate::{RuleFile, RuleSet};
 
 /// Terse facts cost about 50 times their text, and rules less.
 const EXPANSION_MAX: usize = 128;
-const FREE_BYTES: usize = 256 << 10;
-/// What the parser keeps for an open bracket.
-const BRACKET_BYTES: usize = 256;
+const FREE_BYTES: usize = 64 << 20;
+/// For any files, and again for each mebibyte.
+const CPU_TIME_MAX: Duration = Duration::from_secs(2);
 
-/// What a file may still cost.
-pub(crate) struct Allowance {
-    left_bytes: usize,
-    /// Of the prefixes and the base.
-    longest_declared_bytes: usize,
-    /// At most how much text the parser has that is not yet a whole term.
-    unfinished_bytes: usize,
-    may_be_in_long_string: bool,
+/// The task of reading rule files, only to see what that takes.
+#[derive(Serialize, Deserialize)]
+pub struct Trial(Vec<RuleFile>);
+
+impl Task for Trial {
+    const NAME: &'static str = "rules";
+    type Call = ();
+    type Outcome = ();
+
+    fn run(self, _: Parent) {
+        drop(RuleSet::parse(&self.0));
+    }
 }
 
-impl Allowance {
-    pub fn for_text(text: &str) -> Self {
-        let left_bytes = FREE_BYTES + EXPANSION_MAX * text.len();
-        Self { left_bytes, longest_declared_bytes: 0, unfinished_bytes: 0, may_be_in_long_string: false }
-    }
-
-    pub fn spend(&mut self, bytes: usize) -> Result<(), Refusal> {
-        self.left_bytes = self.left_bytes.checked_sub(bytes).ok_or(Refusal::Expands(EXPANSION_MAX))?;
-        Ok(())
-    }
-
-    /// Pays for `piece` before the parser sees it. Only its end may be a line's or an IRI's.
-    pub fn before(&mut self, piece: &str) -> Result<(), Refusal> {
-        self.unfinished_bytes += piece.len();
-        self.may_be_in_long_string |= has_long_quotes(piece);
-        let uses = piece.matches([':', '<']).count();
-        let brackets = piece.matches(['(', '[', '{']).count();
-        // Scanning a byte costs far less than keeping it.
-        self.spend(uses * self.longest_declared_bytes + brackets * BRACKET_BYTES + self.unfinished_bytes / 16)
-    }
-
-    /// Takes note of what the parser made of `piece`: if any statement, all terms before it are finished.
-    pub fn after(&mut self, piece: &str, any: bool, parser: &LowLevelN3Parser) -> Result<(), Refusal> {
-        if any {
-            (self.unfinished_bytes, self.may_be_in_long_string) = (piece.len(), has_long_quotes(piece));
-        }
-        if piece.ends_with('\n') && !self.may_be_in_long_string {
-            self.unfinished_bytes = 0;
-        }
-        if !piece.ends_with('>') {
+impl RuleFile {
+    /// Fails if reading `files` takes more than their size warrants, or more than `bytes_max`. They may still be invalid.
+    pub fn check_cost(files: &[Self], bytes_max: usize) -> Result<(), Ended> {
+        if !tessera_sandbox::is_available() {
             return Ok(());
         }
-        let declared = parser.prefixes().map(|(_, iri)| iri).chain(parser.base_iri());
-        let (count, longest) =
-            declared.fold((0, 0), |(count, longest), iri| (count + 1, iri.len().max(longest)));
-        self.longest_declared_bytes = longest;
-        self.spend(count)
+        let text_bytes: usize = files.iter().map(|file| file.text.len()).sum();
+        let time_max = CPU_TIME_MAX * (1 + (text_bytes >> 20) as u32);
+        let bytes_max = bytes_max.min(FREE_BYTES + EXPANSION_MAX * text_bytes);
+        let mut sandbox = Sandbox::start()?;
+        sandbox.begin(&Trial(files.to_vec()))?;
+        sandbox.next::<Trial, _>(&mut |usage: Usage| usage.check(time_max, bytes_max)).map(drop)
     }
-}
-
-fn has_long_quotes(text: &str) -> bool {
-    text.contains("'''") || text.contains(r#"""""#)
 }

@@ -21,6 +21,9 @@ pub enum RuleError {
         /// What is wrong there.
         refusal: Refusal,
     },
+    /// Reading the files takes too much.
+    #[error("reading the rules {0}")]
+    TooCostly(#[from] tessera_sandbox::Ended),
     /// This rule tells terms apart, and others make terms equal.
     #[error(
         "{0}: tessera:IRI, tessera:BlankNode, tessera:notSameTerm and tessera:asserted would tell equal terms apart; \
@@ -66,8 +69,6 @@ pub enum Refusal {
     MisplacedFormula,
     #[error("`=>` needs triples in braces on its right and braces on its left; `false` is not supported")]
     NotAnImplication,
-    #[error("the file expands over {0} times; shorten the prefix, term or formula that is used so often")]
-    Expands(usize),
     #[error("a {0} may have {1} triples; split the rule")]
     TooLong(&'static str, usize),
 }

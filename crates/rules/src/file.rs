@@ -77,6 +77,9 @@ impl RuleFile {
                 }
             }
         }
+        if arguments.iter().any(|argument| Self::built_in_set(argument.as_ref()).is_none()) {
+            Self::check_cost(&files, usize::MAX)?;
+        }
         Ok(files)
     }
 

@@ -26,6 +26,7 @@ mod value_test;
 use std::collections::HashMap;
 
 pub use constructs::{Construct, Omission, Reading};
+pub use cost::Trial;
 pub use error::{Refusal, RuleError};
 pub use file::RuleFile;
 pub use helpers::ASSERTED;

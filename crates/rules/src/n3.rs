@@ -10,7 +10,6 @@ use oxrdf::GraphName;
 use oxrdf::vocab::{rdf, rdfs};
 use oxttl::n3::{N3Parser, N3Term};
 
-use crate::cost::Allowance;
 use crate::helpers::{self, Helpers};
 use crate::{Atom, Operator, Refusal, Rule, Slot, Test, ValueTest};
 
@@ -46,23 +45,6 @@ struct Statement {
     position: usize,
 }
 
-impl Statement {
-    /// About what a copy of it takes.
-    fn bytes(&self) -> usize {
-        let text_bytes = |term: &N3Term| match term {
-            N3Term::NamedNode(node) => node.as_str().len(),
-            N3Term::BlankNode(node) => node.as_str().len(),
-            N3Term::Literal(literal) => {
-                literal.value().len()
-                    + literal.datatype().as_str().len()
-                    + literal.language().map_or(0, str::len)
-            }
-            N3Term::Variable(variable) => variable.as_str().len(),
-        };
-        size_of::<Self>() + self.terms.iter().map(text_bytes).sum::<usize>()
-    }
-}
-
 #[derive(Default)]
 struct Document {
     top_level: Vec<Statement>,
@@ -73,8 +55,7 @@ struct Document {
 
 /// The rules of a file. A plain fact is a rule with an empty body.
 pub(crate) fn rules(file: &str, text: &str, helpers: &mut Helpers) -> Located<Vec<Rule>> {
-    let mut allowance = Allowance::for_text(text);
-    let document = Document::read(text, &mut allowance)?;
+    let document = Document::read(text)?;
     let implications = || document.top_level.iter().filter(|statement| is(&statement.terms[1], IMPLIES));
     let bodies: HashSet<&N3Term> = implications().map(|statement| &statement.terms[0]).collect();
     let is_label = |statement: &&Statement| {
@@ -93,8 +74,6 @@ pub(crate) fn rules(file: &str, text: &str, helpers: &mut Helpers) -> Located<Ve
         let line = body.first().unwrap_or(statement).line;
         let label = labels.get(&statement.terms[0]);
         let name = label.map_or_else(|| format!("{file}:{line}"), |&label| label.to_owned());
-        let bytes = name.len() + body.iter().chain(head).map(Statement::bytes).sum::<usize>();
-        allowance.spend(bytes).map_err(|refusal| (line, refusal))?;
         rules.push(document.rule(name, body, head, helpers)?);
     }
 
@@ -107,14 +86,12 @@ pub(crate) fn rules(file: &str, text: &str, helpers: &mut Helpers) -> Located<Ve
 }
 
 impl Document {
-    fn read(text: &str, allowance: &mut Allowance) -> Located<Self> {
+    fn read(text: &str) -> Located<Self> {
         let mut document = Self::default();
         let mut parser = N3Parser::new().low_level();
         let (mut line, mut position) = (1, 0);
         let mut pieces = text.split_inclusive(['\n', '>']).peekable();
         while let Some(piece) = pieces.next() {
-            let (here, first) = (move |refusal| (line, refusal), position);
-            allowance.before(piece).map_err(here)?;
             parser.extend_from_slice(piece.as_bytes());
             if pieces.peek().is_none() {
                 parser.end();
@@ -129,11 +106,9 @@ impl Document {
                 };
                 let statement =
                     Statement { terms: [quad.subject, quad.predicate, quad.object], line, position };
-                allowance.spend(statement.bytes()).map_err(here)?;
                 statements.push(statement);
                 position += 1;
             }
-            allowance.after(piece, position > first, &parser).map_err(here)?;
             line += u64::from(piece.ends_with('\n'));
         }
         for statements in document.formulas.values_mut() {

@@ -98,6 +98,9 @@ pub enum Command {
     /// Reason for the node that started this process
     #[command(hide = true)]
     Attempt,
+    /// Work on untrusted text for the process that started this one
+    #[command(hide = true)]
+    Sandbox,
 }
 
 impl Command {
@@ -134,6 +137,7 @@ impl Command {
             Self::Bench(args) => bench::run(args),
             Self::Completions(args) => completions::run(args),
             Self::Attempt => attempt::run(),
+            Self::Sandbox => Ok(tessera_node::serve_as_sandbox()?),
         }
     }
 }

@@ -10,7 +10,6 @@ use clap::{CommandFactory, FromArgMatches};
 use humantime::parse_duration;
 use tessera_client::Url;
 use tessera_node::{Config, TlsFiles};
-use tessera_query::sparql::THREAD_STACK_BYTES;
 use tracing_subscriber::EnvFilter;
 
 use super::Command;
@@ -20,6 +19,8 @@ use crate::units::parse_size;
 
 /// What a worker needs, and as much for the rest of the node.
 const WORKER_BYTES_MIN: u64 = 512 << 20;
+/// Proofs and audits recurse. Only the pages that are touched cost memory.
+const THREAD_STACK_BYTES: usize = 64 << 20;
 
 #[derive(clap::Args)]
 pub struct Args {

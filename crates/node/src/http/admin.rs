@@ -7,7 +7,8 @@ use axum::{Extension, Json};
 use tessera_api::{CopyCounts, Init, RuleSet, Status};
 use tessera_catalog::{Command, Copies, NodeId, Refusal, Rules};
 use tessera_consensus::Error;
-use tessera_rules::RuleFile;
+use tessera_rules::{RuleError, RuleFile};
+use tessera_sandbox::Ended;
 
 use super::status::describe;
 use super::{Caller, Problem};
@@ -20,7 +21,7 @@ pub(super) async fn init(State(node): State<Arc<Node>>, Json(init): Json<Init>) 
     if init.nodes == 0 || init.batch_copies == Some(0) || init.segment_copies == Some(0) {
         return Err(Problem::bad_request("the numbers of nodes and copies must be at least 1"));
     }
-    let rules = resolve(init.rules).await?;
+    let rules = resolve(&node, init.rules).await?;
     match node.consensus.init(init.nodes, rules.clone()).await {
         Ok(()) | Err(Error::Refused(Refusal::AlreadyCreated)) => {}
         Err(error) => return Err(error.into()),
@@ -48,7 +49,7 @@ pub(super) async fn set_rules(
     Json(sets): Json<Vec<RuleSet>>,
 ) -> Answer {
     caller.changes(Vec::from_iter(sets.iter().map(|set| set.name.as_str())).join(", "));
-    change(&node, Command::SetRules { rules: resolve(sets).await? }).await
+    change(&node, Command::SetRules { rules: resolve(&node, sets).await? }).await
 }
 
 pub(super) async fn set_copies(
@@ -101,7 +102,7 @@ fn copies(now: Copies, counts: CopyCounts) -> Copies {
 }
 
 /// The rule files that a client means, checked. A name is never taken for a path on this node.
-async fn resolve(mut sets: Vec<RuleSet>) -> Result<Rules, Problem> {
+async fn resolve(node: &Node, mut sets: Vec<RuleSet>) -> Result<Rules, Problem> {
     if sets.is_empty() {
         sets.push(RuleSet { name: "owl-horst".into(), text: None });
     }
@@ -118,7 +119,20 @@ async fn resolve(mut sets: Vec<RuleSet>) -> Result<Rules, Problem> {
             }
         }
     }
-    let check =
-        tokio::task::spawn_blocking(|| tessera_rules::RuleSet::parse(&files).map(|_| Arc::new(files)));
-    check.await.map_err(Problem::internal)?.map_err(Problem::bad_request)
+    let rules = Arc::new(files);
+    check_rules(node, rules.clone()).await?;
+    Ok(rules)
+}
+
+/// Refuses rules that are invalid, or too costly for nodes to read whenever they need them.
+pub(crate) async fn check_rules(node: &Node, rules: Rules) -> Result<(), Problem> {
+    let bytes_max = node.config.memory().queries as usize;
+    let check = move || {
+        RuleFile::check_cost(&rules, bytes_max)?;
+        tessera_rules::RuleSet::parse(&rules).map(drop)
+    };
+    tokio::task::spawn_blocking(check).await.map_err(Problem::internal)?.map_err(|error| match error {
+        RuleError::TooCostly(Ended::Interrupted(_)) => Problem::retry(error),
+        _ => Problem::bad_request(error),
+    })
 }

@@ -27,6 +27,7 @@ use axum::routing::{delete, get, post, put};
 use tessera_peer::Secret;
 
 pub use self::access::issue_token;
+pub(crate) use self::admin::check_rules;
 pub(crate) use self::audit::Caller;
 pub(crate) use self::metrics::QueryTimer;
 pub use self::problem::Problem;

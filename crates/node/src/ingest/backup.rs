@@ -111,7 +111,7 @@ async fn begin_restore(
     );
     let batches = batches.collect::<Result<_, Problem>>()?;
     let history = History { rules: rule_files(history.rules), rule_sets, versions, batches };
-    tessera_rules::RuleSet::parse(&history.rules).map_err(Problem::bad_request)?;
+    crate::http::check_rules(&node, history.rules.clone()).await?;
     node.propose(Command::Restore { backup, last_seen, history, accept_loss: accept_data_loss }).await?;
     Ok(Json(node.consensus.local().restore.iter().flat_map(|it| it.awaited.keys().cloned()).collect()))
 }

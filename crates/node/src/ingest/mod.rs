@@ -19,6 +19,7 @@ mod upload;
 
 use std::cmp::Reverse;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
@@ -121,6 +122,7 @@ impl Intake {
             new.kind = BatchKind::Patch;
         }
         let pieces = Pieces::new(self.reader(body), format, compression, scope, &self.memory);
+        let _cancel = scopeguard::guard(pieces.is_cancelled.clone(), |it| it.store(true, Relaxed));
         Ok(self.upload(new, pieces.opening.clone(), pieces.map(|piece| Ok(piece?))).await?)
     }
 

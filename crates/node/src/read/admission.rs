@@ -11,19 +11,25 @@ use std::{
     time::{Duration, Instant},
 };
 
-use rustix::time::{ClockId, clock_gettime};
 use tessera_query::Error;
+use tessera_sandbox::{Lease, Pool, Task, Usage};
 use tokio::{
     runtime::Handle,
     sync::{OwnedSemaphorePermit as Permit, Semaphore},
     time::{timeout, timeout_at},
 };
 
-use super::{Reading, owner::Weight, stream::QUEUED_BYTES_MAX};
+use super::{
+    Reading,
+    owner::Weight,
+    sandboxed::{Access, Call},
+    stream::QUEUED_BYTES_MAX,
+};
 use crate::{Config, Node};
 
-/// Each has a thread, which mostly waits for the network.
+/// Each has a thread and a sandbox, which mostly wait for the network. A small node has fewer.
 const LOOK_UPS_MAX: usize = 128;
+const LOOK_UP_BYTES: usize = 4 << 20;
 const HEAVY_QUERIES_WAITING_MAX: usize = 32;
 const EXPORTS_MAX: usize = 8;
 const AUDITS_MAX: usize = 2;
@@ -45,22 +51,28 @@ pub(super) struct Admission {
     /// For answering as an owner: one for each [`Weight`].
     turns: [Arc<Semaphore>; 4],
     /// Together, the heavy queries get their share of the node's memory.
-    pub query_memory_bytes: usize,
+    query_memory_bytes: usize,
+    /// For queries, updates and filters. They hold all of these to that share, whatever they do.
+    pub sandboxes: Pool,
 }
 
 impl Admission {
     pub fn new(config: &Config) -> Self {
         let places = |count| Arc::new(Semaphore::new(count));
         let (light, heavy) = ((4 * config.workers).clamp(16, LOOK_UPS_MAX), (config.workers / 2).max(2));
+        let share_bytes = (config.memory().queries as usize).max(2 * QUERY_MEMORY_BYTES_MIN);
+        let query_memory_bytes = (share_bytes / heavy).max(QUERY_MEMORY_BYTES_MIN);
         Self {
-            look_ups: places(LOOK_UPS_MAX),
+            look_ups: places((share_bytes / LOOK_UP_BYTES).min(LOOK_UPS_MAX)),
             heavy_queries: places(heavy),
             heavy_queue: places(HEAVY_QUERIES_WAITING_MAX),
             exports: places(EXPORTS_MAX),
             export_threads: places(config.memory().export_threads() as usize),
             audits: places(AUDITS_MAX),
             turns: [light, light, heavy_turns(config.workers), config.workers].map(places),
-            query_memory_bytes: (config.memory().queries as usize / heavy).max(QUERY_MEMORY_BYTES_MIN),
+            query_memory_bytes,
+            // A query counts only its rows, and not what growing tables and the allocator add.
+            sandboxes: Pool::new(share_bytes, (2 * query_memory_bytes).min(share_bytes / 4 * 3)),
         }
     }
 
@@ -115,36 +127,63 @@ async fn acquire(places: &Arc<Semaphore>) -> Permit {
     places.clone().acquire_owned().await.expect("nobody closes the semaphore")
 }
 
-/// Watches over one query, on the query's own thread.
+/// Watches over one query in its sandbox, on a thread of the query's own.
 pub(super) struct Supervisor<'a> {
     node: &'a Node,
     reading: &'a Reading,
     time_limit: Duration,
     started: Instant,
-    cpu_time_before: Duration,
-    /// When it is next worth asking the system for the CPU time.
-    look_again_after: Cell<Duration>,
+    sandbox: Lease<'a>,
+    cpu_time: Cell<Duration>,
     heavy: Cell<bool>,
     /// Among the look-ups or the heavy queries; none while it waits.
     place: Cell<Option<Permit>>,
 }
 
 impl<'a> Supervisor<'a> {
-    pub fn new(node: &'a Node, reading: &'a Reading, permit: Permit, time_limit: Duration) -> Self {
-        Self {
+    pub fn new(
+        node: &'a Node,
+        reading: &'a Reading,
+        permit: Permit,
+        time_limit: Duration,
+    ) -> Result<Self, crate::Error> {
+        Ok(Self {
             node,
             reading,
             time_limit,
             started: Instant::now(),
-            cpu_time_before: cpu_time(),
-            look_again_after: Cell::new(LOOK_UP_CPU_TIME_MAX),
+            sandbox: node.reads.admission.sandboxes.lease()?,
+            cpu_time: Cell::default(),
             heavy: Cell::new(false),
             place: Cell::new(Some(permit)),
-        }
+        })
+    }
+
+    /// What the query's task needs in order to read.
+    pub fn access(&self) -> Access {
+        let memory_bytes = self.node.reads.admission.query_memory_bytes;
+        Access { version: self.reading.replicas.version.serial, memory_bytes }
+    }
+
+    /// Does the query's task, and hands `take` the parts of its result as they come.
+    pub fn run<P, O>(
+        &self,
+        task: &impl Task<Call = Call<P>, Outcome = Result<O, Error>>,
+        mut take: impl FnMut(P) -> Result<(), Error>,
+    ) -> Result<O, crate::Error> {
+        let watch = |usage: Usage| {
+            self.cpu_time.set(usage.cpu_time);
+            Ok::<_, crate::Error>(self.proceed()?)
+        };
+        let answer = |call: Call<P>| {
+            self.proceed()?;
+            Ok(call.answer(&self.reading.closure, &mut take)?)
+        };
+        Ok(self.sandbox.run(task, watch, answer)??)
     }
 
     /// Returns when the query may go on.
-    pub fn proceed(&self) -> Result<(), Error> {
+    fn proceed(&self) -> Result<(), Error> {
         let elapsed = self.started.elapsed();
         if self.reading.replicas.cancelled.is_cancelled() {
             return Err(Error::Cancelled);
@@ -165,17 +204,13 @@ impl<'a> Supervisor<'a> {
 
     fn make_heavy(&self) -> Result<(), Error> {
         let promotion = self.reading.replicas.cancelled.run_until_cancelled(self.promote());
-        Handle::current().block_on(promotion).ok_or(Error::Cancelled)?
+        self.sandbox.while_waiting(|| Handle::current().block_on(promotion)).ok_or(Error::Cancelled)?
     }
 
     fn has_become_heavy(&self, elapsed: Duration) -> bool {
-        if elapsed < self.look_again_after.get() {
-            return false;
-        }
-        self.look_again_after.set(elapsed + LOOK_UP_CPU_TIME_MAX / 10);
         elapsed > LOOK_UP_TIME_MAX
             || self.reading.replicas.work.load(Relaxed) > LOOK_UP_WORK_MAX
-            || cpu_time() - self.cpu_time_before > LOOK_UP_CPU_TIME_MAX
+            || self.cpu_time.get() >= LOOK_UP_CPU_TIME_MAX
     }
 
     async fn promote(&self) -> Result<(), Error> {
@@ -211,8 +246,4 @@ impl<W: Write> Write for Watched<'_, W> {
     fn flush(&mut self) -> io::Result<()> {
         self.out.flush()
     }
-}
-
-fn cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }

@@ -9,6 +9,7 @@ mod batch_content;
 mod changes;
 mod explain;
 mod export;
+mod filter;
 mod graph_list;
 mod holds;
 mod leaves;
@@ -16,6 +17,7 @@ mod mentions;
 mod negotiate;
 mod owner;
 mod parameters;
+mod sandboxed;
 mod shards;
 mod sparql;
 mod store;
@@ -25,6 +27,7 @@ mod update;
 mod verify;
 mod write;
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use axum::{
@@ -35,6 +38,7 @@ use parking_lot::Mutex;
 use tessera_catalog::{Catalog, Refusal};
 use tessera_consensus::OpenJob;
 use tessera_query::{AliasCounts, CliqueCache, Closure, LocalShards, Reply};
+use tessera_sandbox::{Entry, entry};
 use tessera_store::{Layout, Partition};
 
 use self::shards::{Replicas, Routes};
@@ -88,6 +92,8 @@ impl Reads {
 
 struct Version {
     number: u64,
+    /// Unlike its number, which a restore may give again, this never names other contents in this process.
+    serial: u64,
     /// Holds the caches. Each read gives it shards of its own.
     closure: Closure,
     routes: Mutex<Arc<Routes>>,
@@ -99,6 +105,7 @@ struct Version {
 
 impl Version {
     fn new(number: u64, files: &tessera_catalog::ClosureFiles, cliques: &CliqueCache) -> Arc<Self> {
+        static SERIAL: AtomicU64 = AtomicU64::new(0);
         let layout = match number {
             0 => Layout::new(1),
             _ => {
@@ -110,6 +117,7 @@ impl Version {
         let alias_counts = (0..layout.partitions).map(|_| AliasCounts::default()).collect();
         Arc::new(Self {
             number,
+            serial: SERIAL.fetch_add(1, Relaxed),
             closure: Closure::sharing(
                 layout.clone(),
                 Arc::new(LocalShards { layout, partitions: empty }),
@@ -199,6 +207,16 @@ impl Reading {
     }
 }
 
+/// What sandboxes do for reads.
+pub(crate) fn tasks() -> [Entry; 4] {
+    [
+        entry::<sparql::Evaluation>(),
+        entry::<update::Outlining>(),
+        entry::<update::Changing>(),
+        entry::<filter::Filter>(),
+    ]
+}
+
 pub(crate) fn start(node: &Arc<Node>) {
     owner::start(node);
     leaves::start(node);
@@ -216,7 +234,7 @@ async fn keep_warm(node: Arc<Node>) {
         node.consensus.ready().await;
         let catalog = node.consensus.local();
         let Some(&latest) = catalog.closures.keys().next_back() else { continue };
-        match async { Reading::new(&node, &catalog, Some(latest))?.without_hold().run(Closure::warm).await }
+        match async { Reading::new(&node, &catalog, Some(latest))?.without_hold().run(|it| it.warm().map(drop)).await }
             .await
         {
             Ok(()) => warm = latest,

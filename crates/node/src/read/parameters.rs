@@ -25,6 +25,7 @@ pub(super) fn header(head: &Parts, name: HeaderName) -> &str {
     head.headers.get(name).and_then(|value| value.to_str().ok()).unwrap_or_default()
 }
 
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub(super) struct Parameters {
     pub query: Option<String>,
     pub update: Option<String>,

@@ -1,7 +1,8 @@
 //! `/sparql`: the SPARQL 1.1 Protocol, and its query operation.
 
 use std::{
-    io::Write,
+    cell::Cell,
+    io::{self, Write},
     pin::pin,
     sync::{Arc, OnceLock},
 };
@@ -16,11 +17,14 @@ use axum::{
     },
     response::{IntoResponse, Response},
 };
+use bytes::Bytes;
 use futures::future::{Either, select};
+use serde::{Deserialize, Serialize};
 use tessera_query::{
-    Error,
-    sparql::{Limits, Query},
+    Error, View,
+    sparql::{Dataset, Query, Shape},
 };
+use tessera_sandbox::{Parent, Task};
 
 use super::{
     Reading,
@@ -28,6 +32,7 @@ use super::{
     negotiate::negotiate,
     open,
     parameters::{Parameters, base_iri, header},
+    sandboxed::{Access, Call},
     stream, update,
 };
 use crate::{
@@ -116,34 +121,96 @@ pub(super) async fn answer(
     let body = stream::body(head.version, reading.replicas.cancelled.clone(), move |out| {
         let host = node.clone();
         out.is_place_wanted = Box::new(move || host.reads.admission.are_heavy_queries_waiting());
-        let supervisor = Supervisor::new(&node, &reading, permit, time_limit);
-        let limits = Limits {
-            memory_bytes: node.reads.admission.query_memory_bytes,
-            proceed: &|| supervisor.proceed(),
+        let supervisor = Supervisor::new(&node, &reading, permit, time_limit)?;
+        let (access, base_iri, mut out) = (supervisor.access(), base_iri(&node), supervisor.watch(out));
+        let mut write = |Piece { media_type, bytes }| {
+            chosen.get_or_init(|| media_type);
+            Ok(out.write_all(&bytes)?)
         };
-        let base_iri = base_iri(&node);
-        let query = Query { text: &text, base_iri: Some(&base_iri), view, dataset: &dataset };
-        if plan {
-            chosen.get_or_init(|| "text/plain");
-            return Ok(out
-                .write_all(query.plan(&reading.closure, limits)?.as_bytes())
-                .map_err(Error::from)?);
-        }
-        let choose = |shape: tessera_query::sparql::Shape| {
-            let Some(&(name, format)) = negotiate(&accept, shape.formats()) else {
-                let names: Vec<_> = shape.formats().iter().map(|(name, _)| *name).collect();
-                let why = format!("the answer to this query comes as {}", names.join(", "));
-                return Err(Problem::new(StatusCode::NOT_ACCEPTABLE, why));
-            };
-            chosen.get_or_init(|| name);
-            Ok(format)
-        };
-        query.answer(&reading.closure, limits, choose, &mut supervisor.watch(out))
+        let last = supervisor
+            .run(&Evaluation { access, text, base_iri, view, dataset, plan, accept }, &mut write)?;
+        Ok(write(last)?)
     });
     let body = body.await?;
     let media_type = media_type.get().expect("the format is chosen before anything is written");
     let charset = if media_type.starts_with("text/") { "; charset=utf-8" } else { "" };
     Ok((headers, [(CONTENT_TYPE, format!("{media_type}{charset}"))], body).into_response())
+}
+
+/// The task of answering a query.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Evaluation {
+    access: Access,
+    text: String,
+    base_iri: String,
+    view: View,
+    dataset: Dataset,
+    plan: bool,
+    accept: String,
+}
+
+/// Some of an answer.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Piece {
+    media_type: String,
+    bytes: Bytes,
+}
+
+impl Task for Evaluation {
+    const NAME: &'static str = "query";
+    type Call = Call<Piece>;
+    /// The last piece.
+    type Outcome = Result<Piece, Error>;
+
+    fn run(self, parent: Parent) -> Self::Outcome {
+        let Self { access, text, base_iri, view, dataset, plan, accept } = self;
+        let query = Query { text: &text, base_iri: Some(&base_iri), view, dataset: &dataset };
+        let media_type = Cell::new("text/plain");
+        let choose = |shape: Shape| {
+            let Some(&(name, format)) = negotiate(&accept, shape.formats()) else {
+                let names: Vec<_> = shape.formats().iter().map(|(name, _)| *name).collect();
+                return Err(Error::Unwritable(format!(
+                    "the answer to this query comes as {}",
+                    names.join(", ")
+                )));
+            };
+            media_type.set(name);
+            Ok(format)
+        };
+        let mut out = Pieces { parent, media_type: &media_type, unsent: Vec::new() };
+        access.read(parent, |closure, limits| match plan {
+            true => Ok(out.write_all(query.plan(closure, limits)?.as_bytes())?),
+            false => query.answer(closure, limits, choose, &mut out),
+        })?;
+        Ok(out.cut())
+    }
+}
+
+/// Sends an answer to the node, but for its end.
+struct Pieces<'a> {
+    parent: Parent,
+    media_type: &'a Cell<&'static str>,
+    unsent: Vec<u8>,
+}
+
+impl Pieces<'_> {
+    fn cut(&mut self) -> Piece {
+        Piece { media_type: self.media_type.get().to_owned(), bytes: std::mem::take(&mut self.unsent).into() }
+    }
+}
+
+impl Write for Pieces<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.unsent.len() == stream::PIECE_BYTES {
+            let piece = self.cut();
+            self.parent.call::<()>(&Call::Part(piece));
+        }
+        self.unsent.write(&bytes[..bytes.len().min(stream::PIECE_BYTES - self.unsent.len())])
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Names the version that answers. The tag is weak because rows may come in any order.

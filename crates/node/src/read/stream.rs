@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::http::Problem;
 
-const PIECE_BYTES: usize = 1 << 18;
+pub(super) const PIECE_BYTES: usize = 1 << 18;
 /// Writing this much never waits for the client.
 pub(super) const QUEUED_BYTES_MAX: usize = 4 * PIECE_BYTES;
 /// A client that reads nothing for this long gives up its place.

@@ -7,12 +7,14 @@ use axum::{
     http::{StatusCode, request::Parts},
     response::Response,
 };
+use serde::{Deserialize, Serialize};
 use tessera_api::BatchKind;
 use tessera_query::{
     Error,
-    sparql::{Limits, Outline, Update},
+    sparql::{Outline, Update},
 };
 use tessera_rdf::{Chunk, Scope};
+use tessera_sandbox::{Parent, Task};
 use tokio::{sync::mpsc, task::spawn_blocking};
 
 use super::{
@@ -20,6 +22,7 @@ use super::{
     admission::Supervisor,
     open,
     parameters::{Parameters, base_iri},
+    sandboxed::{Access, Call},
     write::Write,
 };
 use crate::{Node, http::Problem};
@@ -37,12 +40,9 @@ pub(super) async fn answer(
         return Err(Problem::bad_request("an update takes neither `version` nor `plan`"));
     }
     let request = Arc::new(Request { base_iri: base_iri(&node), parameters });
-    let (permit, parsed) = (node.reads.admission.look_up().await?, request.clone());
-    let outline = spawn_blocking(move || {
-        let _until_parsed = permit;
-        parsed.update().outline()
-    });
-    let Outline { kind, graph, reads } = outline.await.map_err(Problem::internal)??;
+    let reading = Arc::new(open(&node, None).await?);
+    let _stop = reading.replicas.cancelled.clone().drop_guard();
+    let Outline { kind, graph, reads } = outline(node.clone(), reading.clone(), request.clone()).await?;
     let first_outcome = async || {
         let catalog = node.catalog().await?;
         Ok::<_, Problem>(catalog.batches.get(&write.id).map(|batch| batch.acknowledgement(&write.id)))
@@ -56,8 +56,6 @@ pub(super) async fn answer(
     let saved = if kind == BatchKind::Replace {
         write.intake.save_chunks(new, std::iter::empty()).await
     } else {
-        let reading = open(&node, None).await?;
-        let _stop = reading.replicas.cancelled.clone().drop_guard();
         let chunks = evaluate(node.clone(), reading, request, Scope::of_batch(&write.id)).await?;
         write.intake.save_chunks(new, chunks).await
     };
@@ -70,6 +68,7 @@ pub(super) async fn answer(
     write.respond(batch, StatusCode::OK).await
 }
 
+#[derive(Serialize, Deserialize)]
 struct Request {
     parameters: Parameters,
     base_iri: String,
@@ -89,24 +88,61 @@ impl Request {
     }
 }
 
+/// The task of finding an update's [`Outline`].
+#[derive(Serialize, Deserialize)]
+pub(super) struct Outlining(Arc<Request>);
+
+impl Task for Outlining {
+    const NAME: &'static str = "outline";
+    type Call = Call;
+    type Outcome = Result<Outline, Error>;
+
+    fn run(self, _: Parent) -> Self::Outcome {
+        self.0.update().outline()
+    }
+}
+
+/// The task of finding its changes.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Changing(Arc<Request>, Access, Scope);
+
+impl Task for Changing {
+    const NAME: &'static str = "update";
+    type Call = Call<Chunk>;
+    type Outcome = Result<(), Error>;
+
+    fn run(self, parent: Parent) -> Self::Outcome {
+        let Self(request, access, scope) = self;
+        let send = &mut |chunk| {
+            parent.call::<()>(&Call::Part(chunk));
+            Ok(())
+        };
+        access.read(parent, |closure, limits| request.update().changes(closure, limits, &scope, send))
+    }
+}
+
+async fn outline(node: Arc<Node>, reading: Arc<Reading>, request: Arc<Request>) -> Result<Outline, Problem> {
+    let permit = node.reads.admission.look_up().await?;
+    let outline = spawn_blocking(move || {
+        Supervisor::new(&node, &reading, permit, request.parameters.time_limit)?.run(&Outlining(request), Ok)
+    });
+    Ok(outline.await.map_err(Problem::internal)??)
+}
+
 /// The chunks of the update, for a thread that may block. They end without an error only if they are all.
 async fn evaluate(
     node: Arc<Node>,
-    reading: Reading,
+    reading: Arc<Reading>,
     request: Arc<Request>,
     scope: Scope,
 ) -> Result<impl Iterator<Item = Result<Chunk, crate::Error>>, Problem> {
     let permit = node.reads.admission.look_up().await?;
     let (chunks, mut received) = mpsc::channel(CHUNKS_QUEUED_MAX);
     spawn_blocking(move || {
-        let supervisor = Supervisor::new(&node, &reading, permit, request.parameters.time_limit);
-        let limits = Limits {
-            memory_bytes: node.reads.admission.query_memory_bytes,
-            proceed: &|| supervisor.proceed(),
-        };
-        let send = &mut |chunk| chunks.blocking_send(Some(Ok(chunk))).map_err(|_| Error::Cancelled);
-        let failure = request.update().changes(&reading.closure, limits, &scope, send).err();
-        drop(chunks.blocking_send(failure.map(|error| Err(error.into()))));
+        let send = |chunk| chunks.blocking_send(Some(Ok(chunk))).map_err(|_| Error::Cancelled);
+        let outcome = Supervisor::new(&node, &reading, permit, request.parameters.time_limit)
+            .and_then(|supervisor| supervisor.run(&Changing(request, supervisor.access(), scope), send));
+        drop(chunks.blocking_send(outcome.err().map(Err)));
     });
     let stopped = || Some(Err(crate::Error::internal("the update stopped without a reason")));
     Ok(std::iter::from_fn(move || received.blocking_recv().unwrap_or_else(stopped)).fuse())

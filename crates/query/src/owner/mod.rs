@@ -63,14 +63,7 @@ pub fn answer(
             Reply::Texts(texts(layout, partition, *view, ids, *bytes_max))
         }
         Request::Filter(view, pushed, ids) => {
-            let (texts, terms) = texts(layout, partition, *view, ids, pushed.bytes_max);
-            let verdicts = terms.into_iter().zip(pushed.apply(texts.iter()));
-            Reply::Filter(
-                verdicts
-                    .filter(|((_, clique), _)| clique.is_none())
-                    .map(|((id, _), passes)| (id, passes))
-                    .collect(),
-            )
+            pushed.judge(texts(layout, partition, *view, ids, crate::sparql::PushedFilter::BYTES_MAX))
         }
         Request::Scan(order, span) => {
             let (mut reader, mut rest) = (partition.reader(*order), *span);

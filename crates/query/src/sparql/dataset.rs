@@ -8,10 +8,10 @@ use tessera_store::Id;
 use crate::{Closure, Error, View, error::Result, graphs::Graphs};
 
 /// The graphs that a request's parameters name. If they name any, they override those of its text.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct Dataset {
-    default: Vec<NamedNode>,
-    named: Vec<NamedNode>,
+    default: Vec<String>,
+    named: Vec<String>,
 }
 
 impl Dataset {
@@ -20,13 +20,15 @@ impl Dataset {
     pub fn add(&mut self, iri: &str, named: bool) -> Result<()> {
         if !DEFAULT_GRAPH_NAMES.contains(&iri) {
             let why = |error| Error::BadQuery(format!("a graph's name must be an absolute IRI: {error}"));
-            if named { &mut self.named } else { &mut self.default }.push(NamedNode::new(iri).map_err(why)?);
+            if named { &mut self.named } else { &mut self.default }
+                .push(NamedNode::new(iri).map_err(why)?.into_string());
         }
         Ok(())
     }
 
     pub(super) fn given(&self) -> Option<QueryDataset> {
-        let Self { default, named } = self.clone();
+        let [default, named] =
+            [&self.default, &self.named].map(|it| Vec::from_iter(it.iter().map(NamedNode::new_unchecked)));
         (!default.is_empty() || !named.is_empty()).then_some(QueryDataset { default, named: Some(named) })
     }
 }

@@ -15,19 +15,10 @@ use spargebra::{
     algebra::{Expression, Function, GraphPattern},
 };
 
-use super::{
-    algebra::Part,
-    cast, comparison,
-    regular::{self, Replacer},
-};
+use super::{cast, comparison};
 use crate::{Error, error::Result};
 
 const SERVICE: &str = "urn:tessera:inputs";
-
-/// Compiling a regular expression cannot be interrupted, and may take thousands of times its length.
-pub(super) const PATTERN_BYTES_MAX: usize = 16 << 10;
-/// `REPLACE` keeps the places of all groups at each position of its pattern.
-const GROUPS_MAX: usize = 64;
 
 /// The terms that a [`Formula`] is applied to, in order.
 pub(super) type Arguments = Vec<Option<Term>>;
@@ -58,8 +49,6 @@ pub(super) struct Formula {
     query: Query,
     inputs: Arc<[Variable]>,
     expression: Expression,
-    /// Of the regular expressions within it, which search its inputs.
-    steps_per_byte: usize,
 }
 
 /// The variable that stands for the argument at `position`.
@@ -80,16 +69,8 @@ impl Formula {
         comparison::correct(&mut corrected);
         let inner = Box::new(GraphPattern::Extend { inner, variable: result.clone(), expression: corrected });
         let pattern = GraphPattern::Project { inner, variables: vec![result] };
-        let steps = Part::Expression(&expression).descendants().map(|(part, _)| match part {
-            Part::Expression(Expression::FunctionCall(Function::Regex, arguments)) => match &arguments[1] {
-                Expression::Literal(pattern) => regular::steps_per_byte(pattern.value()),
-                _ => 0,
-            },
-            _ => 0,
-        });
-        let (query, steps_per_byte) = (Query::Select { dataset: None, pattern, base_iri }, steps.sum());
-        let formula = Self { query, inputs, expression, steps_per_byte };
-        formula.apply(Vec::new(), &|| Ok(()), |_| Ok(()))?;
+        let formula = Self { query: Query::Select { dataset: None, pattern, base_iri }, inputs, expression };
+        formula.apply(Vec::new(), |_| Ok(()))?;
         Ok(formula)
     }
 
@@ -97,50 +78,12 @@ impl Formula {
         &self.expression
     }
 
-    /// How much text its regular expressions get through in the time that one search may take.
-    pub fn searched_bytes_max(&self) -> usize {
-        regular::STEPS_MAX / self.steps_per_byte.max(1)
-    }
-
-    /// A bound on one result of the functions that can make much more than they are given. Refuses the
-    /// arguments on which a regular expression would not come back in time.
-    pub fn admit(&self, arguments: &Arguments) -> Result<usize> {
-        let text = |position: usize| match &arguments[position] {
-            Some(Term::Literal(literal)) => literal.value(),
-            Some(Term::NamedNode(iri)) => iri.as_str(),
-            _ => "",
-        };
-        let refuse = |why: &str| Err(Error::OverLimit(why.to_owned()));
-        let too_slow = "a regular expression is too large for so long a text: simplify it, or use SUBSTR";
-        if (0..arguments.len()).any(|position| text(position).len() > self.searched_bytes_max()) {
-            return refuse(too_slow);
-        }
-        let Expression::FunctionCall(function, _) = &self.expression else { return Ok(0) };
-        match function {
-            Function::Regex | Function::Replace if text(1).len() > PATTERN_BYTES_MAX => {
-                refuse("a regular expression is longer than 16 KiB: split it")
-            }
-            Function::Regex | Function::Replace if !regular::fits(text(1), text(0).len()) => refuse(too_slow),
-            Function::Replace if text(1).matches('(').count() > GROUPS_MAX => {
-                refuse("the pattern of a REPLACE has more than 64 brackets: split it")
-            }
-            Function::Replace => Ok((text(0).len() + 1).saturating_mul(text(2).len() + 1)),
-            Function::Concat => Ok((0..arguments.len()).map(|position| text(position).len()).sum()),
-            _ => Ok(0),
-        }
-    }
-
     /// Hands `take` the result for each row of arguments in turn; `None` where SPARQL has an error.
     pub fn apply(
         &self,
         rows: Vec<Arguments>,
-        proceed: &dyn Fn() -> Result<()>,
         mut take: impl FnMut(Option<&Term>) -> Result<()>,
     ) -> Result<()> {
-        if let Expression::FunctionCall(Function::Replace, _) = self.expression {
-            let mut replacer = Replacer::default();
-            return rows.iter().try_for_each(|arguments| take(replacer.apply(arguments, proceed)?.as_ref()));
-        }
         if let Expression::FunctionCall(Function::StrDt, _) = self.expression {
             return rows.iter().try_for_each(|arguments| take(typed_literal(arguments).as_ref()));
         }

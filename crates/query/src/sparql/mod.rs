@@ -1,8 +1,10 @@
 //! SPARQL 1.1 Query over one version, and Update.
 //!
-//! Text is validated, parsed by `spargebra`, compiled into a plan and evaluated on batches of
+//! Text is parsed by `spargebra`, compiled into a plan and evaluated on batches of
 //! rows, in which a clique stays one value until something needs to tell its members apart.
 //! `spareval` evaluates expressions and `sparesults` writes results.
+//!
+//! A short query can make those libraries take any amount of time, memory or stack, so a node runs all this in a sandbox.
 
 mod algebra;
 mod budget;
@@ -17,12 +19,10 @@ mod output;
 mod parse;
 mod plan;
 mod pushed_filter;
-mod regular;
 mod row;
 mod tokens;
 mod unicode;
 mod update;
-mod validate;
 mod value_order;
 mod xml;
 
@@ -31,20 +31,11 @@ use std::io::Write;
 pub use budget::Limits;
 pub use dataset::Dataset;
 pub use output::{Format, Shape};
-pub(crate) use pushed_filter::PushedFilter;
+pub use parse::QUERY_BYTES_MAX;
+pub use pushed_filter::PushedFilter;
 pub use update::{Outline, Update};
-pub use validate::QUERY_BYTES_MAX;
 
 use crate::{Closure, Error, View, error::Result};
-
-/// Room for the deepest recursion that [`validate`] lets through. Only the pages that are touched cost memory.
-const STACK_BYTES: usize = 256 << 20;
-/// Each level of recursion takes some of the text, so a short query needs less.
-const STACK_BYTES_MIN: usize = 16 << 20;
-const STACK_BYTES_PER_BYTE: usize = 32 << 10;
-/// A thread with so much runs a query of a kilobyte on its own stack. Making another, and above all unmapping it,
-/// interrupts every core that the process is using.
-pub const THREAD_STACK_BYTES: usize = 64 << 20;
 
 /// A query, and what it is to be asked of.
 #[derive(Clone, Copy, Debug)]
@@ -69,45 +60,35 @@ impl Query<'_> {
         choose: impl FnOnce(Shape) -> std::result::Result<Format, E>,
         out: &mut dyn Write,
     ) -> std::result::Result<(), E> {
-        on_enough_stack(self.text, || {
-            let parse::Parsed { query, appearances } = parse::parse(self.text, self.base_iri)?;
-            let (budget, closure) = (budget::Budget::new(limits), &closure.within(limits.memory_bytes));
-            let format = choose(Shape::of(&query))?;
-            let mut program =
-                compile::compile(&query, closure, self.view, self.dataset.given().as_ref(), &budget)?;
-            if let plan::Output::Select(columns) = &mut program.output {
-                for (column, _) in columns.iter_mut() {
-                    *column = oxrdf::Variable::new_unchecked(unicode::decode_name(column.as_str()));
-                }
-                if let Some(names) = appearances {
-                    columns.sort_by_cached_key(|(column, _)| {
-                        names.iter().position(|name| name == column.as_str())
-                    });
-                }
+        let parse::Parsed { query, appearances } = parse::parse(self.text, self.base_iri)?;
+        let (budget, closure) = (budget::Budget::new(limits), &closure.within(limits.memory_bytes));
+        let format = choose(Shape::of(&query))?;
+        let mut program =
+            compile::compile(&query, closure, self.view, self.dataset.given().as_ref(), &budget)?;
+        if let plan::Output::Select(columns) = &mut program.output {
+            for (column, _) in columns.iter_mut() {
+                *column = oxrdf::Variable::new_unchecked(unicode::decode_name(column.as_str()));
             }
-            let evaluator = evaluate::Evaluator::new(closure, &budget, &program);
-            Ok(output::write(&evaluator, &program, format, out)?)
-        })
+            if let Some(names) = appearances {
+                columns
+                    .sort_by_cached_key(|(column, _)| names.iter().position(|name| name == column.as_str()));
+            }
+        }
+        let evaluator = evaluate::Evaluator::new(closure, &budget, &program);
+        Ok(output::write(&evaluator, &program, format, out)?)
     }
 
     /// How the query would be evaluated, for a person to read.
     pub fn plan(self, closure: &Closure, limits: Limits) -> Result<String> {
-        on_enough_stack(self.text, || {
-            let budget = budget::Budget::new(limits);
-            let query = parse::parse(self.text, self.base_iri)?.query;
-            Ok(compile::compile(
-                &query,
-                &closure.within(limits.memory_bytes),
-                self.view,
-                self.dataset.given().as_ref(),
-                &budget,
-            )?
-            .to_string())
-        })
+        let budget = budget::Budget::new(limits);
+        let query = parse::parse(self.text, self.base_iri)?.query;
+        Ok(compile::compile(
+            &query,
+            &closure.within(limits.memory_bytes),
+            self.view,
+            self.dataset.given().as_ref(),
+            &budget,
+        )?
+        .to_string())
     }
-}
-
-fn on_enough_stack<T>(text: &str, work: impl FnOnce() -> T) -> T {
-    let needed = text.len().saturating_mul(STACK_BYTES_PER_BYTE).saturating_add(STACK_BYTES_MIN);
-    stacker::maybe_grow(needed, STACK_BYTES, work)
 }

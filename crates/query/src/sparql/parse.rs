@@ -26,10 +26,11 @@ use super::{
     hint::{broken_rule, excerpt, hint},
     tokens::{Kind, Token, tokens},
     unicode::{encode_name, unescape},
-    validate::{Cost, Total, check_length},
 };
 use crate::{Error, error::Result};
 
+/// The longest query.
+pub const QUERY_BYTES_MAX: usize = 1 << 20;
 /// Longer than any keyword.
 const GAP: &str = "                    ";
 const ESCAPABLE_IN_NAMES: fn(char) -> bool = |it| "_~.-!$&'()*+,;=/?#@%".contains(it);
@@ -44,8 +45,7 @@ pub(super) struct Parsed {
 pub(super) fn parse(query: &str, base_iri: Option<&str>) -> Result<Parsed> {
     check_length(query)?;
     let request = &*unescape(query);
-    let respelled =
-        Respelled::new(request, base_iri, Origin { request, start: 0, added: 0 }, &mut Total::default())?;
+    let respelled = Respelled::new(request, base_iri, Origin { request, start: 0, added: 0 })?;
     let variables = || respelled.variables.iter().map(|&name| name.to_owned()).collect();
     match parser(base_iri)?.parse_query(&respelled.text) {
         Ok(query) => Ok(Parsed { query, appearances: respelled.selects_all.then(variables) }),
@@ -78,15 +78,14 @@ pub(super) fn parse_update(update: &str, base_iri: Option<&str>) -> Result<Vec<S
         depth += isize::from(token.text == "{") - isize::from(token.text == "}");
         depth == 0 && token.text == ";"
     });
-    let (mut declarations, mut total, mut statements) =
-        (Vec::<&[Token]>::new(), Total::default(), Vec::new());
+    let (mut declarations, mut statements) = (Vec::<&[Token]>::new(), Vec::new());
     for mut part in parts {
         let (start, last) = (part[0].start, part[part.len() - 1]);
         let earlier =
             declarations.iter().copied().flatten().flat_map(|token| [token.text, " "]).collect::<String>();
         let origin = Origin { request: update, start, added: earlier.len() };
         let text = earlier + &update[start..last.start + last.text.len()];
-        let respelled = Respelled::new(&text, base_iri, origin, &mut total)?;
+        let respelled = Respelled::new(&text, base_iri, origin)?;
         let parsed = parser(base_iri)?.parse_update(&respelled.text).map_err(|it| {
             respelled.syntax_error(&it, |text| parser(base_iri).ok()?.parse_update(text).err())
         })?;
@@ -116,6 +115,11 @@ pub(super) fn parse_update(update: &str, base_iri: Option<&str>) -> Result<Vec<S
     Ok(statements)
 }
 
+fn check_length(text: &str) -> Result<()> {
+    let too_long = || Error::BadQuery("the query is longer than 1 MiB: split it".to_owned());
+    if text.len() <= QUERY_BYTES_MAX { Ok(()) } else { Err(too_long()) }
+}
+
 fn parser(base_iri: Option<&str>) -> Result<SparqlParser> {
     let with_base = |base_iri| SparqlParser::new().with_base_iri(base_iri);
     base_iri.map_or(Ok(SparqlParser::new()), with_base).map_err(|error| Error::BadQuery(error.to_string()))
@@ -143,13 +147,13 @@ struct Respelled<'a> {
 }
 
 impl<'a> Respelled<'a> {
-    fn new(query: &'a str, base_iri: Option<&str>, origin: Origin<'a>, total: &mut Total) -> Result<Self> {
+    fn new(query: &'a str, base_iri: Option<&str>, origin: Origin<'a>) -> Result<Self> {
         let mut respelled = Self { origin, ..Self::default() };
-        let (mut cost, mut copied) = (Cost::default(), 0);
+        let (mut open_brackets, mut copied) = (Vec::new(), 0);
         let mut prologue = Prologue { base_iri: base_iri.map(str::to_owned), ..Prologue::default() };
         let mut previous = Token { kind: Kind::Symbol, text: "", start: 0 };
         for token in tokens(query) {
-            let in_parentheses = cost.innermost_bracket() == Some("(");
+            let in_parentheses = open_brackets.last() == Some(&"(");
             let may_be_operator = in_parentheses && ends_operand(previous);
             prologue.read(previous, token);
             match token.kind {
@@ -168,9 +172,10 @@ impl<'a> Respelled<'a> {
                     respelled.doubtful_iri.get_or_insert(token.text);
                 }
                 Kind::Variable => respelled.variables.push(&token.text[1..]),
-                _ => respelled.selects_all |= token.text == "*" && cost.innermost_bracket().is_none(),
+                Kind::Symbol if ["(", "[", "{"].contains(&token.text) => open_brackets.push(token.text),
+                Kind::Symbol if [")", "]", "}"].contains(&token.text) => drop(open_brackets.pop()),
+                _ => respelled.selects_all |= token.text == "*" && open_brackets.is_empty(),
             }
-            cost.add(token, may_be_operator)?;
             if let Some(spelling) = spelling(token, may_be_operator, &prologue) {
                 respelled.text.extend([&query[copied..token.start], &spelling]);
                 respelled.changes.push((token, respelled.text.len()));
@@ -181,7 +186,6 @@ impl<'a> Respelled<'a> {
             }
         }
         respelled.text.push_str(&query[copied..]);
-        cost.add_to(total)?;
         Ok(respelled)
     }
 

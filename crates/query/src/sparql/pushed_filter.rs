@@ -16,13 +16,11 @@ use super::{
     plan::{Computation, Input},
     row::Var,
 };
+use crate::{Reply, Texts};
 
 /// Owners parse the test for each request, and on an ordinary stack.
 const PARTS_MAX: usize = 64;
 const DEPTH_MAX: usize = 8;
-/// An owner cannot be interrupted, and may be asked about many partitions at once.
-const SHARE_OF_A_SEARCH: usize = 16;
-const BYTES_MAX: usize = 4 << 20;
 
 /// A test of single terms.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,11 +28,12 @@ pub struct PushedFilter {
     /// In SPARQL, over one input for each aspect.
     test: String,
     aspects: Vec<Aspect>,
-    /// How much text one partition may test at once. The reader tests the rest.
-    pub(crate) bytes_max: usize,
 }
 
 impl PushedFilter {
+    /// How much text one partition tests at once. The reader tests the rest.
+    pub const BYTES_MAX: usize = 4 << 20;
+
     /// The one variable that `test` reads, and the test as a pushed-down filter, if it can be one.
     pub(super) fn of(test: &Computation) -> Option<(Var, Self)> {
         let read = |input: &Input| {
@@ -49,13 +48,19 @@ impl PushedFilter {
         let portable = variables.iter().all(|&other| other == variable)
             && Part::Expression(expression).descendants().enumerate().all(fits)
             && !Part::Expression(expression).is_volatile();
-        let bytes_max = BYTES_MAX.min(test.formula.searched_bytes_max() / SHARE_OF_A_SEARCH);
-        let pushed = portable.then(|| Self { test: expression.to_string(), aspects, bytes_max })?;
+        let pushed = portable.then(|| Self { test: expression.to_string(), aspects })?;
         (pushed.parse().as_ref() == Some(expression)).then_some((variable, pushed))
     }
 
+    /// The reply to a [`Request::Filter`](crate::Request::Filter), given the texts of its terms.
+    pub fn judge(&self, (texts, terms): Texts) -> Reply {
+        let verdicts = terms.into_iter().zip(self.apply(texts.iter()));
+        let alone = verdicts.filter(|((_, clique), _)| clique.is_none());
+        Reply::Filter(alone.map(|((id, _), passes)| (id, passes)).collect())
+    }
+
     /// Whether each of `terms` passes.
-    pub(crate) fn apply<'t>(&self, terms: impl Iterator<Item = &'t [u8]>) -> Vec<bool> {
+    fn apply<'t>(&self, terms: impl Iterator<Item = &'t [u8]>) -> Vec<bool> {
         let arguments = |text| {
             let term = tessera_rdf::from_text(text).expect("a term in canonical text");
             self.aspects.iter().map(|aspect| aspect.of(term.clone())).collect()
@@ -66,7 +71,7 @@ impl PushedFilter {
             Ok(())
         };
         Formula::new(self.parse().expect("a test that its sender could parse"), self.aspects.len(), None)
-            .and_then(|formula| formula.apply(terms.map(arguments).collect(), &|| Ok(()), note))
+            .and_then(|formula| formula.apply(terms.map(arguments).collect(), note))
             .expect("a test that its sender could compile");
         verdicts
     }

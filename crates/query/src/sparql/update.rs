@@ -20,7 +20,6 @@ use super::{
     budget::Budget,
     compile::compile,
     evaluate::Evaluator,
-    on_enough_stack,
     parse::{Statement, parse_update},
     plan::Output,
 };
@@ -49,7 +48,7 @@ pub struct Update<'a> {
 }
 
 /// What can be told of an update without any data.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Outline {
     /// The kind of its batch.
     pub kind: BatchKind,
@@ -62,24 +61,22 @@ pub struct Outline {
 impl Update<'_> {
     /// Also refuses whatever [`Update::changes`] would refuse in any version.
     pub fn outline(self) -> Result<Outline> {
-        on_enough_stack(self.text, || {
-            let statements = self.parse()?;
-            let reads = statements.iter().any(reads);
-            let operations = Vec::from_iter(statements.iter().flat_map(|statement| &statement.operations));
-            let only_adds = |operation: &&Operation| match operation {
-                Operation::DeleteInsert { delete, .. } => delete.is_empty(),
-                other => matches!(other, Operation::InsertData { .. } | Operation::Create { .. }),
-            };
-            let (kind, graph) = match operations[..] {
-                [Operation::Clear { graph, .. } | Operation::Drop { graph, .. }] if !reads => {
-                    let iri = if let GraphTarget::NamedNode(iri) = graph { Some(iri.as_str()) } else { None };
-                    (BatchKind::Replace, iri.filter(|iri| !means_unnamed_graph(iri)).map(str::to_owned))
-                }
-                _ if operations.iter().all(only_adds) => (BatchKind::Add, None),
-                _ => (BatchKind::Patch, None),
-            };
-            Ok(Outline { kind, graph, reads })
-        })
+        let statements = self.parse()?;
+        let reads = statements.iter().any(reads);
+        let operations = Vec::from_iter(statements.iter().flat_map(|statement| &statement.operations));
+        let only_adds = |operation: &&Operation| match operation {
+            Operation::DeleteInsert { delete, .. } => delete.is_empty(),
+            other => matches!(other, Operation::InsertData { .. } | Operation::Create { .. }),
+        };
+        let (kind, graph) = match operations[..] {
+            [Operation::Clear { graph, .. } | Operation::Drop { graph, .. }] if !reads => {
+                let iri = if let GraphTarget::NamedNode(iri) = graph { Some(iri.as_str()) } else { None };
+                (BatchKind::Replace, iri.filter(|iri| !means_unnamed_graph(iri)).map(str::to_owned))
+            }
+            _ if operations.iter().all(only_adds) => (BatchKind::Add, None),
+            _ => (BatchKind::Patch, None),
+        };
+        Ok(Outline { kind, graph, reads })
     }
 
     /// Hands `take` the chunks of the batch whose new blank nodes are in `scope`. After an error they are no batch.
@@ -90,31 +87,28 @@ impl Update<'_> {
         scope: &Scope,
         take: &mut dyn FnMut(Chunk) -> Result<()>,
     ) -> Result<()> {
-        on_enough_stack(self.text, || {
-            let (budget, closure) = (&Budget::new(limits), &closure.within(limits.memory_bytes));
-            let mut batch = Batch {
-                closure,
-                budget,
-                scope,
-                deletes_only_unnamed: self.deletes_only_unnamed,
-                blank_nodes: 0,
-                chunk: ChunkBuilder::default(),
-                take,
-            };
-            for statement in self.parse()? {
-                let given = match statement.copies {
-                    true => Some(QueryDataset {
-                        default: vec![NamedNode::new_unchecked(UNNAMED_GRAPH)],
-                        named: None,
-                    }),
-                    false => self.dataset.given(),
-                };
-                for operation in statement.operations {
-                    batch.apply(operation, self.view, given.as_ref(), statement.base_iri.clone())?;
+        let (budget, closure) = (&Budget::new(limits), &closure.within(limits.memory_bytes));
+        let mut batch = Batch {
+            closure,
+            budget,
+            scope,
+            deletes_only_unnamed: self.deletes_only_unnamed,
+            blank_nodes: 0,
+            chunk: ChunkBuilder::default(),
+            take,
+        };
+        for statement in self.parse()? {
+            let given = match statement.copies {
+                true => {
+                    Some(QueryDataset { default: vec![NamedNode::new_unchecked(UNNAMED_GRAPH)], named: None })
                 }
+                false => self.dataset.given(),
+            };
+            for operation in statement.operations {
+                batch.apply(operation, self.view, given.as_ref(), statement.base_iri.clone())?;
             }
-            batch.flush()
-        })
+        }
+        batch.flush()
     }
 
     fn parse(self) -> Result<Vec<Statement>> {

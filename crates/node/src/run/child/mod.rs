@@ -8,7 +8,6 @@ mod growth;
 mod host;
 mod parent;
 mod sockets;
-mod system;
 mod writer;
 
 use std::{io, panic, thread};
@@ -27,7 +26,7 @@ use crate::files::FileStore;
 
 /// The whole life of `tessera attempt`, which a node starts and talks to over stdin and stdout.
 pub fn reason_for_parent() -> io::Result<()> {
-    system::tie_to_parent()?;
+    tessera_sandbox::tie_to_parent()?;
     crate::allow_huge_pages(false);
     let (spec, parent) = Parent::connect()?;
     report_panics(parent.clone());

@@ -21,10 +21,7 @@ pub struct Process(Child);
 
 impl Process {
     pub fn start() -> io::Result<Self> {
-        // On Linux this is the node's own executable even if the file has been replaced since.
-        let executable =
-            if cfg!(target_os = "linux") { "/proc/self/exe".into() } else { std::env::current_exe()? };
-        let mut command = Command::new(executable);
+        let mut command = Command::new(tessera_sandbox::own_executable()?);
         command.arg0("tessera").arg("attempt").stdin(Stdio::piped()).stdout(Stdio::piped());
         command.kill_on_drop(true).spawn().map(Self)
     }

@@ -9,22 +9,18 @@ use crate::{
     sparql::{
         algebra::{Part, operands_mut},
         comparison::{is_repeatable, is_rewritten},
-        function::{Aspect, Formula, PATTERN_BYTES_MAX, input},
+        function::{Aspect, Formula, input},
         plan::{Computation, Input, Step},
         pushed_filter::PushedFilter,
         row::Var,
     },
 };
 
-/// A formula compiles all its regular expressions at once, so further ones are computed one by one.
-const PATTERNS_PER_FORMULA_MAX: usize = 4;
-
 /// The inputs of one formula, and the variables that must be decoded for them.
 #[derive(Default)]
 struct Needs {
     inputs: Vec<Input>,
     decoded: Vars,
-    patterns: usize,
 }
 
 impl Compiler<'_> {
@@ -94,17 +90,9 @@ impl Compiler<'_> {
         self.budget.proceed()?;
         let mut needs = Needs::default();
         match &mut expression {
-            // `Formula` looks at their arguments itself, so those must be known first.
-            Expression::FunctionCall(
-                Function::Concat | Function::Regex | Function::Replace | Function::StrDt,
-                arguments,
-            ) => {
-                for argument in arguments {
-                    let constant = is_short_literal(argument).then(|| argument.clone());
-                    self.stage(line, argument, Aspect::Term, &mut needs)?;
-                    // A constant pattern is compiled once.
-                    *argument = constant.unwrap_or(argument.clone());
-                }
+            // `Formula` computes this itself, so its arguments must be known first.
+            Expression::FunctionCall(Function::StrDt, arguments) => {
+                arguments.iter_mut().try_for_each(|it| self.stage(line, it, Aspect::Term, &mut needs))?;
             }
             expression => self.extract_inputs(line, expression, &mut needs)?,
         }
@@ -137,19 +125,7 @@ impl Compiler<'_> {
                     *expression = inner.clone();
                     return self.stage(line, expression, aspect, needs);
                 }
-                (Function::Regex, [text, pattern, flags @ ..])
-                    if is_short_literal(pattern)
-                        && flags.iter().all(is_short_literal)
-                        && is_about_as_long_as_an_input(text)
-                        && needs.patterns < PATTERNS_PER_FORMULA_MAX =>
-                {
-                    needs.patterns += 1;
-                    return [text]
-                        .into_iter()
-                        .chain(flags)
-                        .try_for_each(|it| self.extract_inputs(line, it, needs));
-                }
-                (Function::Concat | Function::Regex | Function::Replace | Function::StrDt, _) => {
+                (Function::StrDt, _) => {
                     return self.stage(line, expression, Aspect::Term, needs);
                 }
                 (Function::Now, _) => {
@@ -215,21 +191,6 @@ impl Needs {
         });
         input(position).into()
     }
-}
-
-fn is_short_literal(expression: &Expression) -> bool {
-    matches!(expression, Expression::Literal(literal) if literal.value().len() <= PATTERN_BYTES_MAX)
-}
-
-/// `Formula` knows the lengths of its inputs only, and must bound the time of a search by them.
-fn is_about_as_long_as_an_input(text: &Expression) -> bool {
-    Part::Expression(text).descendants().all(|(part, _)| match part {
-        Part::Expression(Expression::Literal(literal)) => literal.value().len() <= 16,
-        Part::Expression(Expression::FunctionCall(function, _)) => {
-            !matches!(function, Function::EncodeForUri | Function::Iri)
-        }
-        _ => true,
-    })
 }
 
 /// Whether its value may be a literal that is not written in the usual way.

@@ -26,11 +26,8 @@ impl<'a> Evaluator<'a> {
             arguments.iter_mut().zip(column).for_each(|(arguments, term)| arguments.push(term));
             inputs_held.push(held);
         }
-        let mut sizes = arguments.iter().map(|arguments| computation.formula.admit(arguments));
-        let _being_made =
-            self.budget.hold(sizes.try_fold(0, |most, size| size.map(|size| size.max(most)))?)?;
         let (mut results, mut held) = (Vec::with_capacity(rows.len()), self.budget.hold(0)?);
-        computation.formula.apply(arguments, &|| self.budget.proceed(), |result| {
+        computation.formula.apply(arguments, |result| {
             held.grow(bytes(result))?;
             results.push(result.cloned());
             // One result can take long, as with a large regular expression.

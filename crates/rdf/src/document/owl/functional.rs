@@ -5,10 +5,10 @@ use std::io::{BufRead, BufReader, Read};
 use oxrdf::NamedNode;
 
 use super::{
-    Fault, Memory, Node, Position, Prefixes, Reader, anonymous_individual, cardinality, check_depth, fault,
-    iri, literal, standard,
+    Fault, Node, Position, Prefixes, Reader, anonymous_individual, cardinality, check_depth, fault, iri,
+    literal, standard,
 };
-use crate::{LINE_BYTES_MAX, Room};
+use crate::LINE_BYTES_MAX;
 
 pub struct Functional<R> {
     text: BufReader<R>,
@@ -17,16 +17,14 @@ pub struct Functional<R> {
     is_in_ontology: bool,
     /// The axiom that was read while looking for the ontology's IRIs, or the `)` of an ontology that has none.
     ahead: Option<Option<Node>>,
-    /// For the token that is being read.
-    room: Room,
 }
 
 impl<R: Read> Reader for Functional<R> {
-    fn next_axioms(&mut self, memory: &mut Memory) -> Result<Option<Vec<Node>>, Fault> {
+    fn next_axioms(&mut self) -> Result<Option<Vec<Node>>, Fault> {
         if !std::mem::replace(&mut self.is_in_ontology, true) {
-            return Ok(Some(vec![self.header(memory)?]));
+            return Ok(Some(vec![self.header()?]));
         }
-        match self.ahead.take().map_or_else(|| self.node(0, memory), Ok)? {
+        match self.ahead.take().map_or_else(|| self.node(0), Ok)? {
             Some(axiom) => Ok(Some(vec![axiom])),
             None if self.next_sign()?.is_some() => Err(fault("there is more after the ontology's last `)`")),
             None => Ok(None),
@@ -39,18 +37,17 @@ impl<R: Read> Reader for Functional<R> {
 }
 
 impl<R: Read> Functional<R> {
-    pub fn new(text: R, room: &Room) -> Self {
+    pub fn new(text: R) -> Self {
         Self {
             text: BufReader::new(text),
             position: Position::default(),
-            prefixes: Prefixes::new(room.another()),
+            prefixes: Prefixes::default(),
             is_in_ontology: false,
             ahead: None,
-            room: room.another(),
         }
     }
 
-    fn header(&mut self, memory: &mut Memory) -> Result<Node, Fault> {
+    fn header(&mut self) -> Result<Node, Fault> {
         loop {
             match self.word()?.as_str() {
                 "Prefix" => self.prefix()?,
@@ -60,7 +57,7 @@ impl<R: Read> Functional<R> {
         }
         let mut names = Vec::new();
         while self.ahead.is_none() {
-            match self.node(0, memory)? {
+            match self.node(0)? {
                 Some(name @ Node::Term(_)) => names.push(name),
                 other => self.ahead = Some(other),
             }
@@ -74,11 +71,12 @@ impl<R: Read> Functional<R> {
         self.expect(b'=')?;
         let namespace = self.full_iri()?;
         self.expect(b')')?;
-        self.prefixes.declare(name.trim_end_matches(':'), &namespace)
+        self.prefixes.declare(name.trim_end_matches(':'), &namespace);
+        Ok(())
     }
 
     /// The next argument, or `None` after the `)` that ends the list.
-    fn node(&mut self, depth: usize, memory: &mut Memory) -> Result<Option<Node>, Fault> {
+    fn node(&mut self, depth: usize) -> Result<Option<Node>, Fault> {
         let node = match self.next_sign()? {
             None => return Err(fault("the document is cut short")),
             Some(b')') => return self.expect(b')').map(|()| None),
@@ -89,20 +87,18 @@ impl<R: Read> Functional<R> {
                 word if word.contains(':') => Node::term(self.prefixes.expand(&word)?),
                 word if word.starts_with(|it: char| it.is_ascii_digit()) => cardinality(&word)?,
                 keyword => {
-                    memory.add(keyword.len())?;
-                    return Ok(Some(Node::Call(keyword.into(), self.arguments(depth + 1, memory)?)));
+                    return Ok(Some(Node::Call(keyword.into(), self.arguments(depth + 1)?)));
                 }
             },
         };
-        memory.add(node.text_bytes())?;
         Ok(Some(node))
     }
 
-    fn arguments(&mut self, depth: usize, memory: &mut Memory) -> Result<Vec<Node>, Fault> {
+    fn arguments(&mut self, depth: usize) -> Result<Vec<Node>, Fault> {
         check_depth(depth)?;
         self.expect(b'(')?;
         let mut arguments = Vec::new();
-        while let Some(node) = self.node(depth, memory)? {
+        while let Some(node) = self.node(depth)? {
             match node {
                 // `HasKey` has its properties in brackets without a keyword.
                 Node::Call(keyword, properties) if keyword.is_empty() => arguments.extend(properties),
@@ -189,7 +185,6 @@ impl<R: Read> Functional<R> {
                 let limit = LINE_BYTES_MAX >> 20;
                 return Err(fault(format!("a term is longer than {limit} MiB. Look for a missing quote")));
             }
-            self.room.grow_to(3 * token.len(), "a long term")?;
             if is_last {
                 self.position.advance(&token);
                 return String::from_utf8(token).map_err(|_| fault("the text is not UTF-8"));

@@ -6,12 +6,10 @@ use std::collections::VecDeque;
 
 use oxrdf::{BlankNode, GraphName, NamedNode, NamedOrBlankNode, Quad, Term};
 
-use super::{Fault, Memory, Node, fault, standard, term_bytes};
-use crate::Room;
+use super::{Fault, Node, fault, standard};
 
 pub struct Mapping {
     quads: VecDeque<Quad>,
-    memory: Memory,
     ontology: Term,
     blank_nodes: u64,
 }
@@ -88,9 +86,9 @@ fn split_annotations(arguments: &[Node]) -> (&[Node], &[Node]) {
 }
 
 impl Mapping {
-    pub fn new(room: Room) -> Self {
+    pub fn new() -> Self {
         let ontology = BlankNode::new_unchecked("ontology").into();
-        Self { quads: VecDeque::new(), memory: Memory::new(room), ontology, blank_nodes: 0 }
+        Self { quads: VecDeque::new(), ontology, blank_nodes: 0 }
     }
 
     pub fn next_quad(&mut self) -> Option<Quad> {
@@ -99,7 +97,6 @@ impl Mapping {
 
     /// To be called once the quads of the axioms before have been taken.
     pub fn add(&mut self, axioms: &[Node]) -> Result<(), Fault> {
-        self.memory.reset();
         self.quads.shrink_to(64);
         axioms.iter().try_for_each(|axiom| self.axiom(axiom))
     }
@@ -255,7 +252,6 @@ impl Mapping {
     }
 
     pub fn push(&mut self, triple: [Term; 3]) -> Result<(), Fault> {
-        self.memory.add(size_of::<Quad>() + triple.iter().map(term_bytes).sum::<usize>() / 2)?;
         let [subject, predicate, object] = triple;
         let subject =
             NamedOrBlankNode::try_from(subject).map_err(|_| fault("a literal cannot be a subject"))?;

@@ -1,8 +1,8 @@
 //! The syntaxes of OWL that are not RDF: functional syntax, OWL/XML, Manchester syntax and OBO. And tables of mappings.
 //!
 //! Each reader gives axioms as trees in the shape of the functional syntax, and one mapping turns those into
-//! triples. Only an axiom, or a stanza of OBO, is held as a tree at a time, and all of it is counted against
-//! the stream's room. Why no library does this is in `journal/syntaxes.md`.
+//! triples. Only an axiom, or a stanza of OBO, is held as a tree at a time.
+//! Why no library does this is in `journal/syntaxes.md`.
 
 mod expressions;
 mod functional;
@@ -20,8 +20,8 @@ use oxrdf::vocab::rdf;
 use oxrdf::{BlankNode, Literal, NamedNode, Term};
 
 use self::mapping::Mapping;
-use super::{COPIED_BYTES_MAX, DECLARED_BYTES_MAX, ENTRY_BYTES, Position, Quads};
-use crate::{Error, Format, Room};
+use super::{Position, Quads};
+use crate::{Error, Format};
 
 /// How deep expressions may nest. Reading, mapping and dropping them all recurse.
 const DEPTH_MAX: usize = 100;
@@ -35,22 +35,21 @@ const STANDARD_PREFIXES: [(&str, &str); 6] = [
     ("swrl", "http://www.w3.org/2003/11/swrl#"),
 ];
 
-pub fn quads<'a>(text: impl Read + Send + 'a, format: Format, room: Room) -> Result<Quads<'a>, Error> {
+pub fn quads<'a>(text: impl Read + Send + 'a, format: Format) -> Result<Quads<'a>, Error> {
     let mut reader: Box<dyn Reader + Send + 'a> = match format {
-        Format::OwlXml => Box::new(xml::OwlXml::new(text, &room)),
-        Format::Obo => Box::new(obo::Obo::new(text, &room)?),
-        Format::Manchester => Box::new(manchester::Manchester::new(text, &room)?),
-        Format::Sssom => Box::new(sssom::Sssom::new(text, &room)?),
-        _ => Box::new(functional::Functional::new(text, &room)),
+        Format::OwlXml => Box::new(xml::OwlXml::new(text)),
+        Format::Obo => Box::new(obo::Obo::new(text)?),
+        Format::Manchester => Box::new(manchester::Manchester::new(text)?),
+        Format::Sssom => Box::new(sssom::Sssom::new(text)?),
+        _ => Box::new(functional::Functional::new(text)),
     };
-    let (mut mapping, mut memory) = (Mapping::new(room.another()), Memory::new(room));
+    let mut mapping = Mapping::new();
     Ok(Box::new(std::iter::from_fn(move || {
         loop {
             if let Some(quad) = mapping.next_quad() {
                 return Some(Ok(quad));
             }
-            memory.reset();
-            let axioms = reader.next_axioms(&mut memory).transpose()?;
+            let axioms = reader.next_axioms().transpose()?;
             if let Err(fault) = axioms.and_then(|axioms| mapping.add(&axioms)) {
                 return Some(Err(fault.at(reader.position())));
             }
@@ -60,7 +59,7 @@ pub fn quads<'a>(text: impl Read + Send + 'a, format: Format, room: Room) -> Res
 
 trait Reader {
     /// In an ontology, the first is `Ontology(IRI version)`, with as many of the two as there are.
-    fn next_axioms(&mut self, memory: &mut Memory) -> Result<Option<Vec<Node>>, Fault>;
+    fn next_axioms(&mut self) -> Result<Option<Vec<Node>>, Fault>;
 
     fn position(&self) -> Position;
 }
@@ -83,29 +82,6 @@ impl Node {
 
     fn is_call_of(&self, keyword: &str) -> bool {
         matches!(self, Self::Call(name, _) if name == keyword)
-    }
-
-    fn parts(&self) -> usize {
-        if let Self::Call(_, arguments) = self {
-            1 + arguments.iter().map(Self::parts).sum::<usize>()
-        } else {
-            1
-        }
-    }
-
-    fn text_bytes(&self) -> usize {
-        match self {
-            Self::Term(term) => term_bytes(term),
-            Self::Call(_, arguments) => arguments.iter().map(Self::text_bytes).sum(),
-        }
-    }
-}
-
-fn term_bytes(term: &Term) -> usize {
-    match term {
-        Term::NamedNode(node) => node.as_str().len(),
-        Term::BlankNode(node) => node.as_str().len(),
-        Term::Literal(it) => it.value().len() + it.language().unwrap_or(it.datatype().as_str()).len(),
     }
 }
 
@@ -141,45 +117,14 @@ fn fault(message: impl ToString) -> Fault {
     Fault::Here(message.to_string().chars().take(300).collect())
 }
 
-/// Counts what is held, and asks for room for it.
-struct Memory {
-    room: Room,
-    bytes: usize,
-}
-
-impl Memory {
-    fn new(room: Room) -> Self {
-        Self { room, bytes: 0 }
-    }
-
-    /// For one more item with so much text, in lists and strings that grow by doubling.
-    fn add(&mut self, text_bytes: usize) -> Result<(), Fault> {
-        self.bytes += 2 * (ENTRY_BYTES + text_bytes);
-        if self.bytes > COPIED_BYTES_MAX {
-            return Err(fault(format!("an axiom or the prefixes take over {} MiB", COPIED_BYTES_MAX >> 20)));
-        }
-        Ok(self.room.grow_to(self.bytes, "an axiom or the prefixes")?)
-    }
-
-    fn reset(&mut self) {
-        self.bytes = 0;
-    }
-}
-
+#[derive(Default)]
 struct Prefixes {
     declared: HashMap<String, String>,
-    memory: Memory,
 }
 
 impl Prefixes {
-    fn new(room: Room) -> Self {
-        Self { declared: HashMap::new(), memory: Memory::new(room) }
-    }
-
-    fn declare(&mut self, name: &str, namespace: &str) -> Result<(), Fault> {
-        self.memory.add(name.len() + declared(namespace)?.len())?;
+    fn declare(&mut self, name: &str, namespace: &str) {
         self.declared.insert(name.to_owned(), namespace.to_owned());
-        Ok(())
     }
 
     fn get(&self, name: &str) -> Option<&str> {
@@ -191,12 +136,6 @@ impl Prefixes {
         let namespace = self.get(name).ok_or_else(|| fault(format!("the prefix {name}: is not declared")))?;
         iri([namespace, local].concat())
     }
-}
-
-/// Checks a prefix or a base.
-fn declared(iri: &str) -> Result<&str, Fault> {
-    let too_long = || fault(format!("a prefix or base is longer than {} KiB", DECLARED_BYTES_MAX >> 10));
-    Some(iri).filter(|iri| iri.len() <= DECLARED_BYTES_MAX).ok_or_else(too_long)
 }
 
 fn standard_namespace(prefix: &str) -> Option<&'static str> {

@@ -4,9 +4,9 @@
 
 use std::io::{Cursor, Read};
 
-use super::{Fault, Memory, Node, Position, Prefixes, Reader, fault};
+use super::{Fault, Node, Position, Prefixes, Reader, fault};
 use crate::document::read_whole;
-use crate::{Error, Room};
+use crate::Error;
 
 /// Those that need no declaration, beside the standard ones of OWL.
 const BUILT_IN_PREFIXES: [(&str, &str); 3] = [
@@ -26,13 +26,12 @@ pub struct Sssom {
     modifier_column: Option<usize>,
     prefixes: Prefixes,
     metadata_lines: u64,
-    _room: Room,
 }
 
 impl Sssom {
-    pub fn new(text: impl Read, room: &Room) -> Result<Self, Error> {
+    pub fn new(text: impl Read) -> Result<Self, Error> {
         let (mut room, mut prefixes) = (room.another(), Prefixes::new(room.another()));
-        let mut text = read_whole(text, &mut room)?;
+        let mut text = read_whole(text)?;
         // A quoted field may span lines, so a row may be all of the text.
         let longest_line = text.lines().map(str::len).max().unwrap_or(0);
         let row_bytes = if text.contains('"') { text.len() } else { longest_line };
@@ -82,11 +81,10 @@ fn declare(prefixes: &mut Prefixes, metadata: &str) -> Result<(), Fault> {
 }
 
 impl Reader for Sssom {
-    fn next_axioms(&mut self, memory: &mut Memory) -> Result<Option<Vec<Node>>, Fault> {
+    fn next_axioms(&mut self) -> Result<Option<Vec<Node>>, Fault> {
         if !self.rows.read_record(&mut self.row).map_err(fault)? {
             return Ok(None);
         }
-        memory.add(self.row.as_slice().len())?;
         let field = |column| self.row.get(column).unwrap_or_default().trim();
         let ids = self.columns.map(field);
         if ids.contains(&"sssom:NoTermFound") {

@@ -1,6 +1,6 @@
 //! [OWL/XML](https://www.w3.org/TR/owl2-xml-serialization/), whose elements are the keywords of the functional syntax.
 //!
-//! The guard of RDF/XML stands before it, and bounds what entities expand to.
+//! It is read through the same scanner as RDF/XML.
 
 use std::io::{BufReader, Read};
 
@@ -11,15 +11,14 @@ use quick_xml::escape::{resolve_xml_entity, unescape_with};
 use quick_xml::events::{BytesStart, Event};
 
 use super::{
-    Fault, Memory, Node, Position, Prefixes, Reader, anonymous_individual, cardinality, check_depth,
-    declared, fault, iri, literal,
+    Fault, Node, Position, Prefixes, Reader, anonymous_individual, cardinality, check_depth, fault, iri,
+    literal,
 };
-use crate::Room;
-use crate::document::xml::{Guard, Shared, entities};
+use crate::document::xml::{Scanner, Shared, entities};
 
 pub struct OwlXml<R> {
-    events: quick_xml::Reader<BufReader<Guard<R>>>,
-    guard: Shared,
+    events: quick_xml::Reader<BufReader<Scanner<R>>>,
+    scanned: Shared,
     entities: HashMap<String, String>,
     prefixes: Prefixes,
     base: Option<Iri<String>>,
@@ -33,17 +32,16 @@ struct Tag {
 }
 
 impl<R: Read> Reader for OwlXml<R> {
-    fn next_axioms(&mut self, memory: &mut Memory) -> Result<Option<Vec<Node>>, Fault> {
-        self.guard.release();
-        let Some(tag) = self.next_tag(&mut String::new(), memory)? else {
-            return match self.next_tag(&mut String::new(), memory)? {
+    fn next_axioms(&mut self) -> Result<Option<Vec<Node>>, Fault> {
+        let Some(tag) = self.next_tag(&mut String::new())? else {
+            return match self.next_tag(&mut String::new())? {
                 None if self.has_begun => Ok(None),
                 _ => Err(fault("expected one element <Ontology>")),
             };
         };
         let mut axioms = Vec::new();
         if std::mem::replace(&mut self.has_begun, true) {
-            self.element(tag, 1, &mut axioms, memory)?;
+            self.element(tag, 1, &mut axioms)?;
         } else {
             axioms.push(self.header(&tag)?);
         }
@@ -51,17 +49,17 @@ impl<R: Read> Reader for OwlXml<R> {
     }
 
     fn position(&self) -> Position {
-        self.guard.position()
+        self.scanned.position()
     }
 }
 
 impl<R: Read> OwlXml<R> {
-    pub fn new(text: R, room: &Room) -> Self {
-        let (text, guard) = Guard::new(text, room.another());
+    pub fn new(text: R) -> Self {
+        let (text, scanned) = Scanner::new(text);
         let mut events = quick_xml::Reader::from_reader(BufReader::new(text));
         events.config_mut().expand_empty_elements = true;
-        let prefixes = Prefixes::new(room.another());
-        Self { events, guard, entities: HashMap::new(), prefixes, base: None, has_begun: false }
+        let prefixes = Prefixes::default();
+        Self { events, scanned, entities: HashMap::new(), prefixes, base: None, has_begun: false }
     }
 
     fn header(&mut self, tag: &Tag) -> Result<Node, Fault> {
@@ -69,29 +67,26 @@ impl<R: Read> OwlXml<R> {
             return Err(fault("expected the element <Ontology>"));
         }
         let base = tag.attributes.get("xml:base").or(tag.attributes.get("ontologyIRI"));
-        self.base = base.map(|it| declared(it)).transpose()?.and_then(|it| Iri::parse(it.to_owned()).ok());
+        self.base = base.and_then(|it| Iri::parse(it.to_owned()).ok());
         let names = ["ontologyIRI", "versionIRI"].into_iter().map_while(|name| tag.attributes.get(name));
         let names: Result<Vec<_>, _> = names.map(|name| self.resolve(name).map(Node::term)).collect();
         Ok(Node::call("Ontology", names?))
     }
 
     /// Reads the rest of an element, and adds what it stands for to its `siblings`.
-    fn element(
-        &mut self,
-        tag: Tag,
-        depth: usize,
-        siblings: &mut Vec<Node>,
-        memory: &mut Memory,
-    ) -> Result<(), Fault> {
+    fn element(&mut self, tag: Tag, depth: usize, siblings: &mut Vec<Node>) -> Result<(), Fault> {
         check_depth(depth)?;
         let (mut text, mut children) = (String::new(), Vec::new());
-        while let Some(child) = self.next_tag(&mut text, memory)? {
-            self.element(child, depth + 1, &mut children, memory)?;
+        while let Some(child) = self.next_tag(&mut text)? {
+            self.element(child, depth + 1, &mut children)?;
         }
         let attribute = |name: &str| tag.attributes.get(name).map(String::as_str);
         let required = |name| attribute(name).ok_or_else(|| fault(format!("<{}> lacks {name}", tag.name)));
         let node = match tag.name.as_str() {
-            "Prefix" => return self.prefixes.declare(required("name")?, required("IRI")?),
+            "Prefix" => {
+                self.prefixes.declare(required("name")?, required("IRI")?);
+                return Ok(());
+            }
             "IRI" => Node::term(self.resolve(text.trim())?),
             "AbbreviatedIRI" => Node::term(self.prefixes.expand(text.trim())?),
             "Import" => Node::call("Import", [Node::term(self.resolve(text.trim())?)]),
@@ -102,7 +97,6 @@ impl<R: Read> OwlXml<R> {
             }
             "FacetRestriction" => {
                 let facet = Node::term(self.resolve(required("facet")?)?);
-                memory.add(facet.text_bytes())?;
                 siblings.push(facet);
                 siblings.append(&mut children);
                 return Ok(());
@@ -113,23 +107,21 @@ impl<R: Read> OwlXml<R> {
                     (_, Some(abbreviated)) => Some(Node::term(self.prefixes.expand(abbreviated)?)),
                     _ => attribute("cardinality").map(cardinality).transpose()?,
                 };
-                memory.add(first.as_ref().map_or(0, Node::text_bytes))?;
                 siblings.push(Node::Call(tag.name.into(), first.into_iter().chain(children).collect()));
                 return Ok(());
             }
         };
-        memory.add(node.text_bytes())?;
         siblings.push(node);
         Ok(())
     }
 
     /// The next child of the element that is open, with the `text` before it. `None` at that element's end.
-    fn next_tag(&mut self, text: &mut String, memory: &mut Memory) -> Result<Option<Tag>, Fault> {
+    fn next_tag(&mut self, text: &mut String) -> Result<Option<Tag>, Fault> {
         let mut buffer = Vec::new();
         loop {
             buffer.clear();
             match self.events.read_event_into(&mut buffer) {
-                Ok(Event::Start(tag)) => return self.tag(&tag, memory).map(Some),
+                Ok(Event::Start(tag)) => return self.tag(&tag).map(Some),
                 Ok(Event::End(_) | Event::Eof) => return Ok(None),
                 Ok(Event::Text(written)) => text.push_str(&self.unescape(&written)?),
                 Ok(Event::CData(written)) => text.push_str(str::from_utf8(&written).map_err(fault)?),
@@ -155,7 +147,7 @@ impl<R: Read> OwlXml<R> {
         }
     }
 
-    fn tag(&self, tag: &BytesStart<'_>, memory: &mut Memory) -> Result<Tag, Fault> {
+    fn tag(&self, tag: &BytesStart<'_>) -> Result<Tag, Fault> {
         let name = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
         let mut attributes = HashMap::new();
         // The library's check for repeated attributes takes quadratic time.
@@ -163,7 +155,6 @@ impl<R: Read> OwlXml<R> {
             let attribute = attribute.map_err(fault)?;
             attributes.insert(name(attribute.key.0), self.unescape(&attribute.value)?);
         }
-        memory.add(tag.name().0.len())?;
         Ok(Tag { name: name(tag.local_name().into_inner()), attributes })
     }
 

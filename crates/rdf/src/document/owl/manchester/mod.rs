@@ -12,9 +12,9 @@ use hashbrown::HashSet;
 use oxrdf::Term;
 
 use self::tokens::Tokens;
-use super::{Fault, Memory, Node, Position, Prefixes, Reader, fault};
+use super::{Fault, Node, Position, Prefixes, Reader, fault};
 use crate::document::read_whole;
-use crate::{Error, Room};
+use crate::Error;
 
 const FRAMES: [&str; 6] =
     ["Class:", "ObjectProperty:", "DataProperty:", "AnnotationProperty:", "Individual:", "Datatype:"];
@@ -49,13 +49,12 @@ pub struct Manchester {
     has_begun: bool,
     prefixes: Prefixes,
     data_properties: HashSet<Term>,
-    _room: Room,
 }
 
 impl Manchester {
-    pub fn new(text: impl Read, room: &Room) -> Result<Self, Error> {
+    pub fn new(text: impl Read) -> Result<Self, Error> {
         let (mut room, prefixes) = (room.another(), Prefixes::new(room.another()));
-        let text = read_whole(text, &mut room)?;
+        let text = read_whole(text)?;
         Ok(Self { text, offset: 0, has_begun: false, prefixes, data_properties: HashSet::new(), _room: room })
     }
 
@@ -82,7 +81,6 @@ impl Manchester {
                 };
                 // What is wrong with it shows when its frame is read.
                 let Ok(name) = name else { continue };
-                self.prefixes.memory.add(name.as_str().len())?;
                 self.data_properties.insert(name.into());
             }
         }
@@ -91,7 +89,7 @@ impl Manchester {
 }
 
 impl Reader for Manchester {
-    fn next_axioms(&mut self, memory: &mut Memory) -> Result<Option<Vec<Node>>, Fault> {
+    fn next_axioms(&mut self) -> Result<Option<Vec<Node>>, Fault> {
         let is_first = !std::mem::replace(&mut self.has_begun, true);
         if is_first {
             self.begin()?;
@@ -118,7 +116,7 @@ struct Parser<'a> {
     tokens: Tokens<'a>,
     prefixes: &'a Prefixes,
     data_properties: &'a HashSet<Term>,
-    memory: &'a mut Memory,
+    memory: &'a mut
 }
 
 impl Parser<'_> {
@@ -163,7 +161,6 @@ impl Parser<'_> {
         while is_section(self.tokens.peek()) {
             let section = self.tokens.take();
             axioms.append(&mut self.list(",", |parser| {
-                parser.memory.add(subject.parts() * size_of::<Node>() + subject.text_bytes())?;
                 let annotations = parser.annotations(0)?;
                 let (keyword, arguments) = parser.axiom(frame, section, subject.clone())?;
                 Ok(Node::Call(keyword.into(), annotations.into_iter().chain(arguments).collect()))

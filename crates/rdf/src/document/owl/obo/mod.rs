@@ -11,9 +11,8 @@ use std::io::{Cursor, Read};
 use self::lines::{Stanza, Values};
 use self::names::Names;
 use super::functional::Functional;
-use super::{Fault, Memory, Node, Position, Reader};
-use crate::document::read_bytes;
-use crate::{Error, Room};
+use super::{Fault, Node, Position, Reader};
+use crate::Error;
 
 pub struct Obo {
     text: String,
@@ -25,22 +24,14 @@ pub struct Obo {
     names: Names,
     /// The header's `owl-axioms`: what OBO cannot say, in functional syntax.
     embedded: Option<Functional<Cursor<String>>>,
-    room: Room,
 }
 
 impl Obo {
-    pub fn new(text: impl Read, room: &Room) -> Result<Self, Error> {
-        let mut room = room.another();
-        let text = match String::from_utf8(read_bytes(text, &mut room)?) {
-            Ok(text) => text,
-            // Old files have stray bytes of other encodings. Each becomes three, in a string that grows by doubling.
-            Err(error) => {
-                room.grow_to(8 * error.as_bytes().len(), "an OBO file that is not UTF-8")?;
-                String::from_utf8_lossy(error.as_bytes()).into_owned()
-            }
-        };
-        let longest_line = text.lines().map(str::len).max().unwrap_or(0);
-        room.grow_to(text.capacity() + 4 * longest_line, "an OBO file, which is held whole,")?;
+    pub fn new(mut text: impl Read) -> Result<Self, Error> {
+        let mut bytes = Vec::new();
+        text.read_to_end(&mut bytes)?;
+        // Old files have stray bytes of other encodings.
+        let text = String::from_utf8(bytes).unwrap_or_else(|it| String::from_utf8_lossy(it.as_bytes()).into_owned());
         // Any `word: text` is a line of a header, and so is many an error message.
         let header = Stanza::first_of(&text);
         let has_stanzas = !header.kind.is_empty() || header.text.len() < text.len();
@@ -49,19 +40,19 @@ impl Obo {
         {
             return Err(Error::unusable("it is no ontology: OBO has a `format-version:` or a [Term]"));
         }
-        let (mut names, mut rest, mut position) = (Names::new(room.another()), &*text, Position::default());
+        let (mut names, mut rest, mut position) = (Names::new(), &*text, Position::default());
         while !rest.is_empty() {
             let stanza = Stanza::first_of(rest);
             names.learn(&stanza).map_err(|fault| fault.at(position))?;
             position.advance(stanza.text.as_bytes());
             rest = &rest[stanza.text.len()..];
         }
-        Ok(Self { text, offset: 0, lines_before: 0, line: 0, names, embedded: None, room })
+        Ok(Self { text, offset: 0, lines_before: 0, line: 0, names, embedded: None })
     }
 
-    fn next_embedded(&mut self, memory: &mut Memory) -> Result<Option<Vec<Node>>, Fault> {
+    fn next_embedded(&mut self) -> Result<Option<Vec<Node>>, Fault> {
         let Some(embedded) = &mut self.embedded else { return Ok(None) };
-        let mut axioms = embedded.next_axioms(memory)?;
+        let mut axioms = embedded.next_axioms()?;
         match &mut axioms {
             Some(axioms) => axioms.retain(|axiom| !axiom.is_call_of("Ontology")),
             None => self.embedded = None,
@@ -71,17 +62,17 @@ impl Obo {
 }
 
 impl Reader for Obo {
-    fn next_axioms(&mut self, memory: &mut Memory) -> Result<Option<Vec<Node>>, Fault> {
-        if let Some(axioms) = self.next_embedded(memory)? {
+    fn next_axioms(&mut self) -> Result<Option<Vec<Node>>, Fault> {
+        if let Some(axioms) = self.next_embedded()? {
             return Ok(Some(axioms));
         }
         let stanza = Stanza::first_of(&self.text[self.offset..]);
         if stanza.text.is_empty() {
             return Ok(None);
         }
-        let axioms = stanza::axioms(&stanza, &self.names, &mut self.line, memory)?;
+        let axioms = stanza::axioms(&stanza, &self.names, &mut self.line)?;
         if let ("", Some(Values(written))) = (stanza.kind, stanza.values("owl-axioms").next()) {
-            self.embedded = Some(Functional::new(Cursor::new(Values(written).rest()), &self.room));
+            self.embedded = Some(Functional::new(Cursor::new(Values(written).rest())));
         }
         self.offset += stanza.text.len();
         self.lines_before += stanza.text.lines().count() as u64;

@@ -4,13 +4,10 @@ use hashbrown::HashMap;
 use oxrdf::NamedNode;
 
 use super::lines::Stanza;
-use crate::Room;
-use crate::document::owl::{Fault, Node, Prefixes, fault, iri};
+use crate::document::owl::{Fault, Node, Prefixes, iri};
 
 pub const OBO: &str = "http://purl.obolibrary.org/obo/";
 const OBO_IN_OWL: &str = "http://www.geneontology.org/formats/oboInOwl#";
-/// Of what is declared once and copied for each use: the ontology's name, an id space, a relation's IRI.
-const DECLARED_BYTES_MAX: usize = 512;
 
 /// What a file declares anywhere, and all its stanzas need.
 pub struct Names {
@@ -29,26 +26,25 @@ pub struct Relation {
 }
 
 impl Names {
-    pub fn new(room: Room) -> Self {
+    pub fn new() -> Self {
         // The OWL API's name for an ontology that has none.
         let ontology = "TEMP".to_owned();
-        Self { ontology, default_namespace: None, id_spaces: Prefixes::new(room), relations: HashMap::new() }
+        Self { ontology, default_namespace: None, id_spaces: Prefixes::default(), relations: HashMap::new() }
     }
 
     pub fn learn(&mut self, stanza: &Stanza<'_>) -> Result<(), Fault> {
         if stanza.kind.is_empty() {
-            self.default_namespace = stanza.word("default-namespace").map(short).transpose()?;
+            self.default_namespace = stanza.word("default-namespace");
             if let Some(name) = stanza.word("ontology") {
-                self.ontology = short(name)?;
+                self.ontology = name;
             }
             for mut values in stanza.values("idspace") {
-                self.id_spaces.declare(&values.id()?, &short(values.id()?)?)?;
+                self.id_spaces.declare(&values.id()?, &values.id()?);
             }
         } else if let ("Typedef", Some(id)) = (stanza.kind, stanza.word("id")) {
             let xrefs = stanza.values("xref").filter_map(|mut it| it.word()).filter(|it| it.contains(':'));
             let best = xrefs.min_by_key(|xref| !xref.starts_with("BFO:") && !xref.starts_with("RO:"));
-            let full_id = best.filter(|_| !id.contains(':')).map(short).transpose()?;
-            self.id_spaces.memory.add(id.len() + full_id.as_ref().map_or(0, String::len))?;
+            let full_id = best.filter(|_| !id.contains(':'));
             let (is_annotation, is_class_level) =
                 (stanza.says("is_metadata_tag"), stanza.says("is_class_level"));
             self.relations.insert(id, Relation { full_id, is_annotation, is_class_level });
@@ -108,11 +104,6 @@ impl Names {
 /// A term of the OBO Foundry, such as `IAO_0000115`.
 pub fn obo(local: &'static str) -> Node {
     Node::term(NamedNode::new_unchecked([OBO, local].concat()))
-}
-
-fn short(text: String) -> Result<String, Fault> {
-    let too_long = || fault(format!("a declared name or IRI is longer than {DECLARED_BYTES_MAX} bytes"));
-    Some(text).filter(|text| text.len() <= DECLARED_BYTES_MAX).ok_or_else(too_long)
 }
 
 /// Percent-encodes what would not stand for itself in an IRI.

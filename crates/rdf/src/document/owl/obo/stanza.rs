@@ -4,10 +4,7 @@ use oxrdf::{Literal, Term};
 
 use super::lines::{Stanza, Values, Xref};
 use super::names::{Names, OBO, obo};
-use crate::document::owl::{Fault, Memory, Node, cardinality, fault, iri, literal};
-
-/// At most what a line costs for each of its values, beyond their text: an annotation with an IRI or two.
-const VALUE_BYTES: usize = 1024;
+use crate::document::owl::{Fault, Node, cardinality, fault, iri, literal};
 
 /// Qualifiers that change what a line means. The others annotate it.
 const LOGICAL_QUALIFIERS: [&str; 7] =
@@ -32,17 +29,10 @@ struct Translation<'a> {
 }
 
 /// Keeps `line` at the number of the line that is being read.
-pub fn axioms(
-    stanza: &Stanza<'_>,
-    names: &Names,
-    line: &mut u64,
-    memory: &mut Memory,
-) -> Result<Vec<Node>, Fault> {
+pub fn axioms(stanza: &Stanza<'_>, names: &Names, line: &mut u64) -> Result<Vec<Node>, Fault> {
     let mut translation = Translation::begin(stanza, names)?;
     for (number, text) in stanza.lines().filter(|(_, text)| !text.starts_with("owl-axioms:")) {
         *line = number;
-        let values = 1 + text.bytes().filter(|byte| b",=".contains(byte)).count();
-        memory.add(values * VALUE_BYTES + 3 * text.len() + 2 * translation.subject.text_bytes())?;
         let (tag, values) = text.split_once(':').ok_or_else(|| fault("expected `tag: value`"))?;
         translation.line(tag.trim_end(), Values(values))?;
     }

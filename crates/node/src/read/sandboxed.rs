@@ -1,0 +1,109 @@
+//! How a query or an update, which is evaluated in a sandbox, reads its version through the node.
+//!
+//! The sandbox has no sockets and no files. It keeps its own caches of the last few versions, and asks the node for
+//! what takes every partition to find out.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, OnceLock};
+
+use serde::{Deserialize, Serialize};
+use tessera_query::sparql::Limits;
+use tessera_query::{CliqueCache, Closure, Error, Reply, Request, Shards};
+use tessera_sandbox::Parent;
+use tessera_store::{Id, Layout};
+
+const VERSIONS_KEPT: usize = 3;
+
+/// What a sandbox says to the node. `P` is a part of its result.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Call<P = ()> {
+    Layout,
+    HubSizes,
+    NamedGraphs,
+    Ask(Vec<(usize, Request)>),
+    Part(P),
+}
+
+/// The reply to the [`Call`] of the same name, which is sent without its name.
+#[derive(Serialize)]
+#[serde(untagged)]
+pub(super) enum Answer<'a> {
+    Layout(&'a Layout),
+    HubSizes(&'a BTreeMap<Id, u64>),
+    NamedGraphs(&'a [Id]),
+    Ask(Vec<Reply>),
+    Part(()),
+}
+
+impl<P> Call<P> {
+    /// In the node.
+    pub fn answer(
+        self,
+        closure: &Closure,
+        take: impl FnOnce(P) -> Result<(), Error>,
+    ) -> Result<Answer<'_>, Error> {
+        Ok(match self {
+            Self::Layout => Answer::Layout(closure.layout()),
+            Self::HubSizes => Answer::HubSizes(closure.warm()?),
+            Self::NamedGraphs => Answer::NamedGraphs(closure.named_graphs()?),
+            Self::Ask(requests) => Answer::Ask(closure.ask(requests)?),
+            Self::Part(part) => Answer::Part(take(part)?),
+        })
+    }
+}
+
+/// What a sandbox is to read, and with how much memory for its rows.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Access {
+    /// The version's [serial number](super::Version::serial).
+    pub version: u64,
+    pub memory_bytes: usize,
+}
+
+impl Access {
+    /// In the sandbox. `work` need not ask whether to proceed, since the node can stop it at any time.
+    pub fn read<T>(
+        self,
+        parent: Parent,
+        work: impl FnOnce(&Closure, Limits) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let limits = Limits { memory_bytes: self.memory_bytes, proceed: &|| Ok(()) };
+        work(&self.closure(parent), limits).map_err(|error| match error {
+            Error::Store(_) | Error::Output(_) => Error::Unavailable(error.to_string()),
+            can_be_sent => can_be_sent,
+        })
+    }
+
+    fn closure(self, parent: Parent) -> Closure {
+        static CLIQUES: OnceLock<CliqueCache> = OnceLock::new();
+        thread_local!(static KEPT: RefCell<VecDeque<(u64, Closure)>> = RefCell::default());
+        KEPT.with_borrow_mut(|kept| {
+            if let Some((_, closure)) = kept.iter().find(|(version, _)| *version == self.version) {
+                return closure.clone();
+            }
+            let cliques = CLIQUES.get_or_init(|| CliqueCache::new(self.memory_bytes as u64 / 4));
+            let closure = Closure::sharing(parent.call(&<Call>::Layout), Arc::new(Through(parent)), cliques);
+            kept.truncate(VERSIONS_KEPT - 1);
+            kept.push_front((self.version, closure.clone()));
+            closure
+        })
+    }
+}
+
+/// If the node cannot answer, it ends the sandbox.
+struct Through(Parent);
+
+impl Shards for Through {
+    fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error> {
+        Ok(self.0.call(&<Call>::Ask(requests)))
+    }
+
+    fn hub_sizes(&self) -> Option<BTreeMap<Id, u64>> {
+        Some(self.0.call(&<Call>::HubSizes))
+    }
+
+    fn named_graphs(&self) -> Option<Vec<Id>> {
+        Some(self.0.call(&<Call>::NamedGraphs))
+    }
+}

@@ -1,0 +1,83 @@
+//! Parses a document into canonical text. Nothing here bounds what that costs.
+
+use std::io::{Cursor, Read};
+
+use hashbrown::HashMap;
+use oxrdf::{Quad, TermRef};
+
+use super::{Quads, detect, json, owl, turtle, xml};
+use crate::text::write_text;
+use crate::{BYTE_ORDER_MARK, Error, Format, LINE_BYTES_MAX, Scope, Terms};
+
+/// Small enough to be still in the core's cache when it is read.
+pub const BATCH_BYTES: usize = 128 << 10;
+
+/// Batches of statements, each as its subject, predicate, object and graph. The unnamed graph is empty.
+pub type Statements<'a> = Box<dyn Iterator<Item = Result<Terms, Error>> + Send + 'a>;
+
+pub fn statements<'a>(text: impl Read + Send + 'a, format: Format, scope: Scope) -> Statements<'a> {
+    // Nothing is read before the first batch is asked for: the caller may not be on a thread that can block.
+    let opened = std::iter::once_with(move || open(text, format));
+    let quads = opened.flat_map(|quads| quads.unwrap_or_else(|error| Box::new([Err(error)].into_iter())));
+    let mut writer = Writer { quads: Box::new(quads), scope, anonymous: HashMap::new() };
+    Box::new(std::iter::from_fn(move || writer.next_batch().transpose()))
+}
+
+fn open<'a>(mut text: impl Read + Send + 'a, named: Format) -> Result<Quads<'a>, Error> {
+    let mut start = Vec::new();
+    text.by_ref().take(detect::START_BYTES).read_to_end(&mut start)?;
+    if start.starts_with(BYTE_ORDER_MARK) {
+        start.drain(..BYTE_ORDER_MARK.len());
+    }
+    let format = detect::format_of(&start, named)?;
+    let text = Cursor::new(start).chain(text);
+    match format {
+        Format::RdfXml => Ok(xml::quads(text)),
+        Format::JsonLd => json::quads(text),
+        Format::Functional | Format::OwlXml | Format::Manchester | Format::Obo | Format::Sssom => owl::quads(text, format),
+        _ => Ok(turtle::quads(text, format)),
+    }
+}
+
+struct Writer<'a> {
+    quads: Quads<'a>,
+    scope: Scope,
+    /// The parsers give random labels to blank nodes that have none. Numbering those in order of
+    /// appearance makes every reading of a file the same.
+    anonymous: HashMap<u128, usize>,
+}
+
+impl Writer<'_> {
+    fn next_batch(&mut self) -> Result<Option<Terms>, Error> {
+        let (mut batch, mut text) = (Terms::default(), Vec::new());
+        while batch.text_bytes() < BATCH_BYTES
+            && let Some(Quad { subject, predicate, object, graph_name }) = self.quads.next().transpose()?
+        {
+            for term in [subject.as_ref().into(), predicate.as_ref().into(), object.as_ref()] {
+                let start = batch.text.len();
+                self.write(term, &mut batch.text);
+                batch.ends.push(batch.text.len());
+                if batch.text.len() - start > LINE_BYTES_MAX {
+                    return Err(Error::unusable(format!(
+                        "a term is longer than {} MiB",
+                        LINE_BYTES_MAX >> 20
+                    )));
+                }
+            }
+            batch.push(self.scope.graph_of(&graph_name, &mut text).unwrap_or_default());
+        }
+        Ok(Some(batch).filter(|batch| !batch.is_empty()))
+    }
+
+    fn write(&mut self, term: TermRef<'_>, text: &mut Vec<u8>) {
+        let TermRef::BlankNode(node) = term else { return write_text(term, text) };
+        // A random label has 100 bits or more. A written one that looks the same is numbered too, harmlessly.
+        match node.unique_id().filter(|&id| id > u64::MAX.into()) {
+            Some(id) => {
+                let next = self.anonymous.len();
+                self.scope.write_anonymous(*self.anonymous.entry(id).or_insert(next), text);
+            }
+            None => self.scope.write_labelled(node.as_str().as_bytes(), text),
+        }
+    }
+}

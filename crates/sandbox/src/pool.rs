@@ -1,0 +1,152 @@
+//! Sandboxes that are used again, and share an amount of memory.
+//!
+//! Whenever they have more than that together, some are killed: the idle first, then those whose tasks are waiting
+//! their turn, and then the largest. So a crowd of large tasks cannot keep a small one out.
+
+use std::cmp::Reverse;
+use std::collections::{HashMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process};
+use serde::Serialize;
+
+use crate::{Ended, Message, Sandbox, Task, Usage};
+
+/// Checked whenever a task ends.
+const IDLE_TIME_MAX: Duration = Duration::from_secs(60);
+
+/// See the module's description.
+pub struct Pool {
+    bytes_max: usize,
+    task_bytes_max: usize,
+    members: Mutex<Members>,
+}
+
+#[derive(Default)]
+struct Members {
+    /// The one that was used last, and so has the warmest caches, is at the back.
+    idle: VecDeque<(Sandbox, Instant)>,
+    /// Of all that have not been killed.
+    sizes: HashMap<Pid, (State, usize)>,
+    bytes: usize,
+}
+
+/// In the order in which they are killed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum State {
+    Idle,
+    Waiting,
+    Working,
+}
+
+/// A sandbox of a pool, for one task.
+pub struct Lease<'a> {
+    pool: &'a Pool,
+    id: Pid,
+    sandbox: Mutex<Option<Sandbox>>,
+}
+
+impl Pool {
+    /// All may have `bytes_max` together, and one task `task_bytes_max`.
+    pub fn new(bytes_max: usize, task_bytes_max: usize) -> Self {
+        Self { bytes_max, task_bytes_max, members: Mutex::default() }
+    }
+
+    /// An idle sandbox, or else a new one.
+    pub fn lease(&self) -> Result<Lease<'_>, Ended> {
+        let sandbox = loop {
+            let mut members = self.members.lock();
+            let Some((sandbox, _)) = members.idle.pop_back() else { break None };
+            if let Some((state, _)) = members.sizes.get_mut(&sandbox.id()) {
+                *state = State::Working;
+                break Some(sandbox);
+            }
+        };
+        let sandbox = sandbox.map_or_else(|| self.start(), Ok)?;
+        Ok(Lease { pool: self, id: sandbox.id(), sandbox: Mutex::new(Some(sandbox)) })
+    }
+
+    fn start(&self) -> Result<Sandbox, Ended> {
+        let sandbox = Sandbox::start()?;
+        self.members.lock().sizes.insert(sandbox.id(), (State::Working, 0));
+        Ok(sandbox)
+    }
+
+    fn note(&self, id: Pid, bytes: usize) {
+        let members = &mut *self.members.lock();
+        if let Some((_, size)) = members.sizes.get_mut(&id) {
+            members.bytes = members.bytes - std::mem::replace(size, bytes) + bytes;
+        }
+        while members.bytes > self.bytes_max {
+            let victim = members.sizes.iter().min_by_key(|(_, (state, bytes))| (*state, Reverse(*bytes)));
+            let victim = *victim.expect("the bytes are some member's").0;
+            let _ = kill_process(victim, Signal::KILL);
+            members.forget(victim);
+        }
+    }
+}
+
+impl Members {
+    /// It must come before the sandbox is dropped, after which its id may be another process's.
+    fn forget(&mut self, id: Pid) {
+        self.bytes -= self.sizes.remove(&id).map_or(0, |(_, bytes)| bytes);
+    }
+
+    fn set(&mut self, id: Pid, state: State) {
+        self.sizes.entry(id).and_modify(|size| size.0 = state);
+    }
+}
+
+impl Lease<'_> {
+    /// Does `task`. `watch` is as for [`Sandbox::next`], and `answer` replies to the task's calls.
+    pub fn run<T: Task, R: Serialize, E: From<Ended>>(
+        &self,
+        task: &T,
+        mut watch: impl FnMut(Usage) -> Result<(), E>,
+        mut answer: impl FnMut(T::Call) -> Result<R, E>,
+    ) -> Result<T::Outcome, E> {
+        let (Self { pool, id, .. }, mut leased) = (self, self.sandbox.lock());
+        let sandbox = leased.as_mut().expect("a lease is for one task");
+        let mut watch = |usage: Usage| {
+            usage.check(Duration::MAX, pool.task_bytes_max)?;
+            pool.note(*id, usage.memory_bytes);
+            watch(usage)
+        };
+        sandbox.begin(task)?;
+        let outcome = loop {
+            match sandbox.next::<T, E>(&mut watch)? {
+                Message::Call(call) => sandbox.reply(&answer(call)?)?,
+                Message::Done(outcome) => break outcome,
+            }
+        };
+        // What it has kept would count against the next task.
+        let bytes = sandbox.memory_bytes();
+        if bytes <= pool.task_bytes_max / 4 {
+            pool.note(*id, bytes);
+            let mut members = pool.members.lock();
+            members.set(*id, State::Idle);
+            members.idle.extend(leased.take().map(|sandbox| (sandbox, Instant::now())));
+            let unused = members.idle.pop_front_if(|(_, since)| since.elapsed() > IDLE_TIME_MAX);
+            unused.iter().for_each(|(sandbox, _)| members.forget(sandbox.id()));
+            drop(members);
+        }
+        Ok(outcome)
+    }
+
+    /// For a `watch` that holds the task up: during `wait`, little is lost if it is killed.
+    pub fn while_waiting<T>(&self, wait: impl FnOnce() -> T) -> T {
+        self.pool.members.lock().set(self.id, State::Waiting);
+        let outcome = wait();
+        self.pool.members.lock().set(self.id, State::Working);
+        outcome
+    }
+}
+
+impl Drop for Lease<'_> {
+    fn drop(&mut self) {
+        if self.sandbox.get_mut().is_some() {
+            self.pool.members.lock().forget(self.id);
+        }
+    }
+}
