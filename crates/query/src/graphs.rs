@@ -138,8 +138,8 @@ impl Closure {
         if let Some(known) = self.memory.named_graphs.get() {
             return Ok(known);
         }
-        if let Some(known) = self.shards.named_graphs() {
-            return Ok(self.memory.named_graphs.get_or_init(|| known));
+        if let Some(upstream) = self.shards.upstream() {
+            return Ok(self.memory.named_graphs.get_or_init(|| upstream.named_graphs()));
         }
         let sizes = self.graph_sizes(Id::MIN, LISTED_MAX + 1)?;
         if sizes.len() > LISTED_MAX {

@@ -37,4 +37,5 @@ pub use export::Form;
 pub use graph_sizes::GraphPage;
 pub use names::{Names, Texts};
 pub use owner::{AliasCounts, answer};
-pub use shards::{LocalShards, Reply, Request, Shards};
+pub use shards::{LocalShards, Reply, Request, Shards, Upstream};
+pub use statistics::Estimate;

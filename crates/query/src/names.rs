@@ -204,8 +204,8 @@ impl Closure {
         if let Some(known) = self.memory.hub_sizes.get() {
             return Ok(known);
         }
-        if let Some(known) = self.shards.hub_sizes() {
-            return Ok(self.memory.hub_sizes.get_or_init(|| known));
+        if let Some(upstream) = self.shards.upstream() {
+            return Ok(self.memory.hub_sizes.get_or_init(|| upstream.warm()));
         }
         let mut sizes: BTreeMap<Id, u64> = self.layout().hubs.keys().map(|&hub| (hub, 1)).collect();
         for reply in

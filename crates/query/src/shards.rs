@@ -26,15 +26,19 @@ pub trait Shards: Send + Sync {
     /// The [`answer`] to each request from the partition it names, in order: all of them, or an error.
     fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error>;
 
-    /// What [`Closure::warm`](crate::Closure::warm) gives, if the requests go through a reader that remembers it.
-    fn hub_sizes(&self) -> Option<BTreeMap<Id, u64>> {
+    /// The reader that the requests go through, if they do.
+    fn upstream(&self) -> Option<&dyn Upstream> {
         None
     }
+}
 
-    /// Likewise for [`Closure::named_graphs`](crate::Closure::named_graphs).
-    fn named_graphs(&self) -> Option<Vec<Id>> {
-        None
-    }
+/// A reader that others share. It remembers for them what is costly to find out, as [`Closure`](crate::Closure)'s
+/// methods of the same names give it.
+#[expect(missing_docs, reason = "those methods say it")]
+pub trait Upstream {
+    fn warm(&self) -> BTreeMap<Id, u64>;
+    fn named_graphs(&self) -> Vec<Id>;
+    fn measure(&self, view: View, patterns: Vec<[Option<Id>; 3]>) -> Vec<Estimate>;
 }
 
 /// A bounded piece of work for one partition.

@@ -77,8 +77,16 @@ impl Closure {
         (triples <= TYPICAL_MATCHES_MAX).then_some(Estimate::of_key(triples))
     }
 
-    fn measure(&self, view: View, patterns: &[[Option<Id>; 3]]) -> Result<Vec<Estimate>> {
+    /// An estimate for each of `patterns`, from the partitions unless it is known.
+    pub fn measure(&self, view: View, patterns: &[[Option<Id>; 3]]) -> Result<Vec<Estimate>> {
         let mut estimates: Vec<_> = patterns.iter().map(|&pattern| self.known(view, pattern)).collect();
+        if let Some(upstream) = self.shards.upstream().filter(|_| estimates.iter().any(Option::is_none)) {
+            let unknown = Vec::from_iter((0..patterns.len()).filter(|&at| estimates[at].is_none()));
+            let measured = upstream.measure(view, unknown.iter().map(|&at| patterns[at]).collect());
+            for (position, estimate) in unknown.into_iter().zip(measured) {
+                self.memory.estimates.insert(patterns[position], *estimates[position].insert(estimate));
+            }
+        }
         let partitions = self.layout().partitions;
         let (mut requests, mut askers) = (Vec::new(), Vec::new());
         for (position, &pattern) in patterns.iter().enumerate().filter(|&(at, _)| estimates[at].is_none()) {

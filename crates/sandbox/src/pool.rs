@@ -7,12 +7,14 @@ use std::cmp::Reverse;
 use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 
 use crate::{Ended, Message, Sandbox, Task, Usage};
 
+/// A start costs as much as several small queries, so a burst of those had better wait for each other.
+const START_EVERY: Duration = Duration::from_millis(10);
 /// Checked whenever a task ends.
 const IDLE_TIME_MAX: Duration = Duration::from_secs(60);
 
@@ -21,6 +23,7 @@ pub struct Pool {
     bytes_max: usize,
     task_bytes_max: usize,
     members: Mutex<Members>,
+    has_idle: Condvar,
 }
 
 #[derive(Default)]
@@ -30,6 +33,7 @@ struct Members {
     /// Of all that have not been killed.
     sizes: HashMap<Pid, (State, usize)>,
     bytes: usize,
+    next_start: Option<Instant>,
 }
 
 /// In the order in which they are killed.
@@ -50,27 +54,33 @@ pub struct Lease<'a> {
 impl Pool {
     /// All may have `bytes_max` together, and one task `task_bytes_max`.
     pub fn new(bytes_max: usize, task_bytes_max: usize) -> Self {
-        Self { bytes_max, task_bytes_max, members: Mutex::default() }
+        Self { bytes_max, task_bytes_max, members: Mutex::default(), has_idle: Condvar::new() }
     }
 
     /// An idle sandbox, or else a new one.
     pub fn lease(&self) -> Result<Lease<'_>, Ended> {
-        let sandbox = loop {
-            let mut members = self.members.lock();
-            let Some((sandbox, _)) = members.idle.pop_back() else { break None };
-            if let Some((state, _)) = members.sizes.get_mut(&sandbox.id()) {
-                *state = State::Working;
-                break Some(sandbox);
-            }
-        };
-        let sandbox = sandbox.map_or_else(|| self.start(), Ok)?;
+        let sandbox = self.take_idle().map_or_else(Sandbox::start, Ok)?;
+        self.members.lock().sizes.entry(sandbox.id()).or_insert((State::Working, 0));
         Ok(Lease { pool: self, id: sandbox.id(), sandbox: Mutex::new(Some(sandbox)) })
     }
 
-    fn start(&self) -> Result<Sandbox, Ended> {
-        let sandbox = Sandbox::start()?;
-        self.members.lock().sizes.insert(sandbox.id(), (State::Working, 0));
-        Ok(sandbox)
+    /// Waits for one, or for the turn to start one.
+    fn take_idle(&self) -> Option<Sandbox> {
+        let mut members = self.members.lock();
+        loop {
+            if let Some((sandbox, _)) = members.idle.pop_back() {
+                let Some((state, _)) = members.sizes.get_mut(&sandbox.id()) else { continue };
+                *state = State::Working;
+                return Some(sandbox);
+            }
+            match members.next_start.filter(|&next| next > Instant::now()) {
+                Some(next) => drop(self.has_idle.wait_until(&mut members, next)),
+                None => {
+                    members.next_start = Some(Instant::now() + START_EVERY);
+                    return None;
+                }
+            }
+        }
     }
 
     fn note(&self, id: Pid, bytes: usize) {
@@ -130,6 +140,7 @@ impl Lease<'_> {
             let unused = members.idle.pop_front_if(|(_, since)| since.elapsed() > IDLE_TIME_MAX);
             unused.iter().for_each(|(sandbox, _)| members.forget(sandbox.id()));
             drop(members);
+            pool.has_idle.notify_one();
         }
         Ok(outcome)
     }

@@ -1,7 +1,7 @@
 //! How a query or an update, which is evaluated in a sandbox, reads its version through the node.
 //!
 //! The sandbox has no sockets and no files. It keeps its own caches of the last few versions, and asks the node for
-//! what takes every partition to find out.
+//! what is too costly for each sandbox to find out anew.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use tessera_query::sparql::Limits;
-use tessera_query::{CliqueCache, Closure, Error, Reply, Request, Shards};
+use tessera_query::{CliqueCache, Closure, Error, Estimate, Reply, Request, Shards, Upstream, View};
 use tessera_sandbox::Parent;
 use tessera_store::{Id, Layout};
 
@@ -21,6 +21,7 @@ pub(super) enum Call<P = ()> {
     Layout,
     HubSizes,
     NamedGraphs,
+    Estimates(View, Vec<[Option<Id>; 3]>),
     Ask(Vec<(usize, Request)>),
     Part(P),
 }
@@ -32,6 +33,7 @@ pub(super) enum Answer<'a> {
     Layout(&'a Layout),
     HubSizes(&'a BTreeMap<Id, u64>),
     NamedGraphs(&'a [Id]),
+    Estimates(Vec<Estimate>),
     Ask(Vec<Reply>),
     Part(()),
 }
@@ -47,6 +49,7 @@ impl<P> Call<P> {
             Self::Layout => Answer::Layout(closure.layout()),
             Self::HubSizes => Answer::HubSizes(closure.warm()?),
             Self::NamedGraphs => Answer::NamedGraphs(closure.named_graphs()?),
+            Self::Estimates(view, patterns) => Answer::Estimates(closure.measure(view, &patterns)?),
             Self::Ask(requests) => Answer::Ask(closure.ask(requests)?),
             Self::Part(part) => Answer::Part(take(part)?),
         })
@@ -99,11 +102,21 @@ impl Shards for Through {
         Ok(self.0.call(&<Call>::Ask(requests)))
     }
 
-    fn hub_sizes(&self) -> Option<BTreeMap<Id, u64>> {
-        Some(self.0.call(&<Call>::HubSizes))
+    fn upstream(&self) -> Option<&dyn Upstream> {
+        Some(self)
+    }
+}
+
+impl Upstream for Through {
+    fn warm(&self) -> BTreeMap<Id, u64> {
+        self.0.call(&<Call>::HubSizes)
     }
 
-    fn named_graphs(&self) -> Option<Vec<Id>> {
-        Some(self.0.call(&<Call>::NamedGraphs))
+    fn named_graphs(&self) -> Vec<Id> {
+        self.0.call(&<Call>::NamedGraphs)
+    }
+
+    fn measure(&self, view: View, patterns: Vec<[Option<Id>; 3]>) -> Vec<Estimate> {
+        self.0.call(&<Call>::Estimates(view, patterns))
     }
 }
