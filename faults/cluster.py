@@ -26,6 +26,12 @@ SETTINGS = {
 }
 
 
+def _is_reasoning(pid):
+    with suppress(FileNotFoundError, ProcessLookupError):
+        return Path(f"/proc/{pid}/cmdline").read_bytes() == b"tessera\0attempt\0"
+    return False
+
+
 def make_token(binary, secret, role="admin", expires_in="3650d"):
     command = [binary, "token", "--secret-file", secret, "--role", role, "--expires-in", expires_in]
     return subprocess.run(command, check=True, capture_output=True, text=True).stdout.strip()
@@ -101,9 +107,10 @@ class Node:
                 os.killpg(self.process.pid, number)
 
     def children(self):
+        """Its reasoning processes, and not the sandboxes in which it evaluates requests."""
         lists = Path(f"/proc/{self.process.pid}/task").glob("*/children")
         with suppress(FileNotFoundError, ProcessLookupError):
-            return [int(pid) for path in lists for pid in path.read_text().split()]
+            return [int(pid) for path in lists for pid in path.read_text().split() if _is_reasoning(pid)]
         return []
 
     def kill(self):

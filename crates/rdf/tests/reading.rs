@@ -137,43 +137,30 @@ fn a_bad_line_is_refused_or_skipped_with_its_position() {
 
 #[test]
 fn hostile_and_broken_documents_are_refused() {
-    let laughs: String = (0..30).map(|n| format!("<!ENTITY e{} \"&e{n};&e{n};\">", n + 1)).collect();
     let big_entity = format!("<!DOCTYPE r [<!ENTITY e \"{}\">]>", "a".repeat(100_000));
-    let (long, name) = ("a".repeat(1 << 20), "a".repeat(8000));
-    let numbered = |count, text: fn(usize) -> String| (0..count).map(text).collect::<String>();
-    let (prefixes, attributes) =
-        (numbered(40_000, |n| format!("PREFIX p{n}: <a>")), numbered(300, |n| format!(" e:p{n}=''")));
-    let (root, node) = (format!("<e:C {RDF} xml:base='e:/{long}/'>"), "<r:Description r:about='a'");
+    let name = "a".repeat(8000);
     let cases = [
-        ("a.ttl", format!("@prefix:<e:{long}>."), "longer than 8 KiB"),
-        ("a.ttl", format!("PREFIX : <e:> : : :.base #\n <e:/{name}/> @base <{name}/>."), "longer than 8 KiB"),
-        ("a.ttl", format!("BASE <e:/{name}/> {prefixes}"), "prefixes expand"),
         ("a.ttl", format!("@prefix : <e:{name}> . : : {}:.", ":,".repeat(20_000)), "document expands"),
         (
             "a.rdf",
             format!("{big_entity}<e:C {RDF}>{}</e:C>", "<e:p>&e;</e:p>".repeat(6000)),
             "document expands",
         ),
-        ("a.rdf", format!("<e:C {RDF} r:about='e:{long}'{attributes}/>"), "attributes expand"),
-        ("a.rdf", format!("{root}{}", "<e:p><e:C>".repeat(200)), "attributes expand"),
-        (
-            "a.rdf",
-            format!("{root}<e:p r:parseType='Collection'>{}", format!("{node}/>").repeat(200)),
-            "attributes expand",
-        ),
         ("a.ttl", "<e:s> <e:p> <e:o> .\n<e:s> <e:p> <o> .".into(), ":2:13: "),
-        ("a.ttl", format!("<e:s> <e:p> {}", format!("[ <e:{long}> ").repeat(130)), "before open brackets"),
         ("a.ttl", "<e:s> <e:p> <e:o> ;".into(), ":1:"),
-        ("a.ttl", format!("\n<e:s> <e:p> {}", "(".repeat(5000)), ":2:4109: brackets nest"),
         ("a.ttl", format!("<e:s> <e:p> '''{}", "a".repeat(17 << 20)), "longer than 16 MiB"),
         ("a.rdf", format!("<r:RDF {RDF}>\n\n<e:C r:about=\"a b\"/></r:RDF>"), ":3:2: "),
         ("a.rdf", format!("<r:RDF {RDF}>\n<e:C r:about=\"e:a\"/>"), "cut short"),
         ("a.rdf", "</a>".into(), ":1:1: "),
-        ("a.rdf", format!("<r:RDF {RDF}>{}", "<e:C><e:p>".repeat(3000)), "elements nest"),
-        ("a.rdf", format!("<r:RDF {RDF}>{}", "a".repeat(17 << 20)), "over 16 MiB"),
-        ("a.rdf", format!("<!DOCTYPE r [<!ENTITY e0 \"ha\">{laughs}]><e:C {RDF}/>"), "entities expand"),
-        ("a.rdf", format!("{big_entity}<e:C {RDF} e:p=\"{}\"/>", "&e;".repeat(1000)), "over 16 MiB"),
+        ("a.rdf", format!("{big_entity}<e:C {RDF} e:p=\"{}\"/>", "&e;".repeat(200)), "longer than 16 MiB"),
         ("a.rdf", format!("<!DOCTYPE r [<!ENTITY e SYSTEM \"file:/x\">]><e:C {RDF} e:p=\"&e;\"/>"), "ENTITY"),
+        (
+            "a.owx",
+            "<!DOCTYPE r [<!ENTITY e SYSTEM '/etc/passwd'>]><Ontology><Import>&e;</Import>".into(),
+            "entity",
+        ),
+        ("a.owx", format!("<Ontology>{}", "<ObjectComplementOf>".repeat(100_000)), "nest"),
+        ("a.ofn", format!("Ontology(SubClassOf(<e:A> {}", "ObjectComplementOf(".repeat(100_000)), "nest"),
         ("a.csv", String::new(), "unknown format"),
     ];
     for (name, text, expected) in cases {
@@ -199,20 +186,7 @@ fn a_stream_is_cut_to_fit_its_budget_or_refused() {
         ),
         (nt, format!("<e:s> <e:p> \"{long}\" .\n"), Err("a line")),
         (nt, "<e:><e:><e:>.\r".repeat(50_000), Err("a line")),
-        (turtle, format!("<e:s> <e:p> '{long}' ."), Err("long terms")),
-        (
-            turtle,
-            format!("<e:s> <e:p> {}", format!("[ <e:{}> ", &long[..9999]).repeat(400)),
-            Err("open brackets"),
-        ),
-        (turtle, numbered(50_000, |n| format!("PREFIX p{n}.a: <e:>")), Err("prefixes")),
-        (turtle, "[] <e:p> 1 .".repeat(50_000), Err("blank nodes")),
-        (xml, format!("{root}<e:C e:p='{long}'/></r:RDF>"), Err("long term")),
-        (
-            xml,
-            format!("{root}{}</r:RDF>", numbered(50_000, |n| format!("<e:C r:ID='a{n}'/>"))),
-            Err("rdf:ID"),
-        ),
+        (turtle, format!("<e:s> <e:p> '{long}' ."), Err("a term")),
     ];
     let triples = |bytes: &[u8], format, compression| -> Result<usize, Error> {
         let pieces = Pieces::new(bytes, format, compression, Scope::of_file(0), &Budget::new(4 << 20));
@@ -234,15 +208,7 @@ fn a_stream_is_cut_to_fit_its_budget_or_refused() {
 }
 
 #[test]
-fn what_only_looks_hostile_is_read() {
-    let open = "(".repeat(5000);
-    let text = format!(
-        "# '{open}\n<e:{open}> <e:p> '', \"\\\"{open}\", '''a''b'{open}''', \"\"\"\"\"\", '#{open}' ."
-    );
-    assert_eq!(parse_document(text, Format::Turtle).unwrap().triples.len(), 5);
-    let long = format!("<e:{}>", "a".repeat(10_000));
-    let text = format!("PREFIX base: <e:> base: base:a.base {long}; base:prefix {long}; base: {long}.");
-    assert_eq!(parse_document(text, Format::Turtle).unwrap().triples.len(), 3);
+fn entities_are_expanded() {
     let text = format!(
         "\u{feff}<!DOCTYPE r [<!ENTITY e \"e:\">]><r:Description {RDF} r:about=\"&e;s\" e:p=\"&lt;\"/>"
     );

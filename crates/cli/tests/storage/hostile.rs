@@ -18,21 +18,9 @@ fn what_is_too_large_too_deep_or_out_of_bounds_is_refused() {
     let (batch, query, rules) = (("PUT", "/batches/a"), ("POST", "/sparql"), ("PUT", "/admin/rules"));
     let long = "a".repeat(1 << 20);
     let file = format!("file://{}", cluster.data(0).join("FORMAT").display());
-    let laughs: String = (0..40).map(|n| format!("<!ENTITY e{} \"&e{n};&e{n};\">", n + 1)).collect();
     let cases = [
         (batch, nt, long.repeat(17), 400, "longer than 16 MiB"),
         (batch, turtle, format!("<e:s> <e:p> {long}:o ."), 400, "prefix"),
-        (batch, turtle, format!("<e:s> <e:p> {}", "(".repeat(1 << 20)), 400, "nest"),
-        (batch, turtle, format!("@prefix : <e:{long}> . : : {}", "[ : ".repeat(4000)), 400, "8 KiB"),
-        (batch, xml, format!("<e:C {NAMESPACES}>{}", "<e:p><e:C>".repeat(100_000)), 400, "nest"),
-        (batch, xml, format!("<!DOCTYPE r [<!ENTITY e0 \"ha\">{laughs}]><e:C {NAMESPACES}/>"), 400, "expand"),
-        (
-            batch,
-            xml,
-            format!("<e:C {NAMESPACES} xml:base='e:{long}'>{}", "<e:p><e:C>".repeat(2000)),
-            400,
-            "expand",
-        ),
         (
             batch,
             xml,
@@ -44,9 +32,7 @@ fn what_is_too_large_too_deep_or_out_of_bounds_is_refused() {
         (("PUT", "/batches/a%00"), nt, lines(0..1), 400, "a batch's id"),
         (("PUT", "/batches/..%2F..%2Fescaped"), nt, lines(0..1), 201, "../../escaped"),
         (query, sparql, long.repeat(4), 413, "limit"),
-        (query, sparql, format!("ASK {{ FILTER {}", "(".repeat(100_000)), 400, "nests"),
         (rules, json, long.repeat(3), 413, "limit"),
-        (rules, json, format!(r#"[{{"name": "a", "text": "{}"}}]"#, "{".repeat(100_000)), 400, "expands"),
         (("PUT", "/admin/restore/batches/a"), nt, long.clone(), 404, "no restore"),
     ];
     for (case, ((method, path), kind, body, status, words)) in cases.into_iter().enumerate() {

@@ -5,6 +5,7 @@ mod batches;
 mod catalog;
 mod closures;
 mod copies;
+mod costly;
 mod forks;
 mod hostile;
 mod imports;

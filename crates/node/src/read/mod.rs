@@ -234,8 +234,10 @@ async fn keep_warm(node: Arc<Node>) {
         node.consensus.ready().await;
         let catalog = node.consensus.local();
         let Some(&latest) = catalog.closures.keys().next_back() else { continue };
-        match async { Reading::new(&node, &catalog, Some(latest))?.without_hold().run(|it| it.warm().map(drop)).await }
-            .await
+        match async {
+            Reading::new(&node, &catalog, Some(latest))?.without_hold().run(|it| it.warm().map(drop)).await
+        }
+        .await
         {
             Ok(()) => warm = latest,
             Err(_) => tokio::time::sleep(WARM_AGAIN_AFTER).await,

@@ -49,11 +49,13 @@ pub(super) async fn answer(
     };
     // A retry may find other solutions than the first try did, so their contents cannot be compared.
     if reads && let Some(batch) = first_outcome().await? {
+        drop(reading);
         return write.respond(batch, StatusCode::OK).await;
     }
 
     let new = write.batch(kind, graph);
     let saved = if kind == BatchKind::Replace {
+        drop(reading);
         write.intake.save_chunks(new, std::iter::empty()).await
     } else {
         let chunks = evaluate(node.clone(), reading, request, Scope::of_batch(&write.id)).await?;

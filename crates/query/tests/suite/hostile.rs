@@ -1,11 +1,9 @@
-//! Queries that would take a careless server down, and corners that the random ones do not reach.
+//! Queries beyond the evaluator's own limits, and corners that the random ones do not reach. What only a sandbox can
+//! stop is among the tests of the binary.
 
 use std::{cell::Cell, sync::atomic::Ordering::Relaxed};
 
-use tessera_query::{
-    Error, View,
-    sparql::{Limits, THREAD_STACK_BYTES},
-};
+use tessera_query::{Error, View, sparql::Limits};
 
 use crate::fixture::{LIMITS, Metered, ask, chunk};
 
@@ -15,6 +13,15 @@ fn nested(open: &str, core: &str, close: &str, depth: usize) -> String {
 
 #[test]
 fn every_query_ends_in_an_answer_or_a_reason() {
+    std::thread::Builder::new()
+        .stack_size(tessera_sandbox::STACK_BYTES)
+        .spawn(ask_all)
+        .unwrap()
+        .join()
+        .unwrap();
+}
+
+fn ask_all() {
     let text: String = (0..300).map(|n| format!(":s{n} :p {n} . ")).collect();
     let long = "x".repeat(100_000);
     let closure = Metered::build(&[chunk(&format!("{text} :long :text '{long}' ."))], 2, 256).reader();
@@ -24,58 +31,24 @@ fn every_query_ends_in_an_answer_or_a_reason() {
     let facet = |n| format!("?s :p ?v{n} FILTER(?v{n} IN ('a', 'b', 'c', 'd', 'e', 'f', 'g', 'h')) ");
     let cases = [
         (filter(nested("(", "1", ")", 50)), "true"),
-        (filter(nested("(", "1", ")", 100_000)), "nests too deeply"),
-        (filter(nested("!(", "1", ")", 40)), "nests too deeply"),
-        (filter(nested("REGEX(", "1", ", 1)", 40)), "nests too deeply"),
         (filter(nested("(", "1", " IN (true, 1, 2))", 50)), "true"),
-        (filter(format!("1<{}&&2>1", nested("(", "2", ")", 100_000))), "put a space"),
-        (filter(format!("1<'>'||{}", nested("(", "2", ")", 100_000))), "put a space"),
         (filter(format!("'{}' != '#'", "(".repeat(1000))), "true"),
-        (filter(format!("{}1", "!".repeat(49_000))), "error at"),
         (filter(format!("1{}", "+1".repeat(49_000))), "too many parts"),
-        (filter(format!("1<1{}&&2>1", "+1".repeat(400_000))), "put a space"),
-        (filter(format!("IF(1<1{},2>1,true)", "+1".repeat(400_000))), "put a space"),
-        (filter(format!("true{}", "-true".repeat(100_000))), "too many parts"),
-        (filter(nested("true-REGEX(", "1", ", 1)", 40)), "nests too deeply"),
         (format!("ASK {{ {} }}", "<".repeat(40_000)), "error at"),
         (format!("ASK {{ {} }}", "a.".repeat(400_000)), "error at"),
         (format!("ASK {{ {} }}", r"'\".repeat(400_000)), "does not end"),
         (filter(format!("1{} = 901", "+1".repeat(900))), "true"),
         (filter(format!("7 IN (0{})", ", 7".repeat(50_000))), "true"),
-        (
-            filter(nested("REPLACE(", "'aaaaaaaa'", ", 'a', 'aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa')", 9)),
-            "MiB of memory",
-        ),
         (format!("ASK {{ BIND('a' AS ?v0) {doubling} }}"), "MiB of memory"),
         (format!("ASK {{ {} }}", String::from_iter((0..10).map(facet))), "false"),
         (format!("ASK {{ {} }}", "OPTIONAL { :s1 :p ?o } ".repeat(900)), "true"),
         (format!("ASK {{ {} }}", "{}UNION".repeat(49_000) + "{}"), "too many parts"),
-        (format!("ASK {{ ?s :p ({}) }}", "1 ".repeat(100_000)), "too many parts"),
-        (format!("ASK {{ ?s :p{} ?o }}", "/:p".repeat(49_000)), "too many parts"),
         (format!("ASK {{ ?s (:p{})* ?o }}", "|:p".repeat(400)), "true"),
-        (format!("PREFIX p: <e:{long}> ASK {{ VALUES ?x {{ {} }} }}", "p: ".repeat(2000)), "written out"),
-        (
-            format!("{} ASK {{ VALUES ?x {{ {} }} }}", "BASE <aaaa/>".repeat(9000), "<b>".repeat(9000)),
-            "written out",
-        ),
-        (format!("ASK {{ ?{long} :p 1{} }}", ",1".repeat(2000)), "written out"),
-        (format!("ASK {{ ?s :p{} 1{} }}", "|:p".repeat(2000), ",1".repeat(2000)), "written out"),
         (format!("ASK {{ VALUES ?x {{ {} :s1 }} }}", ":s2 <http://e/s3> ".repeat(40_000)), "true"),
-        (filter(format!("COALESCE(true{})", ", REGEX('a', 'b')".repeat(10_000))), "cancelled"),
         (filter(format!("{}REGEX('a', 'A', 'i')", "REGEX('a', 'b') || ".repeat(9))), "true"),
-        (filter(format!("REGEX('a', '{long}')")), "16 KiB"),
-        (filter(format!("REGEX('a', LCASE('{long}'))")), "16 KiB"),
         (filter(format!("REPLACE('{long}', 'x', '') = ''")), "true"),
         (filter(format!("REPLACE('{long}', 'x+', '') = ''")), "true"),
-        (filter(format!("REPLACE('x', '{}', '') = ''", "(x?)".repeat(100))), "64 brackets"),
         (filter(format!("REGEX('{long}', '^x{{8}}-?x{{4}}x{{4}}x{{4}}x{{12}}')")), "true"),
-        (filter(format!("REGEX('{long}', '([xy]{{90}}){{90}}z')")), "so long a text"),
-        (filter(format!("REGEX('{long}', 'x{{ 9000 }}z', 'x')")), "so long a text"),
-        (
-            format!("ASK {{ BIND('{long}' AS ?x) FILTER(REGEX(LCASE(?x), 'x{{9000}}z') || false) }}"),
-            "so long a text",
-        ),
-        ("ASK { :long :text ?x FILTER REGEX(?x, '[xy]{9000}z') }".to_owned(), "so long a text"),
         (format!("ASK {{ {} }}", " ".repeat(2 << 20)), "longer than"),
         (format!("SELECT * {product} ORDER BY ?a"), "MiB of memory"),
         (format!("SELECT DISTINCT ?b ?d ?f ?h {product} OFFSET 1000000000"), "MiB of memory"),
@@ -84,6 +57,7 @@ fn every_query_ends_in_an_answer_or_a_reason() {
         ("SELECT * { SERVICE <http://e/> { ?s ?p ?o } }".to_owned(), "SERVICE is not supported"),
         ("INSERT DATA { :a :b :c }".to_owned(), "this is an update"),
         (filter(":unknown(1)".to_owned()), "not supported"),
+        (filter("1<(2)&&2>1".to_owned()), "put a space"),
     ];
     for (query, expected) in cases {
         let chances = Cell::new(0);
@@ -97,25 +71,6 @@ fn every_query_ends_in_an_answer_or_a_reason() {
 }
 
 #[test]
-fn the_deepest_of_short_queries_fit_the_stack_of_a_nodes_thread() {
-    let closure = Metered::build(&[chunk(": : : .")], 2, 256).reader();
-    let queries = [
-        format!("ASK{{: {}:?o}}", ":/".repeat(450)),
-        format!("ASK{{:(:{})*?o}}", "/:".repeat(400)),
-        format!("ASK{{?s?p?o{}}}", ",:".repeat(300)),
-        format!("ASK{{FILTER(1{})}}", "+1".repeat(650)),
-        format!("ASK{{{}}}", nested("{SELECT*{", "?s?p?o", "}}", 30)),
-        format!("ASK{{{}}}", nested("FILTER EXISTS{", "?s?p?o", "}", 60)),
-    ];
-    let ask_all = move || {
-        for query in queries {
-            assert_eq!(ask(&closure, View::Expanded, LIMITS, &query).unwrap(), ["true"], "{query:.40}");
-        }
-    };
-    std::thread::Builder::new().stack_size(THREAD_STACK_BYTES).spawn(ask_all).unwrap().join().unwrap();
-}
-
-#[test]
 fn a_long_search_that_finds_nothing_can_be_stopped() {
     let text: String = (0..100).map(|n| format!(":s{n} :p {n} . ")).collect();
     let closure = Metered::build(&[chunk(&text)], 2, 256).reader();
@@ -124,18 +79,6 @@ fn a_long_search_that_finds_nothing_can_be_stopped() {
     let query = "ASK { ?a :p ?b . ?c :p ?d . ?e :p ?e }";
     let outcome = ask(&closure, View::Expanded, Limits { proceed: &proceed, ..LIMITS }, query);
     assert!(matches!(outcome, Err(Error::Cancelled)), "{outcome:?}");
-}
-
-#[test]
-fn a_replace_that_searches_the_whole_text_for_each_match_can_be_stopped() {
-    let closure = Metered::build(&[chunk(":s :p 1 .")], 1, 256).reader();
-    for (pattern, is_stopped) in [("x+", false), (".*y|x", true)] {
-        let chances = Cell::new(0);
-        let proceed = || if chances.replace(chances.get() + 1) < 30 { Ok(()) } else { Err(Error::Cancelled) };
-        let query = format!("ASK {{ FILTER(REPLACE('{}', '{pattern}', '') = '') }}", "x".repeat(60_000));
-        let outcome = ask(&closure, View::Expanded, Limits { proceed: &proceed, ..LIMITS }, &query);
-        assert_eq!(outcome.is_err(), is_stopped, "{pattern}");
-    }
 }
 
 #[test]

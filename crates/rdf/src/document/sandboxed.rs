@@ -13,9 +13,10 @@ use super::statements::{BATCH_BYTES, Statements, statements};
 use super::{EXPANSION_FREE_BYTES, EXPANSION_MAX};
 use crate::{Error, Format, Room, Scope, Terms};
 
-/// What a parser may spend between two batches. It gets a second more for each so many bytes that it reads meanwhile.
+/// A parser may spend this, and a second more for each so many bytes that it reads: in all, and between two batches.
 const CPU_TIME_MAX: Duration = Duration::from_secs(10);
-const BYTES_PER_SECOND_MIN: usize = 4 << 20;
+const BYTES_PER_SECOND_MIN: usize = 128 << 10;
+const BYTES_PER_SECOND_MIN_IN_BATCH: usize = 4 << 20;
 /// About what any parser needs. Were that counted, a few long uploads could keep all others waiting for room.
 const UNCOUNTED_BYTES: usize = 4 << 20;
 
@@ -87,16 +88,18 @@ impl<'a, R: Read + Send + 'a> Sandboxed<R> {
         let sandbox = sandbox.as_mut().expect("it has been started");
         let (cpu_time_before, read_bytes_before) = (*cpu_time, *read_bytes);
         loop {
-            let earned =
-                Duration::from_secs(((*read_bytes - read_bytes_before) / BYTES_PER_SECOND_MIN) as u64);
+            let allowance =
+                |bytes: usize, rate: usize| CPU_TIME_MAX + Duration::from_secs((bytes / rate) as u64);
+            let time_max = allowance(*read_bytes, BYTES_PER_SECOND_MIN).min(
+                cpu_time_before + allowance(*read_bytes - read_bytes_before, BYTES_PER_SECOND_MIN_IN_BATCH),
+            );
             let bytes_max = EXPANSION_FREE_BYTES + EXPANSION_MAX * *read_bytes as u64;
             let mut watch = |usage: Usage| {
                 if is_cancelled.load(Relaxed) {
                     return Err(Ended::Interrupted("nobody wants it any more".into()).into());
                 }
                 *cpu_time = usage.cpu_time;
-                Usage { cpu_time: usage.cpu_time - cpu_time_before, ..usage }
-                    .check(CPU_TIME_MAX + earned, bytes_max as usize)?;
+                usage.check(time_max, bytes_max as usize)?;
                 room.grow_to(usage.memory_bytes.saturating_sub(UNCOUNTED_BYTES), "parsing the document")
             };
             match sandbox.next::<Parse, Error>(&mut watch)? {

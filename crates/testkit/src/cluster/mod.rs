@@ -3,6 +3,7 @@
 //! The processes end with the [`Cluster`], or with the test's process if that is killed. When a test
 //! fails, the end of each node's log is printed; with `TESSERA_KEEP=1` the directory is kept too.
 
+mod family;
 mod http;
 mod ports;
 mod small_disk;
@@ -16,6 +17,7 @@ use rustix::process::{Pid, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
+pub use self::family::Process;
 pub use self::http::{Answer, request, retried, wait_until};
 use self::ports::Ports;
 pub use self::small_disk::{Frozen, SmallDisk};
@@ -124,6 +126,11 @@ impl Cluster {
         let descriptors = fs::read_dir(format!("/proc/{}/fd", process.id())).expect("our own child");
         let paths = descriptors.flatten().filter_map(|it| fs::read_link(it.path()).ok());
         paths.filter(|path| path.starts_with(self.data(node).join("files")) && !path.exists()).collect()
+    }
+
+    /// A node's own process, and then its children.
+    pub fn family(&self, node: usize) -> Vec<Process> {
+        family::of(self.processes[node].as_ref().expect("a running node").id())
     }
 
     /// Kills a node as a crash would.

@@ -16,8 +16,6 @@ const BUILT_IN_PREFIXES: [(&str, &str); 3] = [
 ];
 /// In the order of an assertion's arguments.
 const COLUMNS: [&str; 3] = ["predicate_id", "subject_id", "object_id"];
-/// The reader keeps a row's text, and where each of its fields ends.
-const BYTES_PER_BYTE: usize = 20;
 
 pub struct Sssom {
     rows: csv::Reader<Cursor<String>>,
@@ -30,16 +28,7 @@ pub struct Sssom {
 
 impl Sssom {
     pub fn new(text: impl Read) -> Result<Self, Error> {
-        let (mut room, mut prefixes) = (room.another(), Prefixes::new(room.another()));
-        let mut text = read_whole(text)?;
-        // A quoted field may span lines, so a row may be all of the text.
-        let longest_line = text.lines().map(str::len).max().unwrap_or(0);
-        let row_bytes = if text.contains('"') { text.len() } else { longest_line };
-        room.grow_to(
-            text.capacity() + BYTES_PER_BYTE * row_bytes,
-            "a table of mappings, which is held whole,",
-        )?;
-
+        let (mut text, mut prefixes) = (read_whole(text)?, Prefixes::default());
         let metadata = text.split_inclusive('\n').take_while(|line| line.starts_with('#'));
         let (bytes, metadata_lines) = metadata.fold((0, 0), |sum, line| (sum.0 + line.len(), sum.1 + 1));
         declare(&mut prefixes, &text[..bytes]).map_err(|fault| fault.at(Position::default()))?;
@@ -59,14 +48,13 @@ impl Sssom {
             modifier_column,
             prefixes,
             metadata_lines,
-            _room: room,
         })
     }
 }
 
 /// The `metadata` is YAML behind `#`. Only its `curie_map` is read, with one prefix on each line.
 fn declare(prefixes: &mut Prefixes, metadata: &str) -> Result<(), Fault> {
-    BUILT_IN_PREFIXES.iter().try_for_each(|(name, namespace)| prefixes.declare(name, namespace))?;
+    BUILT_IN_PREFIXES.iter().for_each(|(name, namespace)| prefixes.declare(name, namespace));
     let indent = |line: &str| line.len() - line.trim_start().len();
     let mut lines = metadata.lines().map(|line| &line[1..]).filter(|line| !line.trim().is_empty());
     let Some(heading) = lines.find(|line| line.trim() == "curie_map:") else { return Ok(()) };
@@ -75,7 +63,7 @@ fn declare(prefixes: &mut Prefixes, metadata: &str) -> Result<(), Fault> {
             .split_once(": ")
             .ok_or_else(|| fault(format!("expected `prefix: IRI`, and not `{line}`")))?;
         let [name, namespace] = [pair.0, pair.1].map(|it| it.trim().trim_matches(['"', '\'']));
-        prefixes.declare(name, namespace)?;
+        prefixes.declare(name, namespace);
     }
     Ok(())
 }

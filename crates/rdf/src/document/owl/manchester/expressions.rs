@@ -22,7 +22,7 @@ impl Parser<'_> {
             None => self.prefixes.expand(token)?,
         };
         self.tokens.take();
-        self.memory.add(name.as_str().len()).map(|()| name)
+        Ok(name)
     }
 
     /// A name, an anonymous individual or a literal.
@@ -31,7 +31,7 @@ impl Parser<'_> {
         let digits = token.strip_prefix(['+', '-']).unwrap_or(token);
         let (text, datatype) = match token {
             _ if token.starts_with(['"']) => return self.string(),
-            _ if token.starts_with("_:") => return self.counted(anonymous_individual(token)?),
+            _ if token.starts_with("_:") => return self.taken(anonymous_individual(token)?),
             "true" | "false" => (token, "xsd:boolean"),
             _ if !digits.starts_with(|it: char| it.is_ascii_digit() || it == '.') => {
                 return self.name().map(Node::term);
@@ -45,19 +45,18 @@ impl Parser<'_> {
             }
             _ => return self.name().map(Node::term),
         };
-        self.counted(literal(text.to_owned(), None, Some(standard(datatype)))?)
+        self.taken(literal(text.to_owned(), None, Some(standard(datatype)))?)
     }
 
     /// Takes the token that `node` was made of.
-    fn counted(&mut self, node: Node) -> Result<Node, Fault> {
+    fn taken(&mut self, node: Node) -> Result<Node, Fault> {
         self.tokens.take();
-        self.memory.add(node.text_bytes()).map(|()| node)
+        Ok(node)
     }
 
     fn string(&mut self) -> Result<Node, Fault> {
         let written =
             self.tokens.peek()[1..].strip_suffix('"').ok_or_else(|| fault("a quote is not closed"))?;
-        self.memory.add(written.len())?;
         self.tokens.take();
         let language = self.tokens.peek().starts_with('@').then(|| &self.tokens.take()[1..]);
         let datatype = self.tokens.skip("^^").then(|| self.name()).transpose()?;
@@ -113,7 +112,6 @@ impl Parser<'_> {
 
     fn primary(&mut self, sort: &str, depth: usize) -> Result<Node, Fault> {
         check_depth(depth)?;
-        self.memory.add(0)?;
         if self.tokens.skip("not") {
             return Ok(call(sort, "ComplementOf", vec![self.primary(sort, depth + 1)?]));
         } else if self.tokens.skip("(") {

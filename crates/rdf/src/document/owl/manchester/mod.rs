@@ -53,9 +53,8 @@ pub struct Manchester {
 
 impl Manchester {
     pub fn new(text: impl Read) -> Result<Self, Error> {
-        let (mut room, prefixes) = (room.another(), Prefixes::new(room.another()));
-        let text = read_whole(text)?;
-        Ok(Self { text, offset: 0, has_begun: false, prefixes, data_properties: HashSet::new(), _room: room })
+        let (text, prefixes) = (read_whole(text)?, Prefixes::default());
+        Ok(Self { text, offset: 0, has_begun: false, prefixes, data_properties: HashSet::new() })
     }
 
     /// Reads the prefixes, and looks ahead for the data properties.
@@ -67,7 +66,7 @@ impl Manchester {
                 (tokens.take().trim_end_matches('=').strip_suffix(':'), tokens.take().strip_prefix('<'));
             let pair = name.zip(namespace.and_then(|it| it.strip_suffix('>')));
             let (name, namespace) = pair.ok_or_else(|| fault("expected `Prefix: name: <IRI>`"))?;
-            self.prefixes.declare(name, namespace)?;
+            self.prefixes.declare(name, namespace);
             self.offset = self.text.len() - tokens.rest().len();
         }
         if !is_keyword(tokens.peek()) {
@@ -95,7 +94,7 @@ impl Reader for Manchester {
             self.begin()?;
         }
         let Self { text, offset, prefixes, data_properties, .. } = self;
-        let mut parser = Parser { tokens: Tokens::new(&text[*offset..]), prefixes, data_properties, memory };
+        let mut parser = Parser { tokens: Tokens::new(&text[*offset..]), prefixes, data_properties };
         let axioms = match parser.tokens.peek() {
             _ if is_first => parser.header().map(Some),
             "" => Ok(None),
@@ -116,7 +115,6 @@ struct Parser<'a> {
     tokens: Tokens<'a>,
     prefixes: &'a Prefixes,
     data_properties: &'a HashSet<Term>,
-    memory: &'a mut
 }
 
 impl Parser<'_> {

@@ -1,0 +1,40 @@
+//! What the kernel says of a node's process and of its children.
+
+use std::fs;
+
+/// One of them.
+#[derive(Debug)]
+pub struct Process {
+    /// Its id.
+    pub id: u32,
+    /// Resident, less the pages of files.
+    pub memory_bytes: u64,
+    /// In hundredths of a second.
+    pub cpu_ticks: u64,
+    /// Whether all its threads are waiting for something.
+    pub is_asleep: bool,
+}
+
+/// The process `id`, and then its children.
+pub(super) fn of(id: u32) -> Vec<Process> {
+    let children = of_each_thread(id, "children").concat();
+    [id].into_iter().chain(children.split_whitespace().flat_map(str::parse)).filter_map(describe).collect()
+}
+
+fn describe(id: u32) -> Option<Process> {
+    let read = |name| fs::read_to_string(format!("/proc/{id}/{name}")).ok();
+    let (status, stat) = (read("status")?, read("stat")?);
+    let memory = status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.strip_suffix("kB"))?;
+    let times = stat.rsplit(')').next()?.split_whitespace().skip(11).take(2);
+    Some(Process {
+        id,
+        memory_bytes: memory.trim().parse::<u64>().ok()? << 10,
+        cpu_ticks: times.flat_map(str::parse::<u64>).sum(),
+        is_asleep: of_each_thread(id, "stat").iter().all(|stat| stat.contains(") S ")),
+    })
+}
+
+fn of_each_thread(id: u32, file: &str) -> Vec<String> {
+    let threads = fs::read_dir(format!("/proc/{id}/task")).into_iter().flatten().flatten();
+    threads.flat_map(|thread| fs::read_to_string(thread.path().join(file))).collect()
+}
