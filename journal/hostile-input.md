@@ -1,5 +1,7 @@
 # Rules, queries and options written to hurt
 
+Most of the guards below have since been replaced by [sandboxes](sandboxes.md).
+
 The random tests draw small cases, so they show that answers are right and say nothing about cost. These were found by reading
 the code and then trying the binary, on a busy 32-core machine. No wrong closure was found: 600 random graphs with vocabulary
 in every position agreed with the outside oracle.

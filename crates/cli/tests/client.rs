@@ -68,7 +68,7 @@ fn ingest_sends_only_what_is_missing_and_explains_refusals() {
 #[test]
 fn every_format_is_taken_in_every_compression() {
     let cluster = Cluster::start(TESSERA, 1);
-    let xml = r#"<e:C xmlns:e="e:"/>"#;
+    let xml = r#"<e:C xmlns:e="e:" xmlns:r="http://www.w3.org/1999/02/22-rdf-syntax-ns#"/>"#;
     let mut files = Vec::new();
     for (format, text) in [("nt", SCHEMA), ("nq", SCHEMA), ("ttl", SCHEMA), ("trig", SCHEMA), ("owl", xml)] {
         for compression in ["", ".gz", ".zst"] {

@@ -35,7 +35,7 @@ type Triple = [Id; 3];
 type Pattern = [Option<Id>; 3];
 
 /// What became of a question.
-#[derive(Debug)]
+#[derive(Debug, serde::Serialize, serde::Deserialize)]
 pub enum Verdict {
     /// The fact is in the closure, and this is why.
     Proved(Proof),

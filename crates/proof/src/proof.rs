@@ -13,14 +13,14 @@ pub type Fact = [String; 3];
 const TREE_STEPS_MAX: u64 = 100_000;
 
 /// Why a fact holds.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Proof {
     /// Each fact once, after its premises. The last is the one that was asked about.
     pub steps: Vec<Step>,
 }
 
 /// One fact of a proof.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Step {
     /// The fact.
     pub fact: Fact,
@@ -31,7 +31,7 @@ pub struct Step {
 }
 
 /// An axiom of OWL that is asserted.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Axiom {
     /// In Manchester syntax, with labels.
     pub text: String,
@@ -40,7 +40,7 @@ pub struct Axiom {
 }
 
 /// Why one fact of a proof holds.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Reason {
     /// A batch has it.
     Asserted,

@@ -123,7 +123,7 @@ fn an_owner_leaves_a_costly_filter_to_the_reader() {
             let query = format!("SELECT (COUNT(*) AS ?n) {{ ?s <x:p> ?t FILTER({test}) }}");
             retried(|| cluster.send(0, "POST", "/sparql", QUERY, &query))
         };
-        assert_eq!(count("REGEX(?t, '^1.x')").json()["results"]["bindings"][0]["n"]["value"], "10");
+        assert_eq!(count("REGEX(?t, '^1[0-9]x')").json()["results"]["bindings"][0]["n"]["value"], "10");
         let cubed = "REPLACE(REPLACE(?t, 'x', ?t), 'x', ?t) = ''";
         assert_refused(cubed, count(cubed), 422, "of memory");
     });
@@ -139,10 +139,7 @@ fn a_document_ends_at_its_limits() {
         ("text/turtle", format!("@prefix : <e:{long}> . : : {}", "[ : ".repeat(4000))),
         ("text/turtle", format!("BASE <e:/{long}/> {}", numbered(4000, |n| format!("PREFIX p{n}: <a>")))),
         ("application/rdf+xml", format!("{}<e:C {NAMESPACES}/>", laughs())),
-        (
-            "application/rdf+xml",
-            format!("<e:C {NAMESPACES} xml:base='e:{long}'>{}", "<e:p><e:C>".repeat(2000)),
-        ),
+        ("application/rdf+xml", format!("<e:C {NAMESPACES}>{}", "<e:p><e:C>".repeat(1_000_000))),
         ("application/owl+xml", format!("{}<Ontology/>", laughs())),
         ("application/owl+xml", format!("<Ontology><HasKey>{}", "<A/>".repeat(4_000_000))),
         ("text/owl-functional", format!("Ontology(SameIndividual({annotations} {}))", "<e:a> ".repeat(3000))),

@@ -5,12 +5,18 @@ use std::{collections::HashMap, sync::Arc};
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, header::ACCEPT, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
+use tessera_catalog::Rules;
 use tessera_proof::{Fact, Origin, Verdict, explain};
-use tessera_query::Closure;
+use tessera_query::{Closure, Error};
 use tessera_rules::RuleSet;
+use tessera_sandbox::{Parent, Task};
+use tokio::task::spawn_blocking;
 
-use super::{Reading, leaves, open, sparql::version_headers};
+use super::sandboxed::{Access, Call};
+use super::{
+    Reading, admission::Supervisor, leaves, open, parameters::TIME_LIMIT_MAX, sparql::version_headers,
+};
 use crate::{Node, http::Problem};
 
 #[derive(Deserialize)]
@@ -31,8 +37,14 @@ pub(super) async fn endpoint(
     let (version, catalog) = (reading.version, node.consensus.local());
     let _until_answered = reading.closure.clone();
     let _permit = node.reads.admission.export().await?;
-    let rules = RuleSet::parse(catalog.rules_of(&catalog.versions[&version])).map_err(Problem::internal)?;
-    let verdict = reading.run(move |closure| explain(closure, &rules, &fact)).await?;
+    let _stop = reading.replicas.cancelled.clone().drop_guard();
+    let rules = catalog.rules_of(&catalog.versions[&version]).clone();
+    let (host, place) = (node.clone(), node.reads.admission.look_up().await?);
+    let prove = spawn_blocking(move || {
+        let supervisor = Supervisor::new(&host, &reading, place, TIME_LIMIT_MAX)?;
+        supervisor.run(&Proving { access: supervisor.access(), rules, fact }, Ok)
+    });
+    let verdict = prove.await.map_err(Problem::internal)??;
     let proof = match verdict {
         Verdict::Proved(proof) => proof,
         Verdict::Absent => {
@@ -51,6 +63,25 @@ pub(super) async fn endpoint(
         false => ("application/json", proof.to_json(&origins)),
     };
     Ok((version_headers(version), [(CONTENT_TYPE, media_type)], body).into_response())
+}
+
+/// The task of finding a proof, which may be of any size.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Proving {
+    access: Access,
+    rules: Rules,
+    fact: Fact,
+}
+
+impl Task for Proving {
+    const NAME: &'static str = "proof";
+    type Call = Call;
+    type Outcome = Result<Verdict, Error>;
+
+    fn run(self, parent: Parent) -> Self::Outcome {
+        let rules = RuleSet::parse(&self.rules).expect("the rules of a version");
+        self.access.read(parent, |closure, _| explain(closure, &rules, &self.fact))
+    }
 }
 
 async fn origins(

@@ -208,8 +208,9 @@ impl Reading {
 }
 
 /// What sandboxes do for reads.
-pub(crate) fn tasks() -> [Entry; 4] {
+pub(crate) fn tasks() -> [Entry; 5] {
     [
+        entry::<explain::Proving>(),
         entry::<sparql::Evaluation>(),
         entry::<update::Outlining>(),
         entry::<update::Changing>(),
