@@ -30,14 +30,15 @@ impl Task for Trial {
 }
 
 impl RuleFile {
-    /// Fails if reading `files` takes more than their size warrants, or more than `bytes_max`. They may still be invalid.
+    /// Fails if reading `files` takes more than their size warrants, or more than both 64 MiB and `bytes_max`.
+    /// They may still be invalid.
     pub fn check_cost(files: &[Self], bytes_max: usize) -> Result<(), Ended> {
         if !tessera_sandbox::is_available() {
             return Ok(());
         }
         let text_bytes: usize = files.iter().map(|file| file.text.len()).sum();
         let time_max = CPU_TIME_MAX * (1 + (text_bytes >> 20) as u32);
-        let bytes_max = bytes_max.min(FREE_BYTES + EXPANSION_MAX * text_bytes);
+        let bytes_max = bytes_max.clamp(FREE_BYTES, FREE_BYTES + EXPANSION_MAX * text_bytes);
         let mut sandbox = Sandbox::start()?;
         sandbox.begin(&Trial(files.to_vec()))?;
         sandbox.next::<Trial, _>(&mut |usage: Usage| usage.check(time_max, bytes_max)).map(drop)
