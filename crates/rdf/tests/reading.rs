@@ -161,6 +161,8 @@ fn hostile_and_broken_documents_are_refused() {
         ),
         ("a.owx", format!("<Ontology>{}", "<ObjectComplementOf>".repeat(100_000)), "nest"),
         ("a.ofn", format!("Ontology(SubClassOf(<e:A> {}", "ObjectComplementOf(".repeat(100_000)), "nest"),
+        ("a.omn", format!("Class: <e:A> SubClassOf: {}", "(not ".repeat(100_000)), "nest"),
+        ("a.omn", format!("Class: <e:A> SubClassOf: {}", "Annotations: ".repeat(100_000)), "nest"),
         ("a.csv", String::new(), "unknown format"),
     ];
     for (name, text, expected) in cases {

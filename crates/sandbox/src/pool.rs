@@ -13,10 +13,8 @@ use serde::Serialize;
 
 use crate::{Ended, Message, Sandbox, Task, Usage};
 
-/// A start costs as much as several small queries. So a burst of those had better wait for each other, and the longer
-/// while sandboxes keep coming back.
-const START_EVERY: Duration = Duration::from_millis(5);
-const START_EVERY_WHILE_FLOWING: Duration = Duration::from_millis(40);
+/// A start costs as much as several small queries, so a burst of those had better wait for each other.
+const START_EVERY: Duration = Duration::from_millis(10);
 /// Checked whenever a task ends.
 const IDLE_TIME_MAX: Duration = Duration::from_secs(60);
 
@@ -28,14 +26,14 @@ pub struct Pool {
     has_idle: Condvar,
 }
 
+#[derive(Default)]
 struct Members {
     /// The one that was used last, and so has the warmest caches, is at the back.
     idle: VecDeque<(Sandbox, Instant)>,
     /// Of all that have not been killed.
     sizes: HashMap<Pid, (State, usize)>,
     bytes: usize,
-    started_at: Instant,
-    returned_at: Instant,
+    next_start: Option<Instant>,
 }
 
 /// In the order in which they are killed.
@@ -56,9 +54,7 @@ pub struct Lease<'a> {
 impl Pool {
     /// All may have `bytes_max` together, and one task `task_bytes_max`.
     pub fn new(bytes_max: usize, task_bytes_max: usize) -> Self {
-        let (idle, sizes, bytes) = Default::default();
-        let members = Members { idle, sizes, bytes, started_at: Instant::now(), returned_at: Instant::now() };
-        Self { bytes_max, task_bytes_max, members: Mutex::new(members), has_idle: Condvar::new() }
+        Self { bytes_max, task_bytes_max, members: Mutex::default(), has_idle: Condvar::new() }
     }
 
     /// An idle sandbox, or else a new one.
@@ -77,13 +73,10 @@ impl Pool {
                 *state = State::Working;
                 return Some(sandbox);
             }
-            let Members { started_at, returned_at, .. } = *members;
-            let next_start =
-                (started_at.max(returned_at) + START_EVERY).min(started_at + START_EVERY_WHILE_FLOWING);
-            if next_start <= Instant::now() {
-                members.started_at = Instant::now();
+            let Some(next_start) = members.next_start.filter(|&next| next > Instant::now()) else {
+                members.next_start = Some(Instant::now() + START_EVERY);
                 return None;
-            }
+            };
             self.has_idle.wait_until(&mut members, next_start);
         }
     }
@@ -141,7 +134,6 @@ impl Lease<'_> {
             pool.note(*id, bytes);
             let mut members = pool.members.lock();
             members.set(*id, State::Idle);
-            members.returned_at = Instant::now();
             members.idle.extend(leased.take().map(|sandbox| (sandbox, Instant::now())));
             let unused = members.idle.pop_front_if(|(_, since)| since.elapsed() > IDLE_TIME_MAX);
             unused.iter().for_each(|(sandbox, _)| members.forget(sandbox.id()));

@@ -143,6 +143,7 @@ fn a_document_ends_at_its_limits() {
         ("application/owl+xml", format!("{}<Ontology/>", laughs())),
         ("application/owl+xml", format!("<Ontology><HasKey>{}", "<A/>".repeat(4_000_000))),
         ("text/owl-functional", format!("Ontology(SameIndividual({annotations} {}))", "<e:a> ".repeat(3000))),
+        ("text/owl-manchester", format!("Prefix: : <e:{long}> DisjointClasses: {} a", "a,".repeat(1000))),
         ("text/obo", format!("[Term]\nid: A:{long}\n{}", "is_a: A:0\n".repeat(1000))),
     ];
     withstands(|cluster| {

@@ -34,7 +34,9 @@ fn open<'a>(mut text: impl Read + Send + 'a, named: Format) -> Result<Quads<'a>,
     match format {
         Format::RdfXml => Ok(xml::quads(text)),
         Format::JsonLd => json::quads(text),
-        Format::Functional | Format::OwlXml | Format::Manchester | Format::Obo | Format::Sssom => owl::quads(text, format),
+        Format::Functional | Format::OwlXml | Format::Manchester | Format::Obo | Format::Sssom => {
+            owl::quads(text, format)
+        }
         _ => Ok(turtle::quads(text, format)),
     }
 }

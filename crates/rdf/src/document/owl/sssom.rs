@@ -5,8 +5,8 @@
 use std::io::{Cursor, Read};
 
 use super::{Fault, Node, Position, Prefixes, Reader, fault};
-use crate::document::read_whole;
 use crate::Error;
+use crate::document::read_whole;
 
 /// Those that need no declaration, beside the standard ones of OWL.
 const BUILT_IN_PREFIXES: [(&str, &str); 3] = [
@@ -41,14 +41,7 @@ impl Sssom {
             return Err(Error::unusable("it is no SSSOM table, with subject_id, predicate_id and object_id"));
         };
         let (columns, modifier_column) = ([predicate, subject, object], column("predicate_modifier"));
-        Ok(Self {
-            rows,
-            row: Default::default(),
-            columns,
-            modifier_column,
-            prefixes,
-            metadata_lines,
-        })
+        Ok(Self { rows, row: Default::default(), columns, modifier_column, prefixes, metadata_lines })
     }
 }
 

@@ -13,8 +13,8 @@ use oxrdf::Term;
 
 use self::tokens::Tokens;
 use super::{Fault, Node, Position, Prefixes, Reader, fault};
-use crate::document::read_whole;
 use crate::Error;
+use crate::document::read_whole;
 
 const FRAMES: [&str; 6] =
     ["Class:", "ObjectProperty:", "DataProperty:", "AnnotationProperty:", "Individual:", "Datatype:"];

@@ -31,7 +31,8 @@ impl Obo {
         let mut bytes = Vec::new();
         text.read_to_end(&mut bytes)?;
         // Old files have stray bytes of other encodings.
-        let text = String::from_utf8(bytes).unwrap_or_else(|it| String::from_utf8_lossy(it.as_bytes()).into_owned());
+        let text =
+            String::from_utf8(bytes).unwrap_or_else(|it| String::from_utf8_lossy(it.as_bytes()).into_owned());
         // Any `word: text` is a line of a header, and so is many an error message.
         let header = Stanza::first_of(&text);
         let has_stanzas = !header.kind.is_empty() || header.text.len() < text.len();
