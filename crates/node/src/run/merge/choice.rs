@@ -30,8 +30,9 @@ pub struct Merge {
     pub is_urgent: bool,
 }
 
-/// The merges that shorten this node's stacks the most: one, and as many more as there is spare disk for.
-pub fn next_merges(catalog: &Catalog, me: NodeId) -> Vec<Merge> {
+/// The merges that shorten this node's stacks the most, as far as there is disk for them beside the
+/// `uncollected_bytes` that earlier merges have replaced.
+pub fn next_merges(catalog: &Catalog, me: NodeId, uncollected_bytes: u64) -> Vec<Merge> {
     let bytes_max = if catalog.run.is_some() { URGENT_BYTES_MAX } else { MERGE_BYTES_MAX };
     let mut closures = catalog.closures.values().rev();
     let Some(latest) = closures.next() else { return Vec::new() };
@@ -52,13 +53,22 @@ pub fn next_merges(catalog: &Catalog, me: NodeId) -> Vec<Merge> {
         is_due.then(|| Merge { replaced, backups: homes[1..].to_vec(), is_urgent })
     }));
     merges.sort_by_key(|merge| Reverse(merge.replaced.len()));
-    let (spare, mut taken) = (spare_bytes(own.map(|(_, (segments, _))| bytes(segments)).sum()), 0);
-    merges.retain(|merge| {
-        let is_first = taken == 0;
-        taken += bytes(&merge.replaced);
-        is_first || taken <= spare
-    });
+    let spare = spare_bytes(own.map(|(_, (segments, _))| bytes(segments)).sum());
+    let is_urgent = merges.first().is_some_and(|merge| merge.is_urgent);
+    let sizes = merges.iter().map(|merge| bytes(&merge.replaced));
+    merges.truncate(affordable(sizes, spare, uncollected_bytes, is_urgent));
     merges
+}
+
+/// How many merges of these sizes to make now. The first may take more than is `spare`, but unless it is urgent, only
+/// when little is left of the parts of earlier merges.
+fn affordable(sizes: impl Iterator<Item = u64>, spare: u64, uncollected: u64, is_urgent: bool) -> usize {
+    let mut taken = uncollected;
+    let fitting = sizes.take_while(|bytes| {
+        taken += bytes;
+        taken <= spare
+    });
+    fitting.count().max(usize::from(is_urgent || uncollected <= spare / 4))
 }
 
 /// What to merge `within` a stack, of which each older version has the segments up to one of `ends`.
@@ -152,4 +162,20 @@ fn no_merge_outgrows_its_limit_and_the_stack_stays_near_what_that_allows() {
         }
     }
     assert!(stack.len() <= 30, "ten times the limit lies in {stack:?}");
+}
+
+#[test]
+fn a_large_merge_waits_until_the_last_one_has_been_collected() {
+    // (case, sizes, uncollected, urgent, merges made), with 100 to spare
+    let cases = [
+        ("small ones go together", [40, 40, 40], 0, false, 2),
+        ("a large one goes alone", [200, 200, 10], 0, false, 1),
+        ("the next one waits", [200, 200, 10], 200, false, 0),
+        ("but not for a few small parts", [200, 200, 10], 20, false, 1),
+        ("nor if it is urgent", [200, 200, 10], 200, true, 1),
+        ("small ones take what is left", [40, 40, 40], 50, false, 1),
+    ];
+    for (case, sizes, uncollected, is_urgent, expected) in cases {
+        assert_eq!(affordable(sizes.into_iter(), 100, uncollected, is_urgent), expected, "{case}");
+    }
 }

@@ -8,7 +8,7 @@ mod choice;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use tessera_catalog::{Command, FileId, Label, NewFile, NodeId, Purpose};
@@ -24,23 +24,33 @@ use crate::{Config, Error, Node};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(5);
+/// Merges do not wait longer than this for room, whatever `--collect-after` says.
+const COLLECTION_TIME_MAX: Duration = Duration::from_secs(10);
 
 /// Every node applies every command, and a publication makes all partitions due at once. So a node rests this long for
 /// each node of the cluster after it has recorded merges, which holds those commands to about a hundred a second in all.
 const REST_PER_NODE: Duration = Duration::from_millis(10);
 
 pub async fn keep_merging(node: Arc<Node>) {
+    // The parts of this node's merges, with the time at which each was replaced, until they are collected.
+    let mut parts = Vec::<(Label, Instant)>::new();
     loop {
         let me = node.consensus.ready().await.node;
-        let merges = next_merges(&node.consensus.local(), me);
+        let catalog = node.consensus.local();
+        let is_uncollected = |id| !catalog.files.contains_key(&id) && node.files.store.has(id);
+        parts.retain(|(part, since)| since.elapsed() < COLLECTION_TIME_MAX && is_uncollected(part.id));
+        let merges = next_merges(&catalog, me, parts.iter().map(|(part, _)| part.bytes).sum());
         if merges.is_empty() {
             sleep(LOOK_EVERY).await;
             continue;
         }
+        let replaced =
+            Vec::from_iter(merges.iter().flat_map(|it| &it.replaced).filter_map(|id| catalog.label(*id)));
         if let Err(error) = carry_out(&node, me, merges).await {
             tracing::warn!(%error, "a merge was given up");
             sleep(TRY_AGAIN_AFTER).await;
         }
+        parts.extend(replaced.into_iter().map(|part| (part, Instant::now())));
         sleep(REST_PER_NODE * node.consensus.local().nodes.len() as u32).await;
     }
 }
