@@ -59,3 +59,24 @@ would leave the night after a rebuild with unmerged stacks for half a minute lon
 A node also records all its small merges with one command. At 200 machines a night's 3,200 merges took 32 s at the permitted hundred a second, and every
 node applied 6,400 commands meanwhile. It is now 400. We suspect those commands in the p99 of 341 ms that queries had just after the nights on 120 machines,
 and the comparison of 65,000 cliques by their text, which the leader made after every run and now spares where ids are the same. Neither has been confirmed.
+
+## Waiting for collection
+The two spells were indeed merges of most of the closure: all partitions fall due in the same night, and each was merged while the parts of the last
+still lay on the disk. Now those parts count against the spare eighth. A larger merge waits until little of them is left, for at most 10 s, and
+not at all if its stack has reached 32.
+
+Three nodes took 3 million triples and 30 nights, each on a tmpfs whose used bytes were read every 20 ms. So this counts everything, open files without
+a name too. The table has the worst node in its worst night: its fullest, over what it takes at rest after that night. For nights in a row, the latter
+is interpolated between the first and the last. Each figure is one trial on a busy machine.
+
+| workers a node | nights | before (000aed0) | after | nights over 1.3, before | after |
+|---|---|---|---|---|---|
+| 4 | each after the last has come to rest | 1.35 (135 of 100 MB) | **1.13** (104 of 92 MB) | 1 | 0 |
+| 4 | in a row | 1.54 (155 of 102 MB) and 1.73 | **1.25** (116 of 93 MB) and **1.32** | 5 and 5 | 0 and 2 |
+| 1 | in a row | 1.57 | **1.31** | 7 | 2 |
+
+**Nights in a row still pass 1.3 at times.** They stand at about 1.2 with no large merge at all, we suppose because a night's own small files are still there
+when the next begins. A partition is merged whole, so fewer workers mean a higher peak. The first run with four workers went from about 1.5 to 1.27, 1.31 and 1.38.
+
+The price is paid only by nights in a row, which find taller stacks. In one pair of trials a node had 1,000 files instead of 750 in the last ten nights, and the reasoning
+processes took 27.0 s of CPU instead of 24.6. Those two builds also differ by a few other commits.
