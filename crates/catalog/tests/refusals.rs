@@ -299,6 +299,28 @@ fn if_match_fails_unless_the_version_has_every_batch_and_withdrawal() {
 }
 
 #[test]
+fn new_rules_start_from_the_batches_only_if_that_is_asked_for_or_the_partitions_are_too_few() {
+    let set_rules =
+        |name: &str| SetRules { rules: Arc::new(vec![RuleFile { name: name.into(), text: String::new() }]) };
+    let run = |rebuild| StartRun { rebuild, at_ms: 0 };
+    let cases = [(16, run(false), false), (8, run(false), true), (16, run(true), true)];
+    for (partitions, start, from_batches) in cases {
+        let mut catalog = running();
+        let placement = Placement { homes: vec![vec![NodeId(0), NodeId(1)]; partitions] };
+        let attempt =
+            |run, afresh| StartAttempt { term: 0, run, placement: placement.clone(), afresh, at_ms: 0 };
+        let publish = Publish { attempt: JobId(4), triples: 9, details: String::new(), at_ms: 0 };
+        let version = [attempt(1, true), checkpoint_of(JobId(4), true, &[0, 1]), publish];
+        // The second change sets the run back.
+        for command in version.into_iter().chain([set_rules("a"), start, attempt(2, false), set_rules("b")]) {
+            catalog.apply(&command).unwrap();
+        }
+        let (report, has_start) = (&catalog.reports[&2], catalog.run.as_ref().unwrap().closure.is_some());
+        assert_eq!((report.rebuild, report.from_batches, has_start), (true, from_batches, !from_batches));
+    }
+}
+
+#[test]
 fn patches_wait_once_a_deletion_has_thrown_work_away() {
     let patch = save_with(1, "b", |upload| upload.source.kind = tessera_api::BatchKind::Patch);
     for (rounds, is_guarded) in [(vec![], false), (vec![checkpoint(true, &[0, 1])], true)] {

@@ -1,6 +1,6 @@
 //! Looks up many keys under all predicates, in an order that sorts by predicate first.
 
-use tessera_store::{Id, Order, Partition, Reader, Span};
+use tessera_store::{Id, Order, Partition, Reader, Span, gallop};
 
 /// Visits the span of each of the sorted `keys` under each of the `predicates` that has it. The two leap over each
 /// other, so a predicate costs no more than the shorter of them.
@@ -22,7 +22,7 @@ pub(crate) fn for_each_key<'a>(
                     visit(reader, position, span);
                     position += 1;
                 }
-                Some(first) => position += keys[position..].partition_point(|&key| key < first.key()),
+                Some(first) => position = gallop(position, keys.len(), |it| keys[it] < first.key()),
                 None => break,
             }
         }

@@ -206,9 +206,9 @@ fn stride(mut from: usize, to: usize, below: impl Fn(usize) -> bool) -> usize {
     from.min(to)
 }
 
-/// The same, in time logarithmic in its distance from `from`.
+/// The first index in `from..to` that is not `below`, in time logarithmic in its distance from `from`.
 #[inline(always)]
-pub(super) fn gallop(mut from: usize, to: usize, below: impl Fn(usize) -> bool) -> usize {
+pub fn gallop(mut from: usize, to: usize, below: impl Fn(usize) -> bool) -> usize {
     let mut step = 1;
     while from + step <= to && below(from + step - 1) {
         from += step;

@@ -11,7 +11,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 use self::block::{Block, Header};
-pub use self::writer::SortedRunWriter;
+pub use self::{block::gallop, writer::SortedRunWriter};
 pub(crate) use self::{
     cursor::Cursor,
     wanted::{WANTED_MAX, Wanted},
