@@ -196,11 +196,11 @@ paths:
         - { name: form, in: query, schema: { enum: [expanded, canonical], default: expanded } }
       responses:
         "200":
-          description: The `D` rows and then the `A` rows of an RDF Patch. Each changes something.
+          description: The rows of an RDF Patch. Each changes something, and no two have the same triple.
           headers: { Tessera-Version: { $ref: "#/components/headers/Version" } }
           content: { application/rdf-patch: {} }
         "404": { $ref: "#/components/responses/Unpublished" }
-        "410": { $ref: "#/components/responses/Dropped" }
+        "410": { $ref: "#/components/responses/Problem", description: These changes are no longer kept. }
         default: { $ref: "#/components/responses/Problem" }
   /versions/{version}/verify:
     parameters: [$ref: "#/components/parameters/Version"]
@@ -428,6 +428,16 @@ paths:
               properties:
                 batch: { $ref: "#/components/schemas/Copies" }
                 segment: { $ref: "#/components/schemas/Copies" }
+      responses:
+        "200": { $ref: "#/components/responses/Status" }
+        default: { $ref: "#/components/responses/Problem" }
+  /admin/changes-kept:
+    put:
+      summary: Change for how many seconds the changes between versions are kept
+      security: [token: [admin]]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: integer, minimum: 0 } } }
       responses:
         "200": { $ref: "#/components/responses/Status" }
         default: { $ref: "#/components/responses/Problem" }
@@ -904,6 +914,7 @@ components:
         batch_copies: { type: integer }
         segment_copies: { type: integer }
         versions_kept: { type: integer, description: How many of the latest versions can be read. }
+        changes_kept_seconds: { type: integer, description: How long the changes between versions are kept. }
         nodes: { type: array, items: { $ref: "#/components/schemas/Node" } }
     Node:
       type: object

@@ -40,6 +40,8 @@ pub struct Status {
     pub segment_copies: usize,
     /// How many of the latest versions can be read.
     pub versions_kept: u64,
+    /// How long the changes between versions are kept.
+    pub changes_kept_seconds: u64,
     /// The nodes.
     pub nodes: Vec<NodeStatus>,
 }

@@ -41,6 +41,12 @@ pub enum Command {
     SetCopies { copies: Copies },
     /// An operator changes how many of the latest versions keep their files.
     KeepVersions { count: u64 },
+    /// An operator changes how long the changes between versions are kept.
+    KeepChanges { kept_ms: u64 },
+    /// Records what changed in the [next step](crate::Catalog::next_step).
+    RecordStep { step: std::sync::Arc<crate::ChangeStep> },
+    /// A disk needs the room of the versions that only readers and their changes keep.
+    FreeOldVersions,
     /// Changes the rules from the next version on, which is the [`Outcome::Version`]. Waits for a seal or guard.
     SetRules { rules: Rules },
     /// Makes an empty cluster go on from a backup, above version `last_seen`. Its batches are then awaited.
@@ -109,11 +115,15 @@ pub enum Command {
 }
 
 impl Command {
-    /// Whether it brings text for a report, which may quote terms.
+    /// Whether it brings changes or text for a report, which may quote terms.
     pub fn may_quote_terms(&self) -> bool {
         matches!(
             self,
-            Self::Publish { .. } | Self::NoteChanges { .. } | Self::FailRun { .. } | Self::StopRunaway { .. }
+            Self::RecordStep { .. }
+                | Self::Publish { .. }
+                | Self::NoteChanges { .. }
+                | Self::FailRun { .. }
+                | Self::StopRunaway { .. }
         )
     }
 }

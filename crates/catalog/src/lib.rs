@@ -1,11 +1,12 @@
 //! The catalog: what the cluster has agreed on, as a state machine that refuses any command that would break
-//! one of the README's promises. It does no I/O and reads no clock; times in commands are only copied into reports.
+//! one of the README's promises. It does no I/O and reads no clock; times in commands only go into reports, and say when changes expire.
 //!
 //! [`Catalog::apply`] is the only way to change it, [`Command`] lists all that can happen,
 //! [`policy`] holds the decisions that are functions of the state alone, and [`coordinator`] those about runs.
 //! A clone shares its structure with the original, so every reader can have a snapshot of its own.
 
 mod batches;
+mod change_log;
 mod checkpoints;
 mod command;
 pub mod coordinator;
@@ -33,6 +34,7 @@ use simulation::planted;
 use tessera_failpoints::planted;
 
 pub use batches::{Batch, Chunk, NewChunk, Upload};
+pub use change_log::{ChangeRoute, ChangeStep, PackedRows};
 pub use checkpoints::{Change, Checkpoint, Patch};
 pub use command::{Command, Outcome};
 pub use feeds::Feed;

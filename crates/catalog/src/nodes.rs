@@ -108,6 +108,7 @@ impl Catalog {
         self.cluster = nodes[0].incarnation as u32;
         self.copies_wanted = Copies { batch: 3, segment: 2 };
         self.versions_kept = VERSIONS_KEPT;
+        self.changes_kept_ms = crate::change_log::CHANGES_KEPT_MS;
         self.rules = rules.clone();
         let rules = self.add_rule_set(rules.clone());
         self.versions.insert(0, Arc::new(Version { rules, ..Version::default() }));

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tessera_api::Purged;
 
+use crate::change_log::ChangeLog;
 use crate::refusal::require;
 use crate::{
     Batch, Catalog, Chunk, Content, FileId, Health, Holder, JobId, NewChunk, NodeId, Purpose, Refusal,
@@ -89,6 +90,7 @@ impl Catalog {
 
     /// Takes all that may quote a term out of a catalog from before a purge.
     pub fn erase_terms(&mut self) {
+        self.change_log = ChangeLog::default();
         self.erase_reports();
         for (id, batch) in self.batches.clone().into_iter().filter(|(_, it)| !it.source.prefixes.0.is_empty())
         {
@@ -213,6 +215,7 @@ impl Catalog {
             let closure = earlier.remove();
             self.drop_closure(Some(closure));
         }
+        self.change_log = ChangeLog::starting_at(version);
         self.drop_unused_chunks();
         self.erase_reports();
         self.last_purge = LastPurge { version, next_job: JobId(self.next_job) };

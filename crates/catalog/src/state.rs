@@ -25,6 +25,8 @@ pub struct Catalog {
     pub copies: Copies,
     /// How many of the latest versions keep their files.
     pub versions_kept: u64,
+    /// How long the changes between versions are kept.
+    pub changes_kept_ms: u64,
     /// The rules of the next version.
     pub rules: Rules,
     /// The rules of the versions on record.
@@ -72,6 +74,7 @@ pub struct Catalog {
     /// The ids that recoveries have passed over, since a history that was lost may have used them.
     pub(crate) skipped_jobs: Vec<Range<u64>>,
     pub(crate) last_sequence: u64,
+    pub(crate) change_log: crate::change_log::ChangeLog,
     /// What the latest updates did, by their sequence numbers and ids.
     #[serde(deserialize_with = "read_map")]
     pub(crate) effects: OrdMap<(u64, String), tessera_api::Effect>,
@@ -119,6 +122,9 @@ impl Catalog {
             C::Remove { node } => self.remove(*node)?,
             C::SetCopies { copies } => self.set_copies(*copies)?,
             C::KeepVersions { count } => self.keep_versions(*count)?,
+            C::KeepChanges { kept_ms } => self.keep_changes(*kept_ms),
+            C::RecordStep { step } => self.record_step(step)?,
+            C::FreeOldVersions => self.free_old_versions(),
             C::SetRules { rules } => return self.set_rules(rules).map(Outcome::Version),
             C::Restore { backup, last_seen, history, accept_loss } => {
                 self.begin_restore(backup, *last_seen, history, *accept_loss)?

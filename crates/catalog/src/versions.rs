@@ -255,11 +255,17 @@ impl Catalog {
         Ok(())
     }
 
+    /// The first of the versions that are kept whether or not anything needs them.
+    pub fn oldest_kept(&self) -> u64 {
+        self.versions.get_max().map_or(0, |(latest, _)| (latest + 1).saturating_sub(self.versions_kept))
+    }
+
     /// Drops the versions that nobody is reading and that are old, or superseded and beyond repair.
     pub(crate) fn drop_old_versions(&mut self) {
         let latest = self.latest().version;
         for (version, closure) in self.closures.clone().range(..latest) {
-            if (latest - version >= self.versions_kept || self.is_beyond_repair(closure))
+            let is_old = *version < self.oldest_kept() && !self.is_kept_for_changes(*version);
+            if (is_old || self.is_beyond_repair(closure))
                 && self.jobs.values().all(|job| job.purpose != Purpose::Read(*version))
             {
                 let closure = self.closures.remove(version);
@@ -279,7 +285,7 @@ impl Catalog {
     }
 
     /// Whether some segment of a closure is on no node, or only on nodes that are gone.
-    pub(crate) fn is_lost(&self, closure: &ClosureFiles) -> bool {
+    pub fn is_lost(&self, closure: &ClosureFiles) -> bool {
         self.irregular_segments(closure).any(|segments| self.is_any_lost(segments))
     }
 

@@ -396,3 +396,43 @@ fn an_earlier_version_is_kept_while_its_holders_may_return() {
         assert!(catalog.closures.keys().eq(&[2]), "{commands:?}");
     }
 }
+
+/// Publishes one more version, by a rebuild.
+fn publish_another(catalog: &mut Catalog) {
+    let Ok(Outcome::Run(run)) = catalog.apply(&StartRun { rebuild: true, at_ms: 0 }) else { panic!() };
+    let placement = Placement { homes: vec![vec![NodeId(0), NodeId(1)]] };
+    catalog.apply(&StartAttempt { term: 0, run, placement, afresh: true, at_ms: 0 }).unwrap();
+    let attempt = catalog.attempt().unwrap().id;
+    catalog.apply(&checkpoint_of(attempt, true, &[0, 1])).unwrap();
+    catalog.apply(&Publish { attempt, triples: 9, details: String::new(), at_ms: 0 }).unwrap();
+}
+
+#[test]
+fn only_the_last_large_steps_and_those_not_yet_recorded_keep_closures() {
+    use tessera_catalog::{ChangeStep, PackedRows};
+    let mut catalog = running();
+    let record = |(since, version), is_small: bool| {
+        let rows = is_small.then(|| PackedRows { count: 1, bytes: Arc::default() });
+        RecordStep { step: Arc::new(ChangeStep { since, version, at_ms: 0, rows }) }
+    };
+    for version in 1..=12 {
+        publish_another(&mut catalog);
+        catalog.apply(&record((version - 1, version), ![1, 4, 7].contains(&version))).unwrap();
+    }
+    assert!(catalog.closures.keys().eq(&[3, 4, 6, 7, 10, 11, 12]) && !catalog.is_readable(7));
+    assert_eq!(catalog.apply(&record((11, 12), true)), Err(Refusal::Superseded));
+    let route = |catalog: &Catalog, since, version, days: u64| {
+        catalog.change_route(since, version, days * 86_400_000).map(|it| (it.steps.len(), it.compared))
+    };
+    assert_eq!(route(&catalog, 1, 9, 6), Some((4, Some((3, 7)))));
+    assert_eq!(route(&catalog, 7, 9, 6), Some((2, None)));
+    assert_eq!(route(&catalog, 1, 9, 7), None);
+
+    // A leader that is far behind skips versions, and leaves no gap.
+    (0..70).for_each(|_| publish_another(&mut catalog));
+    assert_eq!((catalog.next_step(), catalog.closures.len()), (Some((12, 19)), 69));
+    assert_eq!((route(&catalog, 8, 82, 0), route(&catalog, 13, 82, 0)), (Some((4, Some((12, 82)))), None));
+    catalog.apply(&FreeOldVersions).unwrap();
+    assert!(catalog.closures.keys().eq(&[80, 81, 82]));
+    assert_eq!((route(&catalog, 7, 9, 0), route(&catalog, 8, 82, 0)), (Some((2, None)), None));
+}

@@ -243,6 +243,8 @@ impl Sim {
         let nodes = machines + world.below(2);
         let nodes: Vec<_> = (0..nodes).map(|node| outside::add_computer(&world, node % machines)).collect();
         world.apply(Command::Create { nodes: nodes.clone(), rules: Rules::default() }).unwrap();
+        // No leader records steps here, so they would keep every version.
+        world.apply(Command::KeepChanges { kept_ms: 0 }).unwrap();
         (0..nodes.len()).for_each(|node| node::start(&world, NodeId(node as u32)));
         outside::start(&world);
         let tick = Duration::from_millis([5, 50, 500][world.below(3)]);

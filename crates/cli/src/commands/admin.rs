@@ -53,6 +53,14 @@ pub enum Args {
         #[command(flatten)]
         connection: Connection,
     },
+    /// Change how long `diff` can tell what has changed, even if the versions have been dropped
+    KeepChanges {
+        /// Such as 30days, or 0s; a new cluster keeps 7days
+        #[arg(value_parser = humantime::parse_duration)]
+        time: std::time::Duration,
+        #[command(flatten)]
+        connection: Connection,
+    },
     /// Erase from every disk what has been withdrawn, deleted or replaced, and wait for that. It cannot be undone: earlier
     /// versions are dropped, and the batches so far can no longer be withdrawn
     Purge {
@@ -89,6 +97,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         Args::KeepVersions { count, connection } => {
             connection.client()?.call(Method::PUT, &["admin", "versions-kept"], |it| it.json(&count))?
+        }
+        Args::KeepChanges { time, connection } => {
+            connection
+                .client()?
+                .call(Method::PUT, &["admin", "changes-kept"], |it| it.json(&time.as_secs()))?
         }
         Args::Purge { connection } => {
             let (client, progress) = (connection.client()?, Progress::start());

@@ -123,7 +123,10 @@ fn a_patch_leads_from_the_export_of_any_kept_version_to_that_of_any_other() {
         }
     }
     site.tessera(&["admin", "keep-versions", "2"]);
-    super::wait_until("version 2 is dropped", || site.get(0, "/versions/3/changes").status == 410);
+    super::wait_until("version 2 is dropped", || site.get(0, "/versions/2/triples").status == 410);
+    assert_eq!(super::retried(|| site.get(0, "/versions/3/changes")).status, 200);
+    site.tessera(&["admin", "keep-changes", "0s"]);
+    super::wait_until("its changes are dropped", || site.get(0, "/versions/3/changes").status == 410);
     assert_eq!(super::retried(|| site.get(0, "/versions/latest/changes")).status, 200);
 }
 

@@ -18,6 +18,8 @@ fn segments_do_not_pile_up() {
 
     // A night adds about ten segments to each partition. Only the latest version is merged, and the older ones
     // that are kept hold on to their files, so equal versions must displace them before files can be counted.
+    // So do the versions around the last large nights, for as long as changes are kept.
+    site.tessera(&["admin", "keep-changes", "0s"]);
     let mut version = 10;
     wait_until("few segments are left", || {
         version = site.run_on_an_empty_batch().version;

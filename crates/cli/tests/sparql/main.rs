@@ -3,6 +3,7 @@
 mod clients;
 mod endpoint;
 mod first_questions;
+mod kept_changes;
 mod long_reads;
 mod manifest;
 mod protocol;

@@ -71,6 +71,15 @@ pub(super) async fn keep_versions(
     change(&node, Command::KeepVersions { count }).await
 }
 
+pub(super) async fn keep_changes(
+    State(node): State<Arc<Node>>,
+    caller: By,
+    Json(seconds): Json<u64>,
+) -> Answer {
+    caller.changes(format!("{seconds} seconds of changes"));
+    change(&node, Command::KeepChanges { kept_ms: seconds.saturating_mul(1000) }).await
+}
+
 pub(super) async fn drain(State(node): State<Arc<Node>>, Path(id): Path<u32>) -> Answer {
     change(&node, Command::Drain { node: NodeId(id), draining: true }).await
 }

@@ -46,6 +46,7 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
         .route("/admin/init", post(admin::init))
         .route("/admin/rules", put(admin::set_rules))
         .route("/admin/copies", put(admin::set_copies))
+        .route("/admin/changes-kept", put(admin::keep_changes))
         .route("/admin/versions-kept", put(admin::keep_versions))
         .route("/admin/nodes/{node}", delete(admin::remove))
         .route("/admin/nodes/{node}/drain", put(admin::drain).delete(admin::undrain))

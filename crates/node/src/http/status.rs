@@ -84,6 +84,7 @@ pub(super) fn describe(node: &Node, catalog: &Catalog) -> Status {
         batch_copies: catalog.copies.batch,
         segment_copies: catalog.copies.segment,
         versions_kept: catalog.versions_kept,
+        changes_kept_seconds: catalog.changes_kept_ms / 1000,
         nodes: nodes.collect(),
     }
 }

@@ -86,6 +86,12 @@ impl Admission {
             .map_err(|_| Error::Unavailable("too many queries at once".into()))
     }
 
+    pub async fn heavy_query(&self) -> Result<Permit, Error> {
+        timeout(QUEUE_TIME_MAX, acquire(&self.heavy_queries))
+            .await
+            .map_err(|_| Error::Unavailable("too many heavy queries at once".into()))
+    }
+
     pub async fn export(&self) -> Result<Permit, Error> {
         timeout(QUEUE_TIME_MAX, acquire(&self.exports))
             .await

@@ -15,7 +15,7 @@ use tessera_catalog::{Catalog, Command};
 use tessera_query::{Closure, Comparison};
 use tessera_rules::RuleSet;
 
-use super::open;
+use super::Reading;
 use crate::{Error, Node};
 
 const RETRY_AFTER: Duration = Duration::from_secs(2);
@@ -40,14 +40,14 @@ pub(super) async fn keep_noting(node: Arc<Node>) {
 /// The latest run that lacks its changes though its version can still be read, and that version.
 fn unnoted(catalog: &Catalog) -> Option<(u64, u64)> {
     let published = catalog.reports.iter().rev().filter(|(_, report)| report.has_made_version());
-    let mut kept = published.filter(|(_, report)| catalog.closure(report.version).is_some());
+    let mut kept = published.filter(|(_, report)| catalog.is_readable(report.version));
     kept.find(|(_, report)| report.changes.is_none()).map(|(run, report)| (*run, report.version))
 }
 
 async fn note(node: &Arc<Node>, catalog: &Catalog, run: u64, version: u64) -> Result<(), Error> {
     let since = catalog.closures.range(..version).next_back().map_or(0, |(since, _)| *since);
-    let (earlier, later) =
-        (open(node, Some(since)).await?.without_hold(), open(node, Some(version)).await?.without_hold());
+    let open = |version| Reading::new(node, catalog, Some(version)).map(Reading::without_hold);
+    let (earlier, later) = (open(since)?, open(version)?);
     for reading in [&earlier, &later] {
         reading.mark_heavy();
         reading.replicas.yields_to_runs.store(true, Relaxed);

@@ -12,11 +12,12 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde::Deserialize;
+use tessera_catalog::ChangeRoute;
 use tessera_peer::Throttle;
 use tessera_query::{Closure, Comparison, Error, Form};
 
-use super::{Reading, open, sparql::version_headers};
-use crate::{Node, http::Problem, priority::in_background};
+use super::{Reading, find_version, open, sparql::version_headers, steps::Sum};
+use crate::{Node, http::Problem, priority::in_background, run::now_ms};
 
 /// Each mostly waits for the owners.
 const EXPORT_THREADS: usize = 4;
@@ -37,10 +38,15 @@ pub(super) async fn triples(
     Query(Options { form, .. }): Query<Options>,
     http: http::Version,
 ) -> Result<Response, Problem> {
-    let reading = open_named(&node, &version).await?;
-    stream(node, http, "application/n-triples", [reading], move |[closure], threads, mut out| {
-        closure.export(form, threads, &mut out)
-    })
+    let reading = open(&node, number_of(&version)?).await?;
+    let version = reading.version;
+    stream(
+        node,
+        http,
+        ("application/n-triples", version),
+        vec![reading],
+        move |closures, threads, mut out| closures[0].export(form, threads, &mut out).map(drop),
+    )
     .await
 }
 
@@ -50,37 +56,45 @@ pub(super) async fn changes(
     Query(Options { form, since }): Query<Options>,
     http: http::Version,
 ) -> Result<Response, Problem> {
-    let later = open_named(&node, &version).await?;
-    let version = later.version;
-    let before = || node.consensus.local().versions.range(..version).next_back().map_or(0, |(it, _)| *it);
-    let since = since.unwrap_or_else(before);
-    let earlier = open(&node, Some(since)).await?;
-    let same_ids = node.consensus.local().have_same_ids(since, version);
-    stream(
-        node,
-        http,
-        "application/rdf-patch",
-        [later, earlier],
-        move |[later, earlier], threads, mut out| {
-            Comparison { from: (since, &earlier), to: (version, &later), same_ids }
-                .patch(form, threads, &mut out)
-        },
-    )
+    let (number, catalog) = (number_of(&version)?, node.catalog().await?);
+    let version = find_version(&catalog, number)?.version;
+    let before = || catalog.versions.range(..version).next_back().map_or(0, |(it, _)| *it);
+    let since = find_version(&catalog, Some(since.unwrap_or_else(before)))?.version;
+    let gone =
+        || Problem::gone(format!("the changes between versions {since} and {version} are no longer kept"));
+    let ChangeRoute { steps, compared } =
+        catalog.change_route(since.min(version), since.max(version), now_ms()).ok_or_else(gone)?;
+    let is_reversed = since > version;
+    let ends = compared.map(|(earlier, later)| if is_reversed { [later, earlier] } else { [earlier, later] });
+    let readings = ends.into_iter().flatten().map(|end| Reading::new(&node, &catalog, Some(end)));
+    let readings = readings.collect::<Result<_, _>>()?;
+    let same_ids = ends.is_some_and(|[from, to]| catalog.have_same_ids(from, to));
+    // Adding up many steps takes as much memory as a heavy query.
+    let place = if steps.is_empty() { None } else { Some(node.reads.admission.heavy_query().await?) };
+    stream(node, http, ("application/rdf-patch", version), readings, move |closures, threads, out| {
+        let (mut sum, _until_done) = (Sum::new(&steps, form, is_reversed, out)?, place);
+        if let Some([from, to]) = ends {
+            Comparison { from: (from, &closures[0]), to: (to, &closures[1]), same_ids }
+                .patch(form, threads, &mut sum)?;
+        }
+        Ok(sum.finish()?)
+    })
     .await
 }
 
-async fn open_named(node: &Arc<Node>, version: &str) -> Result<Reading, Problem> {
+/// `None` is the latest.
+fn number_of(version: &str) -> Result<Option<u64>, Problem> {
     let unknown = |_| Problem::not_found(format!("{version} is neither a version number nor `latest`"));
-    Ok(open(node, (version != "latest").then(|| version.parse()).transpose().map_err(unknown)?).await?)
+    (version != "latest").then(|| version.parse()).transpose().map_err(unknown)
 }
 
-/// Answers, in the name of the first of `readings`, with what `write` makes of them on so many threads.
-async fn stream<const N: usize>(
+/// Answers, in the name of `version`, with what `write` makes of `readings` on so many threads.
+async fn stream(
     node: Arc<Node>,
     http: http::Version,
-    media_type: &'static str,
-    readings: [Reading; N],
-    write: impl FnOnce([Closure; N], usize, &mut (dyn Write + Send)) -> Result<u64, Error> + Send + 'static,
+    (media_type, version): (&'static str, u64),
+    readings: Vec<Reading>,
+    write: impl FnOnce(&[Closure], usize, &mut (dyn Write + Send)) -> Result<(), Error> + Send + 'static,
 ) -> Result<Response, Problem> {
     let permit = node.reads.admission.export().await?;
     let threads = node.reads.admission.export_threads(EXPORT_THREADS).await?;
@@ -89,17 +103,17 @@ async fn stream<const N: usize>(
         keep_versions.push(reading.hold_now(&node).await?);
         reading.mark_heavy();
     }
-    let headers = version_headers(readings[0].version);
-    let body = super::stream::body(http, readings[0].replicas.cancelled.clone(), move |out| {
+    let cancelled =
+        readings.last().map_or_else(|| node.stopped.child_token(), |it| it.replicas.cancelled.clone());
+    let body = super::stream::body(http, cancelled, move |out| {
         let _until_done = (permit, keep_versions);
-        let closures =
-            readings.map(|it| it.closure.naming_within(node.config.memory().export_names() as usize));
-        in_background(|| {
-            write(closures, threads.num_permits(), &mut Throttled(&node.network.throttle, out))
-        })?;
-        Ok(())
+        let names_bytes = node.config.memory().export_names() as usize;
+        let closures = Vec::from_iter(readings.iter().map(|it| it.closure.naming_within(names_bytes)));
+        Ok(in_background(|| {
+            write(&closures, threads.num_permits(), &mut Throttled(&node.network.throttle, out))
+        })?)
     });
-    Ok((headers, [(CONTENT_TYPE, media_type)], body.await?).into_response())
+    Ok((version_headers(version), [(CONTENT_TYPE, media_type)], body.await?).into_response())
 }
 
 struct Throttled<'a, W>(&'a Throttle, W);

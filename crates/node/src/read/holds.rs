@@ -58,26 +58,21 @@ pub(super) fn hold_in_time(node: Arc<Node>, version: Arc<Version>) -> AbortOnDro
     }))
 }
 
-/// Breaks off the readers of old versions if those take more of this node's disk than is left.
+/// Has old versions dropped, whatever keeps them, if they take more of this node's disk than is left.
 pub(super) async fn keep_room(node: Arc<Node>) {
     loop {
         sleep(LOOK_AT_DISK_EVERY).await;
         let (me, catalog) = (node.consensus.ready().await.node, node.consensus.local());
-        let oldest_kept = (latest(&catalog) + 1).saturating_sub(catalog.versions_kept);
-        let held_bytes = bytes_only_before(&catalog, oldest_kept, me);
+        let held_bytes = bytes_only_before(&catalog, catalog.oldest_kept(), me);
         if held_bytes == 0 {
             continue;
         }
         if node.files.on_disk(|store| Ok(store.room_bytes()?)).await.is_ok_and(|room| room < held_bytes) {
             tracing::warn!(
                 held_bytes,
-                "breaking off the readers of old versions, as the disk is nearly full"
+                "giving up old versions, their readers and their changes, as the disk is nearly full"
             );
-            for (&job, open) in &catalog.jobs {
-                if matches!(open.purpose, Purpose::Read(version) if version < oldest_kept) {
-                    drop(node.propose(Command::Close { job }).await);
-                }
-            }
+            drop(node.propose(Command::FreeOldVersions).await);
         }
     }
 }

@@ -20,6 +20,7 @@ mod parameters;
 mod sandboxed;
 mod shards;
 mod sparql;
+mod steps;
 mod store;
 mod stream;
 mod undone;
@@ -151,7 +152,14 @@ pub async fn open(node: &Arc<Node>, version: Option<u64>) -> Result<Reading, Err
         None => node.consensus.read_latest_version().await?,
     };
     catalog.check_serving()?;
-    Reading::new(node, &catalog, version)
+    match find_version(&catalog, version)?.version {
+        number if catalog.is_readable(number) => Reading::new(node, &catalog, version),
+        number => Err(dropped(number)),
+    }
+}
+
+fn dropped(version: u64) -> Error {
+    Error::Gone(format!("version {version} has been dropped"))
 }
 
 /// The record of the version that a client asks for, by default the latest.
@@ -173,8 +181,7 @@ pub(crate) fn find_version(
 impl Reading {
     fn new(node: &Arc<Node>, catalog: &Catalog, version: Option<u64>) -> Result<Self, Error> {
         let number = find_version(catalog, version)?.version;
-        let dropped = || Error::Gone(format!("version {number} has been dropped"));
-        let version = node.reads.version(catalog, number).ok_or_else(dropped)?;
+        let version = node.reads.version(catalog, number).ok_or_else(|| dropped(number))?;
         let replicas = Arc::new(Replicas::new(node.clone(), version.clone()));
         *replicas.hold.lock() = Some(holds::hold_in_time(node.clone(), version.clone()));
         Ok(Self { version: number, closure: version.read_through(replicas.clone()), replicas })
@@ -222,6 +229,7 @@ pub(crate) fn start(node: &Arc<Node>) {
     owner::start(node);
     leaves::start(node);
     node.spawn("noting changes", changes::keep_noting(node.clone()));
+    node.spawn("recording steps", steps::keep_recording(node.clone()));
     node.spawn("keeping room", holds::keep_room(node.clone()));
     node.spawn("warming versions", keep_warm(node.clone()));
     verify::auditor::start(node);

@@ -18,6 +18,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tessera_catalog::{Catalog, NodeId};
 use tessera_query::{Error, Reply, Request, Shards};
+use tessera_store::Span;
 use tokio::{
     runtime::Handle,
     time::{Instant, sleep, sleep_until, timeout},
@@ -161,7 +162,12 @@ impl Replicas {
         if are_long {
             timeouts.slow = timeouts.slow.max(LONG_IS_SLOW_AFTER);
         }
-        let task = |request| Task { request: Arc::new(request), reply: None, asked: Vec::new(), awaited: 0 };
+        let task = |request| Task {
+            reply: self.known_reply(&request),
+            request: Arc::new(request),
+            asked: Vec::new(),
+            awaited: 0,
+        };
         let mut tasks: Vec<Task> = requests.into_iter().map(task).collect();
         let (started, mut calls) = (Instant::now(), FuturesUnordered::new());
         let (mut overdue_at, mut awaited_max, mut tries) = (started + timeouts.slow, 0, 0);
@@ -215,6 +221,15 @@ impl Replicas {
             self.runtime.spawn(calls.count());
         }
         Ok(tasks.into_iter().filter_map(|task| task.reply).collect())
+    }
+
+    /// An edit leaves most partitions with the same segments, and then nobody need compare them.
+    fn known_reply(&self, (partition, request): &(usize, Request)) -> Option<Reply> {
+        let &Request::Compare(other, span) = request else { return None };
+        let catalog = self.node.consensus.local();
+        let segments = |version| catalog.closures.get(&version)?.partitions.get(*partition);
+        (segments(self.version.number)? == segments(other)?)
+            .then(|| Reply::Scan(Vec::new(), Span { start: span.end, ..span }))
     }
 
     /// Picks one more server for each open task that awaits no more than `awaited_max` replies. Returns the tasks of

@@ -1,0 +1,172 @@
+//! What changed from each version to the next, which outlasts the versions.
+//!
+//! The leader records one *step* after another. A small step is kept as its rows. Of a large one the two closures are kept
+//! instead, to be compared when somebody asks, and so only the last few. None of this is needed for a right answer: where
+//! a step is missing, the changes across it are gone.
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use crate::{Catalog, Purpose, Refusal, read_map};
+
+/// How long a new cluster keeps changes: seven days.
+pub(crate) const CHANGES_KEPT_MS: u64 = 7 * 24 * 3600 * 1000;
+/// Beyond either of these the oldest steps go early. Every node has the catalog in memory, and a reader the rows' hashes.
+const BYTES_MAX: u64 = 32 << 20;
+const ROWS_MAX: u64 = 2_000_000;
+/// If the leader falls further behind than so many versions, its next step spans several.
+const UNRECORDED_MAX: u64 = 64;
+
+/// The changes from one version to the next.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangeStep {
+    /// The version that it starts from.
+    pub since: u64,
+    /// The version that it leads to.
+    pub version: u64,
+    /// When it was recorded, in Unix time.
+    pub at_ms: u64,
+    /// `None` if it is large.
+    pub rows: Option<PackedRows>,
+}
+
+/// The patches of a step in both forms, compressed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PackedRows {
+    /// How many rows they have together.
+    pub count: u64,
+    /// Only nodes know how to read them.
+    pub bytes: Arc<[u8]>,
+}
+
+/// The steps that are kept.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ChangeLog {
+    /// The next step starts from this version or, if that is gone, a later one.
+    head: u64,
+    /// By the versions that they start from.
+    #[serde(deserialize_with = "read_map")]
+    small: OrdMap<u64, Arc<ChangeStep>>,
+    /// Oldest first.
+    large: Vec<Arc<ChangeStep>>,
+    /// The sums over the small ones.
+    rows: u64,
+    bytes: u64,
+}
+
+/// How to get the changes between two versions: add up some steps, and the difference between two closures.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct ChangeRoute {
+    /// All are small.
+    pub steps: Vec<Arc<ChangeStep>>,
+    /// The earlier version and the later, unless the steps go all the way.
+    pub compared: Option<(u64, u64)>,
+}
+
+impl ChangeLog {
+    pub fn starting_at(head: u64) -> Self {
+        Self { head, ..Self::default() }
+    }
+
+    /// Forgets the steps that are too old at `now_ms`, or too many.
+    fn trim(&mut self, now_ms: u64, kept_ms: u64) {
+        let is_old = |step: &ChangeStep| step.at_ms.saturating_add(kept_ms) <= now_ms;
+        self.large.retain(|step| !is_old(step));
+        while let Some((since, oldest)) = self.small.get_min().cloned()
+            && (is_old(&oldest) || self.rows > ROWS_MAX || self.bytes > BYTES_MAX)
+        {
+            let rows = oldest.rows.as_ref().expect("a small step has rows");
+            (self.rows, self.bytes) = (self.rows - rows.count, self.bytes - rows.bytes.len() as u64);
+            self.small.remove(&since);
+        }
+    }
+}
+
+impl Catalog {
+    /// Whether clients may read a version. Its closure may outlast that, for the sake of its changes.
+    pub fn is_readable(&self, version: u64) -> bool {
+        let is_held = || self.jobs.values().any(|job| job.purpose == Purpose::Read(version));
+        version == 0 || (self.closures.contains_key(&version) && (version >= self.oldest_kept() || is_held()))
+    }
+
+    /// The two versions whose step is to be recorded next.
+    pub fn next_step(&self) -> Option<(u64, u64)> {
+        let (head, first_from) = (self.change_log.head, |from| Some(*self.closures.range(from..).next()?.0));
+        let since = if head == 0 { 0 } else { first_from(head)? };
+        Some((since, first_from(since + 1)?)).filter(|_| self.changes_kept_ms > 0)
+    }
+
+    /// The way from version `since` to a later `version`, if their changes are still kept at `now_ms`.
+    pub fn change_route(&self, since: u64, version: u64, now_ms: u64) -> Option<ChangeRoute> {
+        if self.is_readable(since) && self.is_readable(version) {
+            return Some(ChangeRoute { steps: Vec::new(), compared: Some((since, version)) });
+        }
+        let ChangeLog { head, small, large, .. } = &self.change_log;
+        let first = small.get(&since).or(large.iter().find(|step| step.since == since));
+        let is_recent = |step: &Arc<ChangeStep>| now_ms < step.at_ms.saturating_add(self.changes_kept_ms);
+        if !first.map_or(since >= *head && self.changes_kept_ms > 0, is_recent) {
+            return None;
+        }
+        let (mut steps, mut from, mut to) = (Vec::new(), since, version);
+        while let Some(step) = small.get(&from).filter(|step| step.version <= to) {
+            from = step.version;
+            steps.push(step.clone());
+        }
+        while let Some((_, step)) = small.range(from..to).next_back().filter(|(_, step)| step.version == to) {
+            to = step.since;
+            steps.push(step.clone());
+        }
+        let can_compare = self.closure(from).is_some() && self.closure(to).is_some();
+        (from == to || can_compare)
+            .then(|| ChangeRoute { steps, compared: (from < to).then_some((from, to)) })
+    }
+
+    /// Whether the closure of a version is kept for the sake of a step.
+    pub(crate) fn is_kept_for_changes(&self, version: u64) -> bool {
+        let ChangeLog { head, large, .. } = &self.change_log;
+        let is_unrecorded =
+            version == *head || (version > *head && self.latest().version - version < UNRECORDED_MAX);
+        // So with only large steps, as many closures are kept as without them.
+        let mut last = large.iter().rev().take(self.versions_kept as usize - 1);
+        (is_unrecorded && self.changes_kept_ms > 0)
+            || last.any(|it| [it.since, it.version].contains(&version))
+    }
+
+    pub(crate) fn record_step(&mut self, step: &Arc<ChangeStep>) -> Result<(), Refusal> {
+        if self.next_step() != Some((step.since, step.version)) {
+            return Err(Refusal::Superseded);
+        }
+        let log = &mut self.change_log;
+        log.head = step.version;
+        if let Some(rows) = &step.rows {
+            (log.rows, log.bytes) = (log.rows + rows.count, log.bytes + rows.bytes.len() as u64);
+            log.small.insert(step.since, step.clone());
+        } else {
+            log.large.push(step.clone());
+            log.large.drain(..log.large.len().saturating_sub(self.versions_kept as usize - 1));
+        }
+        log.trim(step.at_ms, self.changes_kept_ms);
+        self.drop_old_versions();
+        Ok(())
+    }
+
+    pub(crate) fn keep_changes(&mut self, kept_ms: u64) {
+        self.changes_kept_ms = kept_ms;
+        if kept_ms == 0 {
+            self.change_log = ChangeLog::starting_at(self.latest().version);
+        }
+        self.drop_old_versions();
+    }
+
+    /// Gives up the closures that only readers and steps keep.
+    pub(crate) fn free_old_versions(&mut self) {
+        let oldest = self.oldest_kept();
+        let is_of_old = |purpose: &Purpose| matches!(purpose, Purpose::Read(version) if *version < oldest);
+        self.jobs = self.jobs.clone().into_iter().filter(|(_, job)| !is_of_old(&job.purpose)).collect();
+        self.change_log.head = self.change_log.head.max(oldest);
+        self.change_log.large.retain(|step| step.since >= oldest);
+        self.drop_old_versions();
+    }
+}

@@ -1,0 +1,72 @@
+//! The changes between versions outlast the versions.
+
+use std::collections::BTreeSet;
+
+use tessera_testkit::cluster::{Cluster, retried};
+
+use crate::{BINARY, publish, updates::update};
+
+const FORMS: [&str; 2] = ["expanded", "canonical"];
+
+fn lines(cluster: &Cluster, path: &str) -> Vec<String> {
+    let answer = retried(|| cluster.get(0, path));
+    assert_eq!(answer.status, 200, "{path}: {}", answer.text);
+    let mut lines = Vec::from_iter(answer.text.lines().map(str::to_owned));
+    lines.sort_unstable();
+    lines
+}
+
+#[test]
+fn edits_do_not_erase_the_changes_of_a_night_or_of_each_other() {
+    let mut cluster = Cluster::start(BINARY, 3);
+    let mut exports = vec![[BTreeSet::new(), BTreeSet::new()]];
+    for version in 1..=24 {
+        // These undo each other and parts of the nights, and merge and split cliques.
+        let (one, other) = (version % 3, version % 4);
+        let edit = format!(
+            "PREFIX owl: <http://www.w3.org/2002/07/owl#>
+            DELETE DATA {{ <e:{other}> <e:p> <e:0> ; owl:sameAs <e:{one}>, <e:4> }} ;
+            INSERT DATA {{ <e:{one}> <e:p> <e:0> ; owl:sameAs <e:{}> . [] <e:q> 'a\\n\\nb' }}",
+            version % 5
+        );
+        match version {
+            4 | 14 => {
+                let night =
+                    (0..21_000).map(|n| format!("<e:{}> <e:p> <e:{}> . ", n % 2_000, n / 2_000 * version));
+                publish(&cluster, &format!("night-{version}"), &night.collect::<String>());
+            }
+            2 => drop(cluster.tessera(&["run", "--rebuild"])),
+            _ => assert_eq!(update(&cluster, "", &[], &edit).status, 200),
+        }
+        if version == 9 {
+            cluster.kill(cluster.leader());
+            cluster.start_all();
+        }
+        let export = |form| lines(&cluster, &format!("/versions/{version}/triples?form={form}"));
+        exports.push(FORMS.map(|form| export(form).into_iter().collect()));
+    }
+
+    assert_eq!(retried(|| cluster.get(0, "/versions/4/triples")).status, 410);
+    let pairs =
+        [(0, 3), (1, 2), (3, 4), (2, 7), (5, 13), (6, 6), (1, 24), (8, 23), (15, 24), (20, 1), (12, 7)];
+    for (since, version) in pairs {
+        for (place, form) in FORMS.into_iter().enumerate() {
+            let (old, new) = (&exports[since][place], &exports[version][place]);
+            let added = new.difference(old).map(|line| format!("A {line}"));
+            let expected = Vec::from_iter(added.chain(old.difference(new).map(|line| format!("D {line}"))));
+            let path = format!("/versions/{version}/changes?since={since}&form={form}");
+            assert!(lines(&cluster, &path) == expected, "{path}");
+        }
+    }
+
+    let status =
+        |since: u64| retried(|| cluster.get(1, &format!("/versions/latest/changes?since={since}"))).status;
+    cluster.tessera(&["admin", "keep-changes", "0s"]);
+    assert_eq!([status(15), status(23)], [410, 200]);
+    cluster.tessera(&["admin", "keep-changes", "1day"]);
+    cluster.tessera(&["admin", "purge"]);
+    for _ in 0..4 {
+        update(&cluster, "", &[], "INSERT DATA { [] <e:q> 1 }");
+    }
+    assert_eq!([status(24), status(25)], [410, 200]);
+}
