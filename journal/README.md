@@ -9,6 +9,8 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 | **speed** | [the baseline and after](speed.md) · [where a rebuild's time goes](rebuild.md) · [what a night reads](reading.md) · [a rebuild without loading](recomputing.md) · [five trade-offs, built both ways](trade-offs.md) · [the peers in their best form](peers.md) |
 | **speed** | [the baseline and after](speed.md) · [where a rebuild's time goes](rebuild.md) · [five trade-offs, built both ways](trade-offs.md) · [the peers in their best form](peers.md) · [what many machines lose](slow-machines.md) · [switching mechanisms off](what-pays.md) |
 | **the engine** | [joins and hubs](joins-and-hubs.md) · [skew](skew.md) · [the planner](planner.md) · [the rule compiler](rule-compiler.md) · [partial matches](partial-matches.md) · [dense recursion and other shapes](join-costs.md) · [nearly empty rounds](running-ahead.md) · [symmetric and transitive](equivalences.md) · [the engine's steps](engine-steps.md) · [duplicates](duplicates.md) · [transitivity](transitivity.md) · [equality](equality.md) · [deletion](deletion.md) · [sparing by age](sparing.md) · [withdrawals](withdrawals.md) · [ending a round](termination.md) · [what an exchange costs](exchange.md) · [the fixed costs of a run](grid.md) · [ids and segments](segments.md) · [graphs](graphs.md) · [parsing](parsing.md) · [the syntaxes of OWL](syntaxes.md) · [bases, junk and imports](bases-and-junk.md) · [tests on values](value-tests.md) · [datatypes](datatypes.md) · [`owl-rl` and its lists](owl-rl.md) · [helper relations of any arity](helper-relations.md) · [`owl-el`](owl-el.md) |
+| **speed** | [the baseline and after](speed.md) · [where a rebuild's time goes](rebuild.md) · [five trade-offs, built both ways](trade-offs.md) · [the peers in their best form](peers.md) |
+| **the engine** | [joins and hubs](joins-and-hubs.md) · [skew](skew.md) · [the planner](planner.md) · [the rule compiler](rule-compiler.md) · [partial matches](partial-matches.md) · [dense recursion and other shapes](join-costs.md) · [nearly empty rounds](running-ahead.md) · [symmetric and transitive](equivalences.md) · [the engine's steps](engine-steps.md) · [duplicates](duplicates.md) · [transitivity](transitivity.md) · [equality](equality.md) · [deletion](deletion.md) · [sparing by age](sparing.md) · [withdrawals](withdrawals.md) · [one loop for what comes and goes](one-loop.md) · [ending a round](termination.md) · [what an exchange costs](exchange.md) · [the fixed costs of a run](grid.md) · [ids and segments](segments.md) · [graphs](graphs.md) · [parsing](parsing.md) · [the syntaxes of OWL](syntaxes.md) · [bases, junk and imports](bases-and-junk.md) · [tests on values](value-tests.md) · [datatypes](datatypes.md) · [`owl-rl` and its lists](owl-rl.md) · [helper relations of any arity](helper-relations.md) · [`owl-el`](owl-el.md) |
 | **what it is held against** | [the reference reasoner](reference.md) · [the generator](generator.md) · [proofs](proofs.md) · [proofs in axioms](axioms.md) |
 | **the engine** | [joins and hubs](joins-and-hubs.md) · [skew](skew.md) · [the planner](planner.md) · [the rule compiler](rule-compiler.md) · [partial matches](partial-matches.md) · [dense recursion and other shapes](join-costs.md) · [ranges and large schemas](join-indexes.md) · [the plan language](plan-language.md) · [nearly empty rounds](running-ahead.md) · [symmetric and transitive](equivalences.md) · [the engine's steps](engine-steps.md) · [duplicates](duplicates.md) · [transitivity](transitivity.md) · [equality](equality.md) · [deletion](deletion.md) · [sparing by age](sparing.md) · [withdrawals](withdrawals.md) · [ending a round](termination.md) · [what an exchange costs](exchange.md) · [the fixed costs of a run](grid.md) · [ids and segments](segments.md) · [graphs](graphs.md) · [parsing](parsing.md) · [the syntaxes of OWL](syntaxes.md) · [bases, junk and imports](bases-and-junk.md) · [tests on values](value-tests.md) · [datatypes](datatypes.md) · [`owl-rl` and its lists](owl-rl.md) · [helper relations of any arity](helper-relations.md) · [`owl-el`](owl-el.md) |
 | **what it is held against** | [the reference reasoner](reference.md) · [the generator](generator.md) · [proofs](proofs.md) |

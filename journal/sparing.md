@@ -7,6 +7,8 @@ triples, 1.16 million were the *whole* flood. Any lost edge makes its target a s
 Now a suspect stays if it follows in one step from triples that are asserted or have an earlier *birth*, the round in which they entered the closure.
 Built in f867727; its parent 53bc8a7 is plain DRed.
 
+How suspects are asked about, and when a deletion gives way, have [changed since](one-loop.md).
+
 ## The choices
 | question | chosen | the others, which were only reasoned about |
 |---|---|---|

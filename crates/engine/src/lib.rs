@@ -10,8 +10,7 @@
 //! 3. `equality` merges the terms that the delta makes equal, and `equivalence` closes the predicates that are symmetric
 //!    and transitive. Both find connected `components`, and both hand further candidates to `insert`.
 //!
-//! If a feed deletes triples or withdraws a batch, rounds of `deletion` come first. They use the same planner, join
-//! and `insert`.
+//! If a feed deletes triples or withdraws a batch, rounds of `deletion` come first. They use the same planner and join.
 //!
 //! The engine knows nothing of catalogs, copies or clients. Its [`Host`] gives it input and gets checkpoints.
 
