@@ -100,6 +100,17 @@ fn a_transitive_path_is_rederived_from_its_edges() {
     assert_at_most(0.25, &delete_among(&owl_horst(), ":to a owl:TransitiveProperty .", edges));
 }
 
+/// Each thing loses 21 classes, and keeps two direct ones.
+#[test]
+fn inherited_classes_are_rederived_once_for_each_subject() {
+    let classes = (0..20).map(|it| format!(":C{it} rdfs:subClassOf :C{} .", it + 1));
+    let kinds = (0..3000).map(|it| format!(":K{it} rdfs:subClassOf :C20 . :L{it} rdfs:subClassOf :K{it} ."));
+    let things = (0..1000).map(|it| (format!(":t{it} a :K{it}, :L{}", it + 1000), false));
+    let lost = (0..1000).map(|it| (format!(":t{it} a :C0"), true));
+    let outcome = delete_among(&owl_horst(), &String::from_iter(classes.chain(kinds)), things.chain(lost));
+    assert!(!outcome.gave_way && outcome.statistics.rows_shipped < 4000, "{:?}", outcome.statistics);
+}
+
 #[test]
 fn a_component_of_an_equivalence_is_not_joined_with_itself() {
     let edges = (0..150).map(|it| (format!(":a{it} :like :a{}", it + 1), it == 75));

@@ -3,12 +3,14 @@
 
 use std::{ops::Range, rc::Rc};
 
+use tessera_store::Id;
+
 use super::{
     instance::{Instance, Strategy},
     planner::{Planned, Task},
     program::Program,
     table::{self, Row},
-    template::{Condition, Shape, Template},
+    template::{Atom, Condition, Shape, Template},
 };
 use crate::{broadcast::Broadcast, cardinalities::Cardinalities, store::Age};
 
@@ -53,7 +55,12 @@ impl DeletionJoins {
         let mut joins = Self::default();
         for (template, mut rows) in program.tables() {
             rows.retain(|row| !program.is_closed(template.shape, row));
-            joins.push_for_heads(&template, &program.group(template.shape, rows));
+            let mut groups = program.group(template.shape, rows);
+            let linear = Vec::from_iter(groups.extract_if(.., |(_, strategy)| *strategy == Strategy::Linear));
+            joins.push_for_heads(&template, &groups);
+            if !linear.is_empty() {
+                joins.push_for_subjects(template, linear);
+            }
         }
         joins
     }
@@ -86,6 +93,24 @@ impl DeletionJoins {
                 last,
             );
         }
+    }
+
+    /// Adds a join that passes all of a given subject's direct triples along a `chain` again. A subject mostly loses several
+    /// objects at once, such as a class's superclasses, and gets them back as sets.
+    fn push_for_subjects(&mut self, mut chain: Template, mut groups: Vec<(Vec<Row>, Strategy)>) {
+        // The given triple's object gets a variable of its own, so the constants move up.
+        let any = chain.variables;
+        for Atom { subject, predicate, object, .. } in
+            chain.schema.iter_mut().chain(&mut chain.data).chain(&mut chain.head)
+        {
+            [subject, predicate, object].into_iter().filter(|it| **it >= any).for_each(|it| *it += 1);
+        }
+        for row in groups.iter_mut().flat_map(|(rows, _)| rows) {
+            *row = [&row[..any], &[Id::MIN], &row[any..]].concat().into();
+        }
+        chain.labels.insert(any, "[]".into());
+        chain.data.push(Atom { object: any, ..chain.head[0] });
+        self.push(Template { variables: any + 1, shape: Shape::Plain, ..chain }, groups, 2..3);
     }
 
     fn push(&mut self, template: Template, groups: Vec<(Vec<Row>, Strategy)>, atoms: Range<usize>) {
