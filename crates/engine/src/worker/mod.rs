@@ -5,25 +5,24 @@
 //! and the header are the whole state, and a round that changes nothing and leaves no rule unsettled is the
 //! fixpoint. All decisions here come from what every worker knows alike, so all take them alike.
 
-use std::{collections::BTreeSet, mem, rc::Rc, sync::Mutex, time::Instant};
+mod steps;
 
-use tessera_store::{Id, Span};
+use std::{mem, sync::Mutex, time::Instant};
 
 use crate::{
-    broadcast::{Broadcast, Purpose},
-    candidates::{Candidates, Derivations, SentFilter},
+    broadcast::Broadcast,
+    candidates::{Candidates, SentFilter},
     cardinalities::Cardinalities,
     degrees::Degrees,
     deletion::{Context, Deletion, Retirements},
-    equality, equivalence,
     exchange::{Exchange, Votes},
     execution::{Error, Execution, Header, Host, RoundEnd},
     graphs::Feed,
-    insert::{Inserted, Replicated, insert},
-    join::{Doubling, Input, Neighbours, RunAhead, join},
+    insert::Replicated,
+    join::{Doubling, Neighbours, RunAhead},
     load::{Loaded, load},
     numbering::number,
-    plan::{Plan, Planner, Program, questions_for},
+    plan::{Planner, Program},
     statistics::{Phases, Statistics},
     store::Store,
 };
@@ -244,159 +243,6 @@ impl<'a> Worker<'a> {
                 earlier_work,
             })
         })
-    }
-
-    /// Ends the retiring. The rules lose the schema that has gone, and the representatives of dissolved cliques.
-    fn forget_retired(&mut self) -> Result<(), Error> {
-        (self.store.deleting_from, self.sent) = Default::default();
-        self.replicated.broadcast.forget_births();
-        let Self { program, store, exchange, statistics, .. } = self;
-        drop(number(&mut program.constants, || Ok(None), store, exchange, &mut statistics.work)?);
-        self.program.forget_schema();
-        self.update_program();
-        let closed = self.program.equivalences().into_iter().filter(|it| it.was_closed);
-        self.program.set_closed(closed.map(|it| it.predicate).collect());
-        Ok(())
-    }
-
-    /// What follows from the delta.
-    fn apply_rules(&mut self) -> Candidates {
-        let (plans, runs_ahead) = self.timed(UPKEEP, Self::plan);
-        self.timed(JOIN, |worker| worker.join(&plans, runs_ahead))
-    }
-
-    /// The plans for the round, with the broadcast tables that they want, and whether to run ahead of them.
-    fn plan(&mut self) -> (Vec<Rc<Plan>>, bool) {
-        let Self { execution, store, exchange, planner, degrees, statistics, .. } = self;
-        let Replicated { cardinalities, broadcast, .. } = &mut self.replicated;
-        planner.update(&mut self.program, cardinalities);
-        let tasks = planner.tasks(cardinalities, self.doubling.is_due(&execution.tuning));
-        degrees.measure(questions_for(&tasks, cardinalities), cardinalities, store, exchange);
-        let descriptions =
-            (execution.tuning.describe_plans && exchange.index() == 0).then_some(&mut statistics.plans);
-        let plans = planner.plans(tasks, (cardinalities, degrees), descriptions);
-
-        let runs_ahead = self.run_ahead.advance(cardinalities, &execution.tuning);
-        let mut wanted: BTreeSet<_> = plans.iter().flat_map(|plan| plan.wanted.iter().copied()).collect();
-        if runs_ahead && exchange.is_distributed() {
-            wanted.extend(RunAhead::wanted_tables(&plans, cardinalities));
-        }
-        // A rule without its schema looks up each triple's predicate, which makes hubs of the frequent ones.
-        let all =
-            self.program.without_schema().next().into_iter().flat_map(|_| cardinalities.within(Span::FACTS));
-        let frequent = all.filter(|(_, count)| count.all() >= execution.tuning.hub_entries_min as u64);
-        let frequent: Vec<Id> = frequent.map(|(predicate, _)| predicate).collect();
-        statistics.work +=
-            broadcast.fetch(wanted, Purpose::Lookups, &frequent, (store, cardinalities), exchange) as u64;
-        (plans, runs_ahead)
-    }
-
-    fn join(&mut self, plans: &[Rc<Plan>], runs_ahead: bool) -> Candidates {
-        let Self { store, replicated, exchange, shared, .. } = self;
-        let mut derivations = Derivations::new(store, &mut self.sent, self.host, exchange);
-        if runs_ahead {
-            let plans_for =
-                |predicate| self.planner.plans_ahead(predicate, &replicated.cardinalities, &self.degrees);
-            self.run_ahead.run(
-                plans_for,
-                (store, replicated),
-                &shared.neighbours,
-                &mut derivations,
-                exchange,
-            );
-        }
-        let plans: Vec<&Plan> = plans.iter().map(Rc::as_ref).collect();
-        let Replicated { cardinalities, broadcast } = &*replicated;
-        let candidates = join(
-            &plans,
-            Input { store, broadcast, cardinalities, given: None, work_max: u64::MAX },
-            derivations,
-            &mut self.doubling,
-            exchange,
-            &mut self.statistics,
-        );
-        if runs_ahead {
-            shared.neighbours.withdraw(store);
-        }
-        self.program.settle(&[]);
-        candidates.expect("its work has no limit")
-    }
-
-    fn insert(&mut self, candidates: Candidates) -> Inserted {
-        let same_as = self.program.constants.same_as();
-        insert(
-            candidates,
-            same_as,
-            &mut self.store,
-            &mut self.replicated,
-            &mut self.exchange,
-            &mut self.statistics,
-        )
-    }
-
-    /// Merges the terms that the delta makes equal, and then closes the symmetric and transitive predicates.
-    /// Returns whether the closing added anything.
-    fn equate(&mut self, Inserted { mut links, .. }: Inserted) -> bool {
-        while !links.is_empty() {
-            self.update_program();
-            let Self { program, store, replicated, exchange, statistics, .. } = self;
-            let mut functionals = program.functionals();
-            functionals.retain(|it| replicated.cardinalities.get(it.predicate).all() > 0);
-            equality::follow(&mut links, &functionals, store, exchange, statistics);
-            let some_were_dropped = links.some_were_dropped;
-            let rewritten = equality::merge(
-                links,
-                &mut program.constants,
-                (store, &replicated.cardinalities),
-                exchange,
-                statistics,
-            );
-            links = self.insert(rewritten).links;
-            if let Some(same_as) = self.program.constants.same_as().filter(|_| some_were_dropped) {
-                links = equality::links_in_delta(same_as, &self.store, &mut self.exchange);
-            }
-        }
-        self.update_program();
-
-        let mut equivalences = self.program.equivalences();
-        self.program.set_closed(equivalences.iter().map(|equivalence| equivalence.predicate).collect());
-        equivalences.retain(|it| {
-            let count = self.replicated.cardinalities.get(it.predicate);
-            (if it.was_closed { count.delta } else { count.all() }) > 0
-        });
-        if equivalences.is_empty() {
-            return false;
-        }
-        for predicate in equivalences.iter().map(|it| it.predicate).filter(|id| id.is_resource()) {
-            if let Some(partition) = self.store.partition(predicate.partition()) {
-                partition.texts(&[predicate], |_, text| self.host.named(predicate, text));
-            }
-        }
-        let Self { store, exchange, statistics, .. } = self;
-        let mut derivations = Derivations::new(store, &mut self.sent, self.host, exchange);
-        let pairs =
-            equivalence::close(&equivalences, store, &mut derivations, exchange, &mut statistics.work);
-        derivations.report(statistics);
-        let changed = self.insert(pairs).changed;
-        self.update_program();
-        changed
-    }
-
-    /// Lets the rules catch up with the schema and with their constants' representatives.
-    fn update_program(&mut self) {
-        let Replicated { cardinalities, broadcast, .. } = &mut self.replicated;
-        self.program.weigh_schemas(cardinalities, self.execution.tuning.schema_triples_min);
-        let schema = self.program.schema();
-        if !schema.is_empty() {
-            self.statistics.work += broadcast.fetch(
-                schema,
-                Purpose::Schema,
-                &[],
-                (&self.store, cardinalities),
-                &mut self.exchange,
-            ) as u64;
-        }
-        self.program.update(broadcast);
     }
 
     fn header(&mut self, changed: bool) -> Header {
