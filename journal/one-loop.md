@@ -73,11 +73,25 @@ Work in millions, a count. One process of 4 workers, one run each.
 
 - Following two edges with no second pass was proposed, and not built. It suits the generator, where every edge is a reason. In a random graph about half are younger than the suspect,
   so a quarter of the suspects would be retired in vain, each would make ten more, and the whole flood would go as it does under plain DRed.
-- The first try gains 14% on the generator. Where an intersection finds the matches it lost 15% (GO), so there is none there.
+- The first try gains 14% on the generator. It began at 2,000 suspects for each worker, which the flood's tail just fails to reach at a billion triples on 64 workers.
+  At 250, a round of that tail ships a tenth of the rows and takes a third of the CPU, for two more exchanges. Where an intersection finds the matches it lost 15% (GO), so there is none there.
 - Binding the whole head made a new cliff, found by trying a transitive path: 26 million where it had been 0.25. The intersection counted all of a subject's triples, when only the direct ones can match.
+- For inherited classes it was a loss too, which only a clock showed: the round that rederives took 0.79 s where it had taken 0.53. So a linear chain is rederived by subject
+  again, with 150,000 rows for 1.6 million.
 - Intersecting whenever both ends are bound gained nothing, and nearly doubled the paths.
 - A hub's broadcast table is fetched only for a plan with many rows, but only in a deletion. For every plan, it cost a small night a further exchange in each round (146 for 108).
 - Broadcast tables now know their triples' births, so derived triples in them count as reasons. The same tables then serve the rounds that follow, which saves one of three fetches.
+
+## On a clock
+Seconds for deleting 0.5% of 60 million generated triples, on 4 nodes of 6 workers on one quiet machine. Three runs in turn; answers not checked.
+
+| | the deletion | adding back | its first three rounds | the flood's 40 | rederiving and cliques |
+|---|--:|--:|--:|--:|--:|
+| 29ef0f3 | 3.74 to 4.07 | 1.24 to 1.30 | 1.2 | 1.5 | 1.1 |
+| 0ea7ea5 | 3.42 to 3.58 | 1.28 to 1.43 | 0.7 | 1.4 | 1.3 |
+
+**That is 1.1 times quicker, where 2 were wanted.** It was a wrong guess that time would follow work. A round of the tail has six exchanges where one that adds has two or three,
+and its look-ups each read another block. On 16 machines a billion triples took 18.7 s at 48d8b2f, once, against about 22. Both were timed before the first try began at 250, and before the rederiving by subject.
 
 ## Giving way by work
 The old limit counted triples, so it never saw the three cliffs in the table. Now the header records how much work each triple took when the closure last doubled, and a deletion may do a fifth

@@ -19,8 +19,8 @@ use crate::{
     store::Store,
 };
 
-/// Finding all reasons for a suspect takes about as long as deriving this many triples.
-const SEARCH_COST: u64 = 16;
+/// Finding all reasons for a suspect takes about as long as deriving this many triples, since each reads another block.
+const SEARCH_COST: u64 = 128;
 
 /// The live triples that were derived from retired ones, by what can spare them.
 pub(super) struct Suspects {
