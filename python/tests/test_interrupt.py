@@ -47,12 +47,16 @@ def write(path: Path, text: str) -> Path:
     return path
 
 
-# The second derives nothing, so its workers have no cause to talk to each other.
-@pytest.mark.parametrize("test, pairs", [("", 1), (". ?a <http://www.w3.org/2000/10/swap/math#lessThan> ?b", 0)])
+NEVER = ". ?a <e:name> ?n . ?b <e:code> ?c . ?n <http://www.w3.org/2000/10/swap/string#contains> ?c"
+
+
+# The second tests every pair and derives nothing, so its workers have no cause to talk to each other.
+@pytest.mark.parametrize("test, pairs", [("", 1), (NEVER, 0)])
 def test_reasoning_stops_and_leaves_the_closure_as_it_was(tmp_path: Path, test: str, pairs: int) -> None:
     rules = write(tmp_path / "pairs.n3", f"{{ ?a <e:p> ?x . ?b <e:p> ?x {test} }} => {{ ?a <e:near> ?b }} .")
     closure = tessera.reason(write(tmp_path / "a.nt", "<e:a> <e:p> <e:x> .\n"), rules, workers=2)
-    many = write(tmp_path / "many.nt", "".join(f"<e:{number}> <e:p> <e:y> .\n" for number in range(200_000)))
+    lines = '<e:{0}> <e:p> <e:y> .\n<e:{0}> <e:name> "n{0}" .\n<e:{0}> <e:code> "c{0}" .\n'
+    many = write(tmp_path / "many.nt", "".join(map(lines.format, range(60_000))))
     interrupt(lambda: closure.extend(many))
     assert len(closure) == 1 + pairs
     closure.extend(write(tmp_path / "b.nt", "<e:b> <e:p> <e:x> .\n"))
