@@ -70,7 +70,7 @@ The sample then had at least 16 terms, which in those nights was all of them, an
 is not.** A step still takes five to seven exchanges. Ranking by the size of cliques alone would need no look-up, but would move a protein to its alias half of the time.
 An index from a term to its predicates would spare the rest, at a few bytes for each term. Neither was built.
 
-## No counting, and chains at once
+## No counting (9178f8c), and chains at once (2bfa440)
 Ranking was a tenth of a night, and with dependent equalities each of 50 steps ranked, rewrote and filed again. By then the losers also had
 their derived triples, so 2 million merges rewrote 15.6 million.
 
@@ -81,7 +81,7 @@ their derived triples, so 2 million merges rewrote 15.6 million.
 
 We had planned a distributed union-find over the key predicates, which finds every such equality. But the search need only be sound, since the rules
 still run afterwards. So it compares the two ends of each link and keeps no classes. It misses a link whose middle term has no value, and keys of several atoms;
-those cost a round each, as before. Two cycles of 101 and 103 terms would have been walked for 10,403 steps, so a link is followed only if it meets a new value.
+those cost a round each, as before. Two cycles would be walked side by side for ever, so a link is followed only if it meets a new value.
 One exchange for a step is possible while links are few enough for all workers to know them. That would have been a second way, and was not built.
 
 [Times against 0.1](reading.md#against-01). In them a night's `equality` fell from 0.96 s to between 0.11 and 0.35 with dependent equalities, and from 0.26 to 0.14 with

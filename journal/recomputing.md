@@ -1,14 +1,14 @@
 # A rebuild without loading
 
 ## The problem
-Numbering terms and netting quads were 36% of a generated rebuild's processor time, and half of LUBM's. Neither depends on the rules, and the latest
+Numbering terms and netting quads were 36% of a generated rebuild's processor time, and loading half of LUBM's time. Neither depends on the rules, and the latest
 version has both.
 
 ## Options
 Only the last was built.
 - *Let the workers start over inside their execution.* It suits a deletion that gives way, but not new rules, and every part of a worker would need a way to be reset.
 - *Keep terms and quads in files of their own*, which two closures could share. That would spare copying them, but doubles the files of every night.
-- **Start from the version's segments with an empty header.** The catalog already had both notions. A worker that finds no header keeps only the terms and quads, nets
+- **Start from the version's segments with an empty header** (54c915d). The catalog already had both notions. A worker that finds no header keeps only the terms and quads, nets
   the feed against them, and makes a candidate of every triple that a graph holds. The first checkpoint replaces the whole stack, so nothing after it knows the difference.
 
 The feed is netted *before* anything is derived. The other order is simpler, but would run the new rules on a batch that was withdrawn because it got out of hand.
