@@ -10,7 +10,7 @@ each took them all, and a run panicked once a partition had 2²⁵ terms.
 | runs of wider entries | The plain answer. But an entry is exactly 128 bits, and sorting, blocks, births, equality, deletion, proofs and queries all rely on that. Each column would also need its own order. Not built. |
 | a hash of the columns as their id | An entry has room for about 70 bits of it. With a billion facts, one run in a few thousand would be wrong. Not built. |
 | a new predicate for each list of arguments | Every worker counts every predicate, so it suits thousands of lists, and a program analysis has millions. Not built. |
-| **a term for each subject with its arguments** | Chosen. The *tuple* has a binary helper fact for each column, and one for each object. |
+| **a term for each subject with its arguments** | Chosen (8d39db3). The *tuple* has a binary helper fact for each column, and one for each object. |
 
 The work is done by a rewriting of the rules (`rules/lowering`) and by one operator, which ships a row to the tuple's owner to be numbered
 like any term. That operator is also what a rule that computes a term will need.

@@ -10,7 +10,7 @@ rarest attribute.
 |---|---|
 | keep literals in the order of their values, or keep an index on a combination | The only way to make a night cheap too. But it is a third order to store, merge, rewrite and delete from. Not built. |
 | put an approximate value into a register, and compare exactly later | Rows would need no texts. But 41 bits hold five bytes of a string, and real codes share longer prefixes. Not built. |
-| **an index for the one join** | Chosen. |
+| **an index for the one join** | Chosen (bdb49ce). |
 
 A *star*, which is all the atoms about one variable, is matched first. Its rows are sorted by the terms that must agree, and form an interval tree by
 the values that compare. The rest of the plan searches that. Each literal gets a range of sort keys (`rules/ranges`), so `<`, `=`, overlaps and prefixes
@@ -26,7 +26,7 @@ know that a search ends at its first match. An index must now seem four times ch
 
 ## Atoms that were taken for schema
 `?a :about ?s ; :property ?p . ?s ?p ?o` has the very shape of `owl:hasValue`, so only the data can tell them apart. Every worker held the first two atoms' matches, and
-made them anew in each run. Now an atom with over 16,384 triples, and over a 64th of the closure, makes its rule an ordinary join. The engine had that
+made them anew in each run. Now an atom with over 16,384 triples, and over a 64th of the closure, makes its rule an ordinary join (fe30dfa). The engine had that
 way already, for a schema that exceeds the memory. The price is 2 to 7% more work on GO, whose restrictions are that large a share.
 The table comes back once the closure has outgrown it twice over, or else an ontology that is loaded first would slow the run that loads its data.
 
@@ -50,3 +50,4 @@ The peers were not run again. What `fields` has left is one cyclic rule, with a 
 ## What is left
 One new prefix is still compared with every code, and one new range with every position on its chromosome. So such a night costs more than a hundredth of a rebuild.
 A plan has one index at most, and its star has fixed predicates.
+The audit still tries all pairs, so `verify` is slow on such a rule.

@@ -5,7 +5,7 @@ One look-up served five purposes, which it told apart by flags on the atom, the 
 to be right under all of them.
 
 ## What was done
-A plan is a list of operators (`plan/steps`). The compiler writes a plain one, and each special shape is a function from plan to plan (`plan/compile/rewrite`).
+A plan is a list of operators (`plan/steps`, e0fe799). The compiler writes a plain one, and each special shape is a function from plan to plan (`plan/compile/rewrite`).
 
 | was | is |
 |---|---|

@@ -20,11 +20,10 @@ const TYPED: [(&str, &str); 8] = [
 
 /// Bodies and heads in which `?v` and `?w` are tested. `P`, `Q` and `R` stand for predicates. Some have a shape that a
 /// planner may recognise and must not apply without the test.
-const RULES: [(&str, &str); 10] = [
+const RULES: [(&str, &str); 9] = [
     ("?x P ?v . ?x P ?w", "?x R ?v"),
     ("?x P ?v . ?x Q ?w", "?x R ?w"),
     ("?x P ?v . ?y Q ?w", "?x R ?y"),
-    ("?x P ?v . ?x Q ?z . ?y Q ?z . ?y P ?w", "?x R ?y"),
     ("?x P ?v . ?x Q ?y . ?y P ?w", "?y P ?v"),
     ("?x ?p ?v . ?y ?p ?w . ?x Q ?y", "?y R ?x . ?x ?p ?w"),
     ("?x P ?v . ?y P ?v . ?y Q ?w", "?x = ?y"),
@@ -63,6 +62,10 @@ impl Case {
             });
             case.rules.push(Vec::from_iter(words).join(" "));
         }
+        // For an index by a term and by values.
+        let body = format!("?x <v:p> ?v ; {0} ?z . ?y <v:p> ?w ; {0} ?z", predicate(rng));
+        let tests = String::from_iter((0..rng.usize(1..=2)).map(|_| test(&body, rng)));
+        case.rules.insert(self.rules.len(), format!("{{ {body}{tests} }} => {{ ?x <v:pair> ?y }} ."));
         case
     }
 }
