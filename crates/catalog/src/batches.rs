@@ -123,6 +123,11 @@ impl Catalog {
         self.batches.iter().filter(|(_, batch)| batch.withdrawn.is_none()).map(|(id, _)| id)
     }
 
+    /// The batches whose saving or withdrawal no version lists yet.
+    pub fn pending_batches(&self) -> impl Iterator<Item = (&String, &Batch)> {
+        self.pending.iter().map(|id| (id, &*self.batches[id]))
+    }
+
     /// All that a client may know about a batch.
     pub fn listed(&self, id: &str, batch: &Batch) -> ListedBatch {
         let bytes =
@@ -148,9 +153,7 @@ impl Catalog {
         if self.is_restoring() {
             return !self.awaits_any();
         }
-        let next = self.next_version();
-        self.rules != *self.rules_of(self.latest())
-            || self.batches.values().any(|batch| batch.version == next || batch.withdrawn == Some(next))
+        self.rules != *self.rules_of(self.latest()) || !self.pending.is_empty()
     }
 
     /// Whether changes to the next version are being refused.
@@ -196,8 +199,15 @@ impl Catalog {
             batch.purged = batch.purged.map(|purged| Purged { triples_left, ..purged });
         }
         let outcome = batch.saved(created);
-        self.batches.insert(id.to_owned(), Arc::new(batch));
+        self.record_batch(id, batch);
         Ok(outcome)
+    }
+
+    pub(crate) fn record_batch(&mut self, id: &str, batch: Batch) {
+        if batch.withdrawn.unwrap_or(batch.version) > self.latest().version {
+            self.pending.insert(id.to_owned());
+        }
+        self.batches.insert(id.to_owned(), Arc::new(batch));
     }
 
     pub(crate) fn add_chunk(&mut self, job: JobId, new: &NewChunk) -> Result<Chunk, Refusal> {
@@ -230,7 +240,7 @@ impl Catalog {
         self.check_unsealed()?;
         let version = self.next_version();
         let batch = Batch { withdrawn: Some(version), ..Batch::clone(batch) };
-        self.batches.insert(id.to_owned(), Arc::new(batch));
+        self.record_batch(id, batch);
         self.set_back_for_withdrawal(id)?;
         Ok(version)
     }
@@ -244,8 +254,9 @@ impl Catalog {
 
     /// Whether `version` has been published, and with every batch and withdrawal that is on record.
     pub fn has_all_changes(&self, version: u64) -> bool {
-        let is_in = |batch: &Arc<Batch>| batch.withdrawn.unwrap_or(batch.version) <= version;
-        self.version(version).is_some() && !self.is_restoring() && self.batches.values().all(is_in)
+        let mut later = self.versions.range(version..).skip(1);
+        (self.version(version).is_some() && !self.is_restoring() && self.pending.is_empty())
+            && later.all(|(_, record)| record.batches.is_empty() && record.withdrawn.is_empty())
     }
 
     fn check_unchanged(&self, since: Option<u64>) -> Result<(), Refusal> {

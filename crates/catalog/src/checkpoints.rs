@@ -74,7 +74,7 @@ impl Catalog {
         require(taken.is_some(), "only feeds that were given")?;
 
         let mut closure = self.checkpointed().clone();
-        taken.into_iter().flatten().for_each(|feed| feed.apply_to(&mut closure));
+        taken.into_iter().flatten().for_each(|feed| self.apply_feed(feed, &mut closure));
         closure.header = checkpoint.header.applied_to(&closure.header)?;
         closure.fixpoint = checkpoint.fixpoint;
         let mut replaced = Vec::new();

@@ -150,8 +150,8 @@ pub enum Outcome {
     },
     /// The run in progress.
     Run(u64),
-    /// The batches of the feed that was asked for, or `None` if the attempt has had its last.
-    Feed(Option<Vec<String>>),
+    /// Whether there is the feed that was asked for. If not, the attempt has had its last.
+    Feed(bool),
     /// The version that was published, or the first in which the command has effect.
     Version(u64),
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tessera_api::{BatchKind, Source};
 
-use crate::{Catalog, ClosureFiles};
+use crate::{Batch, Catalog, ClosureFiles};
 
 /// The changes that an attempt takes in at one time.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,25 +20,41 @@ impl Feed {
     pub(crate) fn is_empty(&self) -> bool {
         self.batches.is_empty() && self.forgotten.is_empty()
     }
-
-    pub(crate) fn apply_to(&self, closure: &mut ClosureFiles) {
-        self.forgotten.iter().for_each(|id| drop(closure.batches.remove(id)));
-        closure.batches.extend(self.batches.iter().cloned());
-    }
 }
 
 impl Catalog {
+    pub(crate) fn apply_feed(&self, feed: &Feed, closure: &mut ClosureFiles) {
+        feed.forgotten.iter().for_each(|id| closure.batches.remove(self.batches[id].sequence));
+        feed.batches.iter().for_each(|id| closure.batches.insert(self.batches[id].sequence));
+    }
+
+    /// The withdrawn batches that the closure of the latest version, or of a run, still holds.
+    pub(crate) fn withdrawn_in(&self, closure: &ClosureFiles) -> impl Iterator<Item = &Batch> {
+        let pending = self.pending_batches().map(|(_, batch)| batch);
+        pending.filter(|batch| batch.withdrawn.is_some() && closure.batches.contains(batch.sequence))
+    }
+
+    /// The live batches that such a closure lacks. Once it holds any, it holds all that the latest version does.
+    pub(crate) fn missing_from(&self, closure: &ClosureFiles) -> Vec<&String> {
+        if closure.batches.is_empty() {
+            return self.live_batches().collect();
+        }
+        let is_missing = |batch: &Batch| batch.withdrawn.is_none() && !closure.batches.contains(batch.sequence);
+        self.pending_batches().filter(|(_, batch)| is_missing(batch)).map(|(id, _)| id).collect()
+    }
+
     /// The feed that makes `closure` that of the live batches.
     ///
     /// Of a batch that clears a graph, a closure keeps only how it differs from what came before. So after a withdrawn batch,
     /// the next one to replace each graph is loaded again. So are all patches, since any of them may clear, or delete
     /// from every graph.
     pub(crate) fn feed_for(&self, closure: &ClosureFiles) -> Feed {
-        let withdrawn =
-            closure.batches.iter().map(|id| &self.batches[id]).filter(|it| it.withdrawn.is_some());
-        let first = withdrawn.map(|batch| batch.sequence).min().unwrap_or(u64::MAX);
+        let first = self.withdrawn_in(closure).map(|batch| batch.sequence).min();
+        let from_first = first.into_iter().flat_map(|first| {
+            self.batches.iter().filter(move |(_, it)| it.sequence >= first && closure.batches.contains(it.sequence))
+        });
         let (mut forgotten, mut replaced) = (Vec::new(), BTreeSet::new());
-        for id in self.in_sequence(closure.batches.iter().filter(|id| self.batches[*id].sequence >= first)) {
+        for id in self.in_sequence(from_first.map(|(id, _)| id)) {
             let batch = &self.batches[&id];
             let is_forgotten = match &batch.source {
                 _ if batch.withdrawn.is_some() => {
@@ -52,7 +68,6 @@ impl Catalog {
             forgotten.extend(is_forgotten.then_some(id));
         }
         let again = forgotten.iter().filter(|id| self.batches[*id].withdrawn.is_none());
-        let new = self.live_batches().filter(|id| !closure.batches.contains(*id));
-        Feed { batches: self.in_sequence(again.chain(new)), forgotten }
+        Feed { batches: self.in_sequence(again.chain(self.missing_from(closure))), forgotten }
     }
 }

@@ -23,6 +23,7 @@ mod report;
 mod restore;
 mod rule_sets;
 mod runs;
+mod sequences;
 #[cfg(test)]
 mod simulation;
 mod state;
@@ -49,5 +50,6 @@ pub use report::{AttemptReport, Report, Round, RuleCounts, RunState};
 pub use restore::{History, Restore};
 pub use rule_sets::{RuleSets, Rules, RulesId};
 pub use runs::{Attempt, Guard, Run};
+pub use sequences::Sequences;
 pub use state::{Catalog, read_map};
 pub use versions::{ClosureFiles, Placement, Version};

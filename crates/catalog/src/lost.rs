@@ -165,14 +165,19 @@ impl Catalog {
         let mut batches = Vec::from_iter(&old.batches);
         batches.sort_by_key(|(_, batch)| batch.sequence);
         for (id, theirs) in batches {
+            let is_withdrawn = |ours: &Batch| ours.content_hash == theirs.content_hash && theirs.withdrawn.is_some();
             let ours = match self.batches.get_mut(id) {
-                Some(saved) => Arc::make_mut(saved),
+                Some(saved) if is_withdrawn(saved) && saved.withdrawn.is_none() => {
+                    self.pending.insert(id.clone());
+                    Arc::make_mut(saved)
+                }
+                Some(_) => continue,
                 None => restore.awaited.entry(id.clone()).or_insert_with(|| {
                     self.last_sequence += 1;
                     Batch { sequence: self.last_sequence, version: next, withdrawn: None, ..theirs.clone() }
                 }),
             };
-            if ours.content_hash == theirs.content_hash && theirs.withdrawn.is_some() {
+            if is_withdrawn(ours) {
                 ours.withdrawn.get_or_insert(next);
             }
         }
@@ -206,6 +211,7 @@ impl Catalog {
                     || forked_at.is_some() && theirs.purged_in() >= forked_at)
             {
                 let saved = self.batches.remove(id).map(Arc::unwrap_or_clone);
+                self.pending.remove(id);
                 let purged_here = saved.as_ref().filter(|saved| saved.purged_in().is_some());
                 restore.left_here.extend(purged_here.map(|saved| (id.clone(), saved.chunks.clone())));
                 let ours = saved.or(restore.awaited.remove(id)).expect("it is saved or awaited");

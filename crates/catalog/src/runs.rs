@@ -142,7 +142,7 @@ impl Catalog {
         Ok(id)
     }
 
-    pub(crate) fn next_feed(&mut self, id: JobId, feed: u32) -> Result<Option<Vec<String>>, Refusal> {
+    pub(crate) fn next_feed(&mut self, id: JobId, feed: u32) -> Result<bool, Refusal> {
         let (attempt, feed) = (self.open_attempt(id)?, feed as usize);
         require(feed <= attempt.feeds.len(), "feeds to be asked for in order")?;
         if feed == attempt.feeds.len() && !attempt.sealed {
@@ -151,7 +151,7 @@ impl Catalog {
             attempt.sealed = next.is_empty() || feed + 1 == FEEDS_MAX;
             attempt.feeds.extend((!next.is_empty()).then_some(next));
         }
-        Ok(self.open_attempt(id)?.feeds.get(feed).map(|feed| feed.batches.clone()))
+        Ok(self.open_attempt(id)?.feeds.len() > feed)
     }
 
     pub(crate) fn give_up(&mut self, id: JobId, last_round: u32, reason: &str) {
@@ -233,7 +233,7 @@ impl Catalog {
     /// the batch, but goes back to where it began.
     pub(crate) fn set_back_for_withdrawal(&mut self, id: &str) -> Result<(), Refusal> {
         let Some(run) = &self.run else { return Ok(()) };
-        let is_held = run.closure.as_ref().is_some_and(|closure| closure.batches.contains(id));
+        let is_held = run.closure.as_ref().is_some_and(|closure| closure.batches.contains(self.batches[id].sequence));
         let mut fed = run.attempt.iter().flat_map(|attempt| &attempt.feeds).flat_map(|feed| &feed.batches);
         let is_lost = is_held && run.round.is_some();
         if is_lost || (is_held && run.attempt.is_some()) || fed.any(|fed| fed == id) {
@@ -317,7 +317,7 @@ impl Catalog {
     /// The changes that are neither in the checkpoint nor in a feed of the open attempt.
     fn unfed_changes(&self) -> Feed {
         let mut closure = self.checkpointed().clone();
-        self.attempt().iter().flat_map(|it| &it.feeds).for_each(|feed| feed.apply_to(&mut closure));
+        self.attempt().iter().flat_map(|it| &it.feeds).for_each(|feed| self.apply_feed(feed, &mut closure));
         self.feed_for(&closure)
     }
 

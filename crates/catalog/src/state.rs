@@ -44,6 +44,8 @@ pub struct Catalog {
     /// Every batch ever saved.
     #[serde(deserialize_with = "read_map")]
     pub batches: OrdMap<String, Arc<Batch>>,
+    /// Those whose saving or withdrawal no version lists yet. A run looks only at these, unless it is a rebuild.
+    pub(crate) pending: OrdSet<String>,
     /// The record of every version, from version 0 on. A restore leaves a gap after its backup.
     #[serde(deserialize_with = "read_map")]
     pub versions: OrdMap<u64, Arc<Version>>,

@@ -6,13 +6,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use imbl::OrdSet;
 use serde::{Deserialize, Serialize};
 
 use crate::refusal::require;
 use crate::{
-    Batch, Catalog, Content, FileId, Health, JobId, LayoutId, NewFile, NodeId, Purpose, Refusal, Rules,
-    RulesId, RunState, planted,
+    Batch, Catalog, Content, File, FileId, Health, JobId, LayoutId, NewFile, NodeId, Purpose, Refusal, Rules,
+    RulesId, RunState, Sequences, planted,
 };
 
 /// How many of the latest versions keep their files in a new cluster.
@@ -44,7 +43,7 @@ pub struct ClosureFiles {
     /// segments' terms and quads count.
     pub header: Arc<[u8]>,
     /// The batches that went into it.
-    pub batches: OrdSet<String>,
+    pub batches: Sequences,
     /// The rules that were applied.
     pub rules: Rules,
     /// Whether nothing is left to derive.
@@ -109,7 +108,7 @@ impl Catalog {
     /// The [servers](Self::servers) of each partition of a closure that is in use.
     pub(crate) fn all_servers(&self, closure: &ClosureFiles) -> Vec<Vec<NodeId>> {
         let mut servers = self.layouts[&closure.layout].homes.clone();
-        for partition in self.irregular_partitions(closure.layout) {
+        for partition in self.irregular_partitions(closure) {
             servers[partition] = self.servers(closure, partition as u32);
         }
         servers
@@ -118,12 +117,14 @@ impl Catalog {
     /// The partitions with a home that is not up, or with a segment that is not on exactly their homes. Usually there is none.
     ///
     /// Going through all files once is several times quicker than looking up a closure's, and a publication waits for that.
-    fn irregular_partitions(&self, layout: LayoutId) -> BTreeSet<usize> {
+    /// But after many small batches nearly all files are chunks.
+    fn irregular_partitions(&self, closure: &ClosureFiles) -> BTreeSet<usize> {
+        let layout = closure.layout;
         let Some(Placement { homes }) = self.layouts.get(&layout).map(Arc::as_ref) else {
             return BTreeSet::new();
         };
         let is_down = |partition: &usize| !homes[*partition].iter().all(|home| self.is_up(*home));
-        let astray = self.files.values().filter_map(|file| match file.content {
+        let astray = |file: &File| match file.content {
             Content::Segment { layout: its, partition } if its == layout => {
                 let homes = &homes[partition as usize];
                 let is_at_home =
@@ -131,13 +132,18 @@ impl Catalog {
                 (!is_at_home).then_some(partition as usize)
             }
             _ => None,
-        });
-        (0..homes.len()).filter(is_down).chain(astray).collect()
+        };
+        let (down, segments) = ((0..homes.len()).filter(is_down), closure.partitions.iter().flatten());
+        if self.files.len() > 16 * closure.partitions.iter().map(Vec::len).sum::<usize>() {
+            down.chain(segments.filter_map(|id| self.files.get(id)).filter_map(astray)).collect()
+        } else {
+            down.chain(self.files.values().filter_map(astray)).collect()
+        }
     }
 
     /// The lists of segments that may not be on their homes.
     fn irregular_segments<'c>(&self, closure: &'c ClosureFiles) -> impl Iterator<Item = &'c Vec<FileId>> {
-        self.irregular_partitions(closure.layout).into_iter().filter_map(|it| closure.partitions.get(it))
+        self.irregular_partitions(closure).into_iter().filter_map(|it| closure.partitions.get(it))
     }
 
     /// Whether some segment of a closure is on no node that is up.
@@ -158,7 +164,7 @@ impl Catalog {
 
     /// Whether the closure holds something that the next version must not.
     pub(crate) fn is_outdated(&self, closure: &ClosureFiles) -> bool {
-        closure.rules != self.rules || closure.batches.iter().any(|id| self.batches[id].withdrawn.is_some())
+        closure.rules != self.rules || self.withdrawn_in(closure).next().is_some()
     }
 
     pub(crate) fn publish(
@@ -170,7 +176,7 @@ impl Catalog {
     ) -> Result<u64, Refusal> {
         let attempt = self.open_attempt(id)?;
         let closure = self.checkpointed();
-        if let Some(omitted) = self.live_batches().find(|batch| !closure.batches.contains(*batch))
+        if let Some(&omitted) = self.missing_from(closure).first()
             && !planted("omitted-batch")
         {
             return Err(Refusal::OmitsBatch(omitted.clone()));
@@ -192,7 +198,7 @@ impl Catalog {
         let version = self.next_version();
         let rules = self.add_rule_set(self.rules.clone());
         let listed = |is_listed: &dyn Fn(&Batch) -> bool| {
-            self.in_sequence(self.batches.iter().filter(|(_, batch)| is_listed(batch)).map(|(id, _)| id))
+            self.in_sequence(self.pending_batches().filter(|(_, batch)| is_listed(batch)).map(|(id, _)| id))
         };
         let record = Version {
             version,
@@ -203,6 +209,7 @@ impl Catalog {
         };
         self.closures.insert(version, Arc::new(self.checkpointed().clone()));
         self.versions.insert(version, Arc::new(record));
+        self.pending.clear();
         self.report_mut().details = details.to_owned();
         let state = if self.running_purge().is_some() { RunState::Erasing } else { RunState::Published };
         self.publish_purge(version);

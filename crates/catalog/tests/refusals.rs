@@ -127,7 +127,7 @@ fn a_batch_that_waited_for_the_seal_belongs_to_the_version_after() {
     let mut catalog = running();
     for (command, outcome) in [
         (checkpoint(true, &[0, 1]), Outcome::Done),
-        (NextFeed { attempt: ATTEMPT, feed: 1 }, Outcome::Feed(None)),
+        (NextFeed { attempt: ATTEMPT, feed: 1 }, Outcome::Feed(false)),
         (save(0, "a", &[]), saved(false, 1)),
         (publish(), Outcome::Version(1)),
         (save(1, "b", &[0, 1, 3]), saved(true, 2)),

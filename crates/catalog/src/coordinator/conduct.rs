@@ -29,8 +29,8 @@ pub struct Conduct {
     waiting: BTreeMap<u32, BTreeMap<NodeId, Saved>>,
     /// The lines of the canonical form, if the last checkpoint is a fixpoint.
     lines: u64,
-    /// A feed is shared out once, so every chunk goes to exactly one member.
-    feeds: BTreeMap<u32, Shares>,
+    /// A feed is shared out once, so every chunk goes to exactly one member. With it, where each batch starts, and its sequence number.
+    feeds: BTreeMap<u32, (Shares, Vec<(u32, u64)>)>,
     faults: Vec<(NodeId, Fault)>,
     disks: BTreeMap<NodeId, DiskUse>,
     failing_since: Option<Instant>,
@@ -96,15 +96,16 @@ impl Conduct {
         if planted("shared-out-anew") {
             self.feeds.clear();
         }
-        let shares = self.feeds.entry(feed).or_insert_with(|| share_out(catalog, &self.members, batches));
         let (sequence, mut next) = (|id: &String| catalog.batches[id].sequence, 0);
         let start = |id: &String| {
             let end = next + catalog.chunks_to_load(id).len() as u32;
             (std::mem::replace(&mut next, end), sequence(id))
         };
+        let share = || (share_out(catalog, &self.members, batches), batches.iter().map(start).collect());
+        let (shares, starts) = self.feeds.entry(feed).or_insert_with(share);
         Some(Share::Chunks {
             chunks: shares[&member].clone(),
-            batches: batches.iter().map(start).collect(),
+            batches: starts.clone(),
             forgotten: forgotten.iter().map(sequence).collect(),
         })
     }

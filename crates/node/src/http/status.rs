@@ -62,6 +62,7 @@ pub(super) fn describe(node: &Node, catalog: &Catalog) -> Status {
         Some((report.version, changes.contradictions))
     });
     let (contradictions_version, contradictions) = noted.unwrap_or_default();
+    let pending = || catalog.pending_batches().map(|(_, batch)| batch);
     Status {
         version: latest.version,
         triples: latest.triples,
@@ -69,13 +70,8 @@ pub(super) fn describe(node: &Node, catalog: &Catalog) -> Status {
         contradictions_version,
         rules: names(&catalog.rules),
         batches: catalog.batches.len() as u64,
-        pending_batches: catalog.batches.values().filter(|batch| batch.version > latest.version).count()
-            as u64,
-        pending_withdrawals: catalog
-            .batches
-            .values()
-            .filter(|batch| batch.withdrawn > Some(latest.version))
-            .count() as u64,
+        pending_batches: pending().filter(|batch| batch.version > latest.version).count() as u64,
+        pending_withdrawals: pending().filter(|batch| batch.withdrawn.is_some()).count() as u64,
         pending_rules: catalog.rules != *catalog.rules_of(latest),
         unfinished_purge: catalog.is_purge_unfinished(),
         run: catalog.run.as_ref().map(|run| run.id),
