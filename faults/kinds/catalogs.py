@@ -86,11 +86,16 @@ def salvage_from_damaged_records(t, folder):
     return began
 
 
-def outrun_two_disks(t):
+def outrun_two_disks(t, must_go_on=False):
     """Three voters go on without the other two. Returns one of the three, and what stops all and rolls the rest back."""
     knowing, *others = t.rng.sample(t.ranked()[:5], 5)
     forgetful, away = others[:2], others[2:]
     t.strike("two old disks", *forgetful)
+    if must_go_on:
+        # Or these two could record a batch whose copies are all on the other three, and newer than the two old disks.
+        # Its only copy would then be on the node that stays away, and the cluster would rightly publish nothing without it.
+        for node in away:
+            node.signal(signal.SIGSTOP)
     roll_backs = [node.back_up() for node in forgetful]
     for node in away:
         node.kill()
@@ -122,7 +127,7 @@ def lose_history_and_take_it_back(t, damage=lambda t, knowing: None):
     """The only node that knows better stays away until the others have gone on. That breaks promises, as the README
     says it does, so from there on the answers go into a history of their own."""
     t.carry_on()
-    knowing, up, stop_and_roll_back = outrun_two_disks(t)
+    knowing, up, stop_and_roll_back = outrun_two_disks(t, must_go_on=True)
     lost = t.progress.save(up)["batch"]
     t.workload.stop()
     t.progress.conclude(up)
