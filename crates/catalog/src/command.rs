@@ -1,6 +1,7 @@
 //! Everything that can happen to the catalog.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -51,7 +52,10 @@ pub enum Command {
     SetRules { rules: Rules },
     /// Makes an empty cluster go on from a backup, above version `last_seen`. Its batches are then awaited.
     /// A cluster that has lost history takes from the backup what it lacks, which must be all unless `accept_loss`.
-    Restore { backup: String, last_seen: u64, history: History, accept_loss: bool },
+    /// The versions and batches in the job `parts`, which it closes, belong to the history too.
+    Restore { backup: String, last_seen: u64, history: History, parts: Option<JobId>, accept_loss: bool },
+    /// Adds to the job of a [`Purpose::Restore`] some of a history that is too long for one command.
+    RestorePart { job: JobId, part: Arc<History> },
 
     /// Yields [`Outcome::Job`].
     Open { owner: Holder, purpose: Purpose },

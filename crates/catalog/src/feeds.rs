@@ -39,7 +39,8 @@ impl Catalog {
         if closure.batches.is_empty() {
             return self.live_batches().collect();
         }
-        let is_missing = |batch: &Batch| batch.withdrawn.is_none() && !closure.batches.contains(batch.sequence);
+        let is_missing =
+            |batch: &Batch| batch.withdrawn.is_none() && !closure.batches.contains(batch.sequence);
         self.pending_batches().filter(|(_, batch)| is_missing(batch)).map(|(id, _)| id).collect()
     }
 
@@ -51,7 +52,9 @@ impl Catalog {
     pub(crate) fn feed_for(&self, closure: &ClosureFiles) -> Feed {
         let first = self.withdrawn_in(closure).map(|batch| batch.sequence).min();
         let from_first = first.into_iter().flat_map(|first| {
-            self.batches.iter().filter(move |(_, it)| it.sequence >= first && closure.batches.contains(it.sequence))
+            self.batches
+                .iter()
+                .filter(move |(_, it)| it.sequence >= first && closure.batches.contains(it.sequence))
         });
         let (mut forgotten, mut replaced) = (Vec::new(), BTreeSet::new());
         for id in self.in_sequence(from_first.map(|(id, _)| id)) {

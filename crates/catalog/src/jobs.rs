@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, FileId, Holder, JobId, Refusal};
+use crate::{Catalog, FileId, History, Holder, JobId, Refusal};
 
 /// Work in progress on one node. It is closed when the node restarts or is gone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +29,8 @@ pub enum Purpose {
     Fetch(Vec<FileId>),
     /// Reading a version for long, which keeps it from being dropped.
     Read(u64),
+    /// Gathering the history of a backup. These parts have come so far.
+    Restore(Vec<Arc<History>>),
 }
 
 impl Catalog {

@@ -165,7 +165,8 @@ impl Catalog {
         let mut batches = Vec::from_iter(&old.batches);
         batches.sort_by_key(|(_, batch)| batch.sequence);
         for (id, theirs) in batches {
-            let is_withdrawn = |ours: &Batch| ours.content_hash == theirs.content_hash && theirs.withdrawn.is_some();
+            let is_withdrawn =
+                |ours: &Batch| ours.content_hash == theirs.content_hash && theirs.withdrawn.is_some();
             let ours = match self.batches.get_mut(id) {
                 Some(saved) if is_withdrawn(saved) && saved.withdrawn.is_none() => {
                     self.pending.insert(id.clone());

@@ -9,10 +9,10 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::refusal::require;
-use crate::{Batch, Catalog, Chunk, Refusal, Rules, Version};
+use crate::{Batch, Catalog, Chunk, JobId, Purpose, Refusal, Rules, Version};
 
 /// What a backup knows, apart from the triples.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
     /// The rules of the next version.
     pub rules: Rules,
@@ -54,16 +54,35 @@ impl Catalog {
         self.restore.as_ref().is_some_and(|restore| !restore.awaited.is_empty())
     }
 
+    pub(crate) fn add_part(&mut self, job: JobId, part: &Arc<History>) -> Result<(), Refusal> {
+        match self.jobs.get_mut(&job).map(|job| &mut Arc::make_mut(job).purpose) {
+            Some(Purpose::Restore(parts)) => parts.push(part.clone()),
+            _ => return Err(Refusal::Closed(job)),
+        }
+        Ok(())
+    }
+
+    pub(crate) fn whole_history(&mut self, last: &History, parts: Option<JobId>) -> Result<History, Refusal> {
+        let mut whole = last.clone();
+        if let Some(job) = parts
+            && let Purpose::Restore(parts) = &self.finish(job)?.purpose
+        {
+            whole.versions.extend(parts.iter().flat_map(|part| part.versions.iter().cloned()));
+            whole.batches.extend(parts.iter().flat_map(|part| part.batches.iter().cloned()));
+        }
+        Ok(whole)
+    }
+
     pub(crate) fn begin_restore(
         &mut self,
         backup: &str,
         last_seen: u64,
-        old: &History,
+        mut old: History,
         accept_loss: bool,
     ) -> Result<(), Refusal> {
         require(last_seen < 1 << 53, "a version number that JSON can carry")?;
         if self.has_lost_history() {
-            return self.restore_lost(backup, last_seen, old, accept_loss);
+            return self.restore_lost(backup, last_seen, &old, accept_loss);
         }
         if let Some(begun) = &self.restore {
             let is_repeat = begun.backup == backup && begun.last_seen == last_seen;
@@ -84,9 +103,8 @@ impl Catalog {
         require(backed_up <= last_seen, &format!("the last version seen to be at least {backed_up}"))?;
 
         let mut awaited = OrdMap::new();
-        let mut batches = old.batches.clone();
-        batches.sort_by_key(|(_, batch)| (batch.sequence, batch.version));
-        for (id, mut batch) in batches {
+        old.batches.sort_by_key(|(_, batch)| (batch.sequence, batch.version));
+        for (id, mut batch) in old.batches {
             require(batch.sequence < 1 << 53, "a sequence number that JSON can carry")?;
             // A backup made by 0.1 has no sequence numbers.
             self.last_sequence = batch.sequence.max(self.last_sequence + 1);
@@ -104,7 +122,7 @@ impl Catalog {
             }
             awaited.insert(id, batch);
         }
-        self.rules = old.rules.clone();
+        self.rules = old.rules;
         self.restore =
             Some(Restore { backup: backup.to_owned(), last_seen, awaited, left_here: OrdMap::new() });
         Ok(())

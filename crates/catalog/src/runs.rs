@@ -233,7 +233,8 @@ impl Catalog {
     /// the batch, but goes back to where it began.
     pub(crate) fn set_back_for_withdrawal(&mut self, id: &str) -> Result<(), Refusal> {
         let Some(run) = &self.run else { return Ok(()) };
-        let is_held = run.closure.as_ref().is_some_and(|closure| closure.batches.contains(self.batches[id].sequence));
+        let is_held =
+            run.closure.as_ref().is_some_and(|closure| closure.batches.contains(self.batches[id].sequence));
         let mut fed = run.attempt.iter().flat_map(|attempt| &attempt.feeds).flat_map(|feed| &feed.batches);
         let is_lost = is_held && run.round.is_some();
         if is_lost || (is_held && run.attempt.is_some()) || fed.any(|fed| fed == id) {

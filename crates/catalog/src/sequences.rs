@@ -41,11 +41,16 @@ impl Sequences {
 
 #[test]
 fn it_agrees_with_a_plain_set_and_has_the_fewest_ranges() {
-    let (mut ranges, mut plain, mut random) = (Sequences::default(), [false; 12], fastrand::Rng::with_seed(1));
+    let (mut ranges, mut plain, mut random) =
+        (Sequences::default(), [false; 12], fastrand::Rng::with_seed(1));
     for _ in 0..2_000 {
         let (number, is_in) = (random.u64(..11), random.bool());
         plain[number as usize] = is_in;
-        if is_in { ranges.insert(number) } else { ranges.remove(number) }
+        if is_in {
+            ranges.insert(number)
+        } else {
+            ranges.remove(number)
+        }
         assert!((0..12).map(|number| ranges.contains(number)).eq(plain));
         assert_eq!(ranges.0.len(), plain.windows(2).filter(|pair| pair == &[true, false]).count());
     }

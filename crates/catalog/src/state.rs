@@ -128,9 +128,11 @@ impl Catalog {
             C::RecordStep { step } => self.record_step(step)?,
             C::FreeOldVersions => self.free_old_versions(),
             C::SetRules { rules } => return self.set_rules(rules).map(Outcome::Version),
-            C::Restore { backup, last_seen, history, accept_loss } => {
+            C::Restore { backup, last_seen, history, parts, accept_loss } => {
+                let history = self.whole_history(history, *parts)?;
                 self.begin_restore(backup, *last_seen, history, *accept_loss)?
             }
+            C::RestorePart { job, part } => self.add_part(*job, part)?,
             C::Open { owner, purpose } => return self.open(*owner, purpose).map(Outcome::Job),
             C::Close { job } => self.close(*job),
             C::SaveBatch { job, batch, upload } => return self.save_batch(*job, batch, upload),

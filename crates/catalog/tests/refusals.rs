@@ -187,7 +187,7 @@ fn a_restore_takes_only_the_batches_of_its_backup_and_runs_only_with_all() {
     let versions = [0, 1].map(|version| Version { version, rules, ..Version::default() }).into();
     let batches = vec![("a".into(), batch(0, 1)), ("b".into(), batch(1, 2))];
     let history = History { rules: Rules::default(), rule_sets: vec![Rules::default()], versions, batches };
-    let restore = Restore { backup: "first".into(), last_seen: 5, history, accept_loss: false };
+    let restore = Restore { backup: "first".into(), last_seen: 5, history, parts: None, accept_loss: false };
     assert_eq!(running().apply(&restore), Err(Refusal::NotEmpty));
 
     let (open, run) =
@@ -226,7 +226,7 @@ fn lost_history_stops_publication_and_collection_until_a_restore_has_brought_it_
         let batches = ids.iter().map(|(id, job)| (id.to_string(), batch(*job))).collect();
         let history =
             History { rules: Rules::default(), rule_sets: Vec::new(), versions: Vec::new(), batches };
-        Restore { backup: "salvaged".into(), last_seen: 3, history, accept_loss }
+        Restore { backup: "salvaged".into(), last_seen: 3, history, parts: None, accept_loss }
     };
     let mut catalog = running();
     catalog.apply(&Close { job: JobId(2) }).unwrap();

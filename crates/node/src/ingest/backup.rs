@@ -5,15 +5,20 @@
 //! which the catalog takes only if its triples have the hash that the backup recorded.
 
 use std::io::{self, BufRead, BufReader, Read};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::{DefaultBodyLimit, Path, State};
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
 use axum::routing::{get, put};
 use axum::{Extension, Json, Router};
 use bytes::Bytes;
+use futures::stream;
 use tessera_api as api;
-use tessera_catalog::{Batch, Command, History, Refusal, Rules, RulesId, Version};
+use tessera_catalog::{Batch, Command, History, Purpose, Refusal, Rules, RulesId, Version};
 use tessera_rdf::{Chunk, Survivors};
 use tessera_rules::RuleFile;
 use tokio::task::spawn_blocking;
@@ -22,8 +27,8 @@ use super::Intake;
 use crate::http::Problem;
 use crate::{Error, Node};
 
-/// Room for about 300,000 batches.
-const HISTORY_BYTES_MAX: usize = 64 << 20;
+/// A long history goes to a client, and into the catalog's log, in parts of so many batches or versions.
+const RECORDS_PER_PART: usize = 2_000;
 /// More than a piece of text takes, even if it does not compress.
 const CHUNK_BYTES_MAX: u32 = 128 << 20;
 
@@ -31,21 +36,34 @@ pub(super) fn routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/admin/backup", get(history))
         .route("/admin/backup/batches/{id}/{chunk}", get(chunk))
-        .route("/admin/restore", put(begin_restore).layer(DefaultBodyLimit::max(HISTORY_BYTES_MAX)))
+        .route("/admin/restore", put(begin_restore))
         .route("/admin/restore/batches/{id}", put(restore_batch))
 }
 
-async fn history(State(node): State<Arc<Node>>) -> Result<Json<api::History>, Problem> {
+async fn history(State(node): State<Arc<Node>>) -> Result<impl IntoResponse, Problem> {
     let catalog = node.catalog().await?;
     if catalog.is_restoring() {
         return Err(Refusal::Restoring.into());
     }
-    let batches = catalog.batches.iter().map(|(id, batch)| (id, &**batch));
     let versions = catalog.versions.values().map(|record| (&**record, catalog.rules_of(record)));
-    Ok(Json(api::History {
-        revision: catalog.revision,
-        ..describe_history(&catalog.rules, versions, batches)
-    }))
+    let history = describe_history(&catalog.rules, versions, std::iter::empty());
+    let text = serde_json::to_string(&api::History { revision: catalog.revision, ..history });
+    // The batches come last, and are written as the client takes them.
+    let start = text.map_err(Problem::internal)?.trim_end_matches("]}").to_owned();
+    let mut after = Unbounded::<String>;
+    let batches = std::iter::from_fn(move || {
+        let mut part = String::new();
+        for (id, batch) in
+            catalog.batches.range::<_, String>((after.clone(), Unbounded)).take(RECORDS_PER_PART)
+        {
+            part += if std::mem::replace(&mut after, Excluded(id.clone())) == Unbounded { "" } else { "," };
+            part += &serde_json::to_string(&describe_batch(id, batch))
+                .expect("it has no maps with other keys than text");
+        }
+        (!part.is_empty()).then_some(part)
+    });
+    let parts = [start].into_iter().chain(batches).chain(["]}".to_owned()]);
+    Ok(([(CONTENT_TYPE, "application/json")], Body::from_stream(stream::iter(parts.map(Ok::<_, io::Error>)))))
 }
 
 /// The catalog's records as a backup has them.
@@ -60,8 +78,13 @@ pub(crate) fn describe_history<'a>(
         let rules = has_changed.then(|| rule_sets(rules));
         api::PastVersion { version: record.version, rules, triples: record.triples }
     });
-    let batches = batches.map(|(id, batch)| api::PastBatch {
-        batch: id.clone(),
+    let batches = batches.map(|(id, batch)| describe_batch(id, batch)).collect();
+    api::History { revision: 0, rules: rule_sets(rules), versions: versions.collect(), batches }
+}
+
+fn describe_batch(id: &str, batch: &Batch) -> api::PastBatch {
+    api::PastBatch {
+        batch: id.to_owned(),
         content_hash: batch.content_hash,
         chunks: batch.chunks.len(),
         sequence: batch.sequence,
@@ -69,12 +92,6 @@ pub(crate) fn describe_history<'a>(
         version: batch.version,
         withdrawn: batch.withdrawn,
         purged: batch.purged,
-    });
-    api::History {
-        revision: 0,
-        rules: rule_sets(rules),
-        versions: versions.collect(),
-        batches: batches.collect(),
     }
 }
 
@@ -89,9 +106,43 @@ async fn chunk(
 }
 
 async fn begin_restore(
-    State(node): State<Arc<Node>>,
-    Json(api::Restore { backup, last_seen, history, accept_data_loss }): Json<api::Restore>,
+    Extension(intake): Extension<Arc<Intake>>,
+    body: Body,
 ) -> Result<Json<Vec<String>>, Problem> {
+    let (node, body) = (&intake.node, intake.reader(body).take(intake.node.config.memory_bytes / 2));
+    let read = spawn_blocking(move || read_restore(body)).await.map_err(Problem::internal)?;
+    let api::Restore { backup, last_seen, history, accept_data_loss } = read?;
+    let mut history = spawn_blocking(move || records_of(history)).await.map_err(Problem::internal)??;
+    crate::http::check_rules(node, history.rules.clone()).await?;
+
+    let is_long = |history: &History| history.versions.len().max(history.batches.len()) > RECORDS_PER_PART;
+    let job =
+        if is_long(&history) { Some(node.consensus.open(Purpose::Restore(Vec::new())).await?) } else { None };
+    while let Some(job) = job.as_ref().filter(|_| is_long(&history)) {
+        let (versions, batches) = (last_part(&mut history.versions), last_part(&mut history.batches));
+        let part = Arc::new(History { versions, batches, ..History::default() });
+        node.propose(Command::RestorePart { job: job.id(), part }).await?;
+    }
+    let parts = job.as_ref().map(|job| job.id());
+    node.propose(Command::Restore { backup, last_seen, history, parts, accept_loss: accept_data_loss })
+        .await?;
+    Ok(Json(node.consensus.local().restore.iter().flat_map(|it| it.awaited.keys().cloned()).collect()))
+}
+
+/// The catalog of a history takes more memory than its text, so one that is cut off here could not have been held.
+fn read_restore(mut body: io::Take<impl Read>) -> Result<api::Restore, Problem> {
+    serde_json::from_reader(BufReader::new(&mut body)).map_err(|error| match body.limit() {
+        0 => Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "this history needs nodes with more --memory"),
+        _ if error.is_io() => Problem::retry(format!("the request broke off: {error}")),
+        _ => Problem::bad_request(error),
+    })
+}
+
+fn last_part<T>(records: &mut Vec<T>) -> Vec<T> {
+    records.split_off(records.len().saturating_sub(RECORDS_PER_PART))
+}
+
+fn records_of(history: api::History) -> Result<History, Problem> {
     let (mut rule_sets, mut rules, mut versions) = (Vec::new(), RulesId::default(), Vec::new());
     for past in history.versions {
         if let Some(changed) = past.rules.or_else(|| versions.is_empty().then(Vec::new)).map(rule_files) {
@@ -110,10 +161,7 @@ async fn begin_restore(
         },
     );
     let batches = batches.collect::<Result<_, Problem>>()?;
-    let history = History { rules: rule_files(history.rules), rule_sets, versions, batches };
-    crate::http::check_rules(&node, history.rules.clone()).await?;
-    node.propose(Command::Restore { backup, last_seen, history, accept_loss: accept_data_loss }).await?;
-    Ok(Json(node.consensus.local().restore.iter().flat_map(|it| it.awaited.keys().cloned()).collect()))
+    Ok(History { rules: rule_files(history.rules), rule_sets, versions, batches })
 }
 
 async fn restore_batch(

@@ -37,7 +37,12 @@ pub struct Manifest {
     pub chunks: BTreeMap<String, Vec<StoredChunk>>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
+struct Format {
+    format: u32,
+}
+
+#[derive(Serialize)]
 struct WithFormat<T> {
     format: u32,
     #[serde(flatten)]
@@ -103,8 +108,8 @@ impl Archive {
     }
 
     pub fn manifest(&self, name: &str) -> anyhow::Result<Manifest> {
-        let bytes = self.get(&format!("manifests/{name}.json"), name.rsplit('-').next().unwrap_or(name))?;
-        let WithFormat { format, .. } = serde_json::from_slice::<WithFormat<()>>(&bytes)?;
+        let bytes = self.manifest_text(name)?;
+        let Format { format } = serde_json::from_slice(&bytes)?;
         ensure!(
             (1..=FORMAT).contains(&format),
             "backup {name} has format {format}, but this build reads 1 to {FORMAT}"
@@ -121,7 +126,7 @@ impl Archive {
         let bytes = serde_json::to_vec_pretty(&WithFormat { format: FORMAT, content: manifest })?;
         let name = format!("{number:06}.{revision}-version-{}-{}", manifest.version(), checksum(&bytes));
         self.put(&format!("manifests/{name}.json"), bytes.into())?;
-        self.manifest(&name)?;
+        self.manifest_text(&name)?;
         Ok(name)
     }
 
@@ -154,6 +159,10 @@ impl Archive {
         let stored = StoredChunk { checksum: checksum(&bytes), bytes: bytes.len() as u64 };
         self.put(&format!("chunks/{}", stored.checksum), bytes)?;
         Ok(stored)
+    }
+
+    fn manifest_text(&self, name: &str) -> anyhow::Result<Bytes> {
+        self.get(&format!("manifests/{name}.json"), name.rsplit('-').next().unwrap_or(name))
     }
 
     fn list(&self, folder: &str) -> anyhow::Result<HashMap<String, u64>> {
