@@ -47,3 +47,8 @@ pub type Entry = alias::EntryOf<Types>;
 pub type LogId = alias::LogIdOf<Types>;
 pub type StoredMembership = alias::StoredMembershipOf<Types>;
 pub type Vote = alias::VoteOf<Types>;
+
+/// Its size once encoded.
+pub fn bytes_of(entry: &Entry) -> usize {
+    postcard::serialize_with_flavor(entry, postcard::ser_flavors::Size::default()).unwrap_or(0)
+}

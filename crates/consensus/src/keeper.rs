@@ -6,6 +6,7 @@
 
 use std::fs;
 use std::sync::Arc;
+use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
@@ -56,12 +57,18 @@ impl Consensus {
         Ok(())
     }
 
+    /// That of the largest replica that this node has.
+    pub(crate) async fn transfer_time(&self) -> Duration {
+        let earlier = self.0.keeper.lock().await.earlier.as_ref().map(Replica::transfer_time);
+        self.0.copy.borrow().replica.transfer_time().max(earlier.unwrap_or_default())
+    }
+
     /// The best log that this node has.
     pub(crate) async fn log_end(&self) -> Option<LogEnd> {
         self.best_log_end(&*self.0.keeper.lock().await)
     }
 
-    /// Stops an instance that has failed or whose group has been succeeded, and deletes superseded logs.
+    /// Stops an instance that has failed or whose group has been succeeded, has a snapshot taken if one is due, and deletes superseded logs.
     pub(crate) async fn tend_instance(&self) -> Result<(), Error> {
         let mut keeper = self.0.keeper.lock().await;
         let Some(instance) = self.instance() else { return Ok(()) };
@@ -69,6 +76,9 @@ impl Consensus {
             || instance.epoch < self.position().epoch
         {
             return self.stop_instance(&mut keeper).await;
+        }
+        if instance.log.take_snapshot_due() {
+            instance.raft.trigger().snapshot().await.map_err(Error::unavailable)?;
         }
         if !keeper.is_tidy
             && let Some(log_end) = instance.log.log_end()
@@ -149,7 +159,9 @@ impl Consensus {
         let dir = self.0.config.dir.clone();
         let path = new_instance_file(&dir);
         // Keeps the files of instances that fail one after another from piling up.
-        blocking(move || best_log(&dir)).await??;
+        if instance_files(&dir)?.len() > 1 {
+            blocking(move || best_log(&dir)).await??;
+        }
         let instance = Instance::start(path, instance, state, self.0.network.clone()).await?;
         tracing::info!(epoch = instance.epoch.count, "started a Raft instance");
         self.0.instance.send_replace(Some(Arc::new(instance)));
@@ -202,7 +214,7 @@ impl Request for StopInstance {
     }
 }
 
-/// Stop any instance, promise to found nothing below this epoch, and show your best log.
+/// Stop any instance, promise to found nothing below this epoch, and say where your best log ends.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Fence {
     pub epoch: Epoch,
@@ -212,7 +224,7 @@ pub struct Fence {
 
 impl Request for Fence {
     const NAME: &'static str = "raft.fence";
-    type Reply = Option<Replica>;
+    type Reply = Option<LogEnd>;
 
     async fn answer(self, node: Consensus) -> Result<Self::Reply, Error> {
         let mut keeper = node.0.keeper.lock().await;
@@ -225,7 +237,22 @@ impl Request for Fence {
         node.stop_instance(&mut keeper).await?;
         keeper.fenced_for = Some(self.epoch);
         failpoint("recovery-fenced");
-        Ok(keeper.earlier.clone())
+        Ok(keeper.earlier.as_ref().map(LogEnd::of))
+    }
+}
+
+/// Send the log that ends here.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SendLog(pub LogEnd);
+
+impl Request for SendLog {
+    const NAME: &'static str = "raft.log";
+    type Reply = Replica;
+
+    async fn answer(self, node: Consensus) -> Result<Replica, Error> {
+        let log = node.0.keeper.lock().await.earlier.clone();
+        log.filter(|log| LogEnd::of(log) == self.0)
+            .ok_or(Error::unavailable("the node has another log by now"))
     }
 }
 

@@ -8,6 +8,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::calls::Request;
 use crate::heartbeat::{Heartbeat, HeartbeatReply};
+use crate::replica::CatchUp;
 use crate::system::blocking;
 use crate::{Consensus, Error};
 
@@ -28,12 +29,17 @@ impl Request for Heartbeat {
         *node.0.pushed_at.lock() = Some(Instant::now());
         *node.0.lost_at.lock() = Instant::now() + LEADER_LOST.saturating_sub(self.quorum_silence);
         *node.0.slow.lock() = self.slow;
+        let instance = node.instance().filter(|instance| instance.epoch == epoch);
+        // A founder has the whole catalog already, and the leader shows that it is committed.
+        if let Some(instance) = instance.as_ref().filter(|_| node.position().epoch < epoch) {
+            let replica = instance.applied.borrow().replica.clone();
+            node.take_in(epoch, CatchUp::Replica(replica));
+        }
         node.take_in(epoch, self.news);
-        let instance = node.instance().filter(|instance| instance.epoch == epoch).map(|instance| instance.id);
         Ok(HeartbeatReply {
             incarnation: node.0.profile.incarnation,
             position: node.position(),
-            instance,
+            instance: instance.map(|instance| instance.id),
             is_mute,
             disk_fails: node.disk_fails(),
             is_relayed: node.is_relayed(),

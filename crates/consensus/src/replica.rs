@@ -2,20 +2,26 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use imbl::{OrdMap, Vector};
 use openraft::{EntryPayload, Membership};
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Catalog, Command, NodeId, Outcome, Refusal};
 
-use crate::entry::{Entry, LogId, Proposal, StoredMembership, Verdict};
+use crate::entry::{Entry, LogId, Proposal, StoredMembership, Verdict, bytes_of};
 use crate::recovery::{Epoch, InstanceId, Location, LogEnd, Rank};
 
 /// For how many entries of the log a proposal is remembered, and may be repeated.
 const WINDOW: u64 = 4096;
 
-/// A follower that is further behind than this is sent the whole replica.
-const RECENT_MAX: usize = 256;
+/// A follower that is further behind than this, and than an eighth of the replica's size, is sent the whole replica.
+const RECENT_MIN: usize = 256;
+/// A follower has to apply these within one call.
+const ENTRIES_AT_ONCE_MAX: usize = 2048;
+
+/// The least speed at which a replica is taken to be encoded, sent, decoded and stored.
+const TRANSFER_BYTES_PER_SECOND: f64 = 2e6;
 
 /// How far a replica has come. Later is greater, across groups too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -74,6 +80,17 @@ impl Replica {
         (self.epoch, self.applied.map_or((0, 0), |last| (last.leader_id.term, last.index)))
     }
 
+    /// Roughly the size of what grows with the number of batches, once encoded.
+    pub fn bytes(&self) -> usize {
+        let Catalog { batches, restore, .. } = &*self.catalog;
+        200 * (batches.len() + restore.as_ref().map_or(0, |restore| restore.awaited.len()))
+    }
+
+    /// What to add to the time limit of any step that handles all of it.
+    pub fn transfer_time(&self) -> Duration {
+        Duration::from_secs_f64(self.bytes() as f64 / TRANSFER_BYTES_PER_SECOND)
+    }
+
     pub fn apply(&mut self, entry: &Entry) -> Verdict {
         self.applied = Some(entry.log_id);
         match &entry.payload {
@@ -117,6 +134,7 @@ impl Replica {
 pub struct Applied {
     pub replica: Replica,
     recent: Vector<Entry>,
+    recent_bytes: usize,
 }
 
 /// What a follower is sent. All of it is committed.
@@ -128,23 +146,25 @@ pub enum CatchUp {
 
 impl Applied {
     pub fn new(replica: Replica) -> Self {
-        Self { replica, recent: Vector::new() }
+        Self { replica, ..Self::default() }
     }
 
     pub fn apply(&mut self, entry: Entry) -> Verdict {
         let verdict = self.replica.apply(&entry);
+        self.recent_bytes += bytes_of(&entry);
         self.recent.push_back(entry);
-        if self.recent.len() > RECENT_MAX {
-            self.recent.pop_front();
+        while self.recent.len() > RECENT_MIN && self.recent_bytes > self.replica.bytes() / 8 {
+            self.recent_bytes -= self.recent.pop_front().as_ref().map_or(0, bytes_of);
         }
         verdict
     }
 
-    /// The entries that a follower lacks, if they are all at hand.
+    /// The next entries that a follower lacks, if they are at hand.
     pub fn since(&self, follower: Position) -> Option<Vec<Entry>> {
         let here = self.replica.position();
         let had = self.recent.len().checked_sub(here.index.saturating_sub(follower.index) as usize)?;
-        (follower.epoch == here.epoch).then(|| self.recent.skip(had).into_iter().collect())
+        (follower.epoch == here.epoch)
+            .then(|| self.recent.skip(had).into_iter().take(ENTRIES_AT_ONCE_MAX).collect())
     }
 }
 

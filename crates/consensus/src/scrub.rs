@@ -41,6 +41,8 @@ impl Consensus {
 
     pub(crate) async fn keep_scrubbing(self) {
         loop {
+            // The files of a long history are read less often.
+            tokio::time::sleep(3 * self.transfer_time().await).await;
             let started = Instant::now();
             self.scrub_here().await;
             tokio::time::sleep((PAUSE_OVER_PASS * started.elapsed()).clamp(PAUSE_MIN, PAUSE_MAX)).await;

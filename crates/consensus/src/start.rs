@@ -14,7 +14,7 @@ use crate::heartbeat::Heartbeat;
 use crate::history::Confirm;
 use crate::history::{self, HistoryFile};
 use crate::identity::Identity;
-use crate::keeper::{Fence, Found, StartInstance, StopInstance};
+use crate::keeper::{Fence, Found, SendLog, StartInstance, StopInstance};
 use crate::member::Ping;
 use crate::raft::earlier::Keeper;
 use crate::raft::{self};
@@ -109,6 +109,7 @@ impl Consensus {
         self.serve::<StartInstance>();
         self.serve::<StopInstance>();
         self.serve::<Fence>();
+        self.serve::<SendLog>();
         self.serve::<Found>();
         self.serve::<Scrub>();
         self.serve::<Confirm>();

@@ -16,8 +16,10 @@ use crate::secret::Tls;
 /// Raised whenever a message between nodes changes its encoding.
 const WIRE_FORMAT: u8 = 9;
 
-/// The largest request or reply. Anything bigger travels in pieces.
-pub const FRAME_BYTES_MAX: usize = 256 << 20;
+/// The largest request or reply. Only a catalog with millions of batches comes near it; files travel in pieces.
+pub const FRAME_BYTES_MAX: usize = u32::MAX as usize;
+/// Memory for a frame is set aside in these steps, as the frame arrives.
+const STEP_BYTES: usize = 64 << 20;
 
 /// The first bytes in each direction, sent in the clear so that a mismatch can be explained.
 /// Forging them gains nothing: a node with a secret never goes on without TLS.
@@ -106,7 +108,8 @@ pub(crate) async fn write(connection: &mut (impl AsyncWrite + Unpin), bytes: &[u
 
 /// Reads one frame and returns its encoded message.
 pub(crate) async fn read_frame(connection: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>> {
-    Ok(read_start(connection, FRAME_BYTES_MAX).await?.0)
+    let (mut message, bytes) = read_start(connection, STEP_BYTES).await?;
+    read_rest(connection, &mut message, bytes).await.map(|()| message)
 }
 
 /// Reads at most `bytes_max` of a frame's message. Returns those, and its whole length.
@@ -114,7 +117,7 @@ pub(crate) async fn read_start(
     connection: &mut (impl AsyncRead + Unpin),
     bytes_max: usize,
 ) -> io::Result<(Vec<u8>, usize)> {
-    let bytes = bounded(connection.read_u32().await? as usize)?;
+    let bytes = connection.read_u32().await? as usize;
     let mut message = vec![0; bytes.min(bytes_max)];
     connection.read_exact(&mut message).await?;
     Ok((message, bytes))
@@ -126,9 +129,12 @@ pub(crate) async fn read_rest(
     message: &mut Vec<u8>,
     bytes: usize,
 ) -> io::Result<()> {
-    let start = message.len();
-    message.resize(bytes, 0);
-    connection.read_exact(&mut message[start..]).await.map(drop)
+    while message.len() < bytes {
+        let start = message.len();
+        message.resize(bytes.min(start + STEP_BYTES), 0);
+        connection.read_exact(&mut message[start..]).await?;
+    }
+    Ok(())
 }
 
 fn bounded(length: usize) -> io::Result<usize> {

@@ -69,9 +69,12 @@ impl HistoryFile {
         // The last records are of the group that the node followed last. Those of a lost history may rank higher.
         let last = [&first, &second].map(|records| records.iter().flatten().next_back().map(|it| it.at.0));
         let followed = last.into_iter().flatten().max();
-        let mut seen = HashSet::new();
-        let records = first.into_iter().chain(second).flatten();
-        let mut earlier = Vec::from_iter(records.filter(|record| seen.insert(checked::encode(record))));
+        let mut earlier = Vec::from_iter(first.into_iter().flatten());
+        if !is_whole {
+            let mut seen = HashSet::new();
+            earlier.extend(second.into_iter().flatten());
+            earlier.retain(|record| seen.insert(checked::encode(record)));
+        }
         earlier.sort_by_key(|record| {
             (Some(record.at.0.cluster) == cluster, Some(record.at.0) == followed, record.at)
         });

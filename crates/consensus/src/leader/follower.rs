@@ -52,7 +52,10 @@ impl LeaderState {
             member = current.cloned().unwrap_or(member);
             let (news, limit) = match position.map_or(Some(Vec::new()), |position| state.since(position)) {
                 Some(entries) => (CatchUp::Entries(entries), PUSH_TIME_MAX),
-                None => (CatchUp::Replica(state.replica.clone()), REPLICA_TIME_MAX),
+                None => (
+                    CatchUp::Replica(state.replica.clone()),
+                    REPLICA_TIME_MAX + state.replica.transfer_time(),
+                ),
             };
             let (quorum_silence, slow) = (quorum_silence(&self.instance), self.slow.lock().clone());
             let push = Heartbeat { leader: self.leader.clone(), news, quorum_silence, slow };

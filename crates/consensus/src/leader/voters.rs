@@ -125,7 +125,8 @@ impl LeaderState {
             let matched = metrics.replication.as_ref().and_then(|all| *all.get(&id)?);
             matched.is_some_and(|matched| matched.index >= index)
         });
-        match timeout(STEP_TIME_MAX, caught_up).await {
+        let transfer_time = self.instance.applied.borrow().replica.transfer_time();
+        match timeout(STEP_TIME_MAX + transfer_time, caught_up).await {
             Ok(Ok(_)) => Ok(id),
             _ => Err(Error::unavailable(format!("{} has not caught up", profile.address))),
         }

@@ -14,10 +14,12 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::disk::{Done, Write, Writer};
-use crate::entry::{Entry, LogId, Types, Vote};
+use crate::entry::{Entry, LogId, Types, Vote, bytes_of};
 use crate::recovery::{InstanceId, LogEnd};
 use crate::replica::Replica;
 use crate::system::blocking;
+
+const ENTRIES_PER_SNAPSHOT_MIN: usize = 1000;
 
 #[derive(Clone)]
 pub struct Log {
@@ -31,6 +33,8 @@ struct Contents {
     purged: Option<LogId>,
     entries: BTreeMap<u64, Entry>,
     snapshot: Option<Replica>,
+    /// How many entries have been appended since a snapshot was last due, and their bytes.
+    appended: (usize, usize),
     writer: Option<Writer>,
 }
 
@@ -86,6 +90,17 @@ impl Log {
             contents.rewritten()
         });
         async { OptionFuture::from(written).await.unwrap_or(Ok(())) }
+    }
+
+    /// Whether a snapshot is due. It costs as much as the catalog is large, so the log first grows in proportion. It is then no longer due.
+    pub fn take_snapshot_due(&self) -> bool {
+        let mut contents = self.contents.lock();
+        let ((entries, bytes), snapshot) = (contents.appended, contents.snapshot.as_ref());
+        let is_long = entries >= ENTRIES_PER_SNAPSHOT_MIN && bytes >= snapshot.map_or(0, Replica::bytes) / 4;
+        if is_long {
+            contents.appended = (0, 0);
+        }
+        is_long
     }
 
     /// Where the log ends, including what is still on its way to the disk.
@@ -177,6 +192,8 @@ impl RaftLogStorage<Types> for Log {
         let entries = Vec::from_iter(entries);
         let mut contents = self.contents.lock();
         contents.entries.extend(entries.iter().map(|entry| (entry.log_id.index, entry.clone())));
+        contents.appended.0 += entries.len();
+        contents.appended.1 += entries.iter().map(bytes_of).sum::<usize>();
         contents.write(Write::Append(entries), Box::new(|result| flushed.io_completed(result)));
         Ok(())
     }

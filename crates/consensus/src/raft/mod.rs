@@ -72,7 +72,8 @@ fn config() -> Arc<openraft::Config> {
         quorum_loss_probe_interval: Some(2400),
         install_snapshot_timeout: 60_000,
         max_payload_entries: 64,
-        snapshot_policy: SnapshotPolicy::LogsSinceLast(1000),
+        // The node asks for one when the log says that it is due.
+        snapshot_policy: SnapshotPolicy::Never,
         max_in_snapshot_log_to_keep: 200,
         backoff: Some("20ms 40ms ...300ms".into()),
         ..openraft::Config::default()

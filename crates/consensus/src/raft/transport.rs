@@ -182,8 +182,9 @@ impl RaftNetworkV2<Types> for Link {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         option: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let limit = option.hard_ttl() + snapshot.snapshot.transfer_time();
         tokio::select! {
-            reply = self.send(Install(vote, snapshot.snapshot), option.hard_ttl()) => Ok(reply?),
+            reply = self.send(Install(vote, snapshot.snapshot), limit) => Ok(reply?),
             closed = cancel => Err(closed.into()),
         }
     }

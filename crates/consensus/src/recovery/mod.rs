@@ -35,7 +35,7 @@ use survey::Observation;
 pub(crate) use survey::{Caller, Probe};
 
 use crate::entry::{LogId, StoredMembership};
-use crate::keeper::{Fence, Found};
+use crate::keeper::{Fence, Found, SendLog};
 use crate::replica::Replica;
 use crate::system::random;
 use crate::{Consensus, Error};
@@ -86,7 +86,7 @@ impl Consensus {
         let promised = everyone.iter().map(|witness| witness.promised.count).max().unwrap_or(0);
         let epoch = Epoch { count: promised + 1, nonce: random(), cluster: random() };
         // Every node is fenced, so of two attempts at once that share a node, at most one goes ahead.
-        if self.fence(&everyone, epoch).await.0.len() < everyone.len() {
+        if self.fence(&everyone, epoch, Duration::ZERO).await.len() < everyone.len() {
             return Err(Error::unavailable("a node failed, or another `init` is under way"));
         }
         let voters = policy::voters(&replica.catalog, &[].into(), &[].into());
@@ -104,7 +104,7 @@ impl Consensus {
         {
             return Ok(());
         }
-        let witnesses = witnesses(observations);
+        let (slack, witnesses) = (transfer_time(&observations), witnesses(observations));
         let no_log =
             || Error::unavailable("no node that answers has a log of the catalog; see `tessera salvage`");
         let mut bootstrap = Bootstrap::new(&witnesses, witnesses_needed).ok_or_else(no_log)?;
@@ -114,8 +114,8 @@ impl Consensus {
         bootstrap.founders.extend(has_best.filter(|witness| !bootstrap.founders.contains(witness)));
         let mut epoch = bootstrap.epoch(random());
         epoch.count += FORCED_EPOCHS;
-        let (founders, best) = self.fence(&bootstrap.founders, epoch).await;
-        let mut replica = best.ok_or_else(no_log)?;
+        let founders = self.fence(&bootstrap.founders, epoch, slack).await;
+        let mut replica = self.best_log(&founders, slack).await?;
         replica.command(&recovered())?;
         replica.command(&Command::Overridden)?;
         tracing::warn!(voters = founders.len(), "recovering by force");
@@ -131,17 +131,18 @@ impl Consensus {
             if self.recent_leader().is_some() {
                 (lost_at, possible_since, safe_since) = (Instant::now(), None, None);
                 *self.0.callers_committed.lock() = None;
-            } else if let Some(bootstrap) = self.look_around(turn).await
+            } else if let Some((bootstrap, slack)) = self.look_around(turn).await
                 // A live majority has forgotten nothing, so then there is nobody to wait for.
                 && (bootstrap.absent == 0
                     || bootstrap.has_live_quorum
                     || safe_since.get_or_insert_with(Instant::now).elapsed() >= self.0.config.wait_for_voters)
-                && (!bootstrap.has_live_quorum || lost_at.elapsed() > ELECTION_PATIENCE)
+                && (!bootstrap.has_live_quorum || lost_at.elapsed() > ELECTION_PATIENCE + slack)
                 && let Some(place) =
                     bootstrap.founders.iter().position(|it| it.location.disk == self.0.profile.disk)
             {
-                if possible_since.get_or_insert_with(Instant::now).elapsed() >= TURN * place as u32 {
-                    if let Err(error) = self.recover(&bootstrap).await {
+                if possible_since.get_or_insert_with(Instant::now).elapsed() >= (TURN + slack) * place as u32
+                {
+                    if let Err(error) = self.recover(&bootstrap, slack).await {
                         tracing::warn!(%error, "could not found a new group of voters");
                     }
                     (lost_at, possible_since) = (Instant::now(), None);
@@ -153,8 +154,9 @@ impl Consensus {
         }
     }
 
-    /// Follows any leader that the others know of. Failing that, returns the configuration of a new group, if founding one is safe.
-    async fn look_around(&self, turn: usize) -> Option<Bootstrap> {
+    /// Follows any leader that the others know of. Failing that, returns the configuration of a new group, if founding one is safe,
+    /// and how much longer each step of that may take.
+    async fn look_around(&self, turn: usize) -> Option<(Bootstrap, Duration)> {
         let seeds = &self.0.config.seeds;
         let asked = seeds.iter().take(SEEDS_ASKED).chain(seeds.get(turn % seeds.len().max(1)));
         let observations = self.survey(asked.cloned().collect(), false).await;
@@ -165,6 +167,7 @@ impl Consensus {
             return None;
         }
         let has_orphans = observations.iter().any(|observation| observation.is_orphan);
+        let slack = transfer_time(&observations);
         let bootstrap = Bootstrap::new(&witnesses(observations), witnesses_needed);
         self.wait_for(match &bootstrap {
             None if has_orphans => "a node that has the catalog; if none has, see `tessera salvage`".into(),
@@ -180,35 +183,41 @@ impl Consensus {
             Some(bootstrap) if bootstrap.absent > 0 => "the last voter, for a while".into(),
             Some(_) => "an election".into(),
         });
-        bootstrap.filter(Bootstrap::is_safe)
+        Some((bootstrap.filter(Bootstrap::is_safe)?, slack))
     }
 
-    async fn recover(&self, bootstrap: &Bootstrap) -> Result<(), Error> {
+    async fn recover(&self, bootstrap: &Bootstrap, slack: Duration) -> Result<(), Error> {
         let epoch = bootstrap.epoch(random());
         tracing::info!(
             epoch = epoch.count,
             founders = bootstrap.founders.len(),
             "founding a new group of voters"
         );
-        let (fenced, best) = self.fence(&bootstrap.founders, epoch).await;
+        let fenced = self.fence(&bootstrap.founders, epoch, slack).await;
         let confirmed =
             Bootstrap::new(&fenced, witnesses_needed).filter(|fenced| bootstrap.is_confirmed_by(fenced));
-        let (bootstrap, mut replica) =
-            confirmed.zip(best).ok_or(Error::unavailable("the voters changed meanwhile"))?;
+        let bootstrap = confirmed.ok_or(Error::unavailable("the voters changed meanwhile"))?;
+        let mut replica = self.best_log(&fenced, slack).await?;
         replica.command(&recovered())?;
         self.found(replica, epoch, &bootstrap.voters, &bootstrap.founders).await
     }
 
-    /// Returns the witnesses that let themselves be fenced, as they stand now, and the best of their logs.
-    async fn fence(&self, witnesses: &[Witness], epoch: Epoch) -> (Vec<Witness>, Option<Replica>) {
+    /// Returns the witnesses that let themselves be fenced, as they stand now.
+    async fn fence(&self, witnesses: &[Witness], epoch: Epoch, slack: Duration) -> Vec<Witness> {
         let fence = async |witness: &Witness| {
             let fence = Fence { epoch, incarnation: witness.incarnation };
-            let log = self.call(&witness.location.address, fence, STEP_TIME_MAX).await.ok()?;
-            Some((Witness { instance: None, log_end: log.as_ref().map(LogEnd::of), ..witness.clone() }, log))
+            let log_end = self.call(&witness.location.address, fence, STEP_TIME_MAX + slack).await.ok()?;
+            Some(Witness { instance: None, log_end, ..witness.clone() })
         };
-        let (fenced, logs): (Vec<_>, Vec<_>) =
-            join_all(witnesses.iter().map(fence)).await.into_iter().flatten().unzip();
-        (fenced, logs.into_iter().flatten().max_by_key(|log| (log.epoch, log.applied)))
+        join_all(witnesses.iter().map(fence)).await.into_iter().flatten().collect()
+    }
+
+    /// The best of their logs. This node's own is taken if it is as good, since that need not be sent.
+    async fn best_log(&self, fenced: &[Witness], slack: Duration) -> Result<Replica, Error> {
+        let logs = fenced.iter().filter_map(|it| Some((&it.location.address, it.log_end.clone()?)));
+        let best = logs.max_by_key(|(address, end)| (end.rank(), **address == self.0.profile.address));
+        let (address, end) = best.ok_or(Error::unavailable("no node with a log has let itself be fenced"))?;
+        self.call(address, SendLog(end), STEP_TIME_MAX + slack).await
     }
 
     async fn found(
@@ -226,8 +235,8 @@ impl Consensus {
             replica.applied,
             Membership::new(ids, locations).expect("all have locations"),
         );
-        let found =
-            founders.iter().map(|it| self.call(&it.location.address, Found(replica.clone()), STEP_TIME_MAX));
+        let limit = STEP_TIME_MAX + replica.transfer_time();
+        let found = founders.iter().map(|it| self.call(&it.location.address, Found(replica.clone()), limit));
         let results = join_all(found).await;
         // Only a short cut: the instances would hold an election by themselves.
         if let Some(instance) = self.instance() {
@@ -239,6 +248,10 @@ impl Consensus {
 
 fn recovered() -> Command {
     Command::Recovered { jobs_skipped: (1 << 24) + random() % (1 << 32) }
+}
+
+fn transfer_time(observations: &[Observation]) -> Duration {
+    observations.iter().map(|observation| observation.transfer_time).max().unwrap_or_default()
 }
 
 fn witnesses(observations: Vec<Observation>) -> Vec<Witness> {

@@ -42,6 +42,8 @@ pub struct Observation {
     pub leader: Option<Leader>,
     /// It belongs to no cluster, yet its disk has the batches of one.
     pub is_orphan: bool,
+    /// How much longer a founding takes for the size of its catalog.
+    pub transfer_time: Duration,
     /// Who else is worth asking.
     others: Vec<String>,
 }
@@ -91,6 +93,7 @@ impl Request for Probe {
             committed,
         };
         Ok(Observation {
+            transfer_time: node.transfer_time().await,
             profile,
             cluster: identity.cluster,
             witness,

@@ -18,7 +18,7 @@ use tessera_store::disk;
 
 use super::store::FILES;
 use super::stored::{may_be_chunk, read_trailer};
-use super::{FileError, FileStore};
+use super::{FileError, FileStore, between_listings};
 use crate::Node;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -32,7 +32,7 @@ pub(super) type Condemned = HashMap<FileId, Instant>;
 pub(super) async fn keep_collecting(node: Arc<Node>) {
     let mut condemned = Condemned::new();
     loop {
-        tokio::time::sleep(LOOK_EVERY).await;
+        tokio::time::sleep(between_listings(LOOK_EVERY, &node.consensus.local())).await;
         let me = node.consensus.ready().await.node;
         let _collecting = node.files.collecting.lock().await;
         let (Some(catalog), delay) = (node.consensus.compared(), node.config.collect_after) else { continue };

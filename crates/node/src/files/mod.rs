@@ -19,6 +19,7 @@ mod transfer;
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Catalog, FileId};
@@ -87,6 +88,11 @@ pub struct Files {
     address: String,
     /// Held by the collector from looking at the catalog until it has deleted what it found.
     collecting: Arc<tokio::sync::Mutex<()>>,
+}
+
+/// Each batch is at least one file. So the pause between two listings of the disk is longer after very many batches.
+fn between_listings(pause: Duration, catalog: &Catalog) -> Duration {
+    pause * (1 + catalog.batches.len() / 30_000) as u32
 }
 
 impl Files {

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tessera_catalog::{Catalog, Command, FileId, Holder, Label, NodeId, Purpose, policy};
 use tokio::sync::Semaphore;
 
-use super::{FileError, stored::PART_BYTES_MAX};
+use super::{FileError, between_listings, stored::PART_BYTES_MAX};
 use crate::{Error, Node};
 
 /// A look lists this node's files, so it is not taken at every change.
@@ -38,7 +38,7 @@ pub(super) async fn keep_repairing(node: Arc<Node>) {
             tracing::warn!(%error, "repair is held up");
             tokio::time::sleep(2 * LOOK_EVERY).await;
         }
-        tokio::time::sleep(LOOK_EVERY).await;
+        tokio::time::sleep(between_listings(LOOK_EVERY, &node.consensus.local())).await;
     }
 }
 
