@@ -1,5 +1,5 @@
-"""Gives a cluster on this machine a long history of small updates. Then it restarts the cluster, adds a node, backs up,
-and restores into a new cluster, checking the closure against the reference reasoner after each step."""
+"""Gives a cluster on this machine a long history of small updates. Nodes join before the last of them. Then it restarts
+the cluster, backs up, and restores into a new one, checking the closure against the reference reasoner after each step."""
 
 import argparse
 import asyncio
@@ -142,22 +142,22 @@ def main(options):
     old.tessera("ingest", options.folder / "schema.nt")
     between_runs = max(1, options.run_every // CURATORS)
     for first in range(0, steps, between_runs):
+        while first + between_runs >= steps and len(old.processes) < options.nodes + options.joining:
+            old.start(len(old.processes) + 1)
+            while old.status()["under_replicated"]:
+                time.sleep(5)
+            report("joined", old)
         asyncio.run(load(old, range(first, min(first + between_runs, steps))))
         old.tessera("run")
         report("updates", old)
     check("loaded", old, history_mib=mib([old.folder / "node-0/history"]))
 
     old.kill()
-    old.start(options.nodes)
+    old.start(options.nodes + options.joining)
     old.status()
     # The newest log is now one snapshot of the catalog.
     log = max(old.folder.glob("node-0/catalog/*.seat"), key=lambda file: file.stat().st_mtime)
     check("restarted", old, catalog_mib=mib([log]))
-
-    old.start(options.nodes + 1)
-    while (status := old.status())["under_replicated"] or not status["nodes"][-1]["voter"] and options.nodes < 5:
-        time.sleep(5)
-    check("joined", old)
 
     backup = options.folder / "backup"
     old.tessera("backup", backup)
@@ -181,7 +181,8 @@ if __name__ == "__main__":
     parser.add_argument("--folder", type=Path, required=True, help="a new one, which is deleted if all goes well")
     parser.add_argument("--updates", type=int, default=1_000_000)
     parser.add_argument("--run-every", type=int, default=50_000, help="updates between two runs")
-    parser.add_argument("--nodes", type=int, default=3)
+    parser.add_argument("--nodes", type=int, default=3, help="at first")
+    parser.add_argument("--joining", type=int, default=1)
     parser.add_argument("--restore-nodes", type=int, default=3)
     parser.add_argument("--memory", default="12GiB", help="of each node")
     parser.add_argument("--port", type=int, default=7400)
