@@ -264,15 +264,15 @@ fn of_overlapping_backups_the_one_that_began_last_is_restored_whichever_ends_fir
 
 /// One empty batch many times over, with so long a sender that the history has over 64 MiB.
 #[test]
-fn a_history_of_any_length_is_taken_for_a_restore() {
-    const BATCHES: usize = 9_000;
+fn a_long_history_is_restored_and_backed_up_whole() {
+    const BATCHES: usize = 1_010;
     let (old, new) = (Cluster::start(TESSERA, 1), Cluster::start(TESSERA, 1));
     save(&old, "empty", "");
     let mut history = get(&old, "/admin/backup");
     let batch = history["batches"][0].take();
     let numbered = |sequence: usize| {
         let mut batch = batch.clone();
-        (batch["batch"], batch["sequence"]) = (format!("batch-{sequence}").into(), sequence.into());
+        (batch["batch"], batch["sequence"]) = (format!("batch-{sequence:04}").into(), sequence.into());
         batch["source"]["sender"] = "x".repeat((65 << 20) / BATCHES).into();
         batch
     };
@@ -281,12 +281,12 @@ fn a_history_of_any_length_is_taken_for_a_restore() {
     let restore = json!({"backup": "long", "last_seen": BATCHES, "history": history}).to_string();
     let awaited = retried(|| new.send(0, "PUT", "/admin/restore", "application/json", &restore));
     assert_eq!((awaited.status, awaited.json().as_array().map(Vec::len)), (200, Some(BATCHES)));
-    let saved =
-        retried(|| new.send(0, "PUT", "/admin/restore/batches/batch-4321", "application/octet-stream", ""));
-    assert_eq!(saved.json(), json!({"batch": "batch-4321", "triples": 0, "version": 1, "sequence": 4321}));
-    let first = get(&new, "/versions/1");
-    assert_eq!(
-        (&first["batches"][0], &first["batches"][BATCHES - 1]),
-        (&json!("batch-1"), &json!("batch-9000"))
-    );
+    for sequence in 1..=BATCHES {
+        let path = format!("/admin/restore/batches/batch-{sequence:04}");
+        assert_eq!(retried(|| new.send(0, "PUT", &path, "application/octet-stream", "")).status, 200);
+    }
+    new.tessera(&["run"]);
+    let again = get(&new, "/admin/backup");
+    assert!(again["batches"] == history["batches"]);
+    assert_eq!(again["versions"].as_array().unwrap().len(), BATCHES + 1);
 }

@@ -193,6 +193,21 @@ mod tests {
     }
 
     #[test]
+    fn the_larger_the_catalog_the_further_a_follower_may_lag_without_being_sent_all_of_it() {
+        for (batches, is_at_hand) in [(0, false), (10_000, true)] {
+            let (mut applied, batch) = (Applied::default(), Arc::default());
+            let catalog = Arc::make_mut(&mut applied.replica.catalog);
+            catalog.batches.extend((0..batches).map(|id: u32| (id.to_string(), Arc::clone(&batch))));
+            for index in 1..=3_000 {
+                applied
+                    .apply(Entry { log_id: LogId::new_term_index(1, index), payload: EntryPayload::Blank });
+            }
+            let sent = applied.since(Position::default()).map(|entries| entries.len());
+            assert_eq!(sent, is_at_hand.then_some(ENTRIES_AT_ONCE_MAX));
+        }
+    }
+
+    #[test]
     fn a_replica_that_claims_more_verdicts_than_it_has_is_refused() {
         let mut bytes = postcard::to_stdvec(&Replica::default()).unwrap();
         // It ends with the numbers of verdicts and of proposals.

@@ -174,3 +174,10 @@ async fn a_large_call_takes_turns_and_a_small_one_passes_it() {
     assert!(tokio::time::timeout(Duration::from_millis(200), &mut held).await.is_err());
     assert_eq!(call_beside_queries(&small).await.unwrap(), small.0);
 }
+
+/// A node that joins is sent the whole catalog at once.
+#[tokio::test]
+async fn a_call_has_room_for_the_catalog_of_a_long_history() {
+    let (address, request) = (echoing(&network(None)).await, Echo(vec![7; 257 << 20].into()));
+    assert!(network(None).call(&address, &request, PATIENCE).await.unwrap() == request.0);
+}

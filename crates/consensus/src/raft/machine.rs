@@ -106,7 +106,7 @@ mod tests {
     use openraft::storage::RaftLogStorageExt;
     use openraft::testing::log::{StoreBuilder, Suite};
     use tempfile::TempDir;
-    use tessera_catalog::Command;
+    use tessera_catalog::{Batch, Command};
 
     use super::*;
     use crate::entry::Proposal;
@@ -124,6 +124,24 @@ mod tests {
     #[tokio::test]
     async fn the_stores_pass_the_suite_of_openraft() {
         Suite::test_all(Builder).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn the_larger_the_catalog_the_fewer_snapshots_are_taken() {
+        for (batches, snapshots) in [(0, 3), (10_000, 0)] {
+            let ((_dir, mut log, _), mut replica) = (Builder.build().await.unwrap(), Replica::default());
+            let catalog = Arc::make_mut(&mut replica.catalog);
+            catalog.batches.extend((0..batches).map(|id: u32| (id.to_string(), Arc::<Batch>::default())));
+            log.save_snapshot(replica).await.unwrap();
+            let blank =
+                |index| Entry { log_id: LogId::new_term_index(1, index), payload: EntryPayload::Blank };
+            let mut due = 0;
+            for first in (0..3_000).step_by(500) {
+                log.blocking_append((first..first + 500).map(blank)).await.unwrap();
+                due += usize::from(log.take_snapshot_due());
+            }
+            assert_eq!(due, snapshots);
+        }
     }
 
     #[tokio::test]

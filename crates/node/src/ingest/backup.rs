@@ -28,7 +28,7 @@ use crate::http::Problem;
 use crate::{Error, Node};
 
 /// A long history goes to a client, and into the catalog's log, in parts of so many batches or versions.
-const RECORDS_PER_PART: usize = 2_000;
+const RECORDS_PER_PART: usize = 1_000;
 /// More than a piece of text takes, even if it does not compress.
 const CHUNK_BYTES_MAX: u32 = 128 << 20;
 
