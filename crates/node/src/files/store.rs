@@ -72,6 +72,12 @@ impl FileStore {
         self.catalog.get_or_init(|| catalog);
     }
 
+    /// The cluster that the files are written for, once the node has its catalog.
+    pub(super) fn cluster(&self) -> Option<u32> {
+        let catalog = self.catalog.get()?.borrow();
+        catalog.is_created().then_some(catalog.cluster)
+    }
+
     /// Has `write` make a file of about `bytes`, for [`FileStore::adopt`]. The label is of what `write` wrote, whatever
     /// the disk makes of that.
     pub fn stage(
@@ -282,8 +288,7 @@ impl FileStore {
         if !has_content(file, label)? {
             return Err(FileError::Corrupt(label.id));
         }
-        let cluster = self.catalog.get().map_or(0, |catalog| catalog.borrow().cluster);
-        write_trailer(file, label, cluster)?;
+        write_trailer(file, label, self.cluster().unwrap_or(0))?;
         sync(file)?;
         Ok(fs::rename(path, self.path(FILES, label.id))?)
     }

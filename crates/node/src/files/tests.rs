@@ -21,9 +21,14 @@ async fn node(reserve_bytes: u64) -> (Files, TempDir) {
 /// A node whose catalog has these `labels` on record.
 async fn node_knowing(labels: &[Label], reserve_bytes: u64) -> (Files, TempDir) {
     let mut catalog = Catalog::default();
+    catalog.versions.insert(0, Arc::default());
     for &Label { id, bytes, checksums } in labels {
         catalog.files.insert(id, File { content: Content::Chunk, bytes, checksums, holders: Vec::new() });
     }
+    node_with(catalog, reserve_bytes).await
+}
+
+async fn node_with(catalog: Catalog, reserve_bytes: u64) -> (Files, TempDir) {
     let catalog = tokio::sync::watch::channel(Arc::new(catalog)).1;
     let (directory, network) = (TempDir::new().unwrap(), Network::new(None));
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -249,4 +254,11 @@ async fn the_reserve_is_left_free() {
     let ((a, _a), (full, _full)) = (node(0).await, node(u64::MAX).await);
     let (label, content) = file(10);
     assert!(matches!(a.put(&full.address, label, content).await, Err(FileError::Full)));
+}
+
+#[tokio::test]
+async fn a_node_takes_no_copy_before_it_knows_its_cluster() {
+    let ((sender, _a), (starting, _b)) = (node(0).await, node_with(Catalog::default(), 0).await);
+    let (label, content) = file(10);
+    assert!(sender.put(&starting.address, label, content).await.is_err() && !starting.store.has(label.id));
 }

@@ -51,7 +51,11 @@ impl Files {
     /// Answers other nodes' requests for this node's files.
     pub(super) fn serve(&self, copies_bytes: u64) {
         self.network.set_quota::<Write>(copies_bytes);
-        self.answer(|store, Write(parts)| store.write(&parts));
+        self.answer(|store, Write(parts)| {
+            // Without the catalog a node cannot name the cluster in a file. Nor would its copy count.
+            store.cluster().ok_or_else(|| FileError::Peer("the node is starting".into()))?;
+            store.write(&parts)
+        });
         self.answer(|store, Read { id, offset, transfer }| store.read_part(id, offset, transfer));
         let files = self.clone();
         self.network.handle(move |Verify(id)| files.verify_local(id));
