@@ -236,7 +236,7 @@ fn lost_history_stops_publication_and_collection_until_a_restore_has_brought_it_
 
     // The second is another content under an id that is in use.
     let reports = [report("b", 1), report("a", 9)];
-    reports.iter().for_each(|report| drop(catalog.apply(report).unwrap()));
+    reports.iter().for_each(|report| _ = catalog.apply(report).unwrap());
     assert!(catalog.run.is_none() && !collects(&catalog));
     for command in [
         save(1, "b", &[0, 1, 2]),
@@ -248,7 +248,7 @@ fn lost_history_stops_publication_and_collection_until_a_restore_has_brought_it_
     let both = [("a", 9), ("b", 1)];
     assert_eq!(catalog.apply(&restore(&both, false)), Err(Refusal::StillLost("batch a".into())));
     catalog.apply(&restore(&both, true)).unwrap();
-    reports.iter().for_each(|report| drop(catalog.apply(report).unwrap()));
+    reports.iter().for_each(|report| _ = catalog.apply(report).unwrap());
     assert!(catalog.check_serving().is_ok() && catalog.awaits("b") && !collects(&catalog));
     catalog.apply(&save(1, "b", &[0, 1, 2])).unwrap();
     assert!(collects(&catalog) && catalog.batches.values().all(|batch| batch.version == 4));
@@ -392,7 +392,7 @@ fn an_earlier_version_is_kept_while_its_holders_may_return() {
     let lost = |node| Lost { holder: holder(node), files: vec![file(ATTEMPT.0)] };
     for commands in [vec![Drain { node: NodeId(0), draining: true }], vec![lost(0), lost(1)]] {
         let mut catalog = catalog.clone();
-        commands.iter().for_each(|command| drop(catalog.apply(command).unwrap()));
+        commands.iter().for_each(|command| _ = catalog.apply(command).unwrap());
         assert!(catalog.closures.keys().eq(&[2]), "{commands:?}");
     }
 }
