@@ -16,5 +16,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 | **what it is held against** | [the reference reasoner](reference.md) · [the generator](generator.md) · [proofs](proofs.md) |
 | **the cluster** | [the catalog](catalog.md) · [rejoining](rejoining.md) · [history files](history-files.md) · [taking batches in](ingestion.md) · [copies and collection](copies-and-collection.md) · [copysets](copysets.md) · [bundles](bundles.md) · [checksums](checksums.md) · [disks that hang](hanging-disks.md) · [attempts](attempts.md) · [sealing](sealing.md) · [runaway runs](runaway-runs.md) · [merging](merging.md) · [backup](backup.md) · [purge](purge.md) · [memory](memory.md) · [slow links](slow-links.md) · [how many nodes](many-nodes.md) · [what operators asked for](operators.md) |
 | **reading** | [evaluating SPARQL](sparql-evaluation.md) · [its tokens](sparql-tokens.md) · [named graphs and updates](graphs-in-queries.md) · [changes that did not do what was asked](misleading-changes.md) · [a read holds its version](holding-versions.md) · [queries under load](query-load.md) · [small queries](small-queries.md) · [counts and search](first-questions.md) · [the console](console.md) · [room on the link](throttle.md) · [what a run changed](what-changed.md) · [a patch between versions](diff.md) · [changes that outlast their versions](kept-changes.md) · [from Python](python.md) |
+| **the cluster** | [the catalog](catalog.md) · [rejoining](rejoining.md) · [history files](history-files.md) · [taking batches in](ingestion.md) · [copies and collection](copies-and-collection.md) · [copysets](copysets.md) · [bundles](bundles.md) · [checksums](checksums.md) · [disks that hang](hanging-disks.md) · [attempts](attempts.md) · [sealing](sealing.md) · [runaway runs](runaway-runs.md) · [merging](merging.md) · [backup](backup.md) · [a million updates](long-histories.md) · [purge](purge.md) · [memory](memory.md) · [slow links](slow-links.md) · [how many nodes](many-nodes.md) · [what operators asked for](operators.md) |
+| **reading** | [evaluating SPARQL](sparql-evaluation.md) · [its tokens](sparql-tokens.md) · [named graphs and updates](graphs-in-queries.md) · [changes that did not do what was asked](misleading-changes.md) · [a read holds its version](holding-versions.md) · [queries under load](query-load.md) · [small queries](small-queries.md) · [counts and search](first-questions.md) · [the console](console.md) · [room on the link](throttle.md) · [what a run changed](what-changed.md) · [a patch between versions](diff.md) · [from Python](python.md) |
 | **the code** | [layers and words](layers-and-words.md) · [the account, and what is not done](readable-code.md) |
 | **trying to break it** | [faults](fault-testing.md) · [a review of the cluster](cluster-review.md) · [and of the engine](engine-review.md) · [and of its joins](join-review.md) · [hostile rules and queries](hostile-input.md) · [sandboxes](sandboxes.md) · [fuzzing](fuzzing.md) |
