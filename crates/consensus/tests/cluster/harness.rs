@@ -46,7 +46,9 @@ fn copy_dir(from: &Path, to: &Path) {
     fs::remove_dir_all(to).ok();
     fs::create_dir(to).unwrap();
     for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
-        fs::copy(entry.path(), to.join(entry.file_name())).unwrap();
+        // A killed node's last write runs to its end, as the process lives on, and may rename its draft meanwhile.
+        let copied = fs::copy(entry.path(), to.join(entry.file_name()));
+        assert!(copied.is_ok() || entry.path().extension().is_some_and(|it| it == "draft"), "{copied:?}");
     }
 }
 
