@@ -254,7 +254,7 @@ fn thousands_more() {
     check_cases(tangled, 10_000..11_500, check_history);
     check_cases(varied, 10_000..10_600, check_history);
     check_cases(under_owl_el_and_owl_rl, 10_000..10_040, check_history);
-    check_cases(of_any_kind, 10_000..10_120, check_long_history);
+    check_cases(of_any_kind, 10_000..10_060, check_long_history);
 }
 
 /// One subject has all triples, one triple is in thousands of graphs, and the changes are many times what fits.

@@ -121,7 +121,8 @@ fn a_component_of_an_equivalence_is_not_joined_with_itself() {
 
 /// Layers of 2,000 nodes, each with 20 edges from the layer before.
 fn flood(is_deleted: impl Fn(u32, u32) -> bool) -> Outcome {
-    let sources = String::from_iter((0..2000).map(|node| format!(":n0_{node} a :K .")));
+    // Most of these have no edges. They make the classes too many to be broadcast.
+    let sources = String::from_iter((0..40_000).map(|node| format!(":n0_{node} a :K .")));
     let edge = |layer, number| {
         let (to, from) = (number / 20, (number / 20 * 7 + number % 20 * 97) % 2000);
         (format!(":n{layer}_{from} :to :n{}_{to}", layer + 1), is_deleted(layer, number))
@@ -141,7 +142,7 @@ fn a_flood_with_one_class_on_each_edge_loses_only_edges() {
 #[test]
 fn of_many_reasons_that_lie_elsewhere_one_is_tried_first() {
     let outcome = flood(|_, number| number % 20 == 0);
-    assert!(!outcome.gave_way && outcome.statistics.rows_shipped < 2 * 12_000, "{:?}", outcome.statistics);
+    assert!(!outcome.gave_way && outcome.statistics.rows_shipped < 12_000, "{:?}", outcome.statistics);
 }
 
 /// The class has all instances as their hub, and 20,000 superclasses that no row needs to know.
@@ -180,14 +181,14 @@ fn a_deletion_gives_way_before_it_retires_most_of_the_closure() {
     }
 }
 
-/// It retires few triples, but each has 2,000 ways to be derived, and none of them holds.
+/// It retires few triples, but each has 30,000 ways to be derived, and none of them holds. To try them all is 3 billion look-ups.
 #[test]
 fn a_deletion_whose_searches_are_dear_gives_way() {
     let text = "{ ?x <x:in> ?g . ?g <x:to> ?y . ?y <x:on> ?z } => { ?x <x:sees> ?z } .".to_owned();
-    let ways = (0..2000).map(|it| format!(":g :to :y{it} . :w{it} :on :z . :h{it} :to :w{it} ."));
-    let members = (0..3000).map(|it| (format!(":x{it} :in :g"), false));
+    let ways = (0..30_000).map(|it| format!(":g :to :y{it} . :w{it} :on :z . :h{it} :to :w{it} ."));
+    let members = (0..100_000).map(|it| (format!(":x{it} :in :g"), false));
     let statements = members.chain([(":y0 :on :z".to_owned(), true)]);
     let outcome =
         delete_among(&[RuleFile { name: "ways.n3".into(), text }], &String::from_iter(ways), statements);
-    assert!(outcome.gave_way || outcome.statistics.work < 2_500_000, "{:?}", outcome.statistics);
+    assert!(outcome.gave_way || outcome.share_of_build < 1.0, "{:?}", outcome.statistics);
 }
