@@ -75,11 +75,20 @@ fn a_query_or_an_update_ends_at_its_limits() {
         filter("(".repeat(1_000_000)),
         filter(nested("REPLACE(", "'aaaaaaaa'", &format!(", 'a', '{long:.32}')"), 9)),
         format!("ASK {{ ?{long} <x:p> 1{} }}", ",1".repeat(2000)),
+        format!(
+            "BASE <x:/> {} ASK {{ VALUES ?x {{ {} }} }}",
+            "BASE <aaaa/>".repeat(9000),
+            "<b>".repeat(9000)
+        ),
+        format!("ASK {{ ?s <x:p>{} 1{} }}", "|<x:p>".repeat(2000), ",1".repeat(2000)),
+        filter("REGEX('a', '((a{1000}){1000}){1000}')".to_owned()),
         format!("PREFIX p: <x:{long}> INSERT DATA {{ {} }}", "p: p: p: .".repeat(2000)),
     ];
     let slow = [
         filter(format!("REGEX('a', '{}')", slow_pattern())),
         filter(nested("!(", "1", ")", 60)),
+        filter(nested("REGEX(", "1", ", 1)", 40)),
+        filter(format!("REGEX('{long}', '([ab]{{90}}){{90}}z')")),
         filter(format!("REPLACE('{long}', '.*y|a', '') = ''")),
         format!("SELECT (1 AS ?x) {{}} HAVING {}", numbered(95_000, |n| format!("MAX({n})"))),
         format!("DESCRIBE {}", numbered(100_000, |n| format!("<a:{n}>"))),
@@ -143,6 +152,9 @@ fn a_document_ends_at_its_limits() {
         ("application/owl+xml", format!("{}<Ontology/>", laughs())),
         ("application/owl+xml", format!("<Ontology><HasKey>{}", "<A/>".repeat(4_000_000))),
         ("text/owl-functional", format!("Ontology(SameIndividual({annotations} {}))", "<e:a> ".repeat(3000))),
+        ("text/turtle", format!("<e:s> <e:p> {}", "(".repeat(1 << 20))),
+        ("text/owl-functional", format!("Ontology(Import({}))", "A()".repeat(2_000_000))),
+        ("text/obo", format!("[Term]\nid: A:1\ndef: \"\" [{}]", "a,".repeat(1_000_000))),
         ("text/owl-manchester", format!("Prefix: : <e:{long}> DisjointClasses: {} a", "a,".repeat(1000))),
         ("text/obo", format!("[Term]\nid: A:{long}\n{}", "is_a: A:0\n".repeat(1000))),
     ];
@@ -152,6 +164,27 @@ fn a_document_ends_at_its_limits() {
             large.into_iter().chain([("application/rdf+xml", many_attributes(), "of work")])
         {
             assert_refused(&text, retried(|| cluster.send(0, "PUT", "/batches/a", kind, &text)), 400, words);
+        }
+    });
+}
+
+#[test]
+fn a_document_that_is_only_long_or_deep_is_read() {
+    let complement = nested("ObjectComplementOf(", "<e:A>", ")", 99);
+    let documents = [
+        (
+            "text/owl-functional",
+            format!("Ontology({})", "SubClassOf(<e:A> ObjectHasSelf(<e:p>))".repeat(200_000)),
+        ),
+        ("text/owl-functional", format!("Ontology(SubClassOf(<e:A> {complement}))")),
+        ("text/obo", numbered(100_000, |n| format!("[Term]\nid: A:{n}\nis_a: A:0\n"))),
+        ("text/obo", format!("[Term]\nid: A:1\nname: {}", "{".repeat(1_000_000))),
+        ("application/ld+json", nested(r#"{"@id": "e:s", "e:p":"#, "1", "}", 64)),
+    ];
+    withstands(|cluster| {
+        for (number, (kind, text)) in documents.into_iter().enumerate() {
+            let answer = retried(|| cluster.send(0, "PUT", &format!("/batches/{number}"), kind, &text));
+            assert_eq!(answer.status, 201, "{text:.80}: {answer:?}");
         }
     });
 }

@@ -15,7 +15,7 @@ use spargebra::{
     algebra::{Expression, Function, GraphPattern},
 };
 
-use super::{cast, comparison};
+use super::{cast, comparison, patterns};
 use crate::{Error, error::Result};
 
 const SERVICE: &str = "urn:tessera:inputs";
@@ -67,6 +67,7 @@ impl Formula {
         let mut corrected = expression.clone();
         cast::correct(&mut corrected);
         comparison::correct(&mut corrected);
+        patterns::correct(&mut corrected);
         let inner = Box::new(GraphPattern::Extend { inner, variable: result.clone(), expression: corrected });
         let pattern = GraphPattern::Project { inner, variables: vec![result] };
         let formula = Self { query: Query::Select { dataset: None, pattern, base_iri }, inputs, expression };
@@ -89,7 +90,7 @@ impl Formula {
         }
         let refused = |error: QueryEvaluationError| Error::BadQuery(error.to_string());
         let batch = Batch { inputs: self.inputs.clone(), rows: Mutex::new(rows) };
-        let evaluator = cast::evaluator()
+        let evaluator = patterns::add_functions(cast::evaluator())
             .without_optimizations()
             .with_service_handler(NamedNode::new_unchecked(SERVICE), batch);
         let nothing = Dataset::new();

@@ -17,6 +17,7 @@ mod function;
 mod hint;
 mod output;
 mod parse;
+mod patterns;
 mod plan;
 mod pushed_filter;
 mod row;
