@@ -3,6 +3,8 @@
 //! There is no index, so a run does nothing for this. A literal's partition has both its text and the triples that have
 //! it as object. So each partition can tell by itself which of its terms are labels, and reads only those.
 
+use std::cell::OnceCell;
+
 use regex::bytes::{Regex, RegexBuilder};
 use serde::{Deserialize, Serialize};
 use tessera_rdf::Kind;
@@ -28,14 +30,14 @@ const PROPERTIES: [&str; 14] = [
     "<https://schema.org/name>",
 ];
 
-/// How many labels a search finds at most: the shortest.
+/// How many labels a search finds at most: the closest.
 const LABELS_MAX: usize = 1000;
 const WORDS_BYTES_MAX: usize = 256;
 const WORDS_MAX: usize = 16;
 /// A page covers so many of a partition's terms, which takes about a tenth of a second if all are labels.
 const PAGE_TERMS: u32 = 1 << 19;
 
-/// Asks one partition for the shortest matches among a page of its terms.
+/// Asks one partition for the closest matches among a page of its terms.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LabelsRequest {
     view: View,
@@ -44,8 +46,8 @@ pub struct LabelsRequest {
     properties: Vec<Option<Id>>,
     /// The sequence number of the first term.
     from: u32,
-    /// Longer labels are no longer of interest.
-    length_max: usize,
+    /// Labels that are further off are no longer of interest.
+    distance_max: Distance,
 }
 
 /// What one partition found, and where to go on if there is more.
@@ -57,24 +59,36 @@ pub struct LabelsPage {
     pub(crate) work: usize,
 }
 
-/// Sorts the shortest first.
+/// How far a label is from what was sought.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Distance {
+    /// See [`Sought::rank`].
+    rank: usize,
+    length: usize,
+}
+
+impl Distance {
+    const MAX: Self = Self { rank: usize::MAX, length: usize::MAX };
+}
+
+/// Sorts the closest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Label {
-    length: usize,
+    distance: Distance,
     id: Id,
     /// A bit for each of the [`PROPERTIES`] that it may be a value of.
     properties: u16,
 }
 
 impl Closure {
-    /// The shortest labels that contain all the words of `text`, in any case, each with every property that may have it
-    /// as a value. `proceed` is called between pages.
+    /// The closest labels that contain all the words of `text`, in any case, as rows of a label, a property that may have it
+    /// as a value, and its rank. `proceed` is called between pages.
     pub(crate) fn find_labels(
         &self,
         view: View,
         text: &str,
         proceed: &dyn Fn() -> Result<()>,
-    ) -> Result<Vec<[Vec<u8>; 2]>> {
+    ) -> Result<Vec<[Vec<u8>; 3]>> {
         let words = Vec::from_iter(text.split_whitespace().map(str::to_owned));
         if !(1..=WORDS_MAX).contains(&words.len()) || text.len() > WORDS_BYTES_MAX {
             let rule = format!("a search takes 1 to {WORDS_MAX} words, of {WORDS_BYTES_MAX} bytes together");
@@ -85,10 +99,10 @@ impl Closure {
         let mut best = Vec::<Label>::new();
         while !waiting.is_empty() {
             proceed()?;
-            let length_max = best.get(LABELS_MAX - 1).map_or(usize::MAX, |last| last.length);
+            let distance_max = best.get(LABELS_MAX - 1).map_or(Distance::MAX, |last| last.distance);
             let request = |&(partition, from): &(usize, u32)| {
                 let (words, properties) = (words.clone(), properties.clone());
-                (partition, Request::Labels(LabelsRequest { view, words, properties, from, length_max }))
+                (partition, Request::Labels(LabelsRequest { view, words, properties, from, distance_max }))
             };
             let replies = self.ask(waiting.iter().map(request).collect())?;
             for ((partition, _), reply) in std::mem::take(&mut waiting).into_iter().zip(replies) {
@@ -96,15 +110,17 @@ impl Closure {
                 waiting.extend(page.next.map(|from| (partition, from)));
                 best.extend(page.found);
             }
-            keep_shortest(&mut best);
+            keep_closest(&mut best);
         }
         let names = &self.names(view, best.iter().map(|label| label.id).collect())?;
-        let pairs = best.iter().flat_map(|label| {
+        let rows = best.iter().flat_map(|label| {
             let properties =
                 property_names.iter().enumerate().filter(|(bit, _)| label.properties >> bit & 1 == 1);
-            properties.map(|(_, property)| [property.clone(), names.one(label.id).to_vec()])
+            let rank = oxrdf::Literal::from(label.distance.rank as i64).to_string().into_bytes();
+            properties
+                .map(move |(_, property)| [names.one(label.id).to_vec(), property.clone(), rank.clone()])
         });
-        Ok(pairs.collect())
+        Ok(rows.collect())
     }
 
     /// The key and the name that each of the [`PROPERTIES`] has in `view`.
@@ -122,19 +138,60 @@ impl Closure {
     }
 }
 
-fn keep_shortest(labels: &mut Vec<Label>) {
+fn keep_closest(labels: &mut Vec<Label>) {
     labels.sort_unstable();
     labels.truncate(LABELS_MAX);
+}
+
+/// The words of a search, compiled. Most pages have no match, so the ranks are compiled at the first.
+struct Sought {
+    escaped: Vec<String>,
+    words: Vec<Regex>,
+    /// For each rank but the last, the patterns that must all match.
+    ranks: OnceCell<[Vec<Regex>; 4]>,
+}
+
+impl Sought {
+    fn new(words: &[String]) -> Self {
+        let escaped = Vec::from_iter(words.iter().map(|word| regex::escape(word)));
+        Self {
+            words: escaped.iter().map(|word| in_any_case(word)).collect(),
+            escaped,
+            ranks: OnceCell::new(),
+        }
+    }
+
+    /// `None` unless `label` contains all the words. It is 0 if it is just the phrase, 1 if it has the phrase as whole
+    /// words, 2 if it has each word whole, 3 if it has the phrase with the last word unfinished, and otherwise 4.
+    fn rank(&self, label: &[u8]) -> Option<usize> {
+        let all_match = |patterns: &Vec<Regex>| patterns.iter().all(|pattern| pattern.is_match(label));
+        if !all_match(&self.words) {
+            return None;
+        }
+        let ranks = self.ranks.get_or_init(|| {
+            let phrase = self.escaped.join("[ _-]+");
+            let whole = |text: &String| in_any_case(&format!(r"\b{{start-half}}{text}\b{{end-half}}"));
+            [
+                vec![in_any_case(&format!("^{phrase}$"))],
+                vec![whole(&phrase)],
+                self.escaped.iter().map(whole).collect(),
+                vec![in_any_case(&format!(r"\b{{start-half}}{phrase}"))],
+            ]
+        });
+        Some(ranks.iter().position(all_match).unwrap_or(ranks.len()))
+    }
+}
+
+fn in_any_case(pattern: &str) -> Regex {
+    RegexBuilder::new(pattern).case_insensitive(true).build().expect("a few short words, escaped")
 }
 
 impl LabelsRequest {
     pub(crate) fn answer(&self, layout: &Layout, partition: &Partition) -> LabelsPage {
         let end = partition.term_count().min(self.from.saturating_add(PAGE_TERMS));
         let (ids, properties): (Vec<Id>, Vec<u16>) = self.labels(layout, partition, end).into_iter().unzip();
-        let in_any_case =
-            |word: &String| RegexBuilder::new(&regex::escape(word)).case_insensitive(true).build();
-        let words: Vec<Regex> = self.words.iter().map(|it| in_any_case(it).expect("a short word")).collect();
-        let (mut found, mut length_max) = (Vec::new(), self.length_max);
+        let sought = Sought::new(&self.words);
+        let (mut found, mut distance_max) = (Vec::new(), self.distance_max);
         partition.texts(&ids, |position, text| {
             let unescaped;
             let mut value = &text[1..memchr::memrchr(b'"', text).expect("a literal")];
@@ -144,19 +201,18 @@ impl LabelsRequest {
                 unescaped = literal;
                 value = unescaped.value().as_bytes();
             }
-            if !words.iter().all(|word| word.is_match(value)) {
-                return;
-            }
+            let Some(rank) = sought.rank(value) else { return };
             let length = str::from_utf8(value).map_or(value.len(), |value| value.chars().count());
-            if length <= length_max {
-                found.push(Label { length, id: ids[position], properties: properties[position] });
+            let distance = Distance { rank, length };
+            if distance <= distance_max {
+                found.push(Label { distance, id: ids[position], properties: properties[position] });
             }
             if found.len() == 2 * LABELS_MAX {
-                keep_shortest(&mut found);
-                length_max = found[LABELS_MAX - 1].length;
+                keep_closest(&mut found);
+                distance_max = found[LABELS_MAX - 1].distance;
             }
         });
-        keep_shortest(&mut found);
+        keep_closest(&mut found);
         LabelsPage { found, next: (end < partition.term_count()).then_some(end), work: ids.len() }
     }
 

@@ -2,7 +2,6 @@
 
 use std::{io::BufRead, time::Instant};
 
-use anyhow::Context;
 use tessera_client::{Form, Query};
 
 use super::query::{TSV, show_timed_from};
@@ -13,7 +12,7 @@ pub struct Args {
     /// Words, or parts of words, that a label or a synonym must all contain, in any case
     #[arg(required = true)]
     words: Vec<String>,
-    /// How many to show, the shortest first
+    /// How many to show, the closest first
     #[arg(long, value_name = "N", default_value_t = 20)]
     limit: u32,
     /// The version to ask [default: the latest]
@@ -31,25 +30,27 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // A string of JSON is one of SPARQL too.
     let (words, limit) = (serde_json::to_string(&args.words.join(" "))?, args.limit);
     let labels = format!(
-        "SELECT ?name (GROUP_CONCAT(CONCAT('<', STR(?p), '>')) AS ?properties) \
-         {{ SELECT DISTINCT ?name ?p {{ ?thing <urn:tessera:search> ({words} ?name ?p) }} }} \
-         GROUP BY ?name ORDER BY STRLEN(?name) ?name LIMIT {limit}"
+        "SELECT ?name ?rank (GROUP_CONCAT(CONCAT('<', STR(?p), '>')) AS ?properties) \
+         {{ SELECT DISTINCT ?name ?p ?rank {{ ?thing <urn:tessera:search> ({words} ?name ?p ?rank) }} }} \
+         GROUP BY ?name ?rank ORDER BY ?rank STRLEN(?name) ?name LIMIT {limit}"
     );
     let labels = client.query(&canonical(labels, args.version), TSV)?;
     let (version, mut things) = (labels.version(), Vec::new());
     for line in labels.lines().skip(1) {
         let line = line?;
-        let (name, properties) = line.split_once('\t').context("an answer without its second column")?;
+        let [name, rank, properties] = Vec::from_iter(line.split('\t'))[..] else {
+            anyhow::bail!("an answer without its three columns");
+        };
         let properties = properties.trim_matches('"');
         things.push(format!(
-            "{{ SELECT ?thing ({name} AS ?name) ?p {{ VALUES ?p {{ {properties} }} ?thing ?p {name} }} LIMIT {} }}",
+            "{{ SELECT ?thing ({name} AS ?name) ({rank} AS ?rank) ?p {{ VALUES ?p {{ {properties} }} ?thing ?p {name} }} LIMIT {} }}",
             limit as usize * properties.split(' ').count()
         ));
     }
     let things = if things.is_empty() { "VALUES ?thing {}".to_owned() } else { things.join(" UNION ") };
     let query = format!(
         "SELECT ?thing ?name (MAX(?p) AS ?as) {{ {things} }} \
-         GROUP BY ?thing ?name ORDER BY STRLEN(?name) ?name ?thing LIMIT {limit}"
+         GROUP BY ?thing ?name ?rank ORDER BY ?rank STRLEN(?name) ?name ?thing LIMIT {limit}"
     );
     show_timed_from(started, &client, &canonical(query, version))
 }

@@ -46,6 +46,8 @@ fn counts_and_searches_follow_cliques_graphs_and_deletions() {
     assert_counts_agree(&cluster, 0);
     let found = cluster.tessera(&["search", "BLOOD", "spec"]);
     assert!(found.find(":C1 ").unwrap() < found.find(":C4 ").unwrap() && !found.contains("http"), "{found}");
+    let found = cluster.tessera(&["search", "specimen", "o"]);
+    assert!(found.find(":C4 ").unwrap() < found.find(":C1 ").unwrap(), "the phrase comes first: {found}");
     assert!(cluster.tessera(&["explain", ":x1", "rdf:type", ":C3"]).contains("<http://e/C3>"));
 
     change(&cluster, "DELETE WHERE { ?x owl:sameAs :alias1 . :C1 rdfs:label ?label }");

@@ -124,6 +124,30 @@ fn a_search_finds_what_a_filter_does() {
 }
 
 #[test]
+fn a_search_ranks_exact_and_whole_word_matches_first() {
+    let ranked = [
+        ("T cell", 0),
+        ("t-cell", 0),
+        ("CD4-positive T cell", 1),
+        ("cell of the T lineage", 2),
+        ("mature T cells", 3),
+        ("fat cell", 4),
+        ("ét cell", 4),
+    ];
+    // More than a search keeps, and shorter than most of the better matches.
+    let others = (0..3000).map(|n| format!("cellt{n:04}"));
+    let labels = ranked.iter().map(|(label, _)| label.to_string()).chain(others);
+    let triples = labels.map(|label| format!(":x <http://www.w3.org/2000/01/rdf-schema#label> '{label}' . "));
+    let closure = Metered::build(&[chunk(&String::from_iter(triples))], 2, 1000).reader();
+    for (label, rank) in ranked {
+        let query = format!(
+            "SELECT ?x {{ ?x <urn:tessera:search> ('T cell' ?l ?p ?rank) FILTER(?l = '{label}' && ?rank = {rank}) }}"
+        );
+        assert_eq!(ask(&closure, View::Expanded, LIMITS, &query).unwrap().len(), 1, "{label}");
+    }
+}
+
+#[test]
 fn a_search_keeps_the_shortest_labels() {
     let labels =
         (0..9000).rev().map(|n| format!(":x{n} <http://www.w3.org/2000/01/rdf-schema#label> 'cell {n}' . "));

@@ -1,4 +1,4 @@
-//! `?thing <urn:tessera:search> ("some words" ?label ?property)`, of which the last two, or the brackets too, may be left out.
+//! `?thing <urn:tessera:search> ("some words" ?label ?property ?rank)`, of which the last three, or the brackets too, may be left out.
 //!
 //! It means `?thing ?property ?label`, joined with the [labels](crate::labels) that have those words as if `VALUES` listed them.
 
@@ -14,11 +14,11 @@ use crate::{
 
 const SEARCH: &str = "urn:tessera:search";
 
-/// The labels to be found, and the variables for their properties and for them.
+/// The labels to be found, and the variables for them, their properties and their ranks.
 pub(super) struct Labels {
     /// `None` if the search is written wrongly.
     words: Option<String>,
-    variables: [oxrdf::Variable; 2],
+    variables: [oxrdf::Variable; 3],
 }
 
 impl Compiler<'_> {
@@ -29,7 +29,7 @@ impl Compiler<'_> {
         let mut atoms = Vec::new();
         for search in searches {
             let arguments = take_list(&search.object, &mut plain);
-            let variables = [2, 1].map(|position| match arguments.get(position) {
+            let variables = [1, 2, 3].map(|position| match arguments.get(position) {
                 Some(TermPattern::Variable(variable)) => variable.clone(),
                 _ => {
                     let unnamed = oxrdf::Variable::new_unchecked(format!("#{}", self.names.len()));
@@ -38,15 +38,17 @@ impl Compiler<'_> {
                 }
             });
             let is_variable = |term: &&TermPattern| matches!(term, TermPattern::Variable(_));
+            let [label, property, rank] = &variables;
+            let differ = label != property && label != rank && property != rank;
             let words = match &arguments[..] {
                 [TermPattern::Literal(words), rest @ ..]
-                    if rest.len() <= 2 && rest.iter().all(is_variable) && variables[0] != variables[1] =>
+                    if rest.len() <= 3 && rest.iter().all(is_variable) && differ =>
                 {
                     Some(words.value().to_owned())
                 }
                 _ => None,
             };
-            let [property, label] = variables.each_ref().map(|it| Place::Variable(self.variable(it)));
+            let [property, label] = [property, label].map(|it| Place::Variable(self.variable(it)));
             let triple = [self.place(&search.subject), property, label];
             atoms.extend([Atom::Labels(Labels { words, variables }), Atom::Triple(triple)]);
         }
@@ -56,7 +58,7 @@ impl Compiler<'_> {
 
     pub(super) fn join_labels(&mut self, line: &mut Line, Labels { words, variables }: Labels) -> Result<()> {
         let usage =
-            format!(r#"a search is written ?thing <{SEARCH}> "words", or ("words" ?label ?property)"#);
+            format!(r#"a search is written ?thing <{SEARCH}> "words", or ("words" ?label ?property ?rank)"#);
         let words = words.ok_or(Error::BadQuery(usage))?;
         let found = self.facts.closure.find_labels(self.facts.view, &words, &|| self.budget.proceed())?;
         let term = |text: Vec<u8>| GroundTerm::try_from(tessera_rdf::from_text(&text).ok()?).ok();
