@@ -22,3 +22,19 @@ It is vendored unchanged, and three of its parts are replaced from outside. Its 
 could send a query, with the token, elsewhere. On starting it also clears the address's fragment, by which the console chooses its page.
 Its table passes each literal through an HTML parser to sort it. That ran nothing, but the browser test counts every report of the Content Security
 Policy as a failure, and so found it.
+
+## The inferred tree
+
+A closure has every superclass of a class, and a tree wants only the closest. Storing those would need negation, and work in every run. The browser asks instead for
+the subclasses with nothing strictly between, one branch at a time. That reads the superclasses of every descendant, which is quick for the Cell Ontology's 3,500 classes.
+It has not been tried on a hierarchy of millions; the asserted tree remains for that.
+
+## Editing
+
+An edit is a SPARQL update with `If-Match`, so it needed no new route. A plain `DELETE … INSERT` would take the triple from its graph and put the correction into the unnamed one,
+where the source's next release would not replace it. So the console first asks the triple's proof which graphs hold it.
+
+## Ranking
+
+Search took the shortest labels that contain the words, so for "T cell" it preferred any short label with a "t" and a "cell". Sorting in the client cannot mend that, as
+each partition keeps only 1,000 labels. The partitions now rank, and the rank is a value that queries can order by.

@@ -1,4 +1,4 @@
-// Requests to the node that served the page. The console only reads.
+// Requests to the node that served the page.
 
 /** Answers with the response, or fails with the problem's detail and status. */
 export async function request(path, options = {}) {
@@ -33,6 +33,11 @@ export async function select(query, parameters = {}, signal = undefined) {
   const body = new URLSearchParams({ query: declared(query), ...parameters });
   const response = await request("sparql", { method: "POST", headers: { Accept: "text/tab-separated-values" }, body, signal });
   return (await response.text()).split("\n").slice(1, -1).map((line) => line.split("\t"));
+}
+
+/** Answers once a version holds the update, or failing that, with the batch that is only saved. */
+export async function update(text, parameters = {}, headers = {}) {
+  return (await request("sparql", { method: "POST", headers, body: new URLSearchParams({ update: text, ...parameters }) })).json();
 }
 
 /** Gives `variable` each of some IRIs and blank nodes. */

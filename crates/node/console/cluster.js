@@ -1,10 +1,13 @@
 // The nodes, and the versions with their batches.
 
-import { get } from "./api.js";
+import { get, opening, request } from "./api.js";
 import { badge, card, count, html, note, size, table } from "./dom.js";
+import { batchLink } from "./edit.js";
+import { term } from "./terms.js";
 
 const VERSIONS_SHOWN = 10;
 const NAMES_SHOWN = 5;
+const [ROWS_SHOWN, ROWS_MAX, CHARACTERS_MAX] = [50, 1000, 1 << 20];
 
 /** The gist, for the top of every page. */
 export function health(status) {
@@ -48,8 +51,8 @@ export async function versionsPage(status) {
   const changes = ({ version }) =>
     version > Math.max(1, status.version - status.versions_kept + 1) && html("a", { href: `#changes/${version}` }, "changes");
   const versionRows = versions.filter(Boolean)
-    .map((it) => [it.version, some(it.batches), some(it.withdrawn), some(it.rules), count(it.triples), changes(it)]);
-  const batchRows = batches.map((batch) => [batch.batch, standing(batch, status.version), count(batch.triples)]);
+    .map((it) => [it.version, some(it.batches.map(batchLink)), some(it.withdrawn.map(batchLink)), some(it.rules), count(it.triples), changes(it)]);
+  const batchRows = batches.map((batch) => [batchLink(batch.batch), standing(batch, status.version), count(batch.triples)]);
   return [
     card("Versions",
       table(["version", "new batches", "withdrawn", "rules", "#triples", "#"], versionRows, "None has been published."),
@@ -60,6 +63,26 @@ export async function versionsPage(status) {
   ];
 }
 
+/** A row of a patch: its code, three terms, and perhaps a graph and a comment. */
+const PATCH_ROW = /^([AD]) (\S+) (\S+) ("(?:\\.|[^"\\])*"\S*|\S+) (?:(\S+) )?\.(?: # (.*))?$/s;
+
+/** What a batch contained. */
+export async function batchPage(_, id) {
+  const { text, isWhole } = await opening(await request(`batches/${encodeURIComponent(id)}/content`), CHARACTERS_MAX);
+  const lines = text.split("\n").slice(0, -1);
+  const matches = lines.slice(0, ROWS_MAX).map((line) => line.match(PATCH_ROW)).filter(Boolean);
+  const place = ([, code, , , , graph, remark]) => remark ?? `${code === "A" ? "to" : "from"} ${graph?.slice(1, -1) ?? "the unnamed graph"}`;
+  const cards = [...Map.groupBy(matches, place)].map(([where, some]) =>
+    card(`It ${some[0][1] === "A" ? "adds" : "deletes"} ${where}`,
+      html("div", { class: "facts" }, table(["subject", "predicate", "object"], some.map((match) => match.slice(2, 5).map(term)), "", ROWS_SHOWN))));
+  return [
+    html("h1", {}, `Batch ${id}`),
+    lines.filter((line) => line.startsWith("#")).map((line) => note(`It ${line.slice(2)}.`)),
+    cards.length > 0 ? cards : note("It has no triples."),
+    (!isWhole || lines.length > ROWS_MAX) && note("This is only the start, of which tessera batches has the rest."),
+  ];
+}
+
 function standing({ version, withdrawn }, latest) {
   if (withdrawn) return badge(`withdrawn from version ${withdrawn} on`, "bad");
   return version > latest ? badge(`waits for version ${version}`, "busy") : `since version ${version}`;
@@ -67,5 +90,5 @@ function standing({ version, withdrawn }, latest) {
 
 function some(names) {
   const more = names.length - NAMES_SHOWN;
-  return names.slice(0, NAMES_SHOWN).join(", ") + (more > 0 ? ` and ${count(more)} more` : "");
+  return [names.slice(0, NAMES_SHOWN).map((name, at) => [at > 0 && ", ", name]), more > 0 && ` and ${count(more)} more`];
 }

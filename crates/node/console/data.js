@@ -2,6 +2,7 @@
 
 import { ASSERTED, CANONICAL, get, inFull, opening, request, select, splitTriple } from "./api.js";
 import { badge, card, count, html, later, note, table } from "./dom.js";
+import { batchLink } from "./edit.js";
 import { byName, expand, isBlank, learnNames, nameOf, shorten } from "./names.js";
 import { why } from "./proof.js";
 import { queryLink } from "./query.js";
@@ -20,18 +21,38 @@ function frequent(title, headings, pattern, parameters) {
   return card(title, later(rows.then((rows) => table(headings, rows, "None.", ROWS_SHOWN))));
 }
 
-export const browsePage = ({ version }) => [html("div", { class: "beside" },
-  later(wholeTree(version)),
-  html("div", { class: "stack" },
-    frequent("The largest classes", ["class", "#members"], "?member a ?it", { ...CANONICAL, version }),
-    frequent("The most used properties", ["property", "#triples"], "?s ?it ?o", { ...CANONICAL, version })))];
+/** The front page. */
+export function browsePage({ version, triples }) {
+  if (!version) return [card("No data yet", note("Save some with tessera ingest, then start tessera run."))];
+  const canonical = { ...CANONICAL, version };
+  const counted = async (pattern) => count(Number((await select(`SELECT (COUNT(*) AS ?n) { ${pattern} }`, canonical))[0][0]));
+  const figure = (name, value) => html("div", {}, html("dt", {}, name), html("dd", {}, value));
+  const trouble = (name, pattern) => figure(name, html("a", { href: "#contradictions" }, later(counted(pattern))));
+  const ontologies = select(`SELECT ?it (MIN(?v) AS ?release) { ?it a owl:Ontology FILTER isIRI(?it) OPTIONAL { ?it owl:versionInfo ?v } } GROUP BY ?it LIMIT ${ROWS_MAX}`, { ...ASSERTED, version });
+  const ontologiesCard = (rows) =>
+    rows.length > 0 && card("Ontologies", table(["ontology", "release"], rows.map(([it, release]) => [term(it), release && term(release)]), "", ROWS_SHOWN));
+  return [
+    html("dl", {},
+      figure("triples", count(triples)),
+      figure("declared classes", later(counted("?it a owl:Class FILTER isIRI(?it)"))),
+      trouble("contradictions", "?it tessera:violates ?rule"),
+      trouble("classes that can have no member", "?it rdfs:subClassOf owl:Nothing FILTER(isIRI(?it) && ?it != owl:Nothing)"),
+      figure("version", html("a", { href: "#versions" }, version))),
+    html("div", { class: "beside" },
+      wholeTree(version),
+      html("div", { class: "stack" },
+        later(ontologies.then(ontologiesCard)),
+        frequent("The largest classes", ["class", "#members"], "?member a ?it", canonical),
+        frequent("The most used properties", ["property", "#triples"], "?s ?it ?o", canonical))),
+  ];
+}
 
 export async function graphsPage({ version }, iri) {
   if (iri) return graphPage(version, iri);
   const { graphs, next } = await get(`graphs?version=${version}&limit=1000`);
   const rows = graphs.sort((one, other) => other.triples - one.triples).map(({ graph, triples, last_batch: batch }) => [
     html("a", { href: `#graphs/${encodeURIComponent(graph ?? UNNAMED)}` }, graph ?? "the unnamed graph"),
-    batch?.batch,
+    batch && batchLink(batch.batch),
     batch && new Date(batch.saved_ms).toLocaleString(),
     count(triples),
   ]);

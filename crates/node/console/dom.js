@@ -28,15 +28,29 @@ export function later(promise) {
   return html("div", { class: "later" }, place);
 }
 
+/** A narrow screen has room for so many columns. Of a table with more, it shows each row as a paragraph. */
+const COLUMNS_NARROW = 3;
+
 /** A heading that starts with `#` is that of a column of figures. Rows beyond `shown` come on demand. */
 export function table(headings, rows, ifEmpty = "None.", shown = Infinity) {
   if (rows.length === 0) return note(ifEmpty);
   const kind = (column) => ({ class: headings[column].startsWith("#") ? "figure" : "" });
   const head = headings.map((heading, column) => html("th", kind(column), heading.replace(/^#/, "")));
-  const lines = rows.map((row) => html("tr", {}, row.map((cell, column) => html("td", kind(column), cell))));
+  const lines = rows.map((row) => html("tr", {}, row.map((cell, column) => html("td", { ...kind(column), "data-heading": headings[column].replace(/^#/, "") }, cell))));
   const showAll = html("button", { class: "link", onclick: () => last.replaceWith(...lines.slice(shown)) }, `show all ${count(rows.length)}`);
   const last = rows.length > shown && html("tr", {}, html("td", { colspan: headings.length }, showAll));
-  return html("table", {}, html("thead", {}, html("tr", {}, head)), html("tbody", {}, lines.slice(0, shown), last));
+  return html("table", { class: headings.length > COLUMNS_NARROW ? "wide" : "" }, html("thead", {}, html("tr", {}, head)), html("tbody", {}, lines.slice(0, shown), last));
+}
+
+/** A button for a row of a table, which shows or hides a row of this `kind` below it. */
+export function unfolding(label, kind, make) {
+  let below;
+  function toggle({ target }) {
+    if (below?.isConnected) return below.remove();
+    const row = target.closest("tr");
+    row.after((below = html("tr", { class: `unfolded ${kind}` }, html("td", { colspan: row.cells.length }, make()))));
+  }
+  return html("button", { class: "link", onclick: toggle }, label);
 }
 
 export const count = (number) => number.toLocaleString("en");

@@ -1,7 +1,7 @@
 // Shows the page that the address names, keeps it fresh, and asks for a token when the cluster does.
 
 import { get, learnPrefixes } from "./api.js";
-import { health, nodesPage, versionsPage } from "./cluster.js";
+import { batchPage, health, nodesPage, versionsPage } from "./cluster.js";
 import { browsePage, changesPage, contradictionsPage, graphsPage } from "./data.js";
 import { html, note } from "./dom.js";
 import { forgetNames } from "./names.js";
@@ -22,13 +22,14 @@ const PAGES = new Map([
   ["browse", { make: browsePage }],
   ["graphs", { make: graphsPage }],
   ["contradictions", { make: contradictionsPage }],
+  ["batch", { make: batchPage }],
   ["changes", { make: changesPage }],
 ]);
 
 const REFRESH_MS = { running: 400, idle: 2000 };
 
-const [main, gist, trouble, signIn, find] =
-  ["main", "#health", "#trouble", "#sign-in", "#find"].map((selector) => document.querySelector(selector));
+const [main, gist, trouble, outcome, signIn, signOut, find] =
+  ["main", "#health", "#trouble", "#outcome", "#sign-in", "#sign-out", "#find"].map((selector) => document.querySelector(selector));
 
 let visits = 0;
 /** The version from which the prefixes and labels are. */
@@ -36,10 +37,11 @@ let named;
 
 async function visit() {
   const visit = ++visits;
-  const [name, argument = ""] = (location.hash.slice(1) || "run").replace(/=.*/, "").split("/");
-  const page = PAGES.get(name) ?? PAGES.get("run");
+  const [name, argument = ""] = (location.hash.slice(1) || "browse").replace(/=.*/, "").split("/");
+  const page = PAGES.get(name) ?? PAGES.get("browse");
   for (const link of document.querySelectorAll("header nav a")) link.ariaCurrent = link.hash === `#${name}` ? "page" : null;
   main.replaceChildren(note("Asking…"));
+  signOut.hidden = !sessionStorage.getItem("token");
   let isDrawn = false;
   while (visit === visits) {
     let status;
@@ -49,6 +51,8 @@ async function visit() {
       if (named !== status.version) {
         await learnPrefixes();
         forgetNames();
+        // Until there is a first version, a page has nothing to show.
+        if (named === 0 && name !== "query") isDrawn = false;
         named = status.version;
       }
       const content = (page.isLive || !isDrawn) && (await page.make(status, decodeURIComponent(argument)));
@@ -82,6 +86,7 @@ function askForToken(error) {
   sessionStorage.removeItem("token");
   main.replaceChildren();
   gist.replaceChildren();
+  signOut.hidden = true;
   signIn.hidden = false;
   signIn.token.focus();
 }
@@ -92,7 +97,20 @@ signIn.addEventListener("submit", (event) => {
   signIn.reset();
   visit();
 });
+signOut.addEventListener("click", () => {
+  sessionStorage.removeItem("token");
+  location.reload();
+});
+addEventListener("edited", ({ detail }) => {
+  outcome.replaceChildren(...detail);
+  outcome.hidden = false;
+  scrollTo(0, 0);
+  if (!location.hash.startsWith("#query")) visit();
+});
 runSearchBox(find);
 keepNaming(main);
-addEventListener("hashchange", visit);
+addEventListener("hashchange", () => {
+  outcome.hidden = true;
+  visit();
+});
 visit();

@@ -1,9 +1,9 @@
 // Why a fact holds.
 
 import { get, inFull, splitTriple } from "./api.js";
-import { badge, html, later } from "./dom.js";
+import { badge, html, later, unfolding } from "./dom.js";
 import { learnNames } from "./names.js";
-import { toldApart } from "./terms.js";
+import { id, toldApart } from "./terms.js";
 import { REASONS } from "./words.js";
 
 /** How many steps of a proof are unfolded at first. The rest is drawn on demand, however deep it goes. */
@@ -27,14 +27,7 @@ async function draw(root, version) {
 }
 
 /** A button for a row of a table, which shows the proof below it. */
-export function why(fact, version) {
-  function toggle({ target }) {
-    const row = target.closest("tr");
-    if (row.nextElementSibling?.className === "reason") return row.nextElementSibling.remove();
-    row.after(html("tr", { class: "reason" }, html("td", { colspan: row.cells.length }, proof(fact, version))));
-  }
-  return html("button", { class: "link", onclick: toggle }, "why?");
-}
+export const why = (fact, version) => unfolding("why?", "reason", () => proof(fact, version));
 
 const byRule = (rule, repeated) =>
   badge([REASONS.has(rule) ? [REASONS.get(rule), " · "] : "by ", rule, repeated && ", as above"], "inferred");
@@ -45,13 +38,16 @@ function asserted(batch, graphs) {
   return Object.assign(badge(`asserted in ${batch.replace(/-[0-9a-f]{16}$/, "")}`), { title });
 }
 
+/** An axiom's text has the IRI of whatever has no label. */
+const withIds = (text) => text.split(/(<\w+:[^\s<>]+>)/).map((part, at) => (at % 2 ? id(part) : part));
+
 function step({ triple, batch, graphs, rule, axioms, premises, repeated }, show, unfolded) {
   const reason = rule ? byRule(rule, repeated) : asserted(batch, graphs ?? []);
   const line = [splitTriple(triple).map((text) => [show(text), " "]), reason];
   if (!premises?.length) return html("div", { class: "leaf" }, line);
 
   const details = html("details", {}, html("summary", {}, line));
-  const below = (budget) => axioms?.map((text) => html("div", { class: "leaf" }, text)) ?? premises.map((it) => step(it, show, budget));
+  const below = (budget) => axioms?.map((text) => html("div", { class: "leaf" }, withIds(text))) ?? premises.map((it) => step(it, show, budget));
   const unfold = (budget) => details.children.length === 1 && details.append(...below(budget));
   details.addEventListener("toggle", () => unfold({ left: STEPS_UNFOLDED }));
   details.open = unfolded.left-- > 0;

@@ -1,13 +1,16 @@
 // SPARQL, in YASGUI. Three of its parts are replaced: how a query is sent, how it is shared, and how a term is shown.
 
-import { declared, opening, request } from "./api.js";
-import { card, html } from "./dom.js";
-import { labelOf, learnNames } from "./names.js";
+import { declared, opening, request, update } from "./api.js";
+import { card, html, note } from "./dom.js";
+import { announce } from "./edit.js";
+import { labelOf, learnNames, nameOf, shorten } from "./names.js";
+import { search } from "./search.js";
 import { term } from "./terms.js";
 
 const ANSWER_CHARACTERS_MAX = 32 << 20;
 /** So many rows can be sorted and filtered by their labels. The others get theirs when they are shown. */
 const ROWS_NAMED = 1000;
+const COMPLETIONS_MAX = 15;
 
 /** They suit any data. */
 const EXAMPLES = {
@@ -15,7 +18,7 @@ const EXAMPLES = {
   "The largest classes": "SELECT ?class (COUNT(*) AS ?members) {\n  ?thing a ?class\n}\nGROUP BY ?class\nORDER BY DESC(?members)\nLIMIT 20",
   "The class hierarchy": "SELECT ?class ?parent {\n  ?class rdfs:subClassOf ?parent\n  FILTER(?class != ?parent)\n}\nLIMIT 100",
   "Things with several names": "SELECT ?name ?alias {\n  ?name owl:sameAs ?alias\n  FILTER(?name != ?alias)\n}\nLIMIT 20",
-  "A search": 'SELECT ?thing ?label {\n  ?thing tessera:search ("blood" ?label)\n}\nORDER BY STRLEN(?label)\nLIMIT 20',
+  "A search": 'SELECT ?thing ?label {\n  ?thing tessera:search ("blood" ?label ?property ?rank)\n}\nORDER BY ?rank STRLEN(?label)\nLIMIT 20',
 };
 
 const VIEWS = {
@@ -57,7 +60,18 @@ async function loadYasgui() {
   Yasr.defaults.errorRenderers = [async ({ text }) => html("pre", { class: "failure", role: "alert" }, text)];
   // The other completers would send what is typed to a service elsewhere.
   Yasqe.forkAutocompleter("prefixes", { name: "known", persistenceId: null, get: knownPrefixes });
-  Yasgui.defaults.yasqe.autocompleters = ["known", "variables"];
+  Yasqe.registerAutocompleter({ name: "terms", isValidCompletionPosition: (editor) => !!labelBeforeCursor(editor), get: () => [], postprocessHints: termsToComplete });
+  Yasgui.defaults.yasqe.autocompleters = ["known", "variables", "terms"];
+}
+
+/** One word, or as in Protégé several after a single quote. */
+const labelBeforeCursor = (editor) => editor.getLine(editor.getCursor().line).slice(0, editor.getCursor().ch).match(/(?<=^|[\s({/|^])(?:'[^']+|\p{L}[\p{L}\d_-]+)$/u)?.[0];
+
+async function termsToComplete(editor) {
+  const [typed, to] = [labelBeforeCursor(editor), editor.getCursor()];
+  const found = typed ? await search(typed.replace(/^'/, ""), COMPLETIONS_MAX).catch(() => []) : [];
+  return found.filter(({ it }) => it.startsWith("<"))
+    .map(({ it }) => ({ text: it, displayText: `${nameOf(it)} · ${shorten(it).join("")}`, from: { line: to.line, ch: to.ch - typed.length }, to }));
 }
 
 /** A cell's markup. For sorting and filtering it is only text, with the label before the IRI. */
@@ -71,14 +85,20 @@ const knownPrefixes = async () => Object.entries(await (await request("prefixes"
 
 /**
  * YASGUI would put the token in links to share, let such a link choose the address or run an update, and take in an
- * answer of any size. This only ever asks a query of this node.
+ * answer of any size. This only ever asks this node.
  */
 async function send() {
   const [started, asking] = [Date.now(), new AbortController()];
-  const body = new URLSearchParams([["query", this.getValue()], ...this.config.requestConfig().args.map(({ name, value }) => [name, value])]);
+  const view = Object.fromEntries(this.config.requestConfig().args.map(({ name, value }) => [name, value]));
+  const body = new URLSearchParams({ query: this.getValue(), ...view });
   this.abortQuery();
   this.emit("query", body, asking);
   try {
+    if (this.getQueryMode() === "update") {
+      const written = await update(this.getValue(), view);
+      announce(written);
+      return this.emit("queryResponse", { data: asTable(written), contentType: "application/sparql-results+json", status: 200 }, Date.now() - started);
+    }
     const accepted = { Accept: "application/sparql-results+json, text/turtle" };
     const response = await request("sparql", { method: "POST", headers: accepted, body, signal: asking.signal });
     const { text, isWhole } = await opening(response, ANSWER_CHARACTERS_MAX);
@@ -90,6 +110,12 @@ async function send() {
   } catch (error) {
     if (!asking.signal.aborted) this.emit("queryResponse", { error: { status: error.status ?? 422, text: error.message } }, Date.now() - started);
   }
+}
+
+/** The answer to an update, as that of a query with one row. */
+function asTable(fields) {
+  const row = Object.fromEntries(Object.entries(fields).map(([name, value]) => [name, { type: "literal", value: String(value) }]));
+  return JSON.stringify({ head: { vars: Object.keys(row) }, results: { bindings: [row] } });
 }
 
 function textOf({ type, value, datatype, "xml:lang": language }) {
@@ -121,8 +147,10 @@ function create() {
     const defaults = Yasgui.Tab.getDefaults(yasgui);
     const tab = yasgui.addTab(true, { ...defaults, name, yasqe: { value }, requestConfig: { ...defaults.requestConfig, args } }, { avoidDuplicateTabs: true });
     showView(tab);
-    tab.query();
+    // Anybody can write a link, so an update waits for its reader.
+    if (tab.getYasqe().getQueryMode() !== "update") tab.query();
   }
   const examples = Object.entries(EXAMPLES).map(([name, query]) => html("button", { class: "link", onclick: () => open(name, declared(query)) }, name));
-  return { yasgui, open, content: card("SPARQL", html("p", { class: "bar" }, examples, view), holder) };
+  return { yasgui, open, content: card("SPARQL", html("p", { class: "bar" }, examples, view), holder,
+    note("Ctrl-Enter runs a query or an update. Ctrl-Space turns a word, or 'several words, into the term with that label.")) };
 }

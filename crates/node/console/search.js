@@ -8,10 +8,10 @@ import { id, pageOf, term } from "./terms.js";
 const [SUGGESTIONS_MAX, RESULTS_MAX, NAMESAKES_MAX] = [8, 50, 20];
 const PAUSE_MS = 250;
 
-/** Each thing once, with the shortest of its labels and synonyms that match. A million may share a label, so those are found first. */
-async function search(words, limit, signal) {
-  const matching = `SELECT DISTINCT ?name ?p { ?it tessera:search (${JSON.stringify(words)} ?name ?p) }`;
-  const labels = await select(`SELECT ?name ?p { ${matching} } ORDER BY STRLEN(?name) (?p != rdfs:label) ?name LIMIT ${3 * limit}`, CANONICAL, signal);
+/** Each thing once, with the closest of its labels and synonyms that match. A million may share a label, so those are found first. */
+export async function search(words, limit, signal) {
+  const matching = `SELECT DISTINCT ?name ?p ?rank { ?it tessera:search (${JSON.stringify(words)} ?name ?p ?rank) }`;
+  const labels = await select(`SELECT ?name ?p { ${matching} } ORDER BY ?rank STRLEN(?name) (?p != rdfs:label) ?name LIMIT ${3 * limit}`, CANONICAL, signal);
   const bearers = labels.map(([name, p], rank) => `{ SELECT ?it (${rank} AS ?rank) { ?it ${p} ${inFull(name)} } LIMIT ${NAMESAKES_MAX} }`);
   const rows = labels.length ? await select(`SELECT ?it ?rank { ${bearers.join(" UNION ")} } ORDER BY ?rank ?it`, CANONICAL, signal) : [];
   const found = [...Map.groupBy(rows.map(([it, rank]) => [it, labels[rank][0]]), ([it]) => it).values()].slice(0, limit);
@@ -20,7 +20,7 @@ async function search(words, limit, signal) {
 }
 
 /** The term that a person means by `<iri>`, `http://…`, `owl:Thing` or `GO:0005634`. */
-const typedTerm = (typed) => (/^<\S+>$|^_:\S+$/.test(typed) ? typed : /^(\w+:\/\/|urn:)\S+$/.test(typed) ? `<${typed}>` : expand(typed));
+export const typedTerm = (typed) => (/^<\S+>$|^_:\S+$/.test(typed) ? typed : /^(\w+:\/\/|urn:)\S+$/.test(typed) ? `<${typed}>` : expand(typed));
 
 export async function searchPage(_, words) {
   const found = await search(words, RESULTS_MAX);
@@ -33,8 +33,9 @@ export async function searchPage(_, words) {
     rows.length >= NAMESAKES_MAX && note(`These are the closest, with at most ${NAMESAKES_MAX} things for each label. More words will narrow them down.`))];
 }
 
-export function runSearchBox(form) {
-  const [input, list] = [form.querySelector("input"), form.querySelector("#suggestions")];
+/** Suggests terms as one types into `form`. Each links to its page, unless there is something to `choose` it for. */
+export function suggest(form, choose) {
+  const [input, list] = [form.querySelector("input"), form.querySelector(".suggestions")];
   let asking;
   function close() {
     asking?.abort();
@@ -47,8 +48,9 @@ export function runSearchBox(form) {
     await new Promise((resolve) => setTimeout(resolve, PAUSE_MS));
     // The page of results says what is wrong, if anything is.
     const found = await search(words, SUGGESTIONS_MAX, signal).catch(() => []);
+    const chosen = (it) => choose && { onclick: (event) => (event.preventDefault(), choose(it)) };
     const suggestion = ({ it, synonym }) =>
-      html("a", { href: pageOf(it) }, html("span", {}, labelOf(it), synonym && html("small", {}, ` ${synonym}`)), html("small", {}, id(it).textContent));
+      html("a", { href: pageOf(it), ...chosen(it) }, html("span", {}, labelOf(it), synonym && html("small", {}, ` ${synonym}`)), html("small", {}, id(it).textContent));
     if (!signal.aborted) list.replaceChildren(...found.map(suggestion));
   });
   form.addEventListener("keydown", (event) => {
@@ -58,11 +60,15 @@ export function runSearchBox(form) {
     event.preventDefault();
     stops[stops.indexOf(event.target) + step]?.focus();
   });
+  form.addEventListener("submit", close);
+  addEventListener("click", (event) => event.target !== input && close());
+}
+
+export function runSearchBox(form) {
+  suggest(form);
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    const typed = input.value.trim();
+    const typed = form.querySelector("input").value.trim();
     location.hash = typedTerm(typed) ? pageOf(typedTerm(typed)) : `#search/${encodeURIComponent(typed)}`;
-    close();
   });
-  addEventListener("click", (event) => event.target !== input && close());
 }

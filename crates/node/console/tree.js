@@ -1,7 +1,7 @@
-// The hierarchy of classes or properties, as it is asserted. Branches are fetched when they are opened.
+// The hierarchy of classes or properties, as it is inferred or asserted. Branches are fetched when they are opened.
 
 import { ASSERTED, select, values } from "./api.js";
-import { card, html, later, note } from "./dom.js";
+import { html, later, note } from "./dom.js";
 import { byName, isIri, learnNames } from "./names.js";
 import { term } from "./terms.js";
 
@@ -10,34 +10,73 @@ const ANCESTORS_MAX = 200;
 /** The whole tree starts with so many levels open, where a level has few branches. */
 const [LEVELS_OPEN, FEW] = [3, 4];
 
+const UNDER = "rdfs:subClassOf|rdfs:subPropertyOf";
+
+/** Equivalent classes are not below each other, and nothing is below those that hold everything. */
+const strictlyBelow = (low, high) => `{ ${low} ${UNDER} ${high}
+  FILTER(isIRI(${low}) && isIRI(${high}) && ${low} != ${high} && ${low} != owl:Nothing && ${high} NOT IN (owl:Thing, rdfs:Resource))
+  FILTER NOT EXISTS { ${high} ${UNDER} ${low} } }`;
+
 /** A class that is defined as `A and …` is a child of A. */
-const childOf = (child, parent) => `{ ${child} rdfs:subClassOf|rdfs:subPropertyOf ${parent} } UNION
+const assertedChild = (child, parent) => `{ ${child} ${UNDER} ${parent} } UNION
   { ${child} owl:equivalentClass/owl:intersectionOf/rdf:rest*/rdf:first ${parent} } FILTER(isIRI(${child}) && isIRI(${parent}))`;
 
+/** `below` holds at least of a child and its parent, and `childOf` only of them. */
+const HIERARCHIES = {
+  inferred: {
+    view: {},
+    below: strictlyBelow,
+    childOf: (child, parent) => `${strictlyBelow(child, parent)} FILTER NOT EXISTS { ${strictlyBelow(child, "?between")} ${strictlyBelow("?between", parent)} }`,
+  },
+  asserted: { view: ASSERTED, below: assertedChild, childOf: assertedChild },
+};
+
+const chosen = () => (sessionStorage.getItem("hierarchy") === "asserted" ? "asserted" : "inferred");
+const below = (low, high) => HIERARCHIES[chosen()].below(low, high);
+const childOf = (child, parent) => HIERARCHIES[chosen()].childOf(child, parent);
+const ask = (query, version) => select(query, { ...HIERARCHIES[chosen()].view, version });
+
+/** A card with the tree that `draw` makes, and a choice of hierarchy that holds for all pages. */
+function treeCard(title, tree, draw) {
+  const holder = html("div", {}, tree);
+  function choose({ target }) {
+    sessionStorage.setItem("hierarchy", target.value);
+    holder.replaceChildren(later(draw().then((tree) => tree ?? note("It has neither parent nor child."))));
+  }
+  const options = Object.keys(HIERARCHIES).map((name) => html("option", name === chosen() ? { selected: "" } : {}, name));
+  return html("section", {}, html("div", { class: "bar title" }, html("h2", {}, title), html("select", { "aria-label": "Hierarchy", onchange: choose }, options)), holder);
+}
+
+export const wholeTree = (version) => treeCard("Classes", later(fromRoots(version)), () => fromRoots(version));
+
+export async function treeAround(it, version) {
+  const tree = isIri(it) && (await waysTo(it, version));
+  return tree && treeCard("Tree", tree, () => waysTo(it, version));
+}
+
 /** The classes and the properties that have children and no parent. */
-export async function wholeTree(version) {
-  const roots = (below) => `{ SELECT DISTINCT ?it { [] ${below} ?it } } FILTER isIRI(?it) FILTER NOT EXISTS { ${childOf("?it", "?parent")} }`;
-  const [classes, properties] = await Promise.all(["rdfs:subClassOf", "rdfs:subPropertyOf"].map((below) => branches(roots(below), version, [], LEVELS_OPEN)));
-  return html("section", {}, html("h2", {}, "Classes"), classes, html("h2", {}, "Properties"), properties);
+async function fromRoots(version) {
+  const roots = (under) => `{ SELECT DISTINCT ?it { [] ${under} ?it FILTER isIRI(?it) } } FILTER NOT EXISTS { ${below("?it", "?parent")} } FILTER EXISTS { ${below("?child", "?it")} }`;
+  const [classes, properties] = await Promise.all(["rdfs:subClassOf", "rdfs:subPropertyOf"].map((under) => branches(roots(under), version, [], LEVELS_OPEN)));
+  return html("div", {}, classes, html("h2", {}, "Properties"), properties);
 }
 
 /** Every way down to `it`, and its children. */
-export async function treeAround(it, version) {
-  if (!isIri(it)) return null;
+async function waysTo(it, version) {
   const [links, seen] = [[], new Set([it])];
   for (let level = [it]; level.length > 0 && seen.size < ANCESTORS_MAX;) {
-    const found = await select(`SELECT DISTINCT ?it ?up { ${values("?it", level)} ${childOf("?it", "?up")} } LIMIT ${ANCESTORS_MAX}`, { ...ASSERTED, version });
+    const found = await ask(`SELECT DISTINCT ?it ?up { ${values("?it", level)} ${childOf("?it", "?up")} } LIMIT ${ANCESTORS_MAX}`, version);
     links.push(...found.filter(([child, parent]) => child !== parent));
     level = found.map(([, parent]) => parent).filter((parent) => !seen.has(parent) && seen.add(parent));
   }
-  const below = await childrenOf(it, version);
-  if (links.length === 0 && !below.querySelector(".term")) return null;
+  const offspring = await childrenOf(it, version);
+  if (links.length === 0 && !offspring.querySelector(".term")) return null;
   await learnNames([...seen], version);
   const opened = new Set();
   function way(node) {
     if (opened.has(node)) return branch(node, true, version);
     opened.add(node);
-    if (node === it) return html("details", { open: "", class: "here" }, html("summary", {}, term(it)), below);
+    if (node === it) return html("details", { open: "", class: "here" }, html("summary", {}, term(it)), offspring);
     const onTheWay = links.filter(([, parent]) => parent === node).map(([child]) => child).sort(byName);
     const siblings = html("button", { class: "link", title: "Show the other children" }, "…");
     const children = html("div", {}, onTheWay.map(way));
@@ -47,15 +86,15 @@ export async function treeAround(it, version) {
     });
     return html("details", { open: "" }, html("summary", {}, term(node), " ", siblings), children);
   }
-  const roots = [...seen].filter((node) => links.every(([child]) => child !== node));
-  return card("Tree", html("div", { class: "tree" }, (roots.length ? roots : [it]).map(way)));
+  const roots = [...seen].filter((node) => links.every(([child]) => child !== node)).sort(byName);
+  return html("div", { class: "tree" }, (roots.length ? roots : [it]).map(way));
 }
 
 const childrenOf = (parent, version, ...rest) => branches(`${values("?up", [parent])} ${childOf("?it", "?up")}`, version, ...rest);
 
 async function branches(pattern, version, except = [], levelsOpen = 0) {
-  const query = `SELECT ?it (EXISTS { ${childOf("?child", "?it")} } AS ?more) { { SELECT DISTINCT ?it { ${pattern} } LIMIT ${CHILDREN_MAX + 1} } }`;
-  const rows = await select(query, { ...ASSERTED, version });
+  const query = `SELECT ?it (EXISTS { ${below("?child", "?it")} } AS ?more) { { SELECT DISTINCT ?it { ${pattern} } LIMIT ${CHILDREN_MAX + 1} } }`;
+  const rows = await ask(query, version);
   await learnNames(rows.map(([node]) => node), version);
   const shown = rows.slice(0, CHILDREN_MAX).filter(([node]) => !except.includes(node)).sort(([one], [other]) => byName(one, other));
   return html("div", { class: "tree" },

@@ -1,6 +1,6 @@
 """Uses the console as a curator would, on an empty cluster that has a secret.
 
-Usage: console.py CHROMIUM URL READ_TOKEN ADMIN_TOKEN. With TESSERA_SCREENSHOTS=FOLDER it saves what it sees.
+Usage: console.py CHROMIUM URL READ_TOKEN WRITE_TOKEN ADMIN_TOKEN. With TESSERA_SCREENSHOTS=FOLDER it saves what it sees.
 On stdout it asks its caller to pause and resume a node.
 """
 
@@ -10,8 +10,9 @@ import urllib.parse
 
 from playwright.sync_api import expect, sync_playwright
 
-CHROMIUM, URL, READ_TOKEN, ADMIN_TOKEN = sys.argv[1:]
+CHROMIUM, URL, READ_TOKEN, WRITE_TOKEN, ADMIN_TOKEN = sys.argv[1:]
 PATIENCE_MS = 120_000
+WIDE, NARROW = {"width": 1280, "height": 720}, {"width": 390, "height": 844}
 
 MARKUP = "<img src=x onerror=alert(1)><script>alert(1)</script>"
 SCRIPT_IRI = "javascript:alert(1)//'onmouseover='alert(1)"
@@ -37,6 +38,9 @@ b:C3 rdfs:label "blood" ; rdfs:subClassOf b:C1 .
 b:C4 rdfs:label "blood specimen" ; skos:altLabel "haematic sample" ; skos:definition "{MARKUP}" ;
     rdfs:subClassOf b:C2, [ owl:onProperty b:P1 ; owl:someValuesFrom b:C3 ] .
 b:C5 rdfs:label "process" .
+b:C6 rdfs:label "frozen sample" ; rdfs:subClassOf b:C1, b:C7 .
+b:C7 rdfs:label "stored thing" ; owl:equivalentClass b:C8 .
+b:C8 rdfs:label "item on a shelf"@en ; rdfs:subClassOf b:C1 .
 b:P1 rdfs:label "part of" .
 b:tube a b:C4, b:C5 ; rdfs:label "tube 17" ; b:code 17 .
 b:vial b:code 17 .
@@ -53,7 +57,7 @@ def admin(page, method, path, data=None):
 
 
 def row(page, *texts):
-    found = page.locator("main tbody > tr:not(.reason)")
+    found = page.locator("main tbody > tr:not(.unfolded)")
     for text in texts:
         found = found.filter(has_text=text)
     return found
@@ -86,7 +90,7 @@ def answer(page):
 
 def signing_in(page):
     page.goto(URL)
-    for token, reply in [("wrong", "the token is not valid"), (READ_TOKEN, "No run yet")]:
+    for token, reply in [("wrong", "the token is not valid"), (READ_TOKEN, "No data yet")]:
         page.get_by_label("Token").fill(token)
         page.get_by_role("button", name="Sign in").click()
         expect(page.get_by_text(reply)).to_be_visible()
@@ -95,6 +99,7 @@ def signing_in(page):
 
 
 def a_run_that_waits_for_a_node(page):
+    go_to(page, "Runs")
     admin(page, "PUT", "batches/" + urllib.parse.quote(MARKUP, safe=""), GENES)
     admin(page, "PUT", "admin/copies", {"segment": 3})
     print("pause a node", flush=True)
@@ -200,7 +205,7 @@ def a_search(page):
     admin(page, "POST", "runs")
     expect(page.locator("#health")).to_contain_text("version 3")
     page.locator("#find input").fill("SAMPLE haem")
-    page.locator("#suggestions").get_by_role("link", name="blood specimen").click()
+    page.locator("#find .suggestions").get_by_role("link", name="blood specimen").click()
     expect(page.get_by_role("heading", level=1)).to_have_text("blood specimen")
 
 
@@ -229,6 +234,24 @@ def browsing(page):
     expect(card(page, "The largest classes").locator("tr", has_text="process")).to_have_text("process1")
 
 
+def the_inferred_tree(page):
+    look_up(page, "b:C6")
+    tree = card(page, "Tree")
+    expect(tree.get_by_role("link")).to_have_text(["material", "item on a shelf", "frozen sample", "stored thing", "frozen sample"])
+    tree.get_by_label("Hierarchy").select_option("asserted")
+    expect(tree.get_by_role("link")).to_have_text(["material", "frozen sample", "stored thing", "frozen sample"])
+    tree.get_by_label("Hierarchy").select_option("inferred")
+
+
+def completion(page):
+    go_to(page, "Query")
+    ask(page, "")
+    page.keyboard.type("ASK { ?x a 'blood spec")
+    page.keyboard.press("Control+Space")
+    page.locator(".CodeMirror-hint", has_text="blood specimen").click()
+    expect(page.locator(".tabPanel.active .yasqe")).to_contain_text("?x a <http://biobank.example/C4>")
+
+
 def contradictions(page):
     go_to(page, "Contradictions")
     expect(page.get_by_role("heading", name="A member of two disjoint classes")).to_be_visible()
@@ -238,7 +261,7 @@ def contradictions(page):
 def graphs(page):
     go_to(page, "Graphs")
     page.get_by_role("link", name="http://biobank.example/graph").click()
-    expect(card(page, "Properties").locator("tr", has_text="subclass of")).to_have_text("subclass of4")
+    expect(card(page, "Properties").locator("tr", has_text="subclass of")).to_have_text("subclass of7")
     page.get_by_role("link", name="query it").click()
     expect(answer(page)).to_contain_text("haematic sample")
 
@@ -252,9 +275,70 @@ def changes(page):
     expect(row(page, "added", "part of some blood")).to_contain_text("asserted")
 
 
+def edit(page, *texts):
+    row(page, *texts).get_by_role("button", name="edit").click()
+    return page.locator("tr.editor")
+
+
+def published(page, version, effect):
+    expect(page.get_by_role("status").first).to_contain_text(f"Version {version}: {effect}")
+    expect(page.get_by_text(f"in version {version}")).to_be_visible()
+
+
+def a_reader_cannot_edit(page):
+    look_up(page, "b:C8")
+    edit(page, "item on a shelf").get_by_role("button", name="Delete the triple").click()
+    expect(page.locator("tr.editor").get_by_role("alert")).to_contain_text("write")
+    page.get_by_role("button", name="Sign out").click()
+    page.get_by_label("Token").fill(WRITE_TOKEN)
+    page.get_by_role("button", name="Sign in").click()
+
+
+def corrections(page):
+    edit(page, "item on a shelf").get_by_label("New value").fill('"shelved" item')
+    page.get_by_role("button", name="Correct").click()
+    published(page, 4, "1 added, 1 deleted")
+    expect(row(page, '"shelved" item @en')).to_contain_text("asserted")
+    edit(page, "subclass of", "material").get_by_label("New value").fill("proc")
+    page.locator("tr.editor").get_by_role("link", name="process").click()
+    page.get_by_role("button", name="Correct").click()
+    published(page, 5, "1 added, 1 deleted")
+
+
+def what_a_batch_contained(page):
+    page.get_by_role("status").first.get_by_role("link").click()
+    expect(card(page, "It deletes from every graph").locator("td")).to_have_text(['"shelved" item', "subclass of", "material"])
+    expect(card(page, "It adds to http://biobank.example/graph").locator("td").last).to_have_text("process")
+
+
+def a_deletion(page):
+    look_up(page, "b:C4")
+    edit(page, "part of some blood").get_by_role("button", name="Delete the triple").click()
+    published(page, 6, "0 added, 1 deleted")
+    expect(row(page, "part of some blood")).to_have_count(0)
+
+
+def an_edit_of_an_old_page(page):
+    admin(page, "PUT", "batches/meanwhile", "<x:a> <x:b> <x:c> .")
+    edit(page, "haematic sample").get_by_role("button", name="Delete the triple").click()
+    expect(page.locator("tr.editor")).to_contain_text("Nothing was saved")
+
+
+def an_update(page):
+    sent = []
+    page.on("request", lambda request: sent.append(request.post_data or ""))
+    page.goto(URL + "#query=" + urllib.parse.quote("DROP ALL"))
+    expect(page.locator(".tabPanel.active .yasqe")).to_contain_text("DROP ALL")
+    ask(page, "INSERT DATA { <x:a> <x:b> 1, 2 }")
+    expect(page.get_by_role("status").first).to_contain_text("Version 7: 2 added, 0 deleted")
+    assert not any("DROP" in body for body in sent), "a link ran an update"
+
+
 STEPS = [
     signing_in, a_run_that_waits_for_a_node, the_next_run, an_earlier_run, nodes, versions, queries, a_shared_query,
-    the_editor_declares_prefixes, a_term, proofs, a_search, a_class, a_clique, browsing, contradictions, graphs, changes,
+    the_editor_declares_prefixes, a_term, proofs, a_search, a_class, a_clique, browsing, the_inferred_tree, completion,
+    contradictions, graphs, changes, a_reader_cannot_edit, corrections, what_a_batch_contained, a_deletion,
+    an_edit_of_an_old_page, an_update,
 ]
 
 
@@ -272,8 +356,11 @@ def main():
             step(page)
             assert not mishaps, (step.__name__, mishaps)
             assert page.locator("main img, main script, main a:not([href^='#'], .yasr_btn)").count() == 0, step.__name__
-            if folder := os.environ.get("TESSERA_SCREENSHOTS"):
-                page.screenshot(path=f"{folder}/{step.__name__}.png", full_page=True)
+            for size in [NARROW, WIDE]:
+                page.set_viewport_size(size)
+                assert page.evaluate("document.documentElement.scrollWidth") <= size["width"], (step.__name__, size)
+                if folder := os.environ.get("TESSERA_SCREENSHOTS"):
+                    page.screenshot(path=f"{folder}/{step.__name__}-{size['width']}.png", full_page=True)
         # The second line of defence: markup that did get in would not run.
         with page.expect_console_message(lambda message: "Content Security" in message.text):
             page.evaluate("document.body.insertAdjacentHTML('beforeend', '<img src=x onerror=alert(1)>')")

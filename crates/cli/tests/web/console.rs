@@ -16,7 +16,7 @@ fn the_console_works_in_a_browser() {
     cluster.tessera(&["init", "--nodes", "3", "--rules", "owl-horst", "--rules", "consistency"]);
     let mut script = Command::new(python);
     script.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/web/console.py")).arg(chromium);
-    script.args([cluster.url(1, "/"), token(&cluster, "read"), token(&cluster, "admin")]);
+    script.arg(cluster.url(1, "/")).args(["read", "write", "admin"].map(|role| token(&cluster, role)));
     let mut script = script.stdout(Stdio::piped()).spawn().unwrap();
     for wish in BufReader::new(script.stdout.take().unwrap()).lines() {
         cluster.signal(2, if wish.unwrap() == "pause a node" { Signal::STOP } else { Signal::CONT });

@@ -31,6 +31,7 @@ const FILES: &[(&str, &str)] = files![
     "console.css",
     "data.js",
     "dom.js",
+    "edit.js",
     "icon.svg",
     "main.js",
     "names.js",
