@@ -96,11 +96,11 @@ fn a_query_or_an_update_ends_at_its_limits() {
     ];
     withstands(|cluster| {
         for (texts, path, words) in
-            [(large, "/sparql", "of memory"), (slow, "/sparql?timeout=0.3", "took more")]
+            [(&large[..], "/sparql", "of memory"), (&slow[..], "/sparql?timeout=0.3", "took more")]
         {
             for text in texts {
                 let kind = if text.contains("INSERT") { "application/sparql-update" } else { QUERY };
-                assert_refused(&text, retried(|| cluster.send(0, "POST", path, kind, &text)), 422, words);
+                assert_refused(text, retried(|| cluster.send(0, "POST", path, kind, text)), 422, words);
             }
         }
     });
