@@ -83,7 +83,8 @@ impl Case {
 
     /// Drops the rules that are too costly for the reference on the first `increments`. Returns whether there were any.
     fn drop_costly_rules(&mut self, increments: usize, equality: bool) -> bool {
-        let rules = RuleSet { rules: self.rule_file().rules().expect("valid rules"), equality };
+        let rules =
+            RuleSet { rules: self.rule_file().rules().expect("valid rules"), equality, ..RuleSet::default() };
         let mut reasoner = Reasoner::new(&rules);
         reasoner.load(&chunk(&self.increments[..increments].concat()));
         let mut costly = reasoner.costly_rules(TRIES_MAX).into_iter();

@@ -78,7 +78,7 @@ fn without_any_one_rule_its_row_fails() {
     assert!(all.iter().map(|rule| &rule.name).eq(RULES.map(|(name, ..)| name)));
     for (name, asserted, derived) in RULES {
         let rules = all.iter().filter(|rule| rule.name != name).cloned().collect();
-        let found = agreed_closure(&RuleSet { rules, equality: false }, &turtle(asserted));
+        let found = agreed_closure(&RuleSet { rules, ..RuleSet::default() }, &turtle(asserted));
         assert_ne!(found, expected(asserted, derived), "{name}");
     }
 }

@@ -63,7 +63,7 @@ fn rewriting_equals_applying_the_four_rules_of_equality() {
         if case.closure().count(Form::Expanded) > 600 {
             return Ok(());
         }
-        let as_written = RuleSet { rules: case.rule_file().rules().unwrap(), equality: false };
+        let as_written = RuleSet { rules: case.rule_file().rules().unwrap(), ..RuleSet::default() };
         let plain = ReferenceClosure::of(&as_written, [&chunk(&case.triples())]);
         check_both_forms(case, &plain.sorted_lines(Form::Expanded))
     });

@@ -250,8 +250,11 @@ impl<'a> Judge<'a> {
             variables: vec![],
             name: String::new(),
         };
-        let rules =
-            RuleSet { rules: self.rules.iter().filter(helps).cloned().chain([show]).collect(), equality };
+        let rules = RuleSet {
+            rules: self.rules.iter().filter(helps).cloned().chain([show]).collect(),
+            equality,
+            ..RuleSet::default()
+        };
         let closure = tessera_reference::ReferenceClosure::of(&rules, [&premises]);
         closure.sorted_lines(tessera_reference::Form::Expanded).contains(&(shown.join(" ") + " ."))
     }

@@ -21,6 +21,7 @@ mod n3;
 mod owl_el;
 mod ranges;
 mod shape;
+mod upper;
 mod value_test;
 
 use std::collections::HashMap;
@@ -33,6 +34,7 @@ pub use helpers::ASSERTED;
 pub use lowering::LoweredRule;
 pub use model::{Atom, Rule, RuleSet, SAME_AS, Slot, Test};
 pub use ranges::SortKey;
+pub use upper::{Aggregate, Element, Expression, Group, Reads, UpperLayer, UpperRule};
 pub use value_test::{Operator, ValueTest};
 
 /// How many renamings are tried in all. Then rules are no longer compared: a repeated one only costs time.
@@ -71,7 +73,7 @@ impl RuleSet {
             el = el.iter().flat_map(owl_el::under_equality).collect();
         }
         el.append(&mut rules);
-        Ok(Self { rules: el, equality })
+        Ok(Self { rules: el, equality, upper: UpperLayer::default() })
     }
 }
 

@@ -1,6 +1,6 @@
 //! Safe positive Datalog over triples.
 
-use crate::{ASSERTED, Operator, ValueTest};
+use crate::{ASSERTED, Operator, UpperLayer, ValueTest};
 
 /// The predicate that equates terms.
 pub const SAME_AS: &str = "<http://www.w3.org/2002/07/owl#sameAs>";
@@ -108,6 +108,8 @@ pub struct RuleSet {
     /// Whether the rules said that `owl:sameAs` is symmetric and replaces terms in every position.
     /// Equal terms may then be stored as one.
     pub equality: bool,
+    /// The rules that read what these conclude, and negate, count and compute.
+    pub upper: UpperLayer,
 }
 
 impl RuleSet {

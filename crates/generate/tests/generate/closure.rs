@@ -60,7 +60,7 @@ fn every_rule_derives_something_that_the_others_do_not() {
     let all = [owl_horst().rules, Rule::equality()].concat();
     let facts_without = |left_out: &str| {
         let rules = all.iter().filter(|rule| rule.name != left_out).cloned().collect();
-        close(&graph, 0, &RuleSet { rules, equality: false }).0.count(Form::Expanded)
+        close(&graph, 0, &RuleSet { rules, ..RuleSet::default() }).0.count(Form::Expanded)
     };
     let facts = facts_without("");
     let idle: Vec<_> =

@@ -1,0 +1,179 @@
+//! The upper layer: rules that negate, count and compute. It reads the closure and never feeds it.
+//!
+//! The *base graph* is the closure's triples whose predicate is an IRI, with every term replaced by its canonical
+//! member. Each IRI that is named here, or that a [`Element::Set`] computes, stands for its canonical member too.
+//! A conclusion is dropped if its subject is a literal, or its predicate is no IRI or equals `owl:sameAs`.
+
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::{Atom, Slot};
+
+/// What all the SPARQL-RL files of a rule set say together.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct UpperLayer {
+    /// The triples of the `DATA` blocks, in canonical N-Triples text. They are concluded before the first stratum.
+    pub data: Vec<[String; 3]>,
+    /// The rules, each in the lowest stratum that it can take. The strata run once, in order.
+    pub strata: Vec<Vec<UpperRule>>,
+}
+
+impl UpperLayer {
+    /// Whether it can conclude nothing.
+    pub fn is_empty(&self) -> bool {
+        self.data.is_empty() && self.strata.is_empty()
+    }
+
+    /// Every rule, after the number of its stratum.
+    pub fn rules(&self) -> impl Iterator<Item = (usize, &UpperRule)> {
+        self.strata
+            .iter()
+            .enumerate()
+            .flat_map(|(stratum, rules)| rules.iter().map(move |rule| (stratum, rule)))
+    }
+}
+
+/// For each solution of the body, the head's atoms hold. No slot is a [`Slot::Helper`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UpperRule {
+    /// What reports and explanations call the rule: its IRI, or else its file and line.
+    pub name: String,
+    /// The variables' names. One that is local to a `NOT` or a `GROUP` occurs nowhere else.
+    pub variables: Vec<String>,
+    /// What the body's atoms match. Those of a `NOT` say so themselves.
+    pub reads: Reads,
+    /// The conditions, as written: whatever one needs is bound by those before it.
+    pub body: Vec<Element>,
+    /// The variables that stand for the head's blank nodes: see [`UpperRule::blank_node`].
+    pub blank_nodes: Vec<usize>,
+    /// The conclusions.
+    pub head: Vec<Atom>,
+    /// Tells the rule from all others of its set, and does not depend on where it is written.
+    pub identity: u128,
+}
+
+/// The facts that atoms match, besides the base graph.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reads {
+    /// No others: `GROUND`.
+    Base,
+    /// `DATA` and what lower strata conclude. So reads a `NOT`, and a rule with `SET`, `GROUP` or a new blank node.
+    LowerStrata,
+    /// Those, and what its own stratum concludes.
+    OwnStratum,
+}
+
+/// One condition in a body.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Element {
+    /// A triple pattern. Blank nodes and the inner steps of a path have become variables.
+    Atom(Atom),
+    /// The expression's effective boolean value is true.
+    Filter(Expression),
+    /// Binds a new variable, and drops the solution if the expression is an error.
+    ///
+    /// An IRI that is computed inside a larger expression gets a `Set` of its own, so that it is replaced by its
+    /// canonical member. Such a one may be in any body, also that of a `NOT` or of a recursive rule.
+    Set(usize, Expression),
+    /// The elements have no solution that agrees with the variables bound so far.
+    Not(Reads, Vec<Element>),
+    /// Binds keys and aggregates.
+    Group(Group),
+}
+
+/// A SPARQL expression, which sees terms only through its inputs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Expression {
+    /// It names no IRI, and its variable `?0` stands for the first input, `?1` for the second and so on.
+    pub tree: spargebra::algebra::Expression,
+    /// The variables and IRIs that it names, each once.
+    pub inputs: Vec<Slot>,
+    /// What `IRI` resolves a relative one against.
+    pub base: Option<String>,
+    /// As it was written.
+    pub text: String,
+}
+
+/// `GROUP BY keys { body } [ aggregates ]`. A group in which an aggregate is an error is dropped.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Group {
+    /// All that `body` shares with the rest of the rule. With keys no group is empty; with none there is always one.
+    /// A key that is bound before may be missing from the atoms, and occur only in an expression or not at all.
+    pub keys: Vec<usize>,
+    /// Has no `Not` or `Group`. The members of a group are its distinct solutions.
+    pub body: Vec<Element>,
+    /// New variables, and their values.
+    pub aggregates: Vec<(usize, Aggregate)>,
+}
+
+/// A value that is computed from the members of a group, or from their values of one variable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Aggregate {
+    /// How many members there are: `COUNT(*)`, `COUNT(DISTINCT *)` or `COUNT(?x)`.
+    Count,
+    /// How many different terms there are.
+    CountDistinct(usize),
+    /// Exact, and then rounded once.
+    Sum(usize),
+    /// Of the values than which none is less, the first by N-Triples text.
+    Min(usize),
+    /// Of the values than which none is greater, the first by N-Triples text.
+    Max(usize),
+}
+
+impl Element {
+    /// The variables that have a value after it, whether or not they had one before.
+    pub fn binds(&self) -> Vec<usize> {
+        match self {
+            Self::Atom(atom) => atom.iter().flat_map(Slot::variables).copied().collect(),
+            Self::Filter(_) | Self::Not(..) => Vec::new(),
+            Self::Set(variable, _) => vec![*variable],
+            Self::Group(group) => group
+                .keys
+                .iter()
+                .chain(group.aggregates.iter().map(|(variable, _)| variable))
+                .copied()
+                .collect(),
+        }
+    }
+}
+
+impl UpperRule {
+    /// The variables that a solution of the body binds, in ascending order.
+    pub fn solution_variables(&self) -> Vec<usize> {
+        let mut variables: Vec<_> = self.body.iter().flat_map(Element::binds).collect();
+        variables.sort_unstable();
+        variables.dedup();
+        variables
+    }
+
+    /// Every atom of the body, those in a `NOT` or a `GROUP` too, and what it matches.
+    pub fn atoms(&self) -> Vec<(&Atom, Reads)> {
+        fn within(elements: &[Element], reads: Reads) -> Vec<(&Atom, Reads)> {
+            let atoms = elements.iter().map(|element| match element {
+                Element::Atom(atom) => vec![(atom, reads)],
+                Element::Filter(_) | Element::Set(..) => Vec::new(),
+                Element::Not(reads, body) => within(body, *reads),
+                Element::Group(group) => within(&group.body, reads),
+            });
+            atoms.flatten().collect()
+        }
+        within(&self.body, self.reads)
+    }
+
+    /// The node that `variable`, one of [`Self::blank_nodes`], stands for in a solution. `solution` has the texts of
+    /// the canonical members, in the order of [`Self::solution_variables`].
+    pub fn blank_node(
+        &self,
+        variable: usize,
+        solution: impl IntoIterator<Item = impl AsRef<[u8]>>,
+    ) -> String {
+        let mut hash = Xxh3::new();
+        hash.update(&self.identity.to_le_bytes());
+        hash.update(&(variable as u64).to_le_bytes());
+        for term in solution {
+            hash.update(term.as_ref());
+            hash.update(b"\n");
+        }
+        format!("_:tsrn{:032x}", hash.digest128())
+    }
+}
