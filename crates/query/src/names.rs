@@ -8,7 +8,7 @@ use tessera_store::Id;
 
 use crate::{
     Closure, Error, Reply, Request, View, cliques::Clique, closure::sort_by_owner, error::Result,
-    recent::FEW_TERMS_MAX, shards::expect_reply, sparql::PushedFilter,
+    recent::FEW_TERMS_MAX, shards::expect_reply,
 };
 
 pub(crate) const SAME_AS: &[u8] = b"<http://www.w3.org/2002/07/owl#sameAs>";
@@ -158,17 +158,6 @@ impl Closure {
     /// An owner cannot tell whether a hub has aliases, but the reader may know that it has none.
     fn unless_alone(&self, representative: Option<Id>) -> Option<Id> {
         representative.filter(|&id| self.hub_size(id) != Some(1))
-    }
-
-    /// Whether the term of each of `keys` passes `pushed`. Keys that may stand for a clique are left out.
-    pub(crate) fn filter_at_owners(
-        &self,
-        view: View,
-        keys: Vec<Id>,
-        pushed: &PushedFilter,
-    ) -> Result<HashMap<Id, bool>> {
-        let (_, replies) = self.ask_owners(keys, |ids| Request::Filter(view, pushed.clone(), ids))?;
-        Ok(replies.flat_map(|reply| expect_reply!(reply, Reply::Filter(verdicts) => verdicts)).collect())
     }
 
     /// How many terms each of `keys` stands for in `view`, without listing them.

@@ -16,7 +16,6 @@ use crate::{
     names::Texts,
     recent::{Prefetch, Prefetched},
     search::{Page, PageRequest},
-    sparql::PushedFilter,
     statistics::Estimate,
     totals::{TotalsPage, TotalsRequest},
 };
@@ -54,8 +53,6 @@ pub enum Request {
     HubAliases,
     /// The text of some terms, and which of them a view names by their cliques; as many as fit so many bytes.
     Texts(View, Vec<Id>, usize),
-    /// Which of some terms pass a test, as a view names them.
-    Filter(View, PushedFilter, Vec<Id>),
     /// The first page of some entries.
     Scan(Order, Span),
     /// The same by subject, but only those that are live and are not in the version of this number, which has the
@@ -112,8 +109,6 @@ pub enum Reply {
     HubAliases(Vec<(Id, u64)>),
     /// Those that fit.
     Texts(Texts),
-    /// The verdict on the terms that are alone in their cliques, and not too long together.
-    Filter(Vec<(Id, bool)>),
     /// The entries, live or not, and what is left of the span.
     Scan(Vec<Entry>, Span),
     /// In order.
@@ -167,7 +162,6 @@ impl Reply {
             Self::Sizes(items) => items.len(),
             Self::HubAliases(items) | Self::CountByObject(items) => items.len(),
             Self::Texts((_, items)) => items.len(),
-            Self::Filter(items) => items.len(),
             Self::Scan(items, _) | Self::Lacking(items) => items.len(),
             Self::Values(counts, values) => counts.len() + values.len(),
             Self::GraphSizes(counted, _) => counted.sizes.values().sum::<u64>() as usize,

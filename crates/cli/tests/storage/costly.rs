@@ -122,7 +122,7 @@ fn large_queries_are_held_to_their_share_together() {
 }
 
 #[test]
-fn an_owner_leaves_a_costly_filter_to_the_reader() {
+fn a_costly_filter_of_stored_terms_ends_at_its_limits() {
     let text = "x".repeat(2000);
     let triples = numbered(3000, |n| format!("<x:s{n}> <x:p> \"{n}{text}\" .\n"));
     withstands(|cluster| {

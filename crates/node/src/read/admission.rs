@@ -52,7 +52,7 @@ pub(super) struct Admission {
     turns: [Arc<Semaphore>; 4],
     /// Together, the heavy queries get their share of the node's memory.
     query_memory_bytes: usize,
-    /// For queries, updates and filters. They hold all of these to that share, whatever they do.
+    /// For queries and updates. They hold all of these to that share, whatever they do.
     pub sandboxes: Pool,
 }
 

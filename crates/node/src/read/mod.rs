@@ -9,7 +9,6 @@ mod batch_content;
 mod changes;
 mod explain;
 mod export;
-mod filter;
 mod graph_list;
 mod holds;
 mod leaves;
@@ -215,13 +214,12 @@ impl Reading {
 }
 
 /// What sandboxes do for reads.
-pub(crate) fn tasks() -> [Entry; 5] {
+pub(crate) fn tasks() -> [Entry; 4] {
     [
         entry::<explain::Proving>(),
         entry::<sparql::Evaluation>(),
         entry::<update::Outlining>(),
         entry::<update::Changing>(),
-        entry::<filter::Filter>(),
     ]
 }
 

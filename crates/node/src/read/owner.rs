@@ -10,10 +10,10 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Catalog, FileId};
 use tessera_peer::Call;
-use tessera_query::{Reply, Request, sparql::PushedFilter};
+use tessera_query::{Reply, Request};
 use tessera_store::{Partition, Segment};
 
-use super::{Version, filter::Filters, shards::Replicas};
+use super::{Version, shards::Replicas};
 use crate::{Node, files::FileError, priority::in_background};
 
 /// How long to wait for this node's catalog to learn of a version that a reader already knows.
@@ -80,8 +80,7 @@ pub(super) async fn answer<T: Send + 'static>(
         let catalog = node.consensus.local();
         let version =
             node.reads.version(&catalog, ask.version).ok_or("the node does not have the version")?;
-        let mut filters = Filters::new(&node.reads.admission.sandboxes, weight == Weight::Light);
-        let mut reply = |request: &Arc<_>| answer_one(&node, &catalog, &version, &mut filters, request);
+        let reply = |request: &Arc<_>| answer_one(&node, &catalog, &version, request);
         let mut replies: Replies =
             ask.requests.iter().map(|it| reply(it).map_err(|error| error.to_string())).collect();
         if replies.iter().flatten().any(Reply::awaits_sizes) {
@@ -107,16 +106,8 @@ fn answer_one(
     node: &Node,
     catalog: &Catalog,
     version: &Version,
-    filters: &mut Filters,
     request: &(usize, Request),
 ) -> Result<Reply, FileError> {
-    if let (index, Request::Filter(view, test, ids)) = request {
-        let request = (*index, Request::Texts(*view, ids.clone(), PushedFilter::BYTES_MAX));
-        let Reply::Texts(texts) = work_out(node, catalog, version, &request)? else {
-            unreachable!("it has texts")
-        };
-        return Ok(filters.apply(test, texts));
-    }
     let (index, Request::HubAliases) = request else { return work_out(node, catalog, version, request) };
     match &mut *version.hub_aliases[*index].lock() {
         Some(known) => Ok(known.clone()),

@@ -62,9 +62,6 @@ pub fn answer(
         Request::Texts(view, ids, bytes_max) => {
             Reply::Texts(texts(layout, partition, *view, ids, *bytes_max))
         }
-        Request::Filter(view, pushed, ids) => {
-            pushed.judge(texts(layout, partition, *view, ids, crate::sparql::PushedFilter::BYTES_MAX))
-        }
         Request::Scan(order, span) => {
             let (mut reader, mut rest) = (partition.reader(*order), *span);
             let (mut page, mut entries) = (Vec::new(), Vec::new());

@@ -75,10 +75,6 @@ impl Formula {
         Ok(formula)
     }
 
-    pub fn expression(&self) -> &Expression {
-        &self.expression
-    }
-
     /// Hands `take` the result for each row of arguments in turn; `None` where SPARQL has an error.
     pub fn apply(
         &self,

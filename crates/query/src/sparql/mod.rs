@@ -19,7 +19,6 @@ mod output;
 mod parse;
 mod patterns;
 mod plan;
-mod pushed_filter;
 mod row;
 mod tokens;
 mod unicode;
@@ -33,7 +32,6 @@ pub use budget::Limits;
 pub use dataset::Dataset;
 pub use output::{Format, Shape};
 pub use parse::QUERY_BYTES_MAX;
-pub use pushed_filter::PushedFilter;
 pub use update::{Outline, Update};
 
 use crate::{Closure, Error, View, error::Result};

@@ -173,12 +173,9 @@ fn construct(
 /// or it would forget some.
 fn has_distinct_rows(plan: &Plan) -> bool {
     plan.iter().all(|step| match step {
-        Step::Match(_)
-        | Step::MatchQuad(..)
-        | Step::Decode(_)
-        | Step::RequireIri(_)
-        | Step::Filter(_)
-        | Step::FilterAtOwners { .. } => true,
+        Step::Match(_) | Step::MatchQuad(..) | Step::Decode(_) | Step::RequireIri(_) | Step::Filter(_) => {
+            true
+        }
         Step::Source(Source::Distinct { .. }) => true,
         Step::Source(Source::Slice { input, .. }) => has_distinct_rows(input),
         _ => false,

@@ -11,7 +11,6 @@ use tessera_store::Id;
 use super::{
     dataset::Sources,
     function::{Aspect, Formula},
-    pushed_filter::PushedFilter,
     row::{Row, Term, Value, Var},
 };
 use crate::View;
@@ -84,12 +83,6 @@ pub(super) enum Step {
     /// Keeps the rows that the plan cannot extend.
     Without(Plan),
     Filter(Computation),
-    /// A filter on one variable, for the owners of its terms. `otherwise` does the same here.
-    FilterAtOwners {
-        variable: Var,
-        pushed: PushedFilter,
-        otherwise: Plan,
-    },
     Bind(Var, Computation),
     /// Replaces the keys of these variables by each of their terms.
     Decode(Vec<Var>),
@@ -111,7 +104,7 @@ impl Step {
         let read = |input: &Input| if let Input::Read(variable, _) = input { Some(*variable) } else { None };
         match self {
             Self::Decode(variables) => Some(variables.clone()),
-            Self::RequireIri(variable) | Self::FilterAtOwners { variable, .. } => Some(vec![*variable]),
+            Self::RequireIri(variable) => Some(vec![*variable]),
             Self::Filter(test) => test.inputs.iter().map(read).collect(),
             _ => None,
         }
@@ -311,9 +304,6 @@ impl Program {
             Step::Optional(plan) => return ("optionally".to_owned(), vec![plan]),
             Step::Without(plan) => return ("unless".to_owned(), vec![plan]),
             Step::Filter(test) => return (format!("filter {}", test.text), test.plans()),
-            Step::FilterAtOwners { otherwise, .. } => {
-                return ("at the owners of the terms, if they are many".to_owned(), vec![otherwise]);
-            }
             Step::Bind(to, value) => {
                 return (format!("bind {} to {}", list(&[*to]), value.text), value.plans());
             }

@@ -11,7 +11,6 @@ use crate::{
         comparison::{is_repeatable, is_rewritten},
         function::{Aspect, Formula, input},
         plan::{Computation, Input, Step},
-        pushed_filter::PushedFilter,
         row::Var,
     },
 };
@@ -27,15 +26,8 @@ impl Compiler<'_> {
     pub(super) fn filter(&mut self, line: &mut Line, test: &Expression) -> Result<()> {
         let [yes, no] = [true, false].map(|value| Box::new(Literal::from(value).into()));
         let truth = Expression::If(Box::new(test.clone()), yes, no);
-        let (steps_before, decoded_before) = (line.steps.len(), line.decoded.clone());
         let computation = Computation { text: test.to_string(), ..self.prepare(line, &truth)? };
-        let pushed = PushedFilter::of(&computation).filter(|_| line.steps.len() > steps_before);
         line.steps.push(Step::Filter(computation));
-        if let Some((variable, pushed)) = pushed {
-            let otherwise = line.steps.split_off(steps_before);
-            line.steps.push(Step::FilterAtOwners { variable, pushed, otherwise });
-            line.decoded = decoded_before;
-        }
         Ok(())
     }
 

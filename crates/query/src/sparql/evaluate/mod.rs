@@ -135,9 +135,6 @@ impl<'a> Evaluator<'a> {
                 rows.retain(|_| results.next().flatten() == Some(oxrdf::Literal::from(true).into()));
                 next(rows)
             }
-            Step::FilterAtOwners { variable, pushed, otherwise } => {
-                self.filter_at_owners(*variable, pushed, otherwise, rows, next)
-            }
             Step::Bind(variable, value) => {
                 let results = self.compute(value, &rows)?.0;
                 for (row, result) in rows.iter_mut().zip(results) {

@@ -2,21 +2,15 @@
 
 use std::{ops::Range, rc::Rc};
 
-use hashbrown::{HashMap, HashSet};
+use hashbrown::HashMap;
 use tessera_store::Id;
 
 use super::{Batcher, Evaluator, Sink};
 use crate::{
     error::Result,
-    sparql::{
-        PushedFilter,
-        plan::Plan,
-        row::{Row, Term, Value, Var},
-    },
+    sparql::row::{Row, Term, Value, Var},
 };
 
-/// For fewer, sending their text costs an owner less than compiling a filter.
-const FILTERED_PER_OWNER_MIN: usize = 8;
 const NAMES_BYTES_MAX: usize = 4 << 20;
 
 impl Evaluator<'_> {
@@ -63,29 +57,6 @@ impl Evaluator<'_> {
             let mut rows = rows.by_ref().take(stretch.len());
             self.batched(sink, |out| rows.try_for_each(|row| choose(row, variables, &terms, out)))
         })
-    }
-
-    /// Filters by asking the owners, except about cliques and terms that are already decoded.
-    pub(super) fn filter_at_owners(
-        &self,
-        variable: Var,
-        pushed: &PushedFilter,
-        otherwise: &Plan,
-        rows: Vec<Row>,
-        sink: Sink,
-    ) -> Result<()> {
-        let keys: Vec<Id> = cells(&[variable], &rows).filter_map(bare_key).collect();
-        let owners: HashSet<usize> = keys.iter().map(|key| key.partition()).collect();
-        if keys.len() <= FILTERED_PER_OWNER_MIN * owners.len() {
-            return self.run(otherwise, rows, sink);
-        }
-        let verdicts = self.closure.filter_at_owners(self.view, keys, pushed)?;
-        let verdict = |row: &Row| verdicts.get(&bare_key(&row.values[variable])?).copied();
-        let (mut decided, undecided): (Vec<_>, Vec<_>) =
-            rows.into_iter().partition(|row| verdict(row).is_some());
-        decided.retain(|row| verdict(row) == Some(true));
-        sink(decided)?;
-        self.run(otherwise, undecided, sink)
     }
 
     /// Unbinds `variables`. If `counted`, each row's count takes over the choices that their keys stood for.
