@@ -1,0 +1,215 @@
+//! SPARQL's aggregates. Except in `GROUP_CONCAT`, a result does not depend on the order in which values are added and merged.
+
+use std::cmp::Ordering;
+
+use serde::{Deserialize, Serialize};
+use spargebra::algebra::AggregateFunction;
+
+use crate::{Rank, Refusal, Value, arithmetic::divide, sum::Sum};
+
+/// A function of all the values in a group.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each is named as in SPARQL")]
+pub enum Aggregate {
+    Count,
+    Sum,
+    Avg,
+    Min,
+    Max,
+    Sample,
+    GroupConcat { separator: String },
+}
+
+impl TryFrom<&AggregateFunction> for Aggregate {
+    type Error = Refusal;
+
+    fn try_from(function: &AggregateFunction) -> Result<Self, Refusal> {
+        Ok(match function {
+            AggregateFunction::Count => Self::Count,
+            AggregateFunction::Sum => Self::Sum,
+            AggregateFunction::Avg => Self::Avg,
+            AggregateFunction::Min => Self::Min,
+            AggregateFunction::Max => Self::Max,
+            AggregateFunction::Sample => Self::Sample,
+            AggregateFunction::GroupConcat { separator } => {
+                Self::GroupConcat { separator: separator.as_deref().unwrap_or(" ").to_owned() }
+            }
+            AggregateFunction::Custom(iri) => return Err(Refusal::UnknownFunction(iri.to_string())),
+        })
+    }
+}
+
+/// One aggregate of one group, so far.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Accumulator {
+    /// Of the values that have been taken in. It saturates, which makes a count that is too large for SPARQL an error.
+    count: u64,
+    /// How many values it could not take. One makes the result an error.
+    errors: u64,
+    state: State,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum State {
+    Count,
+    Sum { sum: Box<Sum>, is_average: bool },
+    Choice { wanted: Wanted, best: Option<Box<Candidate>> },
+    Joined(Box<Joined>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Wanted {
+    Least,
+    Greatest,
+    /// It is the least, so that it is the same on every run.
+    Any,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Candidate {
+    rank: Rank,
+    value: Value<'static>,
+    times: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Joined {
+    separator: String,
+    /// Each value comes after a separator, even the first.
+    text: String,
+}
+
+impl Accumulator {
+    /// That of an empty group.
+    pub fn new(aggregate: &Aggregate) -> Self {
+        let state = match aggregate {
+            Aggregate::Count => State::Count,
+            Aggregate::Sum => State::Sum { sum: Box::default(), is_average: false },
+            Aggregate::Avg => State::Sum { sum: Box::default(), is_average: true },
+            Aggregate::Min => State::Choice { wanted: Wanted::Least, best: None },
+            Aggregate::Max => State::Choice { wanted: Wanted::Greatest, best: None },
+            Aggregate::Sample => State::Choice { wanted: Wanted::Any, best: None },
+            Aggregate::GroupConcat { separator } => {
+                State::Joined(Box::new(Joined { separator: separator.clone(), text: String::new() }))
+            }
+        };
+        Self { count: 0, errors: 0, state }
+    }
+
+    /// Takes in a value so many `times`. `None` is an error, which only `COUNT` and `SAMPLE` pass over.
+    pub fn add(&mut self, value: Option<&Value>, times: u64) {
+        let Some(value) = self.accept(value).filter(|_| times > 0) else {
+            self.errors = self.errors.saturating_add(times);
+            return;
+        };
+        self.count = self.count.saturating_add(times);
+        match &mut self.state {
+            State::Count => {}
+            State::Sum { sum, .. } => sum.add(&value, times.into()),
+            State::Choice { wanted, best } => wanted.offer(best, Rank::of(Some(&value)), value, times),
+            State::Joined(joined) => {
+                let text = value.lexical().expect("a value that was accepted");
+                (0..times).for_each(|_| joined.text.extend([&*joined.separator, &text]));
+            }
+        }
+    }
+
+    /// Undoes an [`add`](Self::add). If it returns false it could not, and the group must be aggregated afresh.
+    #[must_use]
+    pub fn remove(&mut self, value: Option<&Value>, times: u64) -> bool {
+        let Some(value) = self.accept(value) else {
+            self.errors -= times;
+            return true;
+        };
+        self.count -= times;
+        match &mut self.state {
+            State::Count => {}
+            State::Sum { sum, .. } => sum.add(&value, -i128::from(times)),
+            State::Choice { best, .. } if self.count == 0 => *best = None,
+            State::Choice { best: Some(best), .. } if best.value == value => {
+                best.times -= times;
+                return best.times > 0;
+            }
+            State::Choice { .. } => {}
+            State::Joined(_) => return false,
+        }
+        true
+    }
+
+    /// The value in the form that this aggregate works on, if it can take it.
+    fn accept<'v>(&self, value: Option<&'v Value>) -> Option<Value<'v>> {
+        let value = value?.borrowed();
+        match self.state {
+            State::Sum { .. } => Some(value.interpreted()).filter(Value::is_number),
+            State::Joined(_) if matches!(value, Value::Blank(_)) => None,
+            _ => Some(value),
+        }
+    }
+
+    /// Takes in all that another accumulator of the same aggregate has.
+    pub fn merge(&mut self, other: Self) {
+        self.count = self.count.saturating_add(other.count);
+        self.errors = self.errors.saturating_add(other.errors);
+        match (&mut self.state, other.state) {
+            (State::Count, State::Count) | (State::Choice { .. }, State::Choice { best: None, .. }) => {}
+            (State::Sum { sum, .. }, State::Sum { sum: more, .. }) => sum.merge(*more),
+            (State::Choice { wanted, best }, State::Choice { best: Some(rival), .. }) => {
+                wanted.offer(best, rival.rank, rival.value, rival.times);
+            }
+            (State::Joined(joined), State::Joined(more)) => joined.text += &more.text,
+            _ => unreachable!("only accumulators of one aggregate are merged"),
+        }
+    }
+
+    /// The aggregate of what it has taken in.
+    pub fn result(&self) -> Option<Value<'_>> {
+        let count = i64::try_from(self.count).ok().map(Value::Integer);
+        match &self.state {
+            State::Count => count,
+            State::Choice { wanted, best } if *wanted == Wanted::Any || self.errors == 0 => {
+                best.as_ref().map(|best| best.value.borrowed())
+            }
+            State::Sum { sum, is_average } if self.errors == 0 => {
+                let (sum, count) = (sum.result()?, count?);
+                if *is_average && self.count > 0 { divide(&sum, &count) } else { Some(sum) }
+            }
+            State::Joined(joined) if self.errors == 0 => {
+                Some(Value::string(joined.text.get(joined.separator.len()..).unwrap_or_default()))
+            }
+            _ => None,
+        }
+    }
+
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        size_of::<Self>()
+            + match &self.state {
+                State::Count | State::Choice { best: None, .. } => 0,
+                State::Sum { sum, .. } => sum.bytes(),
+                State::Choice { best: Some(best), .. } => {
+                    size_of::<Candidate>() + 2 * best.value.text_bytes()
+                }
+                State::Joined(joined) => {
+                    size_of::<Joined>() + joined.separator.len() + joined.text.capacity()
+                }
+            }
+    }
+}
+
+impl Wanted {
+    /// Of two terms with the same rank, the first by N-Triples text is the better.
+    fn offer(self, best: &mut Option<Box<Candidate>>, rank: Rank, value: Value, times: u64) {
+        if let Some(best) = best {
+            let by_rank = if self == Self::Greatest { best.rank.cmp(&rank) } else { rank.cmp(&best.rank) };
+            let by_text = || {
+                if value == best.value { Ordering::Equal } else { value.to_text().cmp(&best.value.to_text()) }
+            };
+            match by_rank.then_with(by_text) {
+                Ordering::Less => {}
+                Ordering::Equal => return best.times = best.times.saturating_add(times),
+                Ordering::Greater => return,
+            }
+        }
+        *best = Some(Box::new(Candidate { rank, value: value.into_owned(), times }));
+    }
+}

@@ -1,0 +1,100 @@
+//! Dates, times and durations, as in XPath. SPARQL 1.1 has only `xsd:dateTime`, and the others follow its proposal SEP-0002.
+
+use oxsdatatypes::{DateTime, Duration, Time, TimezoneOffset};
+
+use crate::{
+    Value,
+    arithmetic::{negate, quotient, units},
+};
+
+impl Value<'_> {
+    /// A duration of any of the three types.
+    pub fn as_duration(&self) -> Option<Duration> {
+        match *self {
+            Self::Duration(it) => Some(it),
+            Self::YearMonthDuration(it) => Some(it.into()),
+            Self::DayTimeDuration(it) => Some(it.into()),
+            _ => None,
+        }
+    }
+
+    /// What has a year, a month and a day. A date is its first instant.
+    pub(crate) fn as_date_time(&self) -> Option<DateTime> {
+        match *self {
+            Self::DateTime(it) => Some(it),
+            Self::Date(it) => it.try_into().ok(),
+            _ => None,
+        }
+    }
+
+    /// What has hours, minutes and seconds.
+    pub(crate) fn as_time(&self) -> Option<Time> {
+        match *self {
+            Self::DateTime(it) => Some(it.into()),
+            Self::Time(it) => Some(it),
+            _ => None,
+        }
+    }
+}
+
+pub(crate) fn add(left: &Value, right: &Value) -> Option<Value<'static>> {
+    use Value::{Date, DateTime, DayTimeDuration, Time, YearMonthDuration};
+    let length = right.as_duration()?;
+    Some(match (left, right) {
+        (YearMonthDuration(left), YearMonthDuration(right)) => YearMonthDuration(left.checked_add(*right)?),
+        (DayTimeDuration(left), DayTimeDuration(right)) => DayTimeDuration(left.checked_add(*right)?),
+        (DateTime(start), _) => DateTime(start.checked_add_duration(length)?),
+        (Date(start), _) => Date(start.checked_add_duration(length)?),
+        (Time(_), YearMonthDuration(_)) => return None,
+        (Time(start), _) => Time(start.checked_add_duration(length)?),
+        _ => Value::Duration(left.as_duration()?.checked_add(length)?),
+    })
+}
+
+pub(crate) fn subtract(left: &Value, right: &Value) -> Option<Value<'static>> {
+    Some(Value::DayTimeDuration(match (left, right) {
+        (Value::DateTime(end), Value::DateTime(start)) => end.checked_sub(*start)?,
+        (Value::Date(end), Value::Date(start)) => end.checked_sub(*start)?,
+        (Value::Time(end), Value::Time(start)) => end.checked_sub(*start)?,
+        _ => return add(left, &negate(right)?),
+    }))
+}
+
+/// How often one duration fits into another of its type, which turns the difference of two dates into a number.
+pub(crate) fn divide(left: &Value, right: &Value) -> Option<Value<'static>> {
+    let months = |it: &oxsdatatypes::YearMonthDuration| i128::from(it.years()) * 12 + i128::from(it.months());
+    Some(Value::Decimal(match (left, right) {
+        (Value::DayTimeDuration(left), Value::DayTimeDuration(right)) => {
+            quotient(units(left.as_seconds()), units(right.as_seconds()))?
+        }
+        (Value::YearMonthDuration(left), Value::YearMonthDuration(right)) => {
+            quotient(months(left), months(right))?
+        }
+        _ => return None,
+    }))
+}
+
+/// The time zone of a date or a time, which may have none.
+pub(crate) fn zone(value: &Value) -> Option<Option<TimezoneOffset>> {
+    match value {
+        Value::DateTime(it) => Some(it.timezone_offset()),
+        Value::Date(it) => Some(it.timezone_offset()),
+        Value::Time(it) => Some(it.timezone_offset()),
+        _ => None,
+    }
+}
+
+/// The same moment in another time zone.
+pub(crate) fn adjust(value: &Value, zone: &Value) -> Option<Value<'static>> {
+    let zone = Some(match *zone {
+        Value::DayTimeDuration(it) => TimezoneOffset::try_from(it).ok()?,
+        Value::Duration(it) => TimezoneOffset::try_from(it).ok()?,
+        _ => return None,
+    });
+    Some(match value {
+        Value::DateTime(it) => Value::DateTime(it.adjust(zone)?),
+        Value::Date(it) => Value::Date(it.adjust(zone)?),
+        Value::Time(it) => Value::Time(it.adjust(zone)?),
+        _ => return None,
+    })
+}

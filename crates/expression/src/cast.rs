@@ -1,0 +1,40 @@
+//! The constructor functions, such as `xsd:integer(?x)`.
+
+use oxsdatatypes::{Double, Float, Integer};
+
+use crate::Value;
+
+/// `value` as the datatype of XML Schema that has the local name `target`, which is not `string`.
+pub(crate) fn cast(value: &Value, target: &str) -> Option<Value<'static>> {
+    Some(match (target, value) {
+        (_, Value::String { .. }) => {
+            Value::of_lexical(value.as_simple()?.trim_matches([' ', '\t', '\r', '\n']), target)?
+        }
+        (_, Value::Boolean(it)) => cast(&Value::Integer((*it).into()), target)?,
+        ("boolean", _) => Value::Boolean(value.truth()?),
+        ("double", _) => Value::Double(value.as_double()?),
+        ("float", _) => Value::Float(value.as_float()?),
+        ("decimal", Value::Float(it)) => Value::Decimal(Float::from(*it).try_into().ok()?),
+        ("decimal", Value::Double(it)) => Value::Decimal(Double::from(*it).try_into().ok()?),
+        ("decimal", _) => Value::Decimal(value.as_decimal()?),
+        ("integer", Value::Integer(it)) => Value::Integer(*it),
+        ("integer", Value::Decimal(it)) => Value::Integer(Integer::try_from(*it).ok()?.into()),
+        ("integer", _) => Value::Integer(Integer::try_from(Double::from(value.as_double()?)).ok()?.into()),
+        ("dateTime", _) => Value::DateTime(value.as_date_time()?),
+        ("date", _) => Value::Date(value.as_date_time()?.try_into().ok()?),
+        ("time", _) => Value::Time(value.as_time()?),
+        ("duration", _) => Value::Duration(value.as_duration()?),
+        ("yearMonthDuration", _) => Value::YearMonthDuration(value.as_duration()?.try_into().ok()?),
+        ("dayTimeDuration", _) => Value::DayTimeDuration(value.as_duration()?.try_into().ok()?),
+        _ => return None,
+    })
+}
+
+/// `xsd:string`, which unlike `STR` writes a value, and a float without an exponent.
+pub(crate) fn to_string<'a>(value: &Value<'a>) -> Option<Value<'a>> {
+    Some(Value::string(match *value {
+        Value::Float(it) => Float::from(it).to_string().into(),
+        Value::Double(it) => Double::from(it).to_string().into(),
+        _ => value.lexical()?,
+    }))
+}

@@ -1,0 +1,177 @@
+//! From the parser's expression to a [`Formula`]. What has no variable is computed here, once.
+
+use std::{collections::HashMap, sync::Arc};
+
+use oxsdatatypes::DateTime;
+use spargebra::algebra::{Expression, Function as Parsed};
+
+use crate::{
+    Formula, Value,
+    formula::{Compiled, Node},
+    functions::{Function, Reads, VOLATILE},
+    pattern::Patterns,
+    value::XSD,
+};
+
+/// What an expression can know besides its variables.
+#[derive(Clone, Debug, Default)]
+pub struct Context {
+    /// What `IRI` resolves against. It must be valid and absolute.
+    pub base_iri: Option<String>,
+    /// The value of `NOW`, which is refused without one.
+    pub now: Option<DateTime>,
+}
+
+/// Why an expression cannot be evaluated on any row.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Refusal {
+    #[error("the function {0} is not supported")]
+    UnknownFunction(String),
+    #[error("the function {name} cannot take {arguments} arguments")]
+    WrongArity { name: String, arguments: usize },
+    #[error("EXISTS cannot be used here")]
+    Exists,
+    #[error("NOW cannot be used here, since the same input must give the same result")]
+    Now,
+}
+
+impl Formula {
+    /// `EXISTS` needs data, so the caller must first put a variable in its place.
+    pub fn compile(expression: &Expression, context: &Context) -> Result<Self, Refusal> {
+        let (variables, only_kind, positions) = Default::default();
+        let mut compiler = Compiler { context, positions, variables, only_kind, volatile: None };
+        let root = compiler.node(expression, Reads::Terms)?;
+        let Compiler { variables, only_kind, volatile, .. } = compiler;
+        let (text, base_iri) = (expression.to_string(), context.base_iri.clone());
+        Ok(Self(Arc::new(Compiled { root, text, base_iri, variables, only_kind, volatile })))
+    }
+}
+
+struct Compiler<'a> {
+    context: &'a Context,
+    positions: HashMap<&'a str, usize>,
+    variables: Vec<String>,
+    only_kind: Vec<bool>,
+    volatile: Option<usize>,
+}
+
+impl<'a> Compiler<'a> {
+    /// `reads` is what the expression around this one needs of it.
+    fn node(&mut self, expression: &'a Expression, reads: Reads) -> Result<Node, Refusal> {
+        use Expression::*;
+        let node = match expression {
+            NamedNode(iri) => Node::Constant(Value::Iri(iri.as_str().to_owned().into())),
+            Literal(literal) => Node::Constant(Value::parse(literal.to_string().as_bytes()).into_owned()),
+            Variable(variable) => Node::Argument(self.position(variable.as_str(), reads)),
+            Bound(variable) => Node::Bound(self.position(variable.as_str(), Reads::Kinds)),
+            Exists(_) => return Err(Refusal::Exists),
+            Or(left, right) => self.logical(true, [left, right])?,
+            And(left, right) => self.logical(false, [left, right])?,
+            Equal(left, right) => self.operator("=", &[left, right])?,
+            SameTerm(left, right) => self.operator("SAMETERM", &[left, right])?,
+            Less(left, right) => self.operator("<", &[left, right])?,
+            LessOrEqual(left, right) => self.operator("<=", &[left, right])?,
+            Greater(left, right) => self.operator(">", &[left, right])?,
+            GreaterOrEqual(left, right) => self.operator(">=", &[left, right])?,
+            Add(left, right) => self.operator("+", &[left, right])?,
+            Subtract(left, right) => self.operator("-", &[left, right])?,
+            Multiply(left, right) => self.operator("*", &[left, right])?,
+            Divide(left, right) => self.operator("/", &[left, right])?,
+            UnaryPlus(operand) => self.operator("unary +", &[operand])?,
+            UnaryMinus(operand) => self.operator("unary -", &[operand])?,
+            Not(operand) => self.operator("!", &[operand])?,
+            In(tested, list) => {
+                Node::In(self.node(tested, Reads::Values)?.into(), self.nodes(list, Reads::Values)?)
+            }
+            If(test, then, otherwise) => Node::If(Box::new([
+                self.node(test, Reads::Values)?,
+                self.node(then, reads)?,
+                self.node(otherwise, reads)?,
+            ])),
+            Coalesce(choices) => Node::Coalesce(self.nodes(choices, reads)?),
+            FunctionCall(function, operands) => self.function(function, operands)?,
+        };
+        Ok(match node {
+            Node::Constant(term) if reads == Reads::Values => Node::Constant(term.interpreted()),
+            other => other,
+        })
+    }
+
+    fn nodes(
+        &mut self,
+        expressions: impl IntoIterator<Item = &'a Expression>,
+        reads: Reads,
+    ) -> Result<Vec<Node>, Refusal> {
+        expressions.into_iter().map(|expression| self.node(expression, reads)).collect()
+    }
+
+    fn position(&mut self, variable: &'a str, reads: Reads) -> usize {
+        let position = *self.positions.entry(variable).or_insert_with(|| {
+            self.variables.push(variable.to_owned());
+            self.only_kind.push(true);
+            self.variables.len() - 1
+        });
+        self.only_kind[position] &= reads == Reads::Kinds;
+        position
+    }
+
+    /// A long chain of `||` or of `&&` becomes one node, so that evaluating it takes no deep stack.
+    fn logical(&mut self, decisive: bool, sides: [&'a Expression; 2]) -> Result<Node, Refusal> {
+        let mut operands = Vec::new();
+        for side in sides {
+            match self.node(side, Reads::Values)? {
+                Node::Logical { decisive: its, operands: inner }
+                    if its == decisive && operands.is_empty() =>
+                {
+                    operands = inner;
+                }
+                other => operands.push(other),
+            }
+        }
+        Ok(Node::Logical { decisive, operands })
+    }
+
+    fn operator(&mut self, name: &str, operands: &[&'a Expression]) -> Result<Node, Refusal> {
+        let function = Function::named(name).expect("an operator");
+        Ok(call(function, self.nodes(operands.iter().copied(), function.reads)?))
+    }
+
+    fn function(&mut self, parsed: &Parsed, operands: &'a [Expression]) -> Result<Node, Refusal> {
+        let unknown = || Refusal::UnknownFunction(parsed.to_string());
+        let name = match (parsed, operands.len()) {
+            (Parsed::Now, _) => {
+                return Ok(Node::Constant(Value::DateTime(self.context.now.ok_or(Refusal::Now)?)));
+            }
+            (Parsed::Regex, 2 | 3) => {
+                return Ok(Node::Regex(Patterns::default(), self.nodes(operands, Reads::Terms)?));
+            }
+            (Parsed::Replace, 3 | 4) => {
+                return Ok(Node::Replace(Patterns::default(), self.nodes(operands, Reads::Terms)?));
+            }
+            (Parsed::Custom(iri), _) => {
+                let is_cast = |name: &&str| name.bytes().all(|it| it.is_ascii_alphabetic()) && *name >= "a";
+                iri.as_str().strip_prefix(XSD).filter(is_cast).ok_or_else(unknown)?.to_owned()
+            }
+            _ => parsed.to_string().to_uppercase(),
+        };
+        let function = Function::named(&name).ok_or_else(unknown)?;
+        if !function.arity.contains(&operands.len()) {
+            return Err(Refusal::WrongArity { name: parsed.to_string(), arguments: operands.len() });
+        }
+        self.volatile = self.volatile.or(VOLATILE.iter().position(|it| *it == name));
+        let mut operands = self.nodes(operands, function.reads)?;
+        if *parsed == Parsed::Iri {
+            operands.extend(self.context.base_iri.clone().map(|base| Node::Constant(Value::string(base))));
+        }
+        Ok(call(function, operands))
+    }
+}
+
+fn call(function: &'static Function, operands: Vec<Node>) -> Node {
+    let is_constant =
+        operands.iter().all(|it| matches!(it, Node::Constant(_))) && !VOLATILE.contains(&function.name);
+    let node = Node::Call(function, operands);
+    let constant = is_constant.then(|| node.term(&[]).map(Value::into_owned)).flatten();
+    constant.map_or(node, Node::Constant)
+}

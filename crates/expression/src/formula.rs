@@ -1,0 +1,178 @@
+//! A compiled expression, which is a tree that is walked for each row.
+
+use std::{
+    fmt,
+    hash::{Hash, Hasher},
+    sync::Arc,
+};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Value,
+    functions::{Function, Reads},
+    order,
+    pattern::Patterns,
+};
+
+/// An expression, ready to be applied to rows. It is cheap to clone, and can be sent to another process.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Formula(pub(crate) Arc<Compiled>);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Compiled {
+    pub root: Node,
+    pub text: String,
+    pub base_iri: Option<String>,
+    pub variables: Vec<String>,
+    /// For each variable, whether nothing but the kind of its term matters.
+    pub only_kind: Vec<bool>,
+    /// The position in [`VOLATILE`](crate::functions::VOLATILE) of a function that it calls.
+    pub volatile: Option<usize>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Node {
+    Constant(Value<'static>),
+    Argument(usize),
+    Bound(usize),
+    Call(&'static Function, Vec<Node>),
+    Regex(Patterns, Vec<Node>),
+    Replace(Patterns, Vec<Node>),
+    /// `||` if `decisive` is true, and `&&` if it is false. One operand with that value outweighs any errors.
+    Logical {
+        decisive: bool,
+        operands: Vec<Node>,
+    },
+    In(Box<Node>, Vec<Node>),
+    If(Box<[Node; 3]>),
+    Coalesce(Vec<Node>),
+}
+
+/// The value of each variable, if it is bound.
+type Row<'a> = &'a [Option<Value<'a>>];
+
+impl Formula {
+    /// The names of its variables, without `?`. A row has their values in this order.
+    pub fn variables(&self) -> &[String] {
+        &self.0.variables
+    }
+
+    /// Whether all that matters of the variable at `position` is if it is an IRI, a blank node, a literal or unbound.
+    pub fn reads_only_kind(&self, position: usize) -> bool {
+        self.0.only_kind[position]
+    }
+
+    /// The name of a function in it that gives another result each time.
+    pub fn volatile_function(&self) -> Option<&'static str> {
+        self.0.volatile.map(|position| crate::functions::VOLATILE[position])
+    }
+
+    /// Its value, as for `BIND`.
+    #[inline]
+    pub fn evaluate<'a>(&'a self, row: &'a [Option<Value<'a>>]) -> Option<Value<'a>> {
+        self.0.root.term(row)
+    }
+
+    /// Whether a `FILTER` keeps the row.
+    #[inline]
+    pub fn holds(&self, row: &[Option<Value>]) -> bool {
+        self.0.root.truth(row) == Some(true)
+    }
+
+    fn key(&self) -> (&str, Option<&str>) {
+        (&self.0.text, self.0.base_iri.as_deref())
+    }
+}
+
+impl Node {
+    /// The leaves are inlined into their callers, which saves half the calls.
+    #[inline(always)]
+    pub fn term<'a>(&'a self, row: Row<'a>) -> Option<Value<'a>> {
+        match self {
+            Self::Constant(value) => Some(value.borrowed()),
+            Self::Argument(position) => row[*position].as_ref().map(Value::borrowed),
+            _ => self.compute(row),
+        }
+    }
+
+    fn compute<'a>(&'a self, row: Row<'a>) -> Option<Value<'a>> {
+        match self {
+            Self::Constant(_) | Self::Argument(_) => self.term(row),
+            Self::Bound(position) => Some(Value::Boolean(row[*position].is_some())),
+            Self::Call(function, operands) => Self::call(operands, function.reads, row, function.apply),
+            Self::Regex(patterns, operands) => {
+                Self::call(operands, Reads::Terms, row, |it| patterns.test(it))
+            }
+            Self::Replace(patterns, operands) => {
+                Self::call(operands, Reads::Terms, row, |it| patterns.replace(it))
+            }
+            Self::Logical { decisive, operands } => {
+                decide(*decisive, operands.iter().map(|it| it.truth(row)))
+            }
+            Self::In(tested, list) => {
+                let tested = tested.term(row).map(Value::interpreted);
+                let is_equal =
+                    |member: &Self| order::equals(tested.as_ref()?, &member.term(row)?.interpreted());
+                decide(true, list.iter().map(is_equal))
+            }
+            Self::If(parts) => parts[if parts[0].truth(row)? { 1 } else { 2 }].term(row),
+            Self::Coalesce(choices) => choices.iter().find_map(|choice| choice.term(row)),
+        }
+    }
+
+    fn truth(&self, row: Row) -> Option<bool> {
+        self.term(row)?.interpreted().truth()
+    }
+
+    #[inline(always)]
+    fn call<'a>(
+        operands: &'a [Self],
+        reads: Reads,
+        row: Row<'a>,
+        apply: impl FnOnce(&[Value<'a>]) -> Option<Value<'a>>,
+    ) -> Option<Value<'a>> {
+        let argument = |operand: &'a Self| match operand.term(row) {
+            Some(term @ Value::Typed { .. }) if reads == Reads::Values => Some(term.interpreted()),
+            other => other,
+        };
+        match operands {
+            [only] => apply(&[argument(only)?]),
+            [first, second] => apply(&[argument(first)?, argument(second)?]),
+            [first, second, third] => apply(&[argument(first)?, argument(second)?, argument(third)?]),
+            _ => apply(&operands.iter().map(argument).collect::<Option<Vec<_>>>()?),
+        }
+    }
+}
+
+fn decide(decisive: bool, truths: impl Iterator<Item = Option<bool>>) -> Option<Value<'static>> {
+    let mut has_error = false;
+    for truth in truths {
+        if truth == Some(decisive) {
+            return Some(Value::Boolean(decisive));
+        }
+        has_error |= truth.is_none();
+    }
+    (!has_error).then_some(Value::Boolean(!decisive))
+}
+
+/// In SPARQL.
+impl fmt::Display for Formula {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str(&self.0.text)
+    }
+}
+
+impl PartialEq for Formula {
+    fn eq(&self, other: &Self) -> bool {
+        self.key() == other.key()
+    }
+}
+
+impl Eq for Formula {}
+
+impl Hash for Formula {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.key().hash(state);
+    }
+}

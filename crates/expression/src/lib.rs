@@ -1,0 +1,26 @@
+//! SPARQL's operators, functions and aggregates, for queries and rules alike.
+//!
+//! An expression is compiled once into a [`Formula`], which is then applied to rows of [`Value`]s. An [`Accumulator`] is one
+//! aggregate of one group. Terms come and go as canonical N-Triples text, so nothing here knows of ids or of where rows come from.
+//!
+//! Wherever a result is an `Option`, `None` is what SPARQL calls an error.
+
+mod aggregate;
+mod arithmetic;
+mod calendar;
+mod cast;
+mod compile;
+mod formula;
+mod functions;
+mod order;
+mod pattern;
+mod strings;
+mod sum;
+mod value;
+
+pub use aggregate::{Accumulator, Aggregate};
+pub use compile::{Context, Refusal};
+pub use formula::Formula;
+pub use order::Rank;
+pub use spargebra::algebra::Expression;
+pub use value::Value;

@@ -1,0 +1,148 @@
+//! How terms compare: by SPARQL's operators, which is partial, and in `ORDER BY`, which is total.
+//!
+//! Where SPARQL lets an implementation answer in place of an error, the answer is Oxigraph's.
+
+use std::{cmp::Ordering, sync::LazyLock};
+
+use oxsdatatypes::{DateTime, Decimal};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Value,
+    arithmetic::{Promoted, short_as_double, units},
+};
+
+impl Value<'_> {
+    /// SPARQL's `=`.
+    pub fn equals(&self, other: &Value) -> Option<bool> {
+        equals(&self.borrowed().interpreted(), &other.borrowed().interpreted())
+    }
+
+    /// The order behind SPARQL's `<`, `<=`, `>` and `>=`, or `None` where none of them holds.
+    pub fn compare(&self, other: &Value) -> Option<Ordering> {
+        compare(&self.borrowed().interpreted(), &other.borrowed().interpreted())
+    }
+}
+
+/// [`Value::equals`] of interpreted terms.
+#[inline]
+pub(crate) fn equals(left: &Value, right: &Value) -> Option<bool> {
+    let equals_only_itself = |value: &Value| match value {
+        Value::String { language, .. } => !language.is_empty(),
+        other => !other.is_literal(),
+    };
+    match (left, right) {
+        _ if equals_only_itself(left) || equals_only_itself(right) => Some(left == right),
+        (Value::Typed { .. }, _) | (_, Value::Typed { .. }) => (left == right).then_some(true),
+        // A date without a time zone is neither equal nor unequal to a near one that has one.
+        (Value::Date(left), Value::Date(right)) => left.partial_cmp(right).map(Ordering::is_eq),
+        _ => Some(compare(left, right) == Some(Ordering::Equal)),
+    }
+}
+
+/// [`Value::compare`] of interpreted terms.
+#[inline]
+fn compare(left: &Value, right: &Value) -> Option<Ordering> {
+    match (left, right) {
+        (Value::String { text, language }, Value::String { text: other, language: its }) => {
+            (language == its).then(|| text.cmp(other))
+        }
+        (Value::Iri(_) | Value::Blank(_) | Value::Typed { .. }, _) => {
+            (left == right).then_some(Ordering::Equal)
+        }
+        (Value::Boolean(left), Value::Boolean(right)) => left.partial_cmp(right),
+        (Value::DateTime(left), Value::DateTime(right)) => left.partial_cmp(right),
+        (Value::Date(left), Value::Date(right)) => left.partial_cmp(right),
+        (Value::Time(left), Value::Time(right)) => left.partial_cmp(right),
+        _ => match Promoted::of(left, right) {
+            Some(Promoted::Integers(left, right)) => left.partial_cmp(&right),
+            Some(Promoted::Decimals(left, right)) => left.partial_cmp(&right),
+            Some(Promoted::Floats(left, right)) => left.partial_cmp(&right),
+            Some(Promoted::Doubles(left, right)) => left.partial_cmp(&right),
+            None => left.as_duration()?.partial_cmp(&right.as_duration()?),
+        },
+    }
+}
+
+/// One of `<`, `<=`, `>` and `>=`. With `NaN` each is false, and no error.
+#[inline]
+pub(crate) fn test(left: &Value, right: &Value, wanted: fn(Ordering) -> bool) -> Option<Value<'static>> {
+    let holds = compare(left, right).map(wanted);
+    holds.or_else(|| (left.is_number() && right.is_number()).then_some(false)).map(Value::Boolean)
+}
+
+/// A term's place in `ORDER BY`, `MIN` and `MAX`. Terms with the same value have the same rank.
+///
+/// Falling back to the text wherever `<` is undefined gives cycles, on which a sort may panic. So each term goes into one
+/// class, and is ordered by value within its class.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Rank(Class);
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Class {
+    Unbound,
+    Blank(String),
+    Iri(String),
+    /// A double's bits, made to sort. Integers and decimals that round to the same double differ in their `excess` over it.
+    Number {
+        rounded: i64,
+        excess: i128,
+    },
+    Boolean(bool),
+    /// Since 1970, taking a time without a zone as UTC.
+    Instant(Option<i128>),
+    Time(Option<i128>),
+    /// The instant that it leads to from 1970.
+    Duration(Option<i128>),
+    /// `suffix` is the language or the datatype, and empty for an `xsd:string`.
+    Text {
+        lexical: String,
+        suffix: String,
+    },
+}
+
+/// The start of 1970, without a time zone and in UTC.
+static EPOCHS: LazyLock<[DateTime; 2]> =
+    LazyLock::new(|| ["1970-01-01T00:00:00", "1970-01-01T00:00:00Z"].map(|it| it.parse().expect("a time")));
+
+impl Rank {
+    /// `None` is an unbound variable, or an error.
+    pub fn of(value: Option<&Value>) -> Self {
+        let Some(value) = value else { return Self(Class::Unbound) };
+        let since_1970 = |instant: DateTime| {
+            Some(units(instant.checked_sub(EPOCHS[usize::from(instant.timezone().is_some())])?.as_seconds()))
+        };
+        let value = value.borrowed().interpreted();
+        Self(match value {
+            Value::Blank(label) => Class::Blank(label.into()),
+            Value::Iri(iri) => Class::Iri(iri.into()),
+            Value::String { text: lexical, language: suffix }
+            | Value::Typed { lexical, datatype: suffix } => {
+                Class::Text { lexical: lexical.into(), suffix: suffix.into() }
+            }
+            Value::Integer(_) | Value::Decimal(_) | Value::Float(_) | Value::Double(_) => {
+                Self::number(&value)
+            }
+            Value::Boolean(it) => Class::Boolean(it),
+            Value::DateTime(_) | Value::Date(_) => Class::Instant(value.as_date_time().and_then(since_1970)),
+            Value::Time(it) => {
+                let midnight = EPOCHS[usize::from(it.timezone().is_some())];
+                Class::Time(it.checked_sub(midnight).map(|length| units(length.as_seconds())))
+            }
+            Value::Duration(_) | Value::YearMonthDuration(_) | Value::DayTimeDuration(_) => Class::Duration(
+                value.as_duration().and_then(|it| EPOCHS[0].checked_add_duration(it)).and_then(since_1970),
+            ),
+        })
+    }
+
+    fn number(value: &Value) -> Class {
+        let double = value.as_double().expect("a number");
+        let excess = value.as_decimal().filter(|&it| short_as_double(it).is_none()).and_then(|exact| {
+            let written: Decimal = double.to_string().parse().ok()?;
+            Some(units(exact) - units(written))
+        });
+        // Adding zero makes negative zero positive. A computed `NaN` may have either sign.
+        let bits = if double.is_nan() { f64::NAN } else { double + 0.0 }.to_bits() as i64;
+        Class::Number { rounded: if bits < 0 { bits ^ i64::MAX } else { bits }, excess: excess.unwrap_or(0) }
+    }
+}

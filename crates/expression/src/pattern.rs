@@ -1,0 +1,118 @@
+//! `REGEX` and `REPLACE`.
+//!
+//! A pattern may compile to any size, since a limit would make valid ones match nothing: `\w{30}` takes over 1 MB. So whoever
+//! evaluates a client's expression must do that in a process whose memory is bounded.
+
+use std::{
+    borrow::Cow,
+    cell::RefCell,
+    sync::{Arc, OnceLock},
+};
+
+use regex::{NoExpand, Regex, RegexBuilder};
+use serde::{Deserialize, Serialize};
+
+use crate::Value;
+
+/// How many patterns that differ from row to row a thread keeps compiled.
+const RECENT_MAX: usize = 16;
+
+/// The compiled patterns of one call.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Patterns {
+    /// The first that it was given, which is nearly always the only one.
+    #[serde(skip)]
+    first: OnceLock<Pattern>,
+}
+
+#[derive(Debug)]
+struct Pattern {
+    text: String,
+    flags: String,
+    /// `None` if it is not valid.
+    regex: Option<Regex>,
+}
+
+impl Patterns {
+    /// `REGEX(text, pattern, flags)`
+    pub fn test(&self, arguments: &[Value]) -> Option<Value<'static>> {
+        let text = arguments[0].as_text()?;
+        self.with(&arguments[1], arguments.get(2), |regex, _| Value::Boolean(regex.is_match(text)))
+    }
+
+    /// `REPLACE(text, pattern, replacement, flags)`
+    pub fn replace<'a>(&self, arguments: &[Value<'a>]) -> Option<Value<'a>> {
+        let (text, replacement) = (arguments[0].as_text()?, arguments[2].as_simple()?);
+        self.with(&arguments[1], arguments.get(3), |regex, flags| {
+            let replaced = if flags.contains('q') || !replacement.contains(['$', '\\']) {
+                regex.replace_all(text, NoExpand(replacement))
+            } else {
+                regex.replace_all(text, translate(replacement, regex.captures_len()))
+            };
+            match replaced {
+                Cow::Owned(replaced) => arguments[0].with_text(replaced),
+                Cow::Borrowed(_) => arguments[0].clone(),
+            }
+        })
+    }
+
+    fn with<T>(
+        &self,
+        text: &Value,
+        flags: Option<&Value>,
+        apply: impl FnOnce(&Regex, &str) -> T,
+    ) -> Option<T> {
+        thread_local!(static RECENT: RefCell<Vec<Arc<Pattern>>> = RefCell::default());
+        let (text, flags) = (text.as_simple()?, flags.map_or(Some(""), Value::as_simple)?);
+        let is_wanted = |pattern: &Pattern| pattern.text == text && pattern.flags == flags;
+        let first = self.first.get_or_init(|| Pattern::compile(text, flags));
+        if is_wanted(first) {
+            return Some(apply(first.regex.as_ref()?, flags));
+        }
+        let pattern = RECENT.with_borrow_mut(|recent| {
+            recent.iter().find(|pattern| is_wanted(pattern)).cloned().unwrap_or_else(|| {
+                recent.truncate(RECENT_MAX - 1);
+                recent.insert(0, Arc::new(Pattern::compile(text, flags)));
+                recent[0].clone()
+            })
+        });
+        Some(apply(pattern.regex.as_ref()?, flags))
+    }
+}
+
+impl Pattern {
+    fn compile(text: &str, flags: &str) -> Self {
+        let mut builder =
+            RegexBuilder::new(&if flags.contains('q') { regex::escape(text) } else { text.into() });
+        builder.size_limit(usize::MAX).case_insensitive(flags.contains('i')).multi_line(flags.contains('m'));
+        builder.dot_matches_new_line(flags.contains('s')).ignore_whitespace(flags.contains('x'));
+        let regex = builder.build().ok().filter(|_| flags.chars().all(|flag| "imqsx".contains(flag)));
+        Self { text: text.into(), flags: flags.into(), regex }
+    }
+}
+
+/// Turns XPath's replacement into the library's, to which `$1a` would be the group named `1a`.
+fn translate(replacement: &str, groups: usize) -> String {
+    let (mut translated, mut rest) = (String::new(), replacement.chars().peekable());
+    while let Some(character) = rest.next() {
+        match (character, rest.peek()) {
+            ('$', Some('0'..='9')) => {
+                let mut group = 0;
+                // A further digit belongs to the number only if there is such a group.
+                for place in 0.. {
+                    let longer =
+                        rest.peek().and_then(|it| it.to_digit(10)).map(|it| group * 10 + it as usize);
+                    let Some(longer) = longer.filter(|&longer| place == 0 || longer < groups) else { break };
+                    group = longer;
+                    rest.next();
+                }
+                translated += &format!("${{{group}}}");
+            }
+            ('\\', Some('\\')) => translated.extend(rest.next()),
+            ('\\', Some('$')) => translated.extend(rest.next().into_iter().chain(['$'])),
+            ('$', _) => translated += "$$",
+            _ => translated.push(character),
+        }
+    }
+    translated
+}

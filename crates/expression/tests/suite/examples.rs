@@ -1,0 +1,109 @@
+//! What the comparison with Oxigraph cannot show: forms of literals, and the cases in which the two differ.
+
+use tessera_expression::{Context, Formula, Rank, Refusal};
+
+use crate::{constant, formula, parse};
+
+#[test]
+fn results_are_these_very_terms() {
+    // (expression, result; empty for an error)
+    let cases = [
+        // A computed literal has its canonical form, and any other keeps its own.
+        (r#""01"^^xsd:int + 1"#, "2"),
+        ("1.50 + 1", "2.5"),
+        ("1e0 + 999", "1.0E3"),
+        ("1e0 / 8", "1.25E-1"),
+        ("-1e0 / 0", r#""-INF"^^xsd:double"#),
+        (r#"xsd:float("0.1")"#, r#""1.0E-1"^^xsd:float"#),
+        ("xsd:string(1e3)", r#""1000""#),
+        (r#"STR(COALESCE(1/0, IF(true, "01"^^xsd:int, 0)))"#, r#""01""#),
+        (r#"DATATYPE("1"^^xsd:int)"#, "xsd:int"),
+        (r#"STRDT("01", xsd:int)"#, r#""01"^^xsd:int"#),
+        (r#"STRDT("01", xsd:int) + 1"#, "2"),
+        (r#"sameTerm(STRDT("1", xsd:integer), 1)"#, "true"),
+        (r#"sameTerm(STRDT("a", xsd:string), "a")"#, "true"),
+        (r#"STRLANG("a", "EN")"#, r#""a"@en"#),
+        // Errors
+        ("9223372036854775807 + 1", ""),
+        ("1 / 0", ""),
+        (r#"IRI("a b:c")"#, ""),
+        (r#"IRI("relative")"#, ""),
+        ("1/0 IN ()", "false"),
+        // Decimals are cut off, and do not fail, where they have too many places.
+        ("(1/3) * 0.5", "0.166666666666666666"),
+        ("-1000.5 / (1/3)", "-3001.500000000000003001"),
+        ("0 / 0.5", r#""0"^^xsd:decimal"#),
+        ("ROUND(-2.5e0)", "-2.0E0"),
+        // Comparisons
+        ("false < true", "true"),
+        (r#""NaN"^^xsd:double <= "NaN"^^xsd:double"#, "false"),
+        (r#"1 < "NaN"^^xsd:double"#, "false"),
+        (r#"sameTerm("NaN"^^xsd:double, 0e0 / 0)"#, "true"),
+        (r#""2020-02-29"^^xsd:date = "2020-02-29Z"^^xsd:date"#, ""),
+        // Casts and patterns
+        (r#"xsd:integer(" 12\n")"#, "12"),
+        (r#"xsd:dayTimeDuration("P0M"^^xsd:yearMonthDuration)"#, r#""PT0S"^^xsd:dayTimeDuration"#),
+        (r#"SUBSTR("abc", 2, 9223372036854775807)"#, r#""bc""#),
+        (r#"REGEX("abcdefghijklmnopqrstuvwxyzabcd", "^\\w{30}$")"#, "true"),
+        (r#"REPLACE("ab", "(a)", "$1x$12\\$\\\\")"#, r#""axa2$\\b""#),
+        (r#"REPLACE("a.b", ".", "$0", "q")"#, r#""a$0b""#),
+        // An age
+        (r#""2020-03-01"^^xsd:date - "2020-02-28"^^xsd:date"#, r#""P2D"^^xsd:dayTimeDuration"#),
+        (
+            r#"xsd:integer(("2020-06-01"^^xsd:date - "1969-07-20"^^xsd:date) / "P365DT6H"^^xsd:dayTimeDuration)"#,
+            "50",
+        ),
+    ];
+    for (expression, result) in cases {
+        let expected = (!result.is_empty()).then(|| constant(result).expect(result).to_string());
+        assert_eq!(constant(expression).map(|it| it.to_string()), expected, "{expression}");
+    }
+}
+
+#[test]
+fn a_formula_tells_what_it_needs() {
+    let test = formula("isBlank(?s) || BOUND(?p) && isIRI(COALESCE(?g, ?o)) && STRLEN(?o) > 1");
+    assert_eq!(test.variables(), ["s", "p", "g", "o"]);
+    assert_eq!([0, 1, 2, 3].map(|position| test.reads_only_kind(position)), [true, true, true, false]);
+    assert_eq!(test.volatile_function(), None);
+    let volatile = formula("CONCAT(STRUUID(), STR(1))");
+    assert_eq!(volatile.volatile_function(), Some("STRUUID"));
+    assert_ne!(volatile.evaluate(&[]), volatile.evaluate(&[]));
+    let refusal = |text| Formula::compile(&parse(text), &Context::default()).unwrap_err();
+    assert_eq!(refusal("NOW()"), Refusal::Now);
+    assert_eq!(refusal("EXISTS {}"), Refusal::Exists);
+    assert!(matches!(refusal("xsd:STR(1)"), Refusal::UnknownFunction(_)));
+    assert!(matches!(refusal("xsd:integer(1, 2)"), Refusal::WrongArity { .. }));
+}
+
+#[test]
+fn terms_are_ranked_by_class_and_then_by_value() {
+    // Terms in one list tie.
+    let ascending: &[&[&str]] = &[
+        &["1/0"],
+        &[r#"BNODE("b")"#],
+        &["<http://example.org/a>"],
+        &["-1e30"],
+        &["0", "-0e0", "0.0"],
+        &["0.1", "0.1e0"],
+        &["0.100000000000000001"],
+        &["2", "02", "2e0", r#""2"^^xsd:float"#],
+        &["9007199254740992"],
+        &["9007199254740993"],
+        &["0e0 / 0", r#""NaN"^^xsd:float"#],
+        &["false"],
+        &[r#""2020-01-01T01:00:00+02:00"^^xsd:dateTime"#],
+        &[r#""2020-01-01"^^xsd:date"#],
+        &[r#""P9D"^^xsd:dayTimeDuration"#],
+        &[r#""P10D"^^xsd:dayTimeDuration"#, r#""PT240H"^^xsd:duration"#],
+        &[r#""a""#],
+        &[r#""b"@en"#],
+    ];
+    let rank = |text: &str| Rank::of(constant(text).as_ref());
+    for ties in ascending {
+        assert!(ties.iter().all(|text| rank(text) == rank(ties[0])), "{ties:?}");
+    }
+    for pair in ascending.windows(2) {
+        assert!(rank(pair[0][0]) < rank(pair[1][0]), "{pair:?}");
+    }
+}

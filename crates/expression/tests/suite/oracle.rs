@@ -1,0 +1,90 @@
+//! Every operator and function on every pair of some awkward terms, compared with `spareval`.
+
+use oxrdf::{Dataset, Term};
+use spareval::{QueryEvaluator, QueryResults};
+use spargebra::SparqlParser;
+use tessera_expression::Value;
+
+use crate::{constant, formula};
+
+const TERMS: &str = r#"<http://example.org/a> <http://example.org/b> "" "a" "ab" "é日\"\n\u0001" "12" "1.5" "true" "en" "*"
+    "ab"@en "a"@en "ab"@en-gb "a"@fr "x"^^<http://example.org/type> "y"^^<http://example.org/type> "x"^^xsd:integer
+    true false 0 1 2 -7 9223372036854775807 -9223372036854775808 "01"^^xsd:int 0.0 1.0 2.5 -2.25 0e0 1e0 2.5e0 -1.25e30
+    "INF"^^xsd:double "NaN"^^xsd:double "0.1"^^xsd:float "2"^^xsd:float "2020-02-29" "P1D" "12:00:00"
+    "2020-02-29T12:30:01.5Z"^^xsd:dateTime "2020-02-29T14:30:01.5+02:00"^^xsd:dateTime "2020-02-29T12:00:00"^^xsd:dateTime
+    "2020-02-29"^^xsd:date "2020-02-29-05:00"^^xsd:date "1969-07-20"^^xsd:date "12:00:00"^^xsd:time "01:02:03Z"^^xsd:time
+    "P1Y2M"^^xsd:yearMonthDuration "PT2H"^^xsd:dayTimeDuration "-P3D"^^xsd:dayTimeDuration "P1M1D"^^xsd:duration"#;
+
+const UNARY: &str = "! + - isIRI isBlank isLiteral isNumeric LANG IRI STRLEN UCASE LCASE ENCODE_FOR_URI MD5 SHA1 SHA256
+    SHA384 SHA512 ABS ROUND CEIL FLOOR YEAR MONTH DAY HOURS MINUTES SECONDS TIMEZONE TZ xsd:string xsd:boolean xsd:integer
+    xsd:decimal xsd:float xsd:double xsd:dateTime xsd:date xsd:time xsd:duration xsd:yearMonthDuration xsd:dayTimeDuration";
+const OPERATORS: &str = "= != < <= > >= + - * / && ||";
+const BINARY: &str = "sameTerm STRSTARTS STRENDS CONTAINS STRBEFORE STRAFTER CONCAT LANGMATCHES STRLANG SUBSTR REGEX ADJUST COALESCE";
+const OTHERS: [&str; 5] = [
+    "?a IN (?b, 1)",
+    "?a NOT IN (?b)",
+    "IF(?a, ?b, 3)",
+    r#"SUBSTR("abcdefg", ?a, ?b)"#,
+    r#"REPLACE(?a, ?b, "[$0]")"#,
+];
+
+/// Where `spareval` departs from SPARQL or XPath, or does not have what we add. `examples` has a case of each.
+fn may_differ(expression: &str, a: &str, b: &str, theirs: &Option<Term>) -> bool {
+    let either = |part: &str| a.contains(part) || b.contains(part);
+    let orders = ["<", ">"].iter().any(|operator| expression.contains(operator));
+    (orders && (either("NaN") || either("#boolean")))
+        || (expression.contains(['=', 'I']) && a.ends_with("#date>") && b.ends_with("#date>") && a != b)
+        || (expression.starts_with("sameTerm") && either("NaN"))
+        || (theirs.is_none() && (expression.contains(['/', '*']) || expression.starts_with("SUBSTR")))
+        || (theirs.is_none() && expression.contains("Duration("))
+}
+
+#[test]
+fn every_function_agrees_with_oxigraph() {
+    let expressions = (UNARY.split_whitespace().map(|function| format!("{function}(?a)")))
+        .chain(OPERATORS.split_whitespace().map(|operator| format!("?a {operator} ?b")))
+        .chain(BINARY.split_whitespace().map(|function| format!("{function}(?a, ?b)")))
+        .chain(OTHERS.map(str::to_owned));
+    let (mut differences, mut values) = (Vec::new(), 0);
+    for expression in expressions {
+        let second = if expression.contains("?b") { TERMS } else { "0" };
+        let query = format!(
+            "PREFIX xsd: <http://www.w3.org/2001/XMLSchema#>
+             SELECT * {{ VALUES ?a {{ {TERMS} }} VALUES ?b {{ {second} }} BIND({expression} AS ?result) }}"
+        );
+        let (query, nothing) = (SparqlParser::new().parse_query(&query).unwrap(), Dataset::new());
+        let evaluator = QueryEvaluator::new().without_optimizations();
+        let QueryResults::Solutions(solutions) = evaluator.prepare(&query).execute(&nothing).unwrap() else {
+            unreachable!()
+        };
+        let formula = formula(&expression);
+        for solution in solutions.map(Result::unwrap) {
+            let [a, b] = ["a", "b"].map(|name| solution[name].to_string());
+            let text_of = |name: &String| if name == "a" { &a } else { &b };
+            let row: Vec<_> =
+                formula.variables().iter().map(|name| Some(Value::parse(text_of(name).as_bytes()))).collect();
+            let (ours, theirs) = (formula.evaluate(&row), solution.get("result").cloned());
+            let text = theirs.as_ref().map(Term::to_string);
+            let expected = text.as_ref().map(|text| Value::parse(text.as_bytes()).interpreted());
+            if ours.clone().map(Value::interpreted) == expected {
+                values += usize::from(ours.is_some());
+            } else if !may_differ(&expression, &a, &b, &theirs) {
+                differences.push(format!("{expression} of {a} and {b}: {ours:?}, and not {text:?}"));
+            }
+        }
+    }
+    assert!(differences.is_empty(), "{}", differences.join("\n"));
+    assert!(values > 20_000, "only {values} results were no errors");
+}
+
+#[test]
+fn a_term_is_written_as_it_was_read() {
+    for written in TERMS.split_whitespace().chain([r#""\uFFFF\u007F\b\f\t\r\\u0041""#, "+1", "-0", "1e400"]) {
+        let spargebra::algebra::Expression::Literal(literal) = crate::parse(written) else { continue };
+        let text = literal.to_string();
+        let value = Value::parse(text.as_bytes());
+        assert_eq!(value.to_string(), text);
+        assert_eq!(value.lexical().unwrap(), literal.value());
+        assert_eq!(constant(written), Some(value));
+    }
+}
