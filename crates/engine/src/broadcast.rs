@@ -223,7 +223,7 @@ impl Broadcast {
         let Selection { predicate, order, keys } = self.tables[table].selection;
         let span =
             if let Keys::One(key) = keys { Span::key(predicate, key) } else { Span::predicate(predicate) };
-        let readers = store.stored().map(|stored| stored.reader(order));
+        let readers = store.stored().map(|stored| stored.stored_reader(order));
         let count: u64 = readers.clone().map(|mut reader| reader.count(span)).sum();
         if count > 0 && self.afford(table, None, count as usize, outbox, exchange) {
             for (stored, mut reader) in store.stored().zip(readers) {
@@ -247,7 +247,7 @@ impl Broadcast {
         for stored in store.stored() {
             let mut births = self.births_in(stored, order);
             for_each_key(
-                &mut stored.reader(order),
+                &mut stored.stored_reader(order),
                 Span::predicate(predicate),
                 &hubs,
                 |reader, position, span| {

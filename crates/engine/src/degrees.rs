@@ -95,8 +95,9 @@ fn answer_here(
     if let Some(key) = key {
         let holders =
             store.stored().filter(|stored| stored.index == key.partition() || store.is_spread(order, key));
-        sums.degree =
-            holders.map(|stored| stored.reader(order).count(Span::key(predicate, key))).sum::<u64>() as f64;
+        sums.degree = holders
+            .map(|stored| stored.stored_reader(order).count(Span::key(predicate, key)))
+            .sum::<u64>() as f64;
         return sums;
     }
     let stride = triples.div_ceil(SAMPLES);
@@ -108,7 +109,7 @@ fn answer_here(
             .iter()
             .for_each(|segment| segment.run(order).sample(predicate, stride, &mut skip, &mut sample));
         sample.sort_unstable();
-        let mut reader = stored.reader(order);
+        let mut reader = stored.stored_reader(order);
         for same in sample.chunk_by(|a, b| a.key() == b.key()) {
             let holders = if store.is_spread(order, same[0].key()) { store.layout.partitions } else { 1 };
             let degree = reader.count(Span::key(predicate, same[0].key())).max(1) as f64 * holders as f64;

@@ -72,17 +72,20 @@ impl OwnedPartition {
         }
     }
 
-    /// The same as [`Partition::find`]. With a filter, a new triple is not searched for in each of a long execution's segments.
+    /// The same as [`Partition::find_stored`]. With a filter, a new triple is not searched for in each of a long execution's segments.
     pub fn find(&self, entries: &[Entry]) -> Vec<Option<Flags>> {
         self.spared_searches.update(|spared| spared - entries.len() as i64);
-        let Some((first, filter)) = &self.filter else { return self.stored.find(entries) };
+        let Some((first, filter)) = &self.filter else { return self.stored.find_stored(entries) };
         let (index, segments) = (self.stored.index, self.stored.segments[..*first].to_vec());
-        let mut found = Partition { index, segments }.find(entries);
+        let mut found = Partition { index, segments }.find_stored(entries);
         // The triples of hub subjects are found by object.
         let passes = |entry: Entry| filter.may_have(entry) || entry.key().partition() != index;
         let positions = Vec::from_iter((0..entries.len()).filter(|&position| passes(entries[position])));
         let passed = Vec::from_iter(positions.iter().map(|&position| entries[position]));
-        positions.into_iter().zip(self.stored.find(&passed)).for_each(|(position, it)| found[position] = it);
+        positions
+            .into_iter()
+            .zip(self.stored.find_stored(&passed))
+            .for_each(|(position, it)| found[position] = it);
         found
     }
 }

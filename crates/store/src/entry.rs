@@ -166,6 +166,13 @@ impl Entry {
         Self::new(self.predicate(), self.value(), self.key()).with(self.flags())
     }
 
+    /// The same entry under another predicate.
+    #[inline]
+    #[must_use]
+    pub fn under(self, predicate: Id) -> Self {
+        Self::new(predicate, self.key(), self.value()).with(self.flags())
+    }
+
     /// Subject, predicate and object of an entry that is filed in `order`.
     #[inline]
     pub fn triple(self, order: Order) -> [Id; 3] {
@@ -225,6 +232,12 @@ pub struct Span {
 }
 
 impl Span {
+    /// The facts that only the upper layer concludes, as they are stored.
+    pub const UPPER_FACTS: Self = Self::predicates(Id::FIRST_UPPER, Id::BEYOND_UPPER);
+    /// Those, and the relations that it keeps for itself.
+    pub const UPPER_LAYER: Self = Self::predicates(Id::internal(0), Id::MAX);
+    /// Everything else.
+    pub const LOWER_LAYER: Self = Self::predicates(Id::MIN, Id::internal(0));
     /// Every triple of the closure, without helper facts and the [`Id::ALIAS_OF`] records.
     pub const FACTS: Self = Self::predicates(Id::MIN, Id::first_of_relation(0));
     /// All that rules read and derive: everything but the [`Id::ALIAS_OF`] records.
@@ -237,6 +250,9 @@ impl Span {
     pub const fn helper(relation: u32) -> Self {
         if relation == Id::ASSERTED_RELATION {
             return Self::predicates(Id::FIRST_ASSERTED, Id::ALIAS_OF);
+        }
+        if relation == Id::UPPER_RELATION {
+            return Self::UPPER_FACTS;
         }
         Self::predicates(Id::first_of_relation(relation), Id::first_of_relation(relation + 1))
     }

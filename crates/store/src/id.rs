@@ -22,7 +22,7 @@ pub const PARTITIONS_MAX: usize = 1 << PARTITION_BITS;
 /// those before literals.
 ///
 /// No literal is a predicate, so as predicates the upper ids are free for what is no term: the helper relations of
-/// rules, and [`Id::ALIAS_OF`], which comes last.
+/// rules, then [`Id::ALIAS_OF`], and last what belongs to the upper layer of rules.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Id(u64);
 
@@ -44,6 +44,36 @@ impl Id {
     pub const ASSERTED_RELATION: u32 = 1 << 31;
     pub(crate) const FIRST_ASSERTED: Self = Self(Self::helper(u32::MAX).0 + 1);
 
+    /// The number of the ternary relation that has the facts which only the upper layer concludes.
+    pub const UPPER_RELATION: u32 = Self::ASSERTED_RELATION + 1;
+    pub(crate) const FIRST_UPPER: Self = Self(Self::ALIAS_OF.0 + (1 << 24));
+    /// What [`Id::upper`] makes of a term that is no IRI, or has too late a place. Nothing is stored under it.
+    pub const BEYOND_UPPER: Self = Self(Self::MAX.0 - 1);
+
+    /// The predicate of a relation that the upper layer keeps for itself. Its subjects may be literals.
+    pub const fn internal(relation: u32) -> Self {
+        assert!(Self::ALIAS_OF.0 + 1 + (relation as u64) < Self::FIRST_UPPER.0);
+        Self(Self::ALIAS_OF.0 + 1 + relation as u64)
+    }
+
+    /// The predicate under which the upper layer's facts with this one are stored, out of the sight of all other rules.
+    #[inline]
+    pub fn upper(self) -> Self {
+        Self((Self::FIRST_UPPER.0 + self.0).min(Self::BEYOND_UPPER.0))
+    }
+
+    /// The predicate that [`Id::upper`] made this one of, if it did.
+    #[inline]
+    pub fn beneath(self) -> Option<Self> {
+        self.0.checked_sub(Self::FIRST_UPPER.0).map(Self)
+    }
+
+    /// Whether the triples of this predicate are decided on by their subject's owner, even if the subject is a hub.
+    #[inline]
+    pub(crate) fn stays_with_subject(self) -> bool {
+        (Self::ALIAS_OF..Self::FIRST_UPPER).contains(&self)
+    }
+
     /// The predicate under which the facts of a binary helper relation are stored.
     #[inline]
     pub const fn helper(relation: u32) -> Self {
@@ -61,6 +91,9 @@ impl Id {
         if relation == Self::ASSERTED_RELATION {
             // A term beyond the range is no IRI, or has a place that `Id::asserted` refuses. So it matches nothing.
             return Self((Self::FIRST_ASSERTED.0 + term.0).min(Self::ALIAS_OF.0 - 1));
+        }
+        if relation == Self::UPPER_RELATION {
+            return term.upper();
         }
         debug_assert!(
             relation < BINARY && term.is_resource() && term.partition() < 1 << ARGUMENT_PARTITION_BITS
@@ -84,6 +117,9 @@ impl Id {
     pub fn helper_argument(self) -> Option<(u32, Self)> {
         if (Self::FIRST_ASSERTED..Self::ALIAS_OF).contains(&self) {
             return Some((Self::ASSERTED_RELATION, Self(self.0 - Self::FIRST_ASSERTED.0)));
+        }
+        if let Some(predicate) = self.beneath() {
+            return Some((Self::UPPER_RELATION, predicate));
         }
         let relation = (self.0 >> RELATION_SHIFT) as u32 % 4;
         let argument = self.0 % (1 << RELATION_SHIFT);

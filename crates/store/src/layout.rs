@@ -70,8 +70,8 @@ impl Layout {
         let (subject, object) = (entry.key(), entry.value());
         let comes_first = |date| self.hubs.get(&object).is_none_or(|objects_date| date <= objects_date);
         // A term's representative is always found where its text is.
-        let spread =
-            self.hub_subjects.get(&subject).is_some_and(comes_first) && entry.predicate() != Id::ALIAS_OF;
+        let spread = self.hub_subjects.get(&subject).is_some_and(comes_first)
+            && !entry.predicate().stays_with_subject();
         if spread { object.partition() } else { subject.partition() }
     }
 }

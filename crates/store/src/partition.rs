@@ -19,8 +19,13 @@ pub struct Partition {
 }
 
 impl Partition {
-    /// A reader of all the entries in `order`.
+    /// A reader of the entries in `order`, which shows [both layers as one](Reader::with_upper_facts).
     pub fn reader(&self, order: Order) -> Reader<'_> {
+        self.stored_reader(order).with_upper_facts()
+    }
+
+    /// A reader of the entries in `order` as they are stored.
+    pub fn stored_reader(&self, order: Order) -> Reader<'_> {
         Reader::new(self.segments.iter().map(|segment| segment.run(order)))
     }
 
@@ -37,13 +42,22 @@ impl Partition {
     /// What is stored for each of the sorted by-subject `entries`, of which this is the [decider](crate::Layout::decider):
     /// its flags, or `None`.
     pub fn find(&self, entries: &[Entry]) -> Vec<Option<Flags>> {
+        self.find_with(entries, Self::reader)
+    }
+
+    /// The same for entries as they are stored.
+    pub fn find_stored(&self, entries: &[Entry]) -> Vec<Option<Flags>> {
+        self.find_with(entries, Self::stored_reader)
+    }
+
+    fn find_with(&self, entries: &[Entry], reader: fn(&Self, Order) -> Reader<'_>) -> Vec<Option<Flags>> {
         let mut found = vec![None; entries.len()];
-        self.reader(Order::BySubject)
+        reader(self, Order::BySubject)
             .get_each(entries, |position, stored| found[position] = Some(stored.flags()));
         let of_hubs = entries.iter().enumerate().filter(|(_, entry)| entry.key().partition() != self.index);
         let mut by_object = None;
         for (position, entry) in of_hubs {
-            let by_object = by_object.get_or_insert_with(|| self.reader(Order::ByObject));
+            let by_object = by_object.get_or_insert_with(|| reader(self, Order::ByObject));
             found[position] = by_object.get(entry.flipped()).map(Entry::flags);
         }
         found
@@ -89,7 +103,7 @@ impl Partition {
     /// The representative of each of `ids`, which must belong to this partition. Most terms are their own.
     pub fn representatives(&self, ids: &[Id]) -> Vec<Id> {
         let mut representatives = ids.to_vec();
-        let (mut reader, mut entries) = (self.reader(Order::BySubject), Vec::new());
+        let (mut reader, mut entries) = (self.stored_reader(Order::BySubject), Vec::new());
         if reader.first_from(Span::predicate(Id::ALIAS_OF).start).is_none() {
             return representatives;
         }

@@ -54,7 +54,7 @@ pub(super) fn dissolve(
         dissolved.sort_unstable();
         for_each_live(stored, Order::BySubject, &dissolved, &mut retire);
         for_each_live(stored, Order::ByObject, &dissolved, |entry| retire(entry.flipped()));
-        let mut reader = stored.reader(Order::BySubject);
+        let mut reader = stored.stored_reader(Order::BySubject);
         for predicate in reader.predicates(Span::FACTS_AND_HELPERS) {
             let term = predicate.helper_argument().map_or(predicate, |(_, argument)| argument);
             if widely_known.binary_search(&term).is_ok() {
@@ -72,14 +72,14 @@ pub(super) fn find_among(spared: &Triples, before: &Store, worker: &mut Context)
     let (same_as, exchange) = (worker.program.constants.same_as()?, &mut *worker.exchange);
     let record = |term| Entry::new(Id::ALIAS_OF, term, term);
     let representatives = terms::ask(spared.readers(), before, exchange, |stored, mut terms| {
-        let mut reader = stored.reader(Order::BySubject);
+        let mut reader = stored.stored_reader(Order::BySubject);
         terms.retain(|&term| reader.get(Entry::new(same_as, term, term)).is_some_and(Entry::is_live));
         terms.into_iter().map(record).collect()
     })?;
 
     let (mut outbox, mut votes) = (Outbox::new(UNSPARED, exchange), Votes::default());
     for (mut spared, representatives) in spared.readers().zip(representatives) {
-        let mut readers = [(); 3].map(|()| representatives.reader(Order::BySubject));
+        let mut readers = [(); 3].map(|()| representatives.stored_reader(Order::BySubject));
         spared.for_each(Span::ALL, |triple| {
             let mut terms = terms::of(triple).into_iter().zip(&mut readers);
             if terms.any(|(term, reader)| reader.get(record(term)).is_some()) {

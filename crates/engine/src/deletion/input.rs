@@ -58,7 +58,7 @@ pub(super) fn reassert(retired: &Triples, before: &Store, candidates: &mut Candi
         for subjects in take_subjects(&mut inbox, stored, &everywhere, store.execution) {
             let mut written = writer();
             for_each_key(
-                &mut stored.reader(Order::BySubject),
+                &mut stored.stored_reader(Order::BySubject),
                 Span::FACTS,
                 &subjects,
                 |reader, _, mut span| {
@@ -113,7 +113,7 @@ fn find_subjects(retired: &Triples, before: &Store, exchange: &mut Exchange) -> 
         for subjects in take_subjects(&mut inbox, past, &everywhere, before.execution) {
             subjects.iter().filter(|subject| subject.partition() == past.index).for_each(|&it| send(it));
             for_each_key(
-                &mut past.reader(Order::ByObject),
+                &mut past.stored_reader(Order::ByObject),
                 Span::predicate(Id::ALIAS_OF),
                 &subjects,
                 |reader, _, span| {

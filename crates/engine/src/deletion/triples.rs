@@ -81,7 +81,7 @@ impl Triples {
 
     /// By subject, for each partition.
     pub(super) fn readers(&self) -> impl Iterator<Item = Reader<'_>> {
-        self.partitions.iter().map(|partition| partition.reader(Order::BySubject))
+        self.partitions.iter().map(|partition| partition.stored_reader(Order::BySubject))
     }
 }
 
@@ -105,5 +105,8 @@ pub(super) fn for_each_portion(
 
 /// The entries that are stored for those of the sorted `triples` that have one.
 pub(super) fn find(triples: &[Entry], stored: &Partition) -> impl Iterator<Item = Entry> {
-    triples.iter().zip(stored.find(triples)).filter_map(|(triple, flags)| Some(triple.bare().with(flags?)))
+    triples
+        .iter()
+        .zip(stored.find_stored(triples))
+        .filter_map(|(triple, flags)| Some(triple.bare().with(flags?)))
 }

@@ -106,7 +106,7 @@ fn for_each_value<T>(
         let terms = Vec::from_iter(items.iter().map(&term));
         let stored = store.partition(terms[0].partition()).expect("terms come to their owners");
         for_each_key(
-            &mut stored.reader(order),
+            &mut stored.stored_reader(order),
             Span::predicate(predicate),
             &terms,
             |reader, position, mut span| {

@@ -182,7 +182,7 @@ impl Election<'_, '_> {
     fn ranks(&self, terms: &[Id]) -> Vec<u64> {
         let stored = self.store.partition(terms[0].partition()).expect("members come to their owners");
         // The larger clique stays, so a triple is rewritten only when its clique at least doubles.
-        let (mut aliases, mut reader) = (vec![0; terms.len()], stored.reader(Order::ByObject));
+        let (mut aliases, mut reader) = (vec![0; terms.len()], stored.stored_reader(Order::ByObject));
         for_each_key(&mut reader, Span::predicate(Id::ALIAS_OF), terms, |reader, position, span| {
             aliases[position] = reader.count(span);
         });

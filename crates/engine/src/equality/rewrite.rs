@@ -91,7 +91,7 @@ impl Rewriter<'_, '_> {
             }
         };
         for_each_live(stored, Order::BySubject, subjects, &mut replace);
-        let mut reader = stored.reader(Order::BySubject);
+        let mut reader = stored.stored_reader(Order::BySubject);
         for predicate in reader
             .predicates(Span::FACTS_AND_HELPERS)
             .into_iter()
@@ -145,9 +145,9 @@ fn directness(entry: Entry) -> Flags {
 
 /// Hands over the live entries that have one of the sorted representatives as their key.
 pub(crate) fn for_each_live(stored: &Partition, order: Order, keys: &[Id], mut take: impl FnMut(Entry)) {
-    let (mut reader, mut entries) = (stored.reader(order), Vec::new());
+    let (mut reader, mut entries) = (stored.stored_reader(order), Vec::new());
     // A representative is no one's alias.
-    let predicates = if order == Order::BySubject { Span::FACTS_AND_HELPERS } else { Span::ALL };
+    let predicates = if order == Order::BySubject { Span::FACTS_AND_HELPERS } else { Span::LOWER_LAYER };
     for (predicate, key) in find_keys(stored, order, predicates, keys) {
         let mut span = Span::key(predicate, key);
         while reader.read(&mut span, &mut entries) {

@@ -39,7 +39,7 @@ impl<'a> Site<'a> {
 
     pub fn reader(&self, order: Order, age: Age) -> Reader<'a> {
         match self.given {
-            Some(given) if age == Age::Given => given.reader(order),
+            Some(given) if age == Age::Given => given.stored_reader(order),
             _ => self.store.reader(self.partition, order, age),
         }
     }

@@ -35,6 +35,7 @@ pub(crate) fn compare(here: &Partition, there: Option<&Partition>, mut span: Spa
     let [mut unshared, mut ours, mut theirs] =
         [[&ours[shared..], &theirs[shared..]], [ours, &[]], [theirs, &[]]].map(|stacks| {
             Reader::new(stacks.into_iter().flatten().map(|segment| segment.run(Order::BySubject)))
+                .with_upper_facts()
         });
     let (mut page, mut entries, mut examined) = (Vec::new(), Vec::new(), 0);
     while examined < SCAN_ENTRIES_MAX && unshared.read(&mut span, &mut entries) {

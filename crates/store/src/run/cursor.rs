@@ -15,7 +15,7 @@ const HASHES_PER_SEARCH: usize = 16;
 /// A place in a run. Moving a little way forward is cheapest, so sort the keys before looking them up.
 #[derive(Debug)]
 pub(crate) struct Cursor<'a> {
-    run: &'a SortedRun,
+    pub run: &'a SortedRun,
     /// Entries that do not [pass](passes) for these flags are left out, by the block where that is possible.
     pub needed: Flags,
     /// The number of blocks that start at or before the cursor, the last of which is `block`.

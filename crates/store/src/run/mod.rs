@@ -105,6 +105,10 @@ impl SortedRun {
         }
     }
 
+    pub(crate) fn last_predicate(&self) -> Option<Id> {
+        self.firsts.last().map(|first| first.predicate())
+    }
+
     pub(crate) fn amends_any(&self) -> bool {
         self.amendments > 0
     }

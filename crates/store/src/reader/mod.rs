@@ -1,5 +1,7 @@
 //! Reads a stack of runs as if it were one.
 
+mod layers;
+
 use crate::{
     Entry, Flags, Id, SortedRun, Span,
     run::{Cursor, WANTED_MAX, Wanted},
@@ -16,13 +18,15 @@ const BLOCKS_PER_READ: usize = 16;
 pub struct Reader<'a> {
     /// Oldest first.
     cursors: Vec<Cursor<'a>>,
+    /// If it shows the upper layer's facts among the others, and there are any: a reader for them.
+    upper: Option<Box<Self>>,
 }
 
 impl<'a> Reader<'a> {
     /// Reads `runs`, which come oldest first.
     pub fn new(runs: impl IntoIterator<Item = &'a SortedRun>) -> Self {
         let runs = runs.into_iter().filter(|run| !run.is_empty());
-        Self { cursors: runs.map(|run| Cursor::new(run, Flags::NONE)).collect() }
+        Self { cursors: runs.map(|run| Cursor::new(run, Flags::NONE)).collect(), upper: None }
     }
 
     /// Also takes what the newer `runs` say about triples that were there before, but not their new triples.
@@ -45,6 +49,15 @@ impl<'a> Reader<'a> {
     /// Returns false when none are left: `while reader.read(&mut span, &mut entries) { ... }`.
     #[inline]
     pub fn read(&mut self, span: &mut Span, entries: &mut Vec<Entry>) -> bool {
+        if self.shows_both(span.start) {
+            self.read_both(span, entries)
+        } else {
+            self.read_stored(span, entries)
+        }
+    }
+
+    #[inline]
+    fn read_stored(&mut self, span: &mut Span, entries: &mut Vec<Entry>) -> bool {
         entries.clear();
         while entries.is_empty() && !span.is_empty() {
             let (mut end, mut sources) = (span.end, 0);
@@ -77,12 +90,17 @@ impl<'a> Reader<'a> {
     /// The stored entry for the triple of `entry`.
     #[inline]
     pub fn get(&mut self, entry: Entry) -> Option<Entry> {
-        self.cursors.iter_mut().rev().find_map(|cursor| cursor.get(entry.bare()))
+        let stored = self.cursors.iter_mut().rev().find_map(|cursor| cursor.get(entry.bare()));
+        if self.upper.is_some() { self.get_upper(entry).or(stored) } else { stored }
     }
 
     /// Calls `found` with the position and the stored entry of each of the sorted `entries` whose triple is stored. If several
     /// runs have it, the newest comes last. This is quicker than asking for each, since it goes through one run at a time.
     pub fn get_each(&mut self, entries: &[Entry], mut found: impl FnMut(usize, Entry)) {
+        if self.upper.is_some() {
+            let stored = entries.iter().enumerate().filter_map(|(at, &it)| Some((at, self.get(it)?)));
+            return stored.for_each(|(position, stored)| found(position, stored));
+        }
         let mut wanted = Wanted::default();
         for (number, portion) in entries.chunks(WANTED_MAX).enumerate() {
             wanted.replace(portion);
@@ -97,12 +115,17 @@ impl<'a> Reader<'a> {
     #[inline]
     pub fn first_from(&mut self, start: Entry) -> Option<Entry> {
         let first = self.cursors.iter_mut().map(|cursor| cursor.seek(start)).min()?;
-        (first != Entry::END).then(|| first.bare())
+        let first = (first != Entry::END).then(|| first.bare());
+        if self.shows_both(start) { self.first_of_both(start, first) } else { first }
     }
 
     /// The number of live triples in `span`, in time independent of that number.
     /// The reader must span a whole partition.
     pub fn count(&mut self, span: Span) -> u64 {
+        if self.shows_both(span.start) { self.count_both(span) } else { self.count_stored(span) }
+    }
+
+    fn count_stored(&mut self, span: Span) -> u64 {
         let weights = self.cursors.iter_mut().map(|cursor| {
             if cursor.seek(span.start) >= span.end {
                 return 0;
