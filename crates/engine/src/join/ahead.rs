@@ -65,15 +65,16 @@ impl RunAhead {
     pub fn wanted_tables(plans: &[Rc<Plan>], cardinalities: &Cardinalities) -> Vec<Selection> {
         let mut wanted = Vec::new();
         for (plan, step) in plans.iter().flat_map(|plan| plan.steps.iter().map(move |step| (plan, step))) {
-            let Some(probe) = step.operator.lookup() else { continue };
-            let is_fixed = probe.given[0] && !step.row.registers.contains(&probe.registers[0]);
-            let predicate = probe.kind.stored(plan.registers[probe.registers[0]]).filter(|_| is_fixed);
-            let predicate = predicate.filter(|&predicate| cardinalities.get(predicate).delta == 0);
-            wanted.extend(predicate.map(|predicate| Selection {
-                predicate,
-                order: probe.order,
-                keys: Keys::All,
-            }));
+            for probe in step.operator.probes() {
+                let is_fixed = probe.given[0] && !step.row.registers.contains(&probe.registers[0]);
+                let predicate = probe.kind.stored(plan.registers[probe.registers[0]]).filter(|_| is_fixed);
+                let predicate = predicate.filter(|&predicate| cardinalities.get(predicate).delta == 0);
+                wanted.extend(predicate.map(|predicate| Selection {
+                    predicate,
+                    order: probe.order,
+                    keys: Keys::All,
+                }));
+            }
         }
         wanted
     }
@@ -143,7 +144,7 @@ fn follow<'a, 'p: 'a>(
     let any_site = sites.iter().flatten().next().expect("the delta lies in a partition");
     let (mut plans, mut by_predicate) = (Vec::new(), HashMap::new());
     // By plan, partition, and the step that it resumes at, if it does.
-    let mut matchers = HashMap::<(usize, usize, Option<usize>), Matcher>::new();
+    let mut matchers = HashMap::<(usize, usize, Option<StepId>), Matcher>::new();
     while frontier.credit > 0
         && let Some(triple) = frontier.delta.pop_front()
     {
@@ -163,10 +164,11 @@ fn follow<'a, 'p: 'a>(
                 matcher.trigger(&[entry], frontier);
             }
         }
-        while let Some((StepId { plan: number, step }, partition, start)) = frontier.rows.pop() {
+        while let Some((step_id @ StepId { plan: number, step, .. }, partition, start)) = frontier.rows.pop()
+        {
             let registers = frontier.cells.split_off(start);
             let Some(site) = &sites[partition] else { continue };
-            let matcher = matchers.entry((number, partition, Some(step)));
+            let matcher = matchers.entry((number, partition, Some(step_id)));
             let matcher = matcher.or_insert_with(|| Matcher::new(number, plans[number], site));
             let at_hand = |index: usize| sites[index].as_ref().map(|site| site.partition);
             match &plans[number].steps[step].operator {
@@ -179,13 +181,14 @@ fn follow<'a, 'p: 'a>(
                     }
                 }
                 Operator::MakeTuple { .. } | Operator::SearchIndex { .. } => continue,
-                operator => matcher.expect_keys(step, || {
-                    Vec::from_iter(operator.lookup().map(|it| registers[it.registers[1]]))
-                }),
+                Operator::Lookup(probe, _) => {
+                    matcher.expect_keys(step, || vec![registers[probe.registers[1]]])
+                }
+                _ => {}
             }
             let (own, set) = registers.split_at(plans[number].registers.len());
             matcher.resume(
-                step,
+                step_id,
                 |it| it.copy_from_slice(own),
                 |it| it.replace(set.iter().copied()),
                 frontier,

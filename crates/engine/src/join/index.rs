@@ -11,7 +11,7 @@ use tessera_store::Id;
 use super::{rows, texts::Texts};
 use crate::{
     exchange::Address,
-    plan::{Bound, IndexKey, Step},
+    plan::{Bound, IndexKey, RowLayout},
 };
 
 /// The rows that have come for an index, and the texts of their literals.
@@ -50,14 +50,14 @@ pub(super) struct JoinIndex {
 }
 
 impl JoinIndex {
-    /// Of the rows that were shipped to `step`.
-    pub fn new(IndexRows { mut cells, texts }: IndexRows, step: &Step, key: &IndexKey) -> Self {
-        rows::sort(&mut cells, rows::width(step));
-        let width = step.row.registers.len();
-        let mut rows = Vec::from_iter(cells.chunks_exact(rows::width(step)).map(|row| (SortKey::new(), row)));
+    pub fn new(IndexRows { mut cells, texts }: IndexRows, layout: &RowLayout, key: &IndexKey) -> Self {
+        rows::sort(&mut cells, rows::width(layout));
+        let width = layout.registers.len();
+        let mut rows =
+            Vec::from_iter(cells.chunks_exact(rows::width(layout)).map(|row| (SortKey::new(), row)));
         let limit = |bound: Bound, end: usize, row| {
             let column =
-                step.row.registers.iter().position(|&it| it == bound.indexed).expect("it is compared later");
+                layout.registers.iter().position(|&it| it == bound.indexed).expect("it is compared later");
             std::mem::take(&mut bound.operator.range(bound.side, &texts[&rows::column(row, column)])[end])
         };
         if let Some(bound) = key.bounds[0] {

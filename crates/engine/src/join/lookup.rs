@@ -13,7 +13,7 @@ use crate::{
     broadcast::Broadcast,
     exchange::{Address, unwind_if},
     leapfrog::for_each_key,
-    plan::{Group, Probe},
+    plan::{Group, Probe, Visit},
     store::{Age, Store},
 };
 
@@ -88,7 +88,7 @@ pub(super) struct Lookup<'a> {
     readers: HashMap<Id, Option<Reader<'a>>>,
     /// Flags that entries need beyond the probe's.
     flags: Flags,
-    /// If the probe [asks for older triples](Probe::born_before).
+    /// If only [older triples](crate::plan::Take::Older) are taken.
     births: RefCell<Option<Births<'a>>>,
     /// If the atom has a key but no predicate: the entries for all shipped rows, by key and value.
     prefetched: Vec<Entry>,
@@ -101,8 +101,9 @@ pub(super) struct Lookup<'a> {
     pub found: Vec<usize>,
     /// The terms and the rule of the latest comparison, and its outcome.
     pub compared: Option<([Option<Id>; 3], bool)>,
-    /// For an intersection, the look-up of each atom.
+    /// For an intersection, the look-up of each atom whose matches are at hand, and that of each visit.
     parts: Vec<Self>,
+    pub visits: Vec<Self>,
 }
 
 impl<'a> Lookup<'a> {
@@ -156,8 +157,8 @@ impl<'a> Lookup<'a> {
 
     #[cold]
     fn switch_to(&mut self, predicate: Id, site: &Site<'a>, probe: &Probe) {
-        // A broadcast table does not say which of its triples are new, and would keep duplicate rows from meeting.
-        let is_broadcast = probe.age != Age::Delta && probe.given[1] && !probe.gathers;
+        // A broadcast table does not say which of its triples are new.
+        let is_broadcast = probe.age != Age::Delta && probe.given[1];
         let tables = if is_broadcast { site.broadcast.tables_of(predicate) } else { &[] };
         let reader = self.readers.remove(&predicate).flatten();
         if let Some((predicate, reader, _)) = self.current.replace((predicate, reader, tables)) {
@@ -205,10 +206,10 @@ impl<'a> Lookup<'a> {
 
     /// If all the matches of each of `probes` are at hand, makes the matches those whose value all have, and returns true.
     #[inline]
-    pub fn intersect(&mut self, site: &Site<'a>, probes: &[Probe], registers: &[Id]) -> bool {
+    pub fn intersect(&mut self, site: &Site<'a>, probes: &[Visit], registers: &[Id]) -> bool {
         self.parts.resize_with(probes.len(), Self::default);
         self.matches.clear();
-        for (probe, part) in probes.iter().zip(&mut self.parts) {
+        for (Visit { probe, .. }, part) in probes.iter().zip(&mut self.parts) {
             let Some(wanted) = wanted(probe, registers) else { return true };
             if !part.is_for(wanted) {
                 part.aim(site, probe, wanted, false);
@@ -221,7 +222,7 @@ impl<'a> Lookup<'a> {
             }
         }
         let mut shortest = (usize::MAX, 0);
-        for (place, (probe, part)) in probes.iter().zip(&mut self.parts).enumerate() {
+        for (place, (Visit { probe, .. }, part)) in probes.iter().zip(&mut self.parts).enumerate() {
             let is_here = matches!(part.route, Route::Here);
             if is_here && (part.matches.is_empty() && !part.fetch_unless_long(site, probe) || part.has_more())
             {
@@ -335,9 +336,7 @@ impl<'a> Lookup<'a> {
                 while reader.read(&mut span, &mut self.buffer) {
                     for &entry in self.buffer.iter().filter(|entry| entry.is_live()) {
                         self.prefetched.push(entry);
-                        if probe.ignores_value
-                            && (probe.born_before.is_none() || entry.flags().has(Flags::ASSERTED))
-                        {
+                        if probe.one_is_enough.is_some_and(|flags| entry.flags().has(flags)) {
                             return;
                         }
                     }

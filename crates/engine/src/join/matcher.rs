@@ -8,12 +8,12 @@ use tessera_store::{Births, Entry, Id, Order, Reader, Span};
 use super::{
     head::Conclusions,
     lookup::{Lookup, Site},
-    partial::{PartialMatch, SKIP_KEY, bind},
-    sink::Sink,
+    partial::{PartialMatch, Place, SKIP_KEY, bind},
+    sink::{Sink, StepId},
     values::SetValues,
 };
 use crate::{
-    plan::{Grouping, Merge, Plan, Probe, Trigger},
+    plan::{Grouping, Merge, Operator, Plan, Probe, Trigger},
     store::Age,
 };
 
@@ -71,7 +71,7 @@ impl<'a> Matcher<'a> {
             if entry < self.done_before {
                 taken = count_before(entries, self.done_before);
             } else if has_flags(&&entry) && bind(&trigger.probe, entry, &mut self.partial.registers) {
-                if let Some(register) = trigger.probe.born_before {
+                if let Some(register) = trigger.birth {
                     self.partial.registers[register] = self.birth(entry);
                 }
                 let mut is_due =
@@ -135,8 +135,8 @@ impl<'a> Matcher<'a> {
 
     /// Tells the look-up of `step` which keys the next rows will have, in order. It needs that if it has no predicate.
     pub fn expect_keys(&mut self, step: usize, keys: impl FnOnce() -> Vec<Id>) {
-        if let Some(probe @ Probe { given: [false, true, _], .. }) =
-            self.partial.plan.steps[step].operator.lookup()
+        if let Operator::Lookup(probe @ Probe { given: [false, true, _], .. }, _) =
+            &self.partial.plan.steps[step].operator
         {
             let [_, key, _] = probe.registers;
             let keys = match self.partial.plan.steps[step].row.registers.first() {
@@ -148,21 +148,22 @@ impl<'a> Matcher<'a> {
         }
     }
 
-    /// Goes on with a row that was shipped here for `position`.
+    /// Goes on with a row that was shipped here.
     #[inline]
     pub fn resume(
         &mut self,
-        position: usize,
+        StepId { step, visit, .. }: StepId,
         fill: impl FnOnce(&mut [Id]),
         fill_set: impl FnOnce(&mut SetValues),
         sink: &mut impl Sink,
     ) {
         let plan = self.partial.plan;
         fill(&mut self.partial.registers);
-        if let Some(side) = plan.carried_set.filter(|_| plan.steps[position].row.merge == Merge::Unite) {
+        if let Some(side) = plan.carried_set.filter(|_| plan.steps[step].row_for(visit).merge == Merge::Unite)
+        {
             fill_set(self.partial.head.set_to_change(side, sink));
         }
-        self.partial.step(position, &mut self.lookups[position..], true, sink);
+        self.partial.step(Place { step, visit, has_arrived: true }, &mut self.lookups[step..], sink);
     }
 
     /// Derives what is still held back.

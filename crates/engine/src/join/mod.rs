@@ -19,6 +19,7 @@ mod costs;
 mod doubling;
 mod head;
 mod index;
+mod intersect;
 mod lookup;
 mod matcher;
 mod partial;
@@ -200,7 +201,7 @@ impl Join<'_, '_, '_> {
         let [builder, searcher] = self.indexing.expect("an index is being built");
         let step = self.plans[builder].steps.last().expect("it adds to the index");
         let Operator::AddToIndex { key, .. } = &step.operator else { unreachable!("it adds to the index") };
-        self.index = JoinIndex::new(mem::take(&mut self.index_rows), step, key);
+        self.index = JoinIndex::new(mem::take(&mut self.index_rows), &step.row, key);
         self.run(|number| number == searcher);
         self.index = JoinIndex::default();
     }
@@ -276,10 +277,11 @@ impl Join<'_, '_, '_> {
     }
 
     fn match_rows(&mut self, messages: &mut [Rows], sites: &[Site]) {
-        let StepId { plan: number, step: position } = messages[0].step_id;
-        let (plan, step) = (self.plans[number], &self.plans[number].steps[position]);
-        let ((mut cells, sets), width) = (rows::combine(step, messages), rows::width(step));
-        let literals = texts::needed(plan, step, &cells);
+        let step_id = messages[0].step_id;
+        let (plan, layout) = (self.plans[step_id.plan], step_id.row(self.plans));
+        let step = &plan.steps[step_id.step];
+        let ((mut cells, sets), width) = (rows::combine(layout, messages), rows::width(layout));
+        let literals = texts::needed(plan, layout, &cells);
         self.texts[1].clear();
         texts::read(&literals, |index| self.store.partition(index), &mut self.texts[1]);
         if let (Operator::AddToIndex { .. }, Some(site)) = (&step.operator, sites.first()) {
@@ -291,8 +293,8 @@ impl Join<'_, '_, '_> {
             return self.index_rows.cells.append(&mut cells);
         }
         for site in sites {
-            let mut matcher = Matcher::new(number, plan, site);
-            matcher.expect_keys(position, || {
+            let mut matcher = Matcher::new(step_id.plan, plan, site);
+            matcher.expect_keys(step_id.step, || {
                 cells.chunks_exact(width).map(|row| rows::column(row, 0)).collect()
             });
             site.count(cells.len() / width);
@@ -301,18 +303,18 @@ impl Join<'_, '_, '_> {
                 let owner = (self.store, site.partition.index);
                 tuples = Some((
                     columns[0].subject,
-                    tuples::number((step, columns), plan.registers.clone(), &cells, owner),
+                    tuples::number((layout, columns), plan.registers.clone(), &cells, owner),
                 ));
             }
-            for (place, group) in rows::groups(step, &cells).enumerate() {
+            for (place, group) in rows::groups(layout, &cells).enumerate() {
                 if self.is_exhausted() {
                     break;
                 }
                 let fill = |registers: &mut [Id]| {
-                    rows::unpack(step, group, registers);
+                    rows::unpack(layout, group, registers);
                     tuples.iter().for_each(|(register, ids)| registers[*register] = ids[place]);
                 };
-                matcher.resume(position, fill, |values| rows::unpack_set(step, group, &sets, values), self);
+                matcher.resume(step_id, fill, |values| rows::unpack_set(layout, group, &sets, values), self);
             }
             matcher.finish(self);
         }
@@ -359,20 +361,19 @@ impl Sink for Join<'_, '_, '_> {
 
     #[inline]
     fn ship(&mut self, step_id: StepId, to: Address, registers: &mut [Id], values: &mut SetValues) {
-        let (step, partitions) =
-            (&self.plans[step_id.plan].steps[step_id.step], self.store.layout.partitions);
-        match step.row.registers.last().filter(|_| step.row.merge == Merge::Unite) {
-            None => self.rows.push(step_id, step, to, registers, partitions),
+        let (layout, partitions) = (step_id.row(self.plans), self.store.layout.partitions);
+        match layout.registers.last().filter(|_| layout.merge == Merge::Unite) {
+            None => self.rows.push(step_id, layout, to, registers, partitions),
             Some(&set) if values.members().len() >= self.store.execution.tuning.set_members_min => {
                 // The steps before the one that collects it still need the value.
                 let value = mem::replace(&mut registers[set], self.rows.refer_to(values.shared()));
-                self.rows.push(step_id, step, to, registers, partitions);
+                self.rows.push(step_id, layout, to, registers, partitions);
                 registers[set] = value;
             }
             Some(&set) => {
                 for &value in values.members() {
                     registers[set] = value;
-                    self.rows.push(step_id, step, to, registers, partitions);
+                    self.rows.push(step_id, layout, to, registers, partitions);
                 }
             }
         }

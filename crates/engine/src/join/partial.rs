@@ -11,13 +11,8 @@ use super::{
 };
 use crate::{
     exchange::Address,
-    plan::{Comparison, IndexKey, Operator, Plan, Probe, Side, Step},
+    plan::{Comparison, Index, IndexKey, Operator, Plan, Probe, Side, Step, Take},
 };
-
-/// The register of an intersection holds a number of matches, followed by this many bits for the branch that has them.
-const BRANCH_BITS: u32 = 8;
-/// The number of matches that a hub is supposed to have.
-const MANY: u64 = 1 << 32;
 
 /// Fills in the atom's variables from `entry`, if it agrees with those that are set.
 #[inline(always)]
@@ -40,7 +35,11 @@ pub(super) const SKIP_KEY: Reached = usize::MAX;
 
 /// Goes on with one match after the other, until one has got [far enough](Step::enough).
 #[inline(always)]
-fn until_enough(step: &Step, mut furthest: Reached, matches: impl Iterator<Item = Reached>) -> Reached {
+pub(super) fn until_enough(
+    step: &Step,
+    mut furthest: Reached,
+    matches: impl Iterator<Item = Reached>,
+) -> Reached {
     for reached in matches {
         furthest = furthest.max(reached);
         if furthest >= step.enough {
@@ -48,6 +47,16 @@ fn until_enough(step: &Step, mut furthest: Reached, matches: impl Iterator<Item 
         }
     }
     furthest
+}
+
+/// Where in its plan a match is.
+#[derive(Clone, Copy)]
+pub(super) struct Place {
+    pub step: usize,
+    /// Which [visit](crate::plan::Intersection::visits), if the step is an intersection.
+    pub visit: usize,
+    /// Whether it was shipped to this very place.
+    pub has_arrived: bool,
 }
 
 /// The match being built. It is apart from the look-ups, so that each step can borrow its own.
@@ -72,114 +81,72 @@ impl<'a> PartialMatch<'a> {
             self.head.conclude(&self.registers, sink);
             return position;
         }
-        self.step(position, lookups, false, sink)
+        self.step(Place { step: position, visit: 0, has_arrived: false }, lookups, sink)
     }
 
-    pub(super) fn step(
-        &mut self,
-        position: usize,
-        lookups: &mut [Lookup<'a>],
-        has_arrived: bool,
-        sink: &mut impl Sink,
-    ) -> Reached {
-        let step = &self.plan.steps[position];
+    pub(super) fn step<S: Sink>(&mut self, at: Place, lookups: &mut [Lookup<'a>], sink: &mut S) -> Reached {
+        let (step, nothing) = (&self.plan.steps[at.step], self.nothing_at(at));
         let (lookup, later) = lookups.split_first_mut().expect("a step is left");
-        let (nothing, at) = (if step.is_per_key { SKIP_KEY } else { position }, (position, has_arrived));
+        let mut go_on = |this: &mut Self, sink: &mut S| this.extend(at.step + 1, later, sink);
         match &step.operator {
-            Operator::Lookup(probe) => self.look_up(at, probe, lookup, sink, |this, lookup, sink| {
-                this.try_each(position, (probe, lookup), lookup.matches().iter(), later, sink)
-            }),
-            Operator::LookupAllowed(probe, table) => {
-                self.look_up(at, probe, lookup, sink, |this, lookup, sink| {
-                    table.find(&this.registers, &mut lookup.group);
-                    let allowed = having(lookup.matches(), table.cells(lookup.group.rows.clone()));
-                    this.try_each(position, (probe, lookup), allowed, later, sink)
-                })
-            }
-            Operator::LookupSet(probe, side) => {
-                self.look_up(at, probe, lookup, sink, |this, lookup, sink| {
-                    this.try_as_set(position, *side, lookup, later, sink)
-                })
-            }
-            Operator::DoublePaths(probe, side) => {
-                if *sink.doubling_credit() <= 0 {
-                    lookup.require(Flags::DIRECT);
-                }
-                self.look_up(at, probe, lookup, sink, |this, lookup, sink| {
-                    let ends = this.head.sets[1 - *side as usize].members().len().max(1);
-                    let paths =
-                        if lookup.requires(Flags::DIRECT) { 0 } else { lookup.matches().len() * ends };
-                    *sink.doubling_credit() -= paths as i64;
-                    this.try_as_set(position, *side, lookup, later, sink)
-                })
-            }
-            Operator::Collect(register, side) => {
-                let is_in_bucket = self.replace_set(*side, [self.registers[*register]].into_iter(), sink);
-                if is_in_bucket { self.extend(step.next, later, sink) } else { position }
-            }
+            Operator::Lookup(probe, take) => self.look_up(at, (probe, take), lookup, sink, go_on),
+            Operator::Intersect(intersection) => self.intersect(at, intersection, lookup, later, sink),
             Operator::Table(index) => {
                 index.find(&self.registers, &mut lookup.group);
-                let go_on = |row: usize| {
-                    let outputs = index.outputs.iter().zip(index.cells(row..row + 1));
-                    outputs.for_each(|(&register, &id)| self.registers[register] = id);
-                    self.extend(step.next, later, sink)
+                let try_row = |row: usize| {
+                    self.set(&index.outputs, index.cells(row..row + 1));
+                    go_on(self, sink)
                 };
                 let rows = lookup.group.rows.clone();
-                if rows.is_empty() { nothing } else { until_enough(step, position, rows.map(go_on)) }
+                if rows.is_empty() { nothing } else { until_enough(step, at.step, rows.map(try_row)) }
             }
-            Operator::Filter(condition) if condition.holds(&self.registers) => {
-                self.extend(step.next, later, sink)
-            }
+            Operator::Filter(condition) if condition.holds(&self.registers) => go_on(self, sink),
             Operator::Filter(_) => nothing,
-            Operator::Intersect { probes, after } => {
-                if !lookup.intersect(self.site, probes, &self.registers) {
-                    return self.extend(step.next, later, sink);
-                }
-                let later = &mut later[after - position - 1..];
-                let go_on = |value| {
-                    self.registers[probes[0].registers[2]] = value;
-                    self.extend(*after, later, sink)
+            Operator::Compare { comparison, rule } => match self.compare(comparison, *rule, lookup, sink) {
+                Some(true) => go_on(self, sink),
+                Some(false) => nothing,
+                None => self.ship(at, self.destination(step), sink),
+            },
+            Operator::Collect(register, side) => {
+                let is_in_bucket = self.replace_set(*side, [self.registers[*register]].into_iter(), sink);
+                if is_in_bucket { go_on(self, sink) } else { at.step }
+            }
+            Operator::Gather(_) if at.has_arrived => go_on(self, sink),
+            Operator::SearchIndex { key, outputs } if at.has_arrived => {
+                self.search_index(key, lookup, sink);
+                let try_row = |&row: &usize| {
+                    self.set(outputs, sink.index().outputs(row, outputs.len()));
+                    go_on(self, sink)
                 };
-                until_enough(step, position, lookup.values().map(go_on))
+                until_enough(step, at.step, lookup.found.iter().map(try_row))
             }
-            Operator::Count { probe, branch, fewest } => {
-                let Some(matches) = self.count(position, probe, lookup, has_arrived, sink) else {
-                    return position;
-                };
-                let noted = Id::from_bits(matches << BRANCH_BITS | *branch as u64);
-                self.registers[*fewest] =
-                    if *branch == 0 { noted } else { noted.min(self.registers[*fewest]) };
-                if matches == 0 { nothing } else { self.extend(step.next, later, sink) }
-            }
-            Operator::Branch { fewest, steps } => {
-                let next = steps[self.registers[*fewest].bits() as usize % (1 << BRANCH_BITS)];
-                self.extend(next, &mut later[next - position - 1..], sink)
-            }
-            Operator::Compare { comparison, rule } => {
-                match self.compare(position, comparison, *rule, lookup, sink) {
-                    Some(true) => self.extend(step.next, later, sink),
-                    Some(false) => nothing,
-                    None => position,
-                }
-            }
-            Operator::SearchIndex { key, outputs } if has_arrived => {
-                self.search_index(position, (key, outputs), lookup, later, sink)
-            }
-            Operator::MakeTuple { columns, rule } if has_arrived => {
+            Operator::MakeTuple { columns, rule } if at.has_arrived => {
                 tuples::assert_columns(columns, *rule, &self.registers, sink);
-                self.extend(step.next, later, sink)
+                go_on(self, sink)
             }
-            Operator::AddToIndex { .. } | Operator::SearchIndex { .. } | Operator::MakeTuple { .. } => {
-                self.ship(position, self.destination(step), sink);
-                position
-            }
+            Operator::Gather(_)
+            | Operator::AddToIndex { .. }
+            | Operator::SearchIndex { .. }
+            | Operator::MakeTuple { .. } => self.ship(at, self.destination(step), sink),
         }
+    }
+
+    /// How far a match has got for which the step finds nothing.
+    #[inline(always)]
+    fn nothing_at(&self, at: Place) -> Reached {
+        if self.plan.steps[at.step].is_per_key && at.visit == 0 { SKIP_KEY } else { at.step }
+    }
+
+    #[inline(always)]
+    fn set(&mut self, registers: &[usize], values: &[Id]) {
+        registers.iter().zip(values).for_each(|(&register, &id)| self.registers[register] = id);
     }
 
     /// Where a step that reads no triples is carried out.
     fn destination(&self, step: &Step) -> Address {
         let (store, registers) = (self.site.store, &self.registers);
         match (&step.operator, step.row.texts.first()) {
+            (Operator::Gather(probe), _) => Address::Partition(registers[probe.registers[1]].partition()),
             (Operator::MakeTuple { columns, .. }, _) => tuples::owner(columns, registers, store),
             (Operator::AddToIndex { key, .. } | Operator::SearchIndex { key, .. }, _)
                 if !key.is_replicated =>
@@ -193,10 +160,9 @@ impl<'a> PartialMatch<'a> {
         }
     }
 
-    /// Whether the comparison holds, unless the row had to be shipped.
+    /// Whether the comparison holds, unless a text is not at hand.
     fn compare(
-        &mut self,
-        position: usize,
+        &self,
         comparison: &Comparison,
         rule: usize,
         lookup: &mut Lookup,
@@ -209,135 +175,106 @@ impl<'a> PartialMatch<'a> {
             let holds = texts::compare(comparison, rule.bits() as usize, &self.registers, |it| sink.text(it));
             lookup.compared = holds.map(|holds| (terms, holds));
         }
-        if lookup.compared.is_none() {
-            self.ship(position, self.destination(&self.plan.steps[position]), sink);
-        }
         Some(lookup.compared?.1)
     }
 
-    fn search_index(
-        &mut self,
-        position: usize,
-        (key, outputs): (&IndexKey, &[usize]),
-        lookup: &mut Lookup<'a>,
-        later: &mut [Lookup<'a>],
-        sink: &mut impl Sink,
-    ) -> Reached {
-        let (step, text) =
-            (&self.plan.steps[position], |literal| sink.text(literal).expect("it came with the row"));
+    fn search_index(&self, key: &IndexKey, lookup: &mut Lookup<'a>, sink: &impl Sink) {
+        let text = |literal| sink.text(literal).expect("it came with the row");
         sink.index().search(key, &self.registers, text, &mut lookup.found);
         self.site.count(lookup.found.len());
-        let go_on = |&row: &usize| {
-            let found = outputs.iter().zip(sink.index().outputs(row, outputs.len()));
-            found.for_each(|(&register, &id)| self.registers[register] = id);
-            self.extend(step.next, later, sink)
-        };
-        until_enough(step, position, lookup.found.iter().map(go_on))
     }
 
-    /// Has `go_on` go on with the matches of `probe`, a portion at a time, or else ships the row to where they are.
+    /// Has `go_on` go on with the matches of `probe`, which come a portion at a time, or else ships the row to where they are.
     #[inline(always)]
-    fn look_up<S: Sink>(
+    pub(super) fn look_up<S: Sink>(
         &mut self,
-        (position, has_arrived): (usize, bool),
-        probe: &Probe,
+        at: Place,
+        (probe, take): (&Probe, &Take),
         lookup: &mut Lookup<'a>,
         sink: &mut S,
-        mut go_on: impl FnMut(&mut Self, &mut Lookup<'a>, &mut S) -> Reached,
+        mut go_on: impl FnMut(&mut Self, &mut S) -> Reached,
     ) -> Reached {
-        let Some(wanted) = wanted(probe, &self.registers) else { return position };
+        let Some(wanted) = wanted(probe, &self.registers) else { return at.step };
+        if matches!(take, Take::DoubledPaths(_)) && *sink.doubling_credit() <= 0 {
+            lookup.require(Flags::DIRECT);
+        }
         if !lookup.is_for(wanted) {
-            lookup.aim(self.site, probe, wanted, has_arrived);
-            if probe.gathers && !has_arrived && matches!(lookup.route, Route::Here) {
-                lookup.route = Route::Away(Address::Partition(self.site.partition.index));
-            }
+            lookup.aim(self.site, probe, wanted, at.has_arrived);
             lookup.fetch(self.site, probe);
         }
-        let (step, mut furthest) = (&self.plan.steps[position], position);
+        let mut furthest = at.step;
         match lookup.route {
-            Route::Away(address) => self.ship(position, address, sink),
-            Route::Ends(ends) => {
-                ends.into_iter().for_each(|end| self.ship(position, Address::Partition(end), sink))
+            Route::Away(address) => self.ship(at, address, sink),
+            Route::Ends([subject, object]) => {
+                self.ship(at, Address::Partition(subject), sink);
+                self.ship(at, Address::Partition(object), sink)
             }
-            Route::Here | Route::Broadcast(_) if lookup.matches().is_empty() => {
-                furthest = if step.is_per_key { SKIP_KEY } else { position };
-            }
+            Route::Here | Route::Broadcast(_) if lookup.matches().is_empty() => self.nothing_at(at),
             Route::Here | Route::Broadcast(_) => loop {
-                furthest = furthest.max(go_on(self, lookup, sink));
-                if furthest >= step.enough || !lookup.has_more() {
-                    break;
+                furthest = furthest.max(self.take(at.step, (probe, take), lookup, sink, &mut go_on));
+                if furthest >= self.plan.steps[at.step].enough || !lookup.has_more() {
+                    return furthest;
                 }
                 lookup.fetch_more(self.site, probe);
             },
         }
-        furthest
     }
 
+    /// Goes on with one portion of a look-up's matches.
     #[inline(always)]
-    fn try_each<'e>(
+    fn take<S: Sink>(
         &mut self,
         position: usize,
-        (probe, lookup): (&Probe, &Lookup<'a>),
-        matches: impl Iterator<Item = &'e Entry>,
-        later: &mut [Lookup<'a>],
-        sink: &mut impl Sink,
-    ) -> Reached {
-        let step = &self.plan.steps[position];
-        let later = &mut later[step.next - position - 1..];
-        let go_on = |&entry| {
-            let limit = probe.born_before.map(|register| self.registers[register]);
-            let fits = bind(probe, entry, &mut self.registers)
-                && limit.is_none_or(|limit| lookup.is_older(entry, limit, self.site, probe.order));
-            fits.then(|| self.extend(step.next, later, sink))
-        };
-        until_enough(step, position, matches.filter_map(go_on))
-    }
-
-    /// Rows come sorted, so the set is often the one that the last row left.
-    #[inline(always)]
-    fn try_as_set(
-        &mut self,
-        position: usize,
-        side: Side,
+        (probe, take): (&Probe, &Take),
         lookup: &mut Lookup<'a>,
-        later: &mut [Lookup<'a>],
-        sink: &mut impl Sink,
+        sink: &mut S,
+        go_on: &mut impl FnMut(&mut Self, &mut S) -> Reached,
     ) -> Reached {
-        if lookup.set_version != Some(self.head.sets[side as usize].version) {
-            self.replace_set(side, lookup.values(), sink);
-            lookup.set_version = Some(self.head.sets[side as usize].version);
+        let (step, site) = (&self.plan.steps[position], self.site);
+        if let Take::Allowed(table) | Take::Older(_, Some(table)) = take {
+            table.find(&self.registers, &mut lookup.group);
         }
-        if self.head.sets[side as usize].is_empty() {
-            position
-        } else {
-            self.extend(position + 1, later, sink)
-        }
-    }
-
-    /// The number of matches, unless the row had to be shipped. Those of a hub are not worth a visit to every partition.
-    fn count(
-        &mut self,
-        position: usize,
-        probe: &Probe,
-        lookup: &mut Lookup<'a>,
-        has_arrived: bool,
-        sink: &mut impl Sink,
-    ) -> Option<u64> {
-        let count = lookup.count(self.site, probe, wanted(probe, &self.registers)?, has_arrived);
-        match lookup.route {
-            Route::Away(Address::Everyone) => Some(MANY),
-            Route::Away(address) => {
-                self.ship(position, address, sink);
-                None
+        let birth = if let Take::Older(birth, _) = take { self.registers[*birth] } else { Id::MAX };
+        let is_older = |entry: &&Entry| lookup.is_older(**entry, birth, site, probe.order);
+        let try_match = |&entry: &Entry| bind(probe, entry, &mut self.registers).then(|| go_on(self, sink));
+        let matches = lookup.matches().iter();
+        match take {
+            Take::Each => until_enough(step, position, matches.filter_map(try_match)),
+            Take::Allowed(table) => {
+                until_enough(step, position, allowed(lookup, table).filter_map(try_match))
             }
-            _ => Some(count as u64),
+            Take::Older(_, None) => {
+                until_enough(step, position, matches.filter(is_older).filter_map(try_match))
+            }
+            Take::Older(_, Some(table)) => {
+                until_enough(step, position, allowed(lookup, table).filter(is_older).filter_map(try_match))
+            }
+            &Take::AsSet(side) | &Take::DoubledPaths(side) => {
+                if matches!(take, Take::DoubledPaths(_)) && !lookup.requires(Flags::DIRECT) {
+                    let ends = self.head.sets[1 - side as usize].members().len().max(1);
+                    *sink.doubling_credit() -= (matches.len() * ends) as i64;
+                }
+                // Rows come sorted, so the set is often the one that the last row left.
+                if lookup.set_version != Some(self.head.sets[side as usize].version) {
+                    self.replace_set(side, lookup.values(), sink);
+                    lookup.set_version = Some(self.head.sets[side as usize].version);
+                }
+                if self.head.sets[side as usize].is_empty() { position } else { go_on(self, sink) }
+            }
         }
     }
 
+    /// Has the match carried on elsewhere.
     #[inline]
-    fn ship(&mut self, step: usize, to: Address, sink: &mut impl Sink) {
+    pub(super) fn ship(
+        &mut self,
+        Place { step, visit, .. }: Place,
+        to: Address,
+        sink: &mut impl Sink,
+    ) -> Reached {
         let carried = &mut self.head.sets[self.plan.carried_set.unwrap_or(Side::Subject) as usize];
-        sink.ship(StepId { plan: self.number, step }, to, &mut self.registers, carried);
+        sink.ship(StepId { plan: self.number, step, visit }, to, &mut self.registers, carried);
+        step
     }
 
     /// Returns false if that leaves the set empty, because none of the sorted `values` is in the present bucket.
@@ -360,9 +297,10 @@ impl<'a> PartialMatch<'a> {
     }
 }
 
-/// Those of the `matches` that have one of the `values`. Both are sorted, and the longer is searched.
+/// The matches whose value is among the latest rows of the `table`. Both are sorted, and the longer is searched.
 #[inline(always)]
-fn having<'e>(matches: &'e [Entry], values: &'e [Id]) -> impl Iterator<Item = &'e Entry> {
+fn allowed<'e>(lookup: &'e Lookup, table: &'e Index) -> impl Iterator<Item = &'e Entry> {
+    let (matches, values) = (lookup.matches(), table.cells(lookup.group.rows.clone()));
     let (few_values, few_matches) =
         if values.len() < matches.len() { (values, &[][..]) } else { (&[][..], matches) };
     let find = |value| Some(&matches[matches.binary_search_by_key(value, |entry| entry.value()).ok()?]);

@@ -15,7 +15,7 @@ use tessera_store::Id;
 use super::{sink::StepId, texts, values::SetValues};
 use crate::{
     exchange::{Address, Channel, Exchange, Payload},
-    plan::{Merge, Plan, Step},
+    plan::{Merge, Plan, RowLayout},
     sets::{Packer, Set, Sets},
     sort::sort_by_bits,
 };
@@ -40,9 +40,9 @@ impl Payload for Rows {
     }
 }
 
-/// How many cells a row for `step` takes.
-pub(super) fn width(step: &Step) -> usize {
-    step.row.registers.len().div_ceil(IDS_PER_CELL).max(1)
+/// How many cells a row takes.
+pub(super) fn width(layout: &RowLayout) -> usize {
+    layout.registers.len().div_ceil(IDS_PER_CELL).max(1)
 }
 
 #[inline(always)]
@@ -51,14 +51,14 @@ fn shift(column: usize) -> u32 {
 }
 
 #[inline(always)]
-fn pack(step: &Step, registers: &[Id], cells: &mut Vec<u128>) {
+fn pack(layout: &RowLayout, registers: &[Id], cells: &mut Vec<u128>) {
     let id = |register: usize, column| u128::from(registers[register].bits()) << shift(column);
-    match step.row.registers[..] {
+    match layout.registers[..] {
         [] => cells.push(0),
         [a, b] => cells.push(id(a, 0) | id(b, 1)),
         [a, b, c] => cells.push(id(a, 0) | id(b, 1) | id(c, 2)),
         _ => cells.extend(
-            step.row
+            layout
                 .registers
                 .chunks(IDS_PER_CELL)
                 .map(|cell| cell.iter().zip(0..).map(|(&it, n)| id(it, n)).sum::<u128>()),
@@ -72,13 +72,12 @@ pub(super) fn column(row: &[u128], column: usize) -> Id {
 }
 
 #[inline(always)]
-pub(super) fn unpack(step: &Step, row: &[u128], registers: &mut [Id]) {
+pub(super) fn unpack(layout: &RowLayout, row: &[u128], registers: &mut [Id]) {
     let id = |column| Id::from_bits((row[0] >> shift(column)) as u64);
-    match step.row.registers[..] {
+    match layout.registers[..] {
         [a, b] => (registers[a], registers[b]) = (id(0), id(1)),
         [a, b, c] => (registers[a], registers[b], registers[c]) = (id(0), id(1), id(2)),
-        _ => step
-            .row
+        _ => layout
             .registers
             .iter()
             .enumerate()
@@ -93,9 +92,9 @@ pub(super) fn reference(value: Id) -> Option<usize> {
 }
 
 /// Gives each set that rows refer to another number.
-fn renumber(step: &Step, cells: &mut [u128], mut new: impl FnMut(usize) -> usize) {
-    let last = step.row.registers.len() - 1;
-    for row in cells.chunks_exact_mut(width(step)) {
+fn renumber(layout: &RowLayout, cells: &mut [u128], mut new: impl FnMut(usize) -> usize) {
+    let last = layout.registers.len() - 1;
+    for row in cells.chunks_exact_mut(width(layout)) {
         if let Some(number) = reference(column(row, last)) {
             row[last / IDS_PER_CELL] ^= ((number ^ new(number)) as u128) << shift(last);
         }
@@ -103,11 +102,11 @@ fn renumber(step: &Step, cells: &mut [u128], mut new: impl FnMut(usize) -> usize
 }
 
 /// Cuts sorted rows into the groups that differ only in their last column, if the step treats those as one.
-pub(super) fn groups<'c>(step: &Step, mut cells: &'c [u128]) -> impl Iterator<Item = &'c [u128]> {
+pub(super) fn groups<'c>(layout: &RowLayout, mut cells: &'c [u128]) -> impl Iterator<Item = &'c [u128]> {
     let (width, is_grouped, set_shift) = (
-        width(step),
-        step.row.merge != Merge::KeepAll,
-        shift(step.row.registers.len().saturating_sub(1)) + Id::BITS,
+        width(layout),
+        layout.merge != Merge::KeepAll,
+        shift(layout.registers.len().saturating_sub(1)) + Id::BITS,
     );
     std::iter::from_fn(move || {
         let (last, rest) = cells.get(..width)?.split_last()?;
@@ -121,26 +120,26 @@ pub(super) fn groups<'c>(step: &Step, mut cells: &'c [u128]) -> impl Iterator<It
 
 /// Makes `values` those of a group's set variable, given the `sets` that it refers to.
 #[inline]
-pub(super) fn unpack_set(step: &Step, group: &[u128], sets: &Sets, values: &mut SetValues) {
-    let all = group.chunks_exact(width(step)).map(|row| column(row, step.row.registers.len() - 1));
+pub(super) fn unpack_set(layout: &RowLayout, group: &[u128], sets: &Sets, values: &mut SetValues) {
+    let all = group.chunks_exact(width(layout)).map(|row| column(row, layout.registers.len() - 1));
     values.replace(all.clone().take_while(|&value| reference(value).is_none()));
     all.rev().map_while(reference).for_each(|number| values.add_set(&sets.all()[number]));
 }
 
-/// The rows that all `messages` have for `step`, sorted, and the sets that they refer to.
-pub(super) fn combine(step: &Step, messages: &mut [Rows]) -> (Vec<u128>, Sets) {
+/// The rows that all `messages` have for one step, sorted, and the sets that they refer to.
+pub(super) fn combine(layout: &RowLayout, messages: &mut [Rows]) -> (Vec<u128>, Sets) {
     let mut sets = Sets::default();
     for rows in messages.iter_mut().filter(|rows| !rows.sets.is_empty()) {
         let numbers: Vec<usize> = rows.sets.drain(..).map(|set| sets.number(set)).collect();
-        renumber(step, &mut rows.cells, |position| numbers[position]);
+        renumber(layout, &mut rows.cells, |position| numbers[position]);
     }
     let mut cells = mem::take(&mut messages[0].cells);
     cells.reserve_exact(messages.iter().map(|rows| rows.cells.len()).sum());
     messages.iter_mut().for_each(|rows| cells.extend(mem::take(&mut rows.cells)));
-    sort(&mut cells, width(step));
-    if step.row.merge == Merge::KeepLeast {
+    sort(&mut cells, width(layout));
+    if layout.merge == Merge::KeepLeast {
         // The least row for a key is the same at every partition, so it links all their matches together.
-        cells = groups(step, &cells).flat_map(|group| &group[..width(step)]).copied().collect();
+        cells = groups(layout, &cells).flat_map(|group| &group[..width(layout)]).copied().collect();
     }
     (cells, sets)
 }
@@ -171,8 +170,8 @@ pub(super) fn sort(cells: &mut Vec<u128>, width: usize) {
 #[derive(Default)]
 pub(super) struct RowOutbox<'a> {
     /// For each step that has rows, its cells by partition and then for everyone.
-    steps: Vec<(StepId, &'a Step, Vec<Vec<u128>>)>,
-    places: HashMap<(usize, usize), usize>,
+    steps: Vec<(StepId, &'a RowLayout, Vec<Vec<u128>>)>,
+    places: HashMap<StepId, usize>,
     latest: usize,
     cells: usize,
     sets: Sets,
@@ -183,20 +182,20 @@ impl<'a> RowOutbox<'a> {
     pub fn push(
         &mut self,
         step_id: StepId,
-        step: &'a Step,
+        layout: &'a RowLayout,
         to: Address,
         registers: &[Id],
         partitions: usize,
     ) {
         if self.steps.get(self.latest).is_none_or(|latest| latest.0 != step_id) {
-            self.latest = *self.places.entry((step_id.plan, step_id.step)).or_insert_with(|| {
-                self.steps.push((step_id, step, vec![Vec::new(); partitions + 1]));
+            self.latest = *self.places.entry(step_id).or_insert_with(|| {
+                self.steps.push((step_id, layout, vec![Vec::new(); partitions + 1]));
                 self.steps.len() - 1
             });
         }
         let list = if let Address::Partition(partition) = to { partition } else { partitions };
-        pack(step, registers, &mut self.steps[self.latest].2[list]);
-        self.cells += width(step);
+        pack(layout, registers, &mut self.steps[self.latest].2[list]);
+        self.cells += width(layout);
     }
 
     /// What stands for `set` in the rows that are pushed before the next flush.
@@ -218,10 +217,10 @@ impl<'a> RowOutbox<'a> {
 
     /// Drops the duplicates among the rows that may have some.
     pub fn deduplicate(&mut self) {
-        for (_, step, lists) in self.steps.iter_mut().filter(|(_, step, _)| step.row.may_repeat) {
+        for (_, layout, lists) in self.steps.iter_mut().filter(|(_, layout, _)| layout.may_repeat) {
             for cells in lists {
                 self.cells -= cells.len();
-                sort(cells, width(step));
+                sort(cells, width(layout));
                 self.cells += cells.len();
             }
         }
@@ -232,17 +231,17 @@ impl<'a> RowOutbox<'a> {
         let (mut sent, mut requested) = (0, 0);
         let Self { steps, sets, .. } = mem::take(self);
         let mut packer = Packer::new(&sets);
-        for (step_id, step, lists) in steps {
+        for (step_id, layout, lists) in steps {
             let addresses = (0..lists.len() - 1).map(Address::Partition).chain([Address::Everyone]);
             for (address, mut cells) in addresses.zip(lists).filter(|(_, cells)| !cells.is_empty()) {
                 cells.shrink_to_fit();
-                sent += (cells.len() / width(step)) as u64;
-                if step.row.merge == Merge::Unite && sets.member_count > 0 {
-                    renumber(step, &mut cells, |number| packer.position(number));
+                sent += (cells.len() / width(layout)) as u64;
+                if layout.merge == Merge::Unite && sets.member_count > 0 {
+                    renumber(layout, &mut cells, |number| packer.position(number));
                 }
-                if !step.row.texts.is_empty() {
+                if !layout.texts.is_empty() {
                     requested +=
-                        texts::request(texts::needed(plans[step_id.plan], step, &cells), address, exchange);
+                        texts::request(texts::needed(plans[step_id.plan], layout, &cells), address, exchange);
                 }
                 exchange.send(ROWS, address, Rows { step_id, cells, sets: packer.finish_message() });
             }

@@ -3,13 +3,25 @@
 use tessera_store::{Entry, Id};
 
 use super::{index::JoinIndex, values::SetValues};
-use crate::exchange::Address;
+use crate::{
+    exchange::Address,
+    plan::{Plan, RowLayout},
+};
 
 /// The step at which a row goes on, and the position of its plan among those of the join.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
 pub(super) struct StepId {
     pub plan: usize,
     pub step: usize,
+    /// Which [visit](crate::plan::Intersection::visits), if the step is an intersection.
+    pub visit: usize,
+}
+
+impl StepId {
+    #[inline]
+    pub fn row<'p>(self, plans: &[&'p Plan]) -> &'p RowLayout {
+        plans[self.plan].steps[self.step].row_for(self.visit)
+    }
 }
 
 pub(super) trait Sink {

@@ -9,7 +9,7 @@ use tessera_store::{Id, Partition};
 use super::rows;
 use crate::{
     exchange::{Address, Channel, Exchange, Inbox, Item, Payload},
-    plan::{Comparison, Plan, Step},
+    plan::{Comparison, Plan, RowLayout},
     store::Store,
 };
 
@@ -35,13 +35,13 @@ impl Payload for Answer {
     }
 }
 
-/// The literals whose texts the rows in `cells` need at `step`, by partition.
-pub(super) fn needed(plan: &Plan, step: &Step, cells: &[u128]) -> Vec<Id> {
+/// The literals whose texts the rows in `cells` need, by partition.
+pub(super) fn needed(plan: &Plan, layout: &RowLayout, cells: &[u128]) -> Vec<Id> {
     let mut literals = Vec::new();
-    for &register in &step.row.texts {
-        match step.row.registers.iter().position(|&it| it == register) {
+    for &register in &layout.texts {
+        match layout.registers.iter().position(|&it| it == register) {
             Some(column) => {
-                literals.extend(cells.chunks_exact(rows::width(step)).map(|row| rows::column(row, column)))
+                literals.extend(cells.chunks_exact(rows::width(layout)).map(|row| rows::column(row, column)))
             }
             None => literals.push(plan.registers[register]),
         }

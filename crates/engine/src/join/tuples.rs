@@ -9,7 +9,7 @@ use tessera_store::{Entry, Flags, Id};
 use super::{rows, sink::Sink};
 use crate::{
     exchange::Address,
-    plan::{Atom, Step},
+    plan::{Atom, RowLayout},
     store::Store,
 };
 
@@ -38,16 +38,16 @@ pub(super) fn assert_columns(columns: &[Atom], rule: usize, registers: &[Id], si
     }
 }
 
-/// The tuple of each [group](rows::groups) of rows that has come to `partition` for `step`.
+/// The tuple of each [group](rows::groups) of rows that has come to `partition`.
 pub(super) fn number(
-    (step, columns): (&Step, &[Atom]),
+    (layout, columns): (&RowLayout, &[Atom]),
     mut registers: Vec<Id>,
     cells: &[u128],
     (store, partition): (&Store, usize),
 ) -> Vec<Id> {
     let (mut labels, mut label) = (Terms::default(), Vec::new());
-    for group in rows::groups(step, cells) {
-        rows::unpack(step, group, &mut registers);
+    for group in rows::groups(layout, cells) {
+        rows::unpack(layout, group, &mut registers);
         write_label(columns, &registers, &mut label);
         labels.push(&label);
     }

@@ -27,7 +27,10 @@ pub(crate) use self::{
     deletion::DeletionJoins,
     planner::{Planner, questions_for},
     program::{Functional, Program},
-    steps::{Bound, Grouping, Head, IndexKey, Merge, Operator, Plan, Probe, Side, Step, Trigger},
-    table::Group,
+    steps::{
+        Bound, Grouping, Head, IndexKey, Intersection, Merge, Operator, Plan, Probe, RowLayout, Side, Step,
+        Take, Trigger, Visit,
+    },
+    table::{Group, Index},
     template::{Atom, Comparison},
 };

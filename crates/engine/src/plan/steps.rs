@@ -1,8 +1,17 @@
 //! The plan language: one way to find a rule's matches, as `join` carries it out.
 //!
-//! A plan starts from a *trigger*, one atom that is read in order. The operator of each step then narrows or extends the
-//! match so far, which is held in registers. If it needs something from another partition, the match is shipped there as a
-//! *row*. A variable that only one end of the head uses may hold a whole set of values, which the steps treat as one.
+//! A plan is a scan, a straight list of steps, and a head. The scan reads one atom, the *trigger*, in order. The operator of
+//! each step then narrows or extends the match so far, which is held in registers. If it needs something from another
+//! partition, the match is shipped there as a *row*. A variable that only one end of the head uses may hold a whole set of
+//! values, which the steps treat as one.
+//!
+//! | kind | operators |
+//! |---|---|
+//! | look up | [`Lookup`](Operator::Lookup), [`Table`](Operator::Table), [`SearchIndex`](Operator::SearchIndex) |
+//! | intersect | [`Intersect`](Operator::Intersect) |
+//! | filter | [`Filter`](Operator::Filter), [`Compare`](Operator::Compare) |
+//! | map | [`Collect`](Operator::Collect), [`MakeTuple`](Operator::MakeTuple) |
+//! | reduce | [`Gather`](Operator::Gather), [`AddToIndex`](Operator::AddToIndex) |
 
 use std::rc::Rc;
 
@@ -47,6 +56,8 @@ pub(crate) struct Trigger {
     pub enough: usize,
     /// A look-up by its key, under a fixed predicate. The trigger can leap over the keys that this lacks.
     pub leapfrog_step: Option<usize>,
+    /// The register for the birth of its triple, if the steps take only [older](Take::Older) ones.
+    pub birth: Option<Register>,
 }
 
 /// How many of a trigger's entries the steps are carried out for.
@@ -66,8 +77,6 @@ pub(crate) enum Grouping {
 #[derive(Clone, Debug)]
 pub(crate) struct Step {
     pub operator: Operator,
-    /// A later step. After the last one comes the head.
-    pub next: usize,
     /// What is shipped to it.
     pub row: RowLayout,
     /// Whether it depends only on the trigger's predicate and key, so that if it finds nothing, it will find nothing for
@@ -88,33 +97,14 @@ pub(crate) enum Operator {
         comparison: Comparison,
         rule: Register,
     },
-    /// Goes on with each match of an atom.
-    Lookup(Probe),
-    /// The same for the matches whose value the rule's table allows.
-    LookupAllowed(Probe, Rc<Index>),
-    /// Goes on once, with the values of all matches as the set for one end of the head.
-    LookupSet(Probe, Side),
-    /// The same while there is credit for [doubling paths](crate::join::Doubling), and from then on for direct triples only.
-    DoublePaths(Probe, Side),
+    /// Goes on with the matches of an atom.
+    Lookup(Probe, Take),
+    /// Goes on with each value that several atoms have in common.
+    Intersect(Intersection),
+    /// Goes to the owner of the key that the next step looks up, even if its triples are at hand, so that duplicate rows meet.
+    Gather(Probe),
     /// Makes a variable's value a set, so that it can be united with others where rows meet.
     Collect(Register, Side),
-    /// If all these atoms' matches are at hand, goes on with each value that they have in common, at the step `after`.
-    /// Otherwise the next steps do the same by shipping rows.
-    Intersect {
-        probes: Vec<Probe>,
-        after: usize,
-    },
-    /// Notes in `fewest` the number of matches and the `branch`, unless an earlier branch has fewer.
-    Count {
-        probe: Probe,
-        branch: usize,
-        fewest: Register,
-    },
-    /// Goes on with the step for the branch that `fewest` names.
-    Branch {
-        fewest: Register,
-        steps: Vec<usize>,
-    },
     /// Ends the plan of an [index builder](Plan::index_builder), by adding the key and the `outputs` to the index.
     AddToIndex {
         key: IndexKey,
@@ -130,6 +120,38 @@ pub(crate) enum Operator {
         columns: Vec<Atom>,
         rule: Register,
     },
+}
+
+/// Which matches of a look-up the plan goes on with.
+#[derive(Clone, Debug)]
+pub(crate) enum Take {
+    Each,
+    /// Each whose value the rule's table allows.
+    Allowed(Rc<Index>),
+    /// Each that is asserted or was born before the birth in the register, and that the table allows, if there is one.
+    Older(Register, Option<Rc<Index>>),
+    /// All at once, as the set for one end of the head.
+    AsSet(Side),
+    /// The same while there is credit for [doubling paths](crate::join::Doubling), and from then on only the direct triples.
+    DoubledPaths(Side),
+}
+
+/// Atoms that each have one end bound, and the same open variable at the other. Unless their matches are all at hand, a row
+/// visits each atom to count them. The one with the fewest then proposes values, and the others check those.
+#[derive(Clone, Debug)]
+pub(crate) struct Intersection {
+    pub atoms: usize,
+    /// In groups of one for each atom: first the counts, and then for each atom its proposal and the checks that follow.
+    pub visits: Vec<Visit>,
+    /// The register that holds the lowest count so far, and whose it is.
+    pub fewest: Register,
+    pub take: Take,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Visit {
+    pub probe: Probe,
+    pub row: RowLayout,
 }
 
 #[derive(Clone, Debug)]
@@ -164,12 +186,8 @@ pub(crate) struct Probe {
     pub checked: [bool; 3],
     /// The flags that an entry needs.
     pub flags: Flags,
-    /// The register with the birth that an entry must be older than, unless it is asserted. The trigger puts its own there.
-    pub born_before: Option<Register>,
-    /// Whether nothing uses the value, so that one entry does for each predicate and key.
-    pub ignores_value: bool,
-    /// Whether rows are shipped even if the triples are at hand, so that duplicates meet.
-    pub gathers: bool,
+    /// If nothing uses the value: one entry with these flags is enough for each predicate and key.
+    pub one_is_enough: Option<Flags>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -215,20 +233,24 @@ pub(crate) struct Bound {
 }
 
 impl Operator {
-    /// The atom that it looks up, if it is a look-up of any kind.
-    pub fn lookup(&self) -> Option<&Probe> {
+    /// The atoms whose triples it reads.
+    pub fn probes(&self) -> Vec<&Probe> {
         match self {
-            Self::Lookup(probe)
-            | Self::LookupAllowed(probe, _)
-            | Self::LookupSet(probe, _)
-            | Self::DoublePaths(probe, _) => Some(probe),
-            _ => None,
+            Self::Lookup(probe, _) => vec![probe],
+            Self::Intersect(it) => it.visits[..it.atoms].iter().map(|visit| &visit.probe).collect(),
+            _ => Vec::new(),
         }
     }
 }
 
 impl Step {
-    pub(super) fn new(operator: Operator, next: usize) -> Self {
-        Self { operator, next, row: RowLayout::default(), is_per_key: false, enough: usize::MAX }
+    pub(super) fn new(operator: Operator) -> Self {
+        Self { operator, row: RowLayout::default(), is_per_key: false, enough: usize::MAX }
+    }
+
+    /// What is shipped for one `visit`. Only an intersection has more than the first.
+    #[inline]
+    pub fn row_for(&self, visit: usize) -> &RowLayout {
+        if let Operator::Intersect(it) = &self.operator { &it.visits[visit].row } else { &self.row }
     }
 }

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 
+use tessera_store::Flags;
+
 use crate::{
     plan::{
         instance::{Instance, Source},
-        steps::{Grouping, Operator, Probe, Step},
+        steps::{Grouping, Intersection, Operator, Probe, Step, Take},
         template::Register,
     },
     store::Age,
@@ -13,30 +15,33 @@ use crate::{
 
 pub(super) type Registers = BTreeSet<Register>;
 
+/// The registers of an atom that are `given`, or else the others.
+fn columns(probe: &Probe, given: bool) -> impl Iterator<Item = Register> {
+    (0..3).filter(move |&it| probe.given[it] == given).map(|it| probe.registers[it])
+}
+
+fn read_by(take: &Take) -> Vec<Register> {
+    match take {
+        Take::Allowed(table) => table.inputs.clone(),
+        Take::Older(birth, table) => table.iter().flat_map(|it| &it.inputs).chain([birth]).copied().collect(),
+        Take::Each | Take::AsSet(_) | Take::DoubledPaths(_) => Vec::new(),
+    }
+}
+
 /// The registers that a step reads, the ones to sort its rows by first, and those that it writes.
 pub(super) fn reads_and_writes(operator: &Operator) -> (Vec<Register>, Vec<Register>) {
-    let of_probe = |probe: &Probe, given| {
-        let columns = (0..3).filter(|&it| probe.given[it] == given).map(|it| probe.registers[it]);
-        Vec::from_iter(columns.chain(probe.born_before.filter(|_| given)))
-    };
     match operator {
         Operator::Table(index) => (index.inputs.clone(), index.outputs.clone()),
         Operator::Filter(condition) => (condition.registers().into(), Vec::new()),
-        Operator::Lookup(probe) | Operator::LookupSet(probe, _) | Operator::DoublePaths(probe, _) => {
-            (of_probe(probe, true), of_probe(probe, false))
+        Operator::Lookup(probe, take) => {
+            (columns(probe, true).chain(read_by(take)).collect(), columns(probe, false).collect())
         }
-        Operator::LookupAllowed(probe, table) => {
-            ([of_probe(probe, true), table.inputs.clone()].concat(), of_probe(probe, false))
+        Operator::Intersect(Intersection { visits, take, .. }) => {
+            let given = operator.probes().into_iter().flat_map(|probe| columns(probe, true));
+            (given.chain(read_by(take)).collect(), columns(&visits[0].probe, false).collect())
         }
+        Operator::Gather(probe) => (columns(probe, true).collect(), Vec::new()),
         Operator::Collect(register, _) => (vec![*register], Vec::new()),
-        Operator::Intersect { probes, .. } => {
-            (probes.iter().flat_map(|probe| of_probe(probe, true)).collect(), of_probe(&probes[0], false))
-        }
-        Operator::Count { probe, branch, fewest } => (
-            of_probe(probe, true).into_iter().chain((*branch > 0).then_some(*fewest)).collect(),
-            vec![*fewest],
-        ),
-        Operator::Branch { fewest, .. } => (vec![*fewest], Vec::new()),
         Operator::AddToIndex { key, outputs } => ([&key.equal[..], outputs].concat(), Vec::new()),
         Operator::SearchIndex { key, outputs } => {
             let given = key.bounds.iter().flatten().map(|bound| bound.given);
@@ -61,33 +66,46 @@ pub(super) fn mark_needs(steps: &mut [Step], concluded: Registers, instance: &In
     needed.push(concluded);
     for (position, step) in steps.iter_mut().enumerate().rev() {
         let (reads, writes) = reads_and_writes(&step.operator);
-        let mut later = needed[step.next].clone();
-        if let Operator::Branch { steps, .. } = &step.operator {
-            steps.iter().for_each(|&branch| later.extend(&needed[branch]));
-        }
-        if let Operator::Lookup(probe) = &mut step.operator {
-            probe.ignores_value = !probe.checked[2] && !later.contains(&probe.registers[2]);
-        }
-        if let Operator::SearchIndex { outputs, .. } = &mut step.operator {
-            outputs.retain(|register| later.contains(register));
-        }
-        later.retain(|register| !writes.contains(register));
-        for register in reads.into_iter().chain(later) {
-            if !is_fixed(instance, register) && needed[position].insert(register) {
-                step.row.registers.push(register);
+        let later = &needed[position + 1];
+        match &mut step.operator {
+            Operator::Lookup(probe, take) if !probe.checked[2] && !later.contains(&probe.registers[2]) => {
+                probe.one_is_enough =
+                    Some(if let Take::Older(..) = take { Flags::ASSERTED } else { Flags::NONE });
             }
+            Operator::Intersect(intersection) => mark_visits(intersection, later, instance),
+            Operator::SearchIndex { outputs, .. } => outputs.retain(|register| later.contains(register)),
+            _ => {}
         }
+        let kept = later.iter().copied().filter(|register| !writes.contains(register));
+        step.row.registers = to_ship(reads.into_iter().chain(kept), instance);
+        needed[position] = step.row.registers.iter().copied().collect();
     }
     for position in 0..steps.len() {
-        let step = &steps[position];
-        steps[position].enough = enough(reads_and_writes(&step.operator).1, after(step), steps, &needed);
+        let bound = reads_and_writes(&steps[position].operator).1;
+        steps[position].enough = enough(bound, position + 1, steps, &needed);
     }
     needed
 }
 
-/// The position at which a match goes on from `step`, or from the whole intersection that it begins.
-fn after(step: &Step) -> usize {
-    if let Operator::Intersect { after, .. } = step.operator { after } else { step.next }
+/// Lays out the rows within an intersection, given what the `later` steps need.
+fn mark_visits(intersection: &mut Intersection, later: &Registers, instance: &Instance) {
+    let &mut Intersection { atoms, ref mut visits, fewest, ref take } = intersection;
+    for visit in 0..visits.len() {
+        let (own, is_count) = (&visits[visit].probe, visit < atoms);
+        let ahead =
+            if is_count { &visits[..atoms] } else { &visits[visit..(visit + 1).next_multiple_of(atoms)] };
+        let reads =
+            [own].into_iter().chain(ahead.iter().map(|it| &it.probe)).flat_map(|it| columns(it, true));
+        let all = reads.chain((is_count && visit > 0).then_some(fewest)).chain(read_by(take));
+        let is_bound = |register: &Register| own.given[2] || *register != own.registers[2];
+        visits[visit].row.registers = to_ship(all.chain(later.iter().copied()).filter(is_bound), instance);
+    }
+}
+
+/// Each of the `registers` once, but for those that are the same in all rows.
+fn to_ship(registers: impl Iterator<Item = Register>, instance: &Instance) -> Vec<Register> {
+    let mut seen = Registers::new();
+    registers.filter(|&register| !is_fixed(instance, register) && seen.insert(register)).collect()
 }
 
 /// The first position from `from` on that needs neither the `bound` registers nor any that the steps on the way bind.
@@ -98,26 +116,25 @@ pub(super) fn enough(
     needed: &[Registers],
 ) -> usize {
     while bound.iter().any(|register| needed[from].contains(register)) {
-        // Beyond a branch, a position does not tell which steps a match has come through.
-        let Some(step) = steps.get(from).filter(|step| !matches!(step.operator, Operator::Branch { .. }))
-        else {
-            return usize::MAX;
-        };
+        let Some(step) = steps.get(from) else { return usize::MAX };
         bound.extend(reads_and_writes(&step.operator).1);
-        from = after(step);
+        from += 1;
     }
     from
+}
+
+pub(super) fn reads_triples(steps: &[Step]) -> bool {
+    steps.iter().any(|step| !step.operator.probes().is_empty())
 }
 
 /// For a trigger whose values are no set.
 pub(super) fn grouping(trigger: &Probe, steps: &[Step], needed: &Registers, instance: &Instance) -> Grouping {
     let [_, key, value] = trigger.registers;
-    let has_lookup = steps.iter().any(|step| step.operator.lookup().is_some());
     let is_column = |register| instance.sources.get(register) == Some(&Source::Column);
     match () {
         () if trigger.checked[2] || is_column(value) || needed.contains(&value) => Grouping::Each,
         () if !needed.contains(&key) && !is_column(key) => Grouping::Once,
-        () if trigger.age == Age::Delta && has_lookup => Grouping::OncePerNewKey,
+        () if trigger.age == Age::Delta && reads_triples(steps) => Grouping::OncePerNewKey,
         () => Grouping::OncePerKey,
     }
 }
@@ -126,10 +143,12 @@ pub(super) fn grouping(trigger: &Probe, steps: &[Step], needed: &Registers, inst
 pub(super) fn mark_per_key(steps: &mut [Step], trigger: &Probe, instance: &Instance) -> Option<usize> {
     let is_of_key =
         |register: &Register| is_fixed(instance, *register) || trigger.registers[..2].contains(register);
-    for step in steps.iter_mut().take_while(|step| !matches!(step.operator, Operator::Branch { .. })) {
+    for step in &mut *steps {
         step.is_per_key = reads_and_writes(&step.operator).0.iter().all(is_of_key);
     }
     let leads =
         |probe: &Probe| is_fixed(instance, probe.registers[0]) && probe.registers[1] == trigger.registers[1];
-    steps.iter().position(|step| step.is_per_key && step.operator.lookup().is_some_and(leads))
+    steps.iter().position(|step| {
+        step.is_per_key && matches!(&step.operator, Operator::Lookup(probe, _) if leads(probe))
+    })
 }

@@ -9,12 +9,14 @@ use tessera_store::{Flags, Id};
 
 use self::{
     analysis::{Registers, enough, grouping, mark_needs, mark_per_key},
-    rewrite::{double_paths, link_one_term_per_key, merge_rows, take_sets},
+    rewrite::{double_paths, gather, meet_by_shared_key, merge_rows, take_older, take_sets, unite_rows},
 };
 use super::{
     instance::{DeltaRule, Instance, Source, Strategy},
     order::{Access, IndexedStar, JoinOrder, Operation, Stage},
-    steps::{Grouping, Head, Merge, Operator, Plan, Probe, Step, Trigger},
+    steps::{
+        Grouping, Head, Intersection, Merge, Operator, Plan, Probe, RowLayout, Step, Take, Trigger, Visit,
+    },
     template::{Atom, Condition, Register, Shape},
 };
 use crate::store::Age;
@@ -27,8 +29,8 @@ pub(super) fn compile(instance: &Instance, delta_rule: &DeltaRule, order: Option
     let trigger = order.map(|order| compiler.trigger(order.start));
     let (mut leading_steps, mut collected) = (0, None);
     for stage in order.iter().flat_map(|order| &order.stages) {
-        compiler.stage(stage);
-        collected = collected.or(stage.collects.map(|variable| (compiler.steps.len() - 1, variable)));
+        let position = compiler.stage(stage);
+        collected = collected.or(stage.collects.map(|variable| (position, variable)));
         if stage.operation.atoms().iter().any(|&(atom, _)| atom < template.leading_atoms()) {
             leading_steps = compiler.steps.len();
         }
@@ -41,14 +43,22 @@ pub(super) fn compile(instance: &Instance, delta_rule: &DeltaRule, order: Option
 
     let mut plan = compiler.into_plan(trigger, template.head.clone());
 
-    let carried = take_sets(&mut plan, collected, !matches!(template.shape, Shape::SharedKey { .. }));
+    if delta_rule.limits_births {
+        take_older(&mut plan, rule + 2);
+    }
+    let first = if let Shape::SharedKey { first, .. } = template.shape { Some(first) } else { None };
+    let meeting = first.and_then(|first| meet_by_shared_key(&mut plan, first, leading_steps));
+    let carried = take_sets(&mut plan, collected, first.is_none());
     if delta_rule.doubles {
         double_paths(&mut plan);
     }
     let concluded = template.head.iter().flat_map(|atom| atom.registers()).chain([rule]).collect();
     let needed = mark_needs(&mut plan.steps, concluded, instance);
     if let Some((register, from)) = carried {
-        plan.steps[from..].iter_mut().for_each(|step| merge_rows(step, register, Merge::Unite));
+        unite_rows(&mut plan.steps[from..], register);
+    }
+    if let Some((first, position)) = first.zip(meeting) {
+        merge_rows(&mut plan.steps[position].row, first, Merge::KeepLeast);
     }
     if let Some(trigger) = &mut plan.trigger {
         if trigger.grouping == Grouping::Each {
@@ -56,9 +66,6 @@ pub(super) fn compile(instance: &Instance, delta_rule: &DeltaRule, order: Option
         }
         trigger.enough = enough(vec![trigger.probe.registers[2]], 0, &plan.steps, &needed);
         trigger.leapfrog_step = mark_per_key(&mut plan.steps, &trigger.probe, instance);
-    }
-    if let Shape::SharedKey { first, .. } = template.shape {
-        link_one_term_per_key(&mut plan, first, leading_steps);
     }
     for stage in order.iter().flat_map(|order| &order.stages) {
         if let Operation::SearchIndex(star) = &stage.operation {
@@ -97,6 +104,7 @@ impl<'a> Compiler<'a> {
     fn into_plan(self, trigger: Option<Trigger>, head: Vec<Atom>) -> Plan {
         let instance = self.instance;
         Plan {
+            // After the rule's own come one for an intersection's count and one for the trigger's birth.
             registers: instance.rows[0].iter().copied().chain([Id::MIN; 2]).collect(),
             trigger,
             steps: self.steps,
@@ -121,7 +129,7 @@ impl<'a> Compiler<'a> {
         let trigger = self.trigger(star.atoms[0]);
         for &access in &star.atoms[1..] {
             let probe = self.probe(access);
-            self.push(Operator::Lookup(probe));
+            self.push(Operator::Lookup(probe, Take::Each));
         }
         self.consult_table([]);
         let texts = self.compared(star).filter(|it| outputs.contains(it)).collect();
@@ -150,28 +158,38 @@ impl<'a> Compiler<'a> {
             grouping: Grouping::Each,
             enough: usize::MAX,
             leapfrog_step: None,
+            birth: None,
         }
     }
 
-    fn stage(&mut self, stage: &Stage) {
+    /// Returns the position of the step at which the stage's rows arrive.
+    fn stage(&mut self, stage: &Stage) -> usize {
         match &stage.operation {
-            Operation::Lookup(access) => self.look_up(*access, stage.gathers),
-            Operation::Intersect(group) => return self.intersect(group, stage),
+            Operation::Lookup(access) => self.look_up(*access),
+            Operation::Intersect(group) => self.intersect(group, stage.may_repeat),
             Operation::Compare(comparison) => self.compare(*comparison),
-            Operation::SearchIndex(star) => {
-                self.consult_table([]);
-                let texts = self
-                    .compared(star)
-                    .filter(|it| !star.open.contains(it) && !self.instance.is_fixed(*it))
-                    .collect();
-                let step =
-                    self.push(Operator::SearchIndex { key: star.key.clone(), outputs: star.open.clone() });
-                (step.row.texts, step.row.may_repeat) = (texts, stage.may_repeat);
-                self.bound.extend(&star.open);
-                return star.comparisons.iter().for_each(|&comparison| self.compare(comparison));
-            }
+            Operation::SearchIndex(star) => self.search_index(star),
         }
-        self.steps.last_mut().expect("just pushed").row.may_repeat = stage.may_repeat;
+        let position = self.steps.len() - 1;
+        if stage.gathers && matches!(stage.operation, Operation::Lookup(_)) {
+            gather(&mut self.steps, position);
+        }
+        self.steps[position].row.may_repeat = stage.may_repeat;
+        if let Operation::SearchIndex(star) = &stage.operation {
+            star.comparisons.iter().for_each(|&comparison| self.compare(comparison));
+        }
+        position
+    }
+
+    fn search_index(&mut self, star: &IndexedStar) {
+        self.consult_table([]);
+        let texts = self
+            .compared(star)
+            .filter(|it| !star.open.contains(it) && !self.instance.is_fixed(*it))
+            .collect();
+        self.push(Operator::SearchIndex { key: star.key.clone(), outputs: star.open.clone() }).row.texts =
+            texts;
+        self.bound.extend(&star.open);
     }
 
     fn compare(&mut self, comparison: usize) {
@@ -183,7 +201,7 @@ impl<'a> Compiler<'a> {
     }
 
     /// Takes no more from the table than the look-up needs. A table can be large, and the data narrows it better.
-    fn look_up(&mut self, (atom, order): Access, gathers: bool) {
+    fn look_up(&mut self, (atom, order): Access) {
         let data = self.instance.template.data[atom];
         let ([key, value], columns) = (data.ends(order), self.bound_columns());
         let predicates = || {
@@ -196,53 +214,39 @@ impl<'a> Compiler<'a> {
         self.consult_table([key].into_iter().chain(takes_predicate.then_some(data.predicate)));
 
         let columns = Vec::from_iter(self.bound_columns());
-        let probe = Probe { gathers, ..self.probe((atom, order)) };
+        let probe = self.probe((atom, order));
         if probe.given == [true, true, false] && self.instance.is_column(value) {
             self.checked_columns.insert(value);
-            self.push(Operator::LookupAllowed(probe, self.instance.index(columns, vec![value])));
+            self.push(Operator::Lookup(probe, Take::Allowed(self.instance.index(columns, vec![value]))));
         } else {
-            self.push(Operator::Lookup(probe));
+            self.push(Operator::Lookup(probe, Take::Each));
         }
     }
 
-    /// Counts each atom's matches, and then has a branch for each atom, in which it proposes and the others check.
-    fn intersect(&mut self, group: &[Access], stage: &Stage) {
+    fn intersect(&mut self, group: &[Access], may_repeat: bool) {
         self.consult_table([]);
-        // The count has a register beyond the rule's own.
-        let (before, fewest) = (self.bound.clone(), self.instance.sources.len());
-        let mut probe = |&access: &Access| {
-            let probe = self.probe(access);
+        let (before, mut probes) = (self.bound.clone(), Vec::new());
+        for &counted in group {
             self.bound.clone_from(&before);
-            probe
+            probes.push(self.probe(counted));
+        }
+        for proposer in group {
+            self.bound.clone_from(&before);
+            let checkers = group.iter().filter(|&other| other != proposer);
+            probes.extend([proposer].into_iter().chain(checkers).map(|&access| self.probe(access)));
+        }
+        // The first atom is often at hand, and then duplicate rows meet at the second.
+        let visit = |(number, probe)| Visit {
+            probe,
+            row: RowLayout { may_repeat: may_repeat && number < 2, ..RowLayout::default() },
         };
-        let [probes, counted] = [(); 2].map(|()| Vec::from_iter(group.iter().map(&mut probe)));
-        // The rows for a shared key have to meet, and only look-ups test births.
-        if !matches!(self.instance.template.shape, Shape::SharedKey { .. }) && !self.delta_rule.limits_births
-        {
-            let after = self.steps.len() + 2 + group.len() + group.len() * group.len();
-            self.push(Operator::Intersect { probes, after });
-        }
-        for (branch, probe) in counted.into_iter().enumerate() {
-            self.push(Operator::Count { probe, branch, fewest }).row.may_repeat =
-                stage.may_repeat && branch < 2;
-        }
-        let first = self.steps.len() + 1;
-        self.push(Operator::Branch {
-            fewest,
-            steps: (0..group.len()).map(|branch| first + branch * group.len()).collect(),
-        });
-        for &proposer in group {
-            self.bound.clone_from(&before);
-            for &access in [&proposer].into_iter().chain(group.iter().filter(|&&other| other != proposer)) {
-                let probe = self.probe(access);
-                self.push(Operator::Lookup(probe));
-            }
-            self.steps.last_mut().expect("just pushed").next = first + group.len() * group.len();
-        }
+        let (visits, fewest) =
+            (probes.into_iter().enumerate().map(visit).collect(), self.instance.sources.len());
+        self.push(Operator::Intersect(Intersection { atoms: group.len(), visits, fewest, take: Take::Each }));
     }
 
     fn push(&mut self, operator: Operator) -> &mut Step {
-        self.steps.push_mut(Step::new(operator, self.steps.len() + 1))
+        self.steps.push_mut(Step::new(operator))
     }
 
     fn probe(&mut self, (atom, order): Access) -> Probe {
@@ -256,19 +260,7 @@ impl<'a> Compiler<'a> {
             0 if self.instance.strategy != Strategy::Plain => (self.delta_rule.ages[0], Flags::DIRECT),
             _ => (self.delta_rule.ages[atom], Flags::NONE),
         };
-        Probe {
-            order,
-            age,
-            kind: data.kind,
-            registers,
-            given,
-            checked,
-            flags,
-            // Its register follows the one for counts.
-            born_before: self.delta_rule.limits_births.then_some(self.instance.sources.len() + 1),
-            ignores_value: false,
-            gathers: false,
-        }
+        Probe { order, age, kind: data.kind, registers, given, checked, flags, one_is_enough: None }
     }
 
     fn bound_columns(&self) -> Registers {

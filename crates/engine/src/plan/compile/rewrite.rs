@@ -1,8 +1,8 @@
 //! Rewrites of a plain plan, each for rules of some shape.
 
-use super::analysis::reads_and_writes;
+use super::analysis::{reads_and_writes, reads_triples};
 use crate::plan::{
-    steps::{Grouping, Head, Merge, Operator, Plan, Probe, Side, Step},
+    steps::{Grouping, Head, Intersection, Merge, Operator, Plan, Probe, RowLayout, Side, Step, Take},
     template::Register,
 };
 
@@ -25,15 +25,18 @@ pub(super) fn take_sets(
         _ => None,
     };
     let take_list = |steps: &mut [Step], position: usize| {
-        let Operator::Lookup(probe @ Probe { given: [true, true, false], checked: [.., false], .. }) =
-            &steps[position].operator
+        let Operator::Lookup(
+            Probe { given: [true, true, false], checked: [.., false], registers, .. },
+            Take::Each,
+        ) = steps[position].operator
         else {
             return None;
         };
-        let (probe, side) = (probe.clone(), side_of(probe.registers[2], steps)?);
-        let value = probe.registers[2];
-        steps[position].operator = Operator::LookupSet(probe, side);
-        Some((value, side))
+        let side = side_of(registers[2], steps)?;
+        if let Operator::Lookup(_, take) = &mut steps[position].operator {
+            *take = Take::AsSet(side);
+        }
+        Some((registers[2], side))
     };
 
     let steps = &mut plan.steps;
@@ -44,7 +47,7 @@ pub(super) fn take_sets(
     let mut carried = None;
     // Without a look-up to share, a key's entries would gain nothing by going together.
     if let Some(trigger) = plan.trigger.as_mut().filter(|it| may_carry && !it.probe.checked[2])
-        && steps.iter().any(|step| step.operator.lookup().is_some())
+        && reads_triples(steps)
         && let Some(side) = side_of(trigger.probe.registers[2], steps)
     {
         trigger.grouping = Grouping::SetPerKey(side);
@@ -56,7 +59,7 @@ pub(super) fn take_sets(
         } else if let Some((_, variable)) = collected.filter(|&(at, _)| at == position)
             && let Some(side) = side_of(variable, &steps[position..])
         {
-            insert(steps, position, Operator::Collect(variable, side));
+            steps.insert(position, Step::new(Operator::Collect(variable, side)));
             carried = Some((variable, side, position + 1));
         } else {
             carried = take_list(steps, position).map(|(value, side)| (value, side, position + 1));
@@ -68,53 +71,69 @@ pub(super) fn take_sets(
     carried.map(|(register, _, from)| (register, from))
 }
 
-/// What jumped to the step at `position` now comes to the new one.
-fn insert(steps: &mut Vec<Step>, position: usize, operator: Operator) {
-    for step in &mut *steps {
-        let jumps = match &mut step.operator {
-            Operator::Intersect { after, .. } => std::slice::from_mut(after),
-            Operator::Branch { steps, .. } => steps,
-            _ => &mut [],
-        };
-        jumps.iter_mut().chain([&mut step.next]).filter(|to| **to > position).for_each(|to| *to += 1);
-    }
-    steps.insert(position, Step::new(operator, position + 1));
-}
-
-/// Has the rows for `step` that differ only in `register` merged, if they have it.
-pub(super) fn merge_rows(step: &mut Step, register: Register, merge: Merge) {
-    if let Some(place) = step.row.registers.iter().position(|&it| it == register) {
-        step.row.registers[place..].rotate_left(1);
-        step.row.merge = merge;
-    }
-}
-
-/// For each shared key, only one `first` term needs to be joined with all the second ones, which the steps after the `leading` do.
-pub(super) fn link_one_term_per_key(plan: &mut Plan, first: Register, leading: usize) {
-    let trigger = plan.trigger.as_mut().expect("it has a body");
-    // Nothing but the trigger is known of it, and the trigger brings the terms of each key together.
-    let is_grouped = leading == 0 && trigger.probe.registers[2] == first && !trigger.probe.checked[2];
-    if is_grouped {
-        trigger.grouping = Grouping::OncePerKey;
-    }
-    for step in &mut plan.steps[leading..] {
-        match &mut step.operator {
-            Operator::Lookup(probe)
-            | Operator::LookupAllowed(probe, _)
-            | Operator::LookupSet(probe, _)
-            | Operator::Count { probe, .. } => probe.gathers = !is_grouped,
-            Operator::SearchIndex { .. } => {}
-            _ => continue,
+/// Has the rows for each of `steps` that differ only in the `set` variable united, if they have it.
+pub(super) fn unite_rows(steps: &mut [Step], set: Register) {
+    for step in steps {
+        merge_rows(&mut step.row, set, Merge::Unite);
+        if let Operator::Intersect(intersection) = &mut step.operator {
+            intersection.visits.iter_mut().for_each(|visit| merge_rows(&mut visit.row, set, Merge::Unite));
         }
-        return merge_rows(step, first, Merge::KeepLeast);
     }
+}
+
+/// Has the rows that differ only in `register` merged, if they have it.
+pub(super) fn merge_rows(row: &mut RowLayout, register: Register, merge: Merge) {
+    if let Some(place) = row.registers.iter().position(|&it| it == register) {
+        row.registers[place..].rotate_left(1);
+        row.merge = merge;
+    }
+}
+
+/// Makes sure that rows are shipped to `position`, so that duplicates meet there. A look-up that lacks its predicate or
+/// its key ships them anyway.
+pub(super) fn gather(steps: &mut Vec<Step>, position: usize) {
+    if let Some(&probe @ Probe { given: [true, true, _], .. }) = steps[position].operator.probes().first() {
+        steps.insert(position, Step::new(Operator::Gather(probe.clone())));
+    }
+}
+
+/// For each shared key, only one `first` term needs to be joined with all the second ones, which the steps after the `leading`
+/// do. Returns the position at which the rows for one key meet.
+pub(super) fn meet_by_shared_key(plan: &mut Plan, first: Register, leading: usize) -> Option<usize> {
+    let is_about_second = |step: &Step| {
+        use Operator::{Gather, Intersect, Lookup, SearchIndex};
+        matches!(step.operator, Gather(_) | Intersect(_) | Lookup(..) | SearchIndex { .. })
+    };
+    let position = leading + plan.steps[leading..].iter().position(is_about_second)?;
+    let trigger = plan.trigger.as_mut().expect("it has a body");
+    // If only the trigger binds the first term, then it reads the terms of each key together, and can take just one.
+    if leading == 0 && trigger.probe.registers[2] == first && !trigger.probe.checked[2] {
+        trigger.grouping = Grouping::OncePerKey;
+    } else {
+        gather(&mut plan.steps, position);
+    }
+    Some(position)
 }
 
 /// Makes a transitive rule's one look-up pay for the paths that it doubles.
 pub(super) fn double_paths(plan: &mut Plan) {
     for step in &mut plan.steps {
-        if let Operator::LookupSet(probe, side) = &step.operator {
-            step.operator = Operator::DoublePaths(probe.clone(), *side);
+        if let Operator::Lookup(_, take) = &mut step.operator
+            && let Take::AsSet(side) = *take
+        {
+            *take = Take::DoubledPaths(side);
+        }
+    }
+}
+
+/// Has the steps take only triples that are asserted, or older than the trigger's. Its birth goes in the register `birth`.
+pub(super) fn take_older(plan: &mut Plan, birth: Register) {
+    plan.trigger.as_mut().expect("it starts from the given triples").birth = Some(birth);
+    for step in &mut plan.steps {
+        if let Operator::Lookup(_, take) | Operator::Intersect(Intersection { take, .. }) = &mut step.operator
+        {
+            *take =
+                Take::Older(birth, if let Take::Allowed(table) = take { Some(table.clone()) } else { None });
         }
     }
 }
@@ -124,9 +143,10 @@ impl Plan {
     /// or if it is an intersection that finds the matches, most of whose proposals fail.
     pub fn with_first_matches(&self) -> Option<Self> {
         let mut plan = self.clone();
-        let intersects = plan.steps.iter().any(|step| matches!(step.operator, Operator::Branch { .. }));
-        let lookups = plan.steps.iter_mut().filter(|step| step.operator.lookup().is_some());
-        let changed = lookups.rev().skip(1).map(|step| step.enough = step.next).count();
+        let intersects = plan.steps.iter().any(|step| matches!(step.operator, Operator::Intersect(_)));
+        let lookups =
+            plan.steps.iter_mut().enumerate().filter(|(_, it)| matches!(it.operator, Operator::Lookup(..)));
+        let changed = lookups.rev().skip(1).map(|(position, step)| step.enough = position + 1).count();
         (changed > 0 && !intersects).then_some(plan)
     }
 }
