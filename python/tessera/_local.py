@@ -19,7 +19,7 @@ def reason(
 ) -> Closure:
     """The closure of `data`, computed in this process. Ctrl-C stops it.
 
-    Each of `rules` is a built-in set, such as rdfs, owl-horst, owl-rl or owl-el, or a file in Notation3. With `imports`,
+    Each of `rules` is a built-in set, such as rdfs, owl-horst, owl-rl or owl-el, or an .n3 or .srl file. With `imports`,
     `owl:imports` is followed through local catalogs. By default there are 4 `workers`, and more for large files, up
     to one for each core.
     """

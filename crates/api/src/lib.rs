@@ -72,7 +72,7 @@ pub struct CopyCounts {
 pub struct RuleSet {
     /// The name of the built-in set or of the file.
     pub name: String,
-    /// The Notation3 text of a user's file.
+    /// The text of a user's file: SPARQL-RL if the name ends in `.srl`, or else Notation3.
     pub text: Option<String>,
 }
 

@@ -4,7 +4,7 @@
 #[derive(Debug, thiserror::Error)]
 pub enum RuleError {
     /// The argument names neither a built-in set nor a readable file.
-    #[error("{name}: {cause}; give {} or the path of a Notation3 file", crate::RuleFile::BUILT_IN_SETS.join(", "))]
+    #[error("{name}: {cause}; give {} or the path of an .n3 or .srl file", crate::RuleFile::BUILT_IN_SETS.join(", "))]
     Unreadable {
         /// What the user asked for.
         name: String,
@@ -21,6 +21,23 @@ pub enum RuleError {
         /// What is wrong there.
         refusal: Refusal,
     },
+    /// One place spoils a SPARQL-RL file.
+    #[error("{place}: {mistake}\n{excerpt}")]
+    Mistaken {
+        /// The file's name, the line and the column.
+        place: String,
+        /// What is wrong there.
+        mistake: Mistake,
+        /// That line, and under it a caret.
+        excerpt: String,
+    },
+    /// A rule must wait for something that it helps to conclude. Has each step of the cycle.
+    #[error(
+        "the rules cannot be stratified, because of this cycle:\n  {}\nconclude another predicate, or write GROUND \
+         after NOT or WHERE to read only what was there before these rules",
+        .0.join("\n  ")
+    )]
+    NotStratified(Vec<String>),
     /// Reading the files takes too much.
     #[error("reading the rules {0}")]
     TooCostly(#[from] tessera_sandbox::Ended),
@@ -40,9 +57,9 @@ pub enum Refusal {
     Syntax(String),
     #[error("the rule is unsafe: nothing gives {0} a value; use it in a triple pattern of the body")]
     Unsafe(String),
-    #[error("a blank node or list in a head or a fact would invent a term; use an IRI or a variable")]
+    #[error("a blank node or list in a head or a fact would invent a term; use an IRI or a variable, or an .srl file")]
     InventsTerm,
-    #[error("{0} negates, and rules can only add facts; derive the positive case instead")]
+    #[error("{0} negates, and Notation3 rules can only add facts; write NOT in an .srl file instead")]
     Negation(String),
     #[error(
         "the built-in {0} is not supported; a body may use math:greaterThan, lessThan, notGreaterThan, \
@@ -71,4 +88,41 @@ pub enum Refusal {
     NotAnImplication,
     #[error("a {0} may have {1} triples; split the rule")]
     TooLong(&'static str, usize),
+}
+
+/// What is wrong at a place in a SPARQL-RL file, and what to do about it.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Mistake {
+    #[error("expected {wanted}, but found {found}")]
+    Expected { wanted: String, found: String },
+    #[error("the expression is not valid here; check its operators, and the number of arguments")]
+    Expression,
+    #[error("the prefix {0}: is not declared; add `PREFIX {0}: <…>`")]
+    UnknownPrefix(String),
+    #[error("the {0} cannot be used: {1}")]
+    Invalid(&'static str, String),
+    #[error("nothing gives {0} a value before it is needed; use it in a triple pattern, or SET it, earlier in the body")]
+    Unbound(String),
+    #[error("{0} already has a value; name a new variable, and compare the two in a FILTER")]
+    AssignedTwice(String),
+    #[error(
+        "{0} is used on both sides of the braces of a NOT or GROUP that does not share it; rename one, bind it before \
+         the NOT, or put it after GROUP BY"
+    )]
+    Reused(String),
+    #[error("{0} cannot stand inside these braces; conclude that part in a rule of its own")]
+    Nested(String),
+    #[error("a path may only have / and ^; write a recursive rule, or one rule for each choice")]
+    Path,
+    #[error("these rules cannot make terms equal; conclude owl:sameAs in a Notation3 file")]
+    Equates,
+    #[error("{0}() would give another result each time; put the value in the data, or write [] in the head")]
+    Volatile(String),
+    #[error("{0}: tessera reads RDF 1.1, which has nothing of the kind")]
+    Rdf12(String),
+    #[error("the imported .srl file is not among the rules, and nothing is fetched; import a local file by its relative path")]
+    NotImported,
+    #[error("there may be {1} {0}; split the rule")]
+    TooMany(&'static str, usize),
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::helpers::Helpers;
-use crate::{Rule, RuleError, n3};
+use crate::{Rule, RuleError, n3, srl};
 
 const RDFS: (&str, &str) = ("rdfs", include_str!("../sets/rdfs.n3"));
 const EQUALITY: (&str, &str) = ("equality", include_str!("../sets/equality.n3"));
@@ -16,7 +16,7 @@ const CONSISTENCY_LISTS: (&str, &str) = ("consistency-lists", include_str!("../s
 const DATATYPES: (&str, &str) = ("datatypes", include_str!("../sets/datatypes.n3"));
 const OWL_EL: (&str, &str) = ("owl-el", include_str!("../sets/owl-el.n3"));
 
-/// Rules in Notation3.
+/// Rules in Notation3 or, if the name ends in `.srl`, in SPARQL-RL.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RuleFile {
     /// The name of a built-in set, or the path that the text was read from.
@@ -38,14 +38,14 @@ impl RuleFile {
         "owl-el",
     ];
 
-    /// The files that one `--rules` argument stands for: the name of a built-in set, or a path.
+    /// The files that one `--rules` argument stands for: the name of a built-in set, or a path and what that imports.
     pub fn resolve(argument: &str) -> Result<Vec<Self>, RuleError> {
         if let Some(files) = Self::built_in_set(argument) {
             return Ok(files);
         }
         let text = std::fs::read_to_string(argument)
             .map_err(|cause| RuleError::Unreadable { name: argument.to_owned(), cause })?;
-        Ok(vec![Self { name: argument.to_owned(), text }])
+        srl::with_imports(Self { name: argument.to_owned(), text })
     }
 
     /// The files of the built-in set `name`, if there is one.
@@ -83,7 +83,12 @@ impl RuleFile {
         Ok(files)
     }
 
-    /// The rules just as they are written, those of equality included.
+    /// Whether it is in SPARQL-RL, and so belongs to the upper layer.
+    pub fn is_upper(&self) -> bool {
+        self.name.ends_with(".srl")
+    }
+
+    /// The rules of a Notation3 file just as they are written, those of equality included.
     pub fn rules(&self) -> Result<Vec<Rule>, RuleError> {
         self.rules_after(&mut Helpers::default())
     }

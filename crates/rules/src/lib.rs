@@ -1,4 +1,4 @@
-//! Rules as data: the model, its Notation3 syntax and the built-in sets. Nothing here evaluates a rule.
+//! Rules as data: the model, its two syntaxes (Notation3 and SPARQL-RL) and the built-in sets. Nothing here evaluates a rule.
 //!
 //! ```
 //! use tessera_rules::{RuleFile, RuleSet};
@@ -21,6 +21,7 @@ mod n3;
 mod owl_el;
 mod ranges;
 mod shape;
+mod srl;
 mod upper;
 mod value_test;
 
@@ -28,7 +29,7 @@ use std::collections::HashMap;
 
 pub use constructs::{Construct, Omission, Reading};
 pub use cost::Trial;
-pub use error::{Refusal, RuleError};
+pub use error::{Mistake, Refusal, RuleError};
 pub use file::RuleFile;
 pub use helpers::ASSERTED;
 pub use lowering::LoweredRule;
@@ -43,7 +44,8 @@ const RENAMINGS_MAX: usize = 2_000_000;
 impl RuleSet {
     /// The rules of all `files`, each once, with the four rules of equality replaced by the flag.
     pub fn parse(files: &[RuleFile]) -> Result<Self, RuleError> {
-        let is_el_alone = RuleFile::is_el_alone(files);
+        let (upper, files): (Vec<_>, Vec<_>) = files.iter().cloned().partition(RuleFile::is_upper);
+        let is_el_alone = RuleFile::is_el_alone(&files);
         // Its helper relations are the largest, and the first three with an argument are the cheapest.
         let (el, others): (Vec<_>, Vec<_>) = files.iter().partition(|file| file.is_el());
         let mut rules: Vec<Rule> = Vec::new();
@@ -73,7 +75,7 @@ impl RuleSet {
             el = el.iter().flat_map(owl_el::under_equality).collect();
         }
         el.append(&mut rules);
-        Ok(Self { rules: el, equality, upper: UpperLayer::default() })
+        Ok(Self { rules: el, equality, upper: srl::upper_layer(&upper)? })
     }
 }
 

@@ -30,8 +30,8 @@ const BUILT_IN_NAMESPACES: [&str; 2] =
 const NEGATIONS: [&str; 2] = ["#notIncludes", "#onNegativeSurface"];
 
 /// Checking and planning a rule take time with the square of its length, or more.
-const BODY_ATOMS_MAX: usize = 64;
-const HEAD_ATOMS_MAX: usize = 1024;
+pub(crate) const BODY_ATOMS_MAX: usize = 64;
+pub(crate) const HEAD_ATOMS_MAX: usize = 1024;
 
 type KindTest = fn(usize) -> Test;
 

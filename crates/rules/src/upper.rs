@@ -37,7 +37,8 @@ impl UpperLayer {
 pub struct UpperRule {
     /// What reports and explanations call the rule: its IRI, or else its file and line.
     pub name: String,
-    /// The variables' names. One that is local to a `NOT` or a `GROUP` occurs nowhere else.
+    /// The variables' names. One that is local to a `NOT` or a `GROUP` occurs nowhere else. Those that were not
+    /// written as variables begin with `_:`.
     pub variables: Vec<String>,
     /// What the body's atoms match. Those of a `NOT` say so themselves.
     pub reads: Reads,
@@ -138,6 +139,17 @@ impl Element {
 }
 
 impl UpperRule {
+    /// How one of its slots is written.
+    pub fn show(&self, slot: &Slot) -> String {
+        match slot {
+            Slot::Constant(text) => text.clone(),
+            _ => match &self.variables[slot.variables()[0]] {
+                label if label.starts_with("_:") => label.clone(),
+                name => format!("?{name}"),
+            },
+        }
+    }
+
     /// The variables that a solution of the body binds, in ascending order.
     pub fn solution_variables(&self) -> Vec<usize> {
         let mut variables: Vec<_> = self.body.iter().flat_map(Element::binds).collect();

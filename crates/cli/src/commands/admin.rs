@@ -29,7 +29,7 @@ pub enum Args {
     },
     /// Change the rules from the next version on, which makes its run a rebuild
     Rules {
-        /// rdfs, equality, owl-horst, owl-rl, owl-rl-restrictions, consistency, datatypes, owl-el or .n3 files
+        /// rdfs, equality, owl-horst, owl-rl, owl-rl-restrictions, consistency, datatypes, owl-el, or .n3 or .srl files
         #[arg(required = true)]
         rules: Vec<String>,
         #[command(flatten)]

@@ -38,7 +38,7 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     pub workers: Option<NonZero<usize>>,
     /// For a new cluster: rdfs, equality, owl-horst (the default), owl-rl, owl-rl-restrictions, consistency, datatypes, owl-el or
-    /// an .n3 file; may be repeated
+    /// an .n3 or .srl file; may be repeated
     #[arg(long, value_name = "R")]
     pub rules: Vec<String>,
     /// Load a generated graph, publish it, add a night, publish again, and ask for an inferred fact

@@ -1,0 +1,176 @@
+//! Expressions, which the parser of SPARQL queries reads.
+//!
+//! It gets the tokens of one expression, with numbered variables in place of the rule's variables and IRIs.
+//! Each token is on a line of its own, so the line of an error tells which is at fault.
+
+use spargebra::algebra::GraphPattern;
+use spargebra::{Query, SparqlParser};
+
+use super::rules::Parser;
+use super::tokens::{Kind, Token, token_at};
+use super::{Mistake, Parsed};
+use crate::{Element, Expression, Slot};
+
+/// The keywords that the grammar has in expressions, but for those below.
+const WORDS: &str = "ABS CEIL CONCAT CONTAINS DAY ENCODE_FOR_URI FLOOR HOURS IF IN ISBLANK ISIRI ISLITERAL ISNUMERIC ISURI \
+    LANG LANGMATCHES LCASE MINUTES MONTH NOT REGEX REPLACE ROUND SAMETERM SECONDS STR STRAFTER STRBEFORE STRDT STRENDS \
+    STRLANG STRLEN STRSTARTS SUBSTR TIMEZONE TZ UCASE YEAR";
+const MAKE_IRIS: &str = "DATATYPE IRI URI";
+const VOLATILE: &str = "BNODE NOW RAND STRUUID UUID";
+const RDF_12: &str = "HASLANG HASLANGDIR ISTRIPLE LANGDIR OBJECT PREDICATE STRLANGDIR SUBJECT TRIPLE";
+const OPERATORS: &str = "! + - * / = != < > <= >= && ||";
+
+/// Each operator may make the tree one deeper, and it is walked by recursion.
+const OPERATORS_MAX: usize = 256;
+
+fn is_among(token: Token, list: &str) -> bool {
+    list.split(' ').any(|word| token.is(word))
+}
+
+/// An expression as it is handed over.
+#[derive(Default)]
+struct Rewritten<'a> {
+    /// What is written for each token.
+    lines: Vec<(String, Token<'a>)>,
+    inputs: Vec<Slot>,
+    operators: usize,
+}
+
+impl Rewritten<'_> {
+    fn input(&mut self, slot: Slot) -> String {
+        let number = self.inputs.iter().position(|known| *known == slot).unwrap_or_else(|| {
+            self.inputs.push(slot);
+            self.inputs.len() - 1
+        });
+        format!("?{number}")
+    }
+}
+
+impl<'a> Parser<'a> {
+    /// Takes what follows `FILTER`: an expression in brackets, or a call. `body` gets what must be computed first.
+    pub(super) fn condition(&mut self, body: &mut Vec<Element>) -> Parsed<Expression> {
+        let (start, mut rewritten) = (self.reader.next, Rewritten::default());
+        let is_call = start.kind == Kind::Word || start.is_iri();
+        if !(if is_call { token_at(self.reader.text, start.offset + start.text.len()) } else { start }).is("(") {
+            return Err(start.instead_of("an expression in brackets, or a call"));
+        }
+        self.part(&mut rewritten, body)?;
+        let mut condition = self.finish(rewritten, start)?;
+        if !is_call {
+            condition.text = condition.text[1..condition.text.len() - 1].trim().to_owned();
+        }
+        Ok(condition)
+    }
+
+    /// Takes the expression of a `SET`, up to its closing bracket.
+    pub(super) fn value(&mut self, body: &mut Vec<Element>) -> Parsed<Expression> {
+        let (start, mut rewritten) = (self.reader.next, Rewritten::default());
+        if is_among(start, MAKE_IRIS) {
+            let call = self.call(body)?;
+            if self.reader.next.is(")") {
+                return self.finish(call, start);
+            }
+            self.compute_first(call, start, &mut rewritten, body)?;
+        }
+        while !self.reader.next.is(")") {
+            self.part(&mut rewritten, body)?;
+        }
+        self.finish(rewritten, start)
+    }
+
+    /// Takes an operator, a term, a call, or something in brackets.
+    fn part(&mut self, rewritten: &mut Rewritten<'a>, body: &mut Vec<Element>) -> Parsed<()> {
+        let token = self.reader.next;
+        if token.is("(") {
+            return self.brackets(rewritten, body);
+        }
+        if is_among(token, MAKE_IRIS) {
+            let call = self.call(body)?;
+            return self.compute_first(call, token, rewritten, body);
+        }
+        let mut is_function = false;
+        let line = match token.kind {
+            Kind::Variable => rewritten.input(Slot::Variable(self.variables.read(self.reader.take())?)),
+            Kind::Iri | Kind::PrefixedName => {
+                let iri = self.reader.iri()?.to_string();
+                is_function = self.reader.next.is("(");
+                if is_function { iri } else { rewritten.input(Slot::Constant(iri)) }
+            }
+            // Its sign may turn out to be an operator.
+            Kind::Number => self.reader.take().text.to_owned(),
+            Kind::Sign if token.is(",") || is_among(token, OPERATORS) => self.reader.take().text.to_owned(),
+            Kind::Word if is_among(token, WORDS) => {
+                self.reader.take();
+                is_function = self.reader.next.is("(");
+                token.text.to_owned()
+            }
+            _ if is_among(token, VOLATILE) => return Err(token.fault(Mistake::Volatile(token.text.to_owned()))),
+            _ if is_among(token, RDF_12) => return Err(token.fault(Mistake::Rdf12(format!("{}()", token.text)))),
+            _ => match self.reader.accept_literal()? {
+                Some(literal) => literal.to_string(),
+                None => return Err(token.instead_of("a term, an operator, a function of SPARQL-RL or `)`")),
+            },
+        };
+        let follows_operand = rewritten.lines.last().is_some_and(|(_, last)| !last.is(","));
+        let is_signed = token.kind == Kind::Number && token.text.starts_with(['+', '-']);
+        rewritten.operators += usize::from(is_among(token, OPERATORS) || is_signed && follows_operand);
+        if rewritten.operators > OPERATORS_MAX {
+            return Err(token.fault(Mistake::TooMany("operators in an expression", OPERATORS_MAX)));
+        }
+        rewritten.lines.push((line, token));
+        if is_function { self.brackets(rewritten, body) } else { Ok(()) }
+    }
+
+    fn brackets(&mut self, rewritten: &mut Rewritten<'a>, body: &mut Vec<Element>) -> Parsed<()> {
+        rewritten.lines.push(("(".to_owned(), self.reader.next));
+        self.reader.expect("(")?;
+        while !self.reader.next.is(")") {
+            self.nested(|parser| parser.part(rewritten, body))?;
+        }
+        rewritten.lines.push((")".to_owned(), self.reader.take()));
+        Ok(())
+    }
+
+    /// Takes a keyword and its arguments.
+    fn call(&mut self, body: &mut Vec<Element>) -> Parsed<Rewritten<'a>> {
+        let name = self.reader.take();
+        let mut call = Rewritten { lines: vec![(name.text.to_owned(), name)], ..Rewritten::default() };
+        self.brackets(&mut call, body).map(|()| call)
+    }
+
+    /// Gives a `call` that makes an IRI a `SET` of its own, which turns the IRI into its canonical member.
+    ///
+    /// An error must not drop the solution yet, as `IF` or `||` may ignore it. So it travels as `false`, which `IRI`
+    /// turns into an error again.
+    fn compute_first(
+        &mut self,
+        mut call: Rewritten<'a>,
+        start: Token<'a>,
+        rewritten: &mut Rewritten<'a>,
+        body: &mut Vec<Element>,
+    ) -> Parsed<()> {
+        call.lines.insert(0, ("COALESCE(".to_owned(), start));
+        call.lines.push((", false)".to_owned(), start));
+        let variable = self.variables.anonymous();
+        body.push(Element::Set(variable, self.finish(call, start)?));
+        let line = format!("IRI({})", rewritten.input(Slot::Variable(variable)));
+        rewritten.lines.push((line, start));
+        Ok(())
+    }
+
+    /// Parses the expression that begins at `start` and has just been taken.
+    fn finish(&self, rewritten: Rewritten, start: Token) -> Parsed<Expression> {
+        let Rewritten { lines, inputs, .. } = rewritten;
+        let query = Vec::from_iter(lines.iter().map(|(line, _)| line.as_str())).join("\n");
+        let query = SparqlParser::new().parse_query(&format!("ASK {{ FILTER(({query}\n)) }}")).map_err(|error| {
+            let line = error.to_string().split([' ', ':']).find_map(|word| word.parse::<usize>().ok());
+            let token = line.and_then(|line| lines.get(line - 1)).map_or(self.reader.next, |(_, token)| *token);
+            token.fault(Mistake::Expression)
+        })?;
+        let Query::Ask { pattern: GraphPattern::Project { inner, .. }, .. } = query else { unreachable!("an ASK") };
+        let GraphPattern::Filter { expr: tree, .. } = *inner else { unreachable!("only a FILTER") };
+        let base = self.reader.base.as_ref().map(|base| base.as_str().to_owned());
+        let text = self.reader.text[start.offset..self.reader.end].to_owned();
+        Ok(Expression { tree, inputs, base, text })
+    }
+}
