@@ -18,26 +18,28 @@ pub type Triple = [String; 3];
 pub struct Case {
     /// What the case was drawn from. Checks draw their further choices from it, so that these survive shrinking.
     pub seed: u64,
-    /// Each is one Notation3 statement, or the name of a built-in set.
+    /// Each is one Notation3 statement, one `RULE` or `DATA` of SPARQL-RL, or the name of a built-in set.
     pub rules: Vec<String>,
     /// At least one, though any may be empty.
     pub increments: Vec<Vec<Triple>>,
 }
 
 impl Case {
-    /// The statements as a user would give them.
+    /// The Notation3 statements as a user would give them.
     pub fn rule_file(&self) -> RuleFile {
-        let statements = self.rules.iter().filter(|rule| RuleFile::built_in_set(rule).is_none());
+        let statements = self.rules.iter().filter(|rule| RuleFile::built_in_set(rule).is_none() && !is_upper(rule));
         RuleFile { name: "case.n3".into(), text: Vec::from_iter(statements.cloned()).join("\n") }
     }
 
     /// The built-in files, and then the statements.
     pub fn rule_files(&self) -> Vec<RuleFile> {
+        let text = Vec::from_iter(self.rules.iter().filter(|rule| is_upper(rule)).cloned()).join("\n");
+        let upper = (!text.is_empty()).then(|| RuleFile { name: "case.srl".into(), text });
         self.rules
             .iter()
             .filter_map(|rule| RuleFile::built_in_set(rule))
             .flatten()
-            .chain([self.rule_file()])
+            .chain([self.rule_file()]).chain(upper)
             .collect()
     }
 
@@ -127,6 +129,10 @@ impl Case {
         }
         cases
     }
+}
+
+fn is_upper(rule: &str) -> bool {
+    rule.starts_with("RULE") || rule.starts_with("DATA")
 }
 
 impl fmt::Display for Case {

@@ -8,6 +8,7 @@ mod large;
 pub mod naive;
 mod owl;
 mod random;
+mod stratified;
 mod values;
 
 use tessera_rdf::{Chunk, Format, parse_document};
@@ -16,6 +17,7 @@ use tessera_rules::RuleSet;
 
 pub use case::{Case, Triple, check_cases, check_random_cases, chunk, compare};
 use engine::{Checkpoint, Setting};
+pub use stratified::DrawnRule;
 
 /// The expanded closure of `chunk`, as sorted lines.
 ///

@@ -4,9 +4,9 @@ use std::convert::Infallible;
 
 use hashbrown::HashMap;
 use tessera_rdf::{Chunk, Fingerprint, Kind, Terms};
-use tessera_rules::RuleSet;
+use tessera_rules::{RuleSet, UpperLayer};
 
-use crate::cliques::Cliques;
+use crate::reasoner::Known;
 use crate::{Fact, Reasoner, SAME_AS, Term};
 
 /// How equal terms are shown.
@@ -35,7 +35,9 @@ impl ReferenceClosure {
         reasoner.close(|_| ())
     }
 
-    pub(crate) fn new(terms: Terms, facts: Vec<Fact>, mut cliques: Cliques) -> Self {
+    /// From the `facts` of the lower layer, to which it adds those of the `upper`.
+    pub(crate) fn new(mut known: Known, mut facts: Vec<Fact>, upper: &UpperLayer) -> Self {
+        let (terms, cliques) = (known.terms.terms(), &mut known.cliques);
         let mut members = HashMap::new();
         for term in 0..terms.len() as Term {
             let representative = cliques.representative(term);
@@ -50,7 +52,10 @@ impl ReferenceClosure {
                 (Kind::of(text), text.strip_suffix(b">").unwrap_or(text))
             });
         }
-        Self { terms, facts, members }
+        if !upper.is_empty() {
+            facts.extend(crate::upper::infer(upper, &facts, &mut known, &members));
+        }
+        Self { terms: known.terms.into_terms(), facts, members }
     }
 
     /// Gives `visit` the subject, predicate and object of each line, once, until it fails.

@@ -9,6 +9,7 @@ mod facts;
 mod join;
 mod lists;
 mod reasoner;
+mod upper;
 
 pub use closure::{Form, ReferenceClosure};
 pub use reasoner::Reasoner;

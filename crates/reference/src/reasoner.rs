@@ -12,7 +12,7 @@ use std::rc::Rc;
 
 use hashbrown::{HashMap, HashSet};
 use tessera_rdf::{Chunk, Interner, Kind};
-use tessera_rules::{ASSERTED, Rule, RuleError, RuleFile, RuleSet, Slot};
+use tessera_rules::{ASSERTED, Rule, RuleError, RuleFile, RuleSet, Slot, UpperLayer};
 
 use crate::cliques::Cliques;
 use crate::facts::Facts;
@@ -30,6 +30,7 @@ pub struct Reasoner {
     /// The terms that `lists` name.
     vocabulary: HashMap<&'static str, Term>,
     reads_asserted: bool,
+    upper: UpperLayer,
     known: Known,
 }
 
@@ -56,6 +57,7 @@ impl Reasoner {
             lists: Vec::new(),
             vocabulary: HashMap::new(),
             reads_asserted: rules.reads_asserted(),
+            upper: rules.upper.clone(),
             known,
         };
         assert_eq!(reasoner.known.number(tessera_rules::SAME_AS.as_bytes()), SAME_AS);
@@ -77,7 +79,7 @@ impl Reasoner {
 
     /// Applies the rules until nothing is new. Tells `on_round` how many new facts each round starts from.
     pub fn close(self, mut on_round: impl FnMut(usize)) -> ReferenceClosure {
-        let Self { mut rules, lists, mut vocabulary, mut known, .. } = self;
+        let Self { mut rules, lists, mut vocabulary, upper, mut known, .. } = self;
         let mut all: Vec<Facts> = known.new.iter().map(|_| Facts::default()).collect();
         loop {
             on_round(known.new[CLOSURE].len());
@@ -119,11 +121,7 @@ impl Reasoner {
             }
 
             if is_done {
-                return ReferenceClosure::new(
-                    known.terms.into_terms(),
-                    take(&mut all[CLOSURE]).into_vec(),
-                    known.cliques,
-                );
+                return ReferenceClosure::new(known, take(&mut all[CLOSURE]).into_vec(), &upper);
             }
         }
     }
@@ -188,7 +186,7 @@ fn column_name(column: usize) -> String {
 pub(crate) struct Known {
     pub cliques: Cliques,
     equality: bool,
-    terms: Interner,
+    pub terms: Interner,
     kinds: Vec<Kind>,
     seen: HashSet<(u32, Fact)>,
     /// The next delta of each relation.
@@ -198,7 +196,7 @@ pub(crate) struct Known {
 }
 
 impl Known {
-    fn number(&mut self, term: &[u8]) -> Term {
+    pub fn number(&mut self, term: &[u8]) -> Term {
         let number = self.terms.intern(term);
         if number as usize == self.kinds.len() {
             self.kinds.push(Kind::of(term));

@@ -4,6 +4,7 @@
 //! member. Each IRI that is named here, or that a [`Element::Set`] computes, stands for its canonical member too.
 //! A conclusion is dropped if its subject is a literal, or its predicate is no IRI or equals `owl:sameAs`.
 
+use tessera_expression::Formula;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::{Atom, Slot};
@@ -84,12 +85,10 @@ pub enum Element {
 /// A SPARQL expression, which sees terms only through its inputs.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Expression {
-    /// It names no IRI, and its variable `?0` stands for the first input, `?1` for the second and so on.
-    pub tree: spargebra::algebra::Expression,
-    /// The variables and IRIs that it names, each once.
+    /// It names no IRI, and gives the same result each time.
+    pub formula: Formula,
+    /// The formula's arguments: the variables and IRIs that the expression names, each once.
     pub inputs: Vec<Slot>,
-    /// What `IRI` resolves a relative one against.
-    pub base: Option<String>,
     /// As it was written.
     pub text: String,
 }

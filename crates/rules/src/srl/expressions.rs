@@ -5,6 +5,7 @@
 
 use spargebra::algebra::GraphPattern;
 use spargebra::{Query, SparqlParser};
+use tessera_expression::{Context, Formula};
 
 use super::rules::Parser;
 use super::tokens::{Kind, Token, token_at};
@@ -169,8 +170,11 @@ impl<'a> Parser<'a> {
         })?;
         let Query::Ask { pattern: GraphPattern::Project { inner, .. }, .. } = query else { unreachable!("an ASK") };
         let GraphPattern::Filter { expr: tree, .. } = *inner else { unreachable!("only a FILTER") };
-        let base = self.reader.base.as_ref().map(|base| base.as_str().to_owned());
-        let text = self.reader.text[start.offset..self.reader.end].to_owned();
-        Ok(Expression { tree, inputs, base, text })
+        let base_iri = self.reader.base.as_ref().map(|base| base.as_str().to_owned());
+        let formula = Formula::compile(&tree, &Context { base_iri, now: None })
+            .map_err(|refusal| start.fault(Mistake::Invalid("expression", refusal.to_string())))?;
+        let input = |name: &String| inputs[name.parse::<usize>().expect("a number")].clone();
+        let inputs = formula.variables().iter().map(input).collect();
+        Ok(Expression { formula, inputs, text: self.reader.text[start.offset..self.reader.end].to_owned() })
     }
 }
