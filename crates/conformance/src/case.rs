@@ -27,7 +27,8 @@ pub struct Case {
 impl Case {
     /// The Notation3 statements as a user would give them.
     pub fn rule_file(&self) -> RuleFile {
-        let statements = self.rules.iter().filter(|rule| RuleFile::built_in_set(rule).is_none() && !is_upper(rule));
+        let statements =
+            self.rules.iter().filter(|rule| RuleFile::built_in_set(rule).is_none() && !is_upper(rule));
         RuleFile { name: "case.n3".into(), text: Vec::from_iter(statements.cloned()).join("\n") }
     }
 
@@ -39,7 +40,8 @@ impl Case {
             .iter()
             .filter_map(|rule| RuleFile::built_in_set(rule))
             .flatten()
-            .chain([self.rule_file()]).chain(upper)
+            .chain([self.rule_file()])
+            .chain(upper)
             .collect()
     }
 

@@ -35,7 +35,8 @@ impl Case {
     /// The same with its rules. Unless it `is_wild`, the levels are a stratification that no equality upsets.
     pub fn draw_stratified(seed: u64, is_wild: bool) -> (Self, Vec<DrawnRule>) {
         let mut rng = Rng::with_seed(seed);
-        let lower = [None, Some("rdfs"), Some("equality"), Some("equality"), Some("owl-horst")][rng.usize(..5)];
+        let lower =
+            [None, Some("rdfs"), Some("equality"), Some("equality"), Some("owl-horst")][rng.usize(..5)];
         let mut dice = Dice { nodes: rng.usize(3..9), rng, is_wild, variables: 0 };
         let mut case = Self { seed, rules: Vec::from_iter(lower.map(String::from)), increments: Vec::new() };
         let mut rules = Vec::new();
@@ -55,7 +56,7 @@ impl Case {
         }
         dice.rng.shuffle(&mut case.rules);
         case.increments = vec![Vec::new(); dice.rng.usize(1..=4)];
-        for _ in 0..dice.rng.usize(5..45) {
+        for _ in 0..dice.rng.usize(10..60) {
             let increment = dice.rng.usize(..case.increments.len());
             case.increments[increment].push(dice.triple());
         }
@@ -76,6 +77,14 @@ impl Body {
     fn push(&mut self, text: &str, query: &str) {
         self.text += &format!("{text} . ");
         self.query += &format!("{query} ");
+        // A filter is for its whole group, where a later atom could still bind the variable.
+        if query.contains("BOUND") {
+            self.query = format!("{{ {}}} ", self.query);
+        }
+    }
+
+    fn push_atom(&mut self, atom: Triple, source: Source) {
+        self.push(&atom.join(" "), &format!("GRAPH {} {{ {} }}", source.graph, atom.join(" ")));
     }
 
     /// An empty one, in which those of its variables are bound that are `kept`.
@@ -125,7 +134,8 @@ impl Dice {
     }
 
     fn literal(&mut self) -> String {
-        let odd = [("01", "integer"), ("1.0", "decimal"), ("0.1", "double"), ("1e16", "double"), ("x", "integer")];
+        let odd =
+            [("01", "integer"), ("1.0", "decimal"), ("0.1", "double"), ("1e16", "double"), ("x", "integer")];
         match self.rng.choice(odd).filter(|_| self.wildly(5)) {
             Some((text, datatype)) => format!("\"{text}\"^^<{XSD}{datatype}>"),
             None if self.wildly(10) => "\"a\"".to_owned(),
@@ -136,7 +146,7 @@ impl Dice {
     /// A link (`l`), a property with values (`v`) or a class (`c`), of a level before `levels`.
     fn predicate(&mut self, kind: char, levels: usize) -> String {
         let level = if self.one_in(3) { 0 } else { self.rng.usize(..levels) };
-        format!("<p:{kind}{level}{}>", if level == 0 && self.rng.bool() { "b" } else { "" })
+        format!("<p:{kind}{level}{}>", if level == 0 && self.one_in(4) { "b" } else { "" })
     }
 
     fn triple(&mut self) -> Triple {
@@ -187,7 +197,7 @@ impl Dice {
         if self.wildly(12) {
             atom[1] = if self.one_in(4) { SAME_AS.into() } else { self.any(&mut body.nodes, Self::iri) };
         }
-        body.push(&atom.join(" "), &format!("GRAPH {} {{ {} }}", source.graph, atom.join(" ")));
+        body.push_atom(atom, source);
     }
 
     fn filter(&mut self, body: &mut Body) {
@@ -199,7 +209,11 @@ impl Dice {
             3 => format!("STR({x}) <= STR({y})"),
             4 => format!("{a} > 2 || {x} != IRI(CONCAT(\"z:n\", STR({b})))"),
             5 => format!("6 / {a} >= 2"),
-            _ => format!("{a} {} {}", ["<", ">=", "!="][self.rng.usize(..3)], if a == b { self.literal() } else { b }),
+            _ => format!(
+                "{a} {} {}",
+                ["<", ">=", "!="][self.rng.usize(..3)],
+                if a == b { self.literal() } else { b }
+            ),
         };
         body.push(&format!("FILTER({condition})"), &format!("FILTER({})", in_sparql(&condition)));
     }
@@ -240,14 +254,22 @@ impl Dice {
         if !keys.is_empty() {
             inner.query = format!("{{ SELECT DISTINCT {} {{ {}}} }} ", keys.join(" "), body.query);
         }
-        (0..self.rng.usize(1..=2)).for_each(|_| self.atom(&mut inner, source));
+        self.atom(&mut inner, source);
+        if self.one_in(3) {
+            self.atom(&mut inner, source);
+        } else if inner.values.is_empty() && self.rng.bool() {
+            let subject = self.known(&inner.nodes, Self::iri);
+            let atom = [subject, self.predicate('v', source.levels), self.fresh(&mut inner.values)];
+            inner.push_atom(atom, source);
+        }
         match self.rng.usize(..6) {
             0 => self.filter(&mut inner),
             1 => self.set(&mut inner),
             _ => {}
         }
         for (local, bound) in [(&inner.nodes, &mut body.nodes), (&inner.values, &mut body.values)] {
-            let key = self.rng.choice(local).filter(|key| !keys.contains(key) && self.one_in(2 + 3 * keys.len()));
+            let key =
+                self.rng.choice(local).filter(|key| !keys.contains(key) && self.one_in(2 + 3 * keys.len()));
             keys.extend(key.cloned());
             bound.extend(key.cloned());
         }
@@ -283,7 +305,7 @@ impl Dice {
         let own = format!("<p:l{level}>");
         if repeats && self.one_in(2) {
             let [from, to] = [self.known(&body.nodes, Self::iri), self.fresh(&mut body.nodes)];
-            body.push(&format!("{from} {own} {to}"), &format!("GRAPH <g:all> {{ {from} {own} {to} }}"));
+            body.push_atom([from, own.clone(), to], source);
         }
         for _ in 0..self.rng.usize(usize::from(runs_once)..=2) {
             match self.rng.usize(..if runs_once { 11 } else { 5 }) {
@@ -300,15 +322,23 @@ impl Dice {
             let constant = if self.is_wild { Self::iri } else { |_: &mut Self| "<a:all>".to_owned() };
             let subject = if has_blank_node { "_:new".to_owned() } else { self.known(&body.nodes, constant) };
             let (predicate, object) = match (self.rng.usize(..6), body.nodes.last(), body.values.last()) {
-                _ if self.wildly(10) => (self.known(&body.variables(), constant), self.known(&body.nodes, constant)),
-                (2.., _, Some(value)) if runs_once || self.rng.bool() => (format!("<p:v{level}>"), value.clone()),
+                _ if self.wildly(10) => {
+                    (self.known(&body.variables(), constant), self.known(&body.nodes, constant))
+                }
+                (2.., _, Some(value)) if runs_once || self.rng.bool() => {
+                    (format!("<p:v{level}>"), value.clone())
+                }
                 (1.., Some(node), _) => (own.clone(), node.clone()),
                 _ => (TYPE.to_owned(), format!("<p:c{level}>")),
             };
             head += &format!("{subject} {predicate} {object} . ");
         }
         DrawnRule {
-            text: format!("RULE {{ {head}}} WHERE {}{{ {}}}", if is_ground { "GROUND " } else { "" }, body.text),
+            text: format!(
+                "RULE {{ {head}}} WHERE {}{{ {}}}",
+                if is_ground { "GROUND " } else { "" },
+                body.text
+            ),
             query: format!("CONSTRUCT {{ {head}}} WHERE {{ {}}}", body.query),
             level,
             repeats,

@@ -83,7 +83,11 @@ impl Evaluation<'_> {
         atom.each_ref().map(|slot| self.value(slot, solution))
     }
 
-    fn matching(&self, pattern: Pattern, reads: Reads) -> impl Iterator<Item = impl ExactSizeIterator<Item = Fact>> {
+    fn matching(
+        &self,
+        pattern: Pattern,
+        reads: Reads,
+    ) -> impl Iterator<Item = impl ExactSizeIterator<Item = Fact>> {
         let layers = match reads {
             Reads::Base => &self.layers[..1],
             Reads::LowerStrata => &self.layers[..2],
@@ -94,8 +98,9 @@ impl Evaluation<'_> {
 
     fn conclude(&mut self, fact: Fact) {
         let [subject, predicate, _] = fact;
-        let is_allowed =
-            self.known.is_resource(subject) && predicate != SAME_AS && Kind::of(self.text(predicate)) == Kind::Iri;
+        let is_allowed = self.known.is_resource(subject)
+            && predicate != SAME_AS
+            && Kind::of(self.text(predicate)) == Kind::Iri;
         if is_allowed && self.matching(fact.map(Some), Reads::OwnStratum).flatten().next().is_none() {
             self.new.insert(fact);
         }
@@ -124,7 +129,9 @@ impl Evaluation<'_> {
         let mut waiting = Vec::from_iter(body);
         while !waiting.is_empty() && !solutions.is_empty() {
             // Of atoms that stand side by side, the one with the fewest matches goes first.
-            let atoms = waiting.iter().map_while(|next| if let Element::Atom(atom) = next { Some(atom) } else { None });
+            let atoms = waiting
+                .iter()
+                .map_while(|next| if let Element::Atom(atom) = next { Some(atom) } else { None });
             let cheapest = atoms.enumerate().min_by_key(|(_, atom)| {
                 let pattern = self.pattern(atom, &solutions[0]);
                 self.matching(pattern, reads).map(|matches| matches.len()).sum::<usize>()
@@ -143,7 +150,10 @@ impl Evaluation<'_> {
                         solutions.extend(holds.then_some(solution));
                     }
                     Element::Set(variable, value) => {
-                        let value = value.formula.evaluate(&self.arguments(value, &solution)).map(|value| value.to_text());
+                        let value = value
+                            .formula
+                            .evaluate(&self.arguments(value, &solution))
+                            .map(|value| value.to_text());
                         solution[*variable] = value.map(|text| self.term(&text));
                         solutions.extend(solution[*variable].is_some().then_some(solution));
                     }
@@ -154,7 +164,8 @@ impl Evaluation<'_> {
                     Element::Group(group) => {
                         let results = groups.entry(only(&solution, &group.keys));
                         let results = results.or_insert_with_key(|keys| self.groups(group, reads, keys));
-                        let merge = |result: &Solution| result.iter().zip(&solution).map(|(a, b)| a.or(*b)).collect();
+                        let merge =
+                            |result: &Solution| result.iter().zip(&solution).map(|(a, b)| a.or(*b)).collect();
                         solutions.extend(results.iter().map(merge));
                     }
                 }
@@ -192,7 +203,9 @@ impl Evaluation<'_> {
         let count = |count: usize| Some(Value::Integer(count as i64).to_text());
         let (function, variable) = match aggregate {
             Aggregate::Count => return count(members.len()),
-            Aggregate::CountDistinct(variable) => return count(HashSet::<Term>::from_iter(values(variable)).len()),
+            Aggregate::CountDistinct(variable) => {
+                return count(HashSet::<Term>::from_iter(values(variable)).len());
+            }
             Aggregate::Sum(variable) => (Function::Sum, variable),
             Aggregate::Min(variable) => (Function::Min, variable),
             Aggregate::Max(variable) => (Function::Max, variable),
@@ -216,5 +229,9 @@ fn extend(solution: &Solution, atom: &Atom, fact: Fact) -> Option<Solution> {
 }
 
 fn only(solution: &Solution, variables: &[usize]) -> Solution {
-    solution.iter().enumerate().map(|(variable, value)| value.filter(|_| variables.contains(&variable))).collect()
+    solution
+        .iter()
+        .enumerate()
+        .map(|(variable, value)| value.filter(|_| variables.contains(&variable)))
+        .collect()
 }

@@ -57,7 +57,9 @@ pub enum Refusal {
     Syntax(String),
     #[error("the rule is unsafe: nothing gives {0} a value; use it in a triple pattern of the body")]
     Unsafe(String),
-    #[error("a blank node or list in a head or a fact would invent a term; use an IRI or a variable, or an .srl file")]
+    #[error(
+        "a blank node or list in a head or a fact would invent a term; use an IRI or a variable, or an .srl file"
+    )]
     InventsTerm,
     #[error("{0} negates, and Notation3 rules can only add facts; write NOT in an .srl file instead")]
     Negation(String),
@@ -102,7 +104,9 @@ pub enum Mistake {
     UnknownPrefix(String),
     #[error("the {0} cannot be used: {1}")]
     Invalid(&'static str, String),
-    #[error("nothing gives {0} a value before it is needed; use it in a triple pattern, or SET it, earlier in the body")]
+    #[error(
+        "nothing gives {0} a value before it is needed; use it in a triple pattern, or SET it, earlier in the body"
+    )]
     Unbound(String),
     #[error("{0} already has a value; name a new variable, and compare the two in a FILTER")]
     AssignedTwice(String),
@@ -121,7 +125,9 @@ pub enum Mistake {
     Volatile(String),
     #[error("{0}: tessera reads RDF 1.1, which has nothing of the kind")]
     Rdf12(String),
-    #[error("the imported .srl file is not among the rules, and nothing is fetched; import a local file by its relative path")]
+    #[error(
+        "the imported .srl file is not among the rules, and nothing is fetched; import a local file by its relative path"
+    )]
     NotImported,
     #[error("there may be {1} {0}; split the rule")]
     TooMany(&'static str, usize),

@@ -44,7 +44,10 @@ fn each_mistake_is_found_where_it_is() {
         ("RULE {} WHERE { FILTER §:unknown(1) }", "x:unknown"),
         ("RULE {} WHERE { FILTER(NOT §EXISTS { }) }", "a function of SPARQL-RL"),
         ("RULE {} WHERE { FILTER(1§", "the end of the file"),
-        ("RULE { ?x §<http://www.w3.org/2002/07/owl#sameAs> ?y } WHERE { ?x :q ?y }", "cannot make terms equal"),
+        (
+            "RULE { ?x §<http://www.w3.org/2002/07/owl#sameAs> ?y } WHERE { ?x :q ?y }",
+            "cannot make terms equal",
+        ),
         ("DATA { :a §<http://www.w3.org/2002/07/owl#sameAs> :b }", "cannot make terms equal"),
         ("IMPORTS §<https://example.org/b.srl>", "nothing is fetched"),
         ("IMPORTS §<b.srl>", "not among the rules"),
@@ -79,9 +82,15 @@ fn each_rule_takes_the_lowest_stratum() {
     let cases = [
         ("RULE { ?x :p ?z } WHERE { ?x :p ?y . ?y :p ?z } RULE { ?x :q 1 } WHERE { ?x :p ?y }", [0, 0]),
         ("RULE { ?x :q 1 } WHERE { ?x :r 1 NOT { ?x :p ?y } } RULE { ?x :p 1 } WHERE { ?x :r 1 }", [1, 0]),
-        ("RULE { ?x :q 1 } WHERE { ?x :r 1 NOT GROUND { ?x :q 1 } } RULE { ?x :r 1 } WHERE { ?x :q 1 }", [0, 0]),
+        (
+            "RULE { ?x :q 1 } WHERE { ?x :r 1 NOT GROUND { ?x :q 1 } } RULE { ?x :r 1 } WHERE { ?x :q 1 }",
+            [0, 0],
+        ),
         ("RULE { ?x a :A } WHERE { ?x :r 1 NOT { ?x a :B } } RULE { [] :p ?x } WHERE { ?x a :A }", [0, 1]),
-        ("RULE { ?x :p ?y } WHERE GROUND { ?x :p ?v SET(?y := ?v + 1) } RULE { :a :q 1 } WHERE { ?x :p 1 }", [0, 0]),
+        (
+            "RULE { ?x :p ?y } WHERE GROUND { ?x :p ?v SET(?y := ?v + 1) } RULE { :a :q 1 } WHERE { ?x :p 1 }",
+            [0, 0],
+        ),
         // No triple is an instance of both.
         ("RULE { ?x :p ?x } WHERE { ?x :r 1 } RULE { :a :q 1 } WHERE { NOT { :a :p :b } }", [0, 0]),
         ("RULE { :a :p :b } WHERE { } RULE { :a :q 1 } WHERE { NOT { ?x :p ?x } }", [0, 0]),

@@ -37,8 +37,13 @@ fn the_reference_concludes_what_oxigraph_does() {
         drawn.retain(|rule| case.rules.contains(&rule.text));
         for level in drawn.chunk_by(|one, other| one.level == other.level) {
             for rule in oracle.run(level) {
-                let has = |kind: &str| rule.text.contains(kind) || rule.query.contains(kind) && kind.starts_with('<');
-                kinds.iter().zip(&fruitful).for_each(|(kind, count)| _ = count.fetch_add(has(kind).into(), Relaxed));
+                let has = |kind: &str| {
+                    rule.text.contains(kind) || rule.query.contains(kind) && kind.starts_with('<')
+                };
+                kinds
+                    .iter()
+                    .zip(&fruitful)
+                    .for_each(|(kind, count)| _ = count.fetch_add(has(kind).into(), Relaxed));
             }
         }
         let aliases = lower.iter().map(|line| triple(line));
@@ -62,7 +67,8 @@ impl Oracle {
         let function = move |terms: &[Term]| {
             Some(names.get(&terms[0].to_string()).map_or(terms[0].clone(), |name| name.parse().unwrap()))
         };
-        let evaluator = QueryEvaluator::new().with_custom_function(NamedNode::new_unchecked("f:canonical"), function);
+        let evaluator =
+            QueryEvaluator::new().with_custom_function(NamedNode::new_unchecked("f:canonical"), function);
         let mut oracle = Self { dataset: Dataset::new(), canonical, evaluator };
         for graph in ["g:base", "g:all"] {
             oracle.add(graph, base.iter().map(|line| triple(line)));
@@ -97,7 +103,8 @@ impl Oracle {
     /// Says whether any is new.
     fn add(&mut self, graph: &str, triples: impl IntoIterator<Item = Triple>) -> bool {
         let before = self.dataset.len();
-        self.dataset.extend(triples.into_iter().map(|triple| triple.in_graph(NamedNode::new_unchecked(graph))));
+        self.dataset
+            .extend(triples.into_iter().map(|triple| triple.in_graph(NamedNode::new_unchecked(graph))));
         self.dataset.len() > before
     }
 

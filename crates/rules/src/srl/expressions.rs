@@ -1,7 +1,6 @@
 //! Expressions, which the parser of SPARQL queries reads.
 //!
 //! It gets the tokens of one expression, with numbered variables in place of the rule's variables and IRIs.
-//! Each token is on a line of its own, so the line of an error tells which is at fault.
 
 use spargebra::algebra::GraphPattern;
 use spargebra::{Query, SparqlParser};
@@ -24,6 +23,9 @@ const OPERATORS: &str = "! + - * / = != < > <= >= && ||";
 /// Each operator may make the tree one deeper, and it is walked by recursion.
 const OPERATORS_MAX: usize = 256;
 
+/// Goes between tokens. An error is reported up to a keyword's length after the token that is at fault.
+const SPACE: &str = "                ";
+
 fn is_among(token: Token, list: &str) -> bool {
     list.split(' ').any(|word| token.is(word))
 }
@@ -32,7 +34,7 @@ fn is_among(token: Token, list: &str) -> bool {
 #[derive(Default)]
 struct Rewritten<'a> {
     /// What is written for each token.
-    lines: Vec<(String, Token<'a>)>,
+    pieces: Vec<(String, Token<'a>)>,
     inputs: Vec<Slot>,
     operators: usize,
 }
@@ -52,7 +54,9 @@ impl<'a> Parser<'a> {
     pub(super) fn condition(&mut self, body: &mut Vec<Element>) -> Parsed<Expression> {
         let (start, mut rewritten) = (self.reader.next, Rewritten::default());
         let is_call = start.kind == Kind::Word || start.is_iri();
-        if !(if is_call { token_at(self.reader.text, start.offset + start.text.len()) } else { start }).is("(") {
+        if !(if is_call { token_at(self.reader.text, start.offset + start.text.len()) } else { start })
+            .is("(")
+        {
             return Err(start.instead_of("an expression in brackets, or a call"));
         }
         self.part(&mut rewritten, body)?;
@@ -90,7 +94,7 @@ impl<'a> Parser<'a> {
             return self.compute_first(call, token, rewritten, body);
         }
         let mut is_function = false;
-        let line = match token.kind {
+        let piece = match token.kind {
             Kind::Variable => rewritten.input(Slot::Variable(self.variables.read(self.reader.take())?)),
             Kind::Iri | Kind::PrefixedName => {
                 let iri = self.reader.iri()?.to_string();
@@ -105,37 +109,41 @@ impl<'a> Parser<'a> {
                 is_function = self.reader.next.is("(");
                 token.text.to_owned()
             }
-            _ if is_among(token, VOLATILE) => return Err(token.fault(Mistake::Volatile(token.text.to_owned()))),
-            _ if is_among(token, RDF_12) => return Err(token.fault(Mistake::Rdf12(format!("{}()", token.text)))),
+            _ if is_among(token, VOLATILE) => {
+                return Err(token.fault(Mistake::Volatile(token.text.to_owned())));
+            }
+            _ if is_among(token, RDF_12) => {
+                return Err(token.fault(Mistake::Rdf12(format!("{}()", token.text))));
+            }
             _ => match self.reader.accept_literal()? {
                 Some(literal) => literal.to_string(),
                 None => return Err(token.instead_of("a term, an operator, a function of SPARQL-RL or `)`")),
             },
         };
-        let follows_operand = rewritten.lines.last().is_some_and(|(_, last)| !last.is(","));
+        let follows_operand = rewritten.pieces.last().is_some_and(|(_, last)| !last.is(","));
         let is_signed = token.kind == Kind::Number && token.text.starts_with(['+', '-']);
         rewritten.operators += usize::from(is_among(token, OPERATORS) || is_signed && follows_operand);
         if rewritten.operators > OPERATORS_MAX {
             return Err(token.fault(Mistake::TooMany("operators in an expression", OPERATORS_MAX)));
         }
-        rewritten.lines.push((line, token));
+        rewritten.pieces.push((piece, token));
         if is_function { self.brackets(rewritten, body) } else { Ok(()) }
     }
 
     fn brackets(&mut self, rewritten: &mut Rewritten<'a>, body: &mut Vec<Element>) -> Parsed<()> {
-        rewritten.lines.push(("(".to_owned(), self.reader.next));
+        rewritten.pieces.push(("(".to_owned(), self.reader.next));
         self.reader.expect("(")?;
         while !self.reader.next.is(")") {
             self.nested(|parser| parser.part(rewritten, body))?;
         }
-        rewritten.lines.push((")".to_owned(), self.reader.take()));
+        rewritten.pieces.push((")".to_owned(), self.reader.take()));
         Ok(())
     }
 
     /// Takes a keyword and its arguments.
     fn call(&mut self, body: &mut Vec<Element>) -> Parsed<Rewritten<'a>> {
         let name = self.reader.take();
-        let mut call = Rewritten { lines: vec![(name.text.to_owned(), name)], ..Rewritten::default() };
+        let mut call = Rewritten { pieces: vec![(name.text.to_owned(), name)], ..Rewritten::default() };
         self.brackets(&mut call, body).map(|()| call)
     }
 
@@ -150,25 +158,37 @@ impl<'a> Parser<'a> {
         rewritten: &mut Rewritten<'a>,
         body: &mut Vec<Element>,
     ) -> Parsed<()> {
-        call.lines.insert(0, ("COALESCE(".to_owned(), start));
-        call.lines.push((", false)".to_owned(), start));
+        call.pieces.insert(0, ("COALESCE(".to_owned(), start));
+        call.pieces.push((", false)".to_owned(), start));
         let variable = self.variables.anonymous();
         body.push(Element::Set(variable, self.finish(call, start)?));
-        let line = format!("IRI({})", rewritten.input(Slot::Variable(variable)));
-        rewritten.lines.push((line, start));
+        let piece = format!("IRI({})", rewritten.input(Slot::Variable(variable)));
+        rewritten.pieces.push((piece, start));
         Ok(())
     }
 
     /// Parses the expression that begins at `start` and has just been taken.
     fn finish(&self, rewritten: Rewritten, start: Token) -> Parsed<Expression> {
-        let Rewritten { lines, inputs, .. } = rewritten;
-        let query = Vec::from_iter(lines.iter().map(|(line, _)| line.as_str())).join("\n");
-        let query = SparqlParser::new().parse_query(&format!("ASK {{ FILTER(({query}\n)) }}")).map_err(|error| {
-            let line = error.to_string().split([' ', ':']).find_map(|word| word.parse::<usize>().ok());
-            let token = line.and_then(|line| lines.get(line - 1)).map_or(self.reader.next, |(_, token)| *token);
-            token.fault(Mistake::Expression)
+        let Rewritten { pieces, inputs, .. } = rewritten;
+        let (mut query, mut starts) = ("ASK { FILTER((".to_owned(), Vec::new());
+        let mut column = 1 + query.len();
+        for (text, token) in &pieces {
+            // CONCAT may have no space before its bracket.
+            let space = if text == "(" { "" } else { SPACE };
+            starts.push((column + space.len(), *token));
+            column += space.len() + text.chars().count();
+            query.extend([space, text]);
+        }
+        let query = SparqlParser::new().parse_query(&(query + SPACE + ")) }")).map_err(|error| {
+            let message = error.to_string();
+            let at =
+                message.split([' ', ':']).filter_map(|word| word.parse().ok()).nth(1).unwrap_or(usize::MAX);
+            let token = starts.iter().rfind(|(start, _)| *start <= at && at < column + SPACE.len());
+            token.map_or(self.reader.next, |(_, token)| *token).fault(Mistake::Expression)
         })?;
-        let Query::Ask { pattern: GraphPattern::Project { inner, .. }, .. } = query else { unreachable!("an ASK") };
+        let Query::Ask { pattern: GraphPattern::Project { inner, .. }, .. } = query else {
+            unreachable!("an ASK")
+        };
         let GraphPattern::Filter { expr: tree, .. } = *inner else { unreachable!("only a FILTER") };
         let base_iri = self.reader.base.as_ref().map(|base| base.as_str().to_owned());
         let formula = Formula::compile(&tree, &Context { base_iri, now: None })

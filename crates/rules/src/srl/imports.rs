@@ -19,7 +19,8 @@ pub(crate) fn with_imports(file: RuleFile) -> Result<Vec<RuleFile>, RuleError> {
                 continue;
             }
             let text = std::fs::read_to_string(&name).map_err(|cause| {
-                Fault { offset, mistake: Mistake::Invalid("import", format!("{name}: {cause}")) }.in_file(&importer)
+                Fault { offset, mistake: Mistake::Invalid("import", format!("{name}: {cause}")) }
+                    .in_file(&importer)
             })?;
             files.push(RuleFile { name, text });
         }

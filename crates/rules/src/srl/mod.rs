@@ -68,8 +68,10 @@ impl Fault {
         let left = before.rsplit('\n').next().unwrap_or_default();
         let right = after.lines().next().unwrap_or_default();
         let column = left.chars().count();
-        let shown = left.chars().skip(column.saturating_sub(CONTEXT_MAX)).chain(right.chars().take(CONTEXT_MAX));
-        let shown = String::from_iter(shown.map(|character| if character.is_control() { ' ' } else { character }));
+        let shown =
+            left.chars().skip(column.saturating_sub(CONTEXT_MAX)).chain(right.chars().take(CONTEXT_MAX));
+        let shown =
+            String::from_iter(shown.map(|character| if character.is_control() { ' ' } else { character }));
         RuleError::Mistaken {
             place: format!("{}:{}:{}", file.name, 1 + before.matches('\n').count(), 1 + column),
             mistake: self.mistake,

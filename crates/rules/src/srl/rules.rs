@@ -107,7 +107,15 @@ impl Parser<'_> {
             (false, false) => Reads::OwnStratum,
         };
         let identity = xxh3_128(&self.reader.text.as_bytes()[start..self.reader.end]);
-        Ok(UpperRule { name, variables: take(&mut self.variables).names, reads, body, blank_nodes, head, identity })
+        Ok(UpperRule {
+            name,
+            variables: take(&mut self.variables).names,
+            reads,
+            body,
+            blank_nodes,
+            head,
+            identity,
+        })
     }
 
     /// Takes elements, with their braces.
@@ -145,7 +153,9 @@ impl Parser<'_> {
             may_be_subject = self.reader.accept(".") || !matches!(body.last(), Some(Element::Atom(_)));
             self.elements += body.len() - before;
             if self.elements > BODY_ATOMS_MAX {
-                return Err(token.fault(Mistake::TooMany("patterns and conditions in a body", BODY_ATOMS_MAX)));
+                return Err(
+                    token.fault(Mistake::TooMany("patterns and conditions in a body", BODY_ATOMS_MAX))
+                );
             }
         }
         Ok(body)

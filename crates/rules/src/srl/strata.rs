@@ -57,7 +57,11 @@ fn dependencies(rules: &[UpperRule]) -> Dependencies<'_> {
             };
             for &(writer, head) in candidates.into_iter().flatten().flatten() {
                 if can_match(atom, head, &graph[writer].blank_nodes) {
-                    graph.add_edge(reader, writer, Dependency { atom, is_closed: reads == Reads::LowerStrata });
+                    graph.add_edge(
+                        reader,
+                        writer,
+                        Dependency { atom, is_closed: reads == Reads::LowerStrata },
+                    );
                 }
             }
         }
@@ -68,7 +72,8 @@ fn dependencies(rules: &[UpperRule]) -> Dependencies<'_> {
 /// Whether some triple is an instance of both atoms. The head's `blank_nodes` equal no constant, nor each other.
 fn can_match(pattern: &Atom, head: &Atom, blank_nodes: &[usize]) -> bool {
     let are_tied = |a: usize, b: usize| pattern[a] == pattern[b] || head[a] == head[b];
-    let must_be_equal = |a: usize, b: usize| (0..3).any(|between| are_tied(a, between) && are_tied(between, b));
+    let must_be_equal =
+        |a: usize, b: usize| (0..3).any(|between| are_tied(a, between) && are_tied(between, b));
     let fixed = |position: usize| {
         let in_head = !matches!(head[position], Slot::Variable(variable) if !blank_nodes.contains(&variable));
         let in_pattern = matches!(pattern[position], Slot::Constant(_));
@@ -80,10 +85,15 @@ fn can_match(pattern: &Atom, head: &Atom, blank_nodes: &[usize]) -> bool {
 
 /// Describes the shortest cycle through a `closed` dependency.
 fn cycle(graph: &Dependencies, reader: NodeIndex, writer: NodeIndex, closed: &Dependency) -> RuleError {
-    let (_, back) = astar(graph, writer, |rule| rule == reader, |_| 1, |_| 0).expect("they are in one component");
+    let (_, back) =
+        astar(graph, writer, |rule| rule == reader, |_| 1, |_| 0).expect("they are in one component");
     let mut steps = vec![(reader, writer, closed)];
     for pair in back.windows(2) {
-        steps.push((pair[0], pair[1], &graph[graph.find_edge(pair[0], pair[1]).expect("a step of the path")]));
+        steps.push((
+            pair[0],
+            pair[1],
+            &graph[graph.find_edge(pair[0], pair[1]).expect("a step of the path")],
+        ));
     }
     let describe = |(reader, writer, dependency): (NodeIndex, NodeIndex, &Dependency)| {
         let (reader, writer) = (graph[reader], graph[writer]);

@@ -24,7 +24,14 @@ pub(super) struct Reader<'a> {
 
 impl<'a> Reader<'a> {
     pub fn new(text: &'a str) -> Self {
-        Self { text, next: token_at(text, 0), end: 0, base: None, prefixes: HashMap::new(), imports: Vec::new() }
+        Self {
+            text,
+            next: token_at(text, 0),
+            end: 0,
+            base: None,
+            prefixes: HashMap::new(),
+            imports: Vec::new(),
+        }
     }
 
     pub fn take(&mut self) -> Token<'a> {
@@ -69,7 +76,11 @@ impl<'a> Reader<'a> {
     }
 
     fn iri_in_brackets(&mut self) -> Parsed<NamedNode> {
-        if self.next.kind == Kind::Iri { self.iri() } else { Err(self.next.instead_of("an IRI in angle brackets")) }
+        if self.next.kind == Kind::Iri {
+            self.iri()
+        } else {
+            Err(self.next.instead_of("an IRI in angle brackets"))
+        }
     }
 
     pub fn iri(&mut self) -> Parsed<NamedNode> {
@@ -124,6 +135,7 @@ impl<'a> Reader<'a> {
 
 /// What is between the quotes or brackets of `token`, of which it has `marks` at each end.
 fn inside(token: Token, marks: usize) -> Parsed<String> {
-    let bad_escape = || token.fault(Mistake::Invalid("text", "a backslash begins no known escape".to_owned()));
+    let bad_escape =
+        || token.fault(Mistake::Invalid("text", "a backslash begins no known escape".to_owned()));
     unescape(&token.text[marks..token.text.len() - marks]).ok_or_else(bad_escape)
 }

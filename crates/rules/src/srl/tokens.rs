@@ -104,7 +104,8 @@ pub(super) fn unescape(text: &str) -> Option<String> {
     let (mut plain, mut rest) = (String::new(), text);
     while let Some((before, after)) = rest.split_once('\\') {
         let code = |digits: usize| {
-            let hex = after.get(1..=digits).filter(|hex| hex.bytes().all(|digit| digit.is_ascii_hexdigit()))?;
+            let hex =
+                after.get(1..=digits).filter(|hex| hex.bytes().all(|digit| digit.is_ascii_hexdigit()))?;
             Some((char::from_u32(u32::from_str_radix(hex, 16).ok()?)?, 1 + digits))
         };
         let (character, length) = match after.chars().next()? {

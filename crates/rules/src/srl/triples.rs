@@ -44,7 +44,11 @@ impl Parser<'_> {
     pub(super) fn triples(&mut self, part: Part, atoms: &mut Vec<Atom>) -> Parsed<()> {
         let before = atoms.len();
         let subject = self.node(part, atoms)?;
-        if atoms.len() == before || self.is_at_verb() { self.properties(&subject, part, atoms) } else { Ok(()) }
+        if atoms.len() == before || self.is_at_verb() {
+            self.properties(&subject, part, atoms)
+        } else {
+            Ok(())
+        }
     }
 
     fn is_at_verb(&self) -> bool {
@@ -156,7 +160,9 @@ impl Parser<'_> {
     }
 
     fn list(&mut self, part: Part, atoms: &mut Vec<Atom>) -> Parsed<Slot> {
-        let cell = |parser: &mut Self| if parser.reader.accept(")") { constant(rdf::NIL) } else { parser.anonymous() };
+        let cell = |parser: &mut Self| {
+            if parser.reader.accept(")") { constant(rdf::NIL) } else { parser.anonymous() }
+        };
         let first = cell(self);
         let mut current = first.clone();
         while matches!(current, Slot::Variable(_)) {
