@@ -39,12 +39,12 @@ pub enum Refusal {
 impl Formula {
     /// `EXISTS` needs data, so the caller must first put a variable in its place.
     pub fn compile(expression: &Expression, context: &Context) -> Result<Self, Refusal> {
-        let (variables, only_kind, positions) = Default::default();
-        let mut compiler = Compiler { context, positions, variables, only_kind, volatile: None };
+        let (variables, reads, positions) = Default::default();
+        let mut compiler = Compiler { context, positions, variables, reads, volatile: None };
         let root = compiler.node(expression, Reads::Terms)?;
-        let Compiler { variables, only_kind, volatile, .. } = compiler;
+        let Compiler { variables, reads, volatile, .. } = compiler;
         let (text, base_iri) = (expression.to_string(), context.base_iri.clone());
-        Ok(Self(Arc::new(Compiled { root, text, base_iri, variables, only_kind, volatile })))
+        Ok(Self(Arc::new(Compiled { root, text, base_iri, variables, reads, volatile })))
     }
 }
 
@@ -52,7 +52,7 @@ struct Compiler<'a> {
     context: &'a Context,
     positions: HashMap<&'a str, usize>,
     variables: Vec<String>,
-    only_kind: Vec<bool>,
+    reads: Vec<Reads>,
     volatile: Option<usize>,
 }
 
@@ -64,7 +64,7 @@ impl<'a> Compiler<'a> {
             NamedNode(iri) => Node::Constant(Value::Iri(iri.as_str().to_owned().into())),
             Literal(literal) => Node::Constant(Value::parse(literal.to_string().as_bytes()).into_owned()),
             Variable(variable) => Node::Argument(self.position(variable.as_str(), reads)),
-            Bound(variable) => Node::Bound(self.position(variable.as_str(), Reads::Kinds)),
+            Bound(variable) => Node::Bound(self.position(variable.as_str(), Reads::Literality)),
             Exists(_) => return Err(Refusal::Exists),
             Or(left, right) => self.logical(true, [left, right])?,
             And(left, right) => self.logical(false, [left, right])?,
@@ -109,10 +109,10 @@ impl<'a> Compiler<'a> {
     fn position(&mut self, variable: &'a str, reads: Reads) -> usize {
         let position = *self.positions.entry(variable).or_insert_with(|| {
             self.variables.push(variable.to_owned());
-            self.only_kind.push(true);
+            self.reads.push(reads);
             self.variables.len() - 1
         });
-        self.only_kind[position] &= reads == Reads::Kinds;
+        self.reads[position] = self.reads[position].max(reads);
         position
     }
 

@@ -25,8 +25,8 @@ pub(crate) struct Compiled {
     pub text: String,
     pub base_iri: Option<String>,
     pub variables: Vec<String>,
-    /// For each variable, whether nothing but the kind of its term matters.
-    pub only_kind: Vec<bool>,
+    /// For each variable.
+    pub reads: Vec<Reads>,
     /// The position in [`VOLATILE`](crate::functions::VOLATILE) of a function that it calls.
     pub volatile: Option<usize>,
 }
@@ -58,9 +58,9 @@ impl Formula {
         &self.0.variables
     }
 
-    /// Whether all that matters of the variable at `position` is if it is an IRI, a blank node, a literal or unbound.
-    pub fn reads_only_kind(&self, position: usize) -> bool {
-        self.0.only_kind[position]
+    /// What it needs to know of the variable at `position`. Any term that agrees in that will do as the argument.
+    pub fn reads(&self, position: usize) -> Reads {
+        self.0.reads[position]
     }
 
     /// The name of a function in it that gives another result each time.

@@ -16,10 +16,12 @@ use crate::{
 
 type Apply = for<'a> fn(&[Value<'a>]) -> Option<Value<'a>>;
 
-/// What a function needs to know of its arguments.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Reads {
-    /// Whether each is an IRI, a blank node or a literal.
+/// What a function needs to know of its arguments. Each takes more work to find out than the one before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Reads {
+    /// Whether each is bound, and whether it is a literal.
+    Literality,
+    /// Also whether it is an IRI or a blank node.
     Kinds,
     /// The terms as they are written.
     Terms,
@@ -55,7 +57,7 @@ static FUNCTIONS: &[Function] = &[
     // Terms
     kinds("ISIRI", |it| Some(Boolean(matches!(it[0], Value::Iri(_))))),
     kinds("ISBLANK", |it| Some(Boolean(matches!(it[0], Value::Blank(_))))),
-    kinds("ISLITERAL", |it| Some(Boolean(it[0].is_literal()))),
+    Function { reads: Reads::Literality, ..kinds("ISLITERAL", |it| Some(Boolean(it[0].is_literal()))) },
     values("ISNUMERIC", 1, |it| Some(Boolean(it[0].is_number()))),
     terms("SAMETERM", 2..=2, |it| Some(Boolean(it[0] == it[1]))),
     terms("STR", 1..=1, |it| it[0].lexical().map(Value::string)),

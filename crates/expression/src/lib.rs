@@ -21,6 +21,7 @@ mod value;
 pub use aggregate::{Accumulator, Aggregate};
 pub use compile::{Context, Refusal};
 pub use formula::Formula;
+pub use functions::Reads;
 pub use order::Rank;
 pub use spargebra::algebra::Expression;
 pub use value::Value;

@@ -31,3 +31,9 @@ pub enum Error {
 }
 
 pub(crate) type Result<T> = std::result::Result<T, Error>;
+
+impl From<tessera_expression::Refusal> for Error {
+    fn from(refusal: tessera_expression::Refusal) -> Self {
+        Self::BadQuery(refusal.to_string())
+    }
+}

@@ -1,6 +1,6 @@
 //! What the comparison with Oxigraph cannot show: forms of literals, and the cases in which the two differ.
 
-use tessera_expression::{Context, Formula, Rank, Refusal};
+use tessera_expression::{Context, Formula, Rank, Reads, Refusal};
 
 use crate::{constant, formula, parse};
 
@@ -64,7 +64,8 @@ fn results_are_these_very_terms() {
 fn a_formula_tells_what_it_needs() {
     let test = formula("isBlank(?s) || BOUND(?p) && isIRI(COALESCE(?g, ?o)) && STRLEN(?o) > 1");
     assert_eq!(test.variables(), ["s", "p", "g", "o"]);
-    assert_eq!([0, 1, 2, 3].map(|position| test.reads_only_kind(position)), [true, true, true, false]);
+    let reads = [0, 1, 2, 3].map(|position| test.reads(position));
+    assert_eq!(reads, [Reads::Kinds, Reads::Literality, Reads::Kinds, Reads::Values]);
     assert_eq!(test.volatile_function(), None);
     let volatile = formula("CONCAT(STRUUID(), STR(1))");
     assert_eq!(volatile.volatile_function(), Some("STRUUID"));

@@ -2,28 +2,23 @@
 //!
 //! Text is parsed by `spargebra`, compiled into a plan and evaluated on batches of
 //! rows, in which a clique stays one value until something needs to tell its members apart.
-//! `spareval` evaluates expressions and `sparesults` writes results.
+//! `tessera_expression` evaluates expressions and `sparesults` writes results.
 //!
 //! A short query can make those libraries take any amount of time, memory or stack, so a node runs all this in a sandbox.
 
 mod algebra;
 mod budget;
-mod cast;
-mod comparison;
 mod compile;
 mod dataset;
 mod evaluate;
-mod function;
 mod hint;
 mod output;
 mod parse;
-mod patterns;
 mod plan;
 mod row;
 mod tokens;
 mod unicode;
 mod update;
-mod value_order;
 mod xml;
 
 use std::io::Write;

@@ -6,11 +6,11 @@
 use std::fmt;
 
 use spargebra::algebra::AggregateFunction;
+use tessera_expression::Formula;
 use tessera_store::Id;
 
 use super::{
     dataset::Sources,
-    function::{Aspect, Formula},
     row::{Row, Term, Value, Var},
 };
 use crate::View;
@@ -86,6 +86,8 @@ pub(super) enum Step {
     Bind(Var, Computation),
     /// Replaces the keys of these variables by each of their terms.
     Decode(Vec<Var>),
+    /// The same, but it may leave the keys that stand for one term.
+    DecodeCliques(Vec<Var>),
     /// Drops the rows in which this decoded variable is no IRI.
     RequireIri(Var),
     /// Repeats each row as often as it counts.
@@ -101,9 +103,12 @@ pub(super) enum Step {
 impl Step {
     /// The variables that it looks at, if it binds nothing and takes no notice of the others.
     pub fn only_reads(&self) -> Option<Vec<Var>> {
-        let read = |input: &Input| if let Input::Read(variable, _) = input { Some(*variable) } else { None };
+        let read = |input: &Input| match input {
+            Input::Read(variable) | Input::Kind(variable) => Some(*variable),
+            Input::Identity(_) | Input::Exists(_) => None,
+        };
         match self {
-            Self::Decode(variables) => Some(variables.clone()),
+            Self::Decode(variables) | Self::DecodeCliques(variables) => Some(variables.clone()),
             Self::RequireIri(variable) => Some(vec![*variable]),
             Self::Filter(test) => test.inputs.iter().map(read).collect(),
             _ => None,
@@ -228,12 +233,13 @@ pub(super) struct Computation {
 }
 
 pub(super) enum Input {
-    Read(Var, Aspect),
-    Bound(Var),
+    /// The term of a decoded variable.
+    Read(Var),
+    /// Any term of the same kind, which a key tells without its text.
+    Kind(Var),
     /// A string that identifies the values of these variables.
     Identity(Vec<Var>),
     Exists(Plan),
-    Computed(Box<Computation>, Aspect),
 }
 
 impl fmt::Display for Program {
@@ -308,6 +314,9 @@ impl Program {
                 return (format!("bind {} to {}", list(&[*to]), value.text), value.plans());
             }
             Step::Decode(variables) => format!("fetch the terms of {}", list(variables)),
+            Step::DecodeCliques(variables) => {
+                format!("fetch the terms of {}, if in cliques", list(variables))
+            }
             Step::RequireIri(variable) => format!("keep only IRIs for {}", list(&[*variable])),
             Step::Repeat => "take solutions one by one".to_owned(),
             Step::Forget { variables, .. } => format!("forget {}", list(variables)),
@@ -341,11 +350,9 @@ impl Program {
 
 impl Computation {
     fn plans(&self) -> Vec<&Plan> {
-        let plans = self.inputs.iter().flat_map(|input| match input {
-            Input::Exists(plan) => vec![plan],
-            Input::Computed(inner, _) => inner.plans(),
-            _ => Vec::new(),
-        });
-        plans.collect()
+        self.inputs
+            .iter()
+            .filter_map(|input| if let Input::Exists(plan) = input { Some(plan) } else { None })
+            .collect()
     }
 }

@@ -37,6 +37,11 @@ impl Term {
         Self { text: tessera_rdf::to_text(term).into(), key: None }
     }
 
+    /// As an expression sees it.
+    pub fn value(&self) -> tessera_expression::Value<'_> {
+        tessera_expression::Value::parse(&self.text)
+    }
+
     pub fn parsed(&self) -> oxrdf::Term {
         tessera_rdf::from_text(&self.text).expect("a term in canonical text")
     }

@@ -1,38 +1,38 @@
-//! Splits an expression into what `spareval` computes and the inputs that it must be given.
+//! Compiles an expression, and has fetched for it only the texts that it needs.
 
-use oxrdf::Literal;
+use oxrdf::Variable;
 use spargebra::algebra::{Expression, Function};
+use tessera_expression::{Context, Formula, Reads};
 
 use super::{Compiler, Line, Vars};
 use crate::{
+    View,
     error::Result,
     sparql::{
         algebra::{Part, operands_mut},
-        comparison::{is_repeatable, is_rewritten},
-        function::{Aspect, Formula, input},
         plan::{Computation, Input, Step},
         row::Var,
     },
 };
 
-/// The inputs of one formula, and the variables that must be decoded for them.
+/// The parts of an expression that only the evaluator can work out. In their places stand the variables `#0`, `#1` and so on,
+/// which no query can name.
 #[derive(Default)]
-struct Needs {
-    inputs: Vec<Input>,
+struct Extracted {
+    inputs: Vec<Option<Input>>,
+    /// The variables that must be decoded for them.
     decoded: Vars,
 }
 
 impl Compiler<'_> {
     pub(super) fn filter(&mut self, line: &mut Line, test: &Expression) -> Result<()> {
-        let [yes, no] = [true, false].map(|value| Box::new(Literal::from(value).into()));
-        let truth = Expression::If(Box::new(test.clone()), yes, no);
-        let computation = Computation { text: test.to_string(), ..self.prepare(line, &truth)? };
+        let computation = self.prepare(line, test)?;
         line.steps.push(Step::Filter(computation));
         Ok(())
     }
 
     pub(super) fn bind(&mut self, line: &mut Line, variable: Var, value: &Expression) -> Result<()> {
-        let computation = Computation { text: value.to_string(), ..self.prepare(line, value)? };
+        let computation = self.prepare(line, value)?;
         line.steps.push(Step::Bind(variable, computation));
         line.maybe.insert(variable);
         line.told_apart.insert(variable);
@@ -54,144 +54,87 @@ impl Compiler<'_> {
     }
 
     pub(super) fn copy(&self, variable: Var) -> Computation {
-        identity(Input::Read(variable, Aspect::Term), self.names[variable].clone())
+        of_one(Expression::Variable, Input::Read(variable), self.names[variable].clone())
     }
 
     pub(super) fn is_bound(&self, variable: Var) -> Computation {
-        identity(Input::Bound(variable), format!("BOUND({})", self.names[variable]))
+        of_one(Expression::Bound, Input::Kind(variable), format!("BOUND({})", self.names[variable]))
     }
 
     /// Appends the steps that must come before `expression`.
     fn prepare(&mut self, line: &mut Line, expression: &Expression) -> Result<Computation> {
-        let mut decoded = Vars::new();
-        let computation = self.computation(line, expression.clone(), &mut decoded)?;
+        self.budget.proceed()?;
+        let (mut plain, mut extracted) = (expression.clone(), Extracted::default());
+        self.extract(line, &mut plain, &mut extracted)?;
+        let base_iri = self.base_iri.as_ref().map(|iri| iri.as_str().to_owned());
+        let formula = Formula::compile(&plain, &Context { base_iri, now: Some(self.now) })?;
+
+        let (mut inputs, mut of_cliques) = (Vec::new(), Vars::new());
+        for (position, name) in formula.variables().iter().enumerate() {
+            if let Some(number) = name.strip_prefix('#').and_then(|number| number.parse::<usize>().ok()) {
+                inputs.extend(extracted.inputs[number].take());
+                continue;
+            }
+            // An id tells the kind of its own term. No literal is in a clique, but IRIs and blank nodes may share one.
+            let variable = self.variable(&Variable::new_unchecked(name));
+            inputs.push(match (formula.reads(position), self.facts.view) {
+                (Reads::Literality, _) | (Reads::Kinds, View::Asserted | View::Stored) => {
+                    Input::Kind(variable)
+                }
+                (Reads::Kinds, View::Expanded) => {
+                    of_cliques.insert(variable);
+                    Input::Kind(variable)
+                }
+                _ => {
+                    extracted.decoded.insert(variable);
+                    Input::Read(variable)
+                }
+            });
+        }
         if Part::Expression(expression).is_volatile() {
             line.decode(line.maybe.clone());
             line.steps.push(Step::Repeat);
         }
-        line.decode(decoded);
-        Ok(computation)
-    }
-
-    fn computation(
-        &mut self,
-        line: &Line,
-        mut expression: Expression,
-        decoded: &mut Vars,
-    ) -> Result<Computation> {
-        self.budget.proceed()?;
-        let mut needs = Needs::default();
-        match &mut expression {
-            // `Formula` computes this itself, so its arguments must be known first.
-            Expression::FunctionCall(Function::StrDt, arguments) => {
-                arguments.iter_mut().try_for_each(|it| self.stage(line, it, Aspect::Term, &mut needs))?;
-            }
-            expression => self.extract_inputs(line, expression, &mut needs)?,
+        line.decode(extracted.decoded);
+        let of_cliques = &(&of_cliques & &line.maybe) - &line.decoded;
+        if !of_cliques.is_empty() {
+            line.told_apart.extend(&of_cliques);
+            line.steps.push(Step::DecodeCliques(of_cliques.into_iter().collect()));
         }
-        decoded.extend(needs.decoded);
-        let formula = Formula::new(expression, needs.inputs.len(), self.base_iri.clone())?;
-        Ok(Computation { inputs: needs.inputs, formula, text: String::new() })
+        Ok(Computation { inputs, formula, text: expression.to_string() })
     }
 
-    /// Replaces each part of `expression` that `spareval` must not evaluate by an input.
-    fn extract_inputs(&mut self, line: &Line, expression: &mut Expression, needs: &mut Needs) -> Result<()> {
-        let mut read = |variable, aspect| {
-            let variable = self.variable(variable);
-            needs.decoded.insert(variable);
-            Input::Read(variable, aspect)
-        };
-        let input = match &mut *expression {
-            Expression::Variable(variable) => read(variable, Aspect::Term),
-            Expression::Bound(variable) => Input::Bound(self.variable(variable)),
+    fn extract(&mut self, line: &Line, expression: &mut Expression, extracted: &mut Extracted) -> Result<()> {
+        operands_mut(expression)
+            .into_iter()
+            .try_for_each(|operand| self.extract(line, operand, extracted))?;
+        match expression {
             Expression::Exists(pattern) => {
                 let mut inner = Line { substituted: line.maybe.clone(), ..line.branch() };
                 self.append(&mut inner, pattern)?;
-                needs.decoded.extend(inner.told_apart);
-                Input::Exists(inner.steps)
+                extracted.decoded.extend(inner.told_apart);
+                *expression = extracted.add(Input::Exists(inner.steps));
             }
-            Expression::FunctionCall(function, arguments) => match (function, &mut arguments[..]) {
-                (Function::Str, [Expression::Variable(variable)]) => read(variable, Aspect::Lexical),
-                (Function::Datatype, [Expression::Variable(variable)]) => read(variable, Aspect::Datatype),
-                (function @ (Function::Str | Function::Datatype), [inner]) if keeps_form(inner) => {
-                    let aspect = if *function == Function::Str { Aspect::Lexical } else { Aspect::Datatype };
-                    *expression = inner.clone();
-                    return self.stage(line, expression, aspect, needs);
-                }
-                (Function::StrDt, _) => {
-                    return self.stage(line, expression, Aspect::Term, needs);
-                }
-                (Function::Now, _) => {
-                    *expression = Literal::from(self.now).into();
-                    return Ok(());
-                }
-                // The same label means the same node within one solution only, and never a node of the data.
-                (Function::BNode, [label]) => {
-                    self.extract_inputs(line, label, needs)?;
-                    let salt = needs.add(Input::Identity(line.certain.iter().copied().collect()));
-                    let salted = Expression::FunctionCall(Function::Concat, vec![salt, label.clone()]);
-                    *label = Expression::FunctionCall(Function::Md5, vec![salted]);
-                    return Ok(());
-                }
-                (_, arguments) => {
-                    return arguments.iter_mut().try_for_each(|it| self.extract_inputs(line, it, needs));
-                }
-            },
-            comparison if is_rewritten(comparison) => {
-                return operands_mut(comparison).into_iter().try_for_each(|operand| {
-                    match is_repeatable(operand) {
-                        true => self.extract_inputs(line, operand, needs),
-                        false => self.stage(line, operand, Aspect::Term, needs),
-                    }
-                });
+            // The same label means the same node within one solution only, and never a node of the data.
+            Expression::FunctionCall(Function::BNode, label) if !label.is_empty() => {
+                let salt = extracted.add(Input::Identity(line.certain.iter().copied().collect()));
+                let salted = Expression::FunctionCall(Function::Concat, vec![salt, label.remove(0)]);
+                label.push(Expression::FunctionCall(Function::Md5, vec![salted]));
             }
-            // `spareval` copies what is left of IN for each member of the list.
-            Expression::In(tested, list) => {
-                self.stage(line, tested, Aspect::Term, needs)?;
-                return list.iter_mut().try_for_each(|member| self.extract_inputs(line, member, needs));
-            }
-            other => {
-                return operands_mut(other)
-                    .into_iter()
-                    .try_for_each(|it| self.extract_inputs(line, it, needs));
-            }
-        };
-        *expression = needs.add(input);
-        Ok(())
-    }
-
-    /// Replaces `expression` by an `aspect` of its value, which is computed beforehand.
-    fn stage(
-        &mut self,
-        line: &Line,
-        expression: &mut Expression,
-        aspect: Aspect,
-        needs: &mut Needs,
-    ) -> Result<()> {
-        let inner = std::mem::replace(expression, input(needs.inputs.len()).into());
-        let computation = self.computation(line, inner, &mut needs.decoded)?;
-        needs.inputs.push(Input::Computed(Box::new(computation), aspect));
+            _ => {}
+        }
         Ok(())
     }
 }
 
-impl Needs {
-    fn add(&mut self, new: Input) -> Expression {
-        let same = |known: &Input| matches!((known, &new), (Input::Read(a, x), Input::Read(b, y)) if (a, x) == (b, y));
-        let position = self.inputs.iter().position(same).unwrap_or_else(|| {
-            self.inputs.push(new);
-            self.inputs.len() - 1
-        });
-        input(position).into()
+impl Extracted {
+    fn add(&mut self, input: Input) -> Expression {
+        self.inputs.push(Some(input));
+        Variable::new_unchecked(format!("#{}", self.inputs.len() - 1)).into()
     }
 }
 
-/// Whether its value may be a literal that is not written in the usual way.
-fn keeps_form(expression: &Expression) -> bool {
-    use Expression::{Coalesce, FunctionCall, If, Literal};
-    matches!(expression, Literal(_) | Coalesce(_) | If(..) | FunctionCall(Function::StrDt, _))
-}
-
-fn identity(only: Input, text: String) -> Computation {
-    let formula = Formula::new(input(0).into(), 1, None).expect("a variable is a valid expression");
-    Computation { inputs: vec![only], formula, text }
+fn of_one(make: fn(Variable) -> Expression, only: Input, text: String) -> Computation {
+    let formula = Formula::compile(&make(Variable::new_unchecked("it")), &Context::default());
+    Computation { inputs: vec![only], formula: formula.expect("it calls no function"), text }
 }

@@ -1,77 +1,93 @@
-//! Evaluates an expression for a batch of rows: first each of its inputs, then its formula.
+//! `FILTER` and `BIND`: applies a formula to each row of a batch.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use oxrdf::{Literal, Term};
+use tessera_expression::Value as Argument;
+use tessera_rdf::Kind;
 
-use super::Evaluator;
+use super::{Evaluator, Sink, terms::bare_key};
 use crate::{
     error::Result,
     sparql::{
-        budget::Held,
-        function::Arguments,
         plan::{Computation, Input},
-        row::Row,
+        row::{Row, Term, Value, Var},
     },
 };
 
-/// One result for each row, and the memory that they take.
-type Column<'a> = (Vec<Option<Term>>, Held<'a>);
-
-impl<'a> Evaluator<'a> {
-    pub(super) fn compute(&self, computation: &Computation, rows: &[Row]) -> Result<Column<'a>> {
-        let (mut arguments, mut inputs_held) = (vec![Arguments::new(); rows.len()], Vec::new());
-        for input in &computation.inputs {
-            let (column, held) = self.input(input, rows)?;
-            arguments.iter_mut().zip(column).for_each(|(arguments, term)| arguments.push(term));
-            inputs_held.push(held);
-        }
-        let (mut results, mut held) = (Vec::with_capacity(rows.len()), self.budget.hold(0)?);
-        computation.formula.apply(arguments, |result| {
-            held.grow(bytes(result))?;
-            results.push(result.cloned());
-            // One result can take long, as with a large regular expression.
-            self.budget.proceed()
-        })?;
-        assert_eq!(results.len(), rows.len(), "a formula has a result for each row");
-        Ok((results, held))
+impl Evaluator<'_> {
+    pub(super) fn filter(&self, test: &Computation, mut rows: Vec<Row>) -> Result<Vec<Row>> {
+        let mut verdicts =
+            self.compute(test, &rows, |arguments| Ok(test.formula.holds(arguments)))?.into_iter();
+        rows.retain(|_| verdicts.next() == Some(true));
+        Ok(rows)
     }
 
-    fn input(&self, input: &Input, rows: &[Row]) -> Result<Column<'a>> {
-        let found = match input {
-            Input::Computed(computation, aspect) => {
-                let (column, held) = self.compute(computation, rows)?;
-                return Ok((column.into_iter().map(|term| aspect.of(term?)).collect(), held));
-            }
-            Input::Exists(plan) => self.extensible(plan, rows)?,
-            _ => Vec::new(),
+    pub(super) fn bind(&self, variable: Var, value: &Computation, mut rows: Vec<Row>) -> Result<Vec<Row>> {
+        let (mut text, mut held) = (Vec::new(), self.budget.hold(0)?);
+        let results = self.compute(value, &rows, |arguments| {
+            let Some(result) = value.formula.evaluate(arguments) else { return Ok(Value::Unbound) };
+            text.clear();
+            result.write(&mut text);
+            held.grow(text.len())?;
+            Ok(Value::Term(Term { text: text[..].into(), key: None }))
+        })?;
+        rows.iter_mut().zip(results).for_each(|(row, result)| row.values[variable] = result);
+        Ok(rows)
+    }
+
+    /// Decodes the keys of `variables` that stand for several terms. Any other key tells the kind of its term.
+    pub(super) fn decode_cliques(&self, variables: &[Var], rows: Vec<Row>, sink: Sink) -> Result<()> {
+        let keys = |row| variables.iter().filter_map(move |&at| bare_key(&(row as &Row).values[at]));
+        let sizes = self.closure.sizes(self.view, rows.iter().flat_map(keys))?;
+        if rows.iter().flat_map(keys).all(|key| sizes.of(key) == 1) {
+            return sink(rows);
+        }
+        // The order of the rows matters after an ORDER BY, so the whole batch goes one way.
+        self.decode(variables, rows, sink)
+    }
+
+    /// What `apply` makes of the arguments of each row.
+    fn compute<T>(
+        &self,
+        computation: &Computation,
+        rows: &[Row],
+        mut apply: impl FnMut(&[Option<Argument>]) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        let found = |input: &Input| match input {
+            Input::Exists(plan) => self.extensible(plan, rows),
+            _ => Ok(Vec::new()),
         };
-        let (mut column, mut held) = (Vec::with_capacity(rows.len()), self.budget.hold(0)?);
+        let found: Vec<Vec<bool>> = computation.inputs.iter().map(found).collect::<Result<_>>()?;
+        let (mut arguments, mut results) = (Vec::new(), Vec::with_capacity(rows.len()));
         for (position, row) in rows.iter().enumerate() {
-            let term: Option<Term> = match input {
-                Input::Read(variable, aspect) => {
-                    row.values[*variable].term().and_then(|term| aspect.of(term.parsed()))
-                }
-                Input::Bound(variable) => Some(Literal::from(row.values[*variable].is_bound()).into()),
+            arguments.clear();
+            arguments.extend(computation.inputs.iter().zip(&found).map(|(input, found)| match input {
+                Input::Read(variable) => row.values[*variable].term().map(Term::value),
+                Input::Kind(variable) => of_same_kind(&row.values[*variable]),
+                Input::Exists(_) => Some(Argument::Boolean(found[position])),
                 Input::Identity(variables) => {
                     let mut hasher = DefaultHasher::new();
                     row.pick(variables).hash(&mut hasher);
-                    Some(Literal::from(format!("{:016x}", hasher.finish())).into())
+                    Some(Argument::string(format!("{:016x}", hasher.finish())))
                 }
-                Input::Exists(_) | Input::Computed(..) => Some(Literal::from(found[position]).into()),
-            };
-            held.grow(bytes(term.as_ref()))?;
-            column.push(term);
+            }));
+            results.push(apply(&arguments)?);
+            self.budget.tick()?;
         }
-        Ok((column, held))
+        Ok(results)
     }
 }
 
-fn bytes(term: Option<&Term>) -> usize {
-    size_of::<Term>()
-        + match term {
-            Some(Term::NamedNode(iri)) => iri.as_str().len(),
-            Some(Term::Literal(literal)) => literal.value().len() + literal.datatype().as_str().len(),
-            Some(Term::BlankNode(_)) | None => 0,
-        }
+/// Some term of the same kind as `value`.
+fn of_same_kind(value: &Value) -> Option<Argument<'static>> {
+    let kind = match value {
+        Value::Unbound => return None,
+        Value::Key(key) => key.kind(),
+        Value::Term(term) => Kind::of(&term.text),
+    };
+    Some(match kind {
+        Kind::Iri => Argument::Iri("".into()),
+        Kind::Blank => Argument::Blank("".into()),
+        Kind::Literal => Argument::Boolean(true),
+    })
 }

@@ -130,18 +130,9 @@ impl<'a> Evaluator<'a> {
                 rows.retain(|_| found.next() == Some(false));
                 next(rows)
             }
-            Step::Filter(test) => {
-                let mut results = self.compute(test, &rows)?.0.into_iter();
-                rows.retain(|_| results.next().flatten() == Some(oxrdf::Literal::from(true).into()));
-                next(rows)
-            }
-            Step::Bind(variable, value) => {
-                let results = self.compute(value, &rows)?.0;
-                for (row, result) in rows.iter_mut().zip(results) {
-                    row.values[*variable] = result.as_ref().map(super::row::Term::new).into();
-                }
-                next(rows)
-            }
+            Step::Filter(test) => next(self.filter(test, rows)?),
+            Step::Bind(variable, value) => next(self.bind(*variable, value, rows)?),
+            Step::DecodeCliques(variables) => self.decode_cliques(variables, rows, next),
             Step::Decode(variables) => self.decode(variables, rows, next),
             Step::RequireIri(variable) => {
                 rows.retain(|row| {

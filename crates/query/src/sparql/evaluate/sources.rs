@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 
 use hashbrown::HashSet;
+use tessera_expression::Rank;
 
 use super::{Evaluator, Sink};
 use crate::{
@@ -10,8 +11,7 @@ use crate::{
     error::Result,
     sparql::{
         plan::{Plan, Source},
-        row::{Row, Var, bytes_of},
-        value_order::Rank,
+        row::{Row, Term, Var, bytes_of},
     },
 };
 
@@ -59,7 +59,12 @@ impl Evaluator<'_> {
         let (mut ranked, mut held) = (Vec::new(), self.budget.hold(0)?);
         self.for_each(input, |row| {
             held.grow(bytes(&row))?;
-            ranked.push((keys.iter().map(|&(key, _)| Rank::of(&row.values[key])).collect(), row));
+            ranked.push((
+                keys.iter()
+                    .map(|&(key, _)| Rank::of(row.values[key].term().map(Term::value).as_ref()))
+                    .collect(),
+                row,
+            ));
             // Every row is at least one solution, so the first `needed` rows are enough.
             if let Some(needed) = needed.filter(|&needed| ranked.len() / 2 > needed.max(512)) {
                 ranked.select_nth_unstable_by(needed, compare);
