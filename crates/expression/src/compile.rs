@@ -43,8 +43,7 @@ impl Formula {
         let mut compiler = Compiler { context, positions, variables, reads, volatile: None };
         let root = compiler.node(expression, Reads::Terms)?;
         let Compiler { variables, reads, volatile, .. } = compiler;
-        let (text, base_iri) = (expression.to_string(), context.base_iri.clone());
-        Ok(Self(Arc::new(Compiled { root, text, base_iri, variables, reads, volatile })))
+        Ok(Self(Arc::new(Compiled { root, variables, reads, volatile })))
     }
 }
 

@@ -22,8 +22,6 @@ pub struct Formula(pub(crate) Arc<Compiled>);
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Compiled {
     pub root: Node,
-    pub text: String,
-    pub base_iri: Option<String>,
     pub variables: Vec<String>,
     /// For each variable.
     pub reads: Vec<Reads>,
@@ -78,10 +76,6 @@ impl Formula {
     #[inline]
     pub fn holds(&self, row: &[Option<Value>]) -> bool {
         self.0.root.truth(row) == Some(true)
-    }
-
-    fn key(&self) -> (&str, Option<&str>) {
-        (&self.0.text, self.0.base_iri.as_deref())
     }
 }
 
@@ -156,16 +150,46 @@ fn decide(decisive: bool, truths: impl Iterator<Item = Option<bool>>) -> Option<
     (!has_error).then_some(Value::Boolean(!decisive))
 }
 
-/// In SPARQL.
+/// Much as in SPARQL, with every parenthesis. Two formulas are equal if they are written alike.
 impl fmt::Display for Formula {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        out.write_str(&self.0.text)
+        self.0.root.write(&self.0.variables, out)
+    }
+}
+
+impl Node {
+    fn write(&self, variables: &[String], out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (name, operands): (_, Vec<&Self>) = match self {
+            Self::Constant(value) => return write!(out, "{value}"),
+            Self::Argument(position) => return write!(out, "?{}", variables[*position]),
+            Self::Bound(position) => return write!(out, "BOUND(?{})", variables[*position]),
+            Self::Call(function, operands) => (function.name, operands.iter().collect()),
+            Self::Regex(_, operands) => ("REGEX", operands.iter().collect()),
+            Self::Replace(_, operands) => ("REPLACE", operands.iter().collect()),
+            Self::Logical { decisive, operands } => {
+                (if *decisive { "||" } else { "&&" }, operands.iter().collect())
+            }
+            Self::In(tested, list) => ("IN", [&**tested].into_iter().chain(list).collect()),
+            Self::If(parts) => ("IF", parts.iter().collect()),
+            Self::Coalesce(choices) => ("COALESCE", choices.iter().collect()),
+        };
+        let is_infix = operands.len() > 1 && !name.starts_with(char::is_alphabetic);
+        write!(out, "{}(", if is_infix { "" } else { name.trim_start_matches("unary ") })?;
+        for (position, operand) in operands.into_iter().enumerate() {
+            match position {
+                0 => {}
+                _ if is_infix => write!(out, " {name} ")?,
+                _ => out.write_str(", ")?,
+            }
+            operand.write(variables, out)?;
+        }
+        out.write_str(")")
     }
 }
 
 impl PartialEq for Formula {
     fn eq(&self, other: &Self) -> bool {
-        self.key() == other.key()
+        self.to_string() == other.to_string()
     }
 }
 
@@ -173,6 +197,6 @@ impl Eq for Formula {}
 
 impl Hash for Formula {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        self.key().hash(state);
+        self.to_string().hash(state);
     }
 }

@@ -67,6 +67,8 @@ fn a_formula_tells_what_it_needs() {
     let reads = [0, 1, 2, 3].map(|position| test.reads(position));
     assert_eq!(reads, [Reads::Kinds, Reads::Literality, Reads::Kinds, Reads::Values]);
     assert_eq!(test.volatile_function(), None);
+    assert_eq!(formula("(?a + ?b) * -ABS(?c)").to_string(), "((?a + ?b) * -(ABS(?c)))");
+    assert_ne!(formula("(?a + ?b) * ?c"), formula("?a + ?b * ?c"));
     let volatile = formula("CONCAT(STRUUID(), STR(1))");
     assert_eq!(volatile.volatile_function(), Some("STRUUID"));
     assert_ne!(volatile.evaluate(&[]), volatile.evaluate(&[]));
