@@ -27,6 +27,11 @@ fn slow_pattern() -> String {
     format!("(?i){}", r"\\p{Any}".repeat(20_000))
 }
 
+/// A text that grows 32 times with each call, to 256 TiB.
+fn huge_text() -> String {
+    nested("REPLACE(", "'aaaaaaaa'", &format!(", 'a', '{}')", "a".repeat(32)), 9)
+}
+
 fn laughs() -> String {
     let entities = numbered(40, |n| format!("<!ENTITY e{} \"&e{n};&e{n};\">", n + 1));
     format!("<!DOCTYPE r [<!ENTITY e0 \"ha\">{entities}]>")
@@ -70,10 +75,9 @@ fn a_query_or_an_update_ends_at_its_limits() {
     let filter = |test: String| format!("ASK {{ FILTER({test}) }}");
     let long = "a".repeat(500_000);
     let large = [
-        filter(nested("(", "?o", "=?o)", 14)),
-        format!("BASE <x:{long}> SELECT * {{}} ORDER BY {}", "(1)".repeat(20_000)),
+        format!("BASE <x:{long}> SELECT * {{}} ORDER BY {}", "IRI(?x)".repeat(20_000)),
         filter("(".repeat(1_000_000)),
-        filter(nested("REPLACE(", "'aaaaaaaa'", &format!(", 'a', '{long:.32}')"), 9)),
+        filter(huge_text()),
         format!("ASK {{ ?{long} <x:p> 1{} }}", ",1".repeat(2000)),
         format!(
             "BASE <x:/> {} ASK {{ VALUES ?x {{ {} }} }}",
@@ -103,12 +107,18 @@ fn a_query_or_an_update_ends_at_its_limits() {
                 assert_refused(text, retried(|| cluster.send(0, "POST", path, kind, text)), 422, words);
             }
         }
+        // Each level once doubled the memory that it took.
+        let comparisons = filter(nested("(", "?o", "=?o)", 14));
+        assert_eq!(
+            retried(|| cluster.send(0, "POST", "/sparql", QUERY, &comparisons)).json()["boolean"],
+            false
+        );
     });
 }
 
 #[test]
 fn large_queries_are_held_to_their_share_together() {
-    let large = format!("ASK {{ FILTER {} }}", nested("(", "?o", "=?o)", 14));
+    let large = format!("ASK {{ FILTER {} }}", huge_text());
     withstands(|cluster| {
         std::thread::scope(|scope| {
             for _ in 0..60 {
