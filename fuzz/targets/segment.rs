@@ -38,7 +38,7 @@ libfuzzer_sys::fuzz_target!(|edits: &[u8]| {
 fn read(segment: Segment) {
     let sequences = segment.dictionary.sequences().take(100);
     let ids: Vec<_> = sequences.filter(|it| *it < 1000).map(|it| Id::new(Kind::Iri, 0, it)).collect();
-    let partition = Partition { index: 0, segments: vec![Arc::new(segment)] };
+    let partition = Partition::new(0, vec![Arc::new(segment)]);
     read_entries(partition.reader(Order::BySubject));
     read_entries(partition.reader(Order::ByObject));
     let mut terms = Terms::default();

@@ -10,7 +10,7 @@ use tessera_rdf::Scope;
 use tessera_store::{Layout, Partition};
 
 static CLOSURE: LazyLock<Closure> = LazyLock::new(|| {
-    let partition = Partition { index: 0, segments: vec![Arc::new(tessera_fuzz::segment(false))] };
+    let partition = Partition::new(0, vec![Arc::new(tessera_fuzz::segment(false))]);
     Closure::local(Layout::new(1), vec![partition])
 });
 

@@ -35,7 +35,7 @@ impl Checkpoint {
     pub fn empty(partitions: usize) -> Self {
         Self {
             header: Header::empty(partitions),
-            partitions: (0..partitions).map(|index| Partition { index, segments: Vec::new() }).collect(),
+            partitions: (0..partitions).map(|index| Partition::new(index, Vec::new())).collect(),
             feeds: 0,
             statistics: Statistics::default(),
         }

@@ -28,7 +28,7 @@ pub struct StoredClosure {
 impl StoredClosure {
     /// The closure of nothing.
     pub fn empty(partitions: usize) -> Self {
-        let empty = |index| Partition { index, segments: Vec::new() };
+        let empty = |index| Partition::new(index, Vec::new());
         Self { header: Header::empty(partitions), partitions: (0..partitions).map(empty).collect() }
     }
 

@@ -77,7 +77,7 @@ impl OwnedPartition {
         self.spared_searches.update(|spared| spared - entries.len() as i64);
         let Some((first, filter)) = &self.filter else { return self.stored.find_stored(entries) };
         let (index, segments) = (self.stored.index, self.stored.segments[..*first].to_vec());
-        let mut found = Partition { index, segments }.find_stored(entries);
+        let mut found = Partition::new(index, segments).find_stored(entries);
         // The triples of hub subjects are found by object.
         let passes = |entry: Entry| filter.may_have(entry) || entry.key().partition() != index;
         let positions = Vec::from_iter((0..entries.len()).filter(|&position| passes(entries[position])));
@@ -129,7 +129,7 @@ impl<'a> Store<'a> {
                 segments =
                     segments.iter().filter_map(|segment| segment.terms_and_quads()).map(Arc::new).collect();
             }
-            partitions.push(OwnedPartition::new(Partition { index, segments }));
+            partitions.push(OwnedPartition::new(Partition::new(index, segments)));
         }
         let layout = execution.start.layout.clone();
         Ok(Self {
@@ -146,7 +146,7 @@ impl<'a> Store<'a> {
 
     /// For reading the closure as it was after `generation`.
     pub fn as_of(&self, generation: u64) -> Self {
-        let then = |now: &Partition| Partition { index: now.index, segments: made_in(now, ..=generation) };
+        let then = |now: &Partition| Partition::new(now.index, made_in(now, ..=generation));
         Self {
             generation,
             layout: self.layout.clone(),

@@ -49,6 +49,38 @@ impl Closure {
         Ok(triples)
     }
 
+    /// Hands `take` the stored triples that match a `pattern`, a page at a time, for as long as it wants more.
+    pub fn page_through(
+        &self,
+        pattern: Pattern,
+        mut take: impl FnMut(Vec<[Id; 3]>) -> Result<bool>,
+    ) -> Result<()> {
+        let (owner, order) = route(self.layout(), pattern);
+        let whole = match pattern {
+            [_, None, _] => Span::FACTS,
+            [_, Some(predicate), None] if pattern[0].is_none() => Span::predicate(predicate),
+            _ => span(order, pattern),
+        };
+        let fits = |triple: &[Id; 3]| {
+            pattern.iter().zip(triple).all(|(wanted, term)| wanted.is_none_or(|it| it == *term))
+        };
+        for partition in owner.map_or_else(|| self.all_partitions(), |owner| vec![owner]) {
+            let mut span = whole;
+            while !span.is_empty() {
+                let reply = self.ask(vec![(partition, Request::Scan(order, span))])?.remove(0);
+                let (entries, rest) = expect_reply!(reply, Reply::Scan(entries, rest) => (entries, rest));
+                let live = entries.iter().filter(|entry| entry.is_live()).map(|entry| entry.triple(order));
+                if entries.is_empty() {
+                    break;
+                } else if !take(live.filter(fits).collect())? {
+                    return Ok(());
+                }
+                span = rest;
+            }
+        }
+        Ok(())
+    }
+
     /// Those of some by-subject `entries` whose triples are not stored and live, each once.
     pub fn lacking(&self, entries: impl IntoIterator<Item = Entry>) -> Result<Vec<Entry>> {
         let mut by_owner = vec![Vec::new(); self.layout().partitions];

@@ -14,7 +14,7 @@ use crate::{
     CliqueCache, LocalShards, Reply, Request, Shards,
     error::Result,
     recent::{Prefetch, Recent, TERM_BYTES_MAX},
-    shards::expect_reply,
+    shards::{LowerShards, expect_reply},
     statistics::Estimate,
 };
 
@@ -107,6 +107,12 @@ impl Closure {
     #[must_use]
     pub fn through(&self, shards: Arc<dyn Shards>) -> Self {
         Self { shards, ..self.clone() }
+    }
+
+    /// What the version would be without its upper layer of rules. That has no lower layer in turn.
+    #[must_use]
+    pub fn lower_layer(&self) -> Self {
+        Self::new(self.layout().clone(), Arc::new(LowerShards(self.shards.clone())))
     }
 
     /// The same reader, for a query that may use `memory_bytes`. A clique is held twice while it is fetched.

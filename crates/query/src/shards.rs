@@ -1,6 +1,6 @@
 //! What a reader may ask of a partition, and the seam behind which partitions may be far away.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tessera_rdf::Terms;
@@ -86,6 +86,8 @@ pub enum Request {
     Totals(TotalsRequest),
     /// The labels with some words, among a page of the terms.
     Labels(LabelsRequest),
+    /// Another request, to be answered from the lower layer alone.
+    Lower(Box<Request>),
 }
 
 impl Request {
@@ -203,5 +205,16 @@ impl Shards for LocalShards {
             answer(&self.layout, &self.partitions[*index], None, &AliasCounts::default(), request)
         };
         Ok(requests.iter().map(reply).collect::<Result<_, _>>()?)
+    }
+}
+
+/// The lower layer of other shards.
+pub(crate) struct LowerShards(pub Arc<dyn Shards>);
+
+impl Shards for LowerShards {
+    fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error> {
+        self.0.ask(
+            requests.into_iter().map(|(index, request)| (index, Request::Lower(request.into()))).collect(),
+        )
     }
 }

@@ -16,12 +16,25 @@ pub struct Partition {
     pub index: usize,
     /// Oldest first.
     pub segments: Vec<Arc<Segment>>,
+    shows_upper_layer: bool,
 }
 
 impl Partition {
+    /// The partition with this index and these segments.
+    pub fn new(index: usize, segments: Vec<Arc<Segment>>) -> Self {
+        Self { index, segments, shows_upper_layer: true }
+    }
+
+    /// The same, but that its readers show the lower layer alone.
+    #[must_use]
+    pub fn lower_layer(&self) -> Self {
+        Self { shows_upper_layer: false, ..self.clone() }
+    }
+
     /// A reader of the entries in `order`, which shows [both layers as one](Reader::with_upper_facts).
     pub fn reader(&self, order: Order) -> Reader<'_> {
-        self.stored_reader(order).with_upper_facts()
+        let reader = self.stored_reader(order);
+        if self.shows_upper_layer { reader.with_upper_facts() } else { reader }
     }
 
     /// A reader of the entries in `order` as they are stored.

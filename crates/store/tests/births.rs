@@ -47,7 +47,7 @@ proptest! {
             let merged = Segment::merge(&segments[range.clone()], u64::MAX, "".as_ref());
             segments.splice(range, [Arc::new(merged), newest]);
         }
-        let partition = Partition { index: 0, segments };
+        let partition = Partition::new(0, segments);
         let mut births = Births::new(&partition, Order::BySubject);
         for triple in (0..9000).map(triple) {
             let expected = model.get(&triple).filter(|(flags, _)| !flags.has(Flags::ASSERTED));

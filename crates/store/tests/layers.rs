@@ -26,7 +26,7 @@ proptest! {
         }
         stored.sort_unstable();
         let segment = Segment { by_subject: stored.into_iter().collect(), ..Segment::default() };
-        let partition = Partition { index: 0, segments: vec![Arc::new(segment)] };
+        let partition = Partition::new(0, vec![Arc::new(segment)]);
         let mut reader = partition.reader(Order::BySubject);
 
         for span in [Span::ALL, Span::predicate(Id::from_bits(1)), Span { start: triple(next / 2), end: triple(next) }] {

@@ -68,7 +68,7 @@ proptest! {
         let merged = Arc::new(Segment::merge(&segments[range.clone()], memory_bytes, directory.path()));
         segments.splice(range, [merged]);
 
-        let partition = Partition { index: 0, segments };
+        let partition = Partition::new(0, segments);
         let mut reader = partition.reader(Order::BySubject);
         let mut direct_reader = partition.reader(Order::BySubject).requiring(Flags::DIRECT);
         let plain = |entry: Entry| entry.bare().with(entry.flags().without(Flags::AMENDS));
@@ -120,7 +120,7 @@ fn terms_are_told_apart_by_their_text() {
     let parts = parts.map(|(first, count, compress)| with_terms(first, count, compress));
     let segments = parts.map(Arc::new).to_vec();
     for segments in [vec![Arc::new(Segment::merge(&segments, 0, &std::env::temp_dir()))], segments] {
-        let partition = Partition { index: 5, segments };
+        let partition = Partition::new(5, segments);
         let expected: Vec<_> =
             (0..400_000).map(|n| (n < 200_000).then(|| Id::new(Kind::Iri, 5, n))).collect();
         assert_eq!(partition.ids(&terms(0..400_000)), expected);
@@ -134,8 +134,7 @@ fn terms_are_told_apart_by_their_text() {
 fn any_damage_to_a_file_is_noticed_even_after_it_was_opened() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("segment");
-    let opened =
-        Partition { index: 0, segments: vec![Arc::new(through_file(&with_terms(0, 20, true), &path))] };
+    let opened = Partition::new(0, vec![Arc::new(through_file(&with_terms(0, 20, true), &path))]);
     let sound = fs::read(&path).unwrap();
     for at in 0..sound.len() {
         let mut flipped = sound.clone();
@@ -158,7 +157,7 @@ fn a_block_is_cached_only_if_it_is_sound_and_there_is_room() {
     for (room_bytes, reads, is_met) in [(1 << 20, 20, false), (1 << 20, 0, true), (0, 20, true)] {
         let cached = through_file(&segment, &path);
         cached.cache_in(&CacheRoom::new(room_bytes));
-        let partition = Partition { index: 0, segments: vec![Arc::new(cached)] };
+        let partition = Partition::new(0, vec![Arc::new(cached)]);
         let read = || guarded(|| assert!(partition.ids(&terms(0..2000)).iter().all(Option::is_some)));
         (0..reads).for_each(|_| read().unwrap());
         let mut damaged = fs::read(&path).unwrap();

@@ -58,7 +58,7 @@ fn stacks_of_quads_read_like_a_set_in_memory_merged_and_from_files() {
         let reopened = [&segments[..kept], &[Arc::new(Segment::open(&path).unwrap())]].concat();
 
         let some = Vec::from_iter(BTreeSet::from_iter((0..3).map(|_| pick(rng, &graphs))));
-        for partition in [segments, reopened].map(|segments| Partition { index: 0, segments }) {
+        for partition in [segments, reopened].map(|segments| Partition::new(0, segments)) {
             let latest = history.keys().copied().filter(|key| key.2 == 2);
             assert!(partition.quads().only_at(&[2]).map(|quad| quad.key()).eq(latest), "{seed}");
             let (mut all, mut few) = (partition.quads(), partition.quads_of(&some));

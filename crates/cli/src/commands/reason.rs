@@ -90,8 +90,7 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     }
     output.finish()?;
     if let Some(mut file) = report_file {
-        let nothing =
-            tessera_query::Closure::local(Layout::new(1), vec![Partition { index: 0, segments: vec![] }]);
+        let nothing = tessera_query::Closure::local(Layout::new(1), vec![Partition::new(0, vec![])]);
         let mut changes = Comparison { from: (0, &nothing), to: (1, &closure), same_ids: false }.changes()?;
         closure.name_roots(&mut changes.contradictions, &rules, CONTRADICTIONS_NAMED)?;
         report.changes = Some(Changes { ignored_constructs, ..changes });

@@ -27,7 +27,7 @@ impl Triples {
 
     /// The entries that were made in `generation` or later, in both orders.
     pub(super) fn since(generation: u64, store: &Store) -> Self {
-        let part = |all: &Partition| Partition { index: all.index, segments: made_in(all, generation..) };
+        let part = |all: &Partition| Partition::new(all.index, made_in(all, generation..));
         Self { partitions: store.stored().map(part).collect(), counts: Cardinalities::default() }
     }
 

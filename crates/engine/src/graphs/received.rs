@@ -84,7 +84,7 @@ impl<'a> Received<'a> {
                 segments.push(Arc::new(Segment { by_subject, ..Segment::default() }));
             }
         }
-        Partition { index, segments }
+        Partition::new(index, segments)
     }
 
     /// The changes in sorted portions. The last, which is usually the only one, is not worth packing.

@@ -112,7 +112,7 @@ impl Version {
                 postcard::from_bytes::<tessera_engine::Header>(&files.header).expect("a run's header").layout
             }
         };
-        let empty = (0..layout.partitions).map(|index| Partition { index, segments: Vec::new() }).collect();
+        let empty = (0..layout.partitions).map(|index| Partition::new(index, Vec::new())).collect();
         let hub_aliases = (0..layout.partitions).map(|_| Mutex::default()).collect();
         let alias_counts = (0..layout.partitions).map(|_| AliasCounts::default()).collect();
         Arc::new(Self {

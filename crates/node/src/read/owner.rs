@@ -128,7 +128,7 @@ fn work_out(
     let partition = |files: &Vec<FileId>| {
         let segments =
             files.iter().map(|&id| open_segment(node, catalog, id)).collect::<Result<_, FileError>>()?;
-        Ok::<_, FileError>(Partition { index: *index, segments })
+        Ok::<_, FileError>(Partition::new(*index, segments))
     };
     let own = files_of(version.number)?;
     let other = if let Request::Compare(other, _) = request { Some(files_of(*other)?) } else { None };

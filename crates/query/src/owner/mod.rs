@@ -35,7 +35,12 @@ pub fn answer(
     aliases: &AliasCounts,
     request: &Request,
 ) -> Result<Reply, tessera_store::Error> {
+    let (partition, request) = match request {
+        Request::Lower(request) => (&partition.lower_layer(), &**request),
+        _ => (partition, request),
+    };
     guarded(|| match request {
+        Request::Lower(_) => unreachable!("a reader asks for the lower layer once"),
         Request::Ids(terms, prefetch) => {
             let ids = partition.ids(terms);
             let known: Vec<Id> = ids.iter().flatten().copied().collect();

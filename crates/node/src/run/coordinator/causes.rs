@@ -65,7 +65,7 @@ async fn read_text(node: &Node, attempt: JobId, id: Id) -> Option<String> {
     let labels: Vec<_> = files.iter().map(|file| catalog.label(*file)).collect::<Option<_>>()?;
     let read = node.files.on_disk(move |store| {
         let segments = labels.iter().map(|label| store.open_segment(*label));
-        let partition = Partition { index: id.partition(), segments: segments.collect::<Result<_, _>>()? };
+        let partition = Partition::new(id.partition(), segments.collect::<Result<_, _>>()?);
         let mut found = None;
         if id.sequence() < partition.term_count() {
             _ = guarded(|| partition.texts(&[id], |_, text| found = String::from_utf8(text.into()).ok()));
