@@ -76,10 +76,10 @@ pub(crate) fn test(left: &Value, right: &Value, wanted: fn(Ordering) -> bool) ->
 /// Falling back to the text wherever `<` is undefined gives cycles, on which a sort may panic. So each term goes into one
 /// class, and is ordered by value within its class.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Rank(Class);
+pub struct Rank(pub(crate) Class);
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-enum Class {
+pub(crate) enum Class {
     Unbound,
     Blank(String),
     Iri(String),

@@ -17,6 +17,7 @@ mod graph_sizes;
 mod graphs;
 mod ignored;
 mod labels;
+mod literals;
 mod mentions;
 mod names;
 mod owner;

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
+use tessera_expression::ValueRange;
 use tessera_rdf::Terms;
 use tessera_store::{Entry, Id, Layout, Order, Partition, Span};
 
@@ -13,6 +14,7 @@ use crate::{
     graph_sizes::GraphSizes,
     graphs::{QuadPage, QuadRequest},
     labels::{LabelsPage, LabelsRequest},
+    literals::{LiteralsPage, LiteralsRequest},
     names::Texts,
     recent::{Prefetch, Prefetched},
     search::{Page, PageRequest},
@@ -76,6 +78,10 @@ pub enum Request {
     CountByObject(Id),
     /// About how many triples match a pattern.
     Estimate([Option<Id>; 3]),
+    /// How many literals are within a range.
+    CountLiterals(ValueRange),
+    /// A page of the literals within some ranges.
+    Literals(LiteralsRequest),
     /// A page of matches for some triple patterns.
     Search(PageRequest),
     /// A page of the quads that match some patterns.
@@ -136,6 +142,10 @@ pub enum Reply {
     CountByObject(Vec<(Id, u64)>),
     /// Counts for this partition alone.
     Estimate(Estimate),
+    /// In this partition.
+    CountLiterals(u64),
+    /// The literals, and where to go on.
+    Literals(LiteralsPage),
     /// The matches, and where to go on.
     Search(Page),
     /// The matches, and where to go on.
@@ -168,7 +178,8 @@ impl Reply {
             Self::Values(counts, values) => counts.len() + values.len(),
             Self::GraphSizes(counted, _) => counted.sizes.values().sum::<u64>() as usize,
             Self::Terms(terms) => terms.len(),
-            Self::StoredCounts { .. } | Self::Estimate(_) => 1,
+            Self::StoredCounts { .. } | Self::Estimate(_) | Self::CountLiterals(_) => 1,
+            Self::Literals(page) => page.found.len(),
             Self::VersionCounts(counts) => counts.triples.len() + counts.aliases.len(),
             Self::Search(page) => page.work,
             Self::Quads(page) => page.work,

@@ -1,7 +1,8 @@
 //! The terms that one segment added to its partition.
 //!
 //! Text lies in the order of the terms' sequence numbers. An index from part of a term's hash to its sequence number
-//! finds candidates, and the text decides: no answer rests on hashes being distinct.
+//! finds candidates, and the text decides: no answer rests on hashes being distinct. The same index lists the numbers, dates and
+//! other literals that have a value in the order of their values.
 //!
 //! A block of text is several *pages*, each compressed by itself, since a night asks for a few terms of nearly every block.
 //! Pages so small compress well only with a zstd dictionary, which is trained on a sample of them.
@@ -9,6 +10,7 @@
 use std::{borrow::Cow, cell::Cell, ops::Range, path::Path};
 
 use serde::{Deserialize, Serialize};
+use tessera_expression::{ValueKey, ValueRange};
 use tessera_rdf::term_hash;
 use zstd::bulk::{Compressor, Decompressor};
 
@@ -57,6 +59,18 @@ pub(crate) fn index_hash(term: &[u8]) -> u32 {
     term_hash(term) as u32
 }
 
+/// The entry under which the index lists a literal by its value. Those by hash come before all these.
+fn by_value(ValueKey { class, position }: ValueKey, sequence: u32) -> Entry {
+    Entry::new(Id::from_bits(class.into()), Id::from_bits(position), Id::from_bits(sequence.into()))
+}
+
+impl Span {
+    /// The part of an [index of terms](crate::Partition::term_index) that lists the literals within `range`.
+    pub fn values(range: ValueRange) -> Self {
+        Self { start: by_value(range.low, 0), end: by_value(range.high, u32::MAX) }
+    }
+}
+
 impl Dictionary {
     /// Numbers `terms` from `first_sequence`. Compressing pays only if the text is to leave memory.
     pub fn new(first_sequence: u32, terms: &[&[u8]], compress: bool) -> Self {
@@ -98,7 +112,11 @@ impl Dictionary {
         index.sort_unstable();
         let entry =
             |both: u64| Entry::new(Id::MIN, Id::from_bits(both >> 32), Id::from_bits(both << 32 >> 32));
-        let index = index.into_iter().map(entry).collect();
+        let valued =
+            sequences.clone().zip(terms).filter_map(|(it, term)| Some(by_value(ValueKey::of(term)?, it)));
+        let mut valued = Vec::from_iter(valued);
+        valued.sort_unstable();
+        let index = index.into_iter().map(entry).chain(valued).collect();
         Self { sequences, firsts, zstd_dictionaries: vec![(first_sequence, trained)], text, index }
     }
 

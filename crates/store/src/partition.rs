@@ -81,6 +81,16 @@ impl Partition {
         self.segments.iter().map(|segment| segment.dictionary.sequences().end).max().unwrap_or(0)
     }
 
+    /// A reader of the index that lists the terms by their hashes, and literals by their [values](Span::values).
+    pub fn term_index(&self) -> Reader<'_> {
+        Reader::new(self.segments.iter().map(|segment| &segment.dictionary.index))
+    }
+
+    /// The literal that `entry` of that index lists.
+    pub fn literal(&self, entry: Entry) -> Id {
+        Id::new(Kind::Literal, self.index, entry.value().bits() as u32)
+    }
+
     /// The id of each of `terms`, if this partition has it.
     pub fn ids(&self, terms: &Terms) -> Vec<Option<Id>> {
         let mut ids = vec![None; terms.len()];
@@ -89,7 +99,7 @@ impl Partition {
         }
         let mut hashes = Vec::from_iter(terms.iter().map(index_hash).zip(0..));
         hashes.sort_unstable_by_key(|&(hash, _)| hash);
-        let mut index = Reader::new(self.segments.iter().map(|segment| &segment.dictionary.index));
+        let mut index = self.term_index();
         let (mut candidates, mut entries) = (Vec::new(), Vec::new());
         for (hash, position) in hashes {
             let mut span = Span::key(Id::MIN, Id::from_bits(hash.into()));

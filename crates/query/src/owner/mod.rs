@@ -106,6 +106,10 @@ pub fn answer(
         Request::VersionCounts => Reply::VersionCounts(VersionCounts::of(layout, partition)),
         Request::CountByObject(predicate) => Reply::CountByObject(count_by_object(partition, *predicate)),
         Request::Estimate(pattern) => Reply::Estimate(Estimate::within(partition, *pattern)),
+        Request::CountLiterals(range) => {
+            Reply::CountLiterals(partition.term_index().count(Span::values(*range)))
+        }
+        Request::Literals(request) => Reply::Literals(request.answer(partition)),
         Request::Quads(request) => Reply::Quads(request.answer(partition)),
         Request::Effect(request) => Reply::Effect(request.answer(partition)),
         Request::Totals(request) => Reply::Totals(totals::page(layout, partition, aliases, request)),

@@ -173,17 +173,28 @@ pub(super) fn in_scope(pattern: &GraphPattern) -> HashSet<&Variable> {
 
 /// Variables that every solution of `pattern` binds.
 pub(super) fn certain(pattern: &GraphPattern) -> HashSet<&Variable> {
+    always_bound(pattern, false)
+}
+
+/// Those of them that it takes from a triple.
+pub(super) fn matched(pattern: &GraphPattern) -> HashSet<&Variable> {
+    always_bound(pattern, true)
+}
+
+fn always_bound(pattern: &GraphPattern, only_by_triples: bool) -> HashSet<&Variable> {
     use GraphPattern::*;
+    let within = |inner| always_bound(inner, only_by_triples);
     match pattern {
+        Path { .. } | Values { .. } if only_by_triples => HashSet::new(),
         Bgp { .. } | Path { .. } => in_scope(pattern),
-        Join { left, right } => &certain(left) | &certain(right),
-        Union { left, right } => &certain(left) & &certain(right),
+        Join { left, right } => &within(left) | &within(right),
+        Union { left, right } => &within(left) & &within(right),
         Values { variables, bindings } => {
             let always = |&(column, _): &(usize, _)| bindings.iter().all(|row| row[column].is_some());
             variables.iter().enumerate().filter(always).map(|(_, variable)| variable).collect()
         }
         Project { inner, variables } | Group { inner, variables, .. } => {
-            &certain(inner) & &variables.iter().collect()
+            &within(inner) & &variables.iter().collect()
         }
         LeftJoin { left: inner, .. }
         | Minus { left: inner, .. }
@@ -192,18 +203,36 @@ pub(super) fn certain(pattern: &GraphPattern) -> HashSet<&Variable> {
         | OrderBy { inner, .. }
         | Distinct { inner }
         | Reduced { inner }
-        | Slice { inner, .. } => certain(inner),
-        Graph { name: NamedNodePattern::Variable(name), inner } => &certain(inner) | &[name].into(),
-        Graph { inner, .. } => certain(inner),
+        | Slice { inner, .. } => within(inner),
+        Graph { name: NamedNodePattern::Variable(name), inner } => &within(inner) | &[name].into(),
+        Graph { inner, .. } => within(inner),
         Service { .. } => HashSet::new(),
     }
 }
 
-/// The variables of a subquery whose values can be chosen beforehand, without changing the solutions that have
-/// those values. A LIMIT has none, since it must see all solutions.
-pub(super) fn restrictable(subquery: &GraphPattern) -> HashSet<&Variable> {
+/// The variables that the outermost operator of `pattern` looks at or assigns, and that need not be bound before it. It would
+/// mean something else if it started from rows that bind one of them. `None` if it cannot start from rows at all.
+pub(super) fn exposed(pattern: &GraphPattern) -> Option<HashSet<&Variable>> {
     use GraphPattern::*;
-    let mut core = subquery;
+    let mentioned = |expression| Part::Expression(expression).mentioned();
+    let (used, inner) = match pattern {
+        Bgp { .. } | Path { .. } | Join { .. } | Graph { .. } | Union { .. } => return Some(HashSet::new()),
+        Filter { expr, inner } => (mentioned(expr), inner),
+        Extend { inner, variable, expression } => (&mentioned(expression) | &[variable].into(), inner),
+        LeftJoin { left, right, expression } => {
+            (in_scope(right).into_iter().chain(expression.iter().flat_map(mentioned)).collect(), left)
+        }
+        Minus { left, right } => (in_scope(right), left),
+        _ => return None,
+    };
+    Some(&used - &certain(inner))
+}
+
+/// The variables whose values can be chosen beforehand, without changing the solutions of `pattern` that have
+/// those values. A LIMIT has none, since it must see all solutions.
+pub(super) fn restrictable(pattern: &GraphPattern) -> HashSet<&Variable> {
+    use GraphPattern::*;
+    let mut core = pattern;
     while let Project { inner, .. }
     | Distinct { inner }
     | Reduced { inner }
@@ -212,8 +241,8 @@ pub(super) fn restrictable(subquery: &GraphPattern) -> HashSet<&Variable> {
     {
         core = inner;
     }
-    let stands_alone = std::ptr::eq(core, subquery) || matches!(core, Slice { .. } | Values { .. });
-    if stands_alone || Part::Pattern(subquery).is_volatile() { HashSet::new() } else { certain(subquery) }
+    let stands_alone = matches!(core, Slice { .. } | Values { .. }) || Part::Pattern(pattern).is_volatile();
+    if stands_alone { HashSet::new() } else { certain(pattern) }
 }
 
 /// The operands of a tree of `&&`.

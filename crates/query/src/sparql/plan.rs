@@ -6,7 +6,7 @@
 use std::fmt;
 
 use spargebra::algebra::AggregateFunction;
-use tessera_expression::Formula;
+use tessera_expression::{Formula, ValueRange};
 use tessera_store::Id;
 
 use super::{
@@ -76,6 +76,8 @@ pub(super) enum Step {
     MatchQuad([Place; 3], Option<Var>),
     Graph(Box<Graph>),
     Path(Box<Path>),
+    /// Binds the variable, where it is not bound, to each term of the closure that may pass the filter which follows.
+    Candidates(Var, Candidates),
     Join(Join),
     Union(Vec<Plan>),
     /// Keeps the rows that the plan cannot extend, beside the extensions of the others.
@@ -155,6 +157,13 @@ pub(super) struct Match {
     pub counted: bool,
     /// If the query sorts groups of these matches by their size, and keeps so many of the largest.
     pub largest: Option<usize>,
+}
+
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
+pub(super) enum Candidates {
+    Within(ValueRange),
+    /// To the value of this decoded variable.
+    EqualTo(Var),
 }
 
 /// The inside of `GRAPH`.
@@ -302,6 +311,12 @@ impl Program {
             }
             Step::Path(path) => {
                 format!("walk {} {} {}", place(&path.ends[0]), path.text, place(&path.ends[1]))
+            }
+            Step::Candidates(to, Candidates::Within(_)) => {
+                format!("seek {} in the index of values", list(&[*to]))
+            }
+            Step::Candidates(to, Candidates::EqualTo(from)) => {
+                format!("seek {} among the terms equal to {}", list(&[*to]), list(&[*from]))
             }
             Step::Join(join) => {
                 return (format!("hash join on ({}) with", list(&join.keys)), vec![&join.other]);

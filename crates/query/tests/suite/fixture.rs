@@ -30,16 +30,40 @@ pub struct Metered {
     pub round_trips: AtomicUsize,
     pub requests: AtomicUsize,
     pub reply_bytes: AtomicUsize,
+    /// The entries and terms that the partitions have looked at.
+    pub work: AtomicUsize,
 }
 
 impl Shards for Metered {
     fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error> {
         self.requests.fetch_add(requests.len(), Relaxed);
         let requests = postcard::from_bytes(&postcard::to_stdvec(&requests).unwrap()).unwrap();
-        let replies = postcard::to_stdvec(&self.local.ask(requests)?).unwrap();
+        let replies = self.local.ask(requests)?;
+        self.work.fetch_add(replies.iter().map(Reply::work).sum(), Relaxed);
+        let replies = postcard::to_stdvec(&replies).unwrap();
         self.round_trips.fetch_add(1, Relaxed);
         self.reply_bytes.fetch_add(replies.len(), Relaxed);
         Ok(postcard::from_bytes(&replies).unwrap())
+    }
+}
+
+/// Partitions whose estimates are random, so that the planner takes every kind of plan even for a tiny graph.
+struct Misleading(Arc<Metered>, Mutex<fastrand::Rng>);
+
+impl Shards for Misleading {
+    fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error> {
+        let (mut replies, mut random) = (self.0.ask(requests)?, self.1.lock().unwrap());
+        for reply in &mut replies {
+            let [triples, subjects, objects] = [(); 3].map(|()| 10_f64.powi(random.i32(0..8)));
+            let figures =
+                postcard::to_stdvec(&[triples, subjects.min(triples), objects.min(triples)]).unwrap();
+            match reply {
+                Reply::Estimate(estimate) => *estimate = postcard::from_bytes(&figures).unwrap(),
+                Reply::CountLiterals(count) => *count = triples.sqrt() as u64,
+                _ => {}
+            }
+        }
+        Ok(replies)
     }
 }
 
@@ -47,7 +71,13 @@ impl Metered {
     /// The closure of `nights` under equality, each night extending the last.
     pub fn build(nights: &[Chunk], partitions: usize, hub_entries_min: usize) -> Arc<Self> {
         let local = Self::versions(nights, partitions, hub_entries_min).pop().unwrap();
-        Arc::new(Self { local, round_trips: 0.into(), requests: 0.into(), reply_bytes: 0.into() })
+        Arc::new(Self {
+            local,
+            round_trips: 0.into(),
+            requests: 0.into(),
+            reply_bytes: 0.into(),
+            work: 0.into(),
+        })
     }
 
     /// The same after each night.
@@ -69,10 +99,17 @@ impl Metered {
         versions
     }
 
+    /// A reader that is given random estimates.
+    pub fn misled_reader(self: &Arc<Self>, seed: u64) -> Closure {
+        let shards = Misleading(self.clone(), Mutex::new(fastrand::Rng::with_seed(seed)));
+        Closure::new(self.local.layout.clone(), Arc::new(shards))
+    }
+
     /// A reader that has nothing cached.
     pub fn reader(self: &Arc<Self>) -> Closure {
         self.round_trips.store(0, Relaxed);
         self.reply_bytes.store(0, Relaxed);
+        self.work.store(0, Relaxed);
         Closure::new(self.local.layout.clone(), self.clone())
     }
 }

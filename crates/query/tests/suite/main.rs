@@ -8,6 +8,7 @@ mod first_questions;
 mod fixture;
 mod hostile;
 mod ignored;
+mod planning;
 mod random;
 mod random_query;
 mod value_tests;

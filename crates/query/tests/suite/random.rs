@@ -37,13 +37,15 @@ fn check(seed: u64) {
     let graphs = check_exports(&closure, &nights, &format!("seed {seed}: {texts:?}"));
     for (view, queries, lines) in graphs {
         let dataset = dataset_of(&lines);
-        for query in (0..queries).map(|_| draw.query()) {
+        for _ in 0..queries {
+            let query = draw.query();
             let Some(mut expected) = plainly(&dataset, &query) else { continue };
             expected.sort();
             // Owners send matches unasked only to a reader that knows the predicate but not yet the key.
             let newcomer = shards.reader();
             ask(&newcomer, view, LIMITS, "ASK { ?x :p|:q|:r|owl:sameAs :nothing }").unwrap();
-            for reader in [&newcomer, &closure] {
+            let misled = [(); 2].map(|()| shards.misled_reader(draw.0.u64(..)));
+            for reader in [&newcomer, &closure].into_iter().chain(&misled) {
                 let mut found =
                     ask(reader, view, LIMITS, &query).unwrap_or_else(|error| panic!("{query}: {error}"));
                 found.sort();
@@ -69,7 +71,8 @@ fn check_with_graphs(seed: u64) {
     let texts = [GRAPHS[0], GRAPHS[1], GRAPHS[2], ""]
         .map(|graph| format!("{graph} {{ {}{ANCHORS} }}", draw.triples()));
     let nights = texts.each_ref().map(|text| chunk(text));
-    let closure = Metered::build(&nights, draw.0.usize(1..6), if draw.0.bool() { 2 } else { 1000 }).reader();
+    let shards = Metered::build(&nights, draw.0.usize(1..6), if draw.0.bool() { 2 } else { 1000 });
+    let closure = shards.reader();
     let lines =
         |night: &Chunk| Vec::from_iter(night.iter().map(|it| String::from_utf8(it.join(&b' ')).unwrap()));
     let named = nights.iter().zip(GRAPHS).flat_map(|(night, graph)| {
@@ -91,11 +94,13 @@ fn check_with_graphs(seed: u64) {
                 continue;
             };
             let query = query.replacen('{', opening, 1);
-            let mut found =
-                ask(&closure, view, LIMITS, &query).unwrap_or_else(|error| panic!("{query}: {error}"));
             expected.sort();
-            found.sort();
-            assert_eq!(found, expected, "seed {seed}, {view:?}: {query}\nover {texts:?}");
+            for reader in [&closure, &shards.misled_reader(draw.0.u64(..))] {
+                let mut found =
+                    ask(reader, view, LIMITS, &query).unwrap_or_else(|error| panic!("{query}: {error}"));
+                found.sort();
+                assert_eq!(found, expected, "seed {seed}, {view:?}: {query}\nover {texts:?}");
+            }
         }
     }
 }

@@ -102,7 +102,7 @@ impl Draw {
     }
 
     fn group(&mut self, depth: u8) -> String {
-        format!("{{ {} }}", self.several(3, |draw| draw.element(depth)))
+        format!("{{ {} }}", self.several(if depth == 2 { 4 } else { 3 }, |draw| draw.element(depth)))
     }
 
     fn element(&mut self, depth: u8) -> String {
@@ -136,10 +136,10 @@ impl Draw {
             17 => format!("{{ {} }}", self.select(inner)),
             // What substitution means for other kinds of pattern is not settled.
             _ => format!(
-                "FILTER {} EXISTS {{ {} FILTER({}) }}",
+                "FILTER {} EXISTS {{ {} {} }}",
                 self.one_of(&["", "NOT"]),
                 self.several(2, Self::triple),
-                self.test()
+                if self.0.bool() { format!("FILTER({})", self.test()) } else { String::new() }
             ),
         }
     }
@@ -175,6 +175,10 @@ impl Draw {
             "# = 'x' || :b = # || # = @",
             "# IN ('x', :none, 1.0)",
             "# > 1",
+            "# >= 1 && 2.5 > #",
+            "# = 2.0",
+            "# = @ + 1",
+            "sameTerm(#, @)",
             "true",
             "isIRI(#) && STRENDS(STR(#), \"a\")",
         ];

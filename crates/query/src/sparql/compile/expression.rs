@@ -111,7 +111,10 @@ impl Compiler<'_> {
         match expression {
             Expression::Exists(pattern) => {
                 let mut inner = Line { substituted: line.maybe.clone(), ..line.branch() };
-                self.append(&mut inner, pattern)?;
+                // The pattern is a copy, whose addresses will be used again.
+                let relations = std::mem::take(&mut self.relations);
+                self.append(&mut inner, pattern, &[])?;
+                self.relations = relations;
                 extracted.decoded.extend(inner.told_apart);
                 *expression = extracted.add(Input::Exists(inner.steps));
             }

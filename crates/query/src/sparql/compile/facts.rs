@@ -2,13 +2,14 @@
 
 use std::{collections::HashMap, rc::Rc};
 
-use oxrdf::TermRef;
+use oxrdf::{TermRef, vocab::xsd};
 use spargebra::{
-    algebra::{GraphPattern, PropertyPathExpression as Path},
+    algebra::{Expression, GraphPattern, PropertyPathExpression as Path},
     term::TermPattern,
 };
 use tessera_store::Id;
 
+use super::size::Size;
 use crate::{
     Closure, Error, View,
     error::Result,
@@ -22,6 +23,8 @@ use crate::{
 
 const SERVICE_REFUSAL: &str = "SERVICE is not supported: ingest the other endpoint's triples as a batch, or run \
     the query on a federating engine with this endpoint as one of its services";
+/// How many a closure is taken to have.
+const PREDICATES: f64 = 100.0;
 const DEPTH_MAX: usize = 1000;
 const PATTERNS_MAX: usize = 1000;
 
@@ -37,6 +40,7 @@ impl<'a> Facts<'a> {
     pub fn gather(pattern: &GraphPattern, closure: &'a Closure, view: View) -> Result<Self> {
         let refuse = |why: &str| Err(Error::BadQuery(why.to_owned()));
         let (mut triples, mut others, mut choices) = (Vec::new(), Vec::<TermPattern>::new(), 0);
+        let (mut steps, mut has_range) = (Vec::<TermPattern>::new(), false);
         for (part, depth) in Part::Pattern(pattern).descendants() {
             match part {
                 Part::Pattern(GraphPattern::Graph { name, .. }) => others.push(name.clone().into()),
@@ -48,13 +52,16 @@ impl<'a> Facts<'a> {
                     others.extend([subject.clone(), object.clone()])
                 }
                 Part::Pattern(GraphPattern::Join { .. }) => choices += 1,
-                Part::Path(Path::NamedNode(iri)) => others.push(iri.clone().into()),
+                Part::Expression(Expression::Literal(literal)) => {
+                    has_range |= literal.datatype() != xsd::STRING
+                }
+                Part::Path(Path::NamedNode(iri)) => steps.push(iri.clone().into()),
                 Part::Path(Path::NegatedPropertySet(iris)) => {
                     others.extend(iris.iter().map(|iri| iri.clone().into()))
                 }
                 _ => {}
             }
-            if depth > DEPTH_MAX || triples.len() + others.len() + choices > PATTERNS_MAX {
+            if depth > DEPTH_MAX || triples.len() + others.len() + steps.len() + choices > PATTERNS_MAX {
                 return refuse(
                     "the query has too many parts: list alternatives with VALUES or IN, or split it",
                 );
@@ -65,7 +72,8 @@ impl<'a> Facts<'a> {
             TermPattern::Literal(literal) => Some(Term::new(literal).text),
             TermPattern::BlankNode(_) | TermPattern::Variable(_) => None,
         };
-        let mut texts: Vec<Rc<[u8]>> = triples.iter().flatten().chain(&others).filter_map(text).collect();
+        let mut texts: Vec<Rc<[u8]>> =
+            triples.iter().flatten().chain(&others).chain(&steps).filter_map(text).collect();
         texts.sort_unstable();
         texts.dedup();
         let position = |term: TermPattern| texts.binary_search(&text(&term)?).ok();
@@ -73,8 +81,10 @@ impl<'a> Facts<'a> {
         let keys = closure.keys_for(view, &Vec::from_iter(texts.iter().map(|text| &**text)), &triples)?;
 
         // One pattern alone leaves no order to choose.
-        let wanted = if triples.len() + choices > 1 { &triples[..] } else { &[] };
-        let wanted = Vec::from_iter(wanted.iter().map(|triple| triple.map(|position| keys[position?])));
+        let has_choice = triples.len() + choices + usize::from(has_range) > 1;
+        let steps = steps.into_iter().map(|predicate| [None, position(predicate), None]);
+        let wanted = triples.into_iter().chain(steps).filter(|_| has_choice);
+        let wanted = Vec::from_iter(wanted.map(|triple| triple.map(|position| keys[position?])));
         let estimates = wanted.iter().copied().zip(closure.estimates(view, &wanted)?).collect();
         Ok(Self { closure, view, keys: texts.into_iter().zip(keys).collect(), estimates })
     }
@@ -85,27 +95,23 @@ impl<'a> Facts<'a> {
         Term { key: self.keys.get(&term.text).copied(), ..term }
     }
 
-    /// About how many matches `triple` has for a row in which the variables that `is_bound` accepts are bound.
-    pub fn matches(&self, triple: &[Place; 3], is_bound: impl Fn(usize) -> bool) -> f64 {
+    /// About how many triples have these constants.
+    pub fn estimate(&self, pattern: [Option<Id>; 3]) -> Estimate {
+        // Where there was no order to choose, nothing was asked.
+        let guess = Estimate::distinct(if pattern[0].or(pattern[2]).is_some() { 5.0 } else { 1e9 });
+        self.estimates.get(&pattern).copied().unwrap_or(guess)
+    }
+
+    /// The matches of `triple` by itself.
+    pub fn size(&self, triple: &[Place; 3]) -> Size {
         let constants = triple.each_ref().map(|place| match place {
             Place::Constant(term) => term.key,
             Place::Variable(_) => None,
         });
-        if constants.contains(&Some(None)) {
-            return 0.0;
-        }
-        let [subject, predicate, object] =
-            triple.each_ref().map(|place| place.variable().is_none_or(&is_bound));
-        let constants = constants.map(Option::flatten);
-        let Some(estimate) = self.estimates.get(&constants) else {
-            // What a property path is made of.
-            return if subject || object { 5.0 } else { 1e9 };
+        let Estimate { triples, subjects, objects } = match constants.contains(&Some(None)) {
+            true => Estimate::default(),
+            false => self.estimate(constants.map(Option::flatten)),
         };
-        match (subject, object) {
-            (true, true) => estimate.triples.min(if predicate { 0.5 } else { 1.0 }),
-            (true, false) if constants[0].is_none() => estimate.per_subject,
-            (false, true) if constants[2].is_none() => estimate.per_object,
-            _ => estimate.triples,
-        }
+        Size::of_pattern(triples, triple, [subjects, PREDICATES, objects])
     }
 }

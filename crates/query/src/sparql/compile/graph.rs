@@ -33,11 +33,11 @@ pub(super) enum Active {
 }
 
 impl Compiler<'_> {
-    pub(super) fn graph<'q>(
+    pub(super) fn graph(
         &mut self,
-        line: &mut Line<'q>,
+        line: &mut Line,
         name: &NamedNodePattern,
-        pattern: &'q GraphPattern,
+        pattern: &GraphPattern,
     ) -> Result<()> {
         let inside = self.variables(Part::Pattern(pattern).mentioned());
         let changes_view = self.facts.view != View::Asserted;
@@ -54,7 +54,7 @@ impl Compiler<'_> {
         let fourth_place = name.variable().filter(|name| needs_a_triple && !inside.contains(name));
         let outer = replace(&mut self.active, fourth_place.map_or(Active::Given, Active::Variable));
         let mut inner = Line { driven: !line.is_at_start(), ..line.branch() };
-        self.append(&mut inner, pattern)?;
+        self.append(&mut inner, pattern, &[])?;
         self.active = outer;
         inner.binds(name.variable().into_iter().collect());
         let mut last = Line { steps: Vec::new(), ..inner.branch() };

@@ -5,27 +5,38 @@
 //! starts from the values that it will be joined on. The compiler also tracks which variables some step tells
 //! the members of a clique apart by, and decodes only those.
 
+mod atoms;
 mod conjunction;
 mod expression;
 mod facts;
 mod graph;
 mod modifiers;
+mod order;
 mod path;
+mod proposal;
 mod search;
+mod size;
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::{
+    collections::{BTreeSet, HashMap},
+    rc::Rc,
+};
 
 use oxiri::Iri;
 use oxrdf::{BlankNode, Variable};
 use spargebra::{
     Query,
-    algebra::{Expression, GraphPattern, QueryDataset},
+    algebra::{GraphPattern, QueryDataset},
     term::{GroundTerm, TermPattern, TriplePattern},
 };
 
-use self::{facts::Facts, graph::Active};
+use self::{
+    facts::Facts,
+    graph::Active,
+    size::{Relation, Size},
+};
 use super::{
-    algebra::{Part, certain, conjuncts, in_scope, positions, restrictable},
+    algebra::{Part, positions},
     budget::Budget,
     dataset::Sources,
     plan::{Join, Output, Place, Plan, Program, Source, Step},
@@ -69,9 +80,11 @@ pub(super) fn compile(
         names: Vec::new(),
         numbers: HashMap::new(),
         joins: 0,
+        relations: HashMap::new(),
+        rows_wanted: if matches!(query, Query::Ask { .. }) { 1.0 } else { f64::INFINITY },
     };
     let counted = matches!(query, Query::Select { .. } | Query::Construct { .. });
-    let mut line = compiler.alone(pattern, counted, &Vars::new())?;
+    let mut line = compiler.alone(pattern, counted, Line::default(), &[])?;
     let output = match query {
         Query::Ask { .. } => Output::Ask,
         Query::Select { .. } => {
@@ -104,11 +117,15 @@ struct Compiler<'a> {
     names: Vec<String>,
     numbers: HashMap<String, Var>,
     joins: usize,
+    /// What is expected of the patterns so far, by their address and the number of tests that have moved into them.
+    relations: HashMap<(*const GraphPattern, usize), Rc<Relation>>,
+    /// After how many rows a LIMIT will stop what is being compiled.
+    rows_wanted: f64,
 }
 
 /// A plan in the making, and what is known of the rows at its end.
 #[derive(Default)]
-struct Line<'q> {
+struct Line {
     steps: Plan,
     /// Whether rows enter it from outside. Otherwise it starts from one empty row.
     driven: bool,
@@ -122,18 +139,18 @@ struct Line<'q> {
     substituted: Vars,
     /// Variables whose values it starts from, and which the join that it is the other side of provides.
     seeds: Vars,
-    /// Filters to apply as soon as their variables are bound for certain.
-    pending: Vec<(&'q Expression, Vars)>,
+    size: Size,
 }
 
-impl Line<'_> {
+impl Line {
     /// An empty plan for the rows at the end of this one.
-    fn branch<'b>(&self) -> Line<'b> {
+    fn branch(&self) -> Line {
         Line {
             driven: true,
             maybe: self.maybe.clone(),
             certain: self.certain.clone(),
             substituted: self.substituted.clone(),
+            size: self.size.clone(),
             ..Line::default()
         }
     }
@@ -194,122 +211,11 @@ impl<'a> Compiler<'a> {
         }
     }
 
-    /// Appends the steps that join the rows of `line` with `pattern`.
-    fn append<'q>(&mut self, line: &mut Line<'q>, pattern: &'q GraphPattern) -> Result<()> {
-        self.budget.proceed()?;
-        if !self.can_drive(line, pattern) {
-            let seeds = &self.variables(restrictable(pattern)) & &line.certain;
-            let other = self.alone(pattern, true, &seeds)?;
-            self.join(line, other, None);
-            return self.apply_ready_filters(line);
-        }
-        match pattern {
-            GraphPattern::Filter { expr, inner } => self.filtered(line, inner, Some(expr))?,
-            GraphPattern::Extend { inner, variable, expression } => {
-                self.append(line, inner)?;
-                let variable = self.variable(variable);
-                self.bind(line, variable, expression)?;
-            }
-            GraphPattern::LeftJoin { left, right, expression } => {
-                self.append(line, left)?;
-                let mut optional = line.branch();
-                self.filtered(&mut optional, right, expression.as_ref())?;
-                line.decode(optional.told_apart.clone());
-                line.steps.push(Step::Optional(optional.steps));
-                line.may_bind(&optional.maybe);
-                line.told_apart.extend(optional.told_apart);
-            }
-            GraphPattern::Minus { left, right } => {
-                self.append(line, left)?;
-                let shared = self.variables(&in_scope(left) & &in_scope(right));
-                let mut removed = line.branch();
-                if !certain(left).is_disjoint(&certain(right)) {
-                    self.append(&mut removed, right)?;
-                } else if shared.is_empty() {
-                    return Ok(());
-                } else {
-                    let other = self.alone(right, false, &Vars::new())?;
-                    self.join(&mut removed, other, Some(shared));
-                }
-                line.decode(removed.told_apart);
-                line.steps.push(Step::Without(removed.steps));
-            }
-            GraphPattern::Union { left, right } => {
-                let mut branches = [line.branch(), line.branch()];
-                for (branch, pattern) in branches.iter_mut().zip([left, right]) {
-                    branch.driven = !line.is_at_start();
-                    self.append(branch, pattern)?;
-                }
-                Self::unite(line, branches);
-            }
-            GraphPattern::Graph { name, inner } => self.graph(line, name, inner)?,
-            _ => self.conjunction(line, pattern)?,
-        }
-        self.apply_ready_filters(line)
-    }
-
-    /// Whether `pattern` means the same when it starts from the rows of `line`: it does unless it would look
-    /// at a variable of theirs that it does not always bind itself.
-    fn can_drive(&mut self, line: &Line, pattern: &GraphPattern) -> bool {
-        let (looked_at, inner): (HashSet<&Variable>, _) = match pattern {
-            GraphPattern::Bgp { .. }
-            | GraphPattern::Path { .. }
-            | GraphPattern::Join { .. }
-            | GraphPattern::Graph { .. }
-            | GraphPattern::Union { .. } => return true,
-            GraphPattern::Extend { variable, .. } if line.maybe.contains(&self.variable(variable)) => {
-                return false;
-            }
-            GraphPattern::Filter { expr: expression, inner }
-            | GraphPattern::Extend { inner, expression, .. } => {
-                (Part::Expression(expression).mentioned(), inner)
-            }
-            GraphPattern::LeftJoin { left, right, expression } => {
-                let tested = expression.iter().flat_map(|test| Part::Expression(test).mentioned());
-                (in_scope(right).into_iter().chain(tested).collect(), left)
-            }
-            GraphPattern::Minus { left, right } => (in_scope(right), left),
-            _ => return false,
-        };
-        let outer = &line.maybe - &line.substituted;
-        outer.is_empty() || self.variables(&looked_at - &certain(inner)).is_disjoint(&outer)
-    }
-
     fn unite(line: &mut Line, [left, right]: [Line; 2]) {
         line.may_bind(&(&left.maybe | &right.maybe));
         line.certain = &left.certain & &right.certain;
         line.told_apart.extend(&left.told_apart | &right.told_apart);
         line.steps.push(Step::Union(vec![left.steps, right.steps]));
-    }
-
-    /// Appends `pattern`, with each conjunct of `test` at the first point where it can be decided.
-    fn filtered<'q>(
-        &mut self,
-        line: &mut Line<'q>,
-        pattern: &'q GraphPattern,
-        test: Option<&'q Expression>,
-    ) -> Result<()> {
-        let tests = test.map(conjuncts).unwrap_or_default();
-        let (last, movable): (Vec<_>, Vec<_>) =
-            tests.into_iter().partition(|test| Part::Expression(test).is_volatile());
-        for &test in &movable {
-            let mut needed = self.variables(Part::Expression(test).mentioned());
-            // An EXISTS must know its graph.
-            needed.extend(self.graph_variable());
-            line.pending.push((test, needed));
-        }
-        self.bind_allowed_terms(line, pattern, &movable);
-        self.append(line, pattern)?;
-        let left_over =
-            line.pending.extract_if(.., |(test, _)| movable.iter().any(|own| std::ptr::eq(*own, *test)));
-        let tests: Vec<_> = left_over.map(|(test, _)| test).chain(last).collect();
-        tests.into_iter().try_for_each(|test| self.filter(line, test))
-    }
-
-    fn apply_ready_filters(&mut self, line: &mut Line) -> Result<()> {
-        let ready: Vec<_> =
-            line.pending.extract_if(.., |(_, needed)| needed.is_subset(&line.certain)).collect();
-        ready.into_iter().try_for_each(|(test, _)| self.filter(line, test))
     }
 
     /// Appends a join with a plan that does not see the rows of `line`.
@@ -336,7 +242,7 @@ impl<'a> Compiler<'a> {
         line.certain.extend(other.certain);
     }
 
-    fn values<'q>(&mut self, variables: &[Variable], bindings: &[Vec<Option<GroundTerm>>]) -> Line<'q> {
+    fn values(&mut self, variables: &[Variable], bindings: &[Vec<Option<GroundTerm>>]) -> Line {
         let term = |term: &GroundTerm| match term {
             GroundTerm::NamedNode(iri)
                 if let Some(Ok(node)) = iri.as_str().strip_prefix(STORED_BLANK).map(BlankNode::new) =>
@@ -351,6 +257,7 @@ impl<'a> Compiler<'a> {
         let always = (0..variables.len()).filter(|&column| rows.iter().all(|row| row[column].is_some()));
         let all: Vars = variables.iter().copied().collect();
         Line {
+            size: Size::of(rows.len() as f64, all.clone()),
             certain: always.map(|column| variables[column]).collect(),
             steps: vec![Step::Source(Source::Values { variables, rows })],
             maybe: all.clone(),
@@ -387,7 +294,7 @@ impl<'a> Compiler<'a> {
         line.binds([triple[0]].into());
         Self::keep_only(line, &[triple[0]].into(), false);
         Self::distinct(line);
-        self.match_triple(line, triple.map(Place::Variable), 30.0);
+        self.match_triple(line, triple.map(Place::Variable));
         Output::Construct { template: vec![triple.map(Place::Variable)], fresh: Vec::new() }
     }
 }

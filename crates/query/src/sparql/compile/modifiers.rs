@@ -3,7 +3,7 @@
 use std::mem::take;
 
 use oxrdf::Variable;
-use spargebra::algebra::{AggregateExpression, AggregateFunction, GraphPattern, OrderExpression};
+use spargebra::algebra::{AggregateExpression, AggregateFunction, Expression, GraphPattern, OrderExpression};
 
 use super::{Compiler, Line, Vars};
 use crate::{
@@ -18,26 +18,33 @@ use crate::{
 
 impl Compiler<'_> {
     /// A plan for `pattern` by itself. Unless `counted`, it does not matter how often a solution comes.
-    /// It makes only the solutions with the values that it is given for `seeds`, which must be restrictable.
-    pub(super) fn alone<'q>(
+    /// It makes only those that agree with the seeds of `start` and pass `tests`, all of whose variables must be restrictable.
+    pub(super) fn alone(
         &mut self,
-        pattern: &'q GraphPattern,
+        pattern: &GraphPattern,
         counted: bool,
-        seeds: &Vars,
-    ) -> Result<Line<'q>> {
-        let mut line;
+        start: Line,
+        tests: &[&Expression],
+    ) -> Result<Line> {
+        let (mut line, seeds, rows_wanted);
+        (seeds, rows_wanted) = (start.seeds.clone(), self.rows_wanted);
+        self.rows_wanted = match pattern {
+            GraphPattern::Slice { start, length: Some(length), .. } => length.saturating_add(*start) as f64,
+            GraphPattern::OrderBy { .. } | GraphPattern::Group { .. } => f64::INFINITY,
+            _ => rows_wanted,
+        };
         match pattern {
             GraphPattern::Values { variables, bindings } => line = self.values(variables, bindings),
             GraphPattern::Project { inner, variables } => {
-                line = self.alone(inner, counted, seeds)?;
+                line = self.alone(inner, counted, start, tests)?;
                 Self::keep_only(&mut line, &self.variables(variables), counted);
             }
             GraphPattern::Distinct { inner } | GraphPattern::Reduced { inner } => {
-                line = self.alone(inner, false, seeds)?;
+                line = self.alone(inner, false, start, tests)?;
                 Self::distinct(&mut line);
             }
             GraphPattern::OrderBy { inner, expression } => {
-                line = self.alone(inner, counted, seeds)?;
+                line = self.alone(inner, counted, start, tests)?;
                 let mut keys = Vec::new();
                 for order @ (OrderExpression::Asc(key) | OrderExpression::Desc(key)) in expression {
                     keys.push((self.operand(&mut line, key)?, matches!(order, OrderExpression::Desc(_))));
@@ -46,34 +53,32 @@ impl Compiler<'_> {
                 line.steps =
                     vec![Step::Source(Source::Sort { input: take(&mut line.steps), keys, needed: None })];
             }
-            GraphPattern::Slice { inner, start, length } => {
-                line = self.alone(inner, true, seeds)?;
+            GraphPattern::Slice { inner, start: offset, length } => {
+                line = self.alone(inner, true, start, tests)?;
                 if let [Step::Source(Source::Sort { input, keys, needed })]
                 | [Step::Source(Source::Sort { input, keys, needed }), Step::Forget { .. }] =
                     &mut line.steps[..]
                 {
-                    *needed = length.map(|length| length.saturating_add(*start));
+                    *needed = length.map(|length| length.saturating_add(*offset));
                     if let Some(counted) = self.sorted_by_count(input, keys) {
                         counted.largest = *needed;
                     }
                 }
                 line.decode(line.maybe.clone());
-                let slice = Source::Slice { input: take(&mut line.steps), offset: *start, limit: *length };
+                let slice = Source::Slice { input: take(&mut line.steps), offset: *offset, limit: *length };
+                line.size = line.size.sliced(*offset, *length);
                 line.steps = vec![Step::Source(slice)];
             }
             GraphPattern::Group { inner, variables, aggregates } => {
-                line = self.group(inner, variables, aggregates, seeds)?
+                line = self.group(inner, variables, aggregates, start, tests)?
             }
             _ => {
-                line = Line::default();
-                if !seeds.is_empty() {
-                    line.steps.push(Step::Source(Source::Seeds(seeds.iter().copied().collect())));
-                    line.binds(seeds.clone());
-                }
-                self.append(&mut line, pattern)?;
+                line = start;
+                self.append(&mut line, pattern, tests)?;
             }
         }
-        Ok(Line { seeds: seeds.clone(), ..line })
+        self.rows_wanted = rows_wanted;
+        Ok(Line { seeds, ..line })
     }
 
     /// The match, if `plan` only groups its rows by one of its variables, and is sorted by falling `COUNT(*)`.
@@ -125,18 +130,20 @@ impl Compiler<'_> {
     /// row and a term in another needs decoding.
     pub(super) fn distinct(line: &mut Line) {
         line.decode(line.told_apart.clone());
+        line.size = line.size.grouped(&line.maybe);
         let variables = line.maybe.iter().copied().collect();
         line.steps = vec![Step::Source(Source::Distinct { input: take(&mut line.steps), variables })];
     }
 
-    fn group<'q>(
+    fn group(
         &mut self,
-        inner: &'q GraphPattern,
+        inner: &GraphPattern,
         keys: &[Variable],
         calls: &[(Variable, AggregateExpression)],
-        seeds: &Vars,
-    ) -> Result<Line<'q>> {
-        let (mut line, keys) = (self.alone(inner, true, seeds)?, self.variables(keys));
+        start: Line,
+        tests: &[&Expression],
+    ) -> Result<Line> {
+        let (mut line, keys) = (self.alone(inner, true, start, tests)?, self.variables(keys));
         let mut aggregates = Vec::new();
         for (output, call) in calls {
             let (function, arguments, distinct) = match call {
@@ -179,6 +186,7 @@ impl Compiler<'_> {
         let group = Source::Group { input: line.steps, keys: keys.iter().copied().collect(), aggregates };
         Ok(Line {
             steps: vec![Step::Source(group)],
+            size: line.size.grouped(&keys),
             maybe: &(&line.maybe & &keys) | &outputs,
             certain: &line.certain & &keys,
             told_apart: &(&line.told_apart & &keys) | &outputs,

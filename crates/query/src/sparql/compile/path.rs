@@ -5,7 +5,7 @@ use spargebra::algebra::PropertyPathExpression as Expression;
 use tessera_rdf::Kind;
 use tessera_store::Id;
 
-use super::{Compiler, Line, Vars, conjunction::Atom};
+use super::{Compiler, Line, Vars, atoms::Atom};
 use crate::{
     error::Result,
     sparql::{
@@ -22,24 +22,19 @@ struct Fragment {
 }
 
 impl Compiler<'_> {
-    pub(super) fn path<'q>(
-        &mut self,
-        line: &mut Line<'q>,
-        path: &'q Expression,
-        [from, to]: [Place; 2],
-    ) -> Result<()> {
+    pub(super) fn path(&mut self, line: &mut Line, path: &Expression, [from, to]: [Place; 2]) -> Result<()> {
         match path {
             Expression::NamedNode(iri) => {
                 let triple = [from, Place::Constant(self.facts.constant(iri)), to];
-                self.append_atoms(line, vec![Atom::Triple(triple)])
+                self.match_triple(line, triple);
+                Ok(())
             }
             Expression::Reverse(path) => self.path(line, path, [to, from]),
             Expression::Sequence(first, second) => {
                 let middle = Place::Variable(self.fresh());
-                self.append_atoms(
-                    line,
-                    vec![Atom::Path(first, [from, middle.clone()]), Atom::Path(second, [middle, to])],
-                )
+                let atoms = vec![Atom::path(first, [from, middle.clone()]), Atom::path(second, [middle, to])];
+                let order = self.order(line, &atoms)?;
+                self.apply(line, atoms, order)
             }
             Expression::Alternative(left, right) => {
                 let mut branches = [line.branch(), line.branch()];

@@ -5,7 +5,10 @@
 use oxrdf::vocab::rdf;
 use spargebra::term::{GroundTerm, NamedNodePattern, TermPattern, TriplePattern};
 
-use super::{Compiler, Line, conjunction::Atom};
+use super::{
+    Compiler, Line,
+    atoms::{Atom, Kind},
+};
 use crate::{
     Error,
     error::Result,
@@ -50,9 +53,11 @@ impl Compiler<'_> {
             };
             let [property, label] = [property, label].map(|it| Place::Variable(self.variable(it)));
             let triple = [self.place(&search.subject), property, label];
-            atoms.extend([Atom::Labels(Labels { words, variables }), Atom::Triple(triple)]);
+            let found = variables.each_ref().map(|it| Place::Variable(self.variable(it)));
+            atoms.push(Atom::binding(Kind::Labels(Labels { words, variables }), &found));
+            atoms.push(Atom::triple(triple));
         }
-        atoms.extend(plain.into_iter().map(|it| Atom::Triple(positions(it).map(|term| self.place(&term)))));
+        atoms.extend(plain.into_iter().map(|it| Atom::triple(positions(it).map(|term| self.place(&term)))));
         atoms
     }
 

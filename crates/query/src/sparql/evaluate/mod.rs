@@ -3,6 +3,7 @@
 //! Every step takes a whole batch to the closure at once, and passes on what it has made as soon as that is a
 //! batch. Only sorting, grouping, DISTINCT, hash joins and paths keep more, and they charge it to the budget.
 
+mod candidates;
 mod compute;
 mod graph;
 mod group;
@@ -122,6 +123,7 @@ impl<'a> Evaluator<'a> {
             Step::MatchQuad(triple, graph) => self.match_quad(triple, *graph, rows, next),
             Step::Graph(graph) => self.graph(graph, rows, next),
             Step::Path(path) => self.walk(path, rows, next),
+            Step::Candidates(target, candidates) => self.candidates(*target, candidates, rows, next),
             Step::Join(join) => self.join(join, rows, next),
             Step::Union(plans) => plans.iter().try_for_each(|plan| self.run(plan, rows.clone(), next)),
             Step::Optional(plan) => self.optional(plan, rows, next),

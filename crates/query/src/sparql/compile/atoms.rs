@@ -1,0 +1,226 @@
+//! Takes a pattern apart into *atoms*, which can be applied to the rows in any order that their waits allow.
+//!
+//! Joins commute. An OPTIONAL, MINUS, BIND or FILTER applies to what is written before it, and so waits until that has
+//! given its variables their values. Other atoms may come first, unless they could bind a variable that it must find
+//! unbound. In that case it stays one atom together with what it applies to.
+
+use std::{collections::HashSet, ops::Range};
+
+use oxrdf::Variable;
+use spargebra::algebra::{Expression, GraphPattern, PropertyPathExpression as Path};
+
+use super::{Compiler, Line, Vars, proposal::Proposal, search::Labels};
+use crate::sparql::{
+    algebra::{Part, certain, conjuncts, exposed, in_scope, matched, restrictable},
+    plan::Place,
+    row::Var,
+};
+
+/// Conjuncts of filters.
+pub(super) type Tests<'q> = Vec<&'q Expression>;
+
+pub(super) enum Kind<'q> {
+    Triple([Place; 3]),
+    Path(&'q Path, [Place; 2]),
+    Labels(Labels),
+    Nested(Nested<'q>),
+    Optional(&'q GraphPattern, Tests<'q>),
+    Minus { left: &'q GraphPattern, right: &'q GraphPattern },
+    Bind(Var, &'q Expression),
+    Filter(Tests<'q>, Option<Proposal<'q>>),
+}
+
+/// A pattern that is planned by itself, with the tests that concern it alone.
+pub(super) struct Nested<'q> {
+    pub pattern: &'q GraphPattern,
+    pub tests: Tests<'q>,
+    /// The variables that rows must not bring into it, or `None` if no rows may enter it at all.
+    pub exposed: Option<Vars>,
+    /// The variables whose values can be chosen beforehand.
+    pub restrictable: Vars,
+}
+
+pub(super) struct Atom<'q> {
+    pub kind: Kind<'q>,
+    /// The variables that it may bind, and those that it always does.
+    pub maybe: Vars,
+    pub certain: Vars,
+    pub waits: Vec<Wait>,
+}
+
+/// Lasts until `variable` is bound for certain, or all of `atoms` have been applied.
+pub(super) struct Wait {
+    pub variable: Option<Var>,
+    pub atoms: Vec<usize>,
+}
+
+impl<'q> Atom<'q> {
+    /// One that binds all the variables of `places`.
+    pub fn binding(kind: Kind<'q>, places: &[Place]) -> Self {
+        let certain: Vars = places.iter().filter_map(Place::variable).collect();
+        Self { kind, maybe: certain.clone(), certain, waits: Vec::new() }
+    }
+
+    pub fn triple(places: [Place; 3]) -> Self {
+        Self::binding(Kind::Triple(places.clone()), &places)
+    }
+
+    pub fn path(path: &'q Path, ends: [Place; 2]) -> Self {
+        Self::binding(Kind::Path(path, ends.clone()), &ends)
+    }
+}
+
+impl Compiler<'_> {
+    /// The atoms that join the rows of `line` with `pattern`, and then keep those that pass `tests`.
+    pub(super) fn atoms<'q>(
+        &mut self,
+        line: &Line,
+        pattern: &'q GraphPattern,
+        tests: &[&'q Expression],
+    ) -> Vec<Atom<'q>> {
+        let mut atoms = Vec::new();
+        self.flatten(line, pattern, &(&line.maybe - &line.substituted), &mut atoms);
+        self.add_tests(pattern, tests, 0, &mut atoms);
+        atoms
+    }
+
+    /// `outside` are the variables that something other than `pattern` may bind, be it another atom or the rows of `line`.
+    fn flatten<'q>(
+        &mut self,
+        line: &Line,
+        pattern: &'q GraphPattern,
+        outside: &Vars,
+        atoms: &mut Vec<Atom<'q>>,
+    ) {
+        let first = atoms.len();
+        if !outside.is_empty() && exposed(pattern).is_some_and(|it| !self.variables(it).is_disjoint(outside))
+        {
+            return atoms.push(self.nested(pattern, exposed(pattern)));
+        }
+        match pattern {
+            GraphPattern::Bgp { patterns } => atoms.extend(self.atoms_of(patterns)),
+            GraphPattern::Path { subject, path, object } => {
+                atoms.push(Atom::path(path, [subject, object].map(|term| self.place(term))));
+            }
+            GraphPattern::Join { left, right } => {
+                for (one, other) in [(left, right), (right, left)] {
+                    let outside = outside | &self.variables(in_scope(other));
+                    self.flatten(line, one, &outside, atoms);
+                }
+            }
+            GraphPattern::Filter { expr, inner } => {
+                self.flatten(line, inner, outside, atoms);
+                self.add_tests(inner, &conjuncts(expr), first, atoms);
+            }
+            // An EXISTS has given the variable a value, with which the new one must be joined.
+            GraphPattern::Extend { variable, .. } if line.substituted.contains(&self.variable(variable)) => {
+                atoms.push(self.nested(pattern, None));
+            }
+            GraphPattern::Extend { inner, variable, expression } => {
+                let (variable, value) = (self.variable(variable), Part::Expression(expression));
+                self.flatten(line, inner, &(outside | &[variable].into()), atoms);
+                let waits = self.waits(value.mentioned(), value, first..atoms.len(), atoms);
+                let (kind, maybe) = (Kind::Bind(variable, expression), [variable].into());
+                atoms.push(Atom { kind, maybe, certain: Vars::new(), waits });
+            }
+            GraphPattern::LeftJoin { left, right, expression } => {
+                let (mut read, maybe) = (in_scope(right), self.variables(&in_scope(right) - &certain(left)));
+                self.flatten(line, left, &(outside | &maybe), atoms);
+                read.extend(expression.iter().flat_map(|test| Part::Expression(test).mentioned()));
+                let waits = self.waits(read, Part::Pattern(pattern), first..atoms.len(), atoms);
+                let kind = Kind::Optional(right, expression.iter().flat_map(conjuncts).collect());
+                atoms.push(Atom { kind, maybe, certain: Vars::new(), waits });
+            }
+            GraphPattern::Minus { left, right } => {
+                self.flatten(line, left, outside, atoms);
+                let waits = self.waits(in_scope(right), Part::Pattern(right), first..atoms.len(), atoms);
+                let kind = Kind::Minus { left, right };
+                atoms.push(Atom { kind, maybe: Vars::new(), certain: Vars::new(), waits });
+            }
+            _ => atoms.push(self.nested(pattern, exposed(pattern))),
+        }
+    }
+
+    fn nested<'q>(&mut self, pattern: &'q GraphPattern, exposed: Option<HashSet<&Variable>>) -> Atom<'q> {
+        let exposed = exposed.map(|variables| self.variables(variables));
+        let restrictable = self.variables(restrictable(pattern));
+        let kind = Kind::Nested(Nested { pattern, tests: Vec::new(), exposed, restrictable });
+        let [maybe, certain] = [in_scope(pattern), certain(pattern)].map(|it| self.variables(it));
+        Atom { kind, maybe, certain, waits: Vec::new() }
+    }
+
+    /// Adds the tests of `pattern`, whose atoms are those from `first` on.
+    fn add_tests<'q>(
+        &mut self,
+        pattern: &'q GraphPattern,
+        tests: &[&'q Expression],
+        first: usize,
+        atoms: &mut Vec<Atom<'q>>,
+    ) {
+        if tests.is_empty() {
+            return;
+        }
+        let (tested, matched) = (first..atoms.len(), self.variables(matched(pattern)));
+        let [maybe, certain] = [in_scope(pattern), certain(pattern)].map(|it| self.variables(it));
+        'tests: for &test in tests {
+            let part = Part::Expression(test);
+            let read = part.mentioned();
+            if let Some(nested) = sole_binder(&self.variables(read.clone()), &mut atoms[tested.clone()])
+                && !part.is_volatile()
+            {
+                nested.tests.push(test);
+                continue;
+            }
+            let proposal = self.proposal(test, &maybe, &certain, &matched);
+            for known in &mut atoms[tested.end..] {
+                if let (Kind::Filter(tests, Some(known)), Some(proposal)) = (&mut known.kind, &proposal)
+                    && known.narrow(proposal)
+                {
+                    tests.push(test);
+                    continue 'tests;
+                }
+            }
+            let waits = self.waits(read, part, tested.clone(), atoms);
+            let kind = Kind::Filter(vec![test], proposal);
+            atoms.push(Atom { kind, maybe: Vars::new(), certain: Vars::new(), waits });
+        }
+    }
+
+    /// What `part` must wait for, which reads these variables of the atoms `before`.
+    fn waits(
+        &mut self,
+        read: HashSet<&Variable>,
+        part: Part,
+        before: Range<usize>,
+        atoms: &[Atom],
+    ) -> Vec<Wait> {
+        if part.is_volatile() {
+            return vec![Wait { variable: None, atoms: before.collect() }];
+        }
+        let wait = |variable| Wait {
+            variable: Some(variable),
+            atoms: before.clone().filter(|&at| atoms[at].maybe.contains(&variable)).collect(),
+        };
+        // Inside `GRAPH ?g`, a part that matches triples must know its graph, which every pattern binds.
+        let matches = || part.descendants().any(|(part, _)| matches!(part, Part::Pattern(_)));
+        let is_pattern = |&at: &usize| matches!(atoms[at].kind, Kind::Triple(_) | Kind::Nested(_));
+        let graph = self
+            .graph_variable()
+            .filter(|_| matches())
+            .map(|graph| Wait { variable: Some(graph), atoms: before.clone().filter(is_pattern).collect() });
+        self.variables(read).into_iter().map(wait).chain(graph).collect()
+    }
+}
+
+/// The nested pattern that a test of these variables can move into, if nothing but nested patterns binds them.
+fn sole_binder<'a, 'q>(read: &Vars, atoms: &'a mut [Atom<'q>]) -> Option<&'a mut Nested<'q>> {
+    if atoms.iter().any(|atom| !matches!(atom.kind, Kind::Nested(_)) && !atom.maybe.is_disjoint(read)) {
+        return None;
+    }
+    atoms.iter_mut().find_map(|atom| match &mut atom.kind {
+        // Inside, an EXISTS would match another graph.
+        Kind::Nested(Nested { pattern: GraphPattern::Graph { .. }, .. }) => None,
+        Kind::Nested(nested) if !read.is_empty() && read.is_subset(&nested.restrictable) => Some(nested),
+        _ => None,
+    })
+}

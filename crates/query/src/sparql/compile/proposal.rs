@@ -1,0 +1,179 @@
+//! Tests that can *propose* the values of a variable, so that the patterns start from those instead of from everything.
+
+use std::collections::HashSet;
+
+use oxrdf::{
+    Variable,
+    vocab::{rdf, xsd},
+};
+use spargebra::{
+    algebra::{Expression, GraphPattern},
+    term::GroundTerm,
+};
+use tessera_expression::{Context, Formula, Value, ValueRange};
+
+use super::{Compiler, Line, Vars};
+use crate::{
+    error::Result,
+    sparql::{
+        algebra::{Part, certain, exposed},
+        plan::{Candidates, Step},
+        row::Var,
+    },
+};
+
+pub(super) enum Proposal<'q> {
+    /// `?x = <a> || ?x IN (<b>, "c")`
+    Terms(&'q Variable, Vec<Vec<Option<GroundTerm>>>),
+    /// `?x >= 3 && ?x < 5`
+    Range(Var, ValueRange),
+    /// `?x = ?y + 1`, or `sameTerm`: each side that is a variable, with the other side.
+    Equal(Vec<(Var, &'q Expression)>),
+    /// `EXISTS`, and the variables that it shares with the rows.
+    Exists(&'q GraphPattern, Vars),
+}
+
+impl Proposal<'_> {
+    /// Takes in `other`, if both are ranges of one variable.
+    pub fn narrow(&mut self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Range(variable, range), Self::Range(same, other)) if variable == same => {
+                *range = range.intersection(*other);
+                true
+            }
+            _ => false,
+        }
+    }
+}
+
+impl Compiler<'_> {
+    /// What `test` can propose to a pattern that may bind `maybe`, always binds `certain`, and takes the values of
+    /// `matched` from triples. Only for those does the closure know all the literals that have some value.
+    pub(super) fn proposal<'q>(
+        &mut self,
+        test: &'q Expression,
+        maybe: &Vars,
+        certain: &Vars,
+        matched: &Vars,
+    ) -> Option<Proposal<'q>> {
+        use Expression::{Equal, Exists, Greater, GreaterOrEqual, Less, LessOrEqual, SameTerm};
+        if Part::Expression(test).is_volatile() {
+            return None;
+        }
+        if let Some((variable, terms)) = allowed_terms(test) {
+            let rows = terms.into_iter().map(|term| vec![Some(term)]).collect();
+            return certain.contains(&self.variable(variable)).then_some(Proposal::Terms(variable, rows));
+        }
+        let mut target = |side: &Expression| match side {
+            Expression::Variable(variable) => Some(self.variable(variable)).filter(|it| matched.contains(it)),
+            _ => None,
+        };
+        match test {
+            Less(low, high) | LessOrEqual(low, high) | Greater(high, low) | GreaterOrEqual(high, low) => {
+                match (target(low), target(high)) {
+                    (Some(variable), _) => Some(Proposal::Range(variable, self.range_of(high)?.or_less()?)),
+                    (_, variable) => Some(Proposal::Range(variable?, self.range_of(low)?.or_more()?)),
+                }
+            }
+            Equal(one, other) | SameTerm(one, other) => {
+                let sides = [(one, other), (other, one)].map(|(side, value)| Some((target(side)?, &**value)));
+                let mut sides = Vec::from_iter(sides.into_iter().flatten());
+                sides.retain(|(it, value)| !self.variables(Part::Expression(value).mentioned()).contains(it));
+                match sides[..] {
+                    [] => None,
+                    [(variable, value)] if let Some(range) = self.range_of(value) => {
+                        Some(Proposal::Range(variable, range))
+                    }
+                    _ => Some(Proposal::Equal(sides)),
+                }
+            }
+            Exists(pattern) => {
+                let shared = &self.variables(Part::Pattern(pattern).mentioned()) & maybe;
+                let is_join =
+                    !shared.is_empty() && shared.is_subset(certain) && self.is_join(pattern, &shared);
+                (is_join && self.graph_variable().is_none()).then_some(Proposal::Exists(pattern, shared))
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether it is the same to put values for `variables` into `pattern`, or to join them with its solutions.
+    fn is_join(&mut self, pattern: &GraphPattern, variables: &Vars) -> bool {
+        variables.is_subset(&self.variables(certain(pattern)))
+            && Part::Pattern(pattern).descendants().all(|(part, _)| match part {
+                Part::Pattern(inner) => {
+                    exposed(inner).is_some_and(|it| self.variables(it).is_disjoint(variables))
+                }
+                Part::Expression(_) | Part::Path(_) => true,
+            })
+    }
+
+    /// The range around the value of `expression`, if that is a constant which has one.
+    fn range_of(&self, expression: &Expression) -> Option<ValueRange> {
+        let context = Context { base_iri: None, now: Some(self.now) };
+        let formula = Formula::compile(expression, &context).ok().filter(|it| it.variables().is_empty())?;
+        formula.evaluate(&[]).as_ref().and_then(Value::range)
+    }
+
+    /// Appends the steps that bind `target` as `proposal` allows, and then those of its `tests` that this may not satisfy.
+    pub(super) fn propose(
+        &mut self,
+        line: &mut Line,
+        proposal: Proposal,
+        target: Var,
+        tests: &[&Expression],
+    ) -> Result<()> {
+        let candidates = match proposal {
+            Proposal::Terms(variable, rows) => {
+                let values = self.values(std::slice::from_ref(variable), &rows);
+                self.join(line, values, None);
+                return Ok(());
+            }
+            Proposal::Exists(pattern, shared) => {
+                let mut inside = self.alone(pattern, false, Line::default(), &[])?;
+                Self::keep_only(&mut inside, &shared, false);
+                Self::distinct(&mut inside);
+                self.join(line, inside, None);
+                return Ok(());
+            }
+            Proposal::Range(_, range) => Candidates::Within(range),
+            Proposal::Equal(sides) => {
+                let (_, value) = sides.iter().find(|&&(side, _)| side == target).expect("a side");
+                let source = self.operand(line, value)?;
+                line.decode([source].into());
+                line.told_apart.insert(target);
+                Candidates::EqualTo(source)
+            }
+        };
+        line.steps.push(Step::Candidates(target, candidates));
+        line.binds([target].into());
+        tests.iter().try_for_each(|test| self.filter(line, test))
+    }
+}
+
+/// The variable of a test such as `?x = <a> || ?x IN (<b>, "c")`, and exactly the terms with which it passes.
+fn allowed_terms(test: &Expression) -> Option<(&Variable, HashSet<GroundTerm>)> {
+    let (variable, allowed) = match test {
+        Expression::Equal(one, other) | Expression::SameTerm(one, other) => match &**one {
+            Expression::Variable(_) => (one, std::slice::from_ref(&**other)),
+            _ => (other, std::slice::from_ref(&**one)),
+        },
+        Expression::In(variable, allowed) => (variable, &allowed[..]),
+        Expression::Or(one, other) => {
+            let ((variable, mut terms), (same, more)) = (allowed_terms(one)?, allowed_terms(other)?);
+            terms.extend(more);
+            return (variable == same).then_some((variable, terms));
+        }
+        _ => return None,
+    };
+    let Expression::Variable(variable) = &**variable else { return None };
+    // Other literals are equal to some that are written differently, as 1 is to 1.0.
+    let term = |allowed: &Expression| match allowed {
+        Expression::NamedNode(iri) => Some(iri.clone().into()),
+        Expression::Literal(text) if [xsd::STRING, rdf::LANG_STRING].contains(&text.datatype()) => {
+            Some(text.clone().into())
+        }
+        _ => None,
+    };
+    Some((variable, allowed.iter().map(term).collect::<Option<_>>()?))
+}

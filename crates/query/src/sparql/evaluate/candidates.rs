@@ -1,0 +1,55 @@
+//! Binds a variable to the terms that a comparison may accept, which for numbers and dates takes the index of values.
+
+use std::collections::BTreeMap;
+
+use tessera_expression::ValueRange;
+
+use super::{Evaluator, Sink};
+use crate::{
+    error::Result,
+    sparql::{
+        plan::Candidates,
+        row::{Row, Value, Var},
+    },
+};
+
+impl Evaluator<'_> {
+    pub(super) fn candidates(
+        &self,
+        target: Var,
+        candidates: &Candidates,
+        rows: Vec<Row>,
+        sink: Sink,
+    ) -> Result<()> {
+        let (mut settled, mut askers) = (Vec::new(), BTreeMap::<ValueRange, Vec<Row>>::new());
+        for mut row in rows {
+            match *candidates {
+                _ if row.values[target].is_bound() => settled.push(row),
+                Candidates::Within(range) => askers.entry(range).or_default().push(row),
+                Candidates::EqualTo(source) => {
+                    let Some(term) = row.values[source].term() else { continue };
+                    match tessera_expression::Value::parse(&term.text).range() {
+                        Some(range) => askers.entry(range).or_default().push(row),
+                        None => {
+                            row.values[target] = row.values[source].clone();
+                            settled.push(row);
+                        }
+                    }
+                }
+            }
+        }
+        sink(settled)?;
+        let (ranges, askers): (Vec<_>, Vec<_>) = askers.into_iter().unzip();
+        self.closure.literals(&ranges, self.wanted_rows.get(), &mut |found| {
+            self.budget.proceed()?;
+            self.batched(sink, |out| {
+                found.into_iter().try_for_each(|(range, literal)| {
+                    askers[range].iter().cloned().try_for_each(|mut row| {
+                        row.values[target] = Value::Key(literal);
+                        out.push(row)
+                    })
+                })
+            })
+        })
+    }
+}

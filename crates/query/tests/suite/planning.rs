@@ -1,0 +1,83 @@
+//! What a query costs does not depend on how it is written, and what it answers does not depend on its plan.
+
+use std::{fmt::Write, sync::atomic::Ordering::Relaxed};
+
+use tessera_query::View;
+
+use crate::fixture::{LIMITS, Metered, ask, chunk};
+
+/// Each query has its parts in many orders. All must give one answer, and none may read more than a sliver of the data.
+#[test]
+fn the_order_of_a_querys_parts_does_not_matter() {
+    let mut text = String::new();
+    for n in 0..20_000 {
+        let (shop, maker, year, month) = (n % 1000, n % 997, 1000 + n / 12, 1 + n % 12);
+        write!(text, ":n{n} :size {n} ; :weight {n}.0 ; :shop :s{shop} ; :maker :m{maker} ; ").unwrap();
+        write!(text, ":made '{year}-{month:02}-01'^^xsd:date . ").unwrap();
+    }
+    (0..1000).for_each(|n| write!(text, ":s{n} :in :c{} . :m{n} :in :c{} . ", n % 200, n % 199).unwrap());
+    let shards = Metered::build(&[chunk(&(text + ":n5 :recalled true . :s5 :part :s6 ."))], 8, 256);
+    let cases: [(&[&str], usize); 12] = [
+        (&["?n :shop ?s .", "?s :in :c5 .", "?n :maker ?m .", "?m :in :c5 ."], 1),
+        (&["?a :shop :s5 .", "?a :maker ?x .", "?y :in ?c .", "FILTER(?x = ?y)"], 20),
+        (&["?a :shop :s5 .", "?b :size ?size .", "FILTER(sameTerm(?b, ?a))"], 20),
+        (&["?a :shop :s5 .", "?a :size ?x .", "?b :weight ?y .", "FILTER(?y = ?x + 1)"], 20),
+        (&["?n :size ?size .", "?n :shop ?s .", "FILTER(?size >= 700)", "FILTER(710 > ?size)"], 10),
+        (&["?n :made ?day .", "FILTER(?day < xsd:date('1001-01-01'))"], 12),
+        (&["{ ?n :size ?x } UNION { ?n :weight ?x }", "FILTER(?x = 7e0)"], 2),
+        (&["{ SELECT ?x (COUNT(*) AS ?k) { ?n :size ?x } GROUP BY ?x }", "FILTER(?x < 3)"], 3),
+        (&["?n :size ?size .", "?n :shop ?s .", "FILTER EXISTS { ?n :recalled ?yes }"], 1),
+        (&["{ ?n :size ?size OPTIONAL { ?n :maker ?m } }", "?n :shop ?s .", "VALUES ?s { :s5 }"], 20),
+        (&["{ ?n :size ?size MINUS { ?n :recalled true } }", "?n :shop/:part+ :s6 ."], 19),
+        (&["{ ?n :size ?size BIND(?size * 2 AS ?twice) }", "?n :shop ?s .", "?s :in :c5 ."], 100),
+    ];
+    let mut random = fastrand::Rng::with_seed(0);
+    for (parts, expected) in cases {
+        for _ in 0..12 {
+            let mut parts = parts.to_vec();
+            random.shuffle(&mut parts);
+            let query = format!("SELECT * {{ {} }}", parts.join(" "));
+            assert_eq!(
+                ask(&shards.reader(), View::Expanded, LIMITS, &query).unwrap().len(),
+                expected,
+                "{query}"
+            );
+            let work = shards.work.load(Relaxed);
+            assert!(work < 2000, "{query}: {work} entries and terms");
+        }
+    }
+}
+
+/// The index of values is coarse, and must miss nothing. The planner makes nothing of a test inside `IF`.
+#[test]
+fn comparisons_find_through_the_index_what_they_find_without() {
+    let literals = "0 -0.0e0 1 01 1.0 1e0 '1'^^xsd:float '1'^^xsd:byte 0.1 1e-1 '0.1'^^xsd:float -0.1 '-0.1'^^xsd:float \
+        16777217 '16777216'^^xsd:float 9007199254740993 9007199254740992e0 'INF'^^xsd:double '1e39'^^xsd:float 'NaN'^^xsd:double \
+        '-INF'^^xsd:float 'one'^^xsd:integer '1' '1'@en '1'^^:unit true '1'^^xsd:boolean false :a \
+        '2020-01-01T00:00:00Z'^^xsd:dateTime '2020-01-01T02:00:00+02:00'^^xsd:dateTime '2019-12-31T24:00:00'^^xsd:dateTime \
+        '2020-01-01T00:00:00'^^xsd:dateTime '2020-01-01T00:00:00.001Z'^^xsd:dateTime '1900-01-01T00:00:00'^^xsd:dateTime \
+        '2020-01-01'^^xsd:date '2020-01-01Z'^^xsd:date '2020-01-02+12:00'^^xsd:date '2020-01-01-12:00'^^xsd:date \
+        '12:00:00Z'^^xsd:time '13:00:00+01:00'^^xsd:time '24:00:00'^^xsd:time '00:00:00'^^xsd:time '2020'^^xsd:gYear \
+        'P1Y'^^xsd:duration 'P12M'^^xsd:yearMonthDuration 'PT24H'^^xsd:dayTimeDuration 'P1D'^^xsd:duration";
+    let literals = Vec::from_iter(literals.split_whitespace());
+    let night =
+        |part: &[&str]| chunk(&String::from_iter(part.iter().map(|it| format!("[] :p {it} ; :q {it} . "))));
+    let shards = Metered::build(&Vec::from_iter(literals.chunks(20).map(night)), 3, 256);
+    let mut queries =
+        Vec::from_iter(["?a = ?b", "sameTerm(?a, ?b)"].map(|it| ("?x :p ?a . ?y :q ?b", it.to_owned())));
+    for (literal, operator) in
+        literals.iter().flat_map(|it| ["=", "<", "<=", ">", ">="].map(|operator| (it, operator)))
+    {
+        queries.push(("?x :p ?a", format!("?a {operator} {literal}")));
+    }
+    for (patterns, test) in queries {
+        let answer = |test: &str, seed| {
+            let query = format!("SELECT ?a ?b {{ {patterns} FILTER({test}) }}");
+            let mut lines = ask(&shards.misled_reader(seed), View::Expanded, LIMITS, &query).unwrap();
+            lines.sort();
+            lines
+        };
+        let expected = answer(&format!("IF({test}, true, false)"), 0);
+        (0..4).for_each(|seed| assert_eq!(answer(&test, seed), expected, "{test}"));
+    }
+}
