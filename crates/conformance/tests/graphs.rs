@@ -125,6 +125,11 @@ fn a_history_comes_out_as_its_replay() {
     check_cases(varied, 0..90, check_history);
 }
 
+#[test]
+fn the_upper_layer_follows_a_history() {
+    check_cases(Case::random_stratified, 0..200, check_history);
+}
+
 /// A small graph full of cycles, under rules that give most triples many reasons of many ages.
 fn tangled(seed: u64) -> Case {
     let mut rng = Rng::with_seed(seed);

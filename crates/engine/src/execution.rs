@@ -10,7 +10,7 @@ use tessera_rdf::Chunk;
 use tessera_rules::RuleSet;
 use tessera_store::{Entry, Id, Layout, Partition, Segment};
 
-use crate::{graphs::Feed, statistics::Statistics};
+use crate::{graphs::Feed, statistics::Statistics, upper::Progress};
 
 /// Extend a closure until nothing is new. Apart from `tuning`'s memory, the same in every process.
 #[derive(Clone, Debug)]
@@ -116,13 +116,15 @@ pub struct Header {
     pub deleting_from: Option<u64>,
     /// How much [work](Statistics::work) each stored triple took when the closure last doubled, or 0.
     pub work_per_triple: u64,
+    /// That of the upper layer of rules.
+    pub upper: Progress,
 }
 
 impl Header {
     /// The header of a closure that has no triples yet. If it is given the segments of another, it takes over their terms
     /// and quads, and so computes that closure anew, under any rules.
     pub fn empty(partitions: usize) -> Self {
-        let (unsettled, equivalences, deleting_from, work_per_triple) = Default::default();
+        let (unsettled, equivalences, deleting_from, work_per_triple, upper) = Default::default();
         Self {
             layout: Layout::new(partitions),
             generation: 0,
@@ -131,6 +133,7 @@ impl Header {
             equivalences,
             deleting_from,
             work_per_triple,
+            upper,
         }
     }
 }
@@ -179,6 +182,8 @@ pub struct Tuning {
     /// A deletion gives way to a rebuild when it has done this share of one's work. Its look-ups are scattered, so it takes
     /// about twice as long for the same work.
     pub deletion_work_max: f64,
+    /// A group with fewer members than this is aggregated afresh when it changes, and stores nothing but its result.
+    pub tallied_members_min: u64,
     /// Whether [`Statistics::plans`] describes each new plan.
     pub describe_plans: bool,
 }
@@ -204,6 +209,7 @@ impl Default for Tuning {
             schema_triples_min: 1 << 14,
             index_cost: 10_000.0,
             deletion_work_max: 0.2,
+            tallied_members_min: 32,
             describe_plans: false,
             round_cost_triples: 32_000,
             set_members_min: 4,

@@ -20,6 +20,7 @@ use crate::{
     hubs::{self, HUBS, Hub},
     statistics::Statistics,
     store::{OwnedPartition, Store},
+    upper::drop_lower_facts,
 };
 
 /// New entries for the by-object order.
@@ -173,7 +174,8 @@ impl<'p, 's, 'e> Pass<'p, 's, 'e> {
                 self.votes.pending += 1;
             }
         }
-        self.statistics.new += keep_changes(&mut entries, &self.store.partitions[place]);
+        drop_lower_facts(&mut entries, &self.store.partitions[place], &self.replicated.cardinalities);
+        keep_changes(&mut entries, &self.store.partitions[place], self.statistics);
         hubs::declare_objects(&entries, self.store, &mut self.hubs);
         self.add(entries, place)
     }
@@ -257,13 +259,13 @@ fn file(by_subject: Vec<SortedRun>, inbox: &mut Inbox, store: &mut Store, statis
     }
 }
 
-/// Turns sorted candidates into the entries that they add to a partition, and returns how many are new triples. An entry is
+/// Turns sorted candidates into the entries that they add to a partition, and counts the facts that come and go. An entry is
 /// [`Flags::KEPT`] if it may be: an amendment must follow the entry that it amends, even if one end is a hub by now.
 ///
 /// Deriving a known triple again changes nothing. A candidate amends it only by being asserted or retired,
 /// or by carrying [`Flags::AMENDS`] itself, which insists on its other flags. A retired triple that is derived comes back.
-fn keep_changes(candidates: &mut Vec<Entry>, stored: &OwnedPartition) -> u64 {
-    let (mut found, mut new) = (stored.find(candidates).into_iter(), 0);
+fn keep_changes(candidates: &mut Vec<Entry>, stored: &OwnedPartition, statistics: &mut Statistics) {
+    let mut found = stored.find(candidates).into_iter();
     candidates.retain_mut(|candidate| {
         let flags = candidate.flags().without(Flags::AMENDS);
         let known = found.next().flatten().map(|flags| candidate.bare().with(flags));
@@ -271,16 +273,18 @@ fn keep_changes(candidates: &mut Vec<Entry>, stored: &OwnedPartition) -> u64 {
             let kept =
                 known.map_or(Flags::KEPT, |known| known.flags().without(Flags::RETIRED | Flags::AMENDS));
             *candidate = candidate.bare().with(flags | kept);
-            new += u64::from(candidate.is_live() && candidate.predicate().is_resource());
-            return true;
+            let is_fact = candidate.predicate().is_resource() || *candidate >= Span::UPPER_FACTS.start;
+            statistics.new += u64::from(candidate.is_live() && is_fact);
+            // Only input is worth keeping as retired.
+            return candidate.is_live() || *candidate < Span::UPPER_LAYER.start;
         };
         let insists = candidate.flags().without(Flags::DIRECT) != Flags::NONE;
         if !insists || known.flags().has(flags) {
             return false;
         }
+        statistics.retired += u64::from(!candidate.is_live() && *candidate >= Span::UPPER_FACTS.start);
         let amends = if known.is_live() { Flags::AMENDS } else { Flags::NONE };
         *candidate = known.bare().with(known.flags().without(Flags::AMENDS) | flags | amends);
         true
     });
-    new
 }

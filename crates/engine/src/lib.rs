@@ -11,6 +11,7 @@
 //!    and transitive. Both find connected `components`, and both hand further candidates to `insert`.
 //!
 //! If a feed deletes triples or withdraws a batch, rounds of `deletion` come first. They use the same planner and join.
+//! So do the rules of the `upper` layer, which follow each time that all others have come to their fixpoint.
 //!
 //! The engine knows nothing of catalogs, copies or clients. Its [`Host`] gives it input and gets checkpoints.
 
@@ -42,6 +43,7 @@ mod sort;
 mod statistics;
 mod store;
 mod union;
+mod upper;
 mod worker;
 
 pub use exchange::{Grid, Hop, Neighbour};
@@ -53,3 +55,4 @@ pub use launch::{Peers, run, run_alone};
 pub use solo::StoredClosure;
 pub use statistics::{Phases, RuleStatistics, Statistics};
 pub use timely::communication::allocator::zero_copy::stream::Stream;
+pub use upper::Progress;

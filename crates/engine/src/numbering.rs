@@ -142,15 +142,7 @@ fn request(
     layout: &Layout,
     exchange: &mut Exchange,
 ) -> Delivery<Waiting> {
-    let request = |term: &[u8]| {
-        let partition = layout.partition_of(term);
-        requests.append(exchange, partition, |lines| {
-            lines.extend_from_slice(term);
-            lines.push(b'\n');
-        });
-        partition as u16
-    };
-    let owners = chunk.terms.iter().map(request).collect();
+    let owners = chunk.terms.iter().map(|term| request_id(term, requests, layout, exchange)).collect();
     // Each position is written and read as four bytes, of which the next overlaps those that are not needed.
     let (positions, width) = (chunk.triples.as_flattened(), position_bytes(chunk.terms.len()));
     let mut triples = vec![0; width * positions.len() + 4];
@@ -233,4 +225,44 @@ impl Waiting {
 /// How wide a position among so many terms is while it waits.
 fn position_bytes(term_count: usize) -> usize {
     (term_count | 1).ilog2() as usize / 8 + 1
+}
+
+/// The ids of `terms` that rules have made. Their owners number those that are new. Takes two exchanges.
+pub(crate) fn number_made_terms(terms: &Terms, store: &Store, exchange: &mut Exchange) -> Vec<Id> {
+    const MADE_IDS: Channel<Vec<Id>> = Channel::new("ids of made terms");
+    let (mut requests, layout) = (Outbox::new(TERMS, exchange), &store.layout);
+    let owners = Vec::from_iter(terms.iter().map(|term| request_id(term, &mut requests, layout, exchange)));
+    requests.flush(exchange);
+
+    let mut inbox = exchange.receive_all();
+    for index in store.stored().map(|stored| stored.index) {
+        for request in inbox.take(TERMS, Address::Partition(index)) {
+            let (from, mut asked) = (request.from, Terms::default());
+            request
+                .open()
+                .split_inclusive(|&it| it == b'\n')
+                .for_each(|line| asked.push(&line[..line.len() - 1]));
+            exchange.send_to_worker(
+                from,
+                MADE_IDS,
+                Address::Partition(index),
+                store.make_terms(index, &asked),
+            );
+        }
+    }
+    let mut inbox = exchange.receive_all();
+    let answers = |partition| inbox.take_items(MADE_IDS, Address::Partition(partition)).into_iter();
+    let mut answers = Vec::from_iter((0..layout.partitions).map(answers));
+    owners.into_iter().map(|owner| answers[usize::from(owner)].next().expect("an id for each term")).collect()
+}
+
+/// Sends `term` to its owner, and returns which partition that is.
+#[inline]
+fn request_id(term: &[u8], requests: &mut Outbox<u8>, layout: &Layout, exchange: &mut Exchange) -> u16 {
+    let partition = layout.partition_of(term);
+    requests.append(exchange, partition, |lines| {
+        lines.extend_from_slice(term);
+        lines.push(b'\n');
+    });
+    partition as u16
 }

@@ -44,7 +44,7 @@ pub(crate) enum Age {
 /// A partition that this worker owns.
 pub(crate) struct OwnedPartition {
     pub stored: Partition,
-    /// How many of its segments are never merged: those that the execution started with, or a deletion.
+    /// How many of its segments are never merged: those that the execution started with, and those [kept apart](Store::keep_apart).
     inherited: usize,
     /// Terms that were just numbered, and go into the next segment.
     pub new_terms: Dictionary,
@@ -70,6 +70,14 @@ impl OwnedPartition {
             filter: None,
             spared_searches: Cell::new(0),
         }
+    }
+
+    /// The same as [`Partition::texts`], also for terms that a join has just made.
+    pub fn texts(&self, ids: &[Id], mut take: impl FnMut(Id, &[u8])) {
+        let (made, first) = (self.made_terms.borrow(), self.stored.term_count());
+        let (old, new): (Vec<Id>, Vec<Id>) = ids.iter().partition(|id| id.sequence() < first);
+        self.stored.texts(&old, |place, text| take(old[place], text));
+        new.into_iter().for_each(|id| take(id, made.terms().get((id.sequence() - first) as usize)));
     }
 
     /// The same as [`Partition::find_stored`]. With a filter, a new triple is not searched for in each of a long execution's segments.
@@ -157,8 +165,7 @@ impl<'a> Store<'a> {
     }
 
     /// Keeps the segments up to generation `from` apart from all later ones, so that [`Store::as_of`] can tell them.
-    pub fn begin_deleting(&mut self, from: u64) {
-        self.deleting_from = Some(from);
+    pub fn keep_apart(&mut self, from: u64) {
         for owned in &mut self.partitions {
             owned.inherited = owned.inherited.max(made_in(&owned.stored, ..=from).len());
         }
@@ -170,13 +177,19 @@ impl<'a> Store<'a> {
 
     /// The partition with this `index`, if this worker owns it.
     pub fn partition(&self, index: usize) -> Option<&Partition> {
-        let place = self.partitions.binary_search_by_key(&index, |owned| owned.stored.index).ok()?;
-        Some(&self.partitions[place].stored)
+        Some(&self.owned(index)?.stored)
+    }
+
+    pub fn owned(&self, index: usize) -> Option<&OwnedPartition> {
+        Some(
+            &self.partitions
+                [self.partitions.binary_search_by_key(&index, |owned| owned.stored.index).ok()?],
+        )
     }
 
     /// The ids of `terms` that rules have made, which the partition with this `index` owns. Those that it lacks are numbered.
     pub fn make_terms(&self, index: usize, terms: &Terms) -> Vec<Id> {
-        let owned = self.partitions.iter().find(|it| it.stored.index == index).expect("it is this worker's");
+        let owned = self.owned(index).expect("it is this worker's");
         let (mut made, first) = (owned.made_terms.borrow_mut(), owned.stored.term_count());
         let mut new = |term| Id::new(Kind::of(term), index, first + made.intern(term));
         terms.iter().zip(owned.stored.ids(terms)).map(|(term, id)| id.unwrap_or_else(|| new(term))).collect()
@@ -286,7 +299,7 @@ impl<'a> Store<'a> {
         for place in 0..self.partitions.len() {
             let owned = &self.partitions[place];
             let (older, delta) = self.split(&owned.stored);
-            if delta.is_empty() {
+            if delta.is_empty() || older.len() < owned.inherited {
                 continue;
             }
             let bytes: Vec<u64> = older[owned.inherited..].iter().map(|segment| segment.bytes()).collect();

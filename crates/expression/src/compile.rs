@@ -40,10 +40,11 @@ impl Formula {
     /// `EXISTS` needs data, so the caller must first put a variable in its place.
     pub fn compile(expression: &Expression, context: &Context) -> Result<Self, Refusal> {
         let (variables, reads, positions) = Default::default();
-        let mut compiler = Compiler { context, positions, variables, reads, volatile: None };
+        let mut compiler =
+            Compiler { context, positions, variables, reads, volatile: None, spells_resources: false };
         let root = compiler.node(expression, Reads::Terms)?;
-        let Compiler { variables, reads, volatile, .. } = compiler;
-        Ok(Self(Arc::new(Compiled { root, variables, reads, volatile })))
+        let Compiler { variables, reads, volatile, spells_resources, .. } = compiler;
+        Ok(Self(Arc::new(Compiled { root, variables, reads, volatile, spells_resources })))
     }
 }
 
@@ -53,6 +54,7 @@ struct Compiler<'a> {
     variables: Vec<String>,
     reads: Vec<Reads>,
     volatile: Option<usize>,
+    spells_resources: bool,
 }
 
 impl<'a> Compiler<'a> {
@@ -159,6 +161,7 @@ impl<'a> Compiler<'a> {
             return Err(Refusal::WrongArity { name: parsed.to_string(), arguments: operands.len() });
         }
         self.volatile = self.volatile.or(VOLATILE.iter().position(|it| *it == name));
+        self.spells_resources |= ["STR", "string", "STRDT"].contains(&function.name);
         let mut operands = self.nodes(operands, function.reads)?;
         if *parsed == Parsed::Iri {
             operands.extend(self.context.base_iri.clone().map(|base| Node::Constant(Value::string(base))));

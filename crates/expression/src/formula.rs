@@ -27,6 +27,7 @@ pub(crate) struct Compiled {
     pub reads: Vec<Reads>,
     /// The position in [`VOLATILE`](crate::functions::VOLATILE) of a function that it calls.
     pub volatile: Option<usize>,
+    pub spells_resources: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -59,6 +60,16 @@ impl Formula {
     /// What it needs to know of the variable at `position`. Any term that agrees in that will do as the argument.
     pub fn reads(&self, position: usize) -> Reads {
         self.0.reads[position]
+    }
+
+    /// Whether the text of an IRI or of a blank node can matter to it, and not only which one it is.
+    pub fn spells_resources(&self) -> bool {
+        self.0.spells_resources
+    }
+
+    /// Whether its value can be an IRI or a blank node.
+    pub fn may_give_resources(&self) -> bool {
+        self.0.root.may_give_resources()
     }
 
     /// The name of a function in it that gives another result each time.
@@ -112,6 +123,19 @@ impl Node {
             }
             Self::If(parts) => parts[if parts[0].truth(row)? { 1 } else { 2 }].term(row),
             Self::Coalesce(choices) => choices.iter().find_map(|choice| choice.term(row)),
+        }
+    }
+
+    fn may_give_resources(&self) -> bool {
+        match self {
+            Self::Constant(value) => !value.is_literal(),
+            Self::Argument(_) => true,
+            Self::Call(function, _) => ["IRI", "DATATYPE", "BNODE", "UUID"].contains(&function.name),
+            Self::If(parts) => parts[1..].iter().any(Self::may_give_resources),
+            Self::Coalesce(choices) => choices.iter().any(Self::may_give_resources),
+            Self::Bound(_) | Self::Regex(..) | Self::Replace(..) | Self::Logical { .. } | Self::In(..) => {
+                false
+            }
         }
     }
 

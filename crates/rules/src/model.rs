@@ -113,6 +113,18 @@ pub struct RuleSet {
 }
 
 impl RuleSet {
+    /// The position that stands for the upper layer's `DATA`. Before it come the `rules`, and then that layer's.
+    pub fn position_of_data(&self) -> usize {
+        self.rules.len() + self.upper.strata.iter().map(Vec::len).sum::<usize>()
+    }
+
+    /// The name of the rule at a [position](Self::position_of_data).
+    pub fn name(&self, position: usize) -> &str {
+        let upper =
+            || self.upper.rules().nth(position - self.rules.len()).map_or("DATA", |(_, rule)| &rule.name);
+        self.rules.get(position).map_or_else(upper, |rule| &rule.name)
+    }
+
     /// Whether the relation [`ASSERTED`] must be filled. That is never so with `equality`.
     pub fn reads_asserted(&self) -> bool {
         self.rules.iter().any(Rule::reads_asserted)

@@ -74,6 +74,12 @@ impl Id {
         (Self::ALIAS_OF..Self::FIRST_UPPER).contains(&self)
     }
 
+    /// Whether a triple with this predicate can have that `subject`.
+    #[inline]
+    pub fn admits_subject(self, subject: Self) -> bool {
+        subject.is_resource() || self.stays_with_subject()
+    }
+
     /// The predicate under which the facts of a binary helper relation are stored.
     #[inline]
     pub const fn helper(relation: u32) -> Self {

@@ -139,7 +139,7 @@ fn close(args: &Args, rules: &RuleSet, workers: usize) -> anyhow::Result<(Stored
                 statistics.add(worker);
                 *work += worker.work;
             }
-            for (rule, more) in statistics.by_rule(|rule| &rules.rules[rule].name) {
+            for (rule, more) in statistics.by_rule(|rule| rules.name(rule)) {
                 by_rule.entry(rule).or_default().add(&more);
             }
             statistics.plans.iter().for_each(|plan| progress.line(plan));

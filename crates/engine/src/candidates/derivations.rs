@@ -60,7 +60,7 @@ impl<'a> Derivations<'a> {
             products: ProductOutbox::new(exchange),
             set_members_min: store.execution.tuning.set_members_min,
             total: 0,
-            derived: vec![0; store.execution.rules.rules.len()],
+            derived: vec![0; store.execution.rules.position_of_data() + 1],
         }
     }
 

@@ -19,6 +19,7 @@ pub(crate) use self::{
 };
 use crate::{
     exchange::{Address, Delivery, Exchange, Inbox},
+    join::Members,
     sort::UNCONSOLIDATED_ENTRIES_MAX,
     store::Store,
 };
@@ -29,6 +30,8 @@ pub(crate) struct Candidates {
     pub by_partition: Vec<Waiting>,
     /// Those that it has not sent yet.
     pub withheld: Waiting,
+    /// What a join that reduces has found in place of candidates.
+    pub members: Members,
 }
 
 #[derive(Default)]
@@ -48,7 +51,7 @@ impl Candidates {
     /// Those that one exchange brought.
     pub fn from_inbox(mut inbox: Inbox, store: &Store) -> Self {
         let by_partition = store.stored().map(|_| Waiting::default()).collect();
-        let mut candidates = Self { by_partition, withheld: Waiting::default() };
+        let mut candidates = Self { by_partition, withheld: Waiting::default(), members: Members::default() };
         candidates.receive(&mut inbox, store);
         candidates
     }
@@ -61,6 +64,16 @@ impl Candidates {
             }
             self.withheld.triples.extend(inbox.take(CANDIDATES, Address::Everyone));
         }
+    }
+
+    pub fn with(mut self, other: Self) -> Self {
+        let own = self.by_partition.iter_mut().chain([&mut self.withheld]);
+        for (own, other) in own.zip(other.by_partition.into_iter().chain([other.withheld])) {
+            own.triples.extend(other.triples);
+            own.products.extend(other.products);
+        }
+        self.members.append(other.members);
+        self
     }
 
     /// Drops the duplicates among derived candidates, and the known triples unless it `keeps_known`. Returns how many are left.

@@ -1,4 +1,4 @@
-//! The parts of a worker that a deletion uses, and its joins.
+//! The parts of a worker that a deletion and the upper layer use, and a deletion's joins.
 
 use std::rc::Rc;
 
@@ -11,7 +11,7 @@ use crate::{
     execution::{Error, Host},
     insert::Replicated,
     join::{Doubling, Input, join},
-    plan::{DeletionJoins, Plan, Planner, Program, questions_for},
+    plan::{DeletionJoins, Plan, Planner, Program, Task, questions_for},
     statistics::Statistics,
     store::Store,
 };
@@ -49,11 +49,19 @@ impl Context<'_, '_> {
         given: &Triples,
         earlier: Option<&mut Earlier>,
     ) -> Vec<Rc<Plan>> {
+        let tasks = joins.tasks(&self.replicated.cardinalities, &given.counts);
+        self.plan_tasks(tasks, earlier.map(|it| (&it.store, &mut it.broadcast)))
+    }
+
+    /// The same for any `tasks`.
+    pub fn plan_tasks(
+        &mut self,
+        tasks: Vec<Task>,
+        earlier: Option<(&Store, &mut Broadcast)>,
+    ) -> Vec<Rc<Plan>> {
         let Self { exchange, degrees, statistics, .. } = self;
         let Replicated { cardinalities, broadcast } = self.replicated;
-        let (store, broadcast) =
-            earlier.map_or((&*self.store, broadcast), |it| (&it.store, &mut it.broadcast));
-        let tasks = joins.tasks(cardinalities, &given.counts);
+        let (store, broadcast) = earlier.unwrap_or((self.store, broadcast));
         degrees.measure(questions_for(&tasks, cardinalities), cardinalities, store, exchange);
         let describes = store.execution.tuning.describe_plans && exchange.index() == 0;
         let plans =

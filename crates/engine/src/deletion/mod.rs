@@ -47,7 +47,8 @@ pub(crate) struct Deletion<'a> {
 impl<'a> Deletion<'a> {
     /// Of the closure as it was after generation `from`, which the worker's program and broadcast tables must reflect.
     pub fn begin(from: u64, worker: &mut Context<'_, 'a>) -> Self {
-        worker.store.begin_deleting(from);
+        worker.store.keep_apart(from);
+        worker.store.deleting_from = Some(from);
         let with_births = Broadcast::with_births(worker.store.execution);
         let broadcast = mem::replace(&mut worker.replicated.broadcast, with_births);
         Self {
@@ -106,8 +107,7 @@ impl<'a> Deletion<'a> {
                 more.file(&self.allowance, worker)?;
             }
         }
-        let counts = worker.replicated.cardinalities.of_delta();
-        Ok(Triples { counts, ..Triples::since(worker.store.generation, worker.store) })
+        Ok(Triples::delta(worker))
     }
 
     /// The candidates that bring back what still holds, and what the feed adds. By now the worker's program must be that of

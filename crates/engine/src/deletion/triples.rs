@@ -15,20 +15,28 @@ use crate::{
 /// Some of the store's entries, in sorted runs that may overlap, and that go to scratch files if they are large.
 pub(crate) struct Triples {
     /// One for each of the worker's.
-    pub(super) partitions: Vec<Partition>,
+    pub partitions: Vec<Partition>,
     /// Of all workers. Empty unless they have been counted.
-    pub(super) counts: Cardinalities,
+    pub counts: Cardinalities,
 }
 
 impl Triples {
-    pub(super) fn none(store: &Store) -> Self {
+    pub fn none(store: &Store) -> Self {
         Self::since(u64::MAX, store)
     }
 
     /// The entries that were made in `generation` or later, in both orders.
-    pub(super) fn since(generation: u64, store: &Store) -> Self {
+    pub fn since(generation: u64, store: &Store) -> Self {
         let part = |all: &Partition| Partition::new(all.index, made_in(all, generation..));
         Self { partitions: store.stored().map(part).collect(), counts: Cardinalities::default() }
+    }
+
+    /// The worker's delta, counted.
+    pub fn delta(worker: &Context) -> Self {
+        Self {
+            counts: worker.replicated.cardinalities.of_delta(),
+            ..Self::since(worker.store.generation, worker.store)
+        }
     }
 
     /// What `keep` makes of the entries that are stored for the triples that wait at each partition.
@@ -62,7 +70,7 @@ impl Triples {
     }
 
     /// Takes an exchange.
-    pub(super) fn counted(self, exchange: &mut Exchange) -> Self {
+    pub fn counted(self, exchange: &mut Exchange) -> Self {
         Self { counts: Cardinalities::of(&self.partitions, 0, exchange), ..self }
     }
 
@@ -75,7 +83,7 @@ impl Triples {
         self.len() == 0
     }
 
-    pub(super) fn for_each(&self, span: Span, mut take: impl FnMut(Entry)) {
+    pub fn for_each(&self, span: Span, mut take: impl FnMut(Entry)) {
         self.readers().for_each(|mut reader| reader.for_each(span, &mut take));
     }
 

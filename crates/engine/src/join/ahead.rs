@@ -18,7 +18,7 @@ use super::{
     lookup::Site,
     matcher::Matcher,
     sink::{Sink, StepId},
-    texts::{self, Texts},
+    texts::Texts,
     values::{Bucket, SetValues},
 };
 use crate::{
@@ -170,12 +170,16 @@ fn follow<'a, 'p: 'a>(
             let Some(site) = &sites[partition] else { continue };
             let matcher = matchers.entry((number, partition, Some(step_id)));
             let matcher = matcher.or_insert_with(|| Matcher::new(number, plans[number], site));
-            let at_hand = |index: usize| sites[index].as_ref().map(|site| site.partition);
             match &plans[number].steps[step].operator {
                 Operator::Compare { comparison, .. } => {
                     let literals = Vec::from_iter(comparison.sides.iter().flatten().map(|&it| registers[it]));
                     frontier.texts.clear();
-                    texts::read(&literals, at_hand, &mut frontier.texts);
+                    for &literal in &literals {
+                        let mut keep = |_, text: &[u8]| drop(frontier.texts.insert(literal, text.into()));
+                        sites[literal.partition()]
+                            .iter()
+                            .for_each(|site| site.partition.texts(&[literal], &mut keep));
+                    }
                     if !literals.iter().all(|literal| frontier.texts.contains_key(literal)) {
                         continue;
                     }

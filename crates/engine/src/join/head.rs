@@ -33,7 +33,9 @@ impl<'a> Conclusions<'a> {
             Head::Triples(ref atoms) => {
                 for atom in atoms {
                     let [subject, predicate, object] = atom.registers().map(|register| registers[register]);
-                    if let Some(predicate) = atom.kind.stored(predicate).filter(|_| subject.is_resource()) {
+                    if let Some(predicate) =
+                        atom.kind.stored(predicate).filter(|it| it.admits_subject(subject))
+                    {
                         sink.derive(rule, Entry::new(predicate, subject, object).with(flags));
                     }
                 }
@@ -77,7 +79,8 @@ impl<'a> Conclusions<'a> {
         let (subjects, objects) =
             if shared == Side::Subject { (members, gathered) } else { (gathered, members) };
         // Literals sort last.
-        let subjects = &subjects[..subjects.partition_point(|subject| subject.is_resource())];
+        let predicate = self.gathered_for.1.predicate();
+        let subjects = &subjects[..subjects.partition_point(|&it| predicate.admits_subject(it))];
         sink.derive_all(self.gathered_for.0, self.gathered_for.1, subjects, objects);
         self.gathered.clear();
     }

@@ -8,7 +8,7 @@ use std::{
 use hashbrown::HashMap;
 use tessera_store::{Births, Entry, Flags, Id, Order, Partition, Reader, Span};
 
-use super::values::Bucket;
+use super::{functions::Finder, values::Bucket};
 use crate::{
     broadcast::Broadcast,
     exchange::{Address, unwind_if},
@@ -79,6 +79,7 @@ pub(super) struct Lookup<'a> {
     pub route: Route<'a>,
     /// The latest rows of the rule's table.
     pub group: Group,
+    pub finder: Option<Box<Finder<'a>>>,
     matches: Vec<Entry>,
     /// The matches that there was no room for.
     rest: Option<Span>,
@@ -136,7 +137,7 @@ impl<'a> Lookup<'a> {
         // Without a predicate, keys are only affordable in bulk, which is how shipped rows come.
         self.route = if !is_spread && owner == site.partition.index && predicate != ANY {
             Route::Here
-        } else if probe.order == Order::BySubject && key != ANY && !key.is_resource() {
+        } else if probe.order == Order::BySubject && key != ANY && !predicate.admits_subject(key) {
             Route::Broadcast(&[])
         } else if let Some(entries) = site.broadcast.get(tables, probe.order, key) {
             let place = (value != ANY).then(|| entries.binary_search_by_key(&value, |entry| entry.value()));

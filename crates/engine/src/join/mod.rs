@@ -17,11 +17,13 @@
 mod ahead;
 mod costs;
 mod doubling;
+mod functions;
 mod head;
 mod index;
 mod intersect;
 mod lookup;
 mod matcher;
+mod members;
 mod partial;
 mod rows;
 mod sink;
@@ -37,7 +39,9 @@ use tessera_store::{Entry, Id, Partition};
 pub(crate) use self::{
     ahead::{Neighbours, RunAhead},
     doubling::Doubling,
+    members::Members,
     rows::ROWS,
+    texts::fetch_texts,
 };
 use self::{
     costs::Costs,
@@ -54,7 +58,7 @@ use crate::{
     broadcast::Broadcast,
     candidates::{Candidates, Derivations},
     cardinalities::Cardinalities,
-    exchange::{Address, Delivery, Exchange, Inbox, Votes},
+    exchange::{Address, Delivery, Exchange, Inbox, Outbox, Votes},
     execution::BUCKET_CELLS_FACTOR,
     plan::{Merge, Operator, Plan},
     statistics::Statistics,
@@ -124,6 +128,7 @@ pub(crate) fn join(
         store,
         input,
         rows: RowOutbox::default(),
+        members: (Outbox::new(members::MEMBERS, exchange), Vec::new()),
         cells_max,
         quota,
         rows_sent: 0,
@@ -164,6 +169,8 @@ struct Join<'a, 'd, 'e> {
     store: &'a Store<'a>,
     input: Input<'a>,
     rows: RowOutbox<'a>,
+    /// Those of groups, and room to pack one.
+    members: (Outbox<u128>, Vec<u128>),
     /// How many cells of rows may be sent between two barriers.
     cells_max: usize,
     /// Half of how many candidates may be, beyond those that are new.
@@ -210,6 +217,7 @@ impl Join<'_, '_, '_> {
     fn barrier(&mut self, is_paused: bool) -> bool {
         let interrupted = self.costs.switch_to(None);
         self.derivations.flush(self.exchange);
+        self.members.0.flush(self.exchange);
         let sent = self.rows.size() as u64;
         let (rows, texts) = self.rows.flush(self.plans, self.exchange);
         self.rows_sent += rows;
@@ -230,6 +238,7 @@ impl Join<'_, '_, '_> {
         self.is_given_up |= votes.exhausted > 0;
         self.peak_cells = self.peak_cells.max(votes.pending);
         self.candidates.receive(&mut inbox, self.store);
+        self.candidates.members.receive(&mut inbox, self.store);
         if votes.floods > 0 {
             let (keeps_known, work) = (self.input.given.is_some(), &mut self.statistics.work);
             let left = self.candidates.reduce(self.store, keeps_known, self.exchange, work);
@@ -283,7 +292,7 @@ impl Join<'_, '_, '_> {
         let ((mut cells, sets), width) = (rows::combine(layout, messages), rows::width(layout));
         let literals = texts::needed(plan, layout, &cells);
         self.texts[1].clear();
-        texts::read(&literals, |index| self.store.partition(index), &mut self.texts[1]);
+        texts::read(&literals, self.store, &mut self.texts[1]);
         if let (Operator::AddToIndex { .. }, Some(site)) = (&step.operator, sites.first()) {
             site.count(cells.len() / width);
             let texts = Vec::from_iter(
@@ -298,21 +307,36 @@ impl Join<'_, '_, '_> {
                 cells.chunks_exact(width).map(|row| rows::column(row, 0)).collect()
             });
             site.count(cells.len() / width);
-            let mut tuples = None;
-            if let Operator::MakeTuple { columns, .. } = &step.operator {
-                let owner = (self.store, site.partition.index);
-                tuples = Some((
-                    columns[0].subject,
-                    tuples::number((layout, columns), plan.registers.clone(), &cells, owner),
-                ));
-            }
+            let made = match &step.operator {
+                Operator::MakeTuple { columns, .. } => {
+                    let owner = (self.store, site.partition.index);
+                    Some((
+                        columns[0].subject,
+                        tuples::number((layout, columns), plan.registers.clone(), &cells, owner),
+                    ))
+                }
+                Operator::Evaluate(evaluation) => evaluation.output.map(|output| {
+                    let text = |term| self.text(term).expect("it was fetched");
+                    (
+                        output,
+                        functions::make_terms(
+                            (layout, evaluation),
+                            plan.registers.clone(),
+                            &cells,
+                            site,
+                            text,
+                        ),
+                    )
+                }),
+                _ => None,
+            };
             for (place, group) in rows::groups(layout, &cells).enumerate() {
                 if self.is_exhausted() {
                     break;
                 }
                 let fill = |registers: &mut [Id]| {
                     rows::unpack(layout, group, registers);
-                    tuples.iter().for_each(|(register, ids)| registers[*register] = ids[place]);
+                    made.iter().for_each(|(register, ids)| registers[*register] = ids[place]);
                 };
                 matcher.resume(step_id, fill, |values| rows::unpack_set(layout, group, &sets, values), self);
             }
@@ -380,6 +404,10 @@ impl Sink for Join<'_, '_, '_> {
         if self.rows.size() >= self.cells_max {
             self.pause_unless_rows_repeat();
         }
+    }
+
+    fn reduce(&mut self, member: &[usize], registers: &[Id]) {
+        members::send(member, registers, &mut self.members.1, &mut self.members.0, self.exchange);
     }
 
     fn text(&self, literal: Id) -> Option<&[u8]> {

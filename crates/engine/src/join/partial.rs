@@ -3,6 +3,7 @@
 use tessera_store::{Entry, Flags, Id};
 
 use super::{
+    functions::{self, Outcome},
     head::Conclusions,
     index,
     lookup::{Lookup, Route, Site, wanted},
@@ -121,13 +122,41 @@ impl<'a> PartialMatch<'a> {
                 until_enough(step, at.step, lookup.found.iter().map(try_row))
             }
             Operator::MakeTuple { columns, rule } if at.has_arrived => {
-                tuples::assert_columns(columns, *rule, &self.registers, sink);
+                if self.plan.head_flags.is_live() {
+                    tuples::assert_columns(columns, *rule, &self.registers, sink);
+                }
                 go_on(self, sink)
+            }
+            Operator::Absent(_) | Operator::Replace(_) | Operator::Evaluate(_) => {
+                match self.apply(at, lookup, sink) {
+                    Outcome::Holds => go_on(self, sink),
+                    Outcome::Fails => nothing,
+                    Outcome::Elsewhere(partition) => self.ship(at, Address::Partition(partition), sink),
+                }
+            }
+            Operator::Reduce(member) => {
+                sink.reduce(member, &self.registers);
+                at.step
             }
             Operator::Gather(_)
             | Operator::AddToIndex { .. }
             | Operator::SearchIndex { .. }
             | Operator::MakeTuple { .. } => self.ship(at, self.destination(step), sink),
+        }
+    }
+
+    /// Carries out one of the [`functions`].
+    #[inline(never)]
+    fn apply(&mut self, at: Place, lookup: &mut Lookup<'a>, sink: &impl Sink) -> Outcome {
+        let (finder, registers, site) =
+            (lookup.finder.get_or_insert_default(), &mut self.registers, self.site);
+        match &self.plan.steps[at.step].operator {
+            &Operator::Absent(atom) => finder.absent(atom, registers, site, at.has_arrived),
+            &Operator::Replace(atom) => finder.replace(atom, registers, site, at.has_arrived),
+            Operator::Evaluate(it) => {
+                functions::evaluate(it, registers, (site.partition.index, at.has_arrived), |it| sink.text(it))
+            }
+            _ => unreachable!("it is no function"),
         }
     }
 

@@ -42,7 +42,11 @@ impl Payload for Rows {
 
 /// How many cells a row takes.
 pub(super) fn width(layout: &RowLayout) -> usize {
-    layout.registers.len().div_ceil(IDS_PER_CELL).max(1)
+    cells_for(layout.registers.len())
+}
+
+pub(super) fn cells_for(columns: usize) -> usize {
+    columns.div_ceil(IDS_PER_CELL).max(1)
 }
 
 #[inline(always)]
@@ -51,15 +55,14 @@ fn shift(column: usize) -> u32 {
 }
 
 #[inline(always)]
-fn pack(layout: &RowLayout, registers: &[Id], cells: &mut Vec<u128>) {
+pub(super) fn pack(columns: &[usize], registers: &[Id], cells: &mut Vec<u128>) {
     let id = |register: usize, column| u128::from(registers[register].bits()) << shift(column);
-    match layout.registers[..] {
+    match *columns {
         [] => cells.push(0),
         [a, b] => cells.push(id(a, 0) | id(b, 1)),
         [a, b, c] => cells.push(id(a, 0) | id(b, 1) | id(c, 2)),
         _ => cells.extend(
-            layout
-                .registers
+            columns
                 .chunks(IDS_PER_CELL)
                 .map(|cell| cell.iter().zip(0..).map(|(&it, n)| id(it, n)).sum::<u128>()),
         ),
@@ -194,7 +197,7 @@ impl<'a> RowOutbox<'a> {
             });
         }
         let list = if let Address::Partition(partition) = to { partition } else { partitions };
-        pack(layout, registers, &mut self.steps[self.latest].2[list]);
+        pack(&layout.registers, registers, &mut self.steps[self.latest].2[list]);
         self.cells += width(layout);
     }
 

@@ -33,6 +33,11 @@ pub(super) trait Sink {
     /// Has the match in `registers` carried on elsewhere. If the step's row has the set variable, it has all the `values`.
     fn ship(&mut self, step_id: StepId, to: Address, registers: &mut [Id], values: &mut SetValues);
 
+    /// Sends out the `member` of a group, which is some of the `registers`.
+    fn reduce(&mut self, _member: &[usize], _registers: &[Id]) {
+        unreachable!("only a whole join reduces");
+    }
+
     /// The text of a literal, if it has been fetched for the rows that are being matched.
     fn text(&self, literal: Id) -> Option<&[u8]>;
 

@@ -4,7 +4,7 @@
 use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 use tessera_rules::Slot;
-use tessera_store::{Id, Partition};
+use tessera_store::Id;
 
 use super::rows;
 use crate::{
@@ -16,7 +16,7 @@ use crate::{
 const REQUESTS: Channel<Vec<Request>> = Channel::new("requests for texts");
 const ANSWERS: Channel<Answer> = Channel::new("texts");
 
-pub(super) type Texts = HashMap<Id, Box<[u8]>>;
+pub(crate) type Texts = HashMap<Id, Box<[u8]>>;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Request {
@@ -67,7 +67,7 @@ pub(super) fn trade(inbox: &mut Inbox, store: &Store, exchange: &mut Exchange) -
         requests.sort_unstable();
         requests.dedup();
         let mut texts = Texts::new();
-        read(&Vec::from_iter(requests.iter().map(|it| it.literal)), |_| Some(owner), &mut texts);
+        read(&Vec::from_iter(requests.iter().map(|it| it.literal)), store, &mut texts);
         for requests in requests.chunk_by(|a, b| a.to == b.to) {
             let answer = requests.iter().map(|it| (it.literal, texts[&it.literal].clone()));
             exchange.send(ANSWERS, requests[0].to, Answer(answer.collect()));
@@ -78,17 +78,25 @@ pub(super) fn trade(inbox: &mut Inbox, store: &Store, exchange: &mut Exchange) -
     addresses.flat_map(|to| inbox.take(ANSWERS, to)).flat_map(|answer| answer.open().0).collect()
 }
 
-/// Adds to `texts` those of the `literals` whose `partition` is at hand.
-pub(super) fn read<'p>(
-    literals: &[Id],
-    partition: impl Fn(usize) -> Option<&'p Partition>,
-    texts: &mut Texts,
-) {
+/// Adds to `texts` those of the `literals` that this worker owns.
+pub(super) fn read(literals: &[Id], store: &Store, texts: &mut Texts) {
     for literals in literals.chunk_by(|a, b| a.partition() == b.partition()) {
-        if let Some(owner) = partition(literals[0].partition()) {
-            owner.texts(literals, |place, text| drop(texts.insert(literals[place], text.into())));
+        if let Some(owner) = store.owned(literals[0].partition()) {
+            owner.texts(literals, |literal, text| drop(texts.insert(literal, text.into())));
         }
     }
+}
+
+/// The texts of any `terms`, outside a join. Takes two exchanges.
+pub(crate) fn fetch_texts(mut terms: Vec<Id>, store: &Store, exchange: &mut Exchange) -> Texts {
+    terms.sort_unstable_by_key(|&term| (term.partition(), term));
+    terms.dedup();
+    if let Some(own) = store.stored().next() {
+        request(terms.clone(), Address::Partition(own.index), exchange);
+    }
+    let mut texts = trade(&mut exchange.receive_all(), store, exchange);
+    read(&terms, store, &mut texts);
+    texts
 }
 
 /// Makes the test of a `rule`, unless the text of a variable is missing.

@@ -64,7 +64,7 @@ impl<'a> Triggers<'a> {
             let mut reader = site.reader(*order, *age);
             // Whichever list is likely to be the shorter.
             let predicates = if *age == Age::Delta || !readers.of_any_predicate.is_empty() {
-                site.reader(*order, *age).predicates(Span::FACTS_AND_HELPERS)
+                site.reader(*order, *age).predicates(Span::ALL)
             } else {
                 let mut listed = Vec::from_iter(readers.by_predicate.keys().copied());
                 listed.sort_unstable();

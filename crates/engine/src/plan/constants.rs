@@ -1,8 +1,10 @@
 //! The terms that the rules mention, and their ids. Equality may rename them.
 
+use std::collections::BTreeSet;
+
 use hashbrown::{HashMap, HashSet};
 use tessera_rdf::Terms;
-use tessera_rules::SAME_AS;
+use tessera_rules::{SAME_AS, UpperLayer};
 use tessera_store::Id;
 
 #[derive(Debug)]
@@ -35,6 +37,16 @@ impl Constants {
 
     pub(super) fn id(&self, position: usize) -> Id {
         self.ids[position]
+    }
+
+    pub(super) fn representative(&self, text: &str) -> Id {
+        self.ids[self.positions[text]]
+    }
+
+    /// The positions of the `upper` layer's constants that other terms represent, with those terms.
+    pub fn upper_aliases(&self, upper: &UpperLayer) -> Vec<(usize, Id)> {
+        let positions = BTreeSet::from_iter(super::upper::constants(upper).map(|text| self.positions[text]));
+        positions.into_iter().filter(|&it| self.is_alias(it)).map(|it| (it, self.ids[it])).collect()
     }
 
     pub fn terms(&self) -> Terms {

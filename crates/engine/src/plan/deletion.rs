@@ -6,7 +6,7 @@ use std::{ops::Range, rc::Rc};
 use tessera_store::Id;
 
 use super::{
-    instance::{Instance, Strategy},
+    instance::{DeltaRule, Instance, Strategy},
     planner::{Planned, Task},
     program::Program,
     table::{self, Row},
@@ -17,7 +17,7 @@ use crate::{broadcast::Broadcast, cardinalities::Cardinalities, store::Age};
 /// Instances, each with the atoms that are matched against the given triples.
 #[derive(Default)]
 pub(crate) struct DeletionJoins {
-    instances: Vec<(Planned, Range<usize>)>,
+    pub(super) instances: Vec<(Planned, Range<usize>)>,
     /// Whether the triples of the other atoms must be older than the given one.
     limits_births: bool,
 }
@@ -119,19 +119,32 @@ impl DeletionJoins {
         self.instances.extend(groups.into_iter().map(|group| (planned(group), atoms.clone())));
     }
 
+    pub(super) fn triggers(&self) -> impl Iterator<Item = (&Planned, usize)> {
+        self.instances.iter().flat_map(|(planned, atoms)| atoms.clone().map(move |atom| (planned, atom)))
+    }
+
     /// The joins that have `given` triples to start from.
     pub fn tasks(&self, cardinalities: &Cardinalities, given: &Cardinalities) -> Vec<Task<'_>> {
-        let task = |planned, atom| {
+        let task = |(planned, trigger)| {
             let Planned { instance, .. }: &Planned = planned;
-            let size = instance.counts(atom, given).map(|(_, count)| count.all()).sum::<u64>();
-            let mut delta_rule = (size > 0).then(|| instance.delta_rule(None, cardinalities))??;
-            (delta_rule.delta, delta_rule.starts_with_delta) = (Some(atom), true);
-            (delta_rule.ages[atom], delta_rule.sizes[atom]) = (Age::Given, size);
-            delta_rule.limits_births = self.limits_births;
-            Some(Task(planned, delta_rule))
+            let size = |atom, counts| {
+                Some(instance.counts(atom, counts).map(|it| it.1.all()).sum::<u64>()).filter(|&it| it > 0)
+            };
+            let (given, atoms) = (size(trigger, given)?, 0..instance.template.data.len());
+            let each = atoms.map(|atom| {
+                Some(if atom == trigger {
+                    (Age::Given, given)
+                } else {
+                    (Age::All, size(atom, cardinalities)?)
+                })
+            });
+            let ((ages, sizes), limits_births) = (each.collect::<Option<_>>()?, self.limits_births);
+            let delta = Some(trigger);
+            Some(Task(
+                planned,
+                DeltaRule { delta, ages, sizes, starts_with_delta: true, doubles: false, limits_births },
+            ))
         };
-        let all =
-            self.instances.iter().flat_map(|(planned, atoms)| atoms.clone().map(move |atom| (planned, atom)));
-        all.filter_map(|(planned, atom)| task(planned, atom)).collect()
+        self.triggers().filter_map(task).collect()
     }
 }

@@ -3,7 +3,7 @@
 use std::fmt::Write;
 
 use tessera_rules::RuleSet;
-use tessera_store::Order;
+use tessera_store::{Id, Order};
 
 use super::{
     instance::{DeltaRule, Instance, Strategy},
@@ -22,6 +22,7 @@ pub(super) fn describe(
     let written = |atom: Atom| {
         let [subject, predicate, object] = atom.registers().map(|register| &template.labels[register]);
         match atom.kind {
+            Predicate::Argument(Id::UPPER_RELATION) => format!("{subject} (upper {predicate}) {object}"),
             Predicate::Argument(relation) => format!("{subject} (helper{relation} {predicate}) {object}"),
             _ => format!("{subject} {predicate} {object}"),
         }
@@ -37,7 +38,7 @@ pub(super) fn describe(
         format!("{} by {key} ({age}: {})", written(template.data[atom]), delta_rule.sizes[atom])
     };
 
-    let mut text = rules.rules[instance.rules[0]].name.clone();
+    let mut text = rules.name(instance.rules[0]).to_owned();
     let mut add = |part: String| text.write_str(&part).expect("a string takes anything");
     match instance.rules.len() - 1 {
         0 => {}

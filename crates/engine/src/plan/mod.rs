@@ -21,16 +21,18 @@ mod program;
 mod steps;
 mod table;
 mod template;
+mod upper;
 
 pub(crate) use self::{
     constants::Constants,
     deletion::DeletionJoins,
-    planner::{Planner, questions_for},
+    planner::{Planner, Task, questions_for},
     program::{Functional, Program},
     steps::{
-        Bound, Grouping, Head, IndexKey, Intersection, Merge, Operator, Plan, Probe, RowLayout, Side, Step,
-        Take, Trigger, Visit,
+        Bound, Computation, Evaluation, Grouping, Head, IndexKey, Intersection, Merge, Operator, Plan, Probe,
+        RowLayout, Side, Step, Take, Trigger, Visit,
     },
     table::{Group, Index},
     template::{Atom, Comparison},
+    upper::{Clause, Component, Groups, Start, UpperProgram},
 };

@@ -10,11 +10,14 @@
 //! | look up | [`Lookup`](Operator::Lookup), [`Table`](Operator::Table), [`SearchIndex`](Operator::SearchIndex) |
 //! | intersect | [`Intersect`](Operator::Intersect) |
 //! | filter | [`Filter`](Operator::Filter), [`Compare`](Operator::Compare) |
-//! | map | [`Collect`](Operator::Collect), [`MakeTuple`](Operator::MakeTuple) |
-//! | reduce | [`Gather`](Operator::Gather), [`AddToIndex`](Operator::AddToIndex) |
+//! | anti-join | [`Absent`](Operator::Absent) |
+//! | map | [`Collect`](Operator::Collect), [`MakeTuple`](Operator::MakeTuple), [`Replace`](Operator::Replace), [`Evaluate`](Operator::Evaluate) |
+//! | reduce | [`Gather`](Operator::Gather), [`AddToIndex`](Operator::AddToIndex), [`Reduce`](Operator::Reduce) |
 
 use std::rc::Rc;
 
+use tessera_expression::Formula;
+use tessera_rules::UpperRule;
 use tessera_store::{Flags, Id, Order};
 
 use super::{
@@ -120,6 +123,40 @@ pub(crate) enum Operator {
         columns: Vec<Atom>,
         rule: Register,
     },
+    /// Goes on unless the triple is stored.
+    Absent(Atom),
+    /// Gives the atom's object the one value that is stored for its subject, or else the subject itself.
+    Replace(Atom),
+    Evaluate(Evaluation),
+    /// Ends a plan by sending these terms out, as a member of the group whose key is the first.
+    Reduce(Vec<Register>),
+}
+
+/// A function of some terms' texts.
+#[derive(Clone, Debug)]
+pub(crate) struct Evaluation {
+    pub function: Computation,
+    pub inputs: Vec<Register>,
+    /// Gets the result, which its owner numbers. Without one, the result must be true.
+    pub output: Option<Register>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Computation {
+    Formula(Formula),
+    /// The node that a variable in a rule's head stands for.
+    BlankNode(Rc<UpperRule>, usize),
+}
+
+impl Computation {
+    /// Whether it matters which member of a clique it is given.
+    pub fn spells_resources(&self) -> bool {
+        !matches!(self, Self::Formula(formula) if !formula.spells_resources())
+    }
+
+    pub fn may_give_resources(&self) -> bool {
+        !matches!(self, Self::Formula(formula) if !formula.may_give_resources())
+    }
 }
 
 /// Which matches of a look-up the plan goes on with.
@@ -196,7 +233,7 @@ pub(crate) struct RowLayout {
     pub registers: Vec<Register>,
     /// What becomes of rows that differ only in the last of them.
     pub merge: Merge,
-    /// The registers whose texts are at hand where the row arrives. They hold literals.
+    /// The registers whose texts are at hand where the row arrives.
     pub texts: Vec<Register>,
     /// Whether the rows may well have duplicates.
     pub may_repeat: bool,

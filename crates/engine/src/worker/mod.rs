@@ -25,6 +25,7 @@ use crate::{
     plan::{Planner, Program},
     statistics::{Phases, Statistics},
     store::Store,
+    upper::{Progress, Upper},
 };
 
 /// Any execution does as much work as so many triples take. That says nothing of what more of them would.
@@ -70,6 +71,7 @@ pub(crate) struct Worker<'a> {
     doubling: Doubling,
     run_ahead: RunAhead,
     sent: SentFilter,
+    upper: Progress,
     statistics: Statistics,
     /// The present round, and when it began.
     round: u32,
@@ -116,6 +118,7 @@ impl<'a> Worker<'a> {
             doubling,
             run_ahead,
             sent,
+            upper: execution.start.upper.clone(),
             statistics,
             round: execution.first_round,
             started,
@@ -178,6 +181,7 @@ impl<'a> Worker<'a> {
                 self.retract(deletion, next)?
             }
             None if self.execution.start.fixpoint => return Ok(()),
+            None if self.upper.is_under_way() => return self.follow_with_upper_layer(),
             None => self.apply_rules(),
         };
         self.derive(candidates)
@@ -205,11 +209,31 @@ impl<'a> Worker<'a> {
             let inserted = self.timed(ABSORB, |it| it.insert(candidates));
             let changed = inserted.changed | self.timed(EQUALITY, |it| it.equate(inserted));
             self.doubling.advance(self.statistics.new, &self.execution.tuning);
-            if self.end_round(changed)? {
-                return Ok(());
+            if !changed && self.program.unsettled().is_empty() {
+                return self.follow_with_upper_layer();
             }
+            self.end_round(changed)?;
             candidates = self.apply_rules();
         }
+    }
+
+    /// Brings the upper layer up to date, if there is one, and ends the last round. Steps that change little share a round.
+    fn follow_with_upper_layer(&mut self) -> Result<(), Error> {
+        if !self.execution.rules.upper.is_empty() {
+            let (mut progress, mut saved) =
+                (mem::take(&mut self.upper), self.replicated.cardinalities.total.all());
+            let mut upper = self.lend(UPKEEP, |it| Upper::begin(&mut progress, it));
+            while progress.is_under_way() {
+                let entries = self.replicated.cardinalities.total.all();
+                if entries - saved > self.execution.tuning.round_cost_triples {
+                    (self.upper, saved) = (progress.clone(), entries);
+                    self.end_round(false)?;
+                }
+                self.lend(JOIN, |it| upper.step(&mut progress, it));
+            }
+            self.upper = progress;
+        }
+        self.end_round(false)
     }
 
     fn load(&mut self, feed: Option<Feed>) -> Result<Loaded, Error> {
@@ -226,7 +250,7 @@ impl<'a> Worker<'a> {
         self.replicated.cardinalities.begin_round();
     }
 
-    /// Takes a step of a deletion.
+    /// Takes a step of a deletion, or of the upper layer.
     fn lend<T>(&mut self, phase: Phase, step: impl FnOnce(&mut Context<'_, 'a>) -> T) -> T {
         self.timed(phase, |it| {
             let &mut Self { host, earlier_work, .. } = it;
@@ -247,7 +271,7 @@ impl<'a> Worker<'a> {
 
     fn header(&mut self, changed: bool) -> Header {
         let mut unsettled = self.program.unsettled();
-        let fixpoint = !changed && unsettled.is_empty();
+        let fixpoint = !changed && unsettled.is_empty() && !self.upper.is_under_way();
         let triples = self.replicated.cardinalities.total.all();
         if fixpoint && triples > 2 * self.first_triples {
             let work = self.earlier_work + self.statistics.work + self.statistics.derived;
@@ -265,6 +289,7 @@ impl<'a> Worker<'a> {
             equivalences: self.program.closed().to_vec(),
             deleting_from: self.store.deleting_from,
             work_per_triple: self.store.work_per_triple,
+            upper: self.upper.clone(),
         }
     }
 
@@ -275,12 +300,11 @@ impl<'a> Worker<'a> {
         outcome
     }
 
-    /// Hands the host a checkpoint. Returns whether that is the fixpoint.
-    fn end_round(&mut self, changed: bool) -> Result<bool, Error> {
+    /// Hands the host a checkpoint.
+    fn end_round(&mut self, changed: bool) -> Result<(), Error> {
         self.timed(UPKEEP, |worker| worker.store.merge_segments());
         let (header, round) = (self.header(changed), self.round);
-        let (is_fixpoint, traffic, elapsed) =
-            (header.fixpoint, mem::take(&mut self.exchange.traffic), self.started.elapsed());
+        let (traffic, elapsed) = (mem::take(&mut self.exchange.traffic), self.started.elapsed());
         let statistics = Statistics {
             work: self.statistics.work + self.statistics.derived,
             bytes_shipped: traffic.bytes_shipped,
@@ -294,6 +318,6 @@ impl<'a> Worker<'a> {
         let end = RoundEnd { worker: self.exchange.index(), round, header, partitions, statistics };
         self.host.round_ended(end).map_err(Error::Host)?;
         (self.round, self.started) = (round + 1, Instant::now());
-        Ok(is_fixpoint)
+        Ok(())
     }
 }

@@ -29,7 +29,7 @@ fn read_by(take: &Take) -> Vec<Register> {
 }
 
 /// The registers that a step reads, the ones to sort its rows by first, and those that it writes.
-pub(super) fn reads_and_writes(operator: &Operator) -> (Vec<Register>, Vec<Register>) {
+pub(in crate::plan) fn reads_and_writes(operator: &Operator) -> (Vec<Register>, Vec<Register>) {
     match operator {
         Operator::Table(index) => (index.inputs.clone(), index.outputs.clone()),
         Operator::Filter(condition) => (condition.registers().into(), Vec::new()),
@@ -53,7 +53,17 @@ pub(super) fn reads_and_writes(operator: &Operator) -> (Vec<Register>, Vec<Regis
         Operator::Compare { comparison, rule } => {
             (comparison.sides.iter().rev().flatten().chain([rule]).copied().collect(), Vec::new())
         }
+        Operator::Absent(atom) => (vec![atom.predicate, atom.subject, atom.object], Vec::new()),
+        Operator::Replace(atom) => (vec![atom.subject], vec![atom.object]),
+        Operator::Evaluate(evaluation) => (evaluation.inputs.clone(), Vec::from_iter(evaluation.output)),
+        Operator::Reduce(member) => (member.clone(), Vec::new()),
     }
+}
+
+/// The registers that some consecutive `operators` read, and do not write themselves.
+pub(in crate::plan) fn inputs(operators: &[Operator]) -> Vec<Register> {
+    let (reads, writes): (Vec<_>, Vec<_>) = operators.iter().map(reads_and_writes).unzip();
+    Vec::from_iter(&Registers::from_iter(reads.concat()) - &Registers::from_iter(writes.concat()))
 }
 
 fn is_fixed(instance: &Instance, register: Register) -> bool {

@@ -7,6 +7,7 @@ mod rewrite;
 use tessera_rdf::Kind;
 use tessera_store::{Flags, Id};
 
+pub(super) use self::analysis::{inputs, reads_and_writes};
 use self::{
     analysis::{Registers, enough, grouping, mark_needs, mark_per_key},
     rewrite::{double_paths, gather, meet_by_shared_key, merge_rows, take_older, take_sets, unite_rows},
@@ -29,6 +30,7 @@ pub(super) fn compile(instance: &Instance, delta_rule: &DeltaRule, order: Option
     let trigger = order.map(|order| compiler.trigger(order.start));
     let (mut leading_steps, mut collected) = (0, None);
     for stage in order.iter().flat_map(|order| &order.stages) {
+        compiler.take_from_tail(is_filter);
         let position = compiler.stage(stage);
         collected = collected.or(stage.collects.map(|variable| (position, variable)));
         if stage.operation.atoms().iter().any(|&(atom, _)| atom < template.leading_atoms()) {
@@ -37,6 +39,8 @@ pub(super) fn compile(instance: &Instance, delta_rule: &DeltaRule, order: Option
     }
     let (rule, tested) = (template.rule_register(), template.conditions.iter().flat_map(|it| it.registers()));
     compiler.consult_table(template.concluded().chain([rule]).chain(tested));
+    compiler.take_from_tail(is_filter);
+    compiler.take_from_tail(|_| true);
     if !template.columns.is_empty() {
         compiler.push(Operator::MakeTuple { columns: template.columns.clone(), rule }).row.may_repeat = true;
     }
@@ -84,6 +88,15 @@ struct Compiler<'a> {
     checked_columns: Registers,
     /// Those that are yet to be tested.
     conditions: Vec<Condition>,
+    /// What is left of the template's.
+    tail: Vec<&'a [Operator]>,
+}
+
+/// Whether these operators only drop rows, so that the sooner they come the better.
+fn is_filter(operators: &[Operator]) -> bool {
+    let makes_tuple = matches!(operators[0], Operator::MakeTuple { .. });
+    let last = operators.last().expect("there are some");
+    !makes_tuple && !matches!(last, Operator::Reduce(_)) && reads_and_writes(last).1.is_empty()
 }
 
 impl<'a> Compiler<'a> {
@@ -98,6 +111,7 @@ impl<'a> Compiler<'a> {
             bound: (0..instance.sources.len()).filter(|&register| instance.is_fixed(register)).collect(),
             checked_columns: Registers::new(),
             conditions: instance.template.conditions.iter().copied().chain(are_literals).collect(),
+            tail: instance.template.tail.iter().map(Vec::as_slice).collect(),
         }
     }
 
@@ -179,6 +193,23 @@ impl<'a> Compiler<'a> {
             star.comparisons.iter().for_each(|&comparison| self.compare(comparison));
         }
         position
+    }
+
+    /// Adds the parts of the tail that are `wanted`, as far as they have their inputs.
+    fn take_from_tail(&mut self, wanted: fn(&[Operator]) -> bool) {
+        for operators in std::mem::take(&mut self.tail) {
+            if !wanted(operators) || !inputs(operators).iter().all(|it| self.bound.contains(it)) {
+                self.tail.push(operators);
+                continue;
+            }
+            for operator in operators {
+                let (reads, writes) = reads_and_writes(operator);
+                self.bound.extend(writes);
+                let texts = if let Operator::Evaluate(_) = operator { reads } else { Vec::new() };
+                self.push(operator.clone()).row =
+                    RowLayout { texts, may_repeat: true, ..RowLayout::default() };
+            }
+        }
     }
 
     fn search_index(&mut self, star: &IndexedStar) {

@@ -13,7 +13,7 @@ use tessera_rules::{LoweredRule, Rule, RuleSet, SAME_AS, Slot, Test};
 use tessera_store::{Id, Order};
 
 pub(crate) use self::atom::{Atom, Comparison, Condition, Predicate, Register};
-use super::constants::Constants;
+use super::{compile::inputs, constants::Constants, steps::Operator};
 
 /// A head with more atoms than this is planned in groups of several.
 const HEAD_PARTS_MAX: usize = 16;
@@ -51,6 +51,8 @@ pub(super) enum Shape {
 #[derive(Clone, Debug)]
 pub(super) struct Template {
     pub variables: usize,
+    /// Registers among theirs that hold constants all the same.
+    pub fixed: Vec<Register>,
     /// Each rule of this template: its position in the rule set, and its constants.
     pub rules: Vec<(usize, Vec<Constant>)>,
     /// How the first rule writes each variable and constant.
@@ -59,6 +61,8 @@ pub(super) struct Template {
     pub data: Vec<Atom>,
     pub conditions: Vec<Condition>,
     pub comparisons: Vec<Comparison>,
+    /// Operators that need only what the atoms and earlier ones of them bind. Those of one list stay together.
+    pub tail: Vec<Vec<Operator>>,
     /// If the head's subject is a tuple, which the rule makes, the atoms that say what it stands for.
     pub columns: Vec<Atom>,
     pub head: Vec<Atom>,
@@ -179,8 +183,21 @@ impl Template {
         }
         labels.splice(..0, variables.iter().map(|&variable| format!("?{}", rule.variables[variable])));
         let (variables, rules) = (rule.variables.len(), vec![(number, constants)]);
-        let (schema, shape) = (Vec::new(), Shape::Plain);
-        Some(Self { variables, rules, labels, schema, data, conditions, comparisons, columns, head, shape })
+        let ((fixed, schema, tail), shape) = (Default::default(), Shape::Plain);
+        Some(Self {
+            variables,
+            fixed,
+            tail,
+            rules,
+            labels,
+            schema,
+            data,
+            conditions,
+            comparisons,
+            columns,
+            head,
+            shape,
+        })
     }
 
     /// The register that holds the rule's position in the rule set. It is the last.
@@ -194,7 +211,9 @@ impl Template {
 
     /// Whether the table gives `register` its values.
     pub fn is_in_table(&self, register: Register) -> bool {
-        register >= self.variables || self.schema.iter().any(|atom| atom.registers().contains(&register))
+        register >= self.variables
+            || self.fixed.contains(&register)
+            || self.schema.iter().any(|atom| atom.registers().contains(&register))
     }
 
     /// For each rule, the registers with all but the variables filled in.
@@ -228,9 +247,13 @@ impl Template {
         Self { data: [&self.data[..], &self.columns].concat(), columns: Vec::new(), ..self.clone() }
     }
 
-    /// The registers that the head and its tuple are made of.
+    /// The registers that the head and its tuple are made of, and those that the tail reads.
     pub fn concluded(&self) -> impl Iterator<Item = Register> {
-        self.head.iter().chain(&self.columns).flat_map(|atom| atom.registers())
+        self.head.iter().chain(&self.columns).flat_map(|atom| atom.registers()).chain(self.read_by_tail())
+    }
+
+    pub fn read_by_tail(&self) -> impl Iterator<Item = Register> {
+        self.tail.iter().flat_map(|operators| inputs(operators))
     }
 
     /// Schema atoms say which predicates a rule is about. There are few predicates, so they seldom have many matches.

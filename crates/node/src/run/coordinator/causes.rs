@@ -36,10 +36,11 @@ pub async fn describe(node: &Node, attempt: JobId, derived: Derived, names: &Nam
     }
     let rules = checkpoint(&catalog, attempt).and_then(|closure| RuleSet::parse(&closure.rules).ok());
     let causes = derived.iter().map(async |&((rule, predicate), triples)| {
-        let rule = rules.as_ref().map_or("?", |set| &set.rules[rule].name);
+        let rule = rules.as_ref().map_or("?", |set| set.name(rule));
+        let predicate = predicate.beneath().unwrap_or(predicate);
         let predicate = match names.get(&predicate) {
             Some(name) => Some(name.clone()),
-            None if predicate.is_helper() => Some("a helper relation".to_owned()),
+            None if !predicate.is_resource() => Some("a helper relation".to_owned()),
             None => ask_text(node, &catalog, attempt, predicate).await,
         };
         let predicate = predicate.as_deref().unwrap_or("a predicate that is not saved yet");

@@ -40,14 +40,14 @@ pub struct AttemptStatistics {
 
 impl AttemptStatistics {
     pub fn new(catalog: &Catalog) -> Self {
-        let rules = RuleSet::parse(&catalog.rules).unwrap_or_default().rules;
+        let rules = RuleSet::parse(&catalog.rules).unwrap_or_default();
         Self {
             straggler: None,
             derived: BTreeMap::new(),
             names: Names::new(),
             efforts: BTreeMap::new(),
             started: Instant::now(),
-            rules: rules.into_iter().map(|rule| rule.name).collect(),
+            rules: (0..=rules.position_of_data()).map(|rule| rules.name(rule).to_owned()).collect(),
             waiting: BTreeMap::new(),
             last: None,
             work: BTreeMap::new(),

@@ -1,0 +1,172 @@
+//! The joins that apply clauses, to everything or to a change.
+
+use std::{collections::BTreeMap, rc::Rc};
+
+use tessera_store::{Id, Span};
+
+use super::{Clause, Groups, Relation};
+use crate::{
+    cardinalities::Cardinalities,
+    plan::{
+        DeletionJoins, Operator,
+        instance::{Instance, Strategy},
+        planner::{Planned, Task},
+        template::{Atom, Predicate, Shape, Template},
+    },
+};
+
+/// What a join is given.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Start {
+    /// Triples that an atom of the body matches.
+    Atoms,
+    /// Triples that must be absent.
+    Negations,
+    /// Triples that put one term in the place of another. They matter both when they come and when they go.
+    Replacements,
+    /// Conclusions, in either layer.
+    Heads,
+}
+
+impl Clause {
+    /// What a join can start from besides the body's own atoms.
+    fn relations(&self, start: Start) -> Vec<Relation> {
+        let mut relations = Vec::new();
+        for operators in &self.body.tail {
+            let columns =
+                if let Operator::MakeTuple { columns, .. } = &operators[0] { &columns[..] } else { &[] };
+            relations.extend(operators.iter().filter_map(|operator| match (operator, start) {
+                (&Operator::Absent(atom), Start::Negations)
+                | (&Operator::Replace(atom), Start::Replacements) => {
+                    Some(Relation { atom, columns: columns.into() })
+                }
+                _ => None,
+            }));
+        }
+        if let Some(head) = self.head.as_ref().filter(|_| start == Start::Heads) {
+            let beneath = Relation { atom: Atom { kind: Predicate::Term, ..head.atom }, columns: Vec::new() };
+            relations.extend(
+                [head.clone()].into_iter().chain((head.atom.kind != Predicate::Helper).then_some(beneath)),
+            );
+        }
+        relations
+    }
+
+    /// The entries that can change what it concludes, or how that is stored.
+    pub fn spans(&self) -> impl Iterator<Item = Span> {
+        let others = [Start::Negations, Start::Replacements, Start::Heads]
+            .into_iter()
+            .flat_map(|it| self.relations(it));
+        let atoms = self.body.atoms.iter().flatten().copied().chain(others.map(|relation| relation.atom));
+        atoms.filter_map(|atom| self.span(atom))
+    }
+
+    fn span(&self, atom: Atom) -> Option<Span> {
+        let Some(predicate) = self.scope.constants[atom.predicate] else { return Some(atom.kind.span()) };
+        let predicate = atom.kind.stored(predicate)?;
+        Some(Span {
+            end: Span::predicate(Id::from_bits(predicate.bits() + 1)).start,
+            ..Span::predicate(predicate)
+        })
+    }
+
+    /// An instance for each choice among the alternatives of its atoms. They are followed by the atom of the `given`
+    /// relation, if there is one.
+    fn instances(&self, given: Option<&Relation>, cardinalities: &Cardinalities) -> Vec<Planned> {
+        let is_empty =
+            |atom: Atom| self.span(atom).is_none_or(|span| cardinalities.within(span).next().is_none());
+        let mut choices = vec![Vec::new()];
+        for alternatives in &self.body.atoms {
+            let possible =
+                alternatives.iter().filter(|&&atom| atom.kind != Predicate::Term || !is_empty(atom));
+            choices =
+                possible.flat_map(|atom| choices.iter().map(move |it| [it, &[*atom][..]].concat())).collect();
+        }
+        let mut tail = self.body.tail.clone();
+        tail.retain(|it| !matches!(it[..], [Operator::Absent(atom)] if atom.kind != Predicate::Helper && is_empty(atom)));
+
+        // The tail computes its values itself, so the given triple's go to other registers.
+        let (mut scope, mut others) = (self.scope.clone(), BTreeMap::new());
+        let mut rename = |register| match self.body.computing(register) {
+            Some(_) => *others.entry(register).or_insert_with(|| scope.variable()),
+            None => register,
+        };
+        let given = given.iter().flat_map(|given| [&given.atom].into_iter().chain(&given.columns));
+        let given = Vec::from_iter(given.map(|atom| {
+            let [subject, predicate, object] = atom.registers().map(&mut rename);
+            Atom { subject, predicate, object, kind: atom.kind }
+        }));
+
+        let row =
+            scope.constants.iter().map(|it| it.unwrap_or(Id::MIN)).chain([Id::from_bits(scope.rule as u64)]);
+        let instance = |atoms: Vec<Atom>| {
+            let template = Template {
+                variables: scope.labels.len(),
+                fixed: (0..scope.labels.len()).filter(|&register| !scope.is_variable(register)).collect(),
+                rules: vec![(scope.rule, Vec::new())],
+                labels: scope.labels.clone(),
+                schema: Vec::new(),
+                data: [&atoms[..], &given, &self.body.columns].concat(),
+                conditions: self.body.conditions.clone(),
+                comparisons: Vec::new(),
+                tail: tail.clone(),
+                columns: Vec::new(),
+                head: self.head.iter().map(|head| head.atom).collect(),
+                shape: Shape::Plain,
+            };
+            Planned::new(Instance::new(Rc::new(template), vec![row.clone().collect()], Strategy::Plain))
+        };
+        choices.into_iter().map(instance).collect()
+    }
+}
+
+impl DeletionJoins {
+    /// The joins of `clauses` from each of the `starts`.
+    pub fn of_clauses<'c>(
+        clauses: impl IntoIterator<Item = &'c Clause>,
+        starts: &[Start],
+        cardinalities: &Cardinalities,
+    ) -> Self {
+        let mut joins = Self::default();
+        for clause in clauses {
+            if starts.contains(&Start::Atoms) {
+                joins.add(clause, None, cardinalities);
+            }
+            let relations = starts.iter().flat_map(|&start| clause.relations(start));
+            relations.for_each(|relation| joins.add(clause, Some(&relation), cardinalities));
+        }
+        joins
+    }
+
+    /// The joins that find all members of some groups. They are given the triple `key results key` for each.
+    pub fn of_keys(groups: &Groups, cardinalities: &Cardinalities) -> Self {
+        let mut joins = Self::default();
+        groups.clauses.iter().for_each(|clause| joins.add(clause, Some(&groups.key), cardinalities));
+        joins
+    }
+
+    fn add(&mut self, clause: &Clause, given: Option<&Relation>, cardinalities: &Cardinalities) {
+        let atoms = clause.body.atoms.len();
+        let triggers = if given.is_some() { atoms..atoms + 1 } else { 0..atoms };
+        self.instances
+            .extend(clause.instances(given, cardinalities).into_iter().map(|it| (it, triggers.clone())));
+    }
+
+    /// In place of those from given triples, the joins over all triples.
+    pub fn tasks_for_all(&self, cardinalities: &Cardinalities) -> Vec<Task<'_>> {
+        let all = self.instances.iter().map(|(planned, _)| planned);
+        all.filter_map(|planned| Some(Task(planned, planned.instance.delta_rule(None, cardinalities)?)))
+            .collect()
+    }
+
+    /// The same for the delta.
+    pub fn tasks_for_delta(&self, cardinalities: &Cardinalities) -> Vec<Task<'_>> {
+        let has_delta =
+            |planned: &Planned, atom| planned.instance.counts(atom, cardinalities).any(|it| it.1.delta > 0);
+        let due = self.triggers().filter(|&(planned, atom)| has_delta(planned, atom));
+        due.filter_map(|(planned, atom)| {
+            Some(Task(planned, planned.instance.delta_rule(Some(atom), cardinalities)?))
+        })
+        .collect()
+    }
+}

@@ -1,0 +1,454 @@
+//! Rewrites the upper layer's rules as clauses.
+//!
+//! | in a rule | becomes |
+//! |---|---|
+//! | an atom | the same under the stored predicates of either layer |
+//! | `NOT` | an anti-join with its one atom, or else with a relation of the values for which it has a match |
+//! | `FILTER`, `SET`, a new blank node | an evaluation, on canonical members if it spells out IRIs |
+//! | a join on a computed value | a relation between that value and its inputs |
+//! | `GROUP` | a relation from each key to its aggregate |
+//!
+//! A `NOT` or a `GROUP` may use a variable from outside that none of its atoms binds. It then reads the *demand*, a relation
+//! of the values that the body before it gives to the shared variables.
+
+use std::{collections::BTreeSet, mem, rc::Rc};
+
+use tessera_expression::Aggregate as Function;
+use tessera_rdf::Kind;
+use tessera_rules::{Aggregate, Element, Expression, Group, Reads, RuleSet, SAME_AS, Slot, UpperRule};
+use tessera_store::Id;
+
+use super::{Body, Clause, Component, Groups, Pattern, Relation, Scope, Timing, may_match, slots};
+use crate::plan::{
+    Computation, Constants, Evaluation, Operator,
+    compile::inputs,
+    template::{Atom, Condition, Predicate, Register},
+};
+
+/// Each atom that reads both layers doubles a clause's joins. Beyond so many, a relation holds the union.
+const ATOMS_OF_BOTH_LAYERS_MAX: usize = 8;
+const UPPER: Predicate = Predicate::Argument(Id::UPPER_RELATION);
+
+pub(super) struct Lowering<'a> {
+    constants: &'a Constants,
+    equality: bool,
+    heads: &'a [Pattern<'a>],
+    reads_ahead: bool,
+    components: Vec<Component>,
+    /// How many internal relations there are, and the one from representatives to canonical members.
+    relations: u32,
+    canonical_members: Option<Id>,
+    /// The present stratum and its clauses, and those of all earlier ones that conclude facts.
+    stratum: Option<usize>,
+    clauses: Vec<Clause>,
+    earlier: Vec<Clause>,
+    scope: Scope,
+    /// The present rule's variables that are sure to hold literals.
+    literals: BTreeSet<Register>,
+    /// Whether a `NOT` in the present rule must read copies, which are made before the stratum can add to what it matches.
+    negates_copies: bool,
+}
+
+impl<'a> Lowering<'a> {
+    pub fn of(
+        rules: &RuleSet,
+        constants: &'a Constants,
+        heads: &'a [Pattern<'a>],
+        reads_ahead: bool,
+    ) -> Vec<Component> {
+        let (components, relations, canonical_members, stratum, clauses, earlier, scope, literals) =
+            Default::default();
+        let mut this = Self {
+            constants,
+            equality: rules.equality,
+            heads,
+            reads_ahead,
+            components,
+            relations,
+            canonical_members,
+            stratum,
+            clauses,
+            earlier,
+            scope,
+            literals,
+            negates_copies: false,
+        };
+        let mut positions = rules.rules.len()..;
+        for fact in heads.iter().filter(|head| head.stratum.is_none()) {
+            this.scope = Scope::new(rules.position_of_data(), &[]);
+            this.conclude(&fact.slots, Body::default(), false);
+        }
+        this.end_stratum();
+        for (stratum, rules) in rules.upper.strata.iter().enumerate() {
+            this.stratum = Some(stratum);
+            rules.iter().zip(&mut positions).for_each(|(rule, position)| this.rule(rule, position));
+            this.end_stratum();
+        }
+        this.components
+    }
+
+    fn end_stratum(&mut self) {
+        let clauses = mem::take(&mut self.clauses);
+        let head = |clause: &Clause| {
+            Some(clause.scope.ids(clause.head.as_ref().filter(|it| it.atom.kind == UPPER)?.atom))
+        };
+        let heads = Vec::from_iter(clauses.iter().filter_map(head));
+        let is_rival =
+            |other: &&Clause| heads.iter().any(|&own| head(other).is_some_and(|it| may_match(own, it)));
+        let rivals = self.earlier.iter().filter(is_rival).cloned().collect();
+        self.earlier.extend(clauses.iter().filter(|clause| head(clause).is_some()).cloned());
+        self.components.push(Component::Clauses { clauses, rivals });
+    }
+
+    fn rule(&mut self, rule: &UpperRule, position: usize) {
+        let repeats = rule.reads == Reads::OwnStratum;
+        (self.scope, self.negates_copies) =
+            (Scope::new(position, &rule.variables), repeats && self.reads_ahead);
+        self.literals.clear();
+        let mut body = Body::default();
+        rule.body.iter().for_each(|element| self.element(element, rule.reads, &mut body));
+        for &node in &rule.blank_nodes {
+            let label = Computation::BlankNode(Rc::new(rule.clone()), node);
+            self.evaluate(label, rule.solution_variables(), Some(node), &mut body);
+        }
+        // To find out whether a fact still follows, a join has to be able to start from it.
+        for atom in &rule.head {
+            let variables = || atom.iter().flat_map(Slot::variables).copied();
+            if variables().all(|variable| body.computing(variable).is_some()) {
+                variables().take(1).for_each(|variable| self.keep(variable, &mut body));
+            }
+        }
+        rule.head.iter().for_each(|atom| self.conclude(atom, body.clone(), repeats));
+    }
+
+    fn conclude(&mut self, slots: &[Slot; 3], mut body: Body, repeats: bool) {
+        let (atom, same_as) = (self.atom(slots, UPPER), self.unit());
+        let tests =
+            [Condition::Kind(atom.predicate, Kind::Iri), Condition::Different(atom.predicate, same_as)];
+        if self.scope.is_variable(atom.predicate) {
+            body.tail.push(tests.map(Operator::Filter).into());
+        } else if self.scope.constants[atom.predicate] == self.scope.constants[same_as] {
+            return;
+        }
+        let clause = self.clause(Some(&Relation { atom, columns: Vec::new() }), body);
+        self.clauses.push(Clause { repeats, ..clause });
+    }
+
+    fn clause(&mut self, head: Option<&Relation>, mut body: Body) -> Clause {
+        body.tail.extend(head.and_then(|head| self.scope.make_tuple(head)).map(|it| vec![it]));
+        Clause { scope: self.scope.clone(), body, head: head.cloned(), repeats: true, retracts: true }
+    }
+
+    fn element(&mut self, element: &Element, reads: Reads, body: &mut Body) {
+        match element {
+            Element::Atom(atom) => self.pattern(atom, reads, body),
+            Element::Filter(expression) => self.expression(expression, None, body),
+            Element::Set(variable, expression) => self.expression(expression, Some(*variable), body),
+            Element::Not(reads, elements) => self.negate(elements, *reads, body),
+            Element::Group(group) => self.group(group, reads, body),
+        }
+        body.bound.extend(element.binds());
+    }
+
+    fn pattern(&mut self, slots: &[Slot; 3], reads: Reads, body: &mut Body) {
+        let atom = self.atom(slots, Predicate::Term);
+        let variables = BTreeSet::from_iter(slots.iter().flat_map(Slot::variables).copied());
+        variables.iter().for_each(|&variable| self.keep(variable, body));
+
+        let ids = self.scope.ids(atom);
+        let last = self.heads.iter().filter(|head| may_match(head.ids, ids)).map(|head| head.stratum).max();
+        let mut own = Body { atoms: vec![vec![atom]], ..Body::default() };
+        own.conditions.extend(ids[1].is_none().then_some(Condition::Kind(atom.predicate, Kind::Iri)));
+        if last.is_some() && reads != Reads::Base {
+            own.atoms[0].push(Atom { kind: UPPER, ..atom });
+            if reads == Reads::OwnStratum && last >= Some(self.stratum) {
+                (own.timing, body.timing) = (Timing::InStratum, Timing::InStratum);
+            }
+            let are_many = body.atoms.iter().filter(|it| it.len() > 1).count() >= ATOMS_OF_BOTH_LAYERS_MAX;
+            if are_many || (self.negates_copies && reads == Reads::LowerStrata) {
+                return body.read(&self.define(&Vec::from_iter(variables), own));
+            }
+        }
+        body.atoms.extend(own.atoms);
+        body.conditions.extend(own.conditions);
+    }
+
+    fn expression(&mut self, expression: &Expression, output: Option<Register>, body: &mut Body) {
+        let inputs = expression.inputs.iter().map(|slot| self.register(slot)).collect();
+        self.evaluate(Computation::Formula(expression.formula.clone()), inputs, output, body);
+    }
+
+    fn evaluate(
+        &mut self,
+        function: Computation,
+        mut inputs: Vec<Register>,
+        output: Option<Register>,
+        body: &mut Body,
+    ) {
+        let mut operators = Vec::new();
+        if function.spells_resources() {
+            inputs.iter_mut().for_each(|input| operators.extend(self.spell(input, body)));
+        }
+        let is_literal = !function.may_give_resources();
+        self.literals.extend(output.filter(|_| is_literal));
+        let written =
+            output.map(|output| if self.equality && !is_literal { self.scope.variable() } else { output });
+        operators.push(Operator::Evaluate(Evaluation { function, inputs, output: written }));
+        body.tail.push(operators);
+        written.zip(output).into_iter().for_each(|(written, output)| self.represent(written, output, body));
+    }
+
+    /// Puts in `output` the representative of the term in `written`, unless those are one register.
+    fn represent(&mut self, written: Register, output: Register, body: &mut Body) {
+        if written != output {
+            self.keep(written, body);
+            body.tail.push(vec![Operator::Replace(self.internal_atom(written, Id::ALIAS_OF, output))]);
+        }
+        body.bound.insert(output);
+    }
+
+    /// Changes `register` to one that the returned operator fills with the canonical member, if that can differ.
+    fn spell(&mut self, register: &mut Register, body: &mut Body) -> Option<Operator> {
+        (self.equality && !self.literals.contains(register)).then_some(())?;
+        self.keep(*register, body);
+        let (relation, member) = (self.canonical_members(), self.scope.variable());
+        Some(Operator::Replace(self.internal_atom(mem::replace(register, member), relation, member)))
+    }
+
+    /// The least IRI of each clique, or else its least blank node. Only a clique without IRIs has a blank representative.
+    fn canonical_members(&mut self) -> Id {
+        if let Some(relation) = self.canonical_members {
+            return relation;
+        }
+        let [alias, key] = [(); 2].map(|()| self.scope.variable());
+        let atom = self.internal_atom(alias, Id::ALIAS_OF, key);
+        let clause = |(value, condition)| {
+            let tail = vec![vec![Operator::Reduce(vec![key, value, alias])]];
+            self.clause(
+                None,
+                Body { atoms: vec![vec![atom]], conditions: vec![condition], tail, ..Body::default() },
+            )
+        };
+        let members = [
+            (key, Condition::Resource(key)),
+            (alias, Condition::Kind(alias, Kind::Iri)),
+            (alias, Condition::Kind(key, Kind::Blank)),
+        ];
+        let clauses = members.map(clause).into();
+        let groups = Groups { are_cliques: true, ..self.groups(clauses, (key, &[]), Function::Min) };
+        self.canonical_members = Some(groups.results);
+        self.components.push(Component::Groups(groups.into()));
+        self.canonical_members()
+    }
+
+    /// If `variable` is computed, keeps its values with their inputs in a relation, so that a join can start from one.
+    fn keep(&mut self, variable: Register, body: &mut Body) {
+        let Some(position) = body.computing(variable) else { return };
+        let mut variables = inputs(&body.tail[position]);
+        variables.retain(|&input| self.scope.is_variable(input));
+        variables.iter().for_each(|&input| self.keep(input, body));
+        variables.push(variable);
+        let relation = self.define(&variables, body.clone());
+        if body.bound.iter().all(|bound| variables.contains(bound)) {
+            *body = Body { bound: mem::take(&mut body.bound), timing: body.timing, ..Body::default() };
+        } else {
+            body.tail.remove(body.computing(variable).expect("it is still computed"));
+        }
+        body.read(&relation);
+    }
+
+    fn negate(&mut self, elements: &[Element], reads: Reads, body: &mut Body) {
+        let mentioned = BTreeSet::from_iter(slots(elements).into_iter().flat_map(Slot::variables).copied());
+        let shared = Vec::from_iter(&mentioned & &body.bound);
+        let first_component = self.components.len();
+        let (inner, demand) = self.inner(elements, reads, &shared, body);
+        if let ([atoms], [], [], []) =
+            (&inner.atoms[..], &inner.columns[..], &inner.conditions[..], &inner.tail[..])
+            && mentioned.len() == shared.len()
+            && demand.is_none()
+        {
+            return body.tail.extend(atoms.iter().map(|&atom| vec![Operator::Absent(atom)]));
+        }
+        let is_on_demand = inner.timing == Timing::OnDemand;
+        let matched = self.define(&shared, inner);
+        // A new demand is answered within one round for each relation on the way. The rule waits as long.
+        if let Some(mut demand) = demand.filter(|_| is_on_demand) {
+            for _ in first_component..self.components.len() {
+                let mut delay = Body::default();
+                delay.read(&demand);
+                demand = self.define_for_good(&shared, delay);
+            }
+            body.read(&demand);
+        }
+        body.tail.push(
+            self.scope.make_tuple(&matched).into_iter().chain([Operator::Absent(matched.atom)]).collect(),
+        );
+    }
+
+    /// The body of a `NOT` or a `GROUP` that has the `shared` variables in common with the `outer` one, and its demand.
+    fn inner(
+        &mut self,
+        elements: &[Element],
+        reads: Reads,
+        shared: &[Register],
+        outer: &mut Body,
+    ) -> (Body, Option<Relation>) {
+        shared.iter().for_each(|&variable| self.keep(variable, outer));
+        let is_set = |variable: &usize| {
+            elements.iter().any(|it| matches!(it, Element::Set(own, _) if own == variable))
+        };
+        let (plain, others): (Vec<_>, Vec<_>) =
+            elements.iter().partition(|it| matches!(it, Element::Atom(_)) && !it.binds().iter().any(is_set));
+        let (mut body, mut demand) = (Body::default(), None);
+        if shared.iter().any(|variable| plain.iter().all(|atom| !atom.binds().contains(variable))) {
+            if outer.timing == Timing::BeforeStratum {
+                body.read(demand.insert(self.define(shared, outer.clone())));
+            } else {
+                body.read(demand.insert(self.define_for_good(shared, outer.clone())));
+                body.timing = Timing::OnDemand;
+            }
+            body.bound.extend(shared);
+        }
+        plain.into_iter().chain(others).for_each(|element| self.element(element, reads, &mut body));
+        (body, demand)
+    }
+
+    fn group(&mut self, group: &Group, reads: Reads, body: &mut Body) {
+        let keys = BTreeSet::from_iter(group.keys.iter().copied());
+        let (mut inner, _) = self.inner(&group.body, reads, &Vec::from_iter(&keys & &body.bound), body);
+        keys.iter().for_each(|&key| self.keep(key, &mut inner));
+        let atoms = group.body.iter().filter(|element| matches!(element, Element::Atom(_)));
+        let others = &BTreeSet::from_iter(atoms.flat_map(Element::binds)) - &keys;
+        let (key, columns) = self.key(&Vec::from_iter(keys));
+
+        let unused = group.aggregates.is_empty().then(|| (self.scope.variable(), Aggregate::Count));
+        for (output, aggregate) in group.aggregates.iter().copied().chain(unused) {
+            let (mut members, mut others) = (inner.clone(), others.clone());
+            let (function, mut value) = match aggregate {
+                Aggregate::Count => (Function::Count, None),
+                Aggregate::CountDistinct(value) => (Function::Count, Some(value)),
+                Aggregate::Sum(value) => (Function::Sum, Some(value)),
+                Aggregate::Min(value) => (Function::Min, Some(value)),
+                Aggregate::Max(value) => (Function::Max, Some(value)),
+            };
+            others.retain(|&other| Some(other) != value);
+            let may_be_resource = self.equality && matches!(function, Function::Min | Function::Max);
+            if let Some(value) = value.as_mut().filter(|_| may_be_resource) {
+                let spelled = self.spell(value, &mut members);
+                members.tail.extend(spelled.map(|it| vec![it]));
+            }
+            if let Aggregate::CountDistinct(value) = aggregate {
+                let values = Relation { atom: self.new_atom(key, value), columns: columns.clone() };
+                self.add(&values, mem::take(&mut members));
+                members.atoms.push(vec![values.atom]);
+                others.clear();
+            } else {
+                let tuple = Relation { atom: self.new_atom(key, key), columns: columns.clone() };
+                members.tail.extend(self.scope.make_tuple(&tuple).map(|it| vec![it]));
+            }
+            members.tail.push(vec![Operator::Reduce([key].into_iter().chain(value).chain(others).collect())]);
+            let clauses = vec![self.clause(None, members)];
+            let groups = self.groups(clauses, (key, &columns), function);
+
+            let written = if may_be_resource { self.scope.variable() } else { output };
+            self.literals.extend((!may_be_resource).then_some(output));
+            body.read(&Relation {
+                atom: self.internal_atom(key, groups.results, written),
+                columns: columns.clone(),
+            });
+            body.bound.extend(&group.keys);
+            self.components.push(Component::Groups(groups.into()));
+            self.represent(written, output, body);
+        }
+    }
+
+    fn groups(
+        &mut self,
+        clauses: Vec<Clause>,
+        (key, columns): (Register, &[Atom]),
+        function: Function,
+    ) -> Groups {
+        let [results, tallies] = [(); 2].map(|()| self.new_relation());
+        let (atom, only_key) = (self.internal_atom(key, results, key), self.scope.constants[key]);
+        // The clauses must know the register that was just added.
+        let clauses =
+            clauses.into_iter().map(|clause| Clause { scope: self.scope.clone(), ..clause }).collect();
+        let key = Relation { atom, columns: columns.into() };
+        Groups { clauses, key, function, results, tallies, only_key, are_cliques: false }
+    }
+
+    /// A new relation that holds the values which `body` gives to `variables`.
+    fn define(&mut self, variables: &[Register], body: Body) -> Relation {
+        let relation = self.relation(variables);
+        self.add(&relation, body);
+        relation
+    }
+
+    /// The same for the values that it has ever given, worked out in the stratum.
+    fn define_for_good(&mut self, variables: &[Register], body: Body) -> Relation {
+        let relation = self.relation(variables);
+        let clause = self.clause(Some(&relation), body);
+        self.clauses.push(Clause { retracts: false, ..clause });
+        relation
+    }
+
+    fn add(&mut self, head: &Relation, body: Body) {
+        let (timing, clause) = (body.timing, self.clause(Some(head), body));
+        if timing != Timing::BeforeStratum {
+            self.clauses.push(Clause { retracts: timing == Timing::InStratum, ..clause.clone() });
+        }
+        if timing != Timing::InStratum {
+            self.components.push(Component::Clauses { clauses: vec![clause], rivals: Vec::new() });
+        }
+    }
+
+    fn relation(&mut self, variables: &[Register]) -> Relation {
+        let (key, columns) =
+            self.key(if variables.len() > 1 { &variables[..variables.len() - 1] } else { variables });
+        Relation { atom: self.new_atom(key, variables.last().copied().unwrap_or(key)), columns }
+    }
+
+    /// One register that stands for all `variables`, and its columns if it is a tuple.
+    fn key(&mut self, variables: &[Register]) -> (Register, Vec<Atom>) {
+        match variables {
+            [] => (self.unit(), Vec::new()),
+            &[only] => (only, Vec::new()),
+            _ => {
+                let tuple = self.scope.variable();
+                (tuple, variables.iter().map(|&variable| self.new_atom(tuple, variable)).collect())
+            }
+        }
+    }
+
+    /// `owl:sameAs`, which every closure has as a term. It also serves where any term would do.
+    fn unit(&mut self) -> Register {
+        self.register(&Slot::Constant(SAME_AS.to_owned()))
+    }
+
+    fn new_relation(&mut self) -> Id {
+        self.relations += 1;
+        Id::internal(self.relations - 1)
+    }
+
+    fn new_atom(&mut self, subject: Register, object: Register) -> Atom {
+        let relation = self.new_relation();
+        self.internal_atom(subject, relation, object)
+    }
+
+    fn internal_atom(&mut self, subject: Register, relation: Id, object: Register) -> Atom {
+        let label = format!("internal{}", relation.bits() - Id::ALIAS_OF.bits());
+        Atom { subject, predicate: self.scope.constant(relation, &label), object, kind: Predicate::Helper }
+    }
+
+    fn atom(&mut self, slots: &[Slot; 3], kind: Predicate) -> Atom {
+        let [subject, predicate, object] = slots.each_ref().map(|slot| self.register(slot));
+        Atom { subject, predicate, object, kind }
+    }
+
+    fn register(&mut self, slot: &Slot) -> Register {
+        match slot {
+            Slot::Constant(text) => self.scope.constant(self.constants.representative(text), text),
+            _ => slot.variables()[0],
+        }
+    }
+}

@@ -1,0 +1,297 @@
+//! Keeps the upper layer's facts in step with the closure beneath, once that is complete.
+//!
+//! The [components](Component) take their turns, and each starts from the net [`changes`] of all that came before it:
+//!
+//! 1. In the closure as it was, it finds what followed from a triple that has gone, or from the absence of one that has come.
+//!    It retires that, and then what followed from that, and so on.
+//! 2. In the closure as it is, it derives what follows from the opposite changes, and the retired triples that still follow.
+//!    Then it joins each delta, until there is none.
+//!
+//! One that aggregates keeps its [`groups`] up to date instead. A fact is stored in this layer only while the lower one lacks it.
+//!
+//! The closure as it was is the segments up to a generation, and each step ends with a delta. So a checkpoint needs only the
+//! [`Progress`].
+
+mod changes;
+mod groups;
+mod joins;
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tessera_failpoints::planted;
+use tessera_store::{Entry, Flags, Id, Order, Span};
+
+use self::changes::Changes;
+use crate::{
+    broadcast::Broadcast,
+    candidates::{CandidateOutbox, Candidates, SentFilter},
+    cardinalities::Cardinalities,
+    deletion::{Context, Triples},
+    insert::insert,
+    plan::{Clause, Component, DeletionJoins, Start, UpperProgram},
+    store::OwnedPartition,
+};
+
+/// How far the upper layer has followed the lower one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The generation in which it was last complete, unless it has to start from nothing.
+    pub complete_in: Option<u64>,
+    /// Those of its constants that another term represented then, by their positions, with that term.
+    aliases: Vec<(usize, Id)>,
+    /// Where it is, while the lower layer is complete and this one is not.
+    next: Option<Place>,
+    /// Pairs of its constants that the data equates, so that an atom may miss what a later stratum concludes.
+    pub equated: Vec<[String; 2]>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Place {
+    component: usize,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Phase {
+    Starting,
+    /// The delta is what the component has just retired.
+    Retiring,
+    Deriving,
+}
+
+impl Progress {
+    pub(crate) fn is_under_way(&self) -> bool {
+        self.next.is_some()
+    }
+}
+
+/// One pass through the components.
+pub(crate) struct Upper {
+    program: UpperProgram,
+    state: State,
+}
+
+/// What the steps of a pass share.
+struct State {
+    /// As in the [`Progress`].
+    complete_in: Option<u64>,
+    /// The predicates that have had entries since then.
+    touched: BTreeSet<Id>,
+    /// The broadcast tables of the closure as it was.
+    earlier_broadcast: Broadcast,
+    /// For the present phase: the joins that it repeats, and what it has derived.
+    repeated: Option<DeletionJoins>,
+    sent: Option<SentFilter>,
+}
+
+impl Upper {
+    /// Begins a pass, or takes up the one that is under way.
+    pub fn begin(progress: &mut Progress, worker: &mut Context) -> Self {
+        let (rules, constants) = (&worker.store.execution.rules, &worker.program.constants);
+        let (program, aliases) = (UpperProgram::new(rules, constants), constants.upper_aliases(&rules.upper));
+        let since =
+            progress.complete_in.map(|it| Triples::since(it + 1, worker.store).counted(worker.exchange));
+        let mut state = State {
+            complete_in: progress.complete_in,
+            touched: since.iter().flat_map(|it| it.counts.within(Span::ALL)).map(|it| it.0).collect(),
+            earlier_broadcast: Broadcast::new(worker.store.execution),
+            repeated: None,
+            sent: None,
+        };
+        if !progress.is_under_way() {
+            if program.reads_ahead || aliases != progress.aliases {
+                state.forget_all(worker);
+            }
+            state.yield_to_lower_layer(worker);
+            *progress = Progress {
+                complete_in: state.complete_in,
+                aliases,
+                next: Some(Place { component: 0, phase: Phase::Starting }),
+                equated: program.equated.iter().cloned().collect(),
+            };
+        }
+        Self { program, state }
+    }
+
+    /// Takes the next step, which may be to note that the layer is complete.
+    pub fn step(&mut self, progress: &mut Progress, worker: &mut Context) {
+        let Place { component, phase } = progress.next.expect("a pass is under way");
+        let next = match self.program.components.get(component) {
+            Some(Component::Clauses { clauses, rivals }) => self.state.apply(clauses, rivals, phase, worker),
+            Some(Component::Groups(groups)) => {
+                self.state.aggregate(groups, worker);
+                None
+            }
+            None => {
+                (progress.next, progress.complete_in) = (None, Some(worker.store.generation));
+                return worker.store.keep_apart(worker.store.generation);
+            }
+        };
+        if next != Some(phase) {
+            (self.state.repeated, self.state.sent) = (None, None);
+        }
+        progress.next = Some(match next {
+            Some(phase) => Place { component, phase },
+            None => Place { component: component + 1, phase: Phase::Starting },
+        });
+    }
+}
+
+impl State {
+    /// Makes one delta, and returns the phase that has to follow it up. Or else it finds that the `clauses` are done.
+    fn apply(
+        &mut self,
+        clauses: &[Clause],
+        rivals: &[Clause],
+        phase: Phase,
+        worker: &mut Context,
+    ) -> Option<Phase> {
+        let joins = |worker: &Context, keep: fn(&&Clause) -> bool| {
+            DeletionJoins::of_clauses(
+                clauses.iter().filter(keep),
+                &[Start::Atoms],
+                &worker.replicated.cardinalities,
+            )
+        };
+        let suspects = match phase {
+            Phase::Starting if self.complete_in.is_none() => {
+                let candidates = self.join_all(&joins(worker, |_| true), worker)?;
+                return self.file(candidates, worker).then_some(Phase::Deriving);
+            }
+            Phase::Deriving => {
+                self.repeated.get_or_insert_with(|| joins(worker, |clause| clause.repeats));
+                let candidates = self.join_delta(worker)?;
+                return self.file(candidates, worker).then_some(Phase::Deriving);
+            }
+            Phase::Starting => {
+                let changes = self.changes(clauses, worker)?;
+                self.lost(clauses.iter().filter(|clause| clause.retracts), &changes, worker)
+            }
+            Phase::Retiring => {
+                let repeated =
+                    self.repeated.take().unwrap_or_else(|| joins(worker, |it| it.repeats && it.retracts));
+                let suspects = self.join_earlier(&repeated, &Triples::delta(worker), worker);
+                self.repeated = Some(repeated);
+                suspects
+            }
+        };
+        if suspects.is_some_and(|suspects| self.file(suspects, worker)) {
+            return Some(Phase::Retiring);
+        }
+
+        let changes = self.changes(clauses, worker)?;
+        let retracting = clauses.iter().filter(|clause| clause.retracts).chain(rivals);
+        let heads = DeletionJoins::of_clauses(retracting, &[Start::Heads], &worker.replicated.cardinalities);
+        let rederived = self.join_given(&heads, &changes.removed, worker);
+        let candidates =
+            self.gained(clauses, &changes, worker).into_iter().chain(rederived).reduce(Candidates::with)?;
+        self.file(candidates, worker).then_some(Phase::Deriving)
+    }
+
+    /// What followed from the `clauses` before the `changes`, by a match that those have undone.
+    fn lost<'c>(
+        &mut self,
+        clauses: impl Iterator<Item = &'c Clause> + Clone,
+        changes: &Changes,
+        worker: &mut Context,
+    ) -> Option<Candidates> {
+        let negations = if planted("keep-negated-facts") { Start::Replacements } else { Start::Negations };
+        let found = [(Start::Atoms, &changes.removed), (negations, &changes.added)].map(|(start, given)| {
+            let starts = [start, Start::Replacements];
+            let joins = DeletionJoins::of_clauses(clauses.clone(), &starts, &worker.replicated.cardinalities);
+            self.join_earlier(&joins, given, worker)
+        });
+        found.into_iter().flatten().reduce(Candidates::with)
+    }
+
+    /// What follows from them now, by a match that the `changes` have brought about.
+    fn gained(&mut self, clauses: &[Clause], changes: &Changes, worker: &mut Context) -> Option<Candidates> {
+        let found =
+            [(Start::Atoms, &changes.added), (Start::Negations, &changes.removed)].map(|(start, given)| {
+                let starts = [start, Start::Replacements];
+                self.join_given(
+                    &DeletionJoins::of_clauses(clauses, &starts, &worker.replicated.cardinalities),
+                    given,
+                    worker,
+                )
+            });
+        found.into_iter().flatten().reduce(Candidates::with)
+    }
+
+    /// Makes a new delta of the `candidates`. Returns whether it has anything.
+    fn file(&mut self, candidates: Candidates, worker: &mut Context) -> bool {
+        let Context { store, replicated, exchange, statistics, .. } = worker;
+        store.merge_segments();
+        store.generation += 1;
+        replicated.cardinalities.begin_round();
+        let changed = insert(candidates, None, store, replicated, exchange, statistics).changed;
+        self.touched.extend(replicated.cardinalities.in_delta());
+        changed
+    }
+
+    /// Files the candidates that `propose` passes to its second argument.
+    fn file_each(
+        &mut self,
+        worker: &mut Context,
+        propose: impl FnOnce(&[OwnedPartition], &mut dyn FnMut(Entry)),
+    ) {
+        let mut outbox = CandidateOutbox::new(&worker.store.layout, worker.exchange);
+        propose(&worker.store.partitions, &mut |candidate| outbox.push(worker.exchange, candidate));
+        outbox.flush(worker.exchange);
+        self.file(Candidates::from_inbox(worker.exchange.receive_all(), worker.store), worker);
+    }
+
+    /// Retires all that the layer has.
+    fn forget_all(&mut self, worker: &mut Context) {
+        if self.complete_in.take().is_some() {
+            self.file_each(worker, |partitions, propose| {
+                for mut reader in partitions.iter().map(|owned| owned.stored.stored_reader(Order::BySubject))
+                {
+                    let retire = |entry: Entry| entry.is_live().then(|| entry.bare().with(Flags::RETIRED));
+                    reader.for_each(Span::UPPER_LAYER, |entry| {
+                        retire(entry).into_iter().for_each(&mut *propose)
+                    });
+                }
+            });
+        }
+    }
+
+    /// Retires the facts that the lower layer has gained too.
+    fn yield_to_lower_layer(&mut self, worker: &mut Context) {
+        let is_in_both =
+            |it: &&Id| it.is_resource() && worker.replicated.cardinalities.get(it.upper()).all() > 0;
+        let predicates = Vec::from_iter(self.touched.iter().filter(is_in_both).copied());
+        let Some(complete_in) = self.complete_in.filter(|_| !predicates.is_empty()) else { return };
+        let since = Triples::since(complete_in + 1, worker.store);
+        self.file_each(worker, |_, propose| {
+            for &predicate in &predicates {
+                since.for_each(Span::predicate(predicate), |entry| {
+                    if changes::is_added(entry) {
+                        propose(entry.bare().under(predicate.upper()).with(Flags::RETIRED));
+                    }
+                });
+            }
+        });
+    }
+}
+
+/// Drops those of the sorted `candidates` for the upper layer that the lower one has.
+pub(crate) fn drop_lower_facts(candidates: &mut Vec<Entry>, stored: &OwnedPartition, counts: &Cardinalities) {
+    let upper = candidates.split_off(candidates.partition_point(|&it| it < Span::UPPER_FACTS.start));
+    for upper in upper.chunk_by(|a, b| a.predicate() == b.predicate()) {
+        assert!(
+            upper[0].predicate() != Id::BEYOND_UPPER,
+            "a partition has too many terms for a rule to conclude this predicate: rebuild with more partitions"
+        );
+        let predicate = upper[0].predicate().beneath().expect("they are the upper layer's");
+        if counts.get(predicate).all() == 0 {
+            candidates.extend_from_slice(upper);
+        } else {
+            let found = stored.find(&Vec::from_iter(upper.iter().map(|it| it.under(predicate))));
+            let is_needed =
+                |(it, found): &(&Entry, Option<Flags>)| !it.is_live() || !found.is_some_and(Flags::is_live);
+            candidates.extend(upper.iter().zip(found).filter(is_needed).map(|(it, _)| it));
+        }
+    }
+}
