@@ -44,6 +44,8 @@ pub(crate) enum Age {
 /// A partition that this worker owns.
 pub(crate) struct OwnedPartition {
     pub stored: Partition,
+    /// If that is the partition as it once was: the same as it is now, which has all the terms.
+    present: Option<Partition>,
     /// How many of its segments are never merged: those that the execution started with, and those [kept apart](Store::keep_apart).
     inherited: usize,
     /// Terms that were just numbered, and go into the next segment.
@@ -63,6 +65,7 @@ impl OwnedPartition {
         let (inherited, (new_terms, made_terms, new_quads)) = (stored.segments.len(), Default::default());
         Self {
             stored,
+            present: None,
             inherited,
             new_terms,
             made_terms,
@@ -72,11 +75,15 @@ impl OwnedPartition {
         }
     }
 
+    fn terms(&self) -> &Partition {
+        self.present.as_ref().unwrap_or(&self.stored)
+    }
+
     /// The same as [`Partition::texts`], also for terms that a join has just made.
     pub fn texts(&self, ids: &[Id], mut take: impl FnMut(Id, &[u8])) {
-        let (made, first) = (self.made_terms.borrow(), self.stored.term_count());
+        let (made, first) = (self.made_terms.borrow(), self.terms().term_count());
         let (old, new): (Vec<Id>, Vec<Id>) = ids.iter().partition(|id| id.sequence() < first);
-        self.stored.texts(&old, |place, text| take(old[place], text));
+        self.terms().texts(&old, |place, text| take(old[place], text));
         new.into_iter().for_each(|id| take(id, made.terms().get((id.sequence() - first) as usize)));
     }
 
@@ -154,12 +161,15 @@ impl<'a> Store<'a> {
 
     /// For reading the closure as it was after `generation`.
     pub fn as_of(&self, generation: u64) -> Self {
-        let then = |now: &Partition| Partition::new(now.index, made_in(now, ..=generation));
+        let then = |now: &Partition| OwnedPartition {
+            present: Some(now.clone()),
+            ..OwnedPartition::new(Partition::new(now.index, made_in(now, ..=generation)))
+        };
         Self {
             generation,
             layout: self.layout.clone(),
             hub_objects: self.hub_objects.clone(),
-            partitions: self.stored().map(then).map(OwnedPartition::new).collect(),
+            partitions: self.stored().map(then).collect(),
             ..*self
         }
     }
@@ -190,9 +200,9 @@ impl<'a> Store<'a> {
     /// The ids of `terms` that rules have made, which the partition with this `index` owns. Those that it lacks are numbered.
     pub fn make_terms(&self, index: usize, terms: &Terms) -> Vec<Id> {
         let owned = self.owned(index).expect("it is this worker's");
-        let (mut made, first) = (owned.made_terms.borrow_mut(), owned.stored.term_count());
+        let (mut made, first) = (owned.made_terms.borrow_mut(), owned.terms().term_count());
         let mut new = |term| Id::new(Kind::of(term), index, first + made.intern(term));
-        terms.iter().zip(owned.stored.ids(terms)).map(|(term, id)| id.unwrap_or_else(|| new(term))).collect()
+        terms.iter().zip(owned.terms().ids(terms)).map(|(term, id)| id.unwrap_or_else(|| new(term))).collect()
     }
 
     /// The terms for the next segment of the partition at `place`. A round either loads terms or makes them.

@@ -249,10 +249,11 @@ impl<'a> Lowering<'a> {
         variables.iter().for_each(|&input| self.keep(input, body));
         variables.push(variable);
         let relation = self.define(&variables, body.clone());
-        if body.bound.iter().all(|bound| variables.contains(bound)) {
+        let position = body.computing(variable).expect("it is still computed");
+        body.tail.remove(position);
+        // If it has whole solutions, nothing else needs to be matched again.
+        if position == body.tail.len() && body.bound.iter().all(|bound| variables.contains(bound)) {
             *body = Body { bound: mem::take(&mut body.bound), timing: body.timing, ..Body::default() };
-        } else {
-            body.tail.remove(body.computing(variable).expect("it is still computed"));
         }
         body.read(&relation);
     }
