@@ -10,6 +10,7 @@ from .. import data
 from .failpoints import has_struck, restart_all
 
 ZSTD_MAGIC = re.compile(re.escape(b"\x28\xb5\x2f\xfd"))
+SYMBOL_TABLE = re.compile(rb"FSST(.{%d})" % (255 * 9), re.DOTALL)
 UNPACKED_BYTES_MAX = 64 << 20
 
 # Every process of a cluster that has been purged erases once as it starts, so the purge's own turn is the second.
@@ -24,13 +25,22 @@ STAGES = [
 _numbers = itertools.count()
 
 
+def expand_symbols(stored):
+    """For each table of symbols in a segment, all that follows it up to the next, read as the codes of those symbols."""
+    _, *parts = SYMBOL_TABLE.split(stored)
+    for table, codes in zip(parts[::2], parts[1::2]):
+        symbols = [table[at + 1 : at + 1 + table[at]] for at in range(0, len(table), 9)]
+        yield re.sub(rb"\xff(.?)|.", lambda it: symbols[it[0][0]] if it[1] is None else it[1], codes, flags=re.DOTALL)
+
+
 def files_with(folder, words):
-    """The files that hold any of `words`, as they are or in a compressed frame that begins anywhere in them."""
+    """The files that hold any of `words`: as they are, in symbols, or in a compressed frame that begins anywhere in them."""
     zstd, unpacked = ctypes.CDLL("libzstd.so.1"), ctypes.create_string_buffer(UNPACKED_BYTES_MAX)
     zstd.ZSTD_findFrameCompressedSize.restype = zstd.ZSTD_decompress.restype = ctypes.c_ssize_t
 
     def texts(stored):
         yield stored
+        yield from expand_symbols(stored)
         for frame in (stored[magic.start() :] for magic in ZSTD_MAGIC.finditer(stored)):
             size = zstd.ZSTD_findFrameCompressedSize(frame, ctypes.c_size_t(len(frame)))
             if size > 0:

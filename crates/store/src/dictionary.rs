@@ -4,34 +4,24 @@
 //! finds candidates, and the text decides: no answer rests on hashes being distinct. The same index lists the numbers, dates and
 //! other literals that have a value in the order of their values.
 //!
-//! A block of text is several *pages*, each compressed by itself, since a night asks for a few terms of nearly every block.
-//! Pages so small compress well only with a zstd dictionary, which is trained on a sample of them.
+//! Each term of a block follows its length. They are [packed](crate::symbols) with the last table before that block, unless that
+//! table is empty.
 
-use std::{borrow::Cow, cell::Cell, ops::Range, path::Path};
+use std::{ops::Range, path::Path};
 
 use serde::{Deserialize, Serialize};
 use tessera_expression::{ValueKey, ValueRange};
 use tessera_rdf::term_hash;
-use zstd::bulk::{Compressor, Decompressor};
 
 use crate::{
     Entry, Error, Id, Reader, SortedRun, SortedRunWriter, Span,
     blocks::{Blocks, ReadAhead},
+    symbols::{Packer, Unpacker},
 };
 
-/// Of text, before it is compressed. Without a zstd dictionary a block is one page.
-const BLOCK_BYTES: usize = 8 << 10;
-const PAGE_BYTES: usize = 1 << 10;
-const COMPRESSION_LEVEL: i32 = 1;
-/// Training takes as long as compressing this much.
-const TRAINED_BYTES_MIN: usize = 1 << 20;
-const SAMPLED_PAGES: usize = 64;
-const ZSTD_DICTIONARY_BYTES: usize = 8 << 10;
-
-thread_local! {
-    /// Making one asks the processor what it can do, which is slow in a virtual machine.
-    static DECOMPRESSOR: Cell<Option<Decompressor<'static>>> = const { Cell::new(None) };
-}
+const BLOCK_BYTES: usize = 2 << 10;
+/// Less text is not worth a table of symbols.
+const PACKED_BYTES_MIN: usize = 16 << 10;
 
 /// Terms with consecutive sequence numbers.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -39,19 +29,10 @@ pub struct Dictionary {
     sequences: Range<u32>,
     /// The sequence number that each block starts with.
     firsts: Vec<u32>,
-    /// Each zstd dictionary, which may be empty, and the sequence number from which it is used.
-    zstd_dictionaries: Vec<(u32, Vec<u8>)>,
+    /// The blocks that are tables of symbols, and have no terms.
+    tables: Vec<usize>,
     pub(crate) text: Blocks,
     pub(crate) index: SortedRun,
-}
-
-/// What a page begins with. The rest is terms, each followed by a line feed, which canonical text never holds.
-#[derive(Serialize, Deserialize)]
-struct PageHeader {
-    terms: u32,
-    bytes: usize,
-    /// The size of the text, if it is compressed.
-    unpacked_bytes: Option<u32>,
 }
 
 /// The key under which the index lists the terms that may be `term`.
@@ -76,33 +57,22 @@ impl Dictionary {
     pub fn new(first_sequence: u32, terms: &[&[u8]], compress: bool) -> Self {
         let sequences = first_sequence..first_sequence + terms.len() as u32;
         let text_bytes = terms.iter().map(|term| term.len() + 1).sum();
-        let trained = if compress && text_bytes >= TRAINED_BYTES_MIN { train(terms) } else { Vec::new() };
-        let page_bytes = if trained.is_empty() { BLOCK_BYTES } else { PAGE_BYTES };
-        let mut compressor = compress.then(|| {
-            let mut zstd =
-                Compressor::with_dictionary(COMPRESSION_LEVEL, &trained).expect("a trained dictionary");
-            zstd.include_dictid(false).expect("a known parameter");
-            zstd
-        });
-
-        let (mut firsts, mut text) =
-            (Vec::new(), Blocks::with_capacity(if compress { 0 } else { text_bytes }));
-        let (mut rest, mut page, mut block) = (terms, Vec::new(), Vec::new());
-        while !rest.is_empty() {
-            firsts.push(sequences.end - rest.len() as u32);
-            let mut filled = 0;
-            while filled < BLOCK_BYTES && !rest.is_empty() {
-                let terms = take_page(&mut rest, page_bytes, &mut page);
-                let packed = compressor.as_mut().map(|zstd| zstd.compress(&page).expect("room to compress"));
-                let (stored, unpacked_bytes) =
-                    (packed.as_ref().unwrap_or(&page), compress.then_some(page.len() as u32));
-                let header = PageHeader { terms, bytes: stored.len(), unpacked_bytes };
-                block = postcard::to_extend(&header, block).expect("a vector takes any header");
-                block.extend_from_slice(stored);
-                filled += page.len();
+        let packer = (compress && text_bytes >= PACKED_BYTES_MIN).then(|| Packer::train(terms));
+        let mut text = Blocks::with_capacity(if compress { 0 } else { text_bytes });
+        text.push(&packer.as_ref().map(Packer::table).unwrap_or_default());
+        let (mut firsts, mut block) = (vec![first_sequence], Vec::new());
+        for (sequence, &term) in sequences.clone().zip(terms) {
+            if block.is_empty() {
+                firsts.push(sequence);
             }
-            text.push(&block);
-            block.clear();
+            match packer.as_ref().map(|packer| packer.pack(term)) {
+                Some((namespace, rest)) => append([&[namespace], &rest], &mut block),
+                None => append([term, &[]], &mut block),
+            }
+            if block.len() >= BLOCK_BYTES || sequence + 1 == sequences.end {
+                text.push(&block);
+                block.clear();
+            }
         }
         text.shrink_to_fit();
 
@@ -117,7 +87,7 @@ impl Dictionary {
         let mut valued = Vec::from_iter(valued);
         valued.sort_unstable();
         let index = index.into_iter().map(entry).chain(valued).collect();
-        Self { sequences, firsts, zstd_dictionaries: vec![(first_sequence, trained)], text, index }
+        Self { sequences, firsts, tables: vec![0], text, index }
     }
 
     /// Joins dictionaries that follow one another. Their text is copied as it is.
@@ -127,11 +97,10 @@ impl Dictionary {
             let start = if whole.sequences.is_empty() { part.sequences.start } else { whole.sequences.start };
             whole.sequences = start..part.sequences.end;
             whole.firsts.extend(&part.firsts);
-            whole.zstd_dictionaries.extend_from_slice(&part.zstd_dictionaries);
+            whole.tables.extend(part.tables.iter().map(|block| whole.text.len() + block));
             let mut ahead = ReadAhead::default();
             (0..part.text.len()).for_each(|block| whole.text.push(&part.text.get_next(block, &mut ahead)));
         }
-        whole.zstd_dictionaries.dedup_by(|later, earlier| later.1 == earlier.1);
         let mut index = SortedRunWriter::new(scratch);
         Reader::new(parts.iter().map(|part| &part.index)).for_each(Span::ALL, |entry| index.push(entry));
         whole.index = index.finish();
@@ -158,10 +127,9 @@ impl Dictionary {
         let start = self.sequences.start;
         self.firsts.len() == self.text.len()
             && (self.sequences.is_empty()
-                || self.firsts.first() == Some(&start)
-                    && self.zstd_dictionaries.first().is_some_and(|it| it.0 == start))
+                || self.firsts.first() == Some(&start) && self.tables.first() == Some(&0))
             && self.firsts.is_sorted()
-            && self.zstd_dictionaries.is_sorted_by_key(|it| it.0)
+            && self.tables.is_sorted()
             && self.index.is_consistent()
     }
 
@@ -176,82 +144,45 @@ impl Dictionary {
 
     /// Calls `take` with each of the `wanted` and its text. They must be sorted, and this dictionary's.
     pub(crate) fn visit(&self, wanted: &[Wanted], take: &mut impl FnMut(Wanted, &[u8])) {
-        let zstd_dictionary = |it: &Wanted| self.zstd_dictionaries.partition_point(|from| from.0 <= it.0) - 1;
-        let (mut zstd, mut ahead) = (DECOMPRESSOR.take().unwrap_or_default(), ReadAhead::default());
-        for mut wanted in wanted.chunk_by(|a, b| zstd_dictionary(a) == zstd_dictionary(b)) {
-            let trained = &self.zstd_dictionaries[zstd_dictionary(&wanted[0])].1;
-            zstd.set_dictionary(trained)
-                .unwrap_or_else(|_| self.text.refuse("a zstd dictionary does not load"));
-            while let Some(&(sequence, _)) = wanted.first() {
-                let block = self.firsts.partition_point(|&first| first <= sequence) - 1;
-                let bytes = self.text.get_next(block, &mut ahead);
-                if visit_block(&bytes, self.firsts[block], &mut wanted, &mut zstd, take).is_none()
-                    || wanted.first().is_some_and(|next| next.0 == sequence)
-                {
-                    self.text.refuse("a block of text does not unpack, or lacks a term");
+        if self.try_to_visit(wanted, take).is_none() {
+            self.text.refuse("a block of text does not unpack, or lacks a term");
+        }
+    }
+
+    fn try_to_visit(&self, mut wanted: &[Wanted], take: &mut impl FnMut(Wanted, &[u8])) -> Option<()> {
+        let block_of = |wanted: &Wanted| self.firsts.partition_point(|&first| first <= wanted.0) - 1;
+        let (mut ahead, mut text) = (ReadAhead::default(), Vec::new());
+        while let Some(next) = wanted.first() {
+            let later = self.tables.partition_point(|&table| table <= block_of(next));
+            let table = self.text.get(self.tables[later - 1]);
+            let unpacker = if table.is_empty() { None } else { Some(Unpacker::new(&table)?) };
+            let has_this_table = |block: &usize| self.tables.get(later).is_none_or(|table| block < table);
+            while let Some(block) = wanted.first().map(block_of).filter(has_this_table) {
+                let (bytes, end) = (self.text.get_next(block, &mut ahead), self.firsts.get(block + 1));
+                let (mut rest, mut stored, mut sequence) = (&bytes[..], &[][..], self.firsts[block]);
+                while let Some(&term) = wanted.first().filter(|it| end.is_none_or(|&end| it.0 < end)) {
+                    while sequence <= term.0 {
+                        (stored, rest) = postcard::take_from_bytes(rest).ok()?;
+                        sequence += 1;
+                    }
+                    match &unpacker {
+                        Some(unpacker) => take(term, unpacker.unpack(stored, &mut text).map(|()| &text)?),
+                        None => take(term, stored),
+                    }
+                    wanted = &wanted[1..];
                 }
             }
         }
-        DECOMPRESSOR.set(Some(zstd));
+        Some(())
     }
 }
 
 /// The sequence number of a term, and its position in the caller's list.
 pub(crate) type Wanted = (u32, usize);
 
-/// Takes off `wanted` those that the `block` has, whose terms are numbered from `first`. `None` if it makes no sense.
-fn visit_block(
-    mut block: &[u8],
-    mut first: u32,
-    wanted: &mut &[Wanted],
-    zstd: &mut Decompressor,
-    take: &mut impl FnMut(Wanted, &[u8]),
-) -> Option<()> {
-    while !block.is_empty() && !wanted.is_empty() {
-        let (PageHeader { terms, bytes, unpacked_bytes }, rest) = postcard::take_from_bytes(block).ok()?;
-        let (stored, end);
-        ((stored, block), end) = (rest.split_at_checked(bytes)?, first.checked_add(terms)?);
-        let in_page = wanted.split_off(..wanted.iter().take_while(|it| it.0 < end).count())?;
-        if !in_page.is_empty() {
-            let text = match unpacked_bytes {
-                Some(bytes) => Cow::Owned(zstd.decompress(stored, bytes as usize).ok()?),
-                None => Cow::Borrowed(stored),
-            };
-            let (mut ends, mut line, mut next) = (memchr::memchr_iter(b'\n', &text), 0..0, 0);
-            for &term in in_page {
-                while first <= term.0 {
-                    line = next..ends.next()?;
-                    (next, first) = (line.end + 1, first + 1);
-                }
-                take(term, &text[line.clone()]);
-            }
-        }
-        first = end;
-    }
-    Some(())
-}
-
-/// Moves terms from the start of `terms` to `page`, in place of its text, until it has so many `bytes`. Returns how many.
-fn take_page(terms: &mut &[&[u8]], bytes: usize, page: &mut Vec<u8>) -> u32 {
-    let before = terms.len();
-    page.clear();
-    while page.len() < bytes
-        && let Some(term) = terms.split_off_first()
-    {
-        page.extend_from_slice(term);
-        page.push(b'\n');
-    }
-    (before - terms.len()) as u32
-}
-
-/// A zstd dictionary for pages of `terms`, or nothing if zstd finds none.
-fn train(terms: &[&[u8]]) -> Vec<u8> {
-    let sample = |number| {
-        let mut page = Vec::new();
-        take_page(&mut &terms[number * terms.len() / SAMPLED_PAGES..], PAGE_BYTES, &mut page);
-        page.truncate(2 * PAGE_BYTES);
-        page
-    };
-    zstd::dict::from_samples(&Vec::from_iter((0..SAMPLED_PAGES).map(sample)), ZSTD_DICTIONARY_BYTES)
-        .unwrap_or_default()
+/// Adds to a `block` the length of a term that comes in two `parts`, and those.
+fn append(parts: [&[u8]; 2], block: &mut Vec<u8>) {
+    let length = parts[0].len() + parts[1].len();
+    *block = postcard::to_extend(&length, std::mem::take(block)).expect("a vector takes any number");
+    parts.iter().for_each(|part| block.extend_from_slice(part));
 }

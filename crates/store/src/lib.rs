@@ -20,6 +20,7 @@ mod quads;
 mod reader;
 mod run;
 mod segment;
+mod symbols;
 
 pub use blocks::Blocks;
 pub use cache::CacheRoom;

@@ -143,7 +143,7 @@ impl Partition {
         representatives
     }
 
-    /// Unpacks each page of text once, however many of the `wanted` lie in it.
+    /// Reads each block of text once, however many of the `wanted` lie in it.
     fn visit_terms(&self, mut wanted: Vec<Wanted>, mut take: impl FnMut(Wanted, &[u8])) {
         wanted.sort_unstable_by_key(|&(sequence, _)| sequence);
         let (dictionaries, mut wanted) =

@@ -131,6 +131,22 @@ fn terms_are_told_apart_by_their_text() {
 }
 
 #[test]
+fn terms_of_any_bytes_and_lengths_come_back() {
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut term = |number: usize| {
+        let length = if number.is_multiple_of(500) { 20_000 } else { random.usize(..40) };
+        let rest = Vec::from_iter((0..length).map(|_| random.u8(b' '..)));
+        [format!("<x:{}/", number % 300).as_bytes(), &rest].concat()
+    };
+    let terms = Vec::from_iter((0..3000).map(&mut term));
+    let dictionary = Dictionary::new(0, &Vec::from_iter(terms.iter().map(Vec::as_slice)), true);
+    let partition = Partition::new(0, vec![Arc::new(Segment { dictionary, ..Segment::default() })]);
+    let (ids, mut found) = (Vec::from_iter((0..3000).map(|n| Id::new(Kind::Iri, 0, n))), Vec::new());
+    partition.texts(&ids, |_, text| found.push(text.to_vec()));
+    assert!(found == terms);
+}
+
+#[test]
 fn any_damage_to_a_file_is_noticed_even_after_it_was_opened() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("segment");

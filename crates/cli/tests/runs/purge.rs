@@ -54,7 +54,7 @@ fn copy_folder(from: &Path, to: &Path) {
 
 /// The ids, with their parameters, media types and texts.
 fn batches() -> Vec<(&'static str, &'static str, String)> {
-    // Enough of them that chunks and dictionaries are really compressed.
+    // Enough of them that chunks are really compressed. So few terms are stored as they are.
     let filler =
         String::from_iter((0..300).map(|number| format!("<x:sample-{number}> <x:of> <x:{KEPT}> .\n")));
     let release = |donor| format!("{filler}<x:{donor}> <x:has> _:b .\n_:kept <x:size> \"7\" .\n");
