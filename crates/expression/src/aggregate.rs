@@ -20,6 +20,15 @@ pub enum Aggregate {
     GroupConcat { separator: String },
 }
 
+impl std::fmt::Display for Aggregate {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::GroupConcat { .. } => out.write_str("GROUP_CONCAT"),
+            other => out.write_str(&format!("{other:?}").to_uppercase()),
+        }
+    }
+}
+
 impl TryFrom<&AggregateFunction> for Aggregate {
     type Error = Refusal;
 

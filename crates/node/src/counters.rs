@@ -50,6 +50,7 @@ pub(crate) struct Counters {
     pub answered_queries: Histogram,
     /// Refused, broken off, or given up by the client.
     pub failed_queries: Histogram,
+    pub query_tasks: Counter,
     pub requests: Counter,
     pub retry_answers: Counter,
     pub received_bytes: Counter,

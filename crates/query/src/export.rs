@@ -90,8 +90,14 @@ impl Closure {
         if form == Form::Canonical {
             return self.stored_counts().map(|(facts, aliases)| facts + aliases);
         }
-        let everything =
-            Counting { view: View::Expanded, predicate: None, by: None, is_exact: true, largest: None };
+        let everything = Counting {
+            view: View::Expanded,
+            predicate: None,
+            by: None,
+            is_exact: true,
+            largest: None,
+            partition: None,
+        };
         let mut lines = 0;
         self.totals(everything, WAVE_ROWS, &mut |totals| {
             let names = self.names(View::Expanded, totals.iter().map(|total| total.predicate).collect())?;

@@ -54,6 +54,8 @@ pub(crate) struct Search {
     pub matches_max: Option<usize>,
     /// Variables whose terms the reader will ask about, which their owners may [spare it](crate::recent).
     pub named: Vec<usize>,
+    /// If only those matches of the first pattern are wanted that lie in one partition.
+    pub partition: Option<usize>,
 }
 
 impl Search {
@@ -83,6 +85,7 @@ impl Search {
             by,
             is_exact: self.counted,
             largest,
+            partition: self.partition,
         })
     }
 
@@ -188,6 +191,7 @@ impl Closure {
             largest: None,
             matches_max: None,
             named,
+            partition: None,
         })
     }
 
@@ -230,7 +234,8 @@ impl Closure {
         let wave_rows_max = (WAVE_IDS_MAX / (width + 1) / search.patterns.len()).max(PAGE_ROWS_MIN);
         let pattern = search.patterns[stage];
         let constants = pattern.map(|slot| if let Slot::Constant(id) = slot { Some(id) } else { None });
-        if let Some(triples) = self.memory.recent.matches(search.view, constants) {
+        let only = search.partition.filter(|_| stage == 0);
+        if let Some(triples) = self.memory.recent.matches(search.view, constants).filter(|_| only.is_none()) {
             let mut found = bindings
                 .iter()
                 .flat_map(|binding| {
@@ -249,6 +254,7 @@ impl Closure {
         }
 
         let mut waiting = self.distribute(pattern, bindings);
+        waiting.retain(|&(partition, ..)| only.is_none_or(|only| only == partition));
         while !waiting.is_empty() {
             wave_rows = wave_rows.clamp(PAGE_ROWS_MIN, wave_rows_max);
             let wave: Vec<_> = waiting.drain(..waiting.len().min(wave_rows / PAGE_ROWS_MIN)).collect();

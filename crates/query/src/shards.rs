@@ -18,6 +18,7 @@ use crate::{
     names::Texts,
     recent::{Prefetch, Prefetched},
     search::{Page, PageRequest},
+    sparql::Cluster,
     statistics::Estimate,
     totals::{TotalsPage, TotalsRequest},
 };
@@ -29,6 +30,11 @@ pub trait Shards: Send + Sync {
 
     /// The reader that the requests go through, if they do.
     fn upstream(&self) -> Option<&dyn Upstream> {
+        None
+    }
+
+    /// The nodes that can take over parts of a heavy query, if there are any.
+    fn cluster(&self) -> Option<&dyn Cluster> {
         None
     }
 }

@@ -38,6 +38,8 @@ pub(crate) struct Counting {
     pub is_exact: bool,
     /// Keys may be left out if so many others have a larger count. Only for one predicate.
     pub largest: Option<usize>,
+    /// If only one partition's parts of the counts are wanted.
+    pub partition: Option<usize>,
 }
 
 /// Which of a page's totals are sent.
@@ -136,7 +138,7 @@ impl Closure {
     /// `take` also gets the most that the wave has left out of any one count.
     fn pass(
         &self,
-        Counting { view, predicate, by, is_exact, .. }: Counting,
+        Counting { view, predicate, by, is_exact, partition, .. }: Counting,
         wanted: Wanted,
         mut wave_totals: usize,
         take: &mut dyn FnMut(Vec<Total>, u64) -> Result<()>,
@@ -146,13 +148,13 @@ impl Closure {
             let (wanted, from) = (wanted.clone(), Entry::default());
             let request =
                 TotalsRequest { sum, order, predicate, aliases_as, hubs, wanted, from, totals_max: 0 };
-            self.add_up(&request, &mut wave_totals, take)
+            self.add_up(&request, partition, &mut wave_totals, take)
         };
         add_up(
             by.map_or((Sum::Entries, Order::BySubject), |order| (Sum::EntriesByKey, order)),
             Arc::default(),
         )?;
-        if view != View::Expanded || !is_exact || self.stored_counts()?.1 == 0 {
+        if view != View::Expanded || !is_exact || (partition.is_none() && self.stored_counts()?.1 == 0) {
             return Ok(());
         }
         let of_cliques: &[_] = match by {
@@ -164,14 +166,16 @@ impl Closure {
         of_cliques.iter().try_for_each(|&sum| add_up(sum, hubs.clone()))
     }
 
-    /// Takes every partition through all the pages of one sum.
+    /// Takes every partition, or `only` one, through all the pages of one sum.
     fn add_up(
         &self,
         first: &TotalsRequest,
+        only: Option<usize>,
         wave_totals: &mut usize,
         take: &mut dyn FnMut(Vec<Total>, u64) -> Result<()>,
     ) -> Result<()> {
-        let mut waiting = VecDeque::from_iter(self.all_partitions().into_iter().map(|it| (it, first.from)));
+        let partitions = only.map_or_else(|| self.all_partitions(), |only| vec![only]);
+        let mut waiting = VecDeque::from_iter(partitions.into_iter().map(|it| (it, first.from)));
         while !waiting.is_empty() {
             *wave_totals = (*wave_totals).clamp(PAGE_TOTALS_MIN, WAVE_TOTALS_MAX);
             let wave = Vec::from_iter(waiting.drain(..waiting.len().min(*wave_totals / PAGE_TOTALS_MIN)));

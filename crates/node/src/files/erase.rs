@@ -48,7 +48,7 @@ async fn erase(node: &Node) -> Result<(), Error> {
         node.consensus.erase_logs(version).await?;
     }
     drop(collecting);
-    // A merge or a request that is under way may still have old segments open.
+    // A merge or a request that is under way may still have old segments open, and a query what it has spilled.
     while is_purged_file_in_use(node) {
         tokio::time::sleep(RETRY_AFTER).await;
     }
@@ -58,5 +58,5 @@ async fn erase(node: &Node) -> Result<(), Error> {
 fn is_purged_file_in_use(node: &Node) -> bool {
     node.close_unused();
     let catalog = node.consensus.local();
-    node.files.store.is_any_in_use(|id| catalog.is_purged(id))
+    node.files.store.is_any_in_use(|id| catalog.is_purged(id)) || node.has_spilled_from_dropped(&catalog)
 }

@@ -89,6 +89,8 @@ fn of_node(node: &Node) -> Vec<Metric> {
         ("retry_answers_total", "Requests answered with 503.", counters.retry_answers.get()),
         ("received_bytes_total", "Bytes of batches received.", counters.received_bytes.get()),
         ("parsed_triples_total", "Triples of batches parsed on this node.", counters.parsed_triples.get()),
+        ("query_tasks_total", "Tasks of heavy queries done on this node.", counters.query_tasks.get()),
+        ("query_spilled_bytes", "What queries have on this node's disk.", node.spilled_bytes()),
         ("copies_lost_total", "Files found missing or corrupt here.", counters.copies_lost.get()),
         ("copies_fetched_total", "Files copied here from other nodes.", counters.copies_fetched.get()),
         ("scrubbed_bytes_total", "Bytes checked by the scrub.", counters.scrubbed_bytes.get()),

@@ -2,13 +2,14 @@
 //!
 //! What a query will cost cannot be told from its text. So each starts as a look-up, and one that turns out
 //! not to be gives its place back and waits for one of a few heavy ones. Its requests then also queue apart at
-//! the owners, where they get at most half of the cores, and those at the priority of a run.
+//! the owners, where they get at most half of the cores, and those at the priority of a run. Its [tasks](super::tasks) may have
+//! every core, at that priority too.
 
 use std::{
     cell::Cell,
     io::{self, Write},
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use tessera_query::Error;
@@ -16,7 +17,7 @@ use tessera_sandbox::{Lease, Pool, Task, Usage};
 use tokio::{
     runtime::Handle,
     sync::{OwnedSemaphorePermit as Permit, Semaphore},
-    time::{timeout, timeout_at},
+    time::timeout,
 };
 
 use super::{
@@ -24,6 +25,7 @@ use super::{
     owner::Weight,
     sandboxed::{Access, Call},
     stream::QUEUED_BYTES_MAX,
+    tasks::{Terms, dispatch::Dispatch},
 };
 use crate::{Config, Node};
 
@@ -34,6 +36,10 @@ const HEAVY_QUERIES_WAITING_MAX: usize = 32;
 const EXPORTS_MAX: usize = 8;
 const AUDITS_MAX: usize = 2;
 const QUEUE_TIME_MAX: Duration = Duration::from_secs(2);
+/// After this, a task goes back to its query, which may have another place for it.
+const TASK_QUEUE_TIME_MAX: Duration = Duration::from_millis(250);
+/// What a task usually takes at most.
+const TASK_BYTES: usize = 64 << 20;
 const QUERY_MEMORY_BYTES_MIN: usize = 32 << 20;
 
 /// A query is heavy once it passes any of these. Elapsed time alone would blame it for a busy machine.
@@ -45,11 +51,12 @@ pub(super) struct Admission {
     look_ups: Arc<Semaphore>,
     heavy_queries: Arc<Semaphore>,
     heavy_queue: Arc<Semaphore>,
+    tasks: Arc<Semaphore>,
     exports: Arc<Semaphore>,
     export_threads: Arc<Semaphore>,
     audits: Arc<Semaphore>,
     /// For answering as an owner: one for each [`Weight`].
-    turns: [Arc<Semaphore>; 4],
+    turns: [Arc<Semaphore>; 5],
     /// Together, the heavy queries get their share of the node's memory.
     query_memory_bytes: usize,
     /// For queries and updates. They hold all of these to that share, whatever they do.
@@ -66,10 +73,11 @@ impl Admission {
             look_ups: places((share_bytes / LOOK_UP_BYTES).min(LOOK_UPS_MAX)),
             heavy_queries: places(heavy),
             heavy_queue: places(HEAVY_QUERIES_WAITING_MAX),
+            tasks: places((share_bytes / TASK_BYTES).min(config.workers)),
             exports: places(EXPORTS_MAX),
             export_threads: places(config.memory().export_threads() as usize),
             audits: places(AUDITS_MAX),
-            turns: [light, light, heavy_turns(config.workers), config.workers].map(places),
+            turns: [light, light, heavy_turns(config.workers), config.workers, config.workers].map(places),
             query_memory_bytes,
             // A query counts only its rows, and not what growing tables and the allocator add.
             sandboxes: Pool::new(share_bytes, (2 * query_memory_bytes).min(share_bytes / 4 * 3)),
@@ -78,6 +86,10 @@ impl Admission {
 
     pub async fn owner_turn(&self, weight: Weight) -> Permit {
         acquire(&self.turns[weight as usize]).await
+    }
+
+    pub async fn task_turn(&self) -> Option<Permit> {
+        timeout(TASK_QUEUE_TIME_MAX, acquire(&self.tasks)).await.ok()
     }
 
     pub async fn look_up(&self) -> Result<Permit, Error> {
@@ -133,12 +145,11 @@ async fn acquire(places: &Arc<Semaphore>) -> Permit {
     places.clone().acquire_owned().await.expect("nobody closes the semaphore")
 }
 
-/// Watches over one query in its sandbox, on a thread of the query's own.
+/// Watches over one query or task in its sandbox, on a thread of its own.
 pub(super) struct Supervisor<'a> {
     node: &'a Node,
     reading: &'a Reading,
-    time_limit: Duration,
-    started: Instant,
+    dispatch: Dispatch<'a>,
     sandbox: Lease<'a>,
     cpu_time: Cell<Duration>,
     heavy: Cell<bool>,
@@ -156,12 +167,24 @@ impl<'a> Supervisor<'a> {
         Ok(Self {
             node,
             reading,
-            time_limit,
-            started: Instant::now(),
+            dispatch: Dispatch::of_query(&reading.replicas, time_limit),
             sandbox: node.reads.admission.sandboxes.lease()?,
             cpu_time: Cell::default(),
             heavy: Cell::new(false),
             place: Cell::new(Some(permit)),
+        })
+    }
+
+    /// For a task of a query that has its place on some node.
+    pub fn of_task(node: &'a Node, reading: &'a Reading, terms: Terms) -> Result<Self, crate::Error> {
+        Ok(Self {
+            node,
+            reading,
+            dispatch: Dispatch::of_task(&reading.replicas, terms),
+            sandbox: node.reads.admission.sandboxes.lease()?,
+            cpu_time: Cell::default(),
+            heavy: Cell::new(true),
+            place: Cell::new(None),
         })
     }
 
@@ -183,24 +206,21 @@ impl<'a> Supervisor<'a> {
         };
         let answer = |call: Call<P>| {
             self.proceed()?;
-            Ok(call.answer(&self.reading.closure, &mut take)?)
+            if matches!(call, Call::Start(_) | Call::Spill(_)) && !self.heavy.get() {
+                self.make_heavy()?;
+            }
+            Ok(call.answer(&self.reading.closure, &self.dispatch, &mut take)?)
         };
         Ok(self.sandbox.run(task, watch, answer)??)
     }
 
     /// Returns when the query may go on.
     fn proceed(&self) -> Result<(), Error> {
-        let elapsed = self.started.elapsed();
         if self.reading.replicas.cancelled.is_cancelled() {
             return Err(Error::Cancelled);
         }
-        if elapsed > self.time_limit {
-            return Err(Error::OverLimit(format!(
-                "the query took more than {:?}: make it more selective, or ask for longer with timeout=SECONDS",
-                self.time_limit
-            )));
-        }
-        if !self.heavy.get() && self.has_become_heavy(elapsed) { self.make_heavy() } else { Ok(()) }
+        self.dispatch.check_time()?;
+        if !self.heavy.get() && self.has_become_heavy() { self.make_heavy() } else { Ok(()) }
     }
 
     /// `out`, for the query's answer. A long one makes the query heavy before a slow client can block it.
@@ -213,8 +233,8 @@ impl<'a> Supervisor<'a> {
         self.sandbox.while_waiting(|| Handle::current().block_on(promotion)).ok_or(Error::Cancelled)?
     }
 
-    fn has_become_heavy(&self, elapsed: Duration) -> bool {
-        elapsed > LOOK_UP_TIME_MAX
+    fn has_become_heavy(&self) -> bool {
+        self.dispatch.elapsed() > LOOK_UP_TIME_MAX
             || self.reading.replicas.work.load(Relaxed) > LOOK_UP_WORK_MAX
             || self.cpu_time.get() >= LOOK_UP_CPU_TIME_MAX
     }
@@ -225,9 +245,8 @@ impl<'a> Supervisor<'a> {
         self.heavy.set(true);
         self.place.set(None);
         let _queueing = admission.heavy_queue.try_acquire().map_err(|_| busy())?;
-        let give_up_at = self.started + self.time_limit / 2;
-        let permit =
-            timeout_at(give_up_at.into(), acquire(&admission.heavy_queries)).await.map_err(|_| busy())?;
+        let patience = (self.dispatch.time_limit() / 2).saturating_sub(self.dispatch.elapsed());
+        let permit = timeout(patience, acquire(&admission.heavy_queries)).await.map_err(|_| busy())?;
         self.place.set(Some(permit));
         self.reading.mark_heavy();
         Ok(())

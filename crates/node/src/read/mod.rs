@@ -22,6 +22,7 @@ mod sparql;
 mod steps;
 mod store;
 mod stream;
+mod tasks;
 mod undone;
 mod update;
 mod verify;
@@ -56,6 +57,8 @@ pub(crate) struct Reads {
     summaries: leaves::Summaries,
     audits: verify::auditor::Audits,
     admission: admission::Admission,
+    leases: tasks::Leases,
+    spill_files: tasks::SpillFiles,
 }
 
 impl Reads {
@@ -70,6 +73,8 @@ impl Reads {
             summaries,
             audits,
             admission: admission::Admission::new(config),
+            leases: tasks::Leases::default(),
+            spill_files: tasks::SpillFiles::default(),
         }
     }
 
@@ -214,10 +219,11 @@ impl Reading {
 }
 
 /// What sandboxes do for reads.
-pub(crate) fn tasks() -> [Entry; 4] {
+pub(crate) fn tasks() -> [Entry; 5] {
     [
         entry::<explain::Proving>(),
         entry::<sparql::Evaluation>(),
+        entry::<tasks::Evaluation>(),
         entry::<update::Outlining>(),
         entry::<update::Changing>(),
     ]
@@ -225,6 +231,7 @@ pub(crate) fn tasks() -> [Entry; 4] {
 
 pub(crate) fn start(node: &Arc<Node>) {
     owner::start(node);
+    tasks::start(node);
     leaves::start(node);
     node.spawn("noting changes", changes::keep_noting(node.clone()));
     node.spawn("recording steps", steps::keep_recording(node.clone()));

@@ -27,6 +27,8 @@ pub(super) enum Weight {
     /// For many partitions at once, so not known to be light. They yield the cores, but wait for no heavy ones.
     Wide,
     Heavy,
+    /// Those of a heavy query's tasks, which leave their cores idle while they wait.
+    Task,
     /// All nodes send these to each other, so they may have every core that is idle.
     Audit,
 }
@@ -59,17 +61,23 @@ pub(super) fn start(node: &Arc<Node>) {
     node.spawn("closing segments", keep_closing(node.clone()));
 }
 
+/// Gives this node a moment to learn of a version that another knows. Fails if it may not answer at all.
+pub(super) async fn catch_up(node: &Node, version: u64) -> Result<(), String> {
+    if !node.consensus.is_ready() {
+        return Err("the node is catching up".to_owned());
+    }
+    let mut changes = node.consensus.watch();
+    let known = changes.wait_for(|catalog| catalog.version(version).is_some());
+    drop(tokio::time::timeout(CATCH_UP_TIME_MAX, known).await);
+    Ok(())
+}
+
 pub(super) async fn answer<T: Send + 'static>(
     node: Arc<Node>,
     ask: Ask,
     pack: fn(Replies) -> T,
 ) -> Result<T, String> {
-    if !node.consensus.is_ready() {
-        return Err("the node is catching up".to_owned());
-    }
-    let mut changes = node.consensus.watch();
-    let known = changes.wait_for(|catalog| catalog.version(ask.version).is_some());
-    drop(tokio::time::timeout(CATCH_UP_TIME_MAX, known).await);
+    catch_up(&node, ask.version).await?;
     let weight = ask.weight;
     if weight == Weight::Light {
         node.network.throttle.note_query();

@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
-use tessera_query::sparql::Limits;
+use serde_bytes::ByteBuf;
+use tessera_query::sparql::{Cluster, Extent, Limits, Stage, Thresholds};
 use tessera_query::{CliqueCache, Closure, Error, Estimate, Reply, Request, Shards, Upstream, View};
 use tessera_sandbox::Parent;
 use tessera_store::{Id, Layout};
@@ -23,6 +24,10 @@ pub(super) enum Call<P = ()> {
     NamedGraphs,
     Estimates(View, Vec<[Option<Id>; 3]>),
     Ask(Vec<(usize, Request)>),
+    Start(Stage),
+    Next,
+    Spill(ByteBuf),
+    Fetch(Vec<Extent>),
     Part(P),
 }
 
@@ -35,22 +40,31 @@ pub(super) enum Answer<'a> {
     NamedGraphs(&'a [Id]),
     Estimates(Vec<Estimate>),
     Ask(Vec<Reply>),
+    Start(()),
+    Next(ByteBuf),
+    Spill(Extent),
+    Fetch(Vec<ByteBuf>),
     Part(()),
 }
 
 impl<P> Call<P> {
     /// In the node.
-    pub fn answer(
+    pub fn answer<'a>(
         self,
-        closure: &Closure,
+        closure: &'a Closure,
+        cluster: &dyn Cluster,
         take: impl FnOnce(P) -> Result<(), Error>,
-    ) -> Result<Answer<'_>, Error> {
+    ) -> Result<Answer<'a>, Error> {
         Ok(match self {
             Self::Layout => Answer::Layout(closure.layout()),
             Self::HubSizes => Answer::HubSizes(closure.warm()?),
             Self::NamedGraphs => Answer::NamedGraphs(closure.named_graphs()?),
             Self::Estimates(view, patterns) => Answer::Estimates(closure.measure(view, &patterns)?),
             Self::Ask(requests) => Answer::Ask(closure.ask(requests)?),
+            Self::Start(stage) => Answer::Start(cluster.start(stage)?),
+            Self::Next => Answer::Next(cluster.next()?),
+            Self::Spill(bytes) => Answer::Spill(cluster.spill(bytes)?),
+            Self::Fetch(extents) => Answer::Fetch(cluster.fetch(extents)?),
             Self::Part(part) => Answer::Part(take(part)?),
         })
     }
@@ -104,6 +118,39 @@ impl Shards for Through {
 
     fn upstream(&self) -> Option<&dyn Upstream> {
         Some(self)
+    }
+
+    fn cluster(&self) -> Option<&dyn Cluster> {
+        Some(self)
+    }
+}
+
+impl Cluster for Through {
+    fn start(&self, stage: Stage) -> Result<(), Error> {
+        self.0.call::<()>(&<Call>::Start(stage));
+        Ok(())
+    }
+
+    fn next(&self) -> Result<ByteBuf, Error> {
+        Ok(self.0.call(&<Call>::Next))
+    }
+
+    fn spill(&self, bytes: ByteBuf) -> Result<Extent, Error> {
+        Ok(self.0.call(&<Call>::Spill(bytes)))
+    }
+
+    fn fetch(&self, extents: Vec<Extent>) -> Result<Vec<ByteBuf>, Error> {
+        Ok(self.0.call(&<Call>::Fetch(extents)))
+    }
+
+    fn thresholds(&self) -> Thresholds {
+        // A test that waits at one of these has too few triples for its queries to get there otherwise.
+        if ["query-before-task", "query-before-reading-spilled"].into_iter().any(tessera_failpoints::is_armed)
+        {
+            Thresholds::LOWEST
+        } else {
+            Thresholds::USUAL
+        }
     }
 }
 

@@ -45,7 +45,7 @@ impl Timeouts {
         let (slow_ms, limit_s) = match weight {
             Weight::Light => (20, 10),
             Weight::Wide => (250, 10),
-            Weight::Heavy => (1000, 30),
+            Weight::Heavy | Weight::Task => (1000, 30),
             Weight::Audit => (10_000, 120),
         };
         Self { slow: Duration::from_millis(slow_ms), limit: Duration::from_secs(limit_s) }
@@ -86,13 +86,13 @@ impl PendingCalls {
 /// Which nodes serve each partition, by one state of the catalog.
 #[derive(Default)]
 pub(super) struct Routes {
-    catalog: Arc<Catalog>,
+    pub catalog: Arc<Catalog>,
     servers: Vec<OnceLock<Vec<NodeId>>>,
 }
 
 /// The way from one read to the copies of its version.
 pub(super) struct Replicas {
-    node: Arc<Node>,
+    pub node: Arc<Node>,
     pub version: Arc<Version>,
     /// The task that keeps the version from being dropped, if the read has one.
     pub hold: Mutex<Option<AbortOnDropHandle<()>>>,
@@ -176,8 +176,8 @@ impl Replicas {
             let (routes, partition, version) = (self.routes()?, open.request.0, self.version.number);
             let is_lost =
                 || routes.catalog.is_any_lost(&routes.catalog.closures[&version].partitions[partition]);
-            let is_hopeless =
-                (weight != Weight::Heavy && tries == LOOK_UP_TRIES_MAX) || (tries > 0 && is_lost());
+            let is_hopeless = (!matches!(weight, Weight::Heavy | Weight::Task) && tries == LOOK_UP_TRIES_MAX)
+                || (tries > 0 && is_lost());
             if started.elapsed() > timeouts.limit || is_hopeless {
                 return Err(Error::Unavailable(format!(
                     "cannot read partition {partition} of version {version}: {trouble}"
@@ -273,7 +273,7 @@ impl Replicas {
         self.node.reads.suspects.0.lock().extend(servers.into_iter().map(|server| (server, until)));
     }
 
-    fn routes(&self) -> Result<Arc<Routes>, Error> {
+    pub fn routes(&self) -> Result<Arc<Routes>, Error> {
         let (catalog, number) = (self.node.consensus.local(), self.version.number);
         let dropped = || Error::Unavailable(format!("version {number} was dropped while it was being read"));
         let partitions = catalog.closure(number).ok_or_else(dropped)?.partitions.len();
@@ -286,7 +286,7 @@ impl Replicas {
 }
 
 impl Routes {
-    fn servers(&self, version: u64, partition: usize) -> &[NodeId] {
+    pub fn servers(&self, version: u64, partition: usize) -> &[NodeId] {
         self.servers[partition]
             .get_or_init(|| self.catalog.servers(&self.catalog.closures[&version], partition as u32))
     }

@@ -24,6 +24,10 @@ impl<'a> Budget<'a> {
         Self { limits, used_bytes: Cell::new(0), ticks: Cell::new(0) }
     }
 
+    pub fn memory_bytes(&self) -> usize {
+        self.limits.memory_bytes
+    }
+
     pub fn proceed(&self) -> Result<()> {
         (self.limits.proceed)()
     }
@@ -49,6 +53,10 @@ pub(super) struct Held<'a> {
 }
 
 impl Held<'_> {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn grow(&mut self, bytes: usize) -> Result<()> {
         let Budget { used_bytes, limits, .. } = self.budget;
         if bytes > limits.memory_bytes - used_bytes.get() {

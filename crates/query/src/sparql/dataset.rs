@@ -34,7 +34,7 @@ impl Dataset {
 }
 
 /// A dataset in one version.
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub(super) struct Sources {
     /// The graphs that are merged into the default graph. `None` if that is the closure.
     pub default: Option<Graphs>,

@@ -25,6 +25,7 @@ use std::io::Write;
 
 pub use budget::Limits;
 pub use dataset::Dataset;
+pub use evaluate::{Cluster, Extent, Stage, Task, Thresholds, run_task};
 pub use output::{Format, Shape};
 pub use parse::QUERY_BYTES_MAX;
 pub use update::{Outline, Update};

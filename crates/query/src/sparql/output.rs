@@ -75,7 +75,7 @@ pub(super) fn write(
 ) -> Result<()> {
     match (&program.output, format) {
         (Output::Ask, Format::Solutions(format)) => {
-            let found = evaluator.extensible(&program.plan, &[evaluator.unit()])?[0];
+            let found = evaluator.has_solution(&program.plan)?;
             QueryResultsSerializer::from_format(format).serialize_boolean_to_writer(out, found)?;
             Ok(())
         }
@@ -111,7 +111,7 @@ fn select(
 ) -> Result<()> {
     let names = columns.iter().map(|(name, _)| name.clone()).collect();
     let mut writer = QueryResultsSerializer::from_format(format).serialize_solutions_to_writer(out, names)?;
-    evaluator.for_each(plan, |row| {
+    evaluator.solutions(plan, |row| {
         let cell = |&(ref name, variable): &(Variable, Var)| {
             Some((name.clone(), row.values[variable].term()?.parsed()))
         };
@@ -140,7 +140,7 @@ fn construct(
     let is_fresh = |place: &Place| place.variable().is_some_and(|variable| fresh.contains(&variable));
     let (mut in_graph, mut in_solution) = (HashSet::new(), HashSet::new());
     let mut held = evaluator.budget.hold(0)?;
-    evaluator.for_each(plan, |mut row| {
+    evaluator.solutions(plan, |mut row| {
         for _ in 0..if fresh.is_empty() { 1 } else { row.count } {
             for &variable in fresh {
                 row.values[variable] = Value::Term(Term::new(&BlankNode::default()));

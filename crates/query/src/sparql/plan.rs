@@ -5,12 +5,13 @@
 
 use std::fmt;
 
-use spargebra::algebra::AggregateFunction;
+use serde::{Deserialize, Serialize};
 use tessera_expression::{Formula, ValueRange};
 use tessera_store::Id;
 
 use super::{
     dataset::Sources,
+    evaluate::Shuffled,
     row::{Row, Term, Value, Var},
 };
 use crate::View;
@@ -51,7 +52,7 @@ impl Output {
 }
 
 /// One position of a pattern.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Place {
     Constant(Term),
     Variable(Var),
@@ -70,8 +71,11 @@ impl Place {
     }
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Step {
     Match(Match),
+    /// The same, but only with the matches of its first pattern that lie in the task's partition.
+    Scan(Match),
     /// A triple pattern in any named graph, which the variable holds, or else in the active graphs.
     MatchQuad([Place; 3], Option<Var>),
     Graph(Box<Graph>),
@@ -103,6 +107,19 @@ pub(super) enum Step {
 }
 
 impl Step {
+    /// The plans that are part of it.
+    pub fn plans(&self) -> Vec<&Plan> {
+        match self {
+            Self::Graph(graph) => vec![&graph.plan, &graph.last],
+            Self::Join(join) => vec![&join.other],
+            Self::Union(plans) => plans.iter().collect(),
+            Self::Optional(plan) | Self::Without(plan) => vec![plan],
+            Self::Filter(computation) | Self::Bind(_, computation) => computation.plans(),
+            Self::Source(source) => source.input().into_iter().collect(),
+            _ => Vec::new(),
+        }
+    }
+
     /// The variables that it looks at, if it binds nothing and takes no notice of the others.
     pub fn only_reads(&self) -> Option<Vec<Var>> {
         let read = |input: &Input| match input {
@@ -118,6 +135,7 @@ impl Step {
     }
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Source {
     /// The values that the [`Join`] around this plan wants rows for.
     Seeds(Vec<Var>),
@@ -145,9 +163,24 @@ pub(super) enum Source {
         keys: Vec<Var>,
         aggregates: Vec<Aggregate>,
     },
+    Shuffled(Shuffled),
+}
+
+impl Source {
+    /// The plan whose rows it works on, if there is one.
+    pub fn input(&self) -> Option<&Plan> {
+        match self {
+            Self::Distinct { input, .. }
+            | Self::Sort { input, .. }
+            | Self::Slice { input, .. }
+            | Self::Group { input, .. } => Some(input),
+            Self::Seeds(_) | Self::Values { .. } | Self::Shuffled(_) => None,
+        }
+    }
 }
 
 /// Triple patterns, joined by the owners of the data.
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Match {
     /// In the order of joining, each with the matches expected for one row.
     pub patterns: Vec<([Place; 3], f64)>,
@@ -159,7 +192,7 @@ pub(super) struct Match {
     pub largest: Option<usize>,
 }
 
-#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) enum Candidates {
     Within(ValueRange),
     /// To the value of this decoded variable.
@@ -167,6 +200,7 @@ pub(super) enum Candidates {
 }
 
 /// The inside of `GRAPH`.
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Graph {
     /// If there is one, the plan is run for each graph that it may be. Otherwise the plan finds the graphs itself.
     pub name: Option<Place>,
@@ -180,6 +214,7 @@ pub(super) struct Graph {
 }
 
 /// A hash join with a plan that must not see the rows so far.
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Join {
     /// Tells the joins of one query apart.
     pub number: usize,
@@ -195,6 +230,7 @@ pub(super) struct Join {
 }
 
 /// A property path that repeats or may be skipped, between two ends.
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Path {
     pub ends: [Place; 2],
     /// For walking away from each end.
@@ -203,7 +239,7 @@ pub(super) struct Path {
 }
 
 /// A Glushkov automaton: being in a state means having just crossed that edge.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Automaton {
     pub edges: Vec<Edge>,
     pub first: Vec<usize>,
@@ -213,20 +249,23 @@ pub(super) struct Automaton {
     pub nullable: bool,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Edge {
     pub backwards: bool,
     pub predicate: Predicate,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Predicate {
     /// `None` if the closure does not have it.
     Only(Option<Id>),
     Except(Vec<Id>),
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Aggregate {
     pub output: Var,
-    pub function: AggregateFunction,
+    pub function: tessera_expression::Aggregate,
     /// None for `COUNT(*)`, all for `COUNT(DISTINCT *)`, otherwise one.
     pub arguments: Vec<Var>,
     /// Whether rows with unbound arguments count.
@@ -235,12 +274,14 @@ pub(super) struct Aggregate {
 }
 
 /// An expression, and where its inputs come from.
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Computation {
     pub inputs: Vec<Input>,
     pub formula: Formula,
     pub text: String,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Input {
     /// The term of a decoded variable.
     Read(Var),
@@ -289,7 +330,7 @@ impl Program {
             Place::Variable(variable) => list(&[*variable]),
         };
         let line = match step {
-            Step::Match(Match { patterns, folded, .. }) => {
+            Step::Match(Match { patterns, folded, .. }) | Step::Scan(Match { patterns, folded, .. }) => {
                 let line = |(places, rows): &([Place; 3], f64)| {
                     format!("\n  {}  (about {rows:.1} for each row)", places.each_ref().map(place).join(" "))
                 };
@@ -335,6 +376,7 @@ impl Program {
             Step::RequireIri(variable) => format!("keep only IRIs for {}", list(&[*variable])),
             Step::Repeat => "take solutions one by one".to_owned(),
             Step::Forget { variables, .. } => format!("forget {}", list(variables)),
+            Step::Source(Source::Shuffled(_)) => "the rows of an earlier stage".to_owned(),
             Step::Source(Source::Seeds(variables)) => format!("the values so far of {}", list(variables)),
             Step::Source(Source::Values { variables, rows }) => {
                 format!("{} values of {}", rows.len(), list(variables))

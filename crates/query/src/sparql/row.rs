@@ -10,12 +10,13 @@ use std::{
 };
 
 use oxrdf::TermRef;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tessera_store::Id;
 
 /// A variable's position in every row of its query.
 pub(super) type Var = usize;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) enum Value {
     #[default]
     Unbound,
@@ -25,11 +26,21 @@ pub(super) enum Value {
 }
 
 /// One particular term.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Term {
+    #[serde(serialize_with = "write_text", deserialize_with = "read_text")]
     pub text: Rc<[u8]>,
     /// `None` until it has been looked up; then `Some(None)` if the closure does not have the term.
     pub key: Option<Option<Id>>,
+}
+
+/// All at once, and not byte by byte.
+fn write_text<S: Serializer>(text: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(text)
+}
+
+fn read_text<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Rc<[u8]>, D::Error> {
+    <&[u8]>::deserialize(deserializer).map(Rc::from)
 }
 
 impl Term {
@@ -109,7 +120,7 @@ impl From<Option<Term>> for Value {
     }
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Row {
     pub values: Vec<Value>,
     /// Saturates, which makes a count that is too large for SPARQL an error.

@@ -246,7 +246,7 @@ impl Batch<'_> {
         let (mut additions, mut waiting, mut held) =
             (ChunkBuilder::default(), Vec::new(), self.budget.hold(0)?);
         self.flush()?;
-        Evaluator::new(self.closure, self.budget, &program).for_each(&program.plan, |row| {
+        Evaluator::new(self.closure, self.budget, &program).solutions(&program.plan, |row| {
             let solution =
                 |name: &oxrdf::Variable| Some(row.values[*columns.get(name)?].term()?.text.to_vec());
             let mut deletions = take(&mut self.chunk);

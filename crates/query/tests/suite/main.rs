@@ -11,4 +11,5 @@ mod ignored;
 mod planning;
 mod random;
 mod random_query;
+mod stages;
 mod value_tests;

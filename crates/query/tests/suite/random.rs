@@ -11,6 +11,7 @@ use tessera_rdf::Chunk;
 use crate::{
     fixture::{LIMITS, Metered, PREFIXES, ask, chunk, equality},
     random_query::{ANCHORS, Draw, GRAPHS, Graphs},
+    stages::{Workers, low_thresholds},
 };
 
 #[test]
@@ -33,7 +34,7 @@ fn check(seed: u64) {
     let texts = [draw.triples() + ANCHORS, draw.triples(), draw.triples()];
     let nights = texts.each_ref().map(|text| chunk(text));
     let shards = Metered::build(&nights, draw.0.usize(1..6), if draw.0.bool() { 2 } else { 1000 });
-    let closure = shards.reader();
+    let (closure, workers) = (shards.reader(), Workers::new(&shards, low_thresholds(seed)));
     let graphs = check_exports(&closure, &nights, &format!("seed {seed}: {texts:?}"));
     for (view, queries, lines) in graphs {
         let dataset = dataset_of(&lines);
@@ -45,7 +46,8 @@ fn check(seed: u64) {
             let newcomer = shards.reader();
             ask(&newcomer, view, LIMITS, "ASK { ?x :p|:q|:r|owl:sameAs :nothing }").unwrap();
             let misled = [(); 2].map(|()| shards.misled_reader(draw.0.u64(..)));
-            for reader in [&newcomer, &closure].into_iter().chain(&misled) {
+            let spread = [&closure, &misled[0]].map(|reader| workers.serving(reader));
+            for reader in [&newcomer, &closure].into_iter().chain(&misled).chain(&spread) {
                 let mut found =
                     ask(reader, view, LIMITS, &query).unwrap_or_else(|error| panic!("{query}: {error}"));
                 found.sort();
@@ -72,7 +74,7 @@ fn check_with_graphs(seed: u64) {
         .map(|graph| format!("{graph} {{ {}{ANCHORS} }}", draw.triples()));
     let nights = texts.each_ref().map(|text| chunk(text));
     let shards = Metered::build(&nights, draw.0.usize(1..6), if draw.0.bool() { 2 } else { 1000 });
-    let closure = shards.reader();
+    let (closure, workers) = (shards.reader(), Workers::new(&shards, low_thresholds(seed)));
     let lines =
         |night: &Chunk| Vec::from_iter(night.iter().map(|it| String::from_utf8(it.join(&b' ')).unwrap()));
     let named = nights.iter().zip(GRAPHS).flat_map(|(night, graph)| {
@@ -95,7 +97,8 @@ fn check_with_graphs(seed: u64) {
             };
             let query = query.replacen('{', opening, 1);
             expected.sort();
-            for reader in [&closure, &shards.misled_reader(draw.0.u64(..))] {
+            let misled = shards.misled_reader(draw.0.u64(..));
+            for reader in [&closure, &misled, &workers.serving(&misled)] {
                 let mut found =
                     ask(reader, view, LIMITS, &query).unwrap_or_else(|error| panic!("{query}: {error}"));
                 found.sort();

@@ -4,6 +4,7 @@ use std::mem::take;
 
 use oxrdf::Variable;
 use spargebra::algebra::{AggregateExpression, AggregateFunction, Expression, GraphPattern, OrderExpression};
+use tessera_expression::Aggregate as Function;
 
 use super::{Compiler, Line, Vars};
 use crate::{
@@ -95,9 +96,8 @@ impl Compiler<'_> {
             let copies = |step: &Step| matches!(step, Step::Bind(to, value) if *to == first && value.text == self.names[count]);
             count == first || rest.iter().any(copies)
         };
-        let counts = |it: &Aggregate| {
-            it.function == AggregateFunction::Count && it.arguments.is_empty() && !it.distinct
-        };
+        let counts =
+            |it: &Aggregate| it.function == Function::Count && it.arguments.is_empty() && !it.distinct;
         let is_so = aggregates.iter().any(|it| counts(it) && is_first(it.output))
             && rest.iter().all(|step| matches!(step, Step::Bind(..) | Step::Decode(_)))
             && counted.patterns[0].0.iter().any(|place| place.variable() == Some(key));
@@ -168,7 +168,7 @@ impl Compiler<'_> {
             let of_solutions = matches!(call, AggregateExpression::CountSolutions { .. });
             aggregates.push(Aggregate {
                 output: self.variable(output),
-                function,
+                function: (&function).try_into()?,
                 arguments,
                 of_solutions,
                 distinct,
@@ -178,7 +178,7 @@ impl Compiler<'_> {
         // A group whose key is a clique stands for one group for each member, all with the same aggregates.
         // Counting distinct values needs only the sizes of their cliques.
         let arguments: Vars = aggregates.iter().flat_map(|aggregate| aggregate.arguments.clone()).collect();
-        let by_size = aggregates.iter().all(|it| it.distinct && it.function == AggregateFunction::Count);
+        let by_size = aggregates.iter().all(|it| it.distinct && it.function == Function::Count);
         Self::keep_only(&mut line, &(&keys | &arguments), !by_size);
         line.decode(&line.told_apart | &if by_size { &arguments & &keys } else { arguments });
 

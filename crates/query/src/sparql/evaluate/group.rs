@@ -1,13 +1,14 @@
 //! GROUP BY and the aggregates. A row is added once, however many solutions it counts for.
 
-use hashbrown::{HashMap, HashSet, hash_map::Entry};
-use spargebra::algebra::AggregateFunction;
-use tessera_expression::{Accumulator, Value as Argument};
+use hashbrown::{HashMap, HashSet};
+use serde::{Deserialize, Serialize};
+use tessera_expression::{Accumulator, Aggregate as Function, Value as Argument};
 
 use super::{Evaluator, Sink, terms::bare_key};
 use crate::{
     error::Result,
     names::Sizes,
+    search::WAVE_ROWS,
     sparql::{
         budget::Held,
         plan::{Aggregate, Plan},
@@ -23,95 +24,204 @@ impl Evaluator<'_> {
         aggregates: &[Aggregate],
         sink: Sink,
     ) -> Result<()> {
-        let empty = aggregates.iter().map(Tally::new).collect::<Result<Vec<_>>>()?;
-        let (mut groups, mut held) = (HashMap::new(), self.budget.hold(0)?);
+        let mut groups = Groups::whole(self, aggregates)?;
         if keys.is_empty() {
-            groups.insert(Vec::new(), empty.clone());
+            groups.add_empty()?;
         }
-        let arguments: Vec<Var> =
-            aggregates.iter().flat_map(|aggregate| aggregate.arguments.clone()).collect();
-        let mut add = |rows: Vec<Row>| {
-            let cells = rows.iter().flat_map(|row| arguments.iter().map(|&at| &row.values[at]));
-            let sizes = self.closure.sizes(self.view, cells.filter_map(bare_key))?;
-            for row in &rows {
-                let tallies = match groups.entry(row.pick(keys)) {
-                    Entry::Occupied(known) => known.into_mut(),
-                    Entry::Vacant(new) => {
-                        held.grow(bytes_of(new.key()) + empty.iter().map(Tally::bytes).sum::<usize>())?;
-                        new.insert(empty.clone())
-                    }
-                };
-                for (tally, aggregate) in tallies.iter_mut().zip(aggregates) {
-                    tally.add(aggregate, row, &sizes, &mut held)?;
+        self.wanting(WAVE_ROWS, || self.run(input, vec![self.unit()], &mut |rows| groups.add(keys, &rows)))?;
+        groups.finish(keys, sink)
+    }
+}
+
+/// What one task has found out about a group.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Partial {
+    /// One for each aggregate.
+    Accumulators { keys: Vec<Value>, accumulators: Vec<Accumulator> },
+    /// Arguments of a DISTINCT aggregate, which are in no accumulator yet since other tasks may have seen them too.
+    Distinct { keys: Vec<Value>, aggregate: usize, arguments: Vec<Value> },
+}
+
+impl Partial {
+    /// Those that are equal in these must go to the same task.
+    pub fn meets_by(&self) -> impl Iterator<Item = &Value> {
+        match self {
+            Self::Accumulators { keys, .. } => keys.iter().chain(&[]),
+            Self::Distinct { keys, arguments, .. } => keys.iter().chain(&arguments[..]),
+        }
+    }
+}
+
+/// Groups, so far.
+pub(super) struct Groups<'g, 'a> {
+    evaluator: &'g Evaluator<'a>,
+    aggregates: &'g [Aggregate],
+    /// The position of each group's first accumulator.
+    positions: HashMap<Vec<Value>, usize>,
+    accumulators: Vec<Accumulator>,
+    /// The arguments of DISTINCT aggregates, each with the position of its accumulator.
+    seen: HashSet<(usize, Vec<Value>)>,
+    /// Whether other tasks may see the same arguments. If so, those of DISTINCT aggregates are only collected.
+    is_partial: bool,
+    held: Held<'a>,
+}
+
+impl<'g, 'a> Groups<'g, 'a> {
+    pub fn whole(evaluator: &'g Evaluator<'a>, aggregates: &'g [Aggregate]) -> Result<Self> {
+        let (positions, accumulators, seen) = Default::default();
+        let held = evaluator.budget.hold(0)?;
+        Ok(Self { evaluator, aggregates, positions, accumulators, seen, is_partial: false, held })
+    }
+
+    pub fn partial(evaluator: &'g Evaluator<'a>, aggregates: &'g [Aggregate]) -> Result<Self> {
+        Ok(Self { is_partial: true, ..Self::whole(evaluator, aggregates)? })
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.held.bytes()
+    }
+
+    /// Adds the one group of a query without keys, which is there even if it has no rows.
+    pub fn add_empty(&mut self) -> Result<()> {
+        self.position(&[]).map(drop)
+    }
+
+    pub fn add(&mut self, keys: &[Var], rows: &[Row]) -> Result<()> {
+        let counted = self.aggregates.iter().filter(|aggregate| aggregate.distinct && !self.is_partial);
+        let counted = Vec::from_iter(counted.flat_map(|aggregate| &aggregate.arguments).copied());
+        let sizes = self.sizes(rows.iter().flat_map(|row| counted.iter().map(|&at| &row.values[at])))?;
+        let mut values = Vec::new();
+        let pick = |values: &mut Vec<Value>, row: &Row, variables: &[Var]| {
+            values.clear();
+            values.extend(variables.iter().map(|&at| row.values[at].clone()));
+        };
+        for row in rows {
+            pick(&mut values, row, keys);
+            for (position, aggregate) in (self.position(&values)?..).zip(self.aggregates) {
+                pick(&mut values, row, &aggregate.arguments);
+                match aggregate.distinct {
+                    true => self.add_distinct(position, values.clone(), &sizes)?,
+                    false => self.accumulate(position, &values, row.count)?,
                 }
             }
-            Ok(())
-        };
-        self.wanting(crate::search::WAVE_ROWS, || self.run(input, vec![self.unit()], &mut add))?;
-        self.batched(sink, |out| {
-            groups.into_iter().try_for_each(|(values, tallies)| {
-                let mut row = self.unit();
+        }
+        Ok(())
+    }
+
+    pub fn merge(&mut self, partials: Vec<Partial>) -> Result<()> {
+        let sizes = self.sizes(partials.iter().flat_map(|partial| match partial {
+            Partial::Distinct { arguments, .. } => &arguments[..],
+            Partial::Accumulators { .. } => &[],
+        }))?;
+        for partial in partials {
+            match partial {
+                Partial::Accumulators { keys, accumulators } => {
+                    for (position, other) in (self.position(&keys)?..).zip(accumulators) {
+                        self.change(position, |accumulator| accumulator.merge(other))?;
+                    }
+                }
+                Partial::Distinct { keys, aggregate, arguments } => {
+                    let position = self.position(&keys)? + aggregate;
+                    self.add_distinct(position, arguments, &sizes)?;
+                }
+            }
+        }
+        self.evaluator.budget.proceed()
+    }
+
+    /// Takes out all that it has.
+    pub fn drain(&mut self) -> impl Iterator<Item = Partial> {
+        self.held.release();
+        let mut groups = Vec::from_iter(self.positions.drain());
+        groups.sort_unstable_by_key(|&(_, position)| position);
+        let (width, is_partial) = (self.aggregates.len(), self.is_partial);
+        let unseen =
+            self.seen.drain().filter(|_| is_partial).map(|(position, arguments)| Partial::Distinct {
+                keys: groups[position / width].0.clone(),
+                aggregate: position % width,
+                arguments,
+            });
+        let (distinct, mut accumulators) = (Vec::from_iter(unseen), self.accumulators.drain(..));
+        let accumulated = groups.into_iter().map(move |(keys, _)| Partial::Accumulators {
+            keys,
+            accumulators: accumulators.by_ref().take(width).collect(),
+        });
+        accumulated.chain(distinct)
+    }
+
+    /// Passes on a row for each group.
+    pub fn finish(self, keys: &[Var], sink: Sink) -> Result<()> {
+        self.evaluator.batched(sink, |out| {
+            self.positions.into_iter().try_for_each(|(values, position)| {
+                let mut row = self.evaluator.unit();
                 keys.iter().zip(values).for_each(|(&key, value)| row.values[key] = value);
-                for (tally, aggregate) in tallies.into_iter().zip(aggregates) {
-                    row.values[aggregate.output] = tally.result();
+                for (accumulator, aggregate) in self.accumulators[position..].iter().zip(self.aggregates) {
+                    let result = accumulator.result().map(|it| Term { text: it.to_text().into(), key: None });
+                    row.values[aggregate.output] = result.into();
                 }
                 out.push(row)
             })
         })
     }
-}
 
-/// One aggregate of one group, so far.
-#[derive(Clone)]
-struct Tally {
-    accumulator: Accumulator,
-    /// For DISTINCT.
-    seen: HashSet<Vec<Value>>,
-}
-
-impl Tally {
-    fn new(aggregate: &Aggregate) -> Result<Self> {
-        Ok(Self { accumulator: Accumulator::new(&(&aggregate.function).try_into()?), seen: HashSet::new() })
+    /// That of the group with these keys, which is added if it is new.
+    fn position(&mut self, keys: &[Value]) -> Result<usize> {
+        if let Some(&position) = self.positions.get(keys) {
+            return Ok(position);
+        }
+        let position = self.accumulators.len();
+        self.accumulators
+            .extend(self.aggregates.iter().map(|aggregate| Accumulator::new(&aggregate.function)));
+        self.held.grow(
+            bytes_of(keys) + self.accumulators[position..].iter().map(Accumulator::bytes).sum::<usize>(),
+        )?;
+        self.positions.insert(keys.to_vec(), position);
+        Ok(position)
     }
 
-    fn bytes(&self) -> usize {
-        size_of_val(&self.seen) + self.accumulator.bytes()
+    fn sizes<'v>(&self, values: impl Iterator<Item = &'v Value>) -> Result<Sizes> {
+        self.evaluator.closure.sizes(self.evaluator.view, values.filter_map(bare_key))
     }
 
-    fn add(&mut self, aggregate: &Aggregate, row: &Row, sizes: &Sizes, held: &mut Held) -> Result<()> {
-        if !aggregate.of_solutions && !aggregate.arguments.iter().all(|&at| row.values[at].is_bound()) {
-            self.accumulator.add(None, 1);
+    fn add_distinct(&mut self, position: usize, arguments: Vec<Value>, sizes: &Sizes) -> Result<()> {
+        let entry = (position, arguments);
+        if self.seen.contains(&entry) {
             return Ok(());
         }
-        let mut times = row.count;
-        if aggregate.distinct {
-            let values = row.pick(&aggregate.arguments);
-            times =
-                values.iter().filter_map(bare_key).fold(1, |times, key| times.saturating_mul(sizes.of(key)));
-            let bytes = bytes_of(&values);
-            if !self.seen.insert(values) {
-                return Ok(());
-            }
-            held.grow(bytes)?;
+        self.held.grow(bytes_of(&entry.1))?;
+        if !self.is_partial {
+            let keys = entry.1.iter().filter_map(bare_key);
+            self.accumulate(
+                position,
+                &entry.1,
+                keys.fold(1, |times, key| times.saturating_mul(sizes.of(key))),
+            )?;
         }
-        if aggregate.function == AggregateFunction::Count {
-            self.accumulator.add(Some(&Argument::Boolean(true)), times);
+        self.seen.insert(entry);
+        Ok(())
+    }
+
+    fn accumulate(&mut self, position: usize, arguments: &[Value], times: u64) -> Result<()> {
+        let aggregate = &self.aggregates[position % self.aggregates.len()];
+        if !aggregate.of_solutions && !arguments.iter().all(Value::is_bound) {
+            return self.change(position, |accumulator| accumulator.add(None, 1));
+        }
+        if aggregate.function == Function::Count {
+            self.accumulators[position].add(Some(&Argument::Boolean(true)), times);
             return Ok(());
         }
-        let term = row.values[aggregate.arguments[0]].term().expect("a bound argument");
+        let term = arguments[0].term().expect("a bound argument");
         // A text that would not fit is refused before it is built.
-        if let AggregateFunction::GroupConcat { separator } = &aggregate.function {
-            let piece_bytes = term.text.len() + separator.as_ref().map_or(1, String::len);
-            held.grow((2 * piece_bytes).saturating_mul(times as usize))?;
-            self.accumulator.add(Some(&term.value()), times);
-            return Ok(());
+        if let Function::GroupConcat { separator } = &aggregate.function {
+            self.evaluator.budget.hold((term.text.len() + separator.len()).saturating_mul(times as usize))?;
         }
-        let bytes_before = self.accumulator.bytes();
-        self.accumulator.add(Some(&term.value()), times);
-        held.grow(self.accumulator.bytes().saturating_sub(bytes_before))
+        self.change(position, |accumulator| accumulator.add(Some(&term.value()), times))
     }
 
-    fn result(&self) -> Value {
-        self.accumulator.result().map(|value| Term { text: value.to_text().into(), key: None }).into()
+    fn change(&mut self, position: usize, change: impl FnOnce(&mut Accumulator)) -> Result<()> {
+        let accumulator = &mut self.accumulators[position];
+        let bytes_before = accumulator.bytes();
+        change(accumulator);
+        self.held.grow(accumulator.bytes().saturating_sub(bytes_before))
     }
 }

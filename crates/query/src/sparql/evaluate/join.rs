@@ -87,6 +87,6 @@ impl<'a> Evaluator<'a> {
 }
 
 /// The same for all rows that may agree on `keys`: a term is filed with the rest of its clique.
-fn bucket(row: &Row, keys: &[Var]) -> Vec<Value> {
+pub(super) fn bucket(row: &Row, keys: &[Var]) -> Vec<Value> {
     keys.iter().map(|&at| row.values[at].key().map_or_else(|| row.values[at].clone(), Value::Key)).collect()
 }

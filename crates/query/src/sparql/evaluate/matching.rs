@@ -18,6 +18,7 @@ impl Evaluator<'_> {
     pub(super) fn matching(
         &self,
         step: &Match,
+        partition: Option<usize>,
         matches_max: Option<usize>,
         mut rows: Vec<Row>,
         sink: Sink,
@@ -57,6 +58,7 @@ impl Evaluator<'_> {
             counted: step.counted,
             largest: step.largest,
             matches_max,
+            partition,
             ..self.closure.search_for(self.view, patterns)?
         };
 

@@ -11,6 +11,7 @@ mod join;
 mod matching;
 mod path;
 mod sources;
+mod stages;
 mod terms;
 
 use std::{
@@ -19,9 +20,12 @@ use std::{
 };
 
 use hashbrown::HashMap;
+use serde::{Deserialize, Serialize};
 use tessera_rdf::Kind;
 use tessera_store::Id;
 
+pub(super) use self::stages::Shuffled;
+pub use self::stages::{Cluster, Extent, Stage, Task, Thresholds, run_task};
 use super::{
     budget::Budget,
     dataset::Sources,
@@ -54,23 +58,50 @@ pub(super) struct Evaluator<'a> {
     tables: Rc<RefCell<Tables<'a>>>,
     /// What a hash join hands to the start of its other side.
     seeds: RefCell<Vec<Row>>,
+    /// Which rows it is for, if it runs a task.
+    share: Rc<stages::Share>,
+}
+
+/// What an evaluator must know of its query, beside the plan.
+#[derive(Serialize, Deserialize)]
+struct Scope {
+    view: View,
+    sources: Sources,
+    width: usize,
+    written: Vec<Var>,
 }
 
 impl<'a> Evaluator<'a> {
     pub fn new(closure: &'a Closure, budget: &'a Budget<'a>, program: &Program) -> Self {
-        let (tables, seeds) = Default::default();
+        let (view, sources) = (program.view, program.sources.clone());
         let (width, written) = (program.names.len(), program.output.variables());
+        Self::within(closure, budget, Scope { view, sources, width, written })
+    }
+
+    fn within(closure: &'a Closure, budget: &'a Budget<'a>, scope: Scope) -> Self {
+        let (Scope { view, sources, width, written }, wanted_rows) = (scope, Cell::new(WAVE_ROWS));
+        let (tables, seeds, share) = Default::default();
         Self {
             closure,
-            view: program.view,
-            sources: program.sources.clone(),
+            view,
+            sources,
             graph: None,
             budget,
             width,
             written,
-            wanted_rows: Cell::new(WAVE_ROWS),
+            wanted_rows,
             tables,
             seeds,
+            share,
+        }
+    }
+
+    fn scope(&self) -> Scope {
+        Scope {
+            view: self.view,
+            sources: self.sources.clone(),
+            width: self.width,
+            written: self.written.clone(),
         }
     }
 
@@ -94,7 +125,7 @@ impl<'a> Evaluator<'a> {
             if missing == 0 { Err(Error::Cancelled) } else { Ok(()) }
         };
         let ended = self.wanting(rows.len() * 4, || match &plan[..] {
-            [Step::Match(only)] => self.matching(only, Some(1), numbered(rows), &mut note),
+            [Step::Match(only)] => self.matching(only, None, Some(1), numbered(rows), &mut note),
             _ => self.run(plan, numbered(rows), &mut note),
         });
         if missing > 0 {
@@ -119,7 +150,8 @@ impl<'a> Evaluator<'a> {
         let _in_flight = self.budget.hold(rows.iter().map(Row::bytes).sum())?;
         let next = &mut |rows| self.run(rest, rows, sink);
         match step {
-            Step::Match(matching) => self.matching(matching, None, rows, next),
+            Step::Match(matching) => self.matching(matching, None, None, rows, next),
+            Step::Scan(matching) => self.matching(matching, self.share.partition, None, rows, next),
             Step::MatchQuad(triple, graph) => self.match_quad(triple, *graph, rows, next),
             Step::Graph(graph) => self.graph(graph, rows, next),
             Step::Path(path) => self.walk(path, rows, next),

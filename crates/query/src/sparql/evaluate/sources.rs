@@ -1,6 +1,6 @@
 //! The steps that come first: VALUES, and those that work on all the rows of a plan of their own.
 
-use std::cmp::Ordering;
+use std::cmp::Reverse;
 
 use hashbrown::HashSet;
 use tessera_expression::Rank;
@@ -30,6 +30,7 @@ impl Evaluator<'_> {
             Source::Sort { input, keys, needed } => self.sort(input, keys, *needed, sink),
             Source::Slice { input, offset, limit } => self.slice(input, *offset, *limit, sink),
             Source::Group { input, keys, aggregates } => self.group(input, keys, aggregates, sink),
+            Source::Shuffled(shuffled) => self.shuffled(shuffled, sink),
         }
     }
 
@@ -46,36 +47,50 @@ impl Evaluator<'_> {
     }
 
     fn sort(&self, input: &Plan, keys: &[(Var, bool)], needed: Option<usize>, sink: Sink) -> Result<()> {
-        let compare = |(one, _): &(Vec<Rank>, Row), (other, _): &(Vec<Rank>, Row)| {
-            let by_key = one.iter().zip(other).zip(keys);
-            let mut orders =
-                by_key.map(|((one, other), (_, down))| if *down { other.cmp(one) } else { one.cmp(other) });
-            orders.find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
-        };
+        self.sort_in_runs(input, keys, needed, usize::MAX, &mut |mut rows| {
+            self.batched(sink, |out| (&mut rows).try_for_each(|row| out.push(row)))
+        })
+    }
+
+    /// Hands `take` the rows of `input` in sorted runs, each of which took about `run_bytes` of the memory, or less.
+    pub(super) fn sort_in_runs(
+        &self,
+        input: &Plan,
+        keys: &[(Var, bool)],
+        needed: Option<usize>,
+        run_bytes: usize,
+        take: &mut dyn FnMut(&mut dyn Iterator<Item = Row>) -> Result<()>,
+    ) -> Result<()> {
+        let compare = |(one, _): &(SortKey, Row), (other, _): &(SortKey, Row)| one.cmp(other);
         let bytes = |row: &Row| {
-            row.bytes()
-                + 2 * bytes_of(&keys.iter().map(|&(key, _)| row.values[key].clone()).collect::<Vec<_>>())
+            row.bytes() + keys.iter().map(|&(key, _)| 96 + 2 * row.values[key].bytes()).sum::<usize>()
         };
-        let (mut ranked, mut held) = (Vec::new(), self.budget.hold(0)?);
+        // Every row is at least one solution, so the first `needed` rows are enough.
+        let needed = needed.unwrap_or(usize::MAX);
+        let mut end_run = |ranked: &mut Vec<(SortKey, Row)>| {
+            ranked.sort_unstable_by(compare);
+            take(&mut ranked.drain(..).take(needed).map(|(_, row)| row))
+        };
+        let (mut ranked, mut held, mut bound) = (Vec::new(), self.budget.hold(0)?, None);
         self.for_each(input, |row| {
+            let key = sort_key(&row, keys);
+            if bound.as_ref().is_some_and(|bound| key >= *bound) {
+                return Ok(());
+            }
             held.grow(bytes(&row))?;
-            ranked.push((
-                keys.iter()
-                    .map(|&(key, _)| Rank::of(row.values[key].term().map(Term::value).as_ref()))
-                    .collect(),
-                row,
-            ));
-            // Every row is at least one solution, so the first `needed` rows are enough.
-            if let Some(needed) = needed.filter(|&needed| ranked.len() / 2 > needed.max(512)) {
+            ranked.push((key, row));
+            if ranked.len() / 2 > needed.max(512) {
                 ranked.select_nth_unstable_by(needed, compare);
-                ranked.truncate(needed);
+                bound = ranked.drain(needed..).next().map(|(key, _)| key);
                 held.release();
                 held.grow(ranked.iter().map(|(_, row)| bytes(row)).sum())?;
+            } else if held.bytes() > run_bytes {
+                end_run(&mut ranked)?;
+                held.release();
             }
             Ok(())
         })?;
-        ranked.sort_unstable_by(compare);
-        self.batched(sink, |out| ranked.into_iter().try_for_each(|(_, row)| out.push(row)))
+        end_run(&mut ranked)
     }
 
     fn slice(&self, input: &Plan, offset: usize, limit: Option<usize>, sink: Sink) -> Result<()> {
@@ -100,4 +115,21 @@ impl Evaluator<'_> {
         let ended = self.wanting(wanted, || self.run(input, vec![self.unit()], &mut cut));
         if full { Ok(()) } else { ended }
     }
+}
+
+/// A row's place in `ORDER BY`.
+type SortKey = Vec<DirectedRank>;
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum DirectedRank {
+    Ascending(Rank),
+    Descending(Reverse<Rank>),
+}
+
+pub(super) fn sort_key(row: &Row, keys: &[(Var, bool)]) -> SortKey {
+    let directed = |&(key, descends): &(Var, bool)| {
+        let rank = Rank::of(row.values[key].term().map(Term::value).as_ref());
+        if descends { DirectedRank::Descending(Reverse(rank)) } else { DirectedRank::Ascending(rank) }
+    };
+    keys.iter().map(directed).collect()
 }

@@ -1,0 +1,295 @@
+//! Deals out the tasks of a query's stages, from the node that was asked.
+//!
+//! A task is in one place at a time, either waiting or awaited from one node, so its output is taken once however often it is run.
+//! Nodes take tasks as they have turns: first those of their own partitions, then those whose copy they hold. So a slow node gets
+//! fewer. The query also has one turn of its own, for what other nodes have been too busy for.
+
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    pin::pin,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde_bytes::ByteBuf;
+use tessera_catalog::NodeId;
+use tessera_query::{
+    Error,
+    sparql::{Cluster, Extent, Stage},
+};
+use tokio::{
+    runtime::Handle,
+    sync::{Notify, mpsc},
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use super::{Failure, Renew, Run, Terms, run, spill};
+use crate::{Node, read::shards::Replicas};
+
+const RENEW_EVERY: Duration = Duration::from_millis(500);
+/// A node that takes longer to renew a lease loses its tasks.
+const RENEW_TIME_MAX: Duration = Duration::from_secs(2);
+const TRIES_MAX: usize = 4;
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// With so many outputs untaken, no more tasks are begun.
+const OUTPUTS_QUEUED_MAX: usize = 16;
+
+/// One query's way to the cluster, or that of one of its tasks.
+pub(in crate::read) struct Dispatch<'a> {
+    replicas: &'a Replicas,
+    clock: Clock,
+    /// `None` for a task, since its query sees to the leases.
+    workers: Option<RefCell<BTreeMap<NodeId, Worker>>>,
+    stage: RefCell<Option<Running>>,
+}
+
+/// The terms of a query, as they were at some time.
+#[derive(Clone, Copy)]
+struct Clock(Terms, Instant);
+
+impl Clock {
+    fn now(self) -> Terms {
+        Terms { elapsed: self.0.elapsed + self.1.elapsed(), ..self.0 }
+    }
+}
+
+/// A node on which the query has a lease.
+struct Worker {
+    /// Cancelled if it fails to answer. It then gets no more of this query's tasks.
+    lost: CancellationToken,
+    _ends_lease: DropGuard,
+}
+
+struct Running {
+    outputs: mpsc::Receiver<Result<Bytes, Error>>,
+    _turns: JoinSet<()>,
+}
+
+impl<'a> Dispatch<'a> {
+    pub fn of_query(replicas: &'a Replicas, time_limit: Duration) -> Self {
+        let (query, version) = (fastrand::u64(..), replicas.version.number);
+        let terms = Terms { query, version, time_limit, elapsed: Duration::ZERO };
+        Self { workers: Some(RefCell::default()), ..Self::of_task(replicas, terms) }
+    }
+
+    pub fn of_task(replicas: &'a Replicas, terms: Terms) -> Self {
+        Self { replicas, clock: Clock(terms, Instant::now()), workers: None, stage: RefCell::default() }
+    }
+
+    /// Since the query began.
+    pub fn elapsed(&self) -> Duration {
+        self.clock.now().elapsed
+    }
+
+    /// Fails if the query's time is up.
+    pub fn check_time(&self) -> Result<(), Error> {
+        if self.elapsed() > self.time_limit() { Err(self.too_late()) } else { Ok(()) }
+    }
+
+    pub fn time_limit(&self) -> Duration {
+        self.clock.0.time_limit
+    }
+
+    fn too_late(&self) -> Error {
+        Error::OverLimit(format!(
+            "the query took more than {:?}: make it more selective, or ask for longer with timeout=SECONDS",
+            self.time_limit()
+        ))
+    }
+
+    fn wait_for<T>(&self, work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+        let in_time = timeout(self.time_limit().saturating_sub(self.elapsed()), work);
+        let outcome = Handle::current().block_on(self.replicas.cancelled.run_until_cancelled(in_time));
+        outcome.ok_or(Error::Cancelled)?.map_err(|_| self.too_late())?
+    }
+
+    /// Keeps up a lease on `worker` from now on. Returns [`Worker::lost`].
+    fn engage(&self, worker: NodeId, address: &str) -> CancellationToken {
+        let engage = || {
+            let (lost, over) = (CancellationToken::new(), self.replicas.cancelled.child_token());
+            let (node, query) = (self.replicas.node.clone(), self.clock.0.query);
+            tokio::spawn(keep_lease(node, address.to_owned(), query, lost.clone(), over.clone()));
+            Worker { lost, _ends_lease: over.drop_guard() }
+        };
+        let workers = self.workers.as_ref().expect("a task starts no stage");
+        workers.borrow_mut().entry(worker).or_insert_with(engage).lost.clone()
+    }
+
+    fn me(&self) -> Result<NodeId, Error> {
+        let holder = self.replicas.node.consensus.holder();
+        Ok(holder.ok_or_else(|| Error::Unavailable("the node is catching up".to_owned()))?.node)
+    }
+}
+
+impl Cluster for Dispatch<'_> {
+    fn start(&self, Stage { plan, tasks }: Stage) -> Result<(), Error> {
+        let (node, routes, me) = (&self.replicas.node, self.replicas.routes()?, self.me()?);
+        let holders = |partition| routes.servers(self.clock.0.version, partition).to_vec();
+        let waiting = tasks.into_iter().map(|task| Waiting {
+            holders: task.partition.map(holders).unwrap_or_default(),
+            share: task.share.into_vec().into(),
+            is_overdue: false,
+            tries: 0,
+        });
+        let (sender, outputs) = mpsc::channel(OUTPUTS_QUEUED_MAX);
+        let queue = Arc::new(Queue {
+            node: node.clone(),
+            clock: self.clock,
+            plan: plan.into_vec().into(),
+            waiting: Mutex::new(waiting.collect()),
+            has_changed: Notify::new(),
+            outputs: sender,
+        });
+
+        let partitions = 0..self.replicas.version.closure.layout().partitions;
+        let workers = BTreeSet::from_iter(partitions.flat_map(holders).chain([me]));
+        let mut turns = Vec::new();
+        for worker in workers {
+            let Some(profile) = routes.catalog.nodes.get(&worker).map(|it| &it.profile) else { continue };
+            let (address, lost) = (profile.address.clone(), self.engage(worker, &profile.address));
+            let turn = Turn { worker, address, lost, is_own: false };
+            turns.extend((0..profile.workers).map(|position| (position, turn.clone())));
+            turns.extend((worker == me).then_some((0, Turn { is_own: true, ..turn })));
+        }
+        // So that a few tasks go to as many nodes.
+        turns.sort_by_key(|(position, _)| *position);
+        let turns = JoinSet::from_iter(turns.into_iter().map(|(_, turn)| queue.clone().serve(turn)));
+        self.stage.replace(Some(Running { outputs, _turns: turns }));
+        Ok(())
+    }
+
+    fn next(&self) -> Result<ByteBuf, Error> {
+        let mut stage = self.stage.borrow_mut();
+        let outputs = &mut stage.as_mut().expect("a stage that has been started").outputs;
+        let output = self.wait_for(async { outputs.recv().await.unwrap_or(Err(Error::Cancelled)) })?;
+        Ok(Vec::from(output).into())
+    }
+
+    fn spill(&self, bytes: ByteBuf) -> Result<Extent, Error> {
+        let node = &self.replicas.node;
+        if self.workers.is_some() {
+            self.engage(self.me()?, &node.config.advertise);
+            node.reads.leases.begin(self.clock.0);
+        }
+        spill::write(node, self.clock.0.query, &bytes)
+    }
+
+    fn fetch(&self, extents: Vec<Extent>) -> Result<Vec<ByteBuf>, Error> {
+        self.wait_for(spill::fetch(&self.replicas.node, extents))
+    }
+}
+
+async fn keep_lease(
+    node: Arc<Node>,
+    address: String,
+    query: u64,
+    lost: CancellationToken,
+    over: CancellationToken,
+) {
+    loop {
+        let is_over = over.run_until_cancelled(sleep(RENEW_EVERY)).await.is_none();
+        let renewal = Renew { query, is_over };
+        if address == node.config.advertise {
+            node.reads.leases.renew(renewal);
+        } else if node.network.call(&address, &renewal, RENEW_TIME_MAX).await.is_err() {
+            lost.cancel();
+        }
+        if is_over {
+            return;
+        }
+    }
+}
+
+/// The tasks of one stage.
+struct Queue {
+    node: Arc<Node>,
+    clock: Clock,
+    plan: Bytes,
+    waiting: Mutex<Vec<Waiting>>,
+    has_changed: Notify,
+    outputs: mpsc::Sender<Result<Bytes, Error>>,
+}
+
+struct Waiting {
+    share: Bytes,
+    /// The nodes that have its partition. If there are none, any node will do.
+    holders: Vec<NodeId>,
+    /// Whether a node has sent it back.
+    is_overdue: bool,
+    tries: usize,
+}
+
+/// The right to have one task at a time on a node.
+#[derive(Clone)]
+struct Turn {
+    worker: NodeId,
+    address: String,
+    lost: CancellationToken,
+    /// Whether it is the query's own, for which it need not queue.
+    is_own: bool,
+}
+
+impl Queue {
+    async fn serve(self: Arc<Self>, turn: Turn) {
+        while let Some(mut task) = turn.lost.run_until_cancelled(self.take(&turn)).await {
+            let outcome = match turn.lost.run_until_cancelled(self.run(&turn, &task)).await.flatten() {
+                Some(Ok(output)) => Ok(output),
+                Some(Err(Failure::Final(error))) => Err(error),
+                Some(Err(Failure::Interrupted(why))) if task.tries + 1 == TRIES_MAX => {
+                    Err(Error::Unavailable(why))
+                }
+                not_done => {
+                    let has_failed = matches!(not_done, Some(Err(Failure::Interrupted(_))));
+                    (task.is_overdue, task.tries) = (true, task.tries + usize::from(has_failed));
+                    self.waiting.lock().push(task);
+                    self.has_changed.notify_waiters();
+                    sleep(if has_failed { RETRY_AFTER } else { Duration::ZERO }).await;
+                    continue;
+                }
+            };
+            drop(self.outputs.send(outcome).await);
+        }
+        self.waiting.lock().iter_mut().for_each(|task| task.holders.retain(|&holder| holder != turn.worker));
+        self.has_changed.notify_waiters();
+    }
+
+    /// Waits for a task that suits `turn`.
+    async fn take(&self, turn: &Turn) -> Waiting {
+        let rank = |task: &Waiting| match task.holders.iter().position(|&holder| holder == turn.worker) {
+            position if turn.is_own => task.is_overdue.then_some(position.unwrap_or(usize::MAX)),
+            position => position.or(task.holders.is_empty().then_some(usize::MAX)),
+        };
+        loop {
+            let change = pin!(self.has_changed.notified());
+            {
+                let mut waiting = self.waiting.lock();
+                if let Some((_, best)) =
+                    (0..waiting.len()).filter_map(|at| Some((rank(&waiting[at])?, at))).min()
+                {
+                    return waiting.remove(best);
+                }
+            }
+            change.await;
+        }
+    }
+
+    /// `None` if the node is lost.
+    async fn run(&self, turn: &Turn, task: &Waiting) -> Option<Result<Bytes, Failure>> {
+        let terms = self.clock.now();
+        let call = Run { terms, plan: self.plan.clone(), share: task.share.clone() };
+        if turn.address == self.node.config.advertise {
+            return Some(run(self.node.clone(), call, !turn.is_own).await);
+        }
+        self.node
+            .network
+            .call(&turn.address, &call, terms.time_limit)
+            .await
+            .inspect_err(|_| turn.lost.cancel())
+            .ok()
+    }
+}

@@ -1,0 +1,293 @@
+//! Cuts a plan into stages, and runs each before it decides on the next. So it knows how large their outputs really are.
+//!
+//! Rows stay with the task that first matched them for as long as they can. A task looks up what it needs of other partitions, as
+//! any reader does. Rows are shuffled only where equal ones must meet, or if a single task would have many.
+
+use std::{cell::RefCell, mem::take};
+
+use super::{
+    Thresholds,
+    shuffle::{self, Run},
+    split,
+    task::{Share, Shuffled, Work},
+};
+use crate::{
+    error::Result,
+    sparql::{
+        budget::Held,
+        evaluate::Evaluator,
+        plan::{Aggregate, Plan, Source, Step},
+        row::{Row, Var},
+    },
+};
+
+/// The copies of a table that every task gets are together at most as large as so many of the least shares.
+const BROADCAST_SHARES: usize = 128;
+/// The node that was asked keeps its own output in memory if it is no larger than so many replies.
+const KEPT_REPLIES: usize = 128;
+/// Up to this LIMIT, each task of a DISTINCT stops once it has enough, and nothing is shuffled.
+const FEW_DISTINCT_ROWS: usize = 1 << 14;
+
+/// A stage that has not been run, and can still take more steps.
+struct Pipeline {
+    plan: Plan,
+    /// If there is just one, it is run on the node that was asked.
+    shares: Vec<Share>,
+    /// Whether its rows come in an order that matters.
+    is_sorted: bool,
+}
+
+impl Pipeline {
+    fn single(plan: Plan) -> Self {
+        Self { plan, shares: vec![Share::default()], is_sorted: false }
+    }
+
+    fn reading(input: Shuffled, shares: Vec<Share>) -> Self {
+        Self { plan: vec![Step::Source(Source::Shuffled(input))], shares, is_sorted: false }
+    }
+
+    fn is_single(&self) -> bool {
+        self.shares.len() == 1
+    }
+
+    /// The same rows, on the node that was asked.
+    fn gathered(self) -> Self {
+        let Self { plan, shares, .. } = self;
+        match shares.len() {
+            1 => Self { plan, shares, ..self },
+            _ => Self::reading(Shuffled::Gathered { plan, shares }, vec![Share::default()]),
+        }
+    }
+
+    /// Makes its plan the input of a source, in each task.
+    fn within(self, source: impl FnOnce(Plan) -> Source) -> Self {
+        Self { plan: vec![Step::Source(source(self.plan))], ..self }
+    }
+}
+
+struct Cutter<'c, 'a> {
+    evaluator: &'c Evaluator<'a>,
+    thresholds: Thresholds,
+    partitions: usize,
+    /// For the runs that the stages have made.
+    held: RefCell<Held<'a>>,
+}
+
+impl Evaluator<'_> {
+    /// Hands `take` the rows of `plan`, which the whole cluster works on.
+    pub(super) fn spread(&self, plan: Plan, take: impl FnMut(Row) -> Result<()>) -> Result<()> {
+        let (thresholds, partitions) = (self.cluster().thresholds(), self.closure.layout().partitions);
+        let cutter = Cutter { evaluator: self, thresholds, partitions, held: self.budget.hold(0)?.into() };
+        let Pipeline { plan, mut shares, .. } = cutter.cut(plan, None)?.gathered();
+        self.for_share(shares.remove(0)).for_each(&plan, take)
+    }
+}
+
+impl Cutter<'_, '_> {
+    /// Runs all the stages of `plan` but the last. Only the first `wanted` of its rows matter.
+    fn cut(&self, mut plan: Plan, wanted: Option<usize>) -> Result<Pipeline> {
+        let Some(Step::Source(_)) = plan.first() else {
+            return self.extend(Pipeline::single(Plan::new()), plan);
+        };
+        let Step::Source(source) = plan.remove(0) else { unreachable!("it has just been seen") };
+        let keeps_rows = plan.iter().all(|step| matches!(step, Step::Decode(_)));
+        let mut pipeline = match source {
+            Source::Group { input, keys, aggregates } => {
+                self.group(self.cut(input, None)?, keys, aggregates)?
+            }
+            Source::Distinct { input, variables } => {
+                self.distinct(input, variables, wanted.filter(|_| keeps_rows))?
+            }
+            Source::Sort { input, keys, needed } => self.sort(self.cut(input, None)?, keys, needed)?,
+            Source::Slice { input, offset, limit } => {
+                let wanted = limit.map(|limit| limit.saturating_add(offset));
+                let mut rows = self.cut(input, wanted)?;
+                if !rows.is_single() {
+                    rows = rows.within(|input| Source::Slice { input, offset: 0, limit: wanted });
+                }
+                rows.gathered().within(|input| Source::Slice { input, offset, limit })
+            }
+            given => return self.extend(Pipeline::single(vec![Step::Source(given)]), plan),
+        };
+        // What follows a few groups or the top ten is most often small.
+        if pipeline.is_single() && plan.iter().any(|step| split::by_partition(step).is_some()) {
+            pipeline = self.settled(pipeline)?;
+            let whole = Vec::from_iter(pipeline.plan.iter().chain(&plan).cloned());
+            if let Some(done) = self.try_alone(whole, pipeline.shares[0].clone())? {
+                return Ok(done);
+            }
+        }
+        self.extend(pipeline, plan)
+    }
+
+    fn extend(&self, pipeline: Pipeline, steps: Plan) -> Result<Pipeline> {
+        steps.into_iter().try_fold(pipeline, |pipeline, step| self.append(pipeline, step))
+    }
+
+    fn append(&self, mut pipeline: Pipeline, mut step: Step) -> Result<Pipeline> {
+        let layout = self.evaluator.closure.layout();
+        let (is_rowwise, must_run_once) = (split::is_rowwise_with_table(&step), split::must_run_once(&step));
+        let is_costly = split::is_costly(&step);
+        match split::leading_join(&mut step) {
+            Some(join) if join.seeds.is_empty() && is_rowwise => {
+                let input;
+                (pipeline, input) = self.join(pipeline, take(&mut join.other), &join.keys)?;
+                join.other = vec![Step::Source(Source::Shuffled(Shuffled::Rows(input)))];
+            }
+            // The subquery is then evaluated for each of its seeds by just one task.
+            Some(join) if !join.seeds.is_empty() && !is_rowwise && !must_run_once => {
+                let rows =
+                    self.run(pipeline, |plan| Work::Rows { plan, keys: join.seeds.clone(), join: true })?;
+                pipeline = Pipeline::reading(Shuffled::Rows(0), self.deal(vec![rows], 0));
+            }
+            _ if !is_rowwise => pipeline = pipeline.gathered(),
+            _ if pipeline.is_single() && !pipeline.is_sorted && is_costly => {
+                if let Step::Match(matching) = &mut step {
+                    pipeline.plan.extend(split::take_narrow_start(layout, matching).map(Step::Match));
+                }
+                (pipeline, step) = self.share_out(pipeline, step)?;
+            }
+            _ => {}
+        }
+        pipeline.plan.push(step);
+        Ok(pipeline)
+    }
+
+    /// Has many tasks do `step` for the rows of a single one: each for some of the rows, or else in one partition.
+    fn share_out(&self, mut pipeline: Pipeline, step: Step) -> Result<(Pipeline, Step)> {
+        if !pipeline.plan.is_empty() {
+            let keys = Vec::from_iter(0..self.evaluator.width);
+            let runs = self.run(pipeline, |plan| Work::Rows { plan, keys, join: false })?;
+            let rows: usize = runs.iter().flat_map(Run::blocks).map(|block| block.records as usize).sum();
+            if rows >= self.partitions {
+                return Ok((Pipeline::reading(Shuffled::Rows(0), self.deal(vec![runs], 0)), step));
+            }
+            pipeline =
+                Pipeline::reading(Shuffled::Rows(0), vec![Share { partition: None, inputs: vec![runs] }]);
+        }
+        let layout = self.evaluator.closure.layout();
+        let is_narrow = matches!(&step, Step::Match(it) if !split::is_spread(layout, &it.patterns[0].0));
+        let Some(scan) = split::by_partition(&step).filter(|_| !is_narrow) else {
+            return Ok((pipeline, step));
+        };
+        let share = |partition| Share { partition: Some(partition), ..pipeline.shares[0].clone() };
+        Ok((Pipeline { shares: (0..self.partitions).map(share).collect(), ..pipeline }, scan))
+    }
+
+    /// Gives each task the rows of `other` that its own can join: all if they are few, and otherwise both sides are shuffled.
+    /// Also returns which input they are.
+    fn join(&self, mut left: Pipeline, other: Plan, keys: &[Var]) -> Result<(Pipeline, usize)> {
+        let by_keys = |plan| Work::Rows { plan, keys: keys.to_vec(), join: true };
+        let other = match self.try_alone(other.clone(), Share::default())? {
+            Some(done) => done,
+            None => self.cut(other, None)?,
+        };
+        let table = self.run(other, by_keys)?;
+        let (bytes, least) = (table.iter().map(Run::table_bytes).sum::<usize>(), self.thresholds.share_bytes);
+        if keys.is_empty()
+            || (bytes <= self.evaluator.state_bytes()
+                && bytes * left.shares.len() <= least * BROADCAST_SHARES)
+        {
+            let input = left.shares[0].inputs.len();
+            left.shares.iter_mut().for_each(|share| share.inputs.push(table.clone()));
+            return Ok((left, input));
+        }
+        let inputs = vec![self.run(left, by_keys)?, table];
+        Ok((Pipeline::reading(Shuffled::Rows(0), self.deal(inputs, least)), 1))
+    }
+
+    fn group(&self, rows: Pipeline, keys: Vec<Var>, aggregates: Vec<Aggregate>) -> Result<Pipeline> {
+        let work = |plan| Work::Partials { plan, keys: keys.clone(), aggregates: aggregates.clone() };
+        let mut shares = self.deal(vec![self.run(rows, work)?], self.thresholds.share_bytes);
+        if shares.len() > 1 && aggregates.iter().any(|aggregate| aggregate.distinct) {
+            let values = Pipeline { shares, ..Pipeline::single(Plan::new()) };
+            let partials = self.run(values, |_| Work::Deduplicated { aggregates: aggregates.clone() })?;
+            shares = self.deal(vec![partials], self.thresholds.share_bytes);
+        }
+        Ok(Pipeline::reading(Shuffled::Groups { input: 0, keys, aggregates }, shares))
+    }
+
+    fn distinct(&self, mut input: Plan, variables: Vec<Var>, wanted: Option<usize>) -> Result<Pipeline> {
+        // Sorting by what is kept can as well come last, when there are fewer rows.
+        if let [Step::Source(Source::Sort { input: unsorted, keys, needed: None }), rest @ ..] =
+            &mut input[..]
+            && keys.iter().all(|(key, _)| variables.contains(key))
+            && rest.iter().all(|step| matches!(step, Step::Forget { .. } | Step::Decode(_)))
+        {
+            unsorted.extend_from_slice(rest);
+            return self.sort(self.distinct(take(unsorted), variables, None)?, take(keys), wanted);
+        }
+        let mut rows = self.cut(input, None)?;
+        let distinct = |input| Source::Distinct { input, variables: variables.clone() };
+        if !rows.is_sorted && wanted.is_none_or(|wanted| wanted > FEW_DISTINCT_ROWS) {
+            return self.group(rows, variables, Vec::new());
+        }
+        if !rows.is_single() {
+            rows = rows.within(distinct).within(|input| Source::Slice { input, offset: 0, limit: wanted });
+        }
+        Ok(rows.gathered().within(distinct))
+    }
+
+    fn sort(&self, rows: Pipeline, keys: Vec<(Var, bool)>, needed: Option<usize>) -> Result<Pipeline> {
+        let runs = self.run(rows, |plan| Work::Sorted { plan, keys: keys.clone(), needed })?;
+        let share = Share { partition: None, inputs: vec![runs] };
+        Ok(Pipeline {
+            is_sorted: true,
+            ..Pipeline::reading(Shuffled::Sorted { input: 0, keys }, vec![share])
+        })
+    }
+
+    /// Runs a single task, so that its rows can be read more than once.
+    fn settled(&self, pipeline: Pipeline) -> Result<Pipeline> {
+        let runs = self.run(pipeline, |plan| Work::Rows { plan, keys: Vec::new(), join: false })?;
+        Ok(Pipeline::reading(Shuffled::Rows(0), vec![Share { partition: None, inputs: vec![runs] }]))
+    }
+
+    /// The rows of `plan`, if it passes a trial.
+    fn try_alone(&self, plan: Plan, share: Share) -> Result<Option<Pipeline>> {
+        let work = Work::Rows { plan: plan.clone(), keys: Vec::new(), join: false };
+        let runs = self
+            .evaluator
+            .for_share(share)
+            .trial(&plan, |alone, _| alone.work(&work, self.thresholds.reply_bytes * KEPT_REPLIES))?;
+        Ok(runs.map(|runs| {
+            Pipeline::reading(Shuffled::Rows(0), vec![Share { partition: None, inputs: vec![runs] }])
+        }))
+    }
+
+    /// Runs `pipeline` as a stage whose tasks do the `work` for its plan.
+    fn run(
+        &self,
+        Pipeline { plan, mut shares, .. }: Pipeline,
+        work: impl FnOnce(Plan) -> Work,
+    ) -> Result<Vec<Run>> {
+        let (work, mut all) = (work(plan), Vec::new());
+        let mut keep = |runs: Vec<Run>| {
+            self.held.borrow_mut().grow(runs.iter().map(Run::own_bytes).sum())?;
+            all.extend(runs);
+            Ok(())
+        };
+        match shares.len() {
+            1 => keep(
+                self.evaluator
+                    .for_share(shares.remove(0))
+                    .work(&work, self.thresholds.reply_bytes * KEPT_REPLIES)?,
+            )?,
+            _ => self.evaluator.run_stage(&work, &shares, keep)?,
+        }
+        Ok(all)
+    }
+
+    /// Shares that each have the same buckets of all `inputs`: one for each partition, unless they would be too large, or smaller
+    /// than `bytes_min`.
+    fn deal(&self, mut inputs: Vec<Vec<Run>>, bytes_min: usize) -> Vec<Share> {
+        let even = inputs.iter().flatten().map(Run::table_bytes).sum::<usize>() / self.partitions;
+        let bytes = even.max(bytes_min).min(self.evaluator.state_bytes());
+        let ranges = shuffle::ranges(inputs.iter().flatten(), bytes);
+        let mut share = |end| {
+            let part = |runs: &mut Vec<Run>| runs.iter_mut().filter_map(|run| run.take_before(end)).collect();
+            Share { partition: None, inputs: inputs.iter_mut().map(part).collect() }
+        };
+        ranges.into_iter().map(|buckets| share(buckets.end)).collect()
+    }
+}

@@ -1,0 +1,235 @@
+//! Carries records from the tasks of one stage to those of the next, through memory or the disk.
+//!
+//! A task files its records in numbered *buckets*, and writes them as a *run* whenever it has enough. The node that was asked
+//! sees only the runs' indexes. It gives each later task a range of buckets, which that task fetches from where they lie.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde_bytes::ByteBuf;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Cluster, Extent};
+use crate::{Error, error::Result, sparql::row::Value};
+
+/// A task must be able to hold the state of one.
+pub(super) const BUCKETS: u32 = 1024;
+const TABLE_BYTES_PER_RECORD: usize = 256;
+const FETCH_BYTES: usize = 2 << 20;
+const BATCH_RECORDS: usize = 1 << 13;
+
+/// The bucket of the records that have these values, on every node.
+pub(super) fn bucket_of<'v>(values: impl IntoIterator<Item = &'v Value>) -> u32 {
+    let add = |hash: u64, value: &Value| {
+        let bits = match value {
+            Value::Unbound => 0,
+            Value::Key(key) => key.bits(),
+            Value::Term(term) => xxh3_64(&term.text),
+        };
+        xxh3_64(&(hash.rotate_left(21) ^ bits).to_le_bytes())
+    };
+    values.into_iter().fold(0, add) as u32 % BUCKETS
+}
+
+/// Some records, in order of their buckets.
+#[derive(Clone, Serialize, Deserialize)]
+pub(in crate::sparql) struct Run {
+    contents: Contents,
+    /// One for each bucket that is not empty.
+    blocks: Vec<Block>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+enum Contents {
+    Here(ByteBuf),
+    Spilled(Extent),
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Block {
+    pub bucket: u32,
+    pub records: u32,
+    bytes: u32,
+    checksum: u32,
+}
+
+impl Block {
+    fn table_bytes(&self) -> usize {
+        self.records as usize * TABLE_BYTES_PER_RECORD + 4 * self.bytes as usize
+    }
+}
+
+impl Run {
+    pub(super) fn blocks(&self) -> &[Block] {
+        &self.blocks
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        bytes_of(&self.blocks)
+    }
+
+    /// About what its records would take of the memory in a hash table.
+    pub(super) fn table_bytes(&self) -> usize {
+        self.blocks.iter().map(Block::table_bytes).sum()
+    }
+
+    /// What it takes of the memory.
+    pub(super) fn own_bytes(&self) -> usize {
+        let contents = if let Contents::Here(bytes) = &self.contents { bytes.len() } else { 0 };
+        size_of::<Self>() + size_of_val(&self.blocks[..]) + contents
+    }
+
+    /// Takes off the records whose buckets come before `end`, if there are any.
+    pub(super) fn take_before(&mut self, end: u32) -> Option<Self> {
+        let count = self.blocks.partition_point(|block| block.bucket < end);
+        let blocks = Vec::from_iter(self.blocks.drain(..count));
+        let length = bytes_of(&blocks);
+        let contents = match &mut self.contents {
+            Contents::Here(bytes) => Contents::Here(Vec::from_iter(bytes.drain(..length)).into()),
+            Contents::Spilled(rest) => {
+                let start = rest.bytes.start;
+                rest.bytes.start += length as u64;
+                Contents::Spilled(Extent { bytes: start..rest.bytes.start, ..*rest })
+            }
+        };
+        (count > 0).then_some(Self { contents, blocks })
+    }
+}
+
+fn bytes_of(blocks: &[Block]) -> usize {
+    blocks.iter().map(|block| block.bytes as usize).sum()
+}
+
+/// Makes the runs of one task.
+pub(super) struct Writer<'a> {
+    cluster: &'a dyn Cluster,
+    /// How much more may be kept in memory.
+    room_bytes: usize,
+    /// The records of each, and their number.
+    buckets: BTreeMap<u32, (Vec<u8>, u32)>,
+    /// Of those.
+    pub bytes: usize,
+    runs: Vec<Run>,
+}
+
+impl<'a> Writer<'a> {
+    pub fn new(cluster: &'a dyn Cluster, room_bytes: usize) -> Self {
+        Self { cluster, room_bytes, buckets: BTreeMap::new(), bytes: 0, runs: Vec::new() }
+    }
+
+    pub fn push(&mut self, bucket: u32, record: &impl Serialize) {
+        let (bytes, records) = self.buckets.entry(bucket).or_default();
+        let length_before = bytes.len();
+        *bytes = postcard::to_extend(record, std::mem::take(bytes)).expect("a record is plain data");
+        *records += 1;
+        self.bytes += bytes.len() - length_before;
+    }
+
+    pub fn end_run(&mut self) -> Result<()> {
+        let (mut all, mut blocks) = (ByteBuf::with_capacity(std::mem::take(&mut self.bytes)), Vec::new());
+        for (bucket, (bytes, records)) in std::mem::take(&mut self.buckets) {
+            blocks.push(Block {
+                bucket,
+                records,
+                bytes: bytes.len() as u32,
+                checksum: xxh3_64(&bytes) as u32,
+            });
+            all.extend_from_slice(&bytes);
+        }
+        let contents = match self.room_bytes.checked_sub(all.len()) {
+            _ if blocks.is_empty() => return Ok(()),
+            Some(room_bytes) => {
+                self.room_bytes = room_bytes;
+                Contents::Here(all)
+            }
+            None => Contents::Spilled(self.cluster.spill(all)?),
+        };
+        self.runs.push(Run { contents, blocks });
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Result<Vec<Run>> {
+        self.end_run()?;
+        Ok(self.runs)
+    }
+}
+
+/// The bytes of each of `runs`, checked.
+pub(super) fn fetch(cluster: &dyn Cluster, runs: &[Run]) -> Result<Vec<ByteBuf>> {
+    let spilled =
+        |run: &Run| if let Contents::Spilled(extent) = &run.contents { Some(extent.clone()) } else { None };
+    let extents = Vec::from_iter(runs.iter().filter_map(spilled));
+    let mut fetched = if extents.is_empty() { Vec::new() } else { cluster.fetch(extents)? }.into_iter();
+    let contents = |run: &Run| {
+        let bytes = match &run.contents {
+            Contents::Here(bytes) => bytes.clone(),
+            Contents::Spilled(_) => fetched.next().unwrap_or_default(),
+        };
+        let mut rest = &bytes[..];
+        let mut is_intact = |block: &Block| {
+            rest.split_off(..block.bytes as usize).is_some_and(|own| xxh3_64(own) as u32 == block.checksum)
+        };
+        match run.blocks.iter().all(&mut is_intact) && rest.is_empty() {
+            true => Ok(bytes),
+            false => {
+                Err(Error::Unavailable("rows that the query had spilled were damaged on a disk".to_owned()))
+            }
+        }
+    };
+    runs.iter().map(contents).collect()
+}
+
+/// Takes the first record off `bytes`.
+pub(super) fn decode<T: DeserializeOwned>(bytes: &mut &[u8]) -> T {
+    let record;
+    (record, *bytes) = postcard::take_from_bytes(bytes).expect("a record that has passed its check");
+    record
+}
+
+/// Hands `take` the records of `runs` in order, in batches.
+pub(super) fn read<T: DeserializeOwned>(
+    cluster: &dyn Cluster,
+    mut runs: &[Run],
+    mut take: impl FnMut(Vec<T>) -> Result<()>,
+) -> Result<()> {
+    let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+    while !runs.is_empty() {
+        let mut bytes = 0;
+        let has_room = |run: &&Run| {
+            let has_room = bytes < FETCH_BYTES;
+            bytes += run.bytes();
+            has_room
+        };
+        let some;
+        (some, runs) = runs.split_at(runs.iter().take_while(has_room).count());
+        for contents in fetch(cluster, some)? {
+            let mut rest = &contents[..];
+            while !rest.is_empty() {
+                let length_before = rest.len();
+                batch.push(decode(&mut rest));
+                batch_bytes += length_before - rest.len();
+                if batch.len() == BATCH_RECORDS || batch_bytes > FETCH_BYTES / 16 {
+                    batch_bytes = 0;
+                    take(std::mem::take(&mut batch))?;
+                }
+            }
+        }
+    }
+    take(batch)
+}
+
+/// Consecutive ranges of buckets, each with `runs` for a table of `bytes_min`, or all that is left. There is at least one.
+pub(super) fn ranges<'r>(runs: impl Iterator<Item = &'r Run>, bytes_min: usize) -> Vec<Range<u32>> {
+    let mut sizes = vec![0; BUCKETS as usize];
+    runs.flat_map(Run::blocks).for_each(|block| sizes[block.bucket as usize] += block.table_bytes());
+    let (mut ranges, mut start, mut bytes) = (Vec::new(), 0, 0);
+    for (bucket, size) in (0..).zip(sizes) {
+        if size > 0 && bytes >= bytes_min.max(1) {
+            ranges.push(start..bucket);
+            (start, bytes) = (bucket, 0);
+        }
+        bytes += size;
+    }
+    ranges.push(start..BUCKETS);
+    ranges
+}

@@ -1,0 +1,218 @@
+//! What a task does: it reads its share of earlier stages' output, runs its plan, and writes its own.
+
+use std::{cmp::Reverse, collections::BinaryHeap, rc::Rc};
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use super::{
+    Cluster, Stage, Task,
+    shuffle::{self, Run, Writer, bucket_of},
+};
+use crate::{
+    Closure,
+    error::Result,
+    search::WAVE_ROWS,
+    sparql::{
+        Limits,
+        budget::Budget,
+        evaluate::{
+            Evaluator, Scope, Sink,
+            group::{Groups, Partial},
+            join::bucket,
+            sources::sort_key,
+        },
+        plan::{Aggregate, Plan},
+        row::{Row, Var},
+    },
+};
+
+/// A merge holds one block of each sorted run.
+const SORTED_BLOCKS_PER_STATE: usize = 512;
+
+/// The rows that one task is for.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(in crate::sparql) struct Share {
+    /// The one that its [`Step::Scan`](crate::sparql::plan::Step::Scan) reads.
+    pub partition: Option<usize>,
+    /// Its part of each [`Shuffled`] in the plan.
+    pub(super) inputs: Vec<Vec<Run>>,
+}
+
+/// The output of an earlier stage, as the source of a plan. The number is a position in [`Share::inputs`].
+#[derive(Clone, Serialize, Deserialize)]
+pub(in crate::sparql) enum Shuffled {
+    Rows(usize),
+    /// A row for each group of some [`Partial`]s.
+    Groups {
+        input: usize,
+        keys: Vec<Var>,
+        aggregates: Vec<Aggregate>,
+    },
+    /// The rows of some sorted runs, in order.
+    Sorted {
+        input: usize,
+        keys: Vec<(Var, bool)>,
+    },
+    /// The rows of a stage that is started when they are wanted, and only on the node that was asked.
+    Gathered {
+        plan: Plan,
+        shares: Vec<Share>,
+    },
+}
+
+/// What each task of a stage writes.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Work {
+    /// Rows, so that those with the same `keys` meet. If `join`, a term also meets the rest of its clique.
+    Rows { plan: Plan, keys: Vec<Var>, join: bool },
+    /// Sorted runs.
+    Sorted { plan: Plan, keys: Vec<(Var, bool)>, needed: Option<usize> },
+    /// Partial aggregates, so that those of a group meet, and values for DISTINCT aggregates, so that equal ones meet.
+    Partials { plan: Plan, keys: Vec<Var>, aggregates: Vec<Aggregate> },
+    /// Partial aggregates alone, from the first input, which has both.
+    Deduplicated { aggregates: Vec<Aggregate> },
+}
+
+/// Does one task of a [`Stage`], given the stage's plan and the task's share. Returns its output.
+pub fn run_task(closure: &Closure, limits: Limits, plan: &[u8], share: &[u8]) -> Result<Vec<u8>> {
+    let (scope, work): (Scope, Work) = postcard::from_bytes(plan).expect("the plan of a stage");
+    let (budget, closure) = (Budget::new(limits), closure.within(limits.memory_bytes));
+    let evaluator = Evaluator::within(&closure, &budget, scope);
+    let evaluator = evaluator.for_share(postcard::from_bytes(share).expect("the share of a task"));
+    Ok(encode(&evaluator.work(&work, evaluator.cluster().thresholds().reply_bytes)?).into_vec())
+}
+
+fn encode(value: &impl Serialize) -> ByteBuf {
+    postcard::to_stdvec(value).expect("plain data").into()
+}
+
+impl<'a> Evaluator<'a> {
+    pub(super) fn cluster(&self) -> &'a dyn Cluster {
+        self.closure.shards.cluster().expect("a query is spread only if there is a cluster")
+    }
+
+    /// The most that a task should hold of groups, of rows to sort, or of the table of a join.
+    pub(super) fn state_bytes(&self) -> usize {
+        self.cluster().thresholds().state_bytes.min(self.budget.memory_bytes() / 6)
+    }
+
+    pub(super) fn for_share(&self, share: Share) -> Self {
+        Self { share: Rc::new(share), tables: Rc::default(), ..self.clone() }
+    }
+
+    /// Has the cluster do `work` for each of `shares`, and hands `take` each task's output.
+    pub(super) fn run_stage(
+        &self,
+        work: &Work,
+        shares: &[Share],
+        mut take: impl FnMut(Vec<Run>) -> Result<()>,
+    ) -> Result<()> {
+        let tasks = shares.iter().map(|share| Task { partition: share.partition, share: encode(share) });
+        self.cluster().start(Stage { plan: encode(&(self.scope(), work)), tasks: tasks.collect() })?;
+        shares.iter().try_for_each(|_| {
+            take(postcard::from_bytes(&self.cluster().next()?).expect("the output of a task"))
+        })
+    }
+
+    /// Does `work` for this evaluator's share. Of its output, `kept_bytes` need not be spilled.
+    pub(super) fn work(&self, work: &Work, kept_bytes: usize) -> Result<Vec<Run>> {
+        let state_bytes = self.state_bytes();
+        let mut out = Writer::new(self.cluster(), kept_bytes);
+        let run = |plan, sink: Sink| self.wanting(WAVE_ROWS, || self.run(plan, vec![self.unit()], sink));
+        let write = |out: &mut Writer, partials: &mut dyn Iterator<Item = Partial>| {
+            partials.for_each(|partial| out.push(bucket_of(partial.meets_by()), &partial));
+            out.end_run()
+        };
+        match work {
+            Work::Rows { plan, keys, join } => run(plan, &mut |mut rows| {
+                self.look_up(if *join { keys } else { &[] }, &mut rows)?;
+                for row in &rows {
+                    let own_keys = keys.iter().map(|&key| &row.values[key]);
+                    out.push(if *join { bucket_of(&bucket(row, keys)) } else { bucket_of(own_keys) }, row);
+                }
+                if out.bytes > state_bytes / 8 { out.end_run() } else { Ok(()) }
+            })?,
+            Work::Sorted { plan, keys, needed } => {
+                self.sort_in_runs(plan, keys, *needed, state_bytes, &mut |rows| {
+                    let block_bytes = state_bytes.div_ceil(SORTED_BLOCKS_PER_STATE);
+                    rows.for_each(|row| out.push((out.bytes / block_bytes) as u32, &row));
+                    out.end_run()
+                })?
+            }
+            Work::Partials { plan, keys, aggregates } => {
+                let mut groups = Groups::partial(self, aggregates)?;
+                if keys.is_empty() && !aggregates.is_empty() {
+                    groups.add_empty()?;
+                }
+                run(plan, &mut |rows| {
+                    groups.add(keys, &rows)?;
+                    if groups.bytes() > state_bytes { write(&mut out, &mut groups.drain()) } else { Ok(()) }
+                })?;
+                write(&mut out, &mut groups.drain())?;
+            }
+            Work::Deduplicated { aggregates } => write(&mut out, &mut self.merged(0, aggregates)?.drain())?,
+        }
+        out.finish()
+    }
+
+    pub(in crate::sparql::evaluate) fn shuffled(&self, input: &Shuffled, sink: Sink) -> Result<()> {
+        match input {
+            Shuffled::Rows(input) => self.rows(&self.share.inputs[*input], sink),
+            Shuffled::Groups { input, keys, aggregates } => {
+                self.merged(*input, aggregates)?.finish(keys, sink)
+            }
+            Shuffled::Sorted { input, keys } => {
+                self.merge_sorted(self.share.inputs[*input].clone(), keys, sink)
+            }
+            Shuffled::Gathered { plan, shares } => {
+                let work = Work::Rows { plan: plan.clone(), keys: Vec::new(), join: false };
+                self.run_stage(&work, shares, |runs| self.rows(&runs, sink))
+            }
+        }
+    }
+
+    fn rows(&self, runs: &[Run], sink: Sink) -> Result<()> {
+        self.batched(sink, |out| {
+            shuffle::read(self.cluster(), runs, |rows| rows.into_iter().try_for_each(|row| out.push(row)))
+        })
+    }
+
+    fn merged<'g>(&'g self, input: usize, aggregates: &'g [Aggregate]) -> Result<Groups<'g, 'a>> {
+        let mut groups = Groups::whole(self, aggregates)?;
+        shuffle::read(self.cluster(), &self.share.inputs[input], |partials| groups.merge(partials))?;
+        Ok(groups)
+    }
+
+    fn merge_sorted(&self, mut runs: Vec<Run>, keys: &[(Var, bool)], sink: Sink) -> Result<()> {
+        let next_block = |run: &mut Run| run.take_before(run.blocks().first()?.bucket + 1);
+        let first_blocks = Vec::from_iter(runs.iter_mut().filter_map(next_block));
+        let _held = self.budget.hold(first_blocks.iter().map(|block| 2 * block.bytes()).sum())?;
+        // For each run, its block and how far that has been read.
+        let mut blocks = Vec::from_iter(
+            shuffle::fetch(self.cluster(), &first_blocks)?.into_iter().zip([0].into_iter().cycle()),
+        );
+        let mut next_row = |position: usize| {
+            let (block, start) = &mut blocks[position];
+            if *start == block.len() {
+                let Some(next) = next_block(&mut runs[position]) else { return Ok(None) };
+                (*block, *start) = (shuffle::fetch(self.cluster(), &[next])?.remove(0), 0);
+            }
+            let mut rest = &block[*start..];
+            let row: Row = shuffle::decode(&mut rest);
+            *start = block.len() - rest.len();
+            Ok::<_, crate::Error>(Some(row))
+        };
+        let mut heads = (0..first_blocks.len()).map(&mut next_row).collect::<Result<Vec<_>>>()?;
+        let place = |head: &Option<Row>, position| Some(Reverse((sort_key(head.as_ref()?, keys), position)));
+        let mut order = BinaryHeap::from_iter(heads.iter().zip(0..).filter_map(|(head, at)| place(head, at)));
+        self.batched(sink, |out| {
+            while let Some(Reverse((_, position))) = order.pop() {
+                let row = std::mem::replace(&mut heads[position], next_row(position)?);
+                order.extend(place(&heads[position], position));
+                out.push(row.expect("the head of a run that has not ended"))?;
+            }
+            Ok(())
+        })
+    }
+}

@@ -1,0 +1,177 @@
+//! Tries a plan on one thread, with a bound on what it may read. What a query will cost cannot be told from its text.
+
+use std::{
+    cell::Cell,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use super::{Cluster, split};
+use crate::{
+    Error, Reply, Request, Shards, Upstream,
+    error::Result,
+    sparql::{
+        evaluate::Evaluator,
+        plan::{Plan, Source, Step},
+        row::Row,
+    },
+};
+
+/// Each partition costs a stage a task, which makes a trial worth more where there are many.
+const PARTITIONS_PER_DOUBLING: usize = 256;
+/// A query that gives so many rows within its trial is held up by writing them, and stays on its one thread.
+const STREAMING_ROWS: usize = 4096;
+const HELD_BYTES_MAX: usize = 4 << 20;
+
+/// Cancels a read once it has had its allowance.
+struct Rationed {
+    shards: Arc<dyn Shards>,
+    work: AtomicUsize,
+    work_max: AtomicUsize,
+}
+
+impl Rationed {
+    fn is_used_up(&self) -> bool {
+        self.work.load(Relaxed) > self.work_max.load(Relaxed)
+    }
+}
+
+impl Shards for Rationed {
+    fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>> {
+        // The owners already share those among their cores, and send back little.
+        let is_free = requests.iter().any(|(_, request)| request.is_long());
+        let replies = self.shards.ask(requests)?;
+        let work =
+            |reply: &Reply| if let Reply::Totals(page) = reply { page.totals.len() } else { reply.work() };
+        self.work.fetch_add(if is_free { 0 } else { replies.iter().map(work).sum() }, Relaxed);
+        if self.is_used_up() { Err(Error::Cancelled) } else { Ok(replies) }
+    }
+
+    fn upstream(&self) -> Option<&dyn Upstream> {
+        self.shards.upstream()
+    }
+
+    fn cluster(&self) -> Option<&dyn Cluster> {
+        self.shards.cluster()
+    }
+}
+
+impl Evaluator<'_> {
+    /// Hands `take` every row of the query's whole plan, with the help of the cluster if there is one and that pays.
+    pub(in crate::sparql) fn solutions(
+        &self,
+        plan: &Plan,
+        mut take: impl FnMut(Row) -> Result<()>,
+    ) -> Result<()> {
+        if self.closure.shards.cluster().is_none() {
+            return self.for_each(plan, take);
+        }
+        let (mut held, mut held_bytes, is_streaming) = (Vec::new(), 0, Cell::new(false));
+        let may_stream = !grows_as_it_streams(plan);
+        let tried = self.trial(plan, |evaluator, release| {
+            evaluator.for_each(plan, |row| {
+                if is_streaming.get() {
+                    return take(row);
+                }
+                held_bytes += row.bytes();
+                held.push(row);
+                match (may_stream, held_bytes > HELD_BYTES_MAX) {
+                    (true, is_full) if is_full || held.len() == STREAMING_ROWS => {
+                        is_streaming.set(true);
+                        release();
+                        held.drain(..).try_for_each(&mut take)
+                    }
+                    (_, true) => Err(Error::OverLimit(String::new())),
+                    (_, false) => Ok(()),
+                }
+            })
+        })?;
+        if tried.is_some() {
+            return held.into_iter().try_for_each(take);
+        }
+        drop(held);
+        self.spread(plan.clone(), take)
+    }
+
+    /// Whether the query's whole plan has a row.
+    pub(in crate::sparql) fn has_solution(&self, plan: &Plan) -> Result<bool> {
+        let alone = |evaluator: &Evaluator| Ok(evaluator.extensible(plan, &[self.unit()])?[0]);
+        if self.closure.shards.cluster().is_none() {
+            return alone(self);
+        }
+        if let Some(found) = self.trial(&Plan::new(), |evaluator, _| alone(evaluator))? {
+            return Ok(found);
+        }
+        let (first, mut found) = (Source::Slice { input: plan.clone(), offset: 0, limit: Some(1) }, false);
+        self.spread(vec![Step::Source(first)], |_| {
+            found = true;
+            Ok(())
+        })?;
+        Ok(found)
+    }
+
+    /// What `attempt` makes of `plan`, unless that reads too much or outgrows the memory. It is given a way to lift those bounds.
+    pub(super) fn trial<T>(
+        &self,
+        plan: &Plan,
+        attempt: impl FnOnce(&Evaluator, &dyn Fn()) -> Result<T>,
+    ) -> Result<Option<T>> {
+        let doublings = PARTITIONS_PER_DOUBLING + self.closure.layout().partitions;
+        let work_max = self.cluster().thresholds().trial_work * doublings / PARTITIONS_PER_DOUBLING;
+        if work_max == 0 || self.is_hopeless(plan, work_max)? {
+            return Ok(None);
+        }
+        let shards = self.closure.shards.clone();
+        let rationed = Arc::new(Rationed { shards, work: 0.into(), work_max: work_max.into() });
+        let closure = self.closure.through(rationed.clone());
+        let evaluator =
+            Evaluator { share: self.share.clone(), ..Evaluator::within(&closure, self.budget, self.scope()) };
+        match attempt(&evaluator, &|| rationed.work_max.store(usize::MAX, Relaxed)) {
+            Err(Error::Cancelled) if rationed.is_used_up() => Ok(None),
+            Err(Error::OverLimit(_)) if rationed.work_max.load(Relaxed) < usize::MAX => Ok(None),
+            outcome => outcome.map(Some),
+        }
+    }
+
+    /// Whether `plan` groups or sorts all the matches of a first pattern that has too many for a trial.
+    fn is_hopeless(&self, mut plan: &[Step], work_max: usize) -> Result<bool> {
+        let mut needs_all = false;
+        loop {
+            plan = match plan.first() {
+                Some(Step::Source(Source::Group { input, .. } | Source::Sort { input, .. })) => {
+                    needs_all = true;
+                    input
+                }
+                Some(Step::Source(Source::Slice { input, .. })) => {
+                    needs_all = false;
+                    input
+                }
+                Some(Step::Source(Source::Distinct { input, .. })) => input,
+                // One pattern that is only counted may not have to be read.
+                Some(Step::Match(first))
+                    if needs_all && (first.patterns.len() > 1 || first.folded.is_empty()) =>
+                {
+                    let triple = &first.patterns[0].0;
+                    let pattern = split::constants(triple);
+                    let is_known = (0..3).all(|at| pattern[at].is_some() == triple[at].variable().is_none());
+                    let is_measured =
+                        is_known && pattern[1].is_some() && split::is_spread(self.closure.layout(), triple);
+                    let triples = || Ok::<_, Error>(self.closure.measure(self.view, &[pattern])?[0].triples);
+                    return Ok(is_measured && triples()? > (work_max / 2) as f64);
+                }
+                _ => return Ok(false),
+            };
+        }
+    }
+}
+
+/// Whether it holds the more, the more rows it has given.
+fn grows_as_it_streams(plan: &[Step]) -> bool {
+    match plan.first() {
+        Some(Step::Source(Source::Distinct { .. })) => true,
+        Some(Step::Source(Source::Slice { input, .. })) => grows_as_it_streams(input),
+        _ => false,
+    }
+}

@@ -1,0 +1,172 @@
+//! Queries that are spread over a cluster, whose nodes are all played by the thread that asks.
+
+use std::{
+    fmt::Write,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use serde_bytes::ByteBuf;
+use tessera_query::{
+    Closure, Error, Reply, Request, Shards, View,
+    sparql::{Cluster, Extent, Limits, Stage, Thresholds, run_task},
+};
+
+use crate::fixture::{LIMITS, Metered, ask, chunk};
+
+const SMALL: Limits = Limits { memory_bytes: 8 << 20, ..LIMITS };
+
+#[derive(Clone)]
+pub struct Workers(Arc<State>);
+
+struct State {
+    shards: Arc<Metered>,
+    thresholds: Thresholds,
+    stage: Mutex<Option<Stage>>,
+    spilled: Mutex<Vec<ByteBuf>>,
+    damages: AtomicBool,
+    tasks: AtomicUsize,
+}
+
+/// Low enough for a few dozen triples to pass each, or not.
+pub fn low_thresholds(seed: u64) -> Thresholds {
+    let mut draw = fastrand::Rng::with_seed(seed);
+    Thresholds {
+        trial_work: draw.usize(..3) * 15,
+        state_bytes: 1 << draw.usize(6..14),
+        reply_bytes: draw.usize(..100),
+        share_bytes: 1 << draw.usize(6..12),
+    }
+}
+
+impl Workers {
+    pub fn new(shards: &Arc<Metered>, thresholds: Thresholds) -> Self {
+        let (stage, spilled, damages, tasks) = Default::default();
+        Self(Arc::new(State { shards: shards.clone(), thresholds, stage, spilled, damages, tasks }))
+    }
+
+    pub fn reader(&self) -> Closure {
+        self.serving(&self.0.shards.reader())
+    }
+
+    /// A reader that knows what `reader` does, its estimates included.
+    pub fn serving(&self, reader: &Closure) -> Closure {
+        reader.through(Arc::new(self.clone()))
+    }
+}
+
+impl Shards for Workers {
+    fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error> {
+        self.0.shards.ask(requests)
+    }
+
+    fn cluster(&self) -> Option<&dyn Cluster> {
+        Some(self)
+    }
+}
+
+impl Cluster for Workers {
+    fn start(&self, stage: Stage) -> Result<(), Error> {
+        *self.0.stage.lock().unwrap() = Some(stage);
+        Ok(())
+    }
+
+    fn next(&self) -> Result<ByteBuf, Error> {
+        let mut stage = self.0.stage.lock().unwrap();
+        let Stage { plan, tasks } = stage.as_mut().unwrap();
+        let task = tasks.swap_remove(self.0.tasks.fetch_add(1, Relaxed) * 7 % tasks.len());
+        Ok(run_task(&self.reader(), SMALL, plan, &task.share)?.into())
+    }
+
+    fn spill(&self, bytes: ByteBuf) -> Result<Extent, Error> {
+        let mut spilled = self.0.spilled.lock().unwrap();
+        let extent = Extent { node: 0, file: spilled.len() as u64, bytes: 0..bytes.len() as u64 };
+        spilled.push(bytes);
+        Ok(extent)
+    }
+
+    fn fetch(&self, extents: Vec<Extent>) -> Result<Vec<ByteBuf>, Error> {
+        let spilled = self.0.spilled.lock().unwrap();
+        let read = |Extent { file, bytes, .. }| {
+            let mut bytes = spilled[file as usize][bytes.start as usize..bytes.end as usize].to_vec();
+            *bytes.last_mut().unwrap() ^= u8::from(self.0.damages.load(Relaxed));
+            bytes.into()
+        };
+        Ok(extents.into_iter().map(read).collect())
+    }
+
+    fn thresholds(&self) -> Thresholds {
+        self.0.thresholds
+    }
+}
+
+/// Group sizes are uneven, and some nodes have an alias.
+fn nodes() -> Arc<Metered> {
+    let mut text = String::new();
+    for n in 0..60_000_usize {
+        let (group, parent) = (n.isqrt() % (1 + n % 200), n / 10);
+        write!(text, ":n{n} :size {n} ; :name 'node {n}' ; :in :g{group} ; :under :n{parent} . ").unwrap();
+        if n % 1000 == 7 {
+            write!(text, ":n{n} owl:sameAs :alias{n} . ").unwrap();
+        }
+    }
+    Metered::build(&[chunk(&text)], 8, 256)
+}
+
+#[test]
+fn states_larger_than_the_memory_go_through_the_disk() {
+    let shards = nodes();
+    let queries = [
+        "SELECT ?n ?name { ?n :name ?name } ORDER BY DESC(?name) ?n",
+        "SELECT (COUNT(*) AS ?k) { SELECT DISTINCT ?name ?g { ?n :name ?name ; :in ?g } }",
+        "SELECT ?n (SUM(?size) AS ?sum) { ?n :size ?size } GROUP BY ?n ORDER BY DESC(?sum) ?n LIMIT 5",
+        "SELECT (COUNT(DISTINCT ?name) AS ?k) (AVG(DISTINCT ?size) AS ?a) (MAX(?size) AS ?m) { ?n :name ?name ; :size ?size }",
+        "SELECT (COUNT(?name) AS ?k) { ?n :in ?g OPTIONAL { SELECT ?n ?name { ?n :name ?name } ORDER BY ?name OFFSET 10 } }",
+    ];
+    for query in queries {
+        let refusal = ask(&shards.reader(), View::Expanded, SMALL, query).map(|lines| lines.len());
+        assert!(matches!(refusal, Err(Error::OverLimit(_))), "{query}: {refusal:?}");
+        let expected =
+            ask(&shards.reader(), View::Expanded, Limits { memory_bytes: 1 << 30, ..LIMITS }, query).unwrap();
+        let workers = Workers::new(&shards, Thresholds::USUAL);
+        assert!(ask(&workers.reader(), View::Expanded, SMALL, query).expect(query) == expected, "{query}");
+
+        workers.0.damages.store(true, Relaxed);
+        let outcome = ask(&workers.reader(), View::Expanded, SMALL, query).map(|lines| lines.len());
+        assert!(matches!(outcome, Err(Error::Unavailable(_))), "{query}: {outcome:?}");
+    }
+}
+
+#[test]
+fn only_heavy_queries_are_spread_and_little_comes_back() {
+    let shards = nodes();
+    // (query, tasks, whether anything is spilled)
+    let cases = [
+        ("SELECT ?name { :n7 :under ?up . ?up :name ?name }", 0, false),
+        ("SELECT ?n { ?n :name ?name } LIMIT 10", 0, false),
+        ("SELECT ?n ?name { ?n :name ?name }", 0, false),
+        ("SELECT (COUNT(*) AS ?k) { ?n :name ?name }", 0, false),
+        ("SELECT (COUNT(?child) AS ?k) { ?n :size ?size OPTIONAL { ?child :under ?n } }", 8, false),
+        ("SELECT (COUNT(*) AS ?k) { ?n :size ?size MINUS { ?child :under ?n } }", 8, false),
+        ("SELECT ?n { ?n :name ?name FILTER REGEX(?name, '^node 7+$') }", 8, false),
+        ("ASK { ?n :name ?name FILTER(STRLEN(?name) > 99) }", 8, false),
+        ("SELECT ?g (COUNT(*) AS ?k) { ?n :under ?up . ?up :in ?g } GROUP BY ?g", 16, false),
+        (
+            "SELECT ?name { { SELECT ?n { ?n :size ?size } ORDER BY DESC(?size + 1) LIMIT 10 } ?n :name ?name }",
+            8,
+            false,
+        ),
+    ];
+    let cost = |query| {
+        let workers = Workers::new(&shards, Thresholds::USUAL);
+        let [mut expected, mut found] = [shards.reader(), workers.reader()]
+            .map(|reader| ask(&reader, View::Expanded, LIMITS, query).unwrap());
+        expected.sort();
+        found.sort();
+        assert!(found == expected || query.ends_with("LIMIT 10"), "{query}");
+        (query, workers.0.tasks.load(Relaxed), !workers.0.spilled.lock().unwrap().is_empty())
+    };
+    assert_eq!(cases.map(|(query, ..)| cost(query)), cases);
+}
