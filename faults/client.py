@@ -10,6 +10,7 @@ import socket
 from urllib.parse import urlencode
 
 from . import look_ups, updates
+from .heavy_queries import HEAVY_QUERIES
 from .queries import QUERIES, from_results
 
 
@@ -120,7 +121,8 @@ class Client:
         return self._request("changes", node, "GET", path, dict(since=since, pinned=pinned, question=form), lines=rows)
 
     def query(self, node, name, pinned=None):
-        parameters = QUERIES[name].parameters() if name in QUERIES else look_ups.parameters(name)
+        query = (QUERIES | HEAVY_QUERIES).get(name)
+        parameters = query.parameters() if query else look_ups.parameters(name)
         parameters |= {} if pinned is None else {"version": pinned}
         return self._request(
             "query",

@@ -53,6 +53,7 @@ class Node:
 
     def start(self, failpoints=None, **settings):
         cluster = self.cluster
+        failpoints = failpoints or cluster.failpoints
         environment = os.environ | SETTINGS | settings | ({"TESSERA_FAILPOINTS": failpoints} if failpoints else {})
         if cluster.false_clocks:
             (library,) = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
@@ -106,11 +107,11 @@ class Node:
             if self.process:
                 os.killpg(self.process.pid, number)
 
-    def children(self):
-        """Its reasoning processes, and not the sandboxes in which it evaluates requests."""
+    def children(self, sandboxes=False):
+        """Its reasoning processes, or else the sandboxes in which it evaluates requests."""
         lists = Path(f"/proc/{self.process.pid}/task").glob("*/children")
         with suppress(FileNotFoundError, ProcessLookupError):
-            return [int(pid) for path in lists for pid in path.read_text().split() if _is_reasoning(pid)]
+            return [int(pid) for path in lists for pid in path.read_text().split() if _is_reasoning(pid) != sandboxes]
         return []
 
     def kill(self):
@@ -194,6 +195,8 @@ class Cluster:
         self.seeds = ",".join(f"{host(number)}:{PORT}" for number in range(size))
         self.nodes, self.addresses, self._made = [], [], 0
         self.replaced = False
+        # For a node that is started with none of its own.
+        self.failpoints = None
         for _ in range(size):
             self.add()
 

@@ -6,6 +6,7 @@ from functools import cache
 from pathlib import Path
 
 from . import look_ups, updates
+from .heavy_queries import HEAVY_QUERIES
 from .history import BLANK, digest
 from .queries import QUERIES
 
@@ -87,7 +88,7 @@ def expected(binary, folder, contents, rules, questions):
             return BLANK.sub(b"_:b", line.encode()) in lines(graph)
         if graph := look_ups.graph_of(question):
             return digest(look_ups.answer(question, indexed(graph)))
-        query = QUERIES.get(question)
+        query = (QUERIES | HEAVY_QUERIES).get(question)
         return digest(query.answer(triples(query.graph)) if query else text(question))
 
     return {question: answer(question) for question in questions}

@@ -18,6 +18,7 @@ from .kinds import (
     purges,
     runaways,
     shares,
+    stages,
 )
 from .trial import Trial
 
@@ -147,6 +148,13 @@ SUITE = {
         inquiries=True,
     ),
     "look-ups": Scenario(5, [processes.pause, partitions.flapping, disks.old_disk], look_ups=True),
+    "heavy-queries": Scenario(
+        5,
+        [failpoints.fault_at(name, action) for name in stages.FAILPOINTS for action in ("crash", "stop")]
+        + [processes.pause, processes.storm, partitions.partition, stages.kill_tasks],
+        beginning=stages.begin,
+        ending=stages.conclude,
+    ),
     "updates": Scenario(
         5,
         [processes.kill, processes.storm, partitions.partition, disks.old_disk],

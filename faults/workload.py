@@ -8,6 +8,7 @@ import threading
 from . import data, look_ups, updates
 from .client import Client
 from .cluster import make_token
+from .heavy_queries import HEAVY_QUERIES
 from .queries import QUERIES
 
 FORMS = ("expanded", "canonical")
@@ -67,6 +68,12 @@ class Workload:
         """Adds look-ups: about twelve a second on each node, so that it paces its bulk traffic, and often several at once."""
         for node in self.nodes * 4:
             self._repeat(lambda rng, node=node: self.look_up(rng, node), 0.3)
+
+    def analyse(self):
+        """Adds three clients that ask heavy queries, with time to wait for a node that has stopped in their midst."""
+        client = Client(self.history, self.client.token, timeout=30)
+        for _ in range(3):
+            self._repeat(lambda rng: client.query(rng.choice(self.nodes), rng.choice(list(HEAVY_QUERIES))), 0.5)
 
     def edit(self):
         """Adds clients that send SPARQL updates, and others that read the versions and the changes between them."""

@@ -100,7 +100,10 @@ fn endless_queries_stop_and_hold_nobody_up() {
     let endless = format!("SELECT (SUM(?b + ?d + ?f + ?h) AS ?n) {product}");
     let late = retried(|| ask(&cluster, 0, "timeout=0.3", "*/*", &endless));
     assert!(late.status == 422 && late.text.contains("timeout=SECONDS"), "{late:?}");
-    let large = retried(|| ask(&cluster, 0, "", "*/*", &format!("SELECT * {product} ORDER BY ?a")));
+    // Groups and sorts would go to the disk, but what a subquery holds for one of its rows cannot.
+    let large =
+        format!("ASK {{ ?s ?p 7 OPTIONAL {{ ?s ?p ?o {{ SELECT * {product} ORDER BY ?a OFFSET 1 }} }} }}");
+    let large = retried(|| ask(&cluster, 0, "", "*/*", &large));
     assert!(large.status == 422 && large.text.contains("of memory"), "{large:?}");
     // Once rows have been sent, the only way to fail is to break the stream.
     let broken = ask(&cluster, 0, "timeout=2", "text/csv", &format!("SELECT ?b {product}"));

@@ -10,6 +10,7 @@ mod protocol;
 mod replicas;
 mod results;
 mod spelling;
+mod stages;
 mod updates;
 mod w3c;
 mod w3c_update;

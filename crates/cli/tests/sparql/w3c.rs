@@ -18,10 +18,11 @@ use tessera_testkit::{
 };
 
 use crate::{
-    BINARY, ask, dataset,
+    ask, dataset,
     manifest::{MF, Node, QT, for_each_test, iri_of, parse_graph},
     reset,
     results::Results,
+    stages::{SPREAD, armed},
 };
 
 struct Test {
@@ -75,7 +76,8 @@ fn the_query_suites_pass() {
         });
     }
 
-    let (cluster, mut outcomes) = (Cluster::start(BINARY, 3), Vec::new());
+    // Each test is asked of a node that spreads every query, and of one that does not.
+    let (cluster, mut outcomes) = (armed(["", "", SPREAD]), Vec::new());
     for (data, tests) in &by_data {
         reset(&cluster, data);
         for test in tests {
@@ -85,7 +87,9 @@ fn the_query_suites_pass() {
                 }
                 _ => "infer=false".to_owned(),
             };
-            outcomes.push((test.name.clone(), test.run(&cluster, outcomes.len() % 3, &parameters)));
+            let [plain, spread] = [outcomes.len() % 2, 2].map(|node| test.run(&cluster, node, &parameters));
+            outcomes
+                .push((test.name.clone(), plain.and(spread.map_err(|why| format!("when spread: {why}")))));
         }
     }
     judge(outcomes);

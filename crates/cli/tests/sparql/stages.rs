@@ -1,0 +1,112 @@
+//! Heavy queries whose tasks run on every node, while nodes fail and clients leave.
+
+use std::{io::Write, net::TcpStream};
+
+use tessera_testkit::cluster::{Cluster, Signal, retried, wait_until};
+
+use crate::{BINARY, ask, publish, rows};
+
+/// Naming one of the failpoints of queries makes a node spread them all.
+pub const SPREAD: &str = "query-before-task=sleep:0";
+const GROUPS: &str =
+    "SELECT ?g (COUNT(DISTINCT ?n) AS ?k) { ?n <e:in> ?g MINUS { ?n <e:odd> ?x } } GROUP BY ?g";
+/// It spills the groups, and then goes through billions of rows.
+const ENDLESS: &str = "SELECT (COUNT(*) AS ?k) { { SELECT DISTINCT ?n { ?n <e:in> ?g } } \
+    ?a <e:in> ?b . ?c <e:in> ?d . ?e <e:in> ?f FILTER(STRLEN(CONCAT(STR(?n), STR(?a), STR(?c), STR(?e))) = 1) }";
+
+/// Three nodes, each with its own `failpoints`.
+pub fn armed(failpoints: [&str; 3]) -> Cluster {
+    let mut cluster = Cluster::stopped(BINARY, 3);
+    (0..3).for_each(|node| cluster.start_node(node, &[("TESSERA_FAILPOINTS", failpoints[node])]));
+    cluster.init();
+    cluster
+}
+
+fn with_groups(failpoints: [&str; 3]) -> Cluster {
+    let cluster = armed(failpoints);
+    let odd = |n: usize| if n % 2 == 1 { "; <e:odd> true" } else { "" };
+    publish(
+        &cluster,
+        "a",
+        &String::from_iter((0..1000).map(|n| format!("<e:{n}> <e:in> {} {} . ", n / 100, odd(n)))),
+    );
+    cluster
+}
+
+fn groups() -> Vec<String> {
+    (0..10).map(|group| format!("{group}\t50")).collect()
+}
+
+fn metric(cluster: &Cluster, node: usize, name: &str) -> u64 {
+    let (text, start) = (retried(|| cluster.get(node, "/metrics")).text, format!("tessera_{name} "));
+    text.lines().find_map(|line| line.strip_prefix(&start)?.parse().ok()).expect("a metric")
+}
+
+fn wait_until_idle(cluster: &Cluster, nodes: &[usize]) {
+    for &node in nodes {
+        wait_until("nothing is left on the disk", || metric(cluster, node, "query_spilled_bytes") == 0);
+        wait_until("no sandbox is busy", || cluster.family(node)[1..].iter().all(|it| it.is_asleep));
+    }
+}
+
+/// Returns once the query has spilled and has tasks at work on another node.
+fn begin_endless(cluster: &Cluster) -> TcpStream {
+    let (mut socket, length) = (TcpStream::connect(cluster.address(0)).unwrap(), ENDLESS.len());
+    let head =
+        "POST /sparql?timeout=1800 HTTP/1.1\r\nhost: localhost\r\ncontent-type: application/sparql-query";
+    write!(socket, "{head}\r\ncontent-length: {length}\r\n\r\n{ENDLESS}").unwrap();
+    wait_until("it has spilled", || (1..3).any(|node| metric(cluster, node, "query_spilled_bytes") > 0));
+    wait_until("a task works", || (1..3).any(|node| cluster.family(node).len() > 1));
+    socket
+}
+
+#[test]
+fn a_node_that_fails_in_a_query_costs_time_or_a_refusal() {
+    for fault in
+        ["query-before-task=crash@2", "query-before-task=stop@2", "query-before-reading-spilled=crash@1"]
+    {
+        let cluster = with_groups([SPREAD, SPREAD, fault]);
+        wait_until("the fault has struck", || {
+            assert_eq!(rows(&cluster, 0, "", GROUPS), groups(), "{fault}");
+            cluster.log(2).contains("failpoint")
+        });
+        assert!(metric(&cluster, 1, "query_tasks_total") > 0);
+        wait_until_idle(&cluster, &[0, 1]);
+    }
+}
+
+#[test]
+fn tasks_end_with_their_query_and_leave_room_for_others() {
+    let cluster = with_groups([SPREAD; 3]);
+    let late = retried(|| ask(&cluster, 0, "timeout=1", "*/*", ENDLESS));
+    assert!(late.status == 422 && late.text.contains("took more"), "{late:?}");
+    wait_until_idle(&cluster, &[0, 1, 2]);
+
+    let client = begin_endless(&cluster);
+    assert_eq!(rows(&cluster, 1, "", GROUPS), groups());
+    drop(client);
+    wait_until_idle(&cluster, &[0, 1, 2]);
+
+    let _client = begin_endless(&cluster);
+    cluster.signal(0, Signal::STOP);
+    wait_until_idle(&cluster, &[1, 2]);
+}
+
+#[test]
+fn a_purge_leaves_nothing_that_was_spilled() {
+    let cluster = with_groups([SPREAD; 3]);
+    let _client = begin_endless(&cluster);
+    cluster.tessera(&["admin", "purge"]);
+    assert_eq!([0, 1, 2].map(|node| metric(&cluster, node, "query_spilled_bytes")), [0; 3]);
+}
+
+#[test]
+fn a_query_does_not_spill_into_the_reserve() {
+    let mut cluster = with_groups([SPREAD; 3]);
+    for node in 0..3 {
+        cluster.kill(node);
+        cluster.start_node(node, &[("TESSERA_FAILPOINTS", SPREAD), ("TESSERA_DISK_RESERVE", "1000TiB")]);
+    }
+    let answer = retried(|| ask(&cluster, 0, "", "*/*", GROUPS));
+    assert!(answer.status == 422 && answer.text.contains("share of a disk"), "{answer:?}");
+}
