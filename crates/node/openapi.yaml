@@ -785,6 +785,7 @@ components:
         graphs: { type: array, items: { type: [string, "null"] }, description: "The IRI of every graph that holds it, and null for the unnamed one." }
         rule: { type: string, description: The rule that concludes it. }
         axioms: { type: array, items: { type: string }, description: "For a step of owl-el, the axioms that it follows from, in Manchester syntax with labels. None can be dropped." }
+        conditions: { type: array, items: { type: string }, description: "For a rule of an .srl file, what it took besides its premises, in words that begin with absent, counted, computed or tested." }
         premises: { type: array, items: { $ref: "#/components/schemas/Proof" } }
         repeated: { const: true, description: "In a huge proof, in place of premises that were given before." }
     Run:

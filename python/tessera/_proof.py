@@ -26,6 +26,8 @@ class Proof:
     """In a very large proof: its premises are left out, since they came earlier."""
     axioms: list[str] = field(default_factory=list)
     """For a step of owl-el, the axioms that it follows from, none of which can be dropped. They are printed for its premises."""
+    conditions: list[str] = field(default_factory=list)
+    """For a rule of an .srl file, in words: what is absent, what was counted, and what was computed or tested."""
 
     @staticmethod
     def from_json(text: str) -> "Proof":
@@ -50,6 +52,7 @@ class Proof:
         lines = []
         for depth, step in self._steps(below_axioms=False):
             lines.append(f"{'  ' * depth}{step.triple}  # {step._reason()}")
+            lines.extend("  " * (depth + 1) + "# " + condition for condition in step.conditions)
             lines.extend("  " * (depth + 1) + axiom for axiom in step.axioms)
         return "\n".join(lines)
 

@@ -38,16 +38,22 @@ function asserted(batch, graphs) {
   return Object.assign(badge(`asserted in ${batch.replace(/-[0-9a-f]{16}$/, "")}`), { title });
 }
 
-/** An axiom's text has the IRI of whatever has no label. */
+/** A condition's text has IRIs, and an axiom's has that of whatever has no label. */
 const withIds = (text) => text.split(/(<\w+:[^\s<>]+>)/).map((part, at) => (at % 2 ? id(part) : part));
 
-function step({ triple, batch, graphs, rule, axioms, premises, repeated }, show, unfolded) {
+/** What a rule took besides its premises. The words before the colon say of what kind that is. */
+function condition(text) {
+  const [, kind, rest] = text.match(/^(.*?): (.*)$/s);
+  return html("div", { class: "leaf" }, badge(kind), " ", withIds(rest));
+}
+
+function step({ triple, batch, graphs, rule, axioms, conditions = [], premises = [], repeated }, show, unfolded) {
   const reason = rule ? byRule(rule, repeated) : asserted(batch, graphs ?? []);
   const line = [splitTriple(triple).map((text) => [show(text), " "]), reason];
-  if (!premises?.length) return html("div", { class: "leaf" }, line);
+  if (!premises.length && !conditions.length) return html("div", { class: "leaf" }, line);
 
   const details = html("details", {}, html("summary", {}, line));
-  const below = (budget) => axioms?.map((text) => html("div", { class: "leaf" }, withIds(text))) ?? premises.map((it) => step(it, show, budget));
+  const below = (budget) => [...conditions.map(condition), ...(axioms?.map((text) => html("div", { class: "leaf" }, withIds(text))) ?? premises.map((it) => step(it, show, budget)))];
   const unfold = (budget) => details.children.length === 1 && details.append(...below(budget));
   details.addEventListener("toggle", () => unfold({ left: STEPS_UNFOLDED }));
   details.open = unfolded.left-- > 0;

@@ -18,6 +18,7 @@ mod rules;
 mod search;
 pub mod sources;
 mod steps;
+mod upper;
 
 use tessera_query::{Closure, Error, View};
 use tessera_rules::RuleSet;
@@ -27,6 +28,7 @@ use backward::Backward;
 pub use proof::{Axiom, Fact, Origin, Proof, Reason, Step};
 use rules::Rules;
 use search::Search;
+use upper::Upper;
 
 /// Subject, predicate and object.
 type Triple = [Id; 3];
@@ -51,13 +53,26 @@ pub fn explain(closure: &Closure, rules: &RuleSet, fact: &Fact) -> Result<Verdic
     if !fact[1].starts_with('<') {
         return Ok(Verdict::Absent);
     }
-    Ok(match Prover::new(closure, rules)?.prove(fact)? {
-        Verdict::Proved(proof) => Verdict::Proved(proof.with_axioms(closure, rules)?),
+    let lower = &lower_layer(closure, rules);
+    let mut prover = Prover::new(lower, rules)?;
+    let verdict = match prover.prove(fact)? {
+        Verdict::Absent if !rules.upper.is_empty() => {
+            Upper::new(closure, lower, &rules.upper)?.explain(&mut prover, fact)?
+        }
+        other => other,
+    };
+    Ok(match verdict {
+        Verdict::Proved(proof) => Verdict::Proved(proof.with_axioms(lower, rules)?),
         other => other,
     })
 }
 
-/// Proves facts of one closure, remembering what it has read.
+/// A closure with no other layer keeps what it has learnt.
+fn lower_layer(closure: &Closure, rules: &RuleSet) -> Closure {
+    if rules.upper.is_empty() { closure.clone() } else { closure.lower_layer() }
+}
+
+/// Proves facts of the lower layer of one closure, remembering what it has read.
 pub struct Prover {
     closure: Closure,
     rules: Rules,

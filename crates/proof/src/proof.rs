@@ -28,6 +28,8 @@ pub struct Step {
     pub reason: Reason,
     /// For a step of `owl-el`, the axioms that it follows from, none of which can be dropped.
     pub axioms: Vec<Axiom>,
+    /// For a step of the upper layer, in words: what is absent, what was counted, and what was computed or tested.
+    pub conditions: Vec<String>,
 }
 
 /// An axiom of OWL that is asserted.
@@ -107,13 +109,12 @@ impl Proof {
                 }
                 Reason::Rule { name, .. } => {
                     open += 1;
-                    let axioms = Vec::from_iter(step.axioms.iter().map(|axiom| &axiom.text));
-                    let axioms = if axioms.is_empty() {
-                        String::new()
-                    } else {
-                        format!(r#""axioms":{},"#, json!(axioms))
-                    };
-                    format!(r#"{{"triple":{triple},"rule":{},{axioms}"premises":["#, json!(name))
+                    let axioms = Vec::from_iter(step.axioms.iter().map(|axiom| axiom.text.clone()));
+                    let lists = [("axioms", &axioms), ("conditions", &step.conditions)];
+                    let lists = lists.iter().filter(|(_, texts)| !texts.is_empty());
+                    let lists =
+                        String::from_iter(lists.map(|(key, texts)| format!(r#""{key}":{},"#, json!(texts))));
+                    format!(r#"{{"triple":{triple},"rule":{},{lists}"premises":["#, json!(name))
                 }
             };
         }
@@ -133,6 +134,9 @@ impl Proof {
             };
             let indent = "  ".repeat(depth);
             writeln!(text, "{indent}{} .  # {why}", step.fact.join(" ")).expect("writing to memory");
+            for condition in step.conditions.iter().filter(|_| !is_repeat) {
+                writeln!(text, "{indent}  # {condition}").expect("writing to memory");
+            }
             for axiom in step.axioms.iter().filter(|_| !is_repeat) {
                 writeln!(text, "{indent}  {}  # {}", axiom.text, origin(&axiom.triple))
                     .expect("writing to memory");
@@ -173,6 +177,7 @@ fn a_proof_is_written_as_a_tree_unless_that_is_too_large() {
         let step = |level| Step {
             fact: ["<s>".into(), "<p>".into(), format!("\"{level}\"")],
             axioms: Vec::new(),
+            conditions: Vec::new(),
             reason: if level == 0 { Reason::Asserted } else { rule(level) },
         };
         Proof { steps: (0..=levels).map(step).collect() }

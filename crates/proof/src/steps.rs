@@ -13,7 +13,7 @@ use crate::forward::Forward;
 use crate::rules::term_in;
 use crate::{Proof, Reason, Step, Triple};
 
-const REPLACEMENTS: [&str; 3] = ["eq-rep-s", "eq-rep-p", "eq-rep-o"];
+pub(crate) const REPLACEMENTS: [&str; 3] = ["eq-rep-s", "eq-rep-p", "eq-rep-o"];
 
 /// Shown triples, with the rule and the premises of those that are not asserted.
 type Shown<'a> = HashMap<Triple, Option<(&'a str, Vec<Triple>)>>;
@@ -64,6 +64,7 @@ impl<'a> Steps<'a> {
         let step = |triple: &Triple| Step {
             fact: triple.map(|term| String::from_utf8_lossy(names.one(term)).into_owned()),
             axioms: Vec::new(),
+            conditions: Vec::new(),
             reason: self.shown[triple].as_ref().map_or(Reason::Asserted, |(rule, premises)| Reason::Rule {
                 name: (*rule).to_owned(),
                 premises: premises.iter().map(|premise| numbers[premise]).collect(),

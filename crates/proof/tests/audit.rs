@@ -9,7 +9,7 @@ use tessera_proof::sources::{Summary, Wanted};
 use tessera_query::{Closure, Error, LocalShards, Reply, Request, Shards, View};
 use tessera_rdf::{ChunkBuilder, Format, parse_document};
 use tessera_reference::Form;
-use tessera_rules::{Rule, RuleSet, Slot};
+use tessera_rules::{Element, Rule, RuleSet, Slot};
 use tessera_store::Order;
 
 /// Where nearly every triple follows from every other, proving all of them takes minutes.
@@ -149,6 +149,58 @@ fn check_without_one_rule(
         }
     }
     Ok(())
+}
+
+#[test]
+fn a_right_upper_layer_passes() {
+    check_cases(Case::random_stratified, 0..600, check_passes);
+}
+
+/// The engine's rules lack one rule, or one `NOT` or `FILTER`, or the other way round.
+#[test]
+fn an_upper_layer_fails_exactly_if_a_fact_is_missing_or_extra() {
+    check_cases(Case::random_stratified, 600..1400, |case| {
+        let (full, mut less, mut rng) =
+            (case.rule_set(), case.rule_set(), fastrand::Rng::with_seed(case.seed));
+        let Some(rule) = rng.choice(Vec::from_iter(less.upper.strata.iter_mut().flatten())) else {
+            return Ok(());
+        };
+        match rule.body.iter().position(|element| matches!(element, Element::Not(..) | Element::Filter(_))) {
+            Some(condition) => drop(rule.body.remove(condition)),
+            None => rule.head.clear(),
+        }
+        let closures =
+            [&less, &full].map(|rules| close(case, rules).sorted_lines(tessera_query::Form::Expanded));
+        for (given, audited) in
+            [(&less, &full), (&full, &less)].into_iter().filter(|_| !is_large(case, &less))
+        {
+            let problems = audit(case, audited, &close(case, given).closure()).problems;
+            if (closures[0] == closures[1]) != problems.is_empty() {
+                return Err(format!("the audit says {problems:?}"));
+            }
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_fact_that_outlives_what_negates_it_is_found_without_a_sample() {
+    let rules = |condition| format!("RULE {{ ?x <x:ok> 1 }} WHERE {{ ?x <x:donor> ?d {condition} }}");
+    let text =
+        String::from_iter((0..3000).map(|sample| format!(":s{sample} :donor :d{sample} . "))) + ":d7 :left 1";
+    let triples = turtle_lines(&text).iter().map(|line| naive::terms(line).map(String::from)).collect();
+    let right = Case { seed: 1, rules: vec![rules("NOT { ?d <x:left> ?when }")], increments: vec![triples] };
+    let wrong = Case { rules: vec![rules("")], ..right.clone() };
+    let (closure, tables) =
+        (&close(&wrong, &wrong.rule_set()).closure(), &Tables::new(3, u64::MAX, std::env::temp_dir()));
+    let audit = Audit { closure, rules: &right.rule_set(), sample: Some(0), tables, peers: tables };
+    (0..3).for_each(|partition| drop(audit.hash_terms(partition).unwrap()));
+    let problems =
+        Vec::from_iter((0..3).flat_map(|partition| audit.check_partition(partition).unwrap().problems));
+    assert!(
+        matches!(&problems[..], [only] if only.starts_with("no rule gives a fact: <x:s7> <x:ok>")),
+        "{problems:?}"
+    );
 }
 
 #[test]

@@ -4,6 +4,8 @@
 //! member. Each IRI that is named here, or that a [`Element::Set`] computes, stands for its canonical member too.
 //! A conclusion is dropped if its subject is a literal, or its predicate is no IRI or equals `owl:sameAs`.
 
+use std::collections::BTreeSet;
+
 use tessera_expression::Formula;
 use xxhash_rust::xxh3::Xxh3;
 
@@ -121,6 +123,17 @@ pub enum Aggregate {
 }
 
 impl Element {
+    /// The slots of its atoms and the inputs of its expressions, at any depth.
+    pub fn slots(&self) -> Vec<&Slot> {
+        match self {
+            Self::Atom(atom) => atom.iter().collect(),
+            Self::Filter(expression) | Self::Set(_, expression) => expression.inputs.iter().collect(),
+            Self::Not(_, body) | Self::Group(Group { body, .. }) => {
+                body.iter().flat_map(Self::slots).collect()
+            }
+        }
+    }
+
     /// The variables that have a value after it, whether or not they had one before.
     pub fn binds(&self) -> Vec<usize> {
         match self {
@@ -147,6 +160,12 @@ impl UpperRule {
                 name => format!("?{name}"),
             },
         }
+    }
+
+    /// The terms that it names, each once, but for the literals in expressions.
+    pub fn constants(&self) -> BTreeSet<&str> {
+        let slots = self.body.iter().flat_map(Element::slots).chain(self.head.iter().flatten());
+        slots.filter_map(|slot| if let Slot::Constant(text) = slot { Some(&**text) } else { None }).collect()
     }
 
     /// The variables that a solution of the body binds, in ascending order.

@@ -59,9 +59,14 @@ impl Findings {
 
     /// Notes something that is wrong.
     pub fn report(&mut self, problem: String) {
-        if self.problems.len() < PROBLEMS_MAX {
+        if !self.is_full() {
             self.problems.push(problem);
         }
+    }
+
+    /// Whether a further problem would not be noted.
+    pub(crate) fn is_full(&self) -> bool {
+        self.problems.len() >= PROBLEMS_MAX
     }
 
     /// Makes the check that needs the findings of every partition.

@@ -11,7 +11,8 @@ use super::{Audit, Findings, PROBLEMS_MAX};
 use crate::reapply::Reapplication;
 use crate::rules::{Rules, term_in};
 use crate::sources::line_hash;
-use crate::{Fact, Prover, Triple, Verdict};
+use crate::upper::Upper;
+use crate::{Fact, Prover, Triple, Verdict, lower_layer};
 
 /// The terms of so many triples are asked for together, as each time costs a call to every machine.
 const HASHED_AT_ONCE: usize = 1 << 19;
@@ -23,32 +24,26 @@ impl Audit<'_> {
         let mut findings = Findings::default();
         self.hash_triples(partition, &mut findings)?;
         let Some(sample) = self.sample else { return Ok(findings) };
-        let (closure, rules) = (self.closure, Rules::new(self.closure, self.rules)?);
+        let closure = &lower_layer(self.closure, self.rules);
+        let rules = Rules::new(closure, self.rules)?;
         let mut reapplication = Reapplication::new(closure, &rules);
         if partition == 0 {
             reapplication.apply_unconditional()?;
         }
-        let (mut chosen, mut seen, mut dice) = (Vec::new(), 0, fastrand::Rng::new());
-        closure.scan(partition, Order::BySubject, Span::ALL, |entries| {
+        let mut chosen = Sample::of_size(sample);
+        closure.scan(partition, Order::BySubject, Span::LOWER_LAYER, |entries| {
             check_rewritten(closure, &entries, &mut findings)?;
             let triples = check_filed(closure, partition, Order::BySubject, entries, &mut findings)?;
-            for &triple in triples.iter().filter(|triple| !triple[1].is_helper()) {
-                seen += 1;
-                if chosen.len() < sample {
-                    chosen.push(triple);
-                } else if let Some(replaced) = chosen.get_mut(dice.usize(..seen)) {
-                    *replaced = triple;
-                }
-            }
+            triples.iter().filter(|triple| !triple[1].is_helper()).for_each(|&triple| chosen.offer(triple));
             triples.chunk_by(|one, other| one[1] == other[1]).try_for_each(|triples| {
                 check_merged(closure, &rules, triples, &mut findings)?;
                 if triples[0][1] == Id::ALIAS_OF { Ok(()) } else { reapplication.apply_to(triples) }
             })
         })?;
-        closure.scan(partition, Order::ByObject, Span::ALL, |entries| {
+        closure.scan(partition, Order::ByObject, Span::LOWER_LAYER, |entries| {
             check_filed(closure, partition, Order::ByObject, entries, &mut findings).map(drop)
         })?;
-        if seen > 0 && rules.list.is_empty() && !self.rules.rules.is_empty() {
+        if chosen.offered > 0 && rules.list.is_empty() && !self.rules.rules.is_empty() {
             findings.report("the closure lacks a term that its rules name".into());
         }
         for (rule, triple) in reapplication.missing {
@@ -56,10 +51,39 @@ impl Audit<'_> {
         }
         prove_all(
             Prover::new(closure, self.rules)?.keeping_lemmas(),
-            facts(closure, &chosen)?,
+            facts(closure, &chosen.triples)?,
             &mut findings,
         )?;
+        if !self.rules.upper.is_empty() {
+            self.check_upper_layer(closure, partition, sample, &mut findings)?;
+        }
         Ok(findings)
+    }
+
+    /// The same for the upper layer, in which each fact is also checked to be some rule's conclusion.
+    fn check_upper_layer(
+        &self,
+        lower: &Closure,
+        partition: usize,
+        sample: usize,
+        findings: &mut Findings,
+    ) -> Result<(), Error> {
+        let (upper, mut chosen) =
+            (Upper::new(self.closure, lower, &self.rules.upper)?, Sample::of_size(sample));
+        upper.find_missing(partition, findings)?;
+        for order in [Order::BySubject, Order::ByObject] {
+            self.closure.scan(partition, order, Span::UPPER_FACTS, |entries| {
+                let shown =
+                    entries.iter().filter_map(|entry| Some(entry.under(entry.predicate().beneath()?)));
+                let mut triples = check_filed(self.closure, partition, order, shown.collect(), findings)?;
+                triples.retain(|_| order == Order::BySubject);
+                triples.iter().for_each(|&triple| chosen.offer(triple));
+                triples
+                    .chunk_by(|one, other| one[1] == other[1])
+                    .try_for_each(|alike| upper.find_extra(alike, findings))
+            })?;
+        }
+        upper.prove_sample(&chosen.triples, findings)
     }
 
     /// Fingerprints the triples that users see, and notes the asserted ones for step 3.
@@ -83,6 +107,28 @@ impl Audit<'_> {
         })?;
         hash(&mut waiting, &mut lines)?;
         lines.finish()
+    }
+}
+
+/// So many of the triples that are offered, each as likely as any other.
+struct Sample {
+    size: usize,
+    triples: Vec<Triple>,
+    offered: usize,
+}
+
+impl Sample {
+    fn of_size(size: usize) -> Self {
+        Self { size, triples: Vec::new(), offered: 0 }
+    }
+
+    fn offer(&mut self, triple: Triple) {
+        self.offered += 1;
+        if self.triples.len() < self.size {
+            self.triples.push(triple);
+        } else if let Some(replaced) = self.triples.get_mut(fastrand::usize(..self.offered)) {
+            *replaced = triple;
+        }
     }
 }
 
