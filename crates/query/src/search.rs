@@ -43,11 +43,15 @@ pub(crate) struct Search {
     /// The predicate under which the records of cliques show, if they do.
     pub aliases_as: Option<Id>,
     pub patterns: Vec<[Slot; 3]>,
+    /// What comes after them. Owners do as many of these as they can by themselves, and leave the rest to the caller.
+    pub clauses: Vec<Clause>,
     /// Variables of which only the number of values matters. An owner that knows how many terms a value
     /// stands for unbinds it, and adds up the matches that have become equal.
     pub folded: Vec<usize>,
     /// Whether that number matters. If not, owners unbind every folded variable.
     pub counted: bool,
+    /// If not, each value is known to stand for one term.
+    pub has_cliques: bool,
     /// If it is known that only so many values are of interest: those with the most matches.
     pub largest: Option<usize>,
     /// How many matches of the last pattern are enough for one binding, in each partition.
@@ -56,6 +60,20 @@ pub(crate) struct Search {
     pub named: Vec<usize>,
     /// If only those matches of the first pattern are wanted that lie in one partition.
     pub partition: Option<usize>,
+}
+
+/// Patterns that a match need not have, must have or must not have.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Clause {
+    pub kind: ClauseKind,
+    pub patterns: Vec<[Slot; 3]>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ClauseKind {
+    Optional,
+    With,
+    Without,
 }
 
 impl Search {
@@ -78,12 +96,12 @@ impl Search {
         };
         let predicate = if let Slot::Constant(id) = middle { Some(id) } else { None };
         let largest = self.largest.filter(|_| predicate.is_some() && by.is_some());
-        let differ = start != end && middle != start && middle != end;
+        let differ = start != end && middle != start && middle != end && self.clauses.is_empty();
         (differ && self.view != View::Asserted && self.matches_max.is_none()).then_some(Counting {
             view: self.view,
             predicate,
             by,
-            is_exact: self.counted,
+            is_exact: self.counted && self.has_cliques,
             largest,
             partition: self.partition,
         })
@@ -91,7 +109,7 @@ impl Search {
 
     /// The matches that `total` stands for.
     fn found(&self, counting: Counting, total: Total, ids: Vec<Option<Id>>) -> Found {
-        let mut binding = Binding { ids, seed: 0 };
+        let mut binding = Binding { ids, seed: 0, count: total.count };
         let [subject, predicate, object] = self.patterns[0];
         let end = if counting.by == Some(Order::BySubject) { subject } else { object };
         for (slot, id) in [(predicate, Some(total.predicate)), (end, total.end)] {
@@ -99,16 +117,18 @@ impl Search {
                 binding.ids[variable] = id;
             }
         }
-        Found { stage: 1, binding, count: total.count }
+        Found { stage: 1, binding }
     }
 }
 
 /// Values for some of a search's variables.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Binding {
     pub ids: Vec<Option<Id>>,
     /// The position of the seed that this grew from.
     pub seed: usize,
+    /// For how many choices of the folded variables it stands.
+    pub count: u64,
 }
 
 impl Binding {
@@ -133,12 +153,11 @@ impl Binding {
     }
 }
 
-/// A binding that has passed the first `stage` patterns, in `count` ways.
+/// A binding that has passed the first `stage` patterns and clauses.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Found {
     pub stage: usize,
     pub binding: Binding,
-    pub count: u64,
 }
 
 /// Asks one partition to extend bindings by the patterns from `stage` on.
@@ -186,8 +205,10 @@ impl Closure {
             view,
             aliases_as,
             patterns,
+            clauses: Vec::new(),
             folded,
             counted: true,
+            has_cliques: true,
             largest: None,
             matches_max: None,
             named,
@@ -217,7 +238,8 @@ impl Closure {
                 )
             });
         }
-        let bindings = seeds.into_iter().enumerate().map(|(seed, ids)| Binding { ids, seed }).collect();
+        let bindings =
+            seeds.into_iter().enumerate().map(|(seed, ids)| Binding { ids, seed, count: 1 }).collect();
         self.extend(&Arc::new(search), 0, bindings, wave_rows, take)
     }
 
@@ -241,7 +263,7 @@ impl Closure {
                 .flat_map(|binding| {
                     triples.iter().filter_map(move |&triple| {
                         let mut binding = binding.clone();
-                        binding.bind(pattern, triple).then_some(Found { stage: stage + 1, binding, count: 1 })
+                        binding.bind(pattern, triple).then_some(Found { stage: stage + 1, binding })
                     })
                 })
                 .peekable();

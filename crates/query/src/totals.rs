@@ -154,7 +154,7 @@ impl Closure {
             by.map_or((Sum::Entries, Order::BySubject), |order| (Sum::EntriesByKey, order)),
             Arc::default(),
         )?;
-        if view != View::Expanded || !is_exact || (partition.is_none() && self.stored_counts()?.1 == 0) {
+        if view != View::Expanded || !is_exact || (partition.is_none() && !self.has_cliques()?) {
             return Ok(());
         }
         let of_cliques: &[_] = match by {
@@ -223,6 +223,15 @@ impl Closure {
         Ok(self.ask(requests.collect())?.into_iter().fold((0, 0), |(triples, terms), reply| {
             expect_reply!(reply, Reply::StoredCounts { visible, aliases } => (triples + visible, terms + aliases))
         }))
+    }
+
+    /// Whether any two terms are equal.
+    pub(crate) fn has_cliques(&self) -> Result<bool> {
+        if let Some(&known) = self.memory.has_cliques.get() {
+            return Ok(known);
+        }
+        let aliases = self.stored_counts()?.1;
+        Ok(*self.memory.has_cliques.get_or_init(|| aliases > 0))
     }
 
     fn hubs_with_aliases(&self) -> Result<Arc<[(Id, u64)]>> {

@@ -3,10 +3,13 @@
 //! A binding that needs another partition, or more work than fits the page, goes back to the reader with
 //! the number of patterns it has passed. So a star on one subject costs one round trip without anybody
 //! having to recognise it, and only the first pattern's position is needed to resume.
+//!
+//! A folded variable is unbound as soon as no later pattern has it. Matches that have thereby become equal go on as one, with
+//! a count, so a star's combinations are counted without being listed.
 
-use std::ops::ControlFlow;
+use std::{hash::BuildHasher, ops::ControlFlow};
 
-use hashbrown::HashMap;
+use hashbrown::{DefaultHashBuilder, HashTable};
 use tessera_store::{Entry, Id, Layout, Order, Partition};
 
 use super::{CliqueSizes, scanner::Scanner, texts};
@@ -14,7 +17,7 @@ use crate::{
     View,
     names::Texts,
     recent::{Prefetch, Prefetched, TERM_BYTES_MAX, UNASKED_MAX},
-    search::{Binding, Found, Page, PageRequest, Search, route},
+    search::{Binding, ClauseKind, Found, Page, PageRequest, Search, Slot, route},
 };
 
 /// Entries read and look-ups made for one page: in step with its size, and some milliseconds at most.
@@ -35,21 +38,24 @@ pub(super) fn prefetched(
         let key = Some(prefetch.view.likely_key(ids[term]?));
         let pattern = if order == Order::BySubject { [key, predicate, None] } else { [None, predicate, key] };
         route(layout, pattern).0.filter(|&owner| owner == partition.index)?;
-        Some(Prefetched { pattern, triples: scanner.gather(order, pattern, UNASKED_MAX, &mut 0)? })
+        let mut triples = Vec::new();
+        scanner
+            .gather(order, pattern, UNASKED_MAX, &mut 0, &mut triples)
+            .then_some(Prefetched { pattern, triples })
     };
     prefetch.patterns.iter().filter_map(matches).collect()
 }
 
 pub(super) fn page(layout: &Layout, partition: &Partition, request: &PageRequest) -> Page {
     let search = &*request.search;
-    let patterns = &search.patterns[request.stage..];
-    let scanner = |_| Scanner::new(partition, search.view, search.aliases_as);
-    let mut scanners: Vec<_> = patterns.iter().map(scanner).collect();
-    let (first, later) = scanners.split_first_mut().expect("a pattern to match");
-    let sizes = (search.view == View::Expanded && search.counted && !search.folded.is_empty())
-        .then(|| CliqueSizes::new(partition));
-    let mut matcher =
-        Matcher { layout, partition, request, sizes, found: Vec::new(), folded: HashMap::new() };
+    let mut stages = Stage::all(partition, search);
+    let (first, later) = stages[request.stage..].split_first_mut().expect("a pattern to match");
+    let Stage { scanner, merger, .. } = first;
+    let has_sizes = search.view == View::Expanded && search.counted && search.has_cliques;
+    let cliques = (has_sizes && !search.folded.is_empty()).then(|| CliqueSizes::new(partition));
+    let sizes = Sizes { layout, partition: partition.index, cliques };
+    let (found, folded, hasher, whole) = Default::default();
+    let mut matcher = Matcher { layout, partition, request, sizes, found, folded, hasher, whole };
 
     let (mut work, mut from) = (0, request.from);
     let matches_max = search.matches_max_at(request.stage);
@@ -57,21 +63,20 @@ pub(super) fn page(layout: &Layout, partition: &Partition, request: &PageRequest
         if done > 0 && matcher.is_full(work, 1) {
             return matcher.into_page(done, from, work);
         }
-        let (mut extended, mut taken, mut matches) = (binding.clone(), 0, 0);
-        let pattern = binding.apply(patterns[0]);
-        let stopped = first.scan(route(layout, pattern).1, pattern, from, &mut work, |triple, work| {
+        let (mut taken, mut matches) = (0, 0);
+        let pattern = binding.apply(merger.pattern);
+        let stopped = scanner.scan(route(layout, pattern).1, pattern, from, &mut work, |triple, work| {
             // A page always makes progress. A limited look-up is never split, so its limit needs no memory.
             if matches_max.map_or_else(|| taken > 0 && matcher.is_full(*work, 1), |max| matches >= max) {
                 return ControlFlow::Break(());
             }
             taken += 1;
-            extended.ids.copy_from_slice(&binding.ids);
-            if extended.bind(patterns[0], triple) {
-                matcher.advance(request.stage + 1, &mut extended, later, work);
-                matches += 1;
-            }
+            let onwards =
+                |matcher: &mut Matcher, it: &Binding| matcher.advance(request.stage + 1, it, later, work);
+            matches += usize::from(merger.add(&mut matcher, binding, triple, onwards));
             ControlFlow::Continue(())
         });
+        merger.flush(|it| matcher.advance(request.stage + 1, it, later, &mut work));
         if let (ControlFlow::Break(from), None) = (stopped, matches_max) {
             return matcher.into_page(done, from, work);
         }
@@ -80,74 +85,245 @@ pub(super) fn page(layout: &Layout, partition: &Partition, request: &PageRequest
     matcher.into_page(request.bindings.len(), from, work)
 }
 
+/// One pattern of a search or of its clauses.
+struct Stage<'a> {
+    scanner: Scanner<'a>,
+    /// The last look-up, if `triples` are all its matches.
+    looked_up: Option<[Option<Id>; 3]>,
+    triples: Vec<[Id; 3]>,
+    merger: Merger,
+}
+
+impl<'a> Stage<'a> {
+    fn all(partition: &'a Partition, search: &Search) -> Vec<Self> {
+        let clauses = search.clauses.iter().flat_map(|clause| &clause.patterns);
+        let mut unseen = search.folded.clone();
+        let stage = |&pattern: &[Slot; 3]| {
+            let folded = unseen.extract_if(.., |&mut it| pattern.contains(&Slot::Variable(it))).collect();
+            Self {
+                scanner: Scanner::new(partition, search.view, search.aliases_as),
+                looked_up: None,
+                triples: Vec::new(),
+                merger: Merger { pattern, folded, held: Binding::default(), next: Binding::default() },
+            }
+        };
+        let mut stages = Vec::from_iter(search.patterns.iter().chain(clauses).rev().map(stage));
+        stages.reverse();
+        stages
+    }
+}
+
+/// Extends a binding by the matches of one pattern. It holds each back until it has seen that the next one differs.
+struct Merger {
+    pattern: [Slot; 3],
+    /// The folded variables that no later pattern has.
+    folded: Vec<usize>,
+    /// Its count is zero if nothing is held.
+    held: Binding,
+    next: Binding,
+}
+
+impl Merger {
+    /// Says whether `triple` agrees with `binding`.
+    #[inline]
+    fn add<'a>(
+        &mut self,
+        matcher: &mut Matcher<'a>,
+        binding: &Binding,
+        triple: [Id; 3],
+        onwards: impl FnOnce(&mut Matcher<'a>, &Binding),
+    ) -> bool {
+        self.next.ids.clone_from(&binding.ids);
+        (self.next.seed, self.next.count) = (binding.seed, binding.count);
+        if !self.next.bind(self.pattern, triple) {
+            return false;
+        }
+        matcher.sizes.fold(&self.folded, &mut self.next);
+        if self.held.count > 0 && self.held.ids == self.next.ids {
+            self.held.count = self.held.count.saturating_add(self.next.count);
+        } else {
+            self.flush(|held| onwards(matcher, held));
+            std::mem::swap(&mut self.held, &mut self.next);
+        }
+        true
+    }
+
+    #[inline]
+    fn flush(&mut self, onwards: impl FnOnce(&Binding)) {
+        if self.held.count > 0 {
+            onwards(&self.held);
+            self.held.count = 0;
+        }
+    }
+}
+
+/// Knows how many terms some values stand for.
+struct Sizes<'a> {
+    layout: &'a Layout,
+    partition: usize,
+    /// `None` if each counts as one.
+    cliques: Option<CliqueSizes<'a>>,
+}
+
+impl Sizes<'_> {
+    /// Unbinds those of `variables` for which it is known here how many terms their values stand for.
+    #[inline]
+    fn fold(&mut self, variables: &[usize], binding: &mut Binding) {
+        for &variable in variables {
+            let Some(id) = binding.ids[variable] else { continue };
+            if let Some(sizes) = self.cliques.as_mut().filter(|_| id.is_resource()) {
+                if id.partition() != self.partition || self.layout.is_hub(id) {
+                    continue;
+                }
+                binding.count = binding.count.saturating_mul(sizes.of(id));
+            }
+            binding.ids[variable] = None;
+        }
+    }
+}
+
 struct Matcher<'a> {
     layout: &'a Layout,
     partition: &'a Partition,
     request: &'a PageRequest,
-    sizes: Option<CliqueSizes<'a>>,
+    sizes: Sizes<'a>,
     found: Vec<Found>,
-    /// Whole matches less their folded variables, each with the number of solutions it stands for.
-    folded: HashMap<Binding, u64>,
+    /// The positions in `found` of the whole matches, by the hashes of their values, if variables are folded.
+    folded: HashTable<usize>,
+    hasher: DefaultHashBuilder,
+    /// Room for the match that is being finished.
+    whole: Binding,
 }
 
-impl Matcher<'_> {
+impl<'a> Matcher<'a> {
     fn is_full(&self, work: usize, slack: usize) -> bool {
         let work_max = (self.request.found_max * WORK_PER_ROW).clamp(WORK_RANGE.0, WORK_RANGE.1);
-        work >= work_max * slack || self.found.len() + self.folded.len() >= self.request.found_max * slack
+        work >= work_max * slack || self.found.len() >= self.request.found_max * slack
     }
 
-    /// Takes `binding`, which has passed `stage` patterns, as far as this partition can.
-    fn advance(&mut self, stage: usize, binding: &mut Binding, scanners: &mut [Scanner], work: &mut usize) {
+    /// Takes `binding`, which has passed so many patterns and clauses, as far as this partition can.
+    fn advance(&mut self, passed: usize, binding: &Binding, stages: &mut [Stage], work: &mut usize) {
         let search: &Search = &self.request.search;
-        let Some((scanner, later)) = scanners.split_first_mut() else { return self.finish(binding) };
-        let pattern = binding.apply(search.patterns[stage]);
-        let (owner, order) = route(self.layout, pattern);
-        let goes_on = owner == Some(self.partition.index) && !self.is_full(*work, 4);
-        let Some(triples) = goes_on.then(|| scanner.gather(order, pattern, FAN_OUT_MAX, work)).flatten()
-        else {
-            return self.found.push(Found { stage, binding: binding.clone(), count: 1 });
+        if stages.is_empty() {
+            return self.finish(passed, binding);
+        }
+        let is_done = if self.is_full(*work, 4) {
+            false
+        } else if passed < search.patterns.len() {
+            let (stage, later) = stages.split_first_mut().expect("a stage for each pattern");
+            let onwards =
+                |this: &mut Self, it: &Binding, work: &mut usize| this.advance(passed + 1, it, later, work);
+            self.extend(stage, binding, search.matches_max_at(passed), work, onwards)
+        } else {
+            self.apply_clause(passed, binding, stages, work)
         };
-        let mut extended = binding.clone();
-        let mut room = search.matches_max_at(stage).unwrap_or(usize::MAX);
-        for triple in triples {
-            extended.ids.copy_from_slice(&binding.ids);
-            if room > 0 && extended.bind(search.patterns[stage], triple) {
-                self.advance(stage + 1, &mut extended, later, work);
-                room -= 1;
-            }
+        if !is_done {
+            self.found.push(Found { stage: passed, binding: binding.clone() });
         }
     }
 
-    fn finish(&mut self, binding: &mut Binding) {
+    /// Hands on the extensions of `binding` by one pattern, or `enough` of them. Does nothing, and says so, unless all lie here
+    /// and they are few.
+    #[inline]
+    fn extend(
+        &mut self,
+        Stage { scanner, looked_up, triples, merger }: &mut Stage,
+        binding: &Binding,
+        enough: Option<usize>,
+        work: &mut usize,
+        mut onwards: impl FnMut(&mut Self, &Binding, &mut usize),
+    ) -> bool {
+        let pattern = binding.apply(merger.pattern);
+        if *looked_up == Some(pattern) {
+            *work += triples.len();
+        } else {
+            let (owner, order) = route(self.layout, pattern);
+            if owner != Some(self.partition.index) {
+                return false;
+            }
+            *looked_up = scanner.gather(order, pattern, FAN_OUT_MAX, work, triples).then_some(pattern);
+        }
+        if looked_up.is_none() {
+            return false;
+        }
+        let mut room = enough.unwrap_or(usize::MAX);
+        for &triple in triples.iter() {
+            room -= usize::from(merger.add(self, binding, triple, |this, it| onwards(this, it, work)));
+            if room == 0 {
+                break;
+            }
+        }
+        merger.flush(|it| onwards(self, it, work));
+        true
+    }
+
+    /// Says whether the next clause could be decided here.
+    fn apply_clause(
+        &mut self,
+        passed: usize,
+        binding: &Binding,
+        stages: &mut [Stage],
+        work: &mut usize,
+    ) -> bool {
         let search: &Search = &self.request.search;
-        if search.folded.is_empty() {
-            let stage = search.patterns.len();
-            return self.found.push(Found { stage, binding: binding.clone(), count: 1 });
+        let clause = &search.clauses[passed - search.patterns.len()];
+        let ((own, later), mut extensions) = (stages.split_at_mut(clause.patterns.len()), Vec::new());
+        let mut is_matched = false;
+        let mut note = |extended: &Binding| {
+            is_matched = true;
+            extensions.extend((clause.kind == ClauseKind::Optional).then(|| extended.clone()));
+        };
+        if !self.join_here(own, binding, work, &mut note) {
+            return false;
         }
-        let mut count = 1_u64;
-        for &variable in &search.folded {
-            let id = binding.ids[variable].expect("a whole match binds every variable");
-            let size = match &mut self.sizes {
-                Some(sizes) if id.is_resource() => {
-                    let known_here = id.partition() == self.partition.index && !self.layout.is_hub(id);
-                    known_here.then(|| sizes.of(id))
-                }
-                _ => Some(1),
-            };
-            if let Some(size) = size {
-                count = count.saturating_mul(size);
-                binding.ids[variable] = None;
+        extensions.iter().for_each(|extended| self.advance(passed + 1, extended, later, work));
+        if is_matched == (clause.kind == ClauseKind::With) {
+            self.advance(passed + 1, binding, later, work);
+        }
+        true
+    }
+
+    /// Hands `take` the extensions of `binding` by all of `stages`, and says whether that is all of them.
+    fn join_here(
+        &mut self,
+        stages: &mut [Stage],
+        binding: &Binding,
+        work: &mut usize,
+        take: &mut impl FnMut(&Binding),
+    ) -> bool {
+        let Some((stage, later)) = stages.split_first_mut() else {
+            take(binding);
+            return true;
+        };
+        let mut is_whole = true;
+        let onwards = |this: &mut Self, it: &Binding, work: &mut usize| {
+            is_whole = is_whole && !this.is_full(*work, 4) && this.join_here(later, it, work, take);
+        };
+        self.extend(stage, binding, None, work, onwards) && is_whole
+    }
+
+    fn finish(&mut self, stage: usize, binding: &Binding) {
+        let Self { request, found, folded, whole, .. } = self;
+        if request.search.folded.is_empty() {
+            return found.push(Found { stage, binding: binding.clone() });
+        }
+        // A variable is still bound if its last pattern was matched elsewhere, or is in a clause that added nothing.
+        whole.ids.clone_from(&binding.ids);
+        (whole.seed, whole.count) = (binding.seed, binding.count);
+        self.sizes.fold(&request.search.folded, whole);
+        let hash = |it: &Binding| self.hasher.hash_one((it.seed, &it.ids));
+        let is_same =
+            |&at: &usize| found[at].binding.seed == whole.seed && found[at].binding.ids == whole.ids;
+        match folded.find(hash(whole), is_same) {
+            Some(&at) => found[at].binding.count = found[at].binding.count.saturating_add(whole.count),
+            None => {
+                folded.insert_unique(hash(whole), found.len(), |&at| hash(&found[at].binding));
+                found.push(Found { stage, binding: whole.clone() });
             }
-        }
-        match self.folded.get_mut(binding) {
-            Some(sum) => *sum = sum.saturating_add(count),
-            None => drop(self.folded.insert(binding.clone(), count)),
         }
     }
 
-    fn into_page(mut self, done: usize, from: Entry, work: usize) -> Page {
-        let stage = self.request.search.patterns.len();
-        self.found.extend(self.folded.drain().map(|(binding, count)| Found { stage, binding, count }));
+    fn into_page(self, done: usize, from: Entry, work: usize) -> Page {
         let texts = self.own_texts();
         Page { found: self.found, done, from, work: work + texts.1.len(), texts }
     }

@@ -24,20 +24,24 @@ impl<'a> Scanner<'a> {
         Self { partition, view, aliases_as, readers, predicates, entries: Vec::new() }
     }
 
-    /// The matches of `pattern`, unless there are more than `matches_max`.
+    /// Replaces `triples` with the matches of `pattern`, and says whether those are all. It stops after `matches_max`.
     pub fn gather(
         &mut self,
         order: Order,
         pattern: [Option<Id>; 3],
         matches_max: usize,
         work: &mut usize,
-    ) -> Option<Vec<[Id; 3]>> {
-        let mut triples = Vec::new();
+        triples: &mut Vec<[Id; 3]>,
+    ) -> bool {
+        triples.clear();
         let collect = |triple, _: &mut usize| {
+            if triples.len() == matches_max {
+                return ControlFlow::Break(());
+            }
             triples.push(triple);
-            if triples.len() > matches_max { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            ControlFlow::Continue(())
         };
-        self.scan(order, pattern, Entry::default(), work, collect).is_continue().then_some(triples)
+        self.scan(order, pattern, Entry::default(), work, collect).is_continue()
     }
 
     /// Hands `take` each match from the entry `from` on, and adds the effort to `work`.

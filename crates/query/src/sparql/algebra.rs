@@ -245,6 +245,15 @@ pub(super) fn restrictable(pattern: &GraphPattern) -> HashSet<&Variable> {
     if stands_alone { HashSet::new() } else { certain(pattern) }
 }
 
+/// The pattern of a test that is `EXISTS` or `NOT EXISTS`, and whether it must exist.
+pub(super) fn as_exists(test: &Expression) -> Option<(&GraphPattern, bool)> {
+    match test {
+        Expression::Exists(pattern) => Some((pattern, true)),
+        Expression::Not(inner) => as_exists(inner).map(|(pattern, is_wanted)| (pattern, !is_wanted)),
+        _ => None,
+    }
+}
+
 /// The operands of a tree of `&&`.
 pub(super) fn conjuncts(expression: &Expression) -> Vec<&Expression> {
     match expression {

@@ -14,7 +14,7 @@ use super::{
     evaluate::Shuffled,
     row::{Row, Term, Value, Var},
 };
-use crate::View;
+use crate::{View, search::ClauseKind};
 
 pub(super) type Plan = Vec<Step>;
 
@@ -86,6 +86,8 @@ pub(super) enum Step {
     Union(Vec<Plan>),
     /// Keeps the rows that the plan cannot extend, beside the extensions of the others.
     Optional(Plan),
+    /// Keeps the rows that the plan can extend.
+    With(Plan),
     /// Keeps the rows that the plan cannot extend.
     Without(Plan),
     Filter(Computation),
@@ -107,13 +109,25 @@ pub(super) enum Step {
 }
 
 impl Step {
+    /// Its kind and its patterns, if it is an OPTIONAL, MINUS or EXISTS of nothing but triple patterns.
+    pub fn as_clause(&self) -> Option<(ClauseKind, &Match)> {
+        let (kind, plan) = match self {
+            Self::Optional(plan) => (ClauseKind::Optional, plan),
+            Self::With(plan) => (ClauseKind::With, plan),
+            Self::Without(plan) => (ClauseKind::Without, plan),
+            _ => return None,
+        };
+        if let [Self::Match(only)] = &plan[..] { only.then.is_empty().then_some((kind, only)) } else { None }
+    }
+
     /// The plans that are part of it.
     pub fn plans(&self) -> Vec<&Plan> {
         match self {
             Self::Graph(graph) => vec![&graph.plan, &graph.last],
             Self::Join(join) => vec![&join.other],
             Self::Union(plans) => plans.iter().collect(),
-            Self::Optional(plan) | Self::Without(plan) => vec![plan],
+            Self::Optional(plan) | Self::With(plan) | Self::Without(plan) => vec![plan],
+            Self::Match(matching) | Self::Scan(matching) => vec![&matching.then],
             Self::Filter(computation) | Self::Bind(_, computation) => computation.plans(),
             Self::Source(source) => source.input().into_iter().collect(),
             _ => Vec::new(),
@@ -184,10 +198,14 @@ impl Source {
 pub(super) struct Match {
     /// In the order of joining, each with the matches expected for one row.
     pub patterns: Vec<([Place; 3], f64)>,
+    /// Steps that follow, which owners do for the matches that need no other partition. Each is a [clause](Step::as_clause).
+    pub then: Plan,
     /// Variables that the next step forgets, which owners may count instead of sending.
     pub folded: Vec<Var>,
     /// Whether their number matters.
     pub counted: bool,
+    /// Whether the closure may have any.
+    pub has_cliques: bool,
     /// If the query sorts groups of these matches by their size, and keeps so many of the largest.
     pub largest: Option<usize>,
 }
@@ -197,6 +215,18 @@ pub(super) enum Candidates {
     Within(ValueRange),
     /// To the value of this decoded variable.
     EqualTo(Var),
+}
+
+impl Match {
+    /// Those of its patterns and of its clauses, in order and once each.
+    pub fn variables(&self) -> Vec<Var> {
+        let clauses = self.then.iter().filter_map(Step::as_clause).flat_map(|(_, clause)| &clause.patterns);
+        let places = self.patterns.iter().chain(clauses).flat_map(|(places, _)| places);
+        let mut variables = Vec::from_iter(places.filter_map(Place::variable));
+        variables.sort_unstable();
+        variables.dedup();
+        variables
+    }
 }
 
 /// The inside of `GRAPH`.
@@ -364,6 +394,7 @@ impl Program {
             }
             Step::Union(plans) => return ("union of".to_owned(), plans.iter().collect()),
             Step::Optional(plan) => return ("optionally".to_owned(), vec![plan]),
+            Step::With(plan) => return ("if".to_owned(), vec![plan]),
             Step::Without(plan) => return ("unless".to_owned(), vec![plan]),
             Step::Filter(test) => return (format!("filter {}", test.text), test.plans()),
             Step::Bind(to, value) => {

@@ -45,6 +45,8 @@ pub(super) struct Atom<'q> {
     /// The variables that it may bind, and those that it always does.
     pub maybe: Vars,
     pub certain: Vars,
+    /// All that it binds or looks at.
+    pub uses: Vars,
     pub waits: Vec<Wait>,
 }
 
@@ -58,7 +60,7 @@ impl<'q> Atom<'q> {
     /// One that binds all the variables of `places`.
     pub fn binding(kind: Kind<'q>, places: &[Place]) -> Self {
         let certain: Vars = places.iter().filter_map(Place::variable).collect();
-        Self { kind, maybe: certain.clone(), certain, waits: Vec::new() }
+        Self { kind, maybe: certain.clone(), uses: certain.clone(), certain, waits: Vec::new() }
     }
 
     pub fn triple(places: [Place; 3]) -> Self {
@@ -67,6 +69,11 @@ impl<'q> Atom<'q> {
 
     pub fn path(path: &'q Path, ends: [Place; 2]) -> Self {
         Self::binding(Kind::Path(path, ends.clone()), &ends)
+    }
+
+    /// One that applies to other atoms.
+    fn waiting(kind: Kind<'q>, maybe: Vars, read: Vars, waits: Vec<Wait>) -> Self {
+        Self { kind, uses: &maybe | &read, maybe, certain: Vars::new(), waits }
     }
 }
 
@@ -120,22 +127,23 @@ impl Compiler<'_> {
                 let (variable, value) = (self.variable(variable), Part::Expression(expression));
                 self.flatten(line, inner, &(outside | &[variable].into()), atoms);
                 let waits = self.waits(value.mentioned(), value, first..atoms.len(), atoms);
-                let (kind, maybe) = (Kind::Bind(variable, expression), [variable].into());
-                atoms.push(Atom { kind, maybe, certain: Vars::new(), waits });
+                let read = self.variables(value.mentioned());
+                atoms.push(Atom::waiting(Kind::Bind(variable, expression), [variable].into(), read, waits));
             }
             GraphPattern::LeftJoin { left, right, expression } => {
                 let (mut read, maybe) = (in_scope(right), self.variables(&in_scope(right) - &certain(left)));
                 self.flatten(line, left, &(outside | &maybe), atoms);
                 read.extend(expression.iter().flat_map(|test| Part::Expression(test).mentioned()));
+                let uses = self.variables(&read | &Part::Pattern(right).mentioned());
                 let waits = self.waits(read, Part::Pattern(pattern), first..atoms.len(), atoms);
                 let kind = Kind::Optional(right, expression.iter().flat_map(conjuncts).collect());
-                atoms.push(Atom { kind, maybe, certain: Vars::new(), waits });
+                atoms.push(Atom::waiting(kind, maybe, uses, waits));
             }
             GraphPattern::Minus { left, right } => {
                 self.flatten(line, left, outside, atoms);
                 let waits = self.waits(in_scope(right), Part::Pattern(right), first..atoms.len(), atoms);
-                let kind = Kind::Minus { left, right };
-                atoms.push(Atom { kind, maybe: Vars::new(), certain: Vars::new(), waits });
+                let read = self.variables(Part::Pattern(right).mentioned());
+                atoms.push(Atom::waiting(Kind::Minus { left, right }, Vars::new(), read, waits));
             }
             _ => atoms.push(self.nested(pattern, exposed(pattern))),
         }
@@ -146,7 +154,8 @@ impl Compiler<'_> {
         let restrictable = self.variables(restrictable(pattern));
         let kind = Kind::Nested(Nested { pattern, tests: Vec::new(), exposed, restrictable });
         let [maybe, certain] = [in_scope(pattern), certain(pattern)].map(|it| self.variables(it));
-        Atom { kind, maybe, certain, waits: Vec::new() }
+        let uses = &maybe | &self.variables(Part::Pattern(pattern).mentioned());
+        Atom { kind, maybe, certain, uses, waits: Vec::new() }
     }
 
     /// Adds the tests of `pattern`, whose atoms are those from `first` on.
@@ -180,9 +189,8 @@ impl Compiler<'_> {
                     continue 'tests;
                 }
             }
-            let waits = self.waits(read, part, tested.clone(), atoms);
-            let kind = Kind::Filter(vec![test], proposal);
-            atoms.push(Atom { kind, maybe: Vars::new(), certain: Vars::new(), waits });
+            let (uses, waits) = (self.variables(read.clone()), self.waits(read, part, tested.clone(), atoms));
+            atoms.push(Atom::waiting(Kind::Filter(vec![test], proposal), Vars::new(), uses, waits));
         }
     }
 

@@ -3,10 +3,10 @@
 use spargebra::algebra::{Expression, GraphPattern};
 
 use super::{
-    Compiler, Line, Vars,
+    Compiler, Line, Needed, Vars,
     atoms::{Atom, Kind, Nested},
     graph::Active,
-    order::{CHEAP, Order, Way},
+    order::{CHEAP, MANY_ROWS, Order, Way},
 };
 use crate::{
     View,
@@ -27,6 +27,9 @@ impl Compiler<'_> {
     ) -> Result<()> {
         let atoms = self.atoms(line, pattern, tests);
         let order = self.order(line, &atoms)?;
+        if order.cost > CHEAP && self.rows_wanted > MANY_ROWS {
+            self.has_cliques = self.facts.closure.has_cliques()?;
+        }
         // Several patterns with few solutions between them may be better joined as one.
         if order.cost > CHEAP && line.size.rows > 1.0 && atoms.len() > 1 {
             let (whole, always_bound) = (self.relation(pattern, &[])?, self.variables(certain(pattern)));
@@ -41,27 +44,64 @@ impl Compiler<'_> {
     }
 
     pub(super) fn apply(&mut self, line: &mut Line, atoms: Vec<Atom>, order: Order) -> Result<()> {
-        let mut kinds = Vec::from_iter(atoms.into_iter().map(|atom| Some(atom.kind)));
+        let (needed, mut is_folded) = (line.needed.take(), false);
+        let mut atoms = Vec::from_iter(atoms.into_iter().map(Some));
+        let needed_by = |atoms: &[Option<Atom>]| {
+            let mut needed = needed.clone()?;
+            atoms.iter().flatten().for_each(|atom| needed.variables.extend(&atom.uses));
+            Some(needed)
+        };
         for choice in order.choices {
-            match (kinds[choice.atom].take().expect("each atom once"), choice.way) {
-                (Kind::Triple(triple), Way::Alone) => {
-                    let mut other = Line::default();
-                    self.match_triple(&mut other, triple);
-                    self.join(line, other, None);
-                }
-                (Kind::Triple(triple), _) => self.match_triple(line, triple),
-                (Kind::Path(path, ends), _) => self.path(line, path, ends)?,
-                (Kind::Labels(labels), _) => self.join_labels(line, labels)?,
-                (Kind::Nested(nested), way) => self.append_nested(line, &nested, way)?,
-                (Kind::Optional(right, tests), _) => self.optional(line, right, &tests)?,
-                (Kind::Minus { left, right }, _) => self.minus(line, left, right)?,
-                (Kind::Bind(variable, value), _) => self.bind(line, variable, value)?,
-                (Kind::Filter(tests, Some(proposal)), Way::Proposing(target)) => {
-                    self.propose(line, proposal, target, &tests)?
-                }
-                (Kind::Filter(tests, _), _) => tests.iter().try_for_each(|test| self.filter(line, test))?,
+            let is_triple = matches!(atoms[choice.atom], Some(Atom { kind: Kind::Triple(_), .. }));
+            if choice.way != Way::Local && (is_folded || !is_triple && line.size.rows > MANY_ROWS) {
+                Self::forget_all_but(line, needed_by(&atoms));
             }
-            line.size = choice.size.clone();
+            let atom = atoms[choice.atom].take().expect("each atom once");
+            line.needed = if is_triple { None } else { needed_by(&atoms) };
+            self.apply_one(line, atom.kind, choice.way)?;
+            (line.size, is_folded) = (choice.size.clone(), choice.is_folded);
+        }
+        if is_folded || line.size.rows > MANY_ROWS {
+            Self::forget_all_but(line, needed.clone());
+        }
+        line.needed = needed;
+        Ok(())
+    }
+
+    fn forget_all_but(line: &mut Line, needed: Option<Needed>) {
+        needed.into_iter().for_each(|needed| Self::keep_only(line, &needed.variables, needed.counted));
+    }
+
+    fn apply_one(&mut self, line: &mut Line, kind: Kind, way: Way) -> Result<()> {
+        let is_clause = way == Way::Local && !matches!(kind, Kind::Triple(_));
+        if is_clause {
+            // Owners look it up for one row at a time.
+            (line.size.rows, line.needed) = (1.0, None);
+        }
+        match (kind, way) {
+            (Kind::Triple(triple), Way::Alone) => {
+                let mut other = Line::default();
+                self.match_triple(&mut other, triple);
+                self.join(line, other, None);
+            }
+            (Kind::Triple(triple), _) => self.match_triple(line, triple),
+            (Kind::Path(path, ends), _) => self.path(line, path, ends)?,
+            (Kind::Labels(labels), _) => self.join_labels(line, labels)?,
+            (Kind::Nested(nested), way) => self.append_nested(line, &nested, way)?,
+            (Kind::Optional(right, tests), _) => self.optional(line, right, &tests)?,
+            (Kind::Minus { left, right }, _) => self.minus(line, left, right)?,
+            (Kind::Bind(variable, value), _) => self.bind(line, variable, value)?,
+            (Kind::Filter(tests, Some(proposal)), Way::Proposing(target)) => {
+                self.propose(line, proposal, target, &tests)?
+            }
+            (Kind::Filter(tests, _), _) => tests.iter().try_for_each(|test| self.filter(line, test))?,
+        }
+        if let [.., Step::Match(matching), last] = &mut line.steps[..]
+            && is_clause
+            && last.as_clause().is_some()
+        {
+            matching.then.push(last.clone());
+            line.steps.pop();
         }
         Ok(())
     }
@@ -84,7 +124,7 @@ impl Compiler<'_> {
             GraphPattern::Union { left, right } => {
                 let mut branches = [line.branch(), line.branch()];
                 for (branch, pattern) in branches.iter_mut().zip([left, right]) {
-                    branch.driven = !line.is_at_start();
+                    (branch.driven, branch.needed) = (!line.is_at_start(), line.needed.clone());
                     self.append(branch, pattern, tests)?;
                 }
                 Self::unite(line, branches);
@@ -96,7 +136,8 @@ impl Compiler<'_> {
     }
 
     fn optional(&mut self, line: &mut Line, right: &GraphPattern, tests: &[&Expression]) -> Result<()> {
-        let mut optional = line.branch();
+        let mut optional = Line { needed: line.needed.clone(), ..line.branch() };
+        optional.needed.iter_mut().for_each(|needed| needed.variables.extend(&line.maybe));
         self.append(&mut optional, right, tests)?;
         line.decode(optional.told_apart.clone());
         line.steps.push(Step::Optional(optional.steps));
@@ -129,10 +170,12 @@ impl Compiler<'_> {
             (triple.iter().filter_map(Place::variable).collect(), triple[1].variable());
         let rows = line.size.fan_out(&self.facts.size(&triple));
         match line.steps.last_mut() {
-            Some(Step::Match(last)) => last.patterns.push((triple, rows)),
+            Some(Step::Match(last)) if last.then.is_empty() => last.patterns.push((triple, rows)),
             _ => line.steps.push(Step::Match(Match {
                 patterns: vec![(triple, rows)],
+                then: Vec::new(),
                 folded: Vec::new(),
+                has_cliques: self.has_cliques,
                 counted: true,
                 largest: None,
             })),

@@ -9,7 +9,7 @@ use crate::{
     View,
     error::Result,
     sparql::{
-        algebra::{Part, operands_mut},
+        algebra::{Part, as_exists, operands_mut},
         plan::{Computation, Input, Step},
         row::Var,
     },
@@ -26,6 +26,14 @@ struct Extracted {
 
 impl Compiler<'_> {
     pub(super) fn filter(&mut self, line: &mut Line, test: &Expression) -> Result<()> {
+        if let Some((pattern, is_wanted)) = as_exists(test).filter(|_| !Part::Expression(test).is_volatile())
+        {
+            let mut inner = Line { substituted: line.maybe.clone(), ..line.branch() };
+            self.append(&mut inner, pattern, &[])?;
+            line.decode(inner.told_apart);
+            line.steps.push(if is_wanted { Step::With(inner.steps) } else { Step::Without(inner.steps) });
+            return Ok(());
+        }
         let computation = self.prepare(line, test)?;
         line.steps.push(Step::Filter(computation));
         Ok(())
@@ -82,7 +90,7 @@ impl Compiler<'_> {
                     Input::Kind(variable)
                 }
                 (Reads::Kinds, View::Expanded) => {
-                    of_cliques.insert(variable);
+                    of_cliques.extend(self.has_cliques.then_some(variable));
                     Input::Kind(variable)
                 }
                 _ => {

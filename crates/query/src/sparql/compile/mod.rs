@@ -80,6 +80,7 @@ pub(super) fn compile(
         names: Vec::new(),
         numbers: HashMap::new(),
         joins: 0,
+        has_cliques: true,
         relations: HashMap::new(),
         rows_wanted: if matches!(query, Query::Ask { .. }) { 1.0 } else { f64::INFINITY },
     };
@@ -121,6 +122,8 @@ struct Compiler<'a> {
     relations: HashMap<(*const GraphPattern, usize), Rc<Relation>>,
     /// After how many rows a LIMIT will stop what is being compiled.
     rows_wanted: f64,
+    /// Only a large query finds out that there are none.
+    has_cliques: bool,
 }
 
 /// A plan in the making, and what is known of the rows at its end.
@@ -140,6 +143,15 @@ struct Line {
     /// Variables whose values it starts from, and which the join that it is the other side of provides.
     seeds: Vars,
     size: Size,
+    /// What matters of the rows once the pattern that is being appended is done, unless everything does.
+    needed: Option<Needed>,
+}
+
+#[derive(Clone)]
+struct Needed {
+    variables: Vars,
+    /// Whether it matters how often a solution comes.
+    counted: bool,
 }
 
 impl Line {

@@ -6,12 +6,12 @@ use oxrdf::Variable;
 use spargebra::algebra::{AggregateExpression, AggregateFunction, Expression, GraphPattern, OrderExpression};
 use tessera_expression::Aggregate as Function;
 
-use super::{Compiler, Line, Vars};
+use super::{Compiler, Line, Needed, Vars};
 use crate::{
     Error,
     error::Result,
     sparql::{
-        algebra::in_scope,
+        algebra::{Part, certain, in_scope},
         plan::{Aggregate, Match, Plan, Source, Step},
         row::Var,
     },
@@ -24,7 +24,7 @@ impl Compiler<'_> {
         &mut self,
         pattern: &GraphPattern,
         counted: bool,
-        start: Line,
+        mut start: Line,
         tests: &[&Expression],
     ) -> Result<Line> {
         let (mut line, seeds, rows_wanted);
@@ -37,6 +37,7 @@ impl Compiler<'_> {
         match pattern {
             GraphPattern::Values { variables, bindings } => line = self.values(variables, bindings),
             GraphPattern::Project { inner, variables } => {
+                start.needed = self.needed(pattern, variables, counted);
                 line = self.alone(inner, counted, start, tests)?;
                 Self::keep_only(&mut line, &self.variables(variables), counted);
             }
@@ -45,6 +46,10 @@ impl Compiler<'_> {
                 Self::distinct(&mut line);
             }
             GraphPattern::OrderBy { inner, expression } => {
+                for OrderExpression::Asc(key) | OrderExpression::Desc(key) in expression {
+                    let read = self.variables(Part::Expression(key).mentioned());
+                    start.needed.iter_mut().for_each(|needed| needed.variables.extend(&read));
+                }
                 line = self.alone(inner, counted, start, tests)?;
                 let mut keys = Vec::new();
                 for order @ (OrderExpression::Asc(key) | OrderExpression::Desc(key)) in expression {
@@ -71,6 +76,8 @@ impl Compiler<'_> {
                 line.steps = vec![Step::Source(slice)];
             }
             GraphPattern::Group { inner, variables, aggregates } => {
+                let (read, counted) = read_by(aggregates, inner);
+                start.needed = self.needed(pattern, variables.iter().chain(read), counted);
                 line = self.group(inner, variables, aggregates, start, tests)?
             }
             _ => {
@@ -79,7 +86,18 @@ impl Compiler<'_> {
             }
         }
         self.rows_wanted = rows_wanted;
-        Ok(Line { seeds, ..line })
+        Ok(Line { seeds, needed: None, ..line })
+    }
+
+    /// Which solution a volatile function is called for depends on all of its variables.
+    fn needed<'v>(
+        &mut self,
+        pattern: &GraphPattern,
+        variables: impl IntoIterator<Item = &'v Variable>,
+        counted: bool,
+    ) -> Option<Needed> {
+        (!Part::Pattern(pattern).is_volatile())
+            .then(|| Needed { variables: self.variables(variables), counted })
     }
 
     /// The match, if `plan` only groups its rows by one of its variables, and is sorted by falling `COUNT(*)`.
@@ -114,9 +132,7 @@ impl Compiler<'_> {
         let last =
             line.steps.iter_mut().rfind(|step| step.only_reads().map(|it| still_needed.extend(it)).is_none());
         if let Some(Step::Match(last)) = last {
-            let matched =
-                last.patterns.iter().flat_map(|(places, _)| places).filter_map(|place| place.variable());
-            let matched = matched.filter(|variable| !still_needed.contains(variable));
+            let matched = last.variables().into_iter().filter(|variable| !still_needed.contains(variable));
             last.counted = counted;
             last.folded = (&matched.collect::<Vars>() & &forgotten).into_iter().collect();
         }
@@ -159,10 +175,8 @@ impl Compiler<'_> {
                     return Err(Error::BadQuery(format!("the aggregate {name} is not supported")));
                 }
                 AggregateExpression::FunctionCall { name, expr, distinct } => {
-                    let argument = self.operand(&mut line, expr)?;
-                    let every_row =
-                        *name == AggregateFunction::Count && !distinct && line.certain.contains(&argument);
-                    (name.clone(), if every_row { Vec::new() } else { vec![argument] }, *distinct)
+                    let argument = (!counts_all(call, inner)).then(|| self.operand(&mut line, expr));
+                    (name.clone(), Vec::from_iter(argument.transpose()?), *distinct)
                 }
             };
             let of_solutions = matches!(call, AggregateExpression::CountSolutions { .. });
@@ -194,4 +208,36 @@ impl Compiler<'_> {
             ..Line::default()
         })
     }
+}
+
+/// Whether `call` is a plain count of something that each solution of `pattern` has.
+fn counts_all(call: &AggregateExpression, pattern: &GraphPattern) -> bool {
+    match call {
+        AggregateExpression::CountSolutions { distinct } => !distinct,
+        AggregateExpression::FunctionCall {
+            name: AggregateFunction::Count,
+            expr: Expression::Variable(variable),
+            distinct: false,
+        } => certain(pattern).contains(variable),
+        AggregateExpression::FunctionCall { .. } => false,
+    }
+}
+
+/// The variables of `pattern` that `calls` read, and whether it matters to them how often a solution comes.
+fn read_by<'q>(
+    calls: &'q [(Variable, AggregateExpression)],
+    pattern: &'q GraphPattern,
+) -> (Vec<&'q Variable>, bool) {
+    let (mut read, mut counted) = (Vec::new(), false);
+    for (_, call) in calls {
+        let (AggregateExpression::CountSolutions { distinct }
+        | AggregateExpression::FunctionCall { distinct, .. }) = call;
+        counted |= !distinct;
+        match call {
+            _ if counts_all(call, pattern) => {}
+            AggregateExpression::CountSolutions { .. } => read.extend(in_scope(pattern)),
+            AggregateExpression::FunctionCall { expr, .. } => read.extend(Part::Expression(expr).mentioned()),
+        }
+    }
+    (read, counted)
 }

@@ -6,7 +6,7 @@
 use std::rc::Rc;
 
 use hashbrown::HashSet;
-use spargebra::algebra::Expression;
+use spargebra::algebra::GraphPattern;
 use tessera_store::Id;
 
 use super::{
@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     error::Result,
-    sparql::{plan::Place, row::Var},
+    sparql::{algebra::as_exists, plan::Place, row::Var},
 };
 
 // Costs, in which the unit is about a quarter of a microsecond.
@@ -34,6 +34,8 @@ const PROBE: f64 = 2.0;
 const COMPUTE: f64 = 6.0;
 /// An order that costs less is not worth improving, nor a round trip for better estimates.
 pub(super) const CHEAP: f64 = 5000.0;
+/// Fewer are not worth a step that only makes later ones cheaper.
+pub(super) const MANY_ROWS: f64 = 1000.0;
 
 const WIDTH_MAX: usize = 256;
 /// How many applications of an atom one search may weigh, and what weighing one must be able to save.
@@ -48,6 +50,8 @@ const LABEL_ROWS: f64 = 100.0;
 pub(super) enum Way {
     /// It starts from the rows so far.
     Driven,
+    /// The same, in the partitions that made those rows.
+    Local,
     /// It is evaluated by itself, and hash-joined.
     Alone,
     /// A test binds this variable.
@@ -59,6 +63,8 @@ pub(super) struct Choice {
     pub way: Way,
     /// Of the rows after it.
     pub size: Size,
+    /// Whether they are that few only once the variables are forgotten that nothing needs any more.
+    pub is_folded: bool,
 }
 
 /// Some of the atoms in some order, and what is known of the rows after them.
@@ -77,6 +83,15 @@ pub(super) struct Order {
 enum Home {
     Constant(Option<Id>),
     Variable(Var),
+}
+
+impl Home {
+    fn of(place: &Place) -> Self {
+        match place {
+            Place::Constant(term) => Self::Constant(term.key.flatten()),
+            Place::Variable(variable) => Self::Variable(*variable),
+        }
+    }
 }
 
 /// What it would mean to apply one more atom.
@@ -103,15 +118,29 @@ impl Compiler<'_> {
     /// The best order for `atoms` after the rows of `line`.
     pub(super) fn order(&mut self, line: &Line, atoms: &[Atom]) -> Result<Order> {
         let relations = self.relations_of(atoms, false)?;
-        let first = Search { compiler: self, line, atoms, relations }.run(1)?;
+        let stars = &Vec::from_iter(atoms.iter().map(|atom| self.star(atom)));
+        let first = Search { compiler: self, line, atoms, relations, stars }.run(1)?;
         if first.cost < CHEAP || atoms.len() == 1 {
             return Ok(first);
         }
         let width = (first.cost / TRIAL).min(TRIALS_MAX) / atoms.len().pow(2) as f64;
         let relations = self.relations_of(atoms, true)?;
-        let second =
-            Search { compiler: self, line, atoms, relations }.run((width as usize).clamp(1, WIDTH_MAX))?;
+        let second = Search { compiler: self, line, atoms, relations, stars }
+            .run((width as usize).clamp(1, WIDTH_MAX))?;
         Ok(if second.cost < first.cost { second } else { first })
+    }
+
+    /// The subject of an OPTIONAL, MINUS or EXISTS that is nothing but triple patterns with one subject.
+    fn star(&mut self, atom: &Atom) -> Option<Home> {
+        let pattern = match &atom.kind {
+            Kind::Optional(pattern, tests) if tests.is_empty() => pattern,
+            Kind::Minus { right, .. } => right,
+            Kind::Filter(tests, _) => as_exists(tests[0])?.0,
+            _ => return None,
+        };
+        let GraphPattern::Bgp { patterns } = pattern else { return None };
+        let subject = &patterns.first()?.subject;
+        patterns.iter().all(|it| it.subject == *subject).then(|| Home::of(&self.place(subject)))
     }
 
     /// For each atom, what it is joined with, if that is known. It takes a round trip to know it of ranges.
@@ -162,6 +191,8 @@ struct Search<'a> {
     line: &'a Line,
     atoms: &'a [Atom<'a>],
     relations: Vec<Option<Rc<Relation>>>,
+    /// For each atom that owners can do as a clause, the subject of its patterns.
+    stars: &'a [Option<Home>],
 }
 
 impl Search<'_> {
@@ -210,6 +241,16 @@ impl Search<'_> {
             fan_out,
             home: None,
         };
+        if order.home.is_some() && order.home == self.stars[position] {
+            let fan_out = relation.map_or(PASSING, |relation| size.fan_out(&relation.size));
+            let fan_out = match atom.kind {
+                Kind::Optional(..) => fan_out.max(1.0),
+                Kind::Minus { .. } => (1.0 - fan_out).max(PASSING),
+                _ => fan_out.min(1.0),
+            };
+            let cost = size.rows * (LOCAL_LOOK_UP + fan_out * ROW);
+            return Some(Trial { way: Way::Local, cost, fan_out, home: order.home });
+        }
         let Some(relation) = relation else {
             return Some(match &atom.kind {
                 Kind::Filter(_, Some(Proposal::Equal(sides))) => {
@@ -217,8 +258,7 @@ impl Search<'_> {
                     driven(COMPUTE, 1.0 / values.fold(1.0, |most, &it| it.max(most)))
                 }
                 Kind::Filter(tests, _) => {
-                    let seeks = matches!(tests[..], [Expression::Not(test)] if matches!(**test, Expression::Exists(_)));
-                    driven(if seeks { 2.0 * LOOK_UP } else { COMPUTE }, PASSING)
+                    driven(if as_exists(tests[0]).is_some() { 2.0 * LOOK_UP } else { COMPUTE }, PASSING)
                 }
                 _ => driven(COMPUTE, 1.0),
             });
@@ -259,13 +299,9 @@ impl Search<'_> {
     fn try_triple(&self, order: &Order, triple: &[Place; 3], fan_out: f64) -> Trial {
         let size = self.size(order);
         let is_bound = |place: &Place| place.variable().is_none_or(|it| size.values.contains_key(&it));
-        let home_of = |place: &Place| match place {
-            Place::Constant(term) => Home::Constant(term.key.flatten()),
-            Place::Variable(variable) => Home::Variable(*variable),
-        };
         let ([subject, predicate, object], layout) = (triple, self.compiler.facts.closure.layout());
-        let is_hub = matches!(home_of(object), Home::Constant(Some(id)) if layout.is_hub(id));
-        let home = home_of(if !is_bound(subject) && is_bound(object) && !is_hub { object } else { subject });
+        let is_hub = matches!(Home::of(object), Home::Constant(Some(id)) if layout.is_hub(id));
+        let home = Home::of(if !is_bound(subject) && is_bound(object) && !is_hub { object } else { subject });
         let (round_trip, look_up) = match order.home == Some(home) {
             true => (0.0, LOCAL_LOOK_UP),
             false if is_bound(subject) || is_bound(object) && !is_hub => (ROUND_TRIP, LOOK_UP),
@@ -274,7 +310,7 @@ impl Search<'_> {
         // Without a predicate, it is one look-up for each that there is.
         let look_up = if is_bound(predicate) { look_up } else { look_up + 30.0 * LOCAL_LOOK_UP };
         Trial {
-            way: Way::Driven,
+            way: if order.home == Some(home) { Way::Local } else { Way::Driven },
             cost: round_trip + size.rows * (look_up + fan_out * ROW),
             fan_out,
             home: Some(home),
@@ -338,8 +374,20 @@ impl Search<'_> {
         order.maybe.extend(atom.maybe.iter().chain(&proposed));
         order.certain.extend(atom.certain.iter().chain(&proposed).chain(&graph));
         order.applied[position] = true;
-        order.choices.push(Rc::new(Choice { atom: position, way, size }));
+        let folded = self.folded_rows(&order, &size).filter(|_| home.is_some());
+        size.resize(folded.unwrap_or(size.rows));
+        let is_folded =
+            folded.is_some() || way == Way::Local && order.choices.last().is_some_and(|it| it.is_folded);
+        order.choices.push(Rc::new(Choice { atom: position, way, size, is_folded }));
         Order { cost: order.cost + cost, home, ..order }
+    }
+
+    /// How many rows are left if owners count the values of the variables that nothing needs any more, where that pays.
+    fn folded_rows(&self, order: &Order, size: &Size) -> Option<f64> {
+        let mut needed = self.line.needed.as_ref().filter(|_| size.rows > MANY_ROWS)?.variables.clone();
+        let left = self.atoms.iter().zip(&order.applied).filter(|(_, applied)| !**applied);
+        left.for_each(|(atom, _)| needed.extend(&atom.uses));
+        Some(size.combinations(&needed)).filter(|rows| 2.0 * rows < size.rows)
     }
 }
 

@@ -125,7 +125,9 @@ impl<'a> Evaluator<'a> {
             if missing == 0 { Err(Error::Cancelled) } else { Ok(()) }
         };
         let ended = self.wanting(rows.len() * 4, || match &plan[..] {
-            [Step::Match(only)] => self.matching(only, None, Some(1), numbered(rows), &mut note),
+            [Step::Match(only)] if only.then.is_empty() => {
+                self.matching(only, None, Some(1), numbered(rows), &mut note)
+            }
             _ => self.run(plan, numbered(rows), &mut note),
         });
         if missing > 0 {
@@ -159,9 +161,9 @@ impl<'a> Evaluator<'a> {
             Step::Join(join) => self.join(join, rows, next),
             Step::Union(plans) => plans.iter().try_for_each(|plan| self.run(plan, rows.clone(), next)),
             Step::Optional(plan) => self.optional(plan, rows, next),
-            Step::Without(plan) => {
+            Step::With(plan) | Step::Without(plan) => {
                 let mut found = self.extensible(plan, &rows)?.into_iter();
-                rows.retain(|_| found.next() == Some(false));
+                rows.retain(|_| found.next() == Some(matches!(step, Step::With(_))));
                 next(rows)
             }
             Step::Filter(test) => next(self.filter(test, rows)?),

@@ -24,7 +24,9 @@ pub(super) fn take_narrow_start(layout: &Layout, step: &mut Match) -> Option<Mat
     step.largest = None;
     Some(Match {
         patterns: step.patterns.drain(..count).collect(),
+        then: Vec::new(),
         folded: Vec::new(),
+        has_cliques: step.has_cliques,
         counted: true,
         largest: None,
     })
@@ -48,7 +50,7 @@ pub(super) fn by_partition(step: &Step) -> Option<Step> {
 pub(super) fn leading_join(step: &mut Step) -> Option<&mut Join> {
     let inner = match step {
         Step::Join(join) => return Some(join),
-        Step::Optional(plan) | Step::Without(plan) => plan,
+        Step::Optional(plan) | Step::With(plan) | Step::Without(plan) => plan,
         _ => return None,
     };
     if let Some(Step::Join(join)) = inner.first_mut() { Some(join) } else { None }

@@ -151,7 +151,8 @@ impl Evaluator<'_> {
                 Some(Step::Source(Source::Distinct { input, .. })) => input,
                 // One pattern that is only counted may not have to be read.
                 Some(Step::Match(first))
-                    if needs_all && (first.patterns.len() > 1 || first.folded.is_empty()) =>
+                    if needs_all
+                        && (first.patterns.len() + first.then.len() > 1 || first.folded.is_empty()) =>
                 {
                     let triple = &first.patterns[0].0;
                     let pattern = split::constants(triple);
