@@ -228,7 +228,7 @@ paths:
       - $ref: "#/components/parameters/PinnedVersion"
       - { name: infer, in: query, schema: { type: boolean, default: true }, description: "If false, only asserted triples are seen." }
       - { name: same-as, in: query, schema: { enum: [expanded, canonical], default: expanded }, description: The form that is seen. }
-      - { name: plan, in: query, schema: { type: boolean }, description: Say how the query would be evaluated. }
+      - { name: plan, in: query, schema: { type: string, enum: ["true", "false", analyze] }, description: "Say how the query would be evaluated, and how many solutions each step is expected to give. `analyze` runs it, and adds how many were found." }
       - { name: timeout, in: query, schema: { type: number, default: 60, maximum: 1800 }, description: In seconds. }
       - { name: default-graph-uri, in: query, schema: { $ref: "#/components/schemas/Names" }, description: In place of FROM. }
       - { name: named-graph-uri, in: query, schema: { $ref: "#/components/schemas/Names" }, description: In place of FROM NAMED. }

@@ -30,6 +30,17 @@ pub enum Form {
     Canonical,
 }
 
+/// Which numbers of solutions a plan is shown with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub enum PlanDetail {
+    /// Those that the planner expects.
+    #[serde(rename = "true")]
+    Expected,
+    /// Also those that are found when it is run.
+    #[serde(rename = "analyze")]
+    Found,
+}
+
 /// A SPARQL query and its parameters.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Query {
@@ -42,8 +53,8 @@ pub struct Query {
     /// The form to ask, if not the expanded one.
     #[serde(rename = "same-as")]
     pub same_as: Option<Form>,
-    /// `Some(true)` asks for the plan instead of the answer.
-    pub plan: Option<bool>,
+    /// Asks for the plan instead of the answer.
+    pub plan: Option<PlanDetail>,
     /// The time limit in seconds, if not the node's own.
     pub timeout: Option<u32>,
 }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-pub use calls::{Form, Query, Update};
+pub use calls::{Form, PlanDetail, Query, Update};
 pub use error::Error;
 use reqwest::{Certificate, RequestBuilder};
 pub use reqwest::{Method, Url};

@@ -4,7 +4,7 @@ use std::io::{self, BufRead, IsTerminal, Write};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
-use tessera_client::{Client, Form, Query, Stream};
+use tessera_client::{Client, Form, PlanDetail, Query, Stream};
 
 use crate::connection::Connection;
 use crate::exit::bad_input;
@@ -39,6 +39,9 @@ pub struct Args {
     /// Show how the query would be evaluated, instead of its answer
     #[arg(long, conflicts_with = "format")]
     plan: bool,
+    /// Run the query, and show its plan with the expected and the real number of solutions of each step
+    #[arg(long, conflicts_with = "format")]
+    analyze: bool,
     /// The time limit [default: 60]
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<u32>,
@@ -63,7 +66,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         version: args.version,
         infer: args.no_infer.then_some(false),
         same_as: args.canonical.then_some(Form::Canonical),
-        plan: args.plan.then_some(true),
+        plan: args.analyze.then_some(PlanDetail::Found).or(args.plan.then_some(PlanDetail::Expected)),
         timeout: args.timeout,
     };
     let client = args.connection.client()?;

@@ -37,7 +37,8 @@ fn a_query_sees_the_version_and_the_view_that_it_asks_for() {
     for (node, (parameters, expected)) in cases.into_iter().enumerate() {
         assert_eq!(rows(&cluster, node % 3, parameters, &loci).join(" "), expected, "{parameters}");
     }
-    assert!(ask(&cluster, 0, "plan=true", "*/*", &loci).text.starts_with("match at the owners"));
+    assert!(ask(&cluster, 0, "plan=true", "*/*", &loci).text.contains("match at the owners"));
+    assert!(ask(&cluster, 0, "plan=analyze", "*/*", &loci).text.starts_with("    expected       found"));
 
     let description = cluster.get(2, "/sparql").text;
     assert!(

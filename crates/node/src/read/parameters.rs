@@ -8,7 +8,7 @@ use axum::{
 };
 use tessera_query::{
     View,
-    sparql::{Dataset, QUERY_BYTES_MAX},
+    sparql::{Dataset, PlanDetail, QUERY_BYTES_MAX},
 };
 
 use crate::{Node, http::Problem};
@@ -36,7 +36,7 @@ pub(super) struct Parameters {
     /// That of an update's `WHERE`.
     pub using: Dataset,
     pub deletes_only_unnamed: bool,
-    pub plan: bool,
+    pub plan: Option<PlanDetail>,
     pub wait: bool,
     pub time_limit: Duration,
 }
@@ -52,7 +52,7 @@ impl Default for Parameters {
             dataset,
             using,
             deletes_only_unnamed: false,
-            plan: false,
+            plan: None,
             wait: true,
             time_limit: TIME_LIMIT,
         }
@@ -103,7 +103,8 @@ impl Parameters {
                 let limit = value.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
                 self.time_limit = limit.ok_or_else(|| must_be("a number of seconds"))?.min(TIME_LIMIT_MAX);
             }
-            ("plan", "true") => self.plan = true,
+            ("plan", "true") => self.plan = Some(PlanDetail::Expected),
+            ("plan", "analyze") => self.plan = Some(PlanDetail::Found),
             ("infer", "false") if self.view != View::Canonical => self.view = View::Asserted,
             ("same-as", "canonical") if self.view != View::Asserted => self.view = View::Canonical,
             ("infer", "false") | ("same-as", "canonical") => {
@@ -112,7 +113,8 @@ impl Parameters {
                 ));
             }
             ("plan", "false") | ("infer", "true") | ("same-as", "expanded") => {}
-            ("plan" | "infer", _) => return Err(must_be("true or false")),
+            ("plan", _) => return Err(must_be("true, analyze or false")),
+            ("infer", _) => return Err(must_be("true or false")),
             ("same-as", _) => return Err(must_be("expanded or canonical")),
             ("default-graph", "all" | "unnamed") => self.deletes_only_unnamed = value == "unnamed",
             ("default-graph", _) => return Err(must_be("all or unnamed")),

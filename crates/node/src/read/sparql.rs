@@ -22,7 +22,7 @@ use futures::future::{Either, select};
 use serde::{Deserialize, Serialize};
 use tessera_query::{
     Error, View,
-    sparql::{Dataset, Query, Shape},
+    sparql::{Dataset, PlanDetail, Query, Shape},
 };
 use tessera_sandbox::{Parent, Task};
 
@@ -145,7 +145,7 @@ pub(super) struct Evaluation {
     base_iri: String,
     view: View,
     dataset: Dataset,
-    plan: bool,
+    plan: Option<PlanDetail>,
     accept: String,
 }
 
@@ -179,8 +179,8 @@ impl Task for Evaluation {
         };
         let mut out = Pieces { parent, media_type: &media_type, unsent: Vec::new() };
         access.read(parent, |closure, limits| match plan {
-            true => Ok(out.write_all(query.plan(closure, limits)?.as_bytes())?),
-            false => query.answer(closure, limits, choose, &mut out),
+            Some(detail) => Ok(out.write_all(query.plan(closure, limits, detail)?.as_bytes())?),
+            None => query.answer(closure, limits, choose, &mut out),
         })?;
         Ok(out.cut())
     }

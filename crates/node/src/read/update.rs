@@ -36,7 +36,7 @@ pub(super) async fn answer(
     parameters: Parameters,
 ) -> Result<Response, Problem> {
     let write = Write::new(head, parameters.wait)?;
-    if parameters.version.is_some() || parameters.plan {
+    if parameters.version.is_some() || parameters.plan.is_some() {
         return Err(Problem::bad_request("an update takes neither `version` nor `plan`"));
     }
     let request = Arc::new(Request { base_iri: base_iri(&node), parameters });

@@ -10,6 +10,7 @@ mod algebra;
 mod budget;
 mod compile;
 mod dataset;
+mod describe;
 mod evaluate;
 mod hint;
 mod output;
@@ -59,7 +60,7 @@ impl Query<'_> {
         let (budget, closure) = (budget::Budget::new(limits), &closure.within(limits.memory_bytes));
         let format = choose(Shape::of(&query))?;
         let mut program =
-            compile::compile(&query, closure, self.view, self.dataset.given().as_ref(), &budget)?;
+            compile::compile(&query, closure, self.view, self.dataset.given().as_ref(), &budget, false)?;
         if let plan::Output::Select(columns) = &mut program.output {
             for (column, _) in columns.iter_mut() {
                 *column = oxrdf::Variable::new_unchecked(unicode::decode_name(column.as_str()));
@@ -73,17 +74,29 @@ impl Query<'_> {
         Ok(output::write(&evaluator, &program, format, out)?)
     }
 
-    /// How the query would be evaluated, for a person to read.
-    pub fn plan(self, closure: &Closure, limits: Limits) -> Result<String> {
-        let budget = budget::Budget::new(limits);
+    /// How the query is evaluated, for a person to read.
+    pub fn plan(self, closure: &Closure, limits: Limits, detail: PlanDetail) -> Result<String> {
         let query = parse::parse(self.text, self.base_iri)?.query;
-        Ok(compile::compile(
-            &query,
-            &closure.within(limits.memory_bytes),
-            self.view,
-            self.dataset.given().as_ref(),
-            &budget,
-        )?
-        .to_string())
+        let (budget, closure) = (budget::Budget::new(limits), &closure.within(limits.memory_bytes));
+        let program =
+            compile::compile(&query, closure, self.view, self.dataset.given().as_ref(), &budget, true)?;
+        if detail == PlanDetail::Expected {
+            return Ok(program.describe(false));
+        }
+        let evaluator = evaluate::Evaluator::new(closure, &budget, &program);
+        match program.output {
+            plan::Output::Ask => drop(evaluator.extensible(&program.plan, &[evaluator.unit()])?),
+            _ => evaluator.for_each(&program.plan, |_| Ok(()))?,
+        }
+        Ok(program.describe(true))
     }
+}
+
+/// Which numbers of solutions a plan is shown with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum PlanDetail {
+    /// Those that the planner expects.
+    Expected,
+    /// Also those that are found when it is run, on one thread.
+    Found,
 }

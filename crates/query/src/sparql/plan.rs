@@ -3,7 +3,7 @@
 //! Most steps extend or test the rows that reach them, so whatever comes first drives the look-ups of what
 //! follows. The others are *sources*: they run a plan of their own and only ever come first.
 
-use std::fmt;
+use std::cell::Cell;
 
 use serde::{Deserialize, Serialize};
 use tessera_expression::{Formula, ValueRange};
@@ -106,6 +106,11 @@ pub(super) enum Step {
         counted: bool,
     },
     Source(Source),
+    /// Counts the solutions that pass. Only a plan that is to be shown has these.
+    Measure {
+        expected: f64,
+        found: Cell<u64>,
+    },
 }
 
 impl Step {
@@ -142,6 +147,7 @@ impl Step {
         };
         match self {
             Self::Decode(variables) | Self::DecodeCliques(variables) => Some(variables.clone()),
+            Self::Measure { .. } => Some(Vec::new()),
             Self::RequireIri(variable) => Some(vec![*variable]),
             Self::Filter(test) => test.inputs.iter().map(read).collect(),
             _ => None,
@@ -196,7 +202,7 @@ impl Source {
 /// Triple patterns, joined by the owners of the data.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Match {
-    /// In the order of joining, each with the matches expected for one row.
+    /// In the order of joining, each with the solutions expected after it.
     pub patterns: Vec<([Place; 3], f64)>,
     /// Steps that follow, which owners do for the matches that need no other partition. Each is a [clause](Step::as_clause).
     pub then: Plan,
@@ -320,120 +326,6 @@ pub(super) enum Input {
     /// A string that identifies the values of these variables.
     Identity(Vec<Var>),
     Exists(Plan),
-}
-
-impl fmt::Display for Program {
-    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.show(&self.plan, 0, out)
-    }
-}
-
-impl Program {
-    fn show(&self, plan: &Plan, depth: usize, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for step in plan {
-            if let Step::Source(
-                Source::Distinct { input, .. }
-                | Source::Sort { input, .. }
-                | Source::Slice { input, .. }
-                | Source::Group { input, .. },
-            ) = step
-            {
-                self.show(input, depth, out)?;
-            }
-            let (lines, inner) = self.describe(step);
-            lines.lines().try_for_each(|line| writeln!(out, "{:depth$}{line}", ""))?;
-            for (position, plan) in inner.into_iter().enumerate() {
-                if position > 0 {
-                    writeln!(out, "{:depth$}and", "")?;
-                }
-                self.show(plan, depth + 2, out)?;
-            }
-        }
-        Ok(())
-    }
-
-    fn describe<'a>(&self, step: &'a Step) -> (String, Vec<&'a Plan>) {
-        let list =
-            |variables: &[Var]| variables.iter().map(|&at| &*self.names[at]).collect::<Vec<_>>().join(" ");
-        let place = |place: &Place| match place {
-            Place::Constant(term) => String::from_utf8_lossy(&term.text).into_owned(),
-            Place::Variable(variable) => list(&[*variable]),
-        };
-        let line = match step {
-            Step::Match(Match { patterns, folded, .. }) | Step::Scan(Match { patterns, folded, .. }) => {
-                let line = |(places, rows): &([Place; 3], f64)| {
-                    format!("\n  {}  (about {rows:.1} for each row)", places.each_ref().map(place).join(" "))
-                };
-                let folding = if folded.is_empty() { "" } else { ", counting " };
-                format!(
-                    "match at the owners{folding}{}{}",
-                    list(folded),
-                    patterns.iter().map(line).collect::<String>()
-                )
-            }
-            Step::MatchQuad(triple, graph) => {
-                let graph = graph.map_or("the active graph".to_owned(), |graph| list(&[graph]));
-                format!("match {} in {graph}", triple.each_ref().map(place).join(" "))
-            }
-            Step::Graph(graph) => {
-                let name = graph.name.as_ref().map_or("all named graphs at once".to_owned(), place);
-                let plans = [&graph.plan, &graph.last].into_iter().filter(|plan| !plan.is_empty());
-                return (format!("in {name}"), plans.collect());
-            }
-            Step::Path(path) => {
-                format!("walk {} {} {}", place(&path.ends[0]), path.text, place(&path.ends[1]))
-            }
-            Step::Candidates(to, Candidates::Within(_)) => {
-                format!("seek {} in the index of values", list(&[*to]))
-            }
-            Step::Candidates(to, Candidates::EqualTo(from)) => {
-                format!("seek {} among the terms equal to {}", list(&[*to]), list(&[*from]))
-            }
-            Step::Join(join) => {
-                return (format!("hash join on ({}) with", list(&join.keys)), vec![&join.other]);
-            }
-            Step::Union(plans) => return ("union of".to_owned(), plans.iter().collect()),
-            Step::Optional(plan) => return ("optionally".to_owned(), vec![plan]),
-            Step::With(plan) => return ("if".to_owned(), vec![plan]),
-            Step::Without(plan) => return ("unless".to_owned(), vec![plan]),
-            Step::Filter(test) => return (format!("filter {}", test.text), test.plans()),
-            Step::Bind(to, value) => {
-                return (format!("bind {} to {}", list(&[*to]), value.text), value.plans());
-            }
-            Step::Decode(variables) => format!("fetch the terms of {}", list(variables)),
-            Step::DecodeCliques(variables) => {
-                format!("fetch the terms of {}, if in cliques", list(variables))
-            }
-            Step::RequireIri(variable) => format!("keep only IRIs for {}", list(&[*variable])),
-            Step::Repeat => "take solutions one by one".to_owned(),
-            Step::Forget { variables, .. } => format!("forget {}", list(variables)),
-            Step::Source(Source::Shuffled(_)) => "the rows of an earlier stage".to_owned(),
-            Step::Source(Source::Seeds(variables)) => format!("the values so far of {}", list(variables)),
-            Step::Source(Source::Values { variables, rows }) => {
-                format!("{} values of {}", rows.len(), list(variables))
-            }
-            Step::Source(Source::Distinct { variables, .. }) => format!("distinct {}", list(variables)),
-            Step::Source(Source::Sort { keys, needed, .. }) => {
-                let keys: Vec<Var> = keys.iter().map(|&(key, _)| key).collect();
-                format!(
-                    "sort by {}{}",
-                    list(&keys),
-                    needed.map_or(String::new(), |top| format!(", keeping {top}"))
-                )
-            }
-            Step::Source(Source::Slice { offset, limit, .. }) => {
-                format!(
-                    "skip {offset}{}",
-                    limit.map_or(String::new(), |limit| format!(", stop after {limit}"))
-                )
-            }
-            Step::Source(Source::Group { keys, aggregates, .. }) => {
-                let call = |it: &Aggregate| format!(" {}({})", it.function, list(&it.arguments));
-                format!("group by ({}){}", list(keys), aggregates.iter().map(call).collect::<String>())
-            }
-        };
-        (line, Vec::new())
-    }
 }
 
 impl Computation {

@@ -235,7 +235,7 @@ impl Batch<'_> {
         view: View,
         dataset: Option<&QueryDataset>,
     ) -> Result<()> {
-        let program = compile(query, self.closure, view, dataset, self.budget)?;
+        let program = compile(query, self.closure, view, dataset, self.budget, false)?;
         let Output::Select(columns) = &program.output else { unreachable!("the query is a SELECT") };
         let columns = HashMap::<_, _>::from_iter(columns.iter().map(|(name, variable)| (name, *variable)));
         let makes_nodes = insert

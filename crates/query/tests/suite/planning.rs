@@ -2,9 +2,12 @@
 
 use std::{fmt::Write, sync::atomic::Ordering::Relaxed};
 
-use tessera_query::View;
+use tessera_query::{
+    View,
+    sparql::{PlanDetail, Query},
+};
 
-use crate::fixture::{LIMITS, Metered, ask, chunk};
+use crate::fixture::{LIMITS, Metered, PREFIXES, ask, chunk};
 
 /// Each query has its parts in many orders. All must give one answer, and none may read more than a sliver of the data.
 #[test]
@@ -80,4 +83,26 @@ fn comparisons_find_through_the_index_what_they_find_without() {
         let expected = answer(&format!("IF({test}, true, false)"), 0);
         (0..4).for_each(|seed| assert_eq!(answer(&test, seed), expected, "{test}"));
     }
+}
+
+#[test]
+fn a_plan_is_shown_with_the_solutions_that_were_expected_and_found() {
+    let text = String::from_iter((0..3000).map(|n| format!(":n{n} :in :g{} ; :size {n} . ", n % 3)));
+    let reader = Metered::build(&[chunk(&(text + ":n1 :name 'one' ."))], 2, 256).reader();
+    let query = "SELECT (COUNT(*) AS ?k) { ?n :size ?size ; :in :g1 MINUS { ?n :name [] } FILTER(?size * ?size < 100) }";
+    let query = Query {
+        text: &format!("{PREFIXES}{query}"),
+        base_iri: None,
+        view: View::Expanded,
+        dataset: &Default::default(),
+    };
+    let plan = query.plan(&reader, LIMITS, PlanDetail::Found).unwrap();
+    let figures = |step: &str| {
+        let line = plan.lines().find(|line| line.contains(step)).expect(step);
+        Vec::from_iter(line.split_whitespace().map_while(|word| word.parse::<u64>().ok()))
+    };
+    assert_eq!(figures("<http://e/g1>"), [1000], "{plan}");
+    assert_eq!(figures("filter"), [400, 2], "{plan}");
+    assert_eq!(figures("group by"), [1, 1], "{plan}");
+    assert!(!query.plan(&reader, LIMITS, PlanDetail::Expected).unwrap().contains("found"));
 }

@@ -120,7 +120,7 @@ fn states_larger_than_the_memory_go_through_the_disk() {
     let shards = nodes();
     let queries = [
         "SELECT ?n ?name { ?n :name ?name } ORDER BY DESC(?name) ?n",
-        "SELECT (COUNT(*) AS ?k) { SELECT DISTINCT ?name ?g { ?n :name ?name ; :in ?g } }",
+        "SELECT (COUNT(*) AS ?k) { SELECT DISTINCT ?n ?name ?g { ?n :name ?name ; :in ?g } }",
         "SELECT ?n (SUM(?size) AS ?sum) { ?n :size ?size } GROUP BY ?n ORDER BY DESC(?sum) ?n LIMIT 5",
         "SELECT (COUNT(DISTINCT ?name) AS ?k) (AVG(DISTINCT ?size) AS ?a) (MAX(?size) AS ?m) { ?n :name ?name ; :size ?size }",
         "SELECT (COUNT(?name) AS ?k) { ?n :in ?g OPTIONAL { SELECT ?n ?name { ?n :name ?name } ORDER BY ?name OFFSET 10 } }",
@@ -152,7 +152,7 @@ fn only_heavy_queries_are_spread_and_little_comes_back() {
         ("SELECT (COUNT(*) AS ?k) { ?n :size ?size MINUS { ?child :under ?n } }", 8, false),
         ("SELECT ?n { ?n :name ?name FILTER REGEX(?name, '^node 7+$') }", 8, false),
         ("ASK { ?n :name ?name FILTER(STRLEN(?name) > 99) }", 8, false),
-        ("SELECT ?g (COUNT(*) AS ?k) { ?n :under ?up . ?up :in ?g } GROUP BY ?g", 16, false),
+        ("SELECT ?g (MAX(?n) AS ?k) { ?n :under ?up . ?up :in ?g } GROUP BY ?g", 16, false),
         (
             "SELECT ?name { { SELECT ?n { ?n :size ?size } ORDER BY DESC(?size + 1) LIMIT 10 } ?n :name ?name }",
             8,
@@ -162,7 +162,7 @@ fn only_heavy_queries_are_spread_and_little_comes_back() {
     let cost = |query| {
         let workers = Workers::new(&shards, Thresholds::USUAL);
         let [mut expected, mut found] = [shards.reader(), workers.reader()]
-            .map(|reader| ask(&reader, View::Expanded, LIMITS, query).unwrap());
+            .map(|reader| ask(&reader, View::Expanded, LIMITS, query).expect(query));
         expected.sort();
         found.sort();
         assert!(found == expected || query.ends_with("LIMIT 10"), "{query}");

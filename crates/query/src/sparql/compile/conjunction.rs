@@ -1,12 +1,14 @@
 //! Appends the atoms of a pattern to a plan, in the [order](super::order) that costs least.
 
+use std::rc::Rc;
+
 use spargebra::algebra::{Expression, GraphPattern};
 
 use super::{
     Compiler, Line, Needed, Vars,
     atoms::{Atom, Kind, Nested},
     graph::Active,
-    order::{CHEAP, MANY_ROWS, Order, Way},
+    order::{CHEAP, Choice, MANY_ROWS, Order, Way},
 };
 use crate::{
     View,
@@ -36,8 +38,10 @@ impl Compiler<'_> {
             if self.cost_alone(line, &whole, &always_bound).is_some_and(|cost| cost < order.cost) {
                 let other = self.alone(pattern, true, Line::default(), &[])?;
                 self.join(line, other, None);
+                tests.iter().try_for_each(|test| self.filter(line, test))?;
                 line.size = order.size().expect("some atoms").clone();
-                return tests.iter().try_for_each(|test| self.filter(line, test));
+                self.measure(line);
+                return Ok(());
             }
         }
         self.apply(line, atoms, order)
@@ -51,15 +55,26 @@ impl Compiler<'_> {
             atoms.iter().flatten().for_each(|atom| needed.variables.extend(&atom.uses));
             Some(needed)
         };
-        for choice in order.choices {
-            let is_triple = matches!(atoms[choice.atom], Some(Atom { kind: Kind::Triple(_), .. }));
-            if choice.way != Way::Local && (is_folded || !is_triple && line.size.rows > MANY_ROWS) {
+        let is_triple = |atom: &Option<Atom>| matches!(atom, Some(Atom { kind: Kind::Triple(_), .. }));
+        for (position, choice) in order.choices.iter().enumerate() {
+            if choice.way != Way::Local
+                && (is_folded || !is_triple(&atoms[choice.atom]) && line.size.rows > MANY_ROWS)
+            {
                 Self::forget_all_but(line, needed_by(&atoms));
             }
             let atom = atoms[choice.atom].take().expect("each atom once");
-            line.needed = if is_triple { None } else { needed_by(&atoms) };
+            line.needed = needed_by(&atoms).filter(|_| !matches!(atom.kind, Kind::Triple(_)));
             self.apply_one(line, atom.kind, choice.way)?;
             (line.size, is_folded) = (choice.size.clone(), choice.is_folded);
+            // What owners do in one go is measured at its end.
+            let goes_on = |next: &Rc<Choice>| {
+                next.way == Way::Local
+                    || next.way == Way::Driven && is_triple(&atoms[next.atom]) && !is_folded
+            };
+            let is_match = matches!(line.steps.last(), Some(Step::Match(_)));
+            if !(is_match && order.choices.get(position + 1).is_some_and(goes_on)) {
+                self.measure(line);
+            }
         }
         if is_folded || line.size.rows > MANY_ROWS {
             Self::forget_all_but(line, needed.clone());
@@ -74,9 +89,10 @@ impl Compiler<'_> {
 
     fn apply_one(&mut self, line: &mut Line, kind: Kind, way: Way) -> Result<()> {
         let is_clause = way == Way::Local && !matches!(kind, Kind::Triple(_));
+        let is_shown = self.is_shown;
         if is_clause {
             // Owners look it up for one row at a time.
-            (line.size.rows, line.needed) = (1.0, None);
+            (line.size.rows, line.needed, self.is_shown) = (1.0, None, false);
         }
         match (kind, way) {
             (Kind::Triple(triple), Way::Alone) => {
@@ -96,6 +112,7 @@ impl Compiler<'_> {
             }
             (Kind::Filter(tests, _), _) => tests.iter().try_for_each(|test| self.filter(line, test))?,
         }
+        self.is_shown = is_shown;
         if let [.., Step::Match(matching), last] = &mut line.steps[..]
             && is_clause
             && last.as_clause().is_some()
@@ -168,7 +185,7 @@ impl Compiler<'_> {
         }
         let (variables, predicate) =
             (triple.iter().filter_map(Place::variable).collect(), triple[1].variable());
-        let rows = line.size.fan_out(&self.facts.size(&triple));
+        let rows = line.size.solutions() * line.size.fan_out(&self.facts.size(&triple));
         match line.steps.last_mut() {
             Some(Step::Match(last)) if last.then.is_empty() => last.patterns.push((triple, rows)),
             _ => line.steps.push(Step::Match(Match {

@@ -37,7 +37,7 @@ pub(super) struct Facts<'a> {
 
 impl<'a> Facts<'a> {
     /// Also refuses what cannot be compiled.
-    pub fn gather(pattern: &GraphPattern, closure: &'a Closure, view: View) -> Result<Self> {
+    pub fn gather(pattern: &GraphPattern, closure: &'a Closure, view: View, is_shown: bool) -> Result<Self> {
         let refuse = |why: &str| Err(Error::BadQuery(why.to_owned()));
         let (mut triples, mut others, mut choices) = (Vec::new(), Vec::<TermPattern>::new(), 0);
         let (mut steps, mut has_range) = (Vec::<TermPattern>::new(), false);
@@ -81,7 +81,7 @@ impl<'a> Facts<'a> {
         let keys = closure.keys_for(view, &Vec::from_iter(texts.iter().map(|text| &**text)), &triples)?;
 
         // One pattern alone leaves no order to choose.
-        let has_choice = triples.len() + choices + usize::from(has_range) > 1;
+        let has_choice = is_shown || triples.len() + choices + usize::from(has_range) > 1;
         let steps = steps.into_iter().map(|predicate| [None, position(predicate), None]);
         let wanted = triples.into_iter().chain(steps).filter(|_| has_choice);
         let wanted = Vec::from_iter(wanted.map(|triple| triple.map(|position| keys[position?])));

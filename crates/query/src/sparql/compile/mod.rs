@@ -50,13 +50,14 @@ const STORED_BLANK: &str = "urn:tessera:blank:";
 
 type Vars = BTreeSet<Var>;
 
-/// A dataset that is `given` overrides that of the query.
+/// A dataset that is `given` overrides that of the query. A plan that `is_shown` counts its solutions.
 pub(super) fn compile(
     query: &Query,
     closure: &Closure,
     view: View,
     given: Option<&QueryDataset>,
     budget: &Budget,
+    is_shown: bool,
 ) -> Result<Program> {
     let (Query::Select { pattern, base_iri, dataset }
     | Query::Construct { pattern, base_iri, dataset, .. }
@@ -71,8 +72,10 @@ pub(super) fn compile(
     let view = if sources.default.is_none() && reads_default { view } else { View::Asserted };
     let changes_view = has_graph && view != View::Asserted;
     let mut compiler = Compiler {
-        facts: Facts::gather(pattern, closure, view)?,
-        other_facts: changes_view.then(|| Facts::gather(pattern, closure, View::Asserted)).transpose()?,
+        facts: Facts::gather(pattern, closure, view, is_shown)?,
+        other_facts: changes_view
+            .then(|| Facts::gather(pattern, closure, View::Asserted, is_shown))
+            .transpose()?,
         active: if sources.default.is_some() { Active::Given } else { Active::View },
         budget,
         base_iri: base_iri.clone(),
@@ -80,6 +83,7 @@ pub(super) fn compile(
         names: Vec::new(),
         numbers: HashMap::new(),
         joins: 0,
+        is_shown,
         has_cliques: true,
         relations: HashMap::new(),
         rows_wanted: if matches!(query, Query::Ask { .. }) { 1.0 } else { f64::INFINITY },
@@ -118,6 +122,7 @@ struct Compiler<'a> {
     names: Vec<String>,
     numbers: HashMap<String, Var>,
     joins: usize,
+    is_shown: bool,
     /// What is expected of the patterns so far, by their address and the number of tests that have moved into them.
     relations: HashMap<(*const GraphPattern, usize), Rc<Relation>>,
     /// After how many rows a LIMIT will stop what is being compiled.
@@ -221,6 +226,11 @@ impl<'a> Compiler<'a> {
             TermPattern::NamedNode(iri) => Place::Constant(self.facts.constant(iri)),
             TermPattern::Literal(literal) => Place::Constant(self.facts.constant(literal)),
         }
+    }
+
+    fn measure(&self, line: &mut Line) {
+        let expected = line.size.solutions();
+        line.steps.extend(self.is_shown.then(|| Step::Measure { expected, found: 0.into() }));
     }
 
     fn unite(line: &mut Line, [left, right]: [Line; 2]) {

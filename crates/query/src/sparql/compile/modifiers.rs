@@ -85,6 +85,11 @@ impl Compiler<'_> {
                 self.append(&mut line, pattern, tests)?;
             }
         }
+        if let GraphPattern::Distinct { .. } | GraphPattern::Slice { .. } | GraphPattern::Group { .. } =
+            pattern
+        {
+            self.measure(&mut line);
+        }
         self.rows_wanted = rows_wanted;
         Ok(Line { seeds, needed: None, ..line })
     }

@@ -375,7 +375,9 @@ impl Search<'_> {
         order.certain.extend(atom.certain.iter().chain(&proposed).chain(&graph));
         order.applied[position] = true;
         let folded = self.folded_rows(&order, &size).filter(|_| home.is_some());
-        size.resize(folded.unwrap_or(size.rows));
+        if let Some(rows) = folded {
+            (size.rows, size.weight) = (rows, size.solutions() / rows);
+        }
         let is_folded =
             folded.is_some() || way == Way::Local && order.choices.last().is_some_and(|it| it.is_folded);
         order.choices.push(Rc::new(Choice { atom: position, way, size, is_folded }));

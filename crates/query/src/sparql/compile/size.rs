@@ -23,6 +23,8 @@ const REPETITIONS: f64 = 5.0;
 #[derive(Clone, Debug)]
 pub(super) struct Size {
     pub rows: f64,
+    /// For how many solutions each counts.
+    pub weight: f64,
     /// From how many values each variable's are drawn.
     pub values: BTreeMap<Var, f64>,
 }
@@ -36,21 +38,33 @@ pub(super) struct Relation {
 impl Default for Size {
     /// The one row that binds nothing.
     fn default() -> Self {
-        Self { rows: 1.0, values: BTreeMap::new() }
+        Self { rows: 1.0, weight: 1.0, values: BTreeMap::new() }
     }
 }
 
 impl Size {
     /// Rows that differ in each of `variables`.
     pub fn of(rows: f64, variables: impl IntoIterator<Item = Var>) -> Self {
-        Self { rows, values: variables.into_iter().map(|variable| (variable, rows.max(1.0))).collect() }
+        Self {
+            rows,
+            weight: 1.0,
+            values: variables.into_iter().map(|variable| (variable, rows.max(1.0))).collect(),
+        }
     }
 
     /// Those of `rows` that have the constants of `places`, given how many values each place has.
     pub fn of_pattern<const N: usize>(rows: f64, places: &[Place; N], values: [f64; N]) -> Self {
         let variables =
             places.iter().zip(values).filter_map(|(place, values)| Some((place.variable()?, values)));
-        Self { rows, values: variables.map(|(it, values)| (it, values.min(rows).max(1.0))).collect() }
+        Self {
+            rows,
+            weight: 1.0,
+            values: variables.map(|(it, values)| (it, values.min(rows).max(1.0))).collect(),
+        }
+    }
+
+    pub fn solutions(&self) -> f64 {
+        self.rows * self.weight
     }
 
     /// With how many rows of `other` each of these agrees.
@@ -90,23 +104,29 @@ impl Size {
         let kept = self.values.iter().filter(|(variable, _)| variables.contains(variable));
         Self {
             rows: self.rows,
+            weight: self.weight,
             values: kept.map(|(&it, values)| (it, values.min(self.rows.max(1.0)))).collect(),
         }
     }
 
     /// One row for each combination of `keys`.
     pub fn grouped(&self, keys: &Vars) -> Self {
-        Self { rows: self.combinations(keys), ..self.projected(keys) }
+        Self { rows: self.combinations(keys), weight: 1.0, ..self.projected(keys) }
     }
 
     pub fn sliced(&self, offset: usize, limit: Option<usize>) -> Self {
-        let rows = (self.rows - offset as f64).max(1.0).min(limit.map_or(ROWS_MAX, |limit| limit as f64));
-        Self { rows, values: self.values.clone() }
+        let rows =
+            (self.solutions() - offset as f64).max(1.0).min(limit.map_or(ROWS_MAX, |limit| limit as f64));
+        Self { rows, weight: 1.0, values: self.values.clone() }
     }
 
     pub fn united(&self, other: &Self) -> Self {
         let sum = |(it, values): (&Var, &f64)| Some((*it, values + other.values.get(it)?));
-        Self { rows: self.rows + other.rows, values: self.values.iter().filter_map(sum).collect() }
+        Self {
+            rows: self.rows + other.rows,
+            weight: 1.0,
+            values: self.values.iter().filter_map(sum).collect(),
+        }
     }
 }
 

@@ -149,7 +149,9 @@ impl<'a> Evaluator<'a> {
             return Ok(());
         }
         let Some((step, rest)) = steps.split_first() else { return sink(rows) };
-        let _in_flight = self.budget.hold(rows.iter().map(Row::bytes).sum())?;
+        // These hand the very same rows to the next step.
+        let keeps_rows = !matches!(step, Step::Forget { .. } | Step::Measure { .. });
+        let _in_flight = self.budget.hold(if keeps_rows { rows.iter().map(Row::bytes).sum() } else { 0 })?;
         let next = &mut |rows| self.run(rest, rows, sink);
         match step {
             Step::Match(matching) => self.matching(matching, None, None, rows, next),
@@ -182,6 +184,10 @@ impl<'a> Evaluator<'a> {
                 })
             }),
             Step::Forget { variables, counted } => next(self.forget(variables, *counted, rows)?),
+            Step::Measure { found, .. } => {
+                found.set(rows.iter().fold(found.get(), |sum, row| sum.saturating_add(row.count)));
+                next(rows)
+            }
             Step::Source(source) => self.source(source, next),
         }
     }
