@@ -11,8 +11,7 @@ use oxsdatatypes::{
     YearMonthDuration,
 };
 use regex::RegexSet;
-
-use crate::literal::Literal;
+use tessera_expression::Value as Term;
 
 /// The kinds of integer, each with its least and its greatest value.
 const INTEGERS: [(&str, i128, i128); 13] = [
@@ -80,14 +79,14 @@ pub(crate) enum Value {
 
 impl Value {
     /// `None` if that is not known.
-    pub fn of(literal: &Literal) -> Option<Self> {
-        let text = &*literal.lexical_form;
-        match literal.suffix.strip_prefix('@') {
-            Some(language) => return Some(Self::Text(text.into(), language.into())),
-            None if literal.suffix.is_empty() => return Some(Self::String(text.into())),
-            None => {}
+    pub fn of(literal: &Term) -> Option<Self> {
+        let (text, datatype) = (&*literal.lexical()?, literal.datatype()?);
+        match literal {
+            Term::String { language, .. } if language.is_empty() => return Some(Self::String(text.into())),
+            Term::String { language, .. } => return Some(Self::Text(text.into(), language.to_string())),
+            _ => {}
         }
-        let datatype = literal.xsd_datatype()?;
+        let datatype = datatype.strip_prefix("http://www.w3.org/2001/XMLSchema#")?;
         let trimmed = text.trim_matches([' ', '\t', '\r', '\n']);
         let value = match datatype {
             "decimal" => Self::decimal(trimmed),

@@ -14,7 +14,6 @@ mod datatypes;
 mod error;
 mod file;
 mod helpers;
-mod literal;
 mod lowering;
 mod model;
 mod n3;

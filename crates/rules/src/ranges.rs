@@ -4,9 +4,10 @@
 //! errs on the wide side, and the test still has to be made for each pair that the ranges admit.
 
 use oxsdatatypes::{DateTime, DayTimeDuration, Double, Time};
+use tessera_expression::Value;
 
 use crate::Operator;
-use crate::literal::{Literal, Value};
+use crate::value_test::literal;
 
 /// Compared byte by byte.
 pub type SortKey = Vec<u8>;
@@ -28,28 +29,28 @@ impl Operator {
     /// The start and the end of the range of `term`, as the left side (0) or the right (1).
     pub fn range(self, side: usize, term: &[u8]) -> [SortKey; 2] {
         let everything = || [Vec::new(), HIGHEST.to_vec()];
-        let Some(literal) = Literal::parse(term) else { return everything() };
-        let text = literal.lexical_form.as_bytes();
+        let Some(literal) = literal(term) else { return everything() };
+        let text = || literal.lexical().unwrap_or_default().as_bytes().to_vec();
         if self == Self::StartsWith {
-            return [text.to_vec(), [text, &HIGHEST[..side]].concat()];
+            return [text(), [&text(), &HIGHEST[..side]].concat()];
         }
-        let seconds = |since: Option<DayTimeDuration>| since.map(|it| around(it.as_seconds().into(), 1e-12));
-        let range = match literal.value() {
-            Value::String | Value::LanguageString | Value::Unknown => Some([text.to_vec(), text.to_vec()]),
-            Value::Decimal(number) => Some(around(number.into(), 1e-12)),
-            Value::Double(number) => Some(around(number, 0.0)),
+        let seconds = |since: Option<DayTimeDuration>| {
+            since.map(|it| around(Double::from(it.as_seconds()).into(), 1e-12))
+        };
+        let range = match literal.borrowed().interpreted() {
+            Value::String { .. } | Value::Typed { .. } => Some([text(), text()]),
             Value::Float(number) => Some(around(number.into(), 1e-6)),
+            number if number.is_number() => number.as_double().map(|number| around(number, 1e-12)),
             Value::DateTime(time) => seconds(since_1970(time)),
             Value::Date(date) => seconds(DateTime::try_from(date).ok().and_then(since_1970)),
             Value::Time(time) => seconds(since_midnight(time)),
-            Value::Boolean(_) | Value::Duration(_) => None,
+            _ => None,
         };
         range.unwrap_or_else(everything)
     }
 }
 
-fn around(number: Double, relative_error: f64) -> [SortKey; 2] {
-    let number = f64::from(number);
+fn around(number: f64, relative_error: f64) -> [SortKey; 2] {
     let error = if number.is_finite() { number.abs() * relative_error } else { 0.0 };
     [number - error, number + error].map(|end| {
         // The sum makes the two zeros one.

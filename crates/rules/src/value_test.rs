@@ -8,12 +8,12 @@ use std::collections::HashMap;
 use std::hash::{Hash, Hasher};
 
 use regex::{Regex, RegexBuilder};
+use tessera_expression::Value;
 
-use crate::datatypes::Value;
-use crate::literal::Literal;
+use crate::datatypes;
 use crate::{Refusal, Slot};
 
-/// The limit that SPARQL's `REGEX` has here.
+/// A pattern from the data is compiled in a process that nobody watches.
 const COMPILED_BYTES_MAX: usize = 1_000_000;
 /// How many patterns from the data a thread keeps compiled.
 const CACHED_PATTERNS_MAX: usize = 64;
@@ -92,18 +92,21 @@ impl ValueTest {
     /// Fails on a constant regular expression that is invalid or too large.
     pub fn new(left: Slot, operator: Operator, right: Slot) -> Result<Self, Refusal> {
         let pattern = match (operator, &right) {
-            (Operator::Matches, Slot::Constant(text)) => Literal::parse(text.as_bytes()),
+            (Operator::Matches, Slot::Constant(text)) => literal(text.as_bytes()).and_then(|it| it.lexical()),
             _ => None,
         };
-        let pattern = pattern.map(|pattern| compile(&pattern.lexical_form)).transpose()?;
+        let pattern = pattern.map(|pattern| compile(&pattern)).transpose()?;
         Ok(Self { left, operator, right, pattern })
     }
 
     /// Whether the test holds when its two sides are these terms, in canonical N-Triples text. For a side that is a
     /// constant, pass that constant.
     pub fn holds(&self, left: &[u8], right: &[u8]) -> bool {
-        let (Some(left), Some(right)) = (Literal::parse(left), Literal::parse(right)) else { return false };
-        let (text, part) = (&*left.lexical_form, &*right.lexical_form);
+        let (Some(left), Some(right)) = (literal(left), literal(right)) else { return false };
+        let by_texts = |test: &dyn Fn(&str, &str) -> bool| {
+            left.lexical().zip(right.lexical()).is_some_and(|(text, part)| test(&text, &part))
+        };
+        let is_in_datatype = || Some(datatypes::Value::of(&left)?.is_in(&right.lexical()?));
         match self.operator {
             Operator::GreaterThan => left.compare(&right).is_some_and(Ordering::is_gt),
             Operator::LessThan => left.compare(&right).is_some_and(Ordering::is_lt),
@@ -111,18 +114,18 @@ impl ValueTest {
             Operator::NotLessThan => left.compare(&right).is_some_and(Ordering::is_ge),
             Operator::EqualTo => left.equals(&right) == Some(true),
             Operator::NotEqualTo => left.equals(&right) == Some(false),
-            Operator::Contains => text.contains(part),
-            Operator::StartsWith => text.starts_with(part),
-            Operator::EndsWith => text.ends_with(part),
+            Operator::Contains => by_texts(&|text, part| text.contains(part)),
+            Operator::StartsWith => by_texts(&|text, part| text.starts_with(part)),
+            Operator::EndsWith => by_texts(&|text, part| text.ends_with(part)),
             Operator::Matches => match &self.pattern {
-                Some(pattern) => pattern.is_match(text),
-                None => matches_pattern_from_data(text, part),
+                Some(pattern) => by_texts(&|text, _| pattern.is_match(text)),
+                None => by_texts(&matches_pattern_from_data),
             },
-            Operator::DifferentValue => {
-                Value::of(&left).zip(Value::of(&right)).is_some_and(|(one, other)| one.differs_from(&other))
-            }
-            Operator::InDatatype => Value::of(&left).is_some_and(|value| value.is_in(part)),
-            Operator::NotInDatatype => Value::of(&left).is_some_and(|value| !value.is_in(part)),
+            Operator::DifferentValue => datatypes::Value::of(&left)
+                .zip(datatypes::Value::of(&right))
+                .is_some_and(|(one, other)| one.differs_from(&other)),
+            Operator::InDatatype => is_in_datatype() == Some(true),
+            Operator::NotInDatatype => is_in_datatype() == Some(false),
         }
     }
 
@@ -161,6 +164,11 @@ impl Hash for ValueTest {
     fn hash<H: Hasher>(&self, state: &mut H) {
         self.key().hash(state);
     }
+}
+
+/// `None` if `term` is an IRI or a blank node.
+pub(crate) fn literal(term: &[u8]) -> Option<Value<'_>> {
+    term.starts_with(b"\"").then(|| Value::parse(term))
 }
 
 fn compile(pattern: &str) -> Result<Regex, Refusal> {
