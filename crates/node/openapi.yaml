@@ -245,6 +245,7 @@ paths:
         "406": { $ref: "#/components/responses/Unacceptable" }
         "410": { $ref: "#/components/responses/Dropped" }
         "422": { $ref: "#/components/responses/OverLimit" }
+        "424": { $ref: "#/components/responses/ServiceFailed" }
         default: { $ref: "#/components/responses/Problem" }
     post:
       summary: The query and update operations of the SPARQL 1.1 Protocol
@@ -273,6 +274,35 @@ paths:
         "406": { $ref: "#/components/responses/Unacceptable" }
         "410": { $ref: "#/components/responses/Dropped" }
         "422": { $ref: "#/components/responses/OverLimit" }
+        "424": { $ref: "#/components/responses/ServiceFailed" }
+        default: { $ref: "#/components/responses/Problem" }
+  /queries:
+    get:
+      summary: The queries and updates that are being evaluated, on all nodes
+      description: The role `admin` sees them all. Any other sees those that were sent with a token of the same name.
+      responses:
+        "200":
+          description: The list.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [queries, unreachable]
+                properties:
+                  queries: { type: array, items: { $ref: "#/components/schemas/RunningQuery" }, description: The oldest first. }
+                  unreachable: { $ref: "#/components/schemas/Names", description: "The nodes that are up but did not answer, and whose queries are missing." }
+        default: { $ref: "#/components/responses/Problem" }
+  /queries/{id}:
+    delete:
+      summary: Cancel a query or an update that GET /queries shows to the same token
+      description: Its client gets a 422, or a broken stream if the answer has begun. One that is about to end may still do so.
+      parameters:
+        - { name: id, in: path, required: true, schema: { type: string } }
+      responses:
+        "200":
+          description: The query, which is stopping.
+          content: { application/json: { schema: { $ref: "#/components/schemas/RunningQuery" } } }
+        "404": { $ref: "#/components/responses/Problem", description: "It has ended, or is somebody else's." }
         default: { $ref: "#/components/responses/Problem" }
   /store:
     parameters:
@@ -592,9 +622,10 @@ components:
       content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
     Unpublished: { $ref: "#/components/responses/Problem", description: The version has not been published. }
     Dropped: { $ref: "#/components/responses/Problem", description: The version's files have been dropped. }
-    BadQuery: { $ref: "#/components/responses/Problem", description: "Bad syntax, or something that tessera does not do." }
+    BadQuery: { $ref: "#/components/responses/Problem", description: "Bad syntax, a SERVICE that is not allowed, or something that tessera does not do." }
     Unacceptable: { $ref: "#/components/responses/Problem", description: No format in Accept suits the query. }
-    OverLimit: { $ref: "#/components/responses/Problem", description: The query went over its time or its memory. }
+    OverLimit: { $ref: "#/components/responses/Problem", description: "The query went over its time or its memory, or was cancelled." }
+    ServiceFailed: { $ref: "#/components/responses/Problem", description: An endpoint that the query names with SERVICE has failed. }
     Batch:
       description: The batch.
       content: { application/json: { schema: { $ref: "#/components/schemas/Batch" } } }
@@ -689,6 +720,16 @@ components:
               last_batch:
                 description: The last batch whose request named the graph.
                 oneOf: [$ref: "#/components/schemas/ListedBatch", type: "null"]
+    RunningQuery:
+      type: object
+      required: [id, node, by, version, seconds, text]
+      properties:
+        id: { type: string }
+        node: { type: string, description: The address of the node that was asked. }
+        by: { type: string, description: The name in its token if any and the address that it came from. }
+        version: { type: integer, description: The version that it reads. }
+        seconds: { type: number, description: How long it has been running. }
+        text: { type: string, description: "Its first 4,096 characters." }
     Source:
       type: object
       description: How a batch was sent.

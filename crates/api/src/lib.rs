@@ -6,6 +6,7 @@ mod backup;
 mod batches;
 mod changes;
 mod prefixes;
+mod queries;
 mod run;
 mod status;
 
@@ -15,6 +16,7 @@ pub use batches::{
 };
 pub use changes::{Changes, Clique, Contradictions, IgnoredConstruct, PredicateChange};
 pub use prefixes::Prefixes;
+pub use queries::{RunningQueries, RunningQuery};
 pub use run::{Attempt, Derivations, Load, Phase, Round, Run, RunStarted, RunState};
 use serde::{Deserialize, Serialize};
 pub use status::{NodeStatus, Status};

@@ -124,6 +124,16 @@ impl Client {
         })
     }
 
+    /// The queries that are being evaluated, as far as the token may see them.
+    pub fn running_queries(&self) -> Result<tessera_api::RunningQueries, Error> {
+        self.call(Method::GET, &["queries"], |request| request)
+    }
+
+    /// Stops one of those.
+    pub fn cancel_query(&self, id: &str) -> Result<tessera_api::RunningQuery, Error> {
+        self.call(Method::DELETE, &["queries", id], |request| request)
+    }
+
     /// The prefixes that are well known, or were declared in a batch.
     pub fn prefixes(&self) -> Result<tessera_api::Prefixes, Error> {
         self.call(Method::GET, &["prefixes"], |request| request)

@@ -36,6 +36,8 @@ pub struct Config {
     pub cors_origins: Vec<String>,
     /// The names under which it answers if it has no secret, beside IP addresses and those in its own settings.
     pub allowed_hosts: Vec<String>,
+    /// The endpoints that `SERVICE` may reach.
+    pub allowed_services: Vec<crate::AllowedService>,
     /// Space that files leave free for the catalog's log; by default 5% of the disk, at most 1 GiB.
     pub disk_reserve_bytes: Option<u64>,
     /// How long a node may be silent before its copies are made anew elsewhere.

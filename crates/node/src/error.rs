@@ -70,7 +70,10 @@ impl Error {
             Self::BadInput { .. } | Self::NotFound(_) | Self::Gone(_) | Self::Unmet(_) => true,
             Self::Query(error) => matches!(
                 error,
-                QueryError::BadQuery(_) | QueryError::OverLimit(_) | QueryError::Unwritable(_)
+                QueryError::BadQuery(_)
+                    | QueryError::OverLimit(_)
+                    | QueryError::Unwritable(_)
+                    | QueryError::Service(_)
             ),
             Self::Unavailable(_) | Self::Internal(_) => false,
         }

@@ -24,6 +24,7 @@ pub use error::Error;
 pub use life::run_until;
 pub use memory::{allow_huge_pages, peak_memory_bytes};
 pub use node::Node;
+pub use read::AllowedService;
 pub use run::reason_for_parent;
 
 /// The whole life of `tessera sandbox`, which does for its parent whatever depends on untrusted text.

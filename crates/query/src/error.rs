@@ -17,6 +17,9 @@ pub enum Error {
     /// No copy of some partition answered, or there was no room for the query. A retry may help.
     #[error("{0}")]
     Unavailable(String),
+    /// Another endpoint, which the query names with `SERVICE`, has failed.
+    #[error("{0}")]
+    Service(String),
     /// Nobody wants the rest of the answer.
     #[error("the read was cancelled")]
     Cancelled,

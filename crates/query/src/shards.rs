@@ -46,6 +46,8 @@ pub trait Upstream {
     fn warm(&self) -> BTreeMap<Id, u64>;
     fn named_graphs(&self) -> Vec<Id>;
     fn measure(&self, view: View, patterns: Vec<[Option<Id>; 3]>) -> Vec<Estimate>;
+    /// Reaches another endpoint.
+    fn service(&self, call: crate::sparql::ServiceCall) -> Result<Vec<u8>, Error>;
 }
 
 /// A bounded piece of work for one partition.

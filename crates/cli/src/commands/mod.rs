@@ -16,6 +16,7 @@ mod ingest;
 mod init;
 mod inputs;
 mod node;
+mod queries;
 mod query;
 mod query_load;
 mod reason;
@@ -62,6 +63,8 @@ pub enum Command {
     Status(status::Args),
     /// Ask a SPARQL query
     Query(query::Args),
+    /// List the queries that are running on any node, or cancel one
+    Queries(queries::Args),
     /// Change the data with a SPARQL update, and wait for a version that holds it
     Update(update::Args),
     /// Find things by their labels and synonyms
@@ -120,6 +123,7 @@ impl Command {
             Self::Report(args) => report::run(args),
             Self::Status(args) => status::run(args),
             Self::Query(args) => query::run(args),
+            Self::Queries(args) => queries::run(args),
             Self::Update(args) => update::run(args),
             Self::Search(args) => search::run(args),
             Self::QueryLoad(args) => query_load::run(args),

@@ -9,7 +9,7 @@ use anyhow::Context;
 use clap::{CommandFactory, FromArgMatches};
 use humantime::parse_duration;
 use tessera_client::Url;
-use tessera_node::{Config, TlsFiles};
+use tessera_node::{AllowedService, Config, TlsFiles};
 use tracing_subscriber::EnvFilter;
 
 use super::Command;
@@ -70,6 +70,9 @@ pub struct Args {
     /// Without a secret, also answer to these host names, such as that of a proxy
     #[arg(long, env = "TESSERA_ALLOW_HOST", value_name = "NAME,...", value_delimiter = ',')]
     allow_host: Vec<String>,
+    /// Let SERVICE in a query reach these endpoints and those below them, such as https://sparql.uniprot.org/sparql
+    #[arg(long, env = "TESSERA_ALLOW_SERVICE", value_name = "URL,...", value_delimiter = ',')]
+    allow_service: Vec<AllowedService>,
     /// Start a run at this interval, such as 24h, if there is anything new
     #[arg(long, env = "TESSERA_RUN_EVERY", value_name = "TIME", value_parser = parse_duration)]
     run_every: Option<Duration>,
@@ -192,6 +195,7 @@ impl Args {
             tls,
             cors_origins: self.cors_origins,
             allowed_hosts: [self.allow_host, vec![host::name()]].concat(),
+            allowed_services: self.allow_service,
             disk_reserve_bytes: self.disk_reserve,
             gone_after: self.gone_after,
             wait_for_voters: self.wait_for_voters,

@@ -41,6 +41,9 @@ pub struct Args {
     /// an .n3 or .srl file; may be repeated
     #[arg(long, value_name = "R")]
     pub rules: Vec<String>,
+    /// Let SERVICE in a query reach these endpoints and those below them
+    #[arg(long, value_name = "URL,...", value_delimiter = ',')]
+    pub allow_service: Vec<tessera_node::AllowedService>,
     /// Load a generated graph, publish it, add a night, publish again, and ask for an inferred fact
     #[arg(long, conflicts_with = "rules")]
     pub demo: bool,
@@ -135,6 +138,7 @@ fn start_node(args: &Args, addresses: &[String], node: usize) -> anyhow::Result<
     command.args(["node", "--listen", &addresses[node], "--seeds", &addresses.join(",")]);
     command.args(["--machine", &format!("node-{node}"), "--data"]).arg(directory(&args.data, node));
     command.args(args.workers.map(|workers| format!("--workers={workers}")));
+    command.args(args.allow_service.iter().map(|url| format!("--allow-service={url}")));
     // Not an argument, so that a dead node can be started again by copying its command line.
     command.env("TESSERA_STOP_WITH_STDIN", "true");
     let shares = [

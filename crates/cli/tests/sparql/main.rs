@@ -9,6 +9,8 @@ mod manifest;
 mod protocol;
 mod replicas;
 mod results;
+mod running;
+mod service;
 mod spelling;
 mod stages;
 mod updates;

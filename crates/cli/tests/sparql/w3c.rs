@@ -6,7 +6,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
 use oxrdf::vocab::rdf;
@@ -18,11 +18,11 @@ use tessera_testkit::{
 };
 
 use crate::{
-    ask, dataset,
+    BINARY, ask, dataset,
     manifest::{MF, Node, QT, for_each_test, iri_of, parse_graph},
     reset,
     results::Results,
-    stages::{SPREAD, armed},
+    stages::SPREAD,
 };
 
 struct Test {
@@ -61,6 +61,9 @@ pub fn judge(outcomes: Vec<(String, Result<(), String>)>) {
 #[ignore = "publishes over a hundred versions"]
 fn the_query_suites_pass() {
     let (Some(old), Some(new)) = (Suite::unpack("sparql10"), Suite::unpack("sparql11")) else { return };
+    let mut cluster = Cluster::stopped(BINARY, 3);
+    let endpoint = cluster.url(0, "/sparql");
+    move_endpoints(&new.path().join("service"), &endpoint);
     let mut by_data = BTreeMap::<Vec<_>, Vec<Test>>::new();
     let manifests =
         ["query", "results", "fed"].map(|part| new.path().join(format!("manifest-sparql11-{part}.ttl")));
@@ -70,14 +73,22 @@ fn the_query_suites_pass() {
             let unnamed = action.all(QT, "data").into_iter().map(|file| (file.path(), None));
             let named =
                 action.all(QT, "graphData").into_iter().map(Node::path).chain(test.files_after_from());
-            let data =
-                BTreeSet::from_iter(unnamed.chain(named.map(|file| (file.clone(), Some(iri_of(&file))))));
+            let named = named.map(|file| (file.clone(), Some(iri_of(&file))));
+            let remote = action.all(QT, "serviceData").into_iter().map(|service| {
+                let graph = service.one(QT, "endpoint").unwrap().text().rsplit('=').next().map(str::to_owned);
+                (service.one(QT, "data").unwrap().path(), graph)
+            });
+            let data = BTreeSet::from_iter(unnamed.chain(named).chain(remote));
             by_data.entry(data.into_iter().collect()).or_default().push(test);
         });
     }
 
     // Each test is asked of a node that spreads every query, and of one that does not.
-    let (cluster, mut outcomes) = (armed(["", "", SPREAD]), Vec::new());
+    cluster.environment.push(("TESSERA_ALLOW_SERVICE".into(), endpoint));
+    cluster.start_node(2, &[("TESSERA_FAILPOINTS", SPREAD)]);
+    cluster.start_all();
+    cluster.init();
+    let mut outcomes = Vec::new();
     for (data, tests) in &by_data {
         reset(&cluster, data);
         for test in tests {
@@ -93,6 +104,18 @@ fn the_query_suites_pass() {
         }
     }
     judge(outcomes);
+}
+
+/// Makes each endpoint that the tests of federation name a graph of our own `endpoint`.
+fn move_endpoints(folder: &Path, endpoint: &str) {
+    for file in std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
+        let mut text = std::fs::read_to_string(&file).unwrap();
+        for host in ["example", "example1", "example2", "example3"] {
+            let moved = format!("{endpoint}?default-graph-uri=urn:{host}");
+            text = text.replace(&format!("http://{host}.org/sparql"), &moved);
+        }
+        std::fs::write(file, text).unwrap();
+    }
 }
 
 impl Test {
@@ -125,7 +148,8 @@ impl Test {
             Expected::Valid(valid) => {
                 // Whatever is refused for what it asks has been parsed.
                 let answer = send("*/*");
-                let parsed = answer.status == 200 || answer.text.contains("not supported");
+                let parsed = answer.status == 200
+                    || ["not supported", "not allowed"].iter().any(|it| answer.text.contains(it));
                 return if parsed == *valid && answer.status < 500 { Ok(()) } else { Err(answer.text) };
             }
         };

@@ -76,6 +76,8 @@ const EXCHANGES: &[(&str, &str, &str, u16)] = &[
     ("post /admin/mentions", JSON, r#"["<x:a>"]"#, 200),
     ("get /batches/genes/undone-by?limit=5", "", "", 200),
     ("get /batches", "", "", 200),
+    ("get /queries", "", "", 200),
+    ("delete /queries/1f", "", "", 404),
     ("get /prefixes", "", "", 200),
     ("get /graphs?version=1&from=0&limit=5", "", "", 200),
     ("get /admin/backup", "", "", 200),

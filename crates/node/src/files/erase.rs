@@ -37,6 +37,7 @@ async fn erase(node: &Node) -> Result<(), Error> {
         return Ok(());
     };
     let version = catalog.last_purge.version;
+    node.reads.running.purge(version);
     // As if a disk that was away had nothing to erase.
     if catalog.is_up(holder.node) || !planted("unerased-old-disk") {
         let files = node.files.on_disk(move |store| {

@@ -119,7 +119,7 @@ pub(super) fn role_needed(method: &Method, path: &str) -> Option<Role> {
         "/healthz" | "/readyz" | "/" | "/openapi.yaml" => None,
         _ if path.starts_with("/console/") => None,
         _ if path.starts_with("/admin/") => Some(Role::Admin),
-        _ if path == "/sparql" || method.is_safe() => Some(Role::Read),
+        _ if path == "/sparql" || path.starts_with("/queries/") || method.is_safe() => Some(Role::Read),
         _ => Some(Role::Write),
     }
 }

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 
 use axum::extract::Request;
-use axum::http::{Method, StatusCode, Uri};
+use axum::http::{Method, StatusCode, Uri, request::Parts};
 
 use super::Role;
 
@@ -16,7 +16,8 @@ const LOGGED_PARAMETERS: [&str; 8] =
 /// ends, however it does.
 pub(crate) struct Caller {
     pub role: Role,
-    name: Option<String>,
+    /// That in the token.
+    pub name: Option<String>,
     address: IpAddr,
     method: Method,
     uri: Uri,
@@ -29,6 +30,11 @@ impl Caller {
     pub(super) fn new(request: &Request, role: Role, name: Option<String>, address: IpAddr) -> Arc<Self> {
         let (method, uri) = (request.method().clone(), request.uri().clone());
         Arc::new(Self { role, name, address, method, uri, change: OnceLock::new(), status: OnceLock::new() })
+    }
+
+    /// That of a request to any route that needs a role.
+    pub fn of(head: &Parts) -> &Arc<Self> {
+        head.extensions.get().expect("the guard has identified the caller")
     }
 
     /// As a batch records it.

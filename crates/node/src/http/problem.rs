@@ -116,6 +116,8 @@ fn status_of(error: &Error) -> StatusCode {
         Error::Refused(_) => StatusCode::CONFLICT,
         Error::Query(QueryError::OverLimit(_)) => StatusCode::UNPROCESSABLE_ENTITY,
         Error::Query(QueryError::Unwritable(_)) => StatusCode::NOT_ACCEPTABLE,
+        // A client would take 502 for a node's failure, and repeat the query on every other.
+        Error::Query(QueryError::Service(_)) => StatusCode::FAILED_DEPENDENCY,
         Error::Query(_) | Error::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
         Error::NotFound(_) => StatusCode::NOT_FOUND,
         Error::Gone(_) => StatusCode::GONE,

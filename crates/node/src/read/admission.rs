@@ -23,7 +23,7 @@ use tokio::{
 use super::{
     Reading,
     owner::Weight,
-    sandboxed::{Access, Call},
+    sandboxed::{Access, Answer, Call},
     stream::QUEUED_BYTES_MAX,
     tasks::{Terms, dispatch::Dispatch},
 };
@@ -204,12 +204,18 @@ impl<'a> Supervisor<'a> {
             self.cpu_time.set(usage.cpu_time);
             Ok::<_, crate::Error>(self.proceed()?)
         };
+        let mut open = None;
         let answer = |call: Call<P>| {
             self.proceed()?;
             if matches!(call, Call::Start(_) | Call::Spill(_)) && !self.heavy.get() {
                 self.make_heavy()?;
             }
-            Ok(call.answer(&self.reading.closure, &self.dispatch, &mut take)?)
+            Ok(match call {
+                Call::Service(call) => {
+                    Answer::Service(self.node.reads.services.answer(call, &mut open, || self.proceed())?)
+                }
+                other => other.answer(&self.reading.closure, &self.dispatch, &mut take)?,
+            })
         };
         Ok(self.sandbox.run(task, watch, answer)??)
     }

@@ -16,7 +16,9 @@ mod mentions;
 mod negotiate;
 mod owner;
 mod parameters;
+mod running;
 mod sandboxed;
+mod service;
 mod shards;
 mod sparql;
 mod steps;
@@ -33,7 +35,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use axum::{
     Router,
-    routing::{get, post},
+    routing::{delete, get, post},
 };
 use parking_lot::Mutex;
 use tessera_catalog::{Catalog, Refusal};
@@ -42,6 +44,7 @@ use tessera_query::{AliasCounts, CliqueCache, Closure, LocalShards, Reply};
 use tessera_sandbox::{Entry, entry};
 use tessera_store::{Layout, Partition};
 
+pub use self::service::AllowedService;
 use self::shards::{Replicas, Routes};
 use crate::{Config, Error, Node, priority::in_background};
 
@@ -59,6 +62,8 @@ pub(crate) struct Reads {
     admission: admission::Admission,
     leases: tasks::Leases,
     spill_files: tasks::SpillFiles,
+    services: service::Services,
+    pub running: running::Running,
 }
 
 impl Reads {
@@ -75,6 +80,8 @@ impl Reads {
             admission: admission::Admission::new(config),
             leases: tasks::Leases::default(),
             spill_files: tasks::SpillFiles::default(),
+            services: service::Services::new(&config.allowed_services),
+            running: running::Running::default(),
         }
     }
 
@@ -233,6 +240,7 @@ pub(crate) fn start(node: &Arc<Node>) {
     owner::start(node);
     tasks::start(node);
     leaves::start(node);
+    running::start(node);
     node.spawn("noting changes", changes::keep_noting(node.clone()));
     node.spawn("recording steps", steps::keep_recording(node.clone()));
     node.spawn("keeping room", holds::keep_room(node.clone()));
@@ -262,6 +270,8 @@ async fn keep_warm(node: Arc<Node>) {
 pub(crate) fn routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/sparql", get(sparql::endpoint).post(sparql::endpoint))
+        .route("/queries", get(running::list))
+        .route("/queries/{id}", delete(running::cancel))
         .route("/admin/mentions", post(mentions::endpoint))
         .route("/batches/{id}/content", get(batch_content::endpoint))
         .route("/batches/{id}/undone-by", get(undone::endpoint))

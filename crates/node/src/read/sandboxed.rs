@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use tessera_query::sparql::{Cluster, Extent, Limits, Stage, Thresholds};
+use tessera_query::sparql::{Cluster, Extent, Limits, ServiceCall, Stage, Thresholds};
 use tessera_query::{CliqueCache, Closure, Error, Estimate, Reply, Request, Shards, Upstream, View};
 use tessera_sandbox::Parent;
 use tessera_store::{Id, Layout};
@@ -28,6 +28,7 @@ pub(super) enum Call<P = ()> {
     Next,
     Spill(ByteBuf),
     Fetch(Vec<Extent>),
+    Service(ServiceCall),
     Part(P),
 }
 
@@ -44,6 +45,7 @@ pub(super) enum Answer<'a> {
     Next(ByteBuf),
     Spill(Extent),
     Fetch(Vec<ByteBuf>),
+    Service(Result<Vec<u8>, Error>),
     Part(()),
 }
 
@@ -65,6 +67,7 @@ impl<P> Call<P> {
             Self::Next => Answer::Next(cluster.next()?),
             Self::Spill(bytes) => Answer::Spill(cluster.spill(bytes)?),
             Self::Fetch(extents) => Answer::Fetch(cluster.fetch(extents)?),
+            Self::Service(_) => Answer::Service(Err(Error::BadQuery("SERVICE cannot be used here".into()))),
             Self::Part(part) => Answer::Part(take(part)?),
         })
     }
@@ -165,5 +168,9 @@ impl Upstream for Through {
 
     fn measure(&self, view: View, patterns: Vec<[Option<Id>; 3]>) -> Vec<Estimate> {
         self.0.call(&<Call>::Estimates(view, patterns))
+    }
+
+    fn service(&self, call: ServiceCall) -> Result<Vec<u8>, Error> {
+        self.0.call(&<Call>::Service(call))
     }
 }

@@ -32,12 +32,13 @@ use super::{
     negotiate::negotiate,
     open,
     parameters::{Parameters, base_iri, header},
+    running::Listed,
     sandboxed::{Access, Call},
     stream, update,
 };
 use crate::{
     Node,
-    http::{Problem, QueryTimer},
+    http::{Caller, Problem, QueryTimer},
 };
 
 const DESCRIPTION: &str = r#"@prefix sd: <http://www.w3.org/ns/sparql-service-description#> .
@@ -109,8 +110,8 @@ pub(super) async fn answer(
 ) -> Result<Response, Problem> {
     let headers = version_headers(reading.version);
     let [_, (_, tag), ..] = &headers;
-    if header(head, IF_NONE_MATCH).split(',').any(|known| known.trim() == tag) && head.method != Method::POST
-    {
+    let is_known = header(head, IF_NONE_MATCH).split(',').any(|known| known.trim() == tag);
+    if is_known && head.method != Method::POST && !node.reads.services.may_be_used_by(&text) {
         return Ok((StatusCode::NOT_MODIFIED, headers).into_response());
     }
 
@@ -118,9 +119,11 @@ pub(super) async fn answer(
     let permit = node.reads.admission.look_up().await?;
     let (accept, media_type) = (header(head, ACCEPT).to_owned(), Arc::new(OnceLock::new()));
     let (chosen, dataset) = (media_type.clone(), dataset.clone());
+    let listed = Listed::new(&node, Caller::of(head), &reading, &text);
     let body = stream::body(head.version, reading.replicas.cancelled.clone(), move |out| {
-        let host = node.clone();
-        out.is_place_wanted = Box::new(move || host.reads.admission.are_heavy_queries_waiting());
+        let (host, stop) = (node.clone(), reading.replicas.cancelled.clone());
+        out.is_place_wanted =
+            Box::new(move || stop.is_cancelled() || host.reads.admission.are_heavy_queries_waiting());
         let supervisor = Supervisor::new(&node, &reading, permit, time_limit)?;
         let (access, base_iri, mut out) = (supervisor.access(), base_iri(&node), supervisor.watch(out));
         let mut write = |Piece { media_type, bytes }| {
@@ -128,7 +131,8 @@ pub(super) async fn answer(
             Ok(out.write_all(&bytes)?)
         };
         let last = supervisor
-            .run(&Evaluation { access, text, base_iri, view, dataset, plan, accept }, &mut write)?;
+            .run(&Evaluation { access, text, base_iri, view, dataset, plan, accept }, &mut write)
+            .map_err(|error| listed.explain(error))?;
         Ok(write(last)?)
     });
     let body = body.await?;

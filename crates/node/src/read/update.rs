@@ -22,10 +22,14 @@ use super::{
     admission::Supervisor,
     open,
     parameters::{Parameters, base_iri},
+    running::Listed,
     sandboxed::{Access, Call},
     write::Write,
 };
-use crate::{Node, http::Problem};
+use crate::{
+    Node,
+    http::{Caller, Problem},
+};
 
 /// Room for a small update and its end, so that it does not keep a query's place while it waits to be saved.
 const CHUNKS_QUEUED_MAX: usize = 2;
@@ -58,7 +62,8 @@ pub(super) async fn answer(
         drop(reading);
         write.intake.save_chunks(new, std::iter::empty()).await
     } else {
-        let chunks = evaluate(node.clone(), reading, request, Scope::of_batch(&write.id)).await?;
+        let listed = Listed::new(&node, Caller::of(head), &reading, request.update().text);
+        let chunks = evaluate(node.clone(), reading, request, listed, Scope::of_batch(&write.id)).await?;
         write.intake.save_chunks(new, chunks).await
     };
     let batch = match saved {
@@ -136,6 +141,7 @@ async fn evaluate(
     node: Arc<Node>,
     reading: Arc<Reading>,
     request: Arc<Request>,
+    listed: Listed,
     scope: Scope,
 ) -> Result<impl Iterator<Item = Result<Chunk, crate::Error>>, Problem> {
     let permit = node.reads.admission.look_up().await?;
@@ -144,7 +150,7 @@ async fn evaluate(
         let send = |chunk| chunks.blocking_send(Some(Ok(chunk))).map_err(|_| Error::Cancelled);
         let outcome = Supervisor::new(&node, &reading, permit, request.parameters.time_limit)
             .and_then(|supervisor| supervisor.run(&Changing(request, supervisor.access(), scope), send));
-        drop(chunks.blocking_send(outcome.err().map(Err)));
+        drop(chunks.blocking_send(outcome.err().map(|error| Err(listed.explain(error)))));
     });
     let stopped = || Some(Err(crate::Error::internal("the update stopped without a reason")));
     Ok(std::iter::from_fn(move || received.blocking_recv().unwrap_or_else(stopped)).fuse())

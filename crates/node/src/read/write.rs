@@ -35,7 +35,7 @@ pub(super) struct Write {
 impl Write {
     pub fn new(head: &Parts, wait: bool) -> Result<Self, Problem> {
         let missing = || Problem::internal("the request has bypassed a layer");
-        let caller = head.extensions.get::<Arc<Caller>>().ok_or_else(missing)?;
+        let caller = Caller::of(head);
         let text = |value: &HeaderValue| String::from_utf8_lossy(value.as_bytes()).into_owned();
         let id = head
             .headers

@@ -11,7 +11,7 @@ use spargebra::{
     term::{NamedNodePattern, TermPattern, TriplePattern},
 };
 
-/// Any part of a query.
+/// Any part of a query. What is inside a `SERVICE` is for another endpoint, and is no part of this one.
 #[derive(Clone, Copy)]
 pub(super) enum Part<'a> {
     Pattern(&'a GraphPattern),
@@ -40,6 +40,12 @@ impl<'a> Part<'a> {
                 Self::Pattern(GraphPattern::Graph { name: NamedNodePattern::Variable(variable), .. }) => {
                     variables.extend([variable])
                 }
+                Self::Pattern(GraphPattern::Service { name, inner, .. }) => {
+                    variables.extend(in_scope(inner));
+                    if let NamedNodePattern::Variable(endpoint) = name {
+                        variables.insert(endpoint);
+                    }
+                }
                 Self::Pattern(
                     leaf @ (GraphPattern::Bgp { .. }
                     | GraphPattern::Path { .. }
@@ -66,6 +72,10 @@ impl<'a> Part<'a> {
             let reads = matches!(part, Self::Pattern(GraphPattern::Bgp { patterns }) if !patterns.is_empty());
             graph_depth == usize::MAX && (reads || matches!(part, Self::Path(_)))
         })
+    }
+
+    pub fn has_service(self) -> bool {
+        self.descendants().any(|(part, _)| matches!(part, Self::Pattern(GraphPattern::Service { .. })))
     }
 
     /// Whether it may give two results for the same solution.
@@ -98,7 +108,7 @@ impl<'a> Part<'a> {
 fn pattern_children(pattern: &GraphPattern) -> Vec<Part<'_>> {
     use GraphPattern::*;
     let (patterns, expressions): (Vec<&GraphPattern>, Vec<&Expression>) = match pattern {
-        Bgp { .. } | Values { .. } => return Vec::new(),
+        Bgp { .. } | Values { .. } | Service { .. } => return Vec::new(),
         Path { path, .. } => return vec![Part::Path(path)],
         Join { left, right } | Union { left, right } | Minus { left, right } => {
             (vec![left, right], Vec::new())
@@ -119,7 +129,6 @@ fn pattern_children(pattern: &GraphPattern) -> Vec<Part<'_>> {
             (vec![inner], arguments.collect())
         }
         Graph { inner, .. }
-        | Service { inner, .. }
         | Project { inner, .. }
         | Distinct { inner }
         | Reduced { inner }
@@ -216,7 +225,9 @@ pub(super) fn exposed(pattern: &GraphPattern) -> Option<HashSet<&Variable>> {
     use GraphPattern::*;
     let mentioned = |expression| Part::Expression(expression).mentioned();
     let (used, inner) = match pattern {
-        Bgp { .. } | Path { .. } | Join { .. } | Graph { .. } | Union { .. } => return Some(HashSet::new()),
+        Bgp { .. } | Path { .. } | Join { .. } | Graph { .. } | Union { .. } | Service { .. } => {
+            return Some(HashSet::new());
+        }
         Filter { expr, inner } => (mentioned(expr), inner),
         Extend { inner, variable, expression } => (&mentioned(expression) | &[variable].into(), inner),
         LeftJoin { left, right, expression } => {

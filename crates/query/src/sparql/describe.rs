@@ -120,6 +120,13 @@ impl Program {
             Step::Join(join) => {
                 return (format!("hash join on ({}) with", list(&join.keys)), vec![&join.other]);
             }
+            Step::Service(service) => {
+                format!(
+                    "ask {}, sending what is known of {}",
+                    place(&service.endpoint),
+                    list(&service.certain)
+                )
+            }
             Step::Union(plans) => return ("union of".to_owned(), plans.iter().collect()),
             Step::Optional(plan) => return ("optionally".to_owned(), vec![plan]),
             Step::With(plan) => return ("if".to_owned(), vec![plan]),

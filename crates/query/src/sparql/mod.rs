@@ -17,6 +17,7 @@ mod output;
 mod parse;
 mod plan;
 mod row;
+mod service;
 mod tokens;
 mod unicode;
 mod update;
@@ -29,6 +30,7 @@ pub use dataset::Dataset;
 pub use evaluate::{Cluster, Extent, Stage, Task, Thresholds, run_task};
 pub use output::{Format, Shape};
 pub use parse::QUERY_BYTES_MAX;
+pub use service::ServiceCall;
 pub use update::{Outline, Update};
 
 use crate::{Closure, Error, View, error::Result};

@@ -13,6 +13,7 @@
 //! | a variable or a blank node with a character beyond U+FFFF | an error | [another name](encode_name) |
 //! | a prefixed name with such a character | an error | its IRI |
 //! | `TRUE` | an error | `true` |
+//! | `SERVICE` | a pattern, but not its text | [both](super::service) |
 //! | `?s a:b`, where only `:` is declared | `?s a :b` | nothing: it is an error |
 
 use std::collections::HashMap;
@@ -24,6 +25,7 @@ use tessera_api::Prefixes;
 
 use super::{
     hint::{broken_rule, excerpt, hint},
+    service::Quoter,
     tokens::{Kind, Token, tokens},
     unicode::{encode_name, unescape},
 };
@@ -151,6 +153,7 @@ impl<'a> Respelled<'a> {
         let mut respelled = Self { origin, ..Self::default() };
         let (mut open_brackets, mut copied) = (Vec::new(), 0);
         let mut prologue = Prologue { base_iri: base_iri.map(str::to_owned), ..Prologue::default() };
+        let mut quoter = Quoter::default();
         let mut previous = Token { kind: Kind::Symbol, text: "", start: 0 };
         for token in tokens(query) {
             let in_parentheses = open_brackets.last() == Some(&"(");
@@ -176,7 +179,8 @@ impl<'a> Respelled<'a> {
                 Kind::Symbol if [")", "]", "}"].contains(&token.text) => drop(open_brackets.pop()),
                 _ => respelled.selects_all |= token.text == "*" && open_brackets.is_empty(),
             }
-            if let Some(spelling) = spelling(token, may_be_operator, &prologue) {
+            let brace = quoter.read(query, token, || prologue.absolute(token));
+            if let Some(spelling) = brace.or_else(|| spelling(token, may_be_operator, &prologue)) {
                 respelled.text.extend([&query[copied..token.start], &spelling]);
                 respelled.changes.push((token, respelled.text.len()));
                 copied = token.start + token.text.len();
@@ -277,6 +281,17 @@ impl<'a> Prologue<'a> {
         }
     }
 
+    /// The IRI that `token` stands for, in brackets.
+    fn absolute(&self, token: Token) -> Option<String> {
+        match (token.kind, token.text.split_once(':')) {
+            (Kind::Iri, _) => Some(format!("<{}>", self.resolve(token))),
+            (Kind::PrefixedName, Some((prefix, local))) => {
+                Some(format!("<{}{}>", self.prefixes.get(prefix)?, local.replace('\\', "")))
+            }
+            _ => None,
+        }
+    }
+
     fn resolve(&self, iri: Token) -> String {
         let iri = &iri.text[1..iri.text.len() - 1];
         let resolve = |base| Iri::parse_unchecked(base).resolve_unchecked(iri).into_inner();
@@ -290,14 +305,18 @@ fn ends_operand(token: Token) -> bool {
 
 /// How to write a token that the parser might misread. Where it `may_be_operator`, it follows an operand in
 /// parentheses, which may hold an expression or a list of terms.
-fn spelling(Token { kind, text, .. }: Token, may_be_operator: bool, prologue: &Prologue) -> Option<String> {
+fn spelling(
+    token @ Token { kind, text, .. }: Token,
+    may_be_operator: bool,
+    prologue: &Prologue,
+) -> Option<String> {
     match kind {
         Kind::PrefixedName => {
             let (prefix, local) = text.split_once(':')?;
             // An escape that the standard lacks stays for the parser to refuse.
             let mut escaped = local.split('\\').skip(1);
             if encode_name(local).is_some() && escaped.all(|it| it.starts_with(ESCAPABLE_IN_NAMES)) {
-                let iri = format!("<{}{}>", prologue.prefixes.get(prefix)?, local.replace('\\', ""));
+                let iri = prologue.absolute(token)?;
                 let token = Token { kind: Kind::Iri, text: &iri, start: 0 };
                 return spelling(token, may_be_operator, prologue).or(Some(iri));
             }

@@ -83,6 +83,8 @@ pub(super) enum Step {
     /// Binds the variable, where it is not bound, to each term of the closure that may pass the filter which follows.
     Candidates(Var, Candidates),
     Join(Join),
+    /// Joins with the solutions of another endpoint. The variables that it shares with the rows are decoded.
+    Service(Box<Service>),
     Union(Vec<Plan>),
     /// Keeps the rows that the plan cannot extend, beside the extensions of the others.
     Optional(Plan),
@@ -263,6 +265,20 @@ pub(super) struct Join {
     pub shared: Vec<Var>,
     /// For MINUS: two rows join only if both bind one of these.
     pub overlap: Option<Vec<Var>>,
+}
+
+/// A pattern for another endpoint.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Service {
+    pub endpoint: Place,
+    /// Whether a failure counts as one solution that binds nothing.
+    pub silent: bool,
+    /// With its braces, and without prefixes.
+    pub text: String,
+    /// The variables that its solutions may bind, by their names.
+    pub columns: Vec<(String, Var)>,
+    /// Those that each solution must bind. The values that a row has for them go with the pattern.
+    pub certain: Vec<Var>,
 }
 
 /// A property path that repeats or may be skipped, between two ends.

@@ -62,7 +62,7 @@ fn ask_all() {
         (format!("SELECT DISTINCT ?b ?d ?f ?h {product} OFFSET 1000000000"), "MiB of memory"),
         (format!("SELECT (GROUP_CONCAT(?b) AS ?all) {product}"), "MiB of memory"),
         (format!("SELECT * {product} OFFSET 1000000000"), "cancelled"),
-        ("SELECT * { SERVICE <http://e/> { ?s ?p ?o } }".to_owned(), "SERVICE is not supported"),
+        ("SELECT * { SERVICE <http://e/> { ?s ?p ?o } }".to_owned(), "only on a cluster"),
         ("INSERT DATA { :a :b :c }".to_owned(), "this is an update"),
         (filter(":unknown(1)".to_owned()), "not supported"),
         (filter("1<(2)&&2>1".to_owned()), "put a space"),

@@ -85,6 +85,7 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     let parent = args.data.take().unwrap_or_else(std::env::temp_dir);
     let data = tempfile::TempDir::with_prefix_in("tessera-bench-", parent).map_err(bad_input)?;
     let cluster = up::Args {
+        allow_service: Vec::new(),
         nodes: Some(args.nodes),
         data: data.path().to_owned(),
         port: up::free_port(LOWEST_PORT, args.nodes.get())?,

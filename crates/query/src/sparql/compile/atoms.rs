@@ -88,6 +88,7 @@ impl Compiler<'_> {
         let mut atoms = Vec::new();
         self.flatten(line, pattern, &(&line.maybe - &line.substituted), &mut atoms);
         self.add_tests(pattern, tests, 0, &mut atoms);
+        super::service::keep_places(&mut atoms);
         atoms
     }
 
@@ -153,7 +154,10 @@ impl Compiler<'_> {
         let exposed = exposed.map(|variables| self.variables(variables));
         let restrictable = self.variables(restrictable(pattern));
         let kind = Kind::Nested(Nested { pattern, tests: Vec::new(), exposed, restrictable });
-        let [maybe, certain] = [in_scope(pattern), certain(pattern)].map(|it| self.variables(it));
+        // Only of an endpoint that we ask ourselves is it checked that it binds what it should.
+        let binder =
+            if let GraphPattern::Service { inner, silent: false, .. } = pattern { inner } else { pattern };
+        let [maybe, certain] = [in_scope(pattern), certain(binder)].map(|it| self.variables(it));
         let uses = &maybe | &self.variables(Part::Pattern(pattern).mentioned());
         Atom { kind, maybe, certain, uses, waits: Vec::new() }
     }

@@ -14,7 +14,7 @@ use crate::{
     View,
     error::Result,
     sparql::{
-        algebra::{certain, in_scope},
+        algebra::{Part, certain, in_scope},
         plan::{Match, Place, Source, Step},
     },
 };
@@ -33,7 +33,11 @@ impl Compiler<'_> {
             self.has_cliques = self.facts.closure.has_cliques()?;
         }
         // Several patterns with few solutions between them may be better joined as one.
-        if order.cost > CHEAP && line.size.rows > 1.0 && atoms.len() > 1 {
+        if order.cost > CHEAP
+            && line.size.rows > 1.0
+            && atoms.len() > 1
+            && !Part::Pattern(pattern).has_service()
+        {
             let (whole, always_bound) = (self.relation(pattern, &[])?, self.variables(certain(pattern)));
             if self.cost_alone(line, &whole, &always_bound).is_some_and(|cost| cost < order.cost) {
                 let other = self.alone(pattern, true, Line::default(), &[])?;
@@ -125,6 +129,7 @@ impl Compiler<'_> {
 
     fn append_nested(&mut self, line: &mut Line, nested: &Nested, way: Way) -> Result<()> {
         let Nested { pattern, tests, restrictable, .. } = nested;
+        let way = if Part::Pattern(pattern).has_service() { Way::Driven } else { way };
         if way == Way::Alone || !nested.is_open_to(&line.maybe, line) {
             let seeds = if way == Way::Alone { Vars::new() } else { restrictable & &line.certain };
             let mut start = Line::default();
@@ -148,6 +153,7 @@ impl Compiler<'_> {
                 Ok(())
             }
             GraphPattern::Graph { name, inner } => self.graph(line, name, inner),
+            GraphPattern::Service { name, inner, silent } => self.service(line, name, inner, *silent),
             _ => self.append(line, pattern, tests),
         }
     }

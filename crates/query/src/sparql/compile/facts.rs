@@ -21,8 +21,6 @@ use crate::{
     statistics::Estimate,
 };
 
-const SERVICE_REFUSAL: &str = "SERVICE is not supported: ingest the other endpoint's triples as a batch, or run \
-    the query on a federating engine with this endpoint as one of its services";
 /// How many a closure is taken to have.
 const PREDICATES: f64 = 100.0;
 const DEPTH_MAX: usize = 1000;
@@ -44,7 +42,6 @@ impl<'a> Facts<'a> {
         for (part, depth) in Part::Pattern(pattern).descendants() {
             match part {
                 Part::Pattern(GraphPattern::Graph { name, .. }) => others.push(name.clone().into()),
-                Part::Pattern(GraphPattern::Service { .. }) => return refuse(SERVICE_REFUSAL),
                 Part::Pattern(GraphPattern::Bgp { patterns }) => {
                     triples.extend(patterns.iter().map(positions))
                 }

@@ -15,6 +15,7 @@ mod order;
 mod path;
 mod proposal;
 mod search;
+mod service;
 mod size;
 
 use std::{

@@ -14,6 +14,8 @@ use crate::{
 
 /// More than any closure holds.
 const EVERYTHING: f64 = 1e12;
+/// What is expected of another endpoint. It is few, so that what follows starts from them.
+const SERVICE_ROWS: f64 = 100.0;
 /// Keeps the product of many large patterns finite.
 const ROWS_MAX: f64 = 1e100;
 /// How many times as far as one step a repeated path is taken to lead.
@@ -170,10 +172,9 @@ impl Compiler<'_> {
                 };
                 (inner, size)
             }
-            // Nothing is known of it, so it comes last, when the most can be told to it.
             Service { .. } => {
                 let variables = self.variables(crate::sparql::algebra::in_scope(pattern));
-                return Ok(Relation { size: Size::of(EVERYTHING, variables), cost: EVERYTHING });
+                return Ok(Relation { size: Size::of(SERVICE_ROWS, variables), cost: SERVICE_ROWS * ROW });
             }
             _ => {
                 let start = Line::default();

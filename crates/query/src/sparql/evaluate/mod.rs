@@ -10,6 +10,7 @@ mod group;
 mod join;
 mod matching;
 mod path;
+mod service;
 mod sources;
 mod stages;
 mod terms;
@@ -188,6 +189,7 @@ impl<'a> Evaluator<'a> {
                 found.set(rows.iter().fold(found.get(), |sum, row| sum.saturating_add(row.count)));
                 next(rows)
             }
+            Step::Service(service) => self.service(service, rows, next),
             Step::Source(source) => self.source(source, next),
         }
     }

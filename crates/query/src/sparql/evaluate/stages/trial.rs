@@ -65,7 +65,7 @@ impl Evaluator<'_> {
         plan: &Plan,
         mut take: impl FnMut(Row) -> Result<()>,
     ) -> Result<()> {
-        if self.closure.shards.cluster().is_none() {
+        if !self.may_spread(plan) {
             return self.for_each(plan, take);
         }
         let (mut held, mut held_bytes, is_streaming) = (Vec::new(), 0, Cell::new(false));
@@ -95,10 +95,16 @@ impl Evaluator<'_> {
         self.spread(plan.clone(), take)
     }
 
+    /// Trials and tasks may be done twice, and another endpoint need not answer the same again.
+    fn may_spread(&self, plan: &Plan) -> bool {
+        let is_service = |step: &Step| matches!(step, Step::Service(_));
+        self.closure.shards.cluster().is_some() && !plan.iter().any(|step| split::contains(step, &is_service))
+    }
+
     /// Whether the query's whole plan has a row.
     pub(in crate::sparql) fn has_solution(&self, plan: &Plan) -> Result<bool> {
         let alone = |evaluator: &Evaluator| Ok(evaluator.extensible(plan, &[self.unit()])?[0]);
-        if self.closure.shards.cluster().is_none() {
+        if !self.may_spread(plan) {
             return alone(self);
         }
         if let Some(found) = self.trial(&Plan::new(), |evaluator, _| alone(evaluator))? {
