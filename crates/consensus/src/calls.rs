@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tessera_peer::{Call, PeerError};
@@ -57,7 +58,7 @@ impl Consensus {
             return self.0.network.call(to, &Wire(request), limit).await;
         }
         // As over the network, the answer is worked out to its end even if the caller gives up.
-        let answer = tokio::time::timeout(limit, tokio::spawn(request.answer(self.clone()))).await;
+        let answer = tokio::time::timeout(limit, tokio::spawn(request.answer(self.clone()).boxed())).await;
         Ok(answer.map_err(|_| PeerError::TimedOut)?.map_err(std::io::Error::from)?)
     }
 }

@@ -18,6 +18,9 @@
 //! 4. `keeper` starts and stops instances, and `commit` asks the leader to write or read.
 //! 5. `history`, and `handle`, which has the public ways to propose and read.
 //! 6. The tasks: `member`, `leader`, `relay`, `recovery`, `slow`, `scrub` and `jobs`. `start` spawns them.
+//!
+//! Async code is compiled in the crate that polls it. So the functions that reach most of this crate and of openraft
+//! return boxed futures, and their callers do not compile all that again.
 
 mod calls;
 mod checked;

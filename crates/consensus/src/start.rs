@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tessera_catalog::Profile;
 use tessera_peer::Network;
@@ -32,7 +33,11 @@ const READS_IN_FLIGHT_MAX: usize = 3;
 
 impl Consensus {
     /// Starts taking part, and returns without waiting for any other node.
-    pub async fn start(config: Config, network: Network) -> Result<Self, Error> {
+    pub fn start(config: Config, network: Network) -> BoxFuture<'static, Result<Self, Error>> {
+        Box::pin(Self::load_and_spawn(config, network))
+    }
+
+    async fn load_and_spawn(config: Config, network: Network) -> Result<Self, Error> {
         let (dir, history) = (config.dir.clone(), config.history.clone());
         let load = move || {
             let identity = Identity::load_or_create(&dir)?;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use futures::future::LocalBoxFuture;
 use tessera_consensus::Consensus;
 use tessera_peer::{Network, offset_port};
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
@@ -20,7 +21,13 @@ use crate::{Config, Node, data_directory, http, ingest, read, run};
 const FAREWELL_TIME_MAX: Duration = Duration::from_secs(3);
 
 /// Runs a node until `stop` completes.
-pub async fn run_until(config: Config, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
+///
+/// Async code is compiled in the crate that polls it. Without the boxes, the caller would compile the whole node again.
+pub fn run_until(config: Config, stop: LocalBoxFuture<'_, ()>) -> LocalBoxFuture<'_, anyhow::Result<()>> {
+    Box::pin(live(config, stop))
+}
+
+async fn live(config: Config, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
     let secret = config.secret().context("cannot read the secret")?;
     let tls = config.tls.as_ref().map(http::tls_acceptor).transpose().context("cannot set up TLS")?;
     let claim = data_directory::claim(&config.data)

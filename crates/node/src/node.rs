@@ -4,6 +4,7 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use tessera_catalog::{Catalog, Command, NodeId, Outcome};
 use tessera_consensus::Consensus;
 use tessera_peer::Network;
@@ -34,6 +35,10 @@ impl Node {
     /// Runs a task until it ends or the node stops. If it panics, the process ends: a node that
     /// had silently lost its repair or its coordinator would be worse than one that is down.
     pub fn spawn(&self, name: &'static str, task: impl Future<Output = ()> + Send + 'static) {
+        self.spawn_boxed(name, task.boxed());
+    }
+
+    fn spawn_boxed(&self, name: &'static str, task: BoxFuture<'static, ()>) {
         let task = self.stopped.clone().run_until_cancelled_owned(task);
         tokio::spawn(async move {
             if AssertUnwindSafe(task).catch_unwind().await.is_err() {

@@ -144,7 +144,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 _ = orphaned, if stop_with_stdin => {}
             }
         };
-        tessera_node::run_until(args.into_config()?, stop).await
+        tessera_node::run_until(args.into_config()?, Box::pin(stop)).await
     });
     runtime.shutdown_background();
     outcome

@@ -11,6 +11,7 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use openraft::SnapshotPolicy;
 use tessera_peer::Network;
 use tokio::sync::watch;
@@ -33,21 +34,23 @@ pub struct Instance {
 
 impl Instance {
     /// A founder starts from the state that it is given. Any other instance starts empty, as a learner.
-    pub async fn start(
+    pub fn start(
         path: PathBuf,
         (epoch, id): (Epoch, InstanceId),
         founding: Option<Replica>,
         network: Network,
-    ) -> Result<Self, Error> {
-        let log = Log::create(path).await?;
-        if let Some(replica) = founding {
-            log.found(id, replica).await?;
-        }
-        let machine = Machine::new(log.clone());
-        let applied = machine.watch();
-        let transport = transport::Transport { network, epoch };
-        let raft = openraft::Raft::new(id, config(), transport, log.clone(), machine).await;
-        Ok(Self { epoch, id, raft: raft.map_err(io::Error::other)?, applied, log })
+    ) -> BoxFuture<'static, Result<Self, Error>> {
+        Box::pin(async move {
+            let log = Log::create(path).await?;
+            if let Some(replica) = founding {
+                log.found(id, replica).await?;
+            }
+            let machine = Machine::new(log.clone());
+            let applied = machine.watch();
+            let transport = transport::Transport { network, epoch };
+            let raft = openraft::Raft::new(id, config(), transport, log.clone(), machine).await;
+            Ok(Self { epoch, id, raft: raft.map_err(io::Error::other)?, applied, log })
+        })
     }
 
     /// Afterwards the instance acknowledges nothing, and all that it has acknowledged is in its file.
