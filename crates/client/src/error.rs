@@ -9,7 +9,7 @@ pub enum Error {
     #[error("{0}")]
     Settings(String),
     /// The cluster said no, and would say so again.
-    #[error("{} (HTTP {})", .0.detail, .0.status)]
+    #[error("{}", with_status(.0))]
     Refused(Problem),
     /// No node gave an answer in time. The request may have taken effect; repeating it is safe.
     #[error("gave up after {seconds} s: {cause}. Check that the cluster is up; trying again is safe")]
@@ -42,6 +42,12 @@ impl Error {
     pub fn is_bad_input(&self) -> bool {
         matches!(self, Self::Settings(_)) || matches!(self.status(), Some(400 | 404..=406 | 409 | 413..=422))
     }
+}
+
+/// The status goes after the first line, since the others may quote a query and point into it.
+fn with_status(Problem { detail, status, .. }: &Problem) -> String {
+    let (first, rest) = detail.split_at(detail.find('\n').unwrap_or(detail.len()));
+    format!("{first} (HTTP {status}){rest}")
 }
 
 /// The root cause, which the HTTP library's own message leaves out.

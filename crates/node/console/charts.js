@@ -29,7 +29,7 @@ export function roundsChart(rounds) {
   const decades = Math.max(1, Math.ceil(Math.log10(Math.max(...rounds.map((it) => Math.max(it.derived, it.new))))));
   const share = (value) => (value ? (Math.log10(value) + 0.3) / (decades + 0.3) : 0);
   const lines = Array.from({ length: decades + 1 }, (_, decade) => [10 ** decade, briefly(10 ** decade)]);
-  const labelEvery = 5 * Math.ceil(rounds.length / 60);
+  const labelEvery = 5 * Math.ceil(rounds.length / 50);
   const bars = rounds.map((it) => ({
     title: `round ${it.round}: ${count(it.derived)} derived, ${count(it.shipped)} shipped, ` +
       `${count(it.new)} new, ${seconds(it.seconds)}`,
@@ -37,7 +37,7 @@ export function roundsChart(rounds) {
     values: { derived: it.derived, shipped: it.shipped, new: it.new },
   }));
   const legend = ["derived", "shipped", "new"].map((kind) => html("span", { class: kind }, kind));
-  return [chart("Triples by round", 720, bars, share, lines), html("p", { class: "legend" }, legend)];
+  return [chart("Triples by round", innerWidth > 800 ? 720 : 360, bars, share, lines), html("p", { class: "legend" }, legend)];
 }
 
 export function loadChart(load) {

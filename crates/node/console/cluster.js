@@ -1,13 +1,14 @@
 // The nodes, and the versions with their batches.
 
 import { get, opening, request } from "./api.js";
-import { badge, card, count, html, note, size, table } from "./dom.js";
+import { badge, card, count, failure, html, note, size, table } from "./dom.js";
 import { batchLink } from "./edit.js";
 import { term } from "./terms.js";
 
 const VERSIONS_SHOWN = 10;
 const NAMES_SHOWN = 5;
 const [ROWS_SHOWN, ROWS_MAX, CHARACTERS_MAX] = [50, 1000, 1 << 20];
+const UNFINISHED_PURGE = "A purge has failed or was cancelled, so what it was to erase is still on the disks. Repeat tessera admin purge.";
 
 /** The gist, for the top of every page. */
 export function health(status) {
@@ -16,6 +17,7 @@ export function health(status) {
   return [
     `version ${status.version} · ${count(status.triples)} triples `,
     html("a", { href: "#nodes" }, badge(`${live} of ${status.nodes.length} nodes up`, isWhole ? "good" : "bad")),
+    status.unfinished_purge && [" ", html("a", { href: "#versions" }, badge("a purge is unfinished", "bad"))],
   ];
 }
 
@@ -48,17 +50,18 @@ async function record(version) {
 export async function versionsPage(status) {
   const numbers = Array.from({ length: Math.min(VERSIONS_SHOWN, status.version) }, (_, age) => status.version - age);
   const [batches, ...versions] = await Promise.all([get("batches"), ...numbers.map(record)]);
-  const changes = ({ version }) =>
-    version > Math.max(1, status.version - status.versions_kept + 1) && html("a", { href: `#changes/${version}` }, "changes");
+  const changes = ({ version }) => version > 1 && html("a", { href: `#changes/${version}` }, "changes");
   const versionRows = versions.filter(Boolean)
     .map((it) => [it.version, some(it.batches.map(batchLink)), some(it.withdrawn.map(batchLink)), some(it.rules), count(it.triples), changes(it)]);
-  const batchRows = batches.map((batch) => [batchLink(batch.batch), standing(batch, status.version), count(batch.triples)]);
+  const batchRows = batches.map((batch) =>
+    [batchLink(batch.batch), batch.kind, new Date(batch.saved_ms).toLocaleString(), batch.sender, standing(batch, status.version), count(batch.triples)]);
   return [
+    status.unfinished_purge && failure({ message: UNFINISHED_PURGE }),
     card("Versions",
       table(["version", "new batches", "withdrawn", "rules", "#triples", "#"], versionRows, "None has been published."),
       note(`The next will follow these rules: ${status.rules.join(", ")}.`)),
     card("Batches",
-      table(["batch", "", "#triples"], batchRows),
+      table(["batch", "kind", "saved", "by", "", "#triples"], batchRows),
       status.batches > batches.length && note(`These are the latest of ${count(status.batches)}.`)),
   ];
 }

@@ -8,18 +8,21 @@ import { why } from "./proof.js";
 import { queryLink } from "./query.js";
 import { id, term, toldApart } from "./terms.js";
 import { wholeTree } from "./tree.js";
-import { CONTRADICTIONS } from "./words.js";
+import { CONTRADICTIONS, PREDICATES } from "./words.js";
 
-const [ROWS_SHOWN, ROWS_MAX] = [15, 100];
+const [ONTOLOGIES_SHOWN, ROWS_SHOWN, ROWS_MAX] = [5, 15, 100];
 const PATCH_CHARACTERS_MAX = 32 << 20;
 const UNNAMED = "urn:tessera:unnamed";
 
 /** A card with the most frequent values of `?it`. */
-function frequent(title, headings, pattern, parameters) {
+function frequent(title, headings, pattern, parameters, isHidden = isBlank) {
   const query = `SELECT ?it (COUNT(*) AS ?n) {\n  ${pattern}\n}\nGROUP BY ?it\nORDER BY DESC(?n)\nLIMIT ${ROWS_MAX}`;
-  const rows = select(query, parameters).then((found) => found.filter(([it]) => !isBlank(it)).map(([it, n]) => [term(it), count(Number(n))]));
+  const rows = select(query, parameters).then((found) => found.filter(([it]) => !isHidden(it)).map(([it, n]) => [term(it), count(Number(n))]));
   return card(title, later(rows.then((rows) => table(headings, rows, "None.", ROWS_SHOWN))));
 }
+
+/** Whether a class or a property is part of how OWL is written in triples, such as `owl:Axiom` or `rdf:rest`. */
+const isSyntax = (it) => isBlank(it) || (["owl:", "rdf:"].includes(shorten(it)[0]) && !PREDICATES.has(shorten(it).join("")));
 
 /** The front page. */
 export function browsePage({ version, triples }) {
@@ -27,10 +30,11 @@ export function browsePage({ version, triples }) {
   const canonical = { ...CANONICAL, version };
   const counted = async (pattern) => count(Number((await select(`SELECT (COUNT(*) AS ?n) { ${pattern} }`, canonical))[0][0]));
   const figure = (name, value) => html("div", {}, html("dt", {}, name), html("dd", {}, value));
-  const trouble = (name, pattern) => figure(name, html("a", { href: "#contradictions" }, later(counted(pattern))));
-  const ontologies = select(`SELECT ?it (MIN(?v) AS ?release) { ?it a owl:Ontology FILTER isIRI(?it) OPTIONAL { ?it owl:versionInfo ?v } } GROUP BY ?it LIMIT ${ROWS_MAX}`, { ...ASSERTED, version });
+  const alarming = (number) => html("a", { href: "#contradictions", class: number === "0" ? "" : "alarming" }, number);
+  const trouble = (name, pattern) => figure(name, later(counted(pattern).then(alarming)));
+  const ontologies = select(`SELECT ?it (MIN(?v) AS ?release) { ?it a owl:Ontology FILTER isIRI(?it) OPTIONAL { ?it owl:versionInfo ?v } } GROUP BY ?it ORDER BY STRLEN(STR(?it)) LIMIT ${ROWS_MAX}`, { ...ASSERTED, version });
   const ontologiesCard = (rows) =>
-    rows.length > 0 && card("Ontologies", table(["ontology", "release"], rows.map(([it, release]) => [term(it), release && term(release)]), "", ROWS_SHOWN));
+    rows.length > 0 && card("Ontologies", table(["ontology", "release"], rows.map(([it, release]) => [term(it), release && term(release)]), "", ONTOLOGIES_SHOWN));
   return [
     html("dl", {},
       figure("triples", count(triples)),
@@ -42,8 +46,8 @@ export function browsePage({ version, triples }) {
       wholeTree(version),
       html("div", { class: "stack" },
         later(ontologies.then(ontologiesCard)),
-        frequent("The largest classes", ["class", "#members"], "?member a ?it", canonical),
-        frequent("The most used properties", ["property", "#triples"], "?s ?it ?o", canonical))),
+        frequent("The largest classes", ["class", "#members"], "?member a ?it", canonical, isSyntax),
+        frequent("The most used properties", ["property", "#triples"], "?s ?it ?o", canonical, isSyntax))),
   ];
 }
 
@@ -74,19 +78,25 @@ function graphPage(version, iri) {
   ];
 }
 
-export async function contradictionsPage({ version, rules }) {
-  async function listed(title, predicate, object, total) {
-    const found = await select(`SELECT ?it { ?it ${predicate} ${object} FILTER(?it != owl:Nothing) } LIMIT ${ROWS_MAX}`, { ...CANONICAL, version });
-    const rows = found.map(([it]) => [term(it), id(it), why([it, expand(predicate), object], version)]);
-    return rows.length > 0 && card(title, table(["what", "id", "#"], rows, "", ROWS_SHOWN), rows.length === ROWS_MAX && note(`These are the first of ${total}.`));
+export async function contradictionsPage({ version, rules, contradictions, contradictions_version: counted }) {
+  function listed(title, things, predicate, object) {
+    const rows = things.map((it) => [[term(it), " ", html("small", {}, id(it))], why([it, expand(predicate), object], version)]);
+    return rows.length > 0 && card(title, table(["what", "#"], rows, "", ROWS_SHOWN), rows.length === ROWS_MAX && note(`These are the first ${ROWS_MAX}.`));
+  }
+  async function found(title, predicate, object) {
+    const rows = await select(`SELECT ?it { ?it ${predicate} ${object} FILTER(?it != owl:Nothing) } LIMIT ${ROWS_MAX}`, { ...CANONICAL, version });
+    return listed(title, rows.flat(), predicate, object);
   }
   const violated = await select("SELECT ?rule (COUNT(*) AS ?n) { ?it tessera:violates ?rule } GROUP BY ?rule ORDER BY DESC(?n) LIMIT 50", { ...CANONICAL, version });
+  const unsatisfiable = expand("tessera:el-unsatisfiable");
+  const roots = counted === version ? contradictions.flatMap((it) => it.roots ?? []) : [];
   const cards = await Promise.all([
+    listed("Mend these first: the other unsatisfiable classes depend on them", roots, "tessera:violates", unsatisfiable),
     ...violated.map(([rule, total]) => {
       const name = shorten(rule)[1];
-      return listed([CONTRADICTIONS.get(name), " ", badge(name, "bad")], "tessera:violates", rule, count(Number(total)));
+      return found([CONTRADICTIONS.get(name), " ", badge(`${name} · ${count(Number(total))}`, "bad")], "tessera:violates", rule);
     }),
-    listed("Classes that can have no member", "rdfs:subClassOf", expand("owl:Nothing"), "more"),
+    violated.every(([rule]) => rule !== unsatisfiable) && found("Classes that can have no member", "rdfs:subClassOf", expand("owl:Nothing")),
   ]);
   const advice = note(`The rules are ${rules.join(", ")}. Contradictions are looked for by the sets consistency, datatypes and owl-el.`);
   cards.find(Boolean)?.querySelector("button").click();
@@ -101,26 +111,29 @@ export async function changesPage(status, number) {
   const grouped = (position) => [...Map.groupBy(changes, ({ triple }) => triple[position])].sort(([, one], [, other]) => other.length - one.length);
   const signed = (some) => [true, false].map((isAdded) => count(some.filter((change) => change.isAdded === isAdded).length));
 
+  // Changes are kept for longer than their versions. Without those, terms have their latest labels, and there are no proofs.
+  const canAsk = version - 1 > status.version - status.versions_kept;
+
   // What was removed may have a label, or be a restriction, only in the version before.
   async function learnBoth(some) {
     for (const isAdded of [true, false]) {
-      await learnNames(some.filter((it) => it.isAdded === isAdded).flatMap(({ triple }) => triple), isAdded ? version : version - 1);
+      await learnNames(some.filter((it) => it.isAdded === isAdded).flatMap(({ triple }) => triple), canAsk && (isAdded ? version : version - 1));
     }
   }
   async function triplesOf(some) {
     const shown = some.slice(0, 10 * ROWS_MAX);
     await learnBoth(shown);
-    const asserted = (version) => select(`SELECT ?p ?o { ${some[0].triple[0]} ?p ?o } LIMIT 10000`, { ...ASSERTED, version });
+    const asserted = (version) => (canAsk ? select(`SELECT ?p ?o { ${some[0].triple[0]} ?p ?o } LIMIT 10000`, { ...ASSERTED, version }) : []);
     const [before, after] = (await Promise.all([version - 1, version].map(asserted))).map((rows) => new Set(rows.map((row) => String(row.map(inFull)))));
     const origin = ({ isAdded, triple }) => ((isAdded ? after : before).has(String(triple.slice(1))) ? "asserted" : "inferred");
     shown.sort((one, other) => origin(one).localeCompare(origin(other)) || byName(one.triple[1], other.triple[1]));
     const cell = toldApart(shown.flatMap(({ triple }) => triple));
     const row = (change) => {
       const { isAdded, triple } = change;
-      const cells = [cell(triple[1]), cell(triple[2]), badge(origin(change), origin(change)), why(triple, isAdded ? version : version - 1)];
+      const cells = [cell(triple[1]), cell(triple[2]), canAsk && badge(origin(change), origin(change)), canAsk && why(triple, isAdded ? version : version - 1)];
       return [badge(isAdded ? "added" : "removed", isAdded ? "good" : "bad"), ...cells];
     };
-    return table(["#", "predicate", "object", "#", "#"], shown.map(row), "", ROWS_SHOWN);
+    return html("div", { class: "facts" }, table(["#", "predicate", "object", "#", "#"], shown.map(row), "", ROWS_SHOWN));
   }
   function thing([subject, some]) {
     const [added, removed] = signed(some);

@@ -74,9 +74,9 @@ function ignored(changes) {
 
 /** A card if there are any, and else nothing. */
 function contradictions(changes) {
-  const listed = (terms) => terms.flatMap((text) => [term(text), " "]);
+  const listed = (terms) => terms.map((text, at) => [at > 0 && " · ", term(text)]);
   const rows = (changes?.contradictions ?? []).map((it) =>
-    [it.rule, count(it.count), count(it.new), [...listed(it.examples), ...(it.roots ? ["· roots: ", ...listed(it.roots)] : [])]]);
+    [it.rule, count(it.count), count(it.new), [listed(it.examples), it.roots && html("div", {}, "roots: ", listed(it.roots))]]);
   return rows.length ? [card(html("a", { href: "#contradictions" }, "Contradictions"), table(["rule", "#in all", "#new", "some of the new"], rows))] : [];
 }
 

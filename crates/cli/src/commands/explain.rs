@@ -14,7 +14,7 @@ pub struct Args {
     /// A term as in N-Triples, such as '<http://example.org/a>', or a prefixed name, such as rdf:type or GO:0005634.
     /// An IRI with :// may go without its brackets
     subject: String,
-    /// Likewise
+    /// Likewise, or `a` for rdf:type
     predicate: String,
     /// Likewise, or a literal such as '"text"@en'
     object: String,
@@ -70,6 +70,7 @@ pub fn in_n_triples(term: &str, prefixes: &Prefixes) -> anyhow::Result<String> {
         return Ok(term.to_owned());
     }
     match term.split_once(':') {
+        None if term == "a" => Ok(oxrdf::vocab::rdf::TYPE.to_string()),
         Some((_, rest)) if rest.starts_with("//") => Ok(format!("<{term}>")),
         _ if let Some(iri) = prefixes.expand(term) => Ok(format!("<{iri}>")),
         Some((prefix, _)) => Err(bad_input(format!(

@@ -67,7 +67,7 @@ fn row(node: &NodeStatus) -> Vec<String> {
         (!node.live && !node.gone, "DOWN"),
         (node.gone, "GONE"),
         (node.voter, "voter"),
-        (node.leader, "coordinator"),
+        (node.leader, "leader"),
         (node.draining, "draining"),
     ];
     let states: Vec<&str> = states.into_iter().filter_map(|(holds, state)| holds.then_some(state)).collect();

@@ -54,6 +54,7 @@ def admin(page, method, path, data=None):
     while (response := page.request.fetch(URL + path, method=method, data=data, headers=headers)).status == 503:
         page.wait_for_timeout(100)
     assert response.ok, response.text()
+    return response
 
 
 def row(page, *texts):
@@ -334,11 +335,39 @@ def an_update(page):
     assert not any("DROP" in body for body in sent), "a link ran an update"
 
 
+def changes_that_outlast_their_versions(page):
+    page.goto(URL + "#changes/4")
+    page.locator(".things summary small").click()
+    expect(row(page, "removed", "item on a shelf")).to_be_visible()
+
+
+def the_roots_of_unsatisfiable_classes(page):
+    admin(page, "PUT", "admin/rules", [{"name": "owl-el"}])
+    admin(page, "PUT", "batches/mistake", "<http://biobank.example/C2> <http://www.w3.org/2002/07/owl#disjointWith> <http://biobank.example/C1> .")
+    admin(page, "POST", "runs")
+    go_to(page, "Runs")
+    expect(row(page, "el-unsatisfiable")).to_contain_text("roots: specimen")
+    go_to(page, "Contradictions")
+    expect(page.locator("section", has_text="Mend these first")).to_contain_text("DisjointWith")
+    expect(row(page, "blood specimen")).to_have_count(1)
+
+
+def a_purge_that_is_cancelled(page):
+    print("pause a node", flush=True)
+    expect(page.get_by_text("2 of 3 nodes up")).to_be_visible()
+    run = admin(page, "POST", "admin/purge").json()["run"]
+    admin(page, "DELETE", f"runs/{run}")
+    print("resume it", flush=True)
+    page.get_by_role("link", name="a purge is unfinished").click()
+    expect(page.locator("main").get_by_role("alert")).to_contain_text("still on the disks")
+
+
 STEPS = [
     signing_in, a_run_that_waits_for_a_node, the_next_run, an_earlier_run, nodes, versions, queries, a_shared_query,
     the_editor_declares_prefixes, a_term, proofs, a_search, a_class, a_clique, browsing, the_inferred_tree, completion,
     contradictions, graphs, changes, a_reader_cannot_edit, corrections, what_a_batch_contained, a_deletion,
-    an_edit_of_an_old_page, an_update,
+    an_edit_of_an_old_page, an_update, changes_that_outlast_their_versions, the_roots_of_unsatisfiable_classes,
+    a_purge_that_is_cancelled,
 ]
 
 
