@@ -3,6 +3,10 @@
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::process::ExitCode;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+/// Set when a write has failed because the reader has had enough, as in `tessera generate | head`. That is no error.
+pub static STDOUT_CLOSED: AtomicBool = AtomicBool::new(false);
 
 /// An error that the user must mend, so that trying again as it is cannot help: exit status 2.
 pub fn bad_input(error: impl Display) -> anyhow::Error {
@@ -12,7 +16,7 @@ pub fn bad_input(error: impl Display) -> anyhow::Error {
 /// Prints the error, if any, and gives the exit status.
 pub fn report(outcome: anyhow::Result<()>) -> ExitCode {
     let Err(error) = outcome else { return ExitCode::SUCCESS };
-    if crate::output::reader_has_left() {
+    if STDOUT_CLOSED.load(Relaxed) {
         return ExitCode::SUCCESS;
     }
     let _ = writeln!(io::stderr(), "error: {error:#}");

@@ -4,23 +4,16 @@ use std::fs::{File, Permissions};
 use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::Context;
 use flate2::write::GzEncoder;
 use tempfile::TempPath;
 
-use crate::exit::bad_input;
+use crate::exit::{STDOUT_CLOSED, bad_input};
 use crate::progress::above_the_bar;
 
 const BUFFER_BYTES: usize = 256 << 10;
-
-static STDOUT_CLOSED: AtomicBool = AtomicBool::new(false);
-
-/// Whether an [`Output`] failed because its reader had had enough, as in `tessera generate | head`.
-pub fn reader_has_left() -> bool {
-    STDOUT_CLOSED.load(Relaxed)
-}
 
 /// Tells on stdout what has been done. If nobody reads it, the work still goes on.
 pub fn print(text: impl std::fmt::Display) -> anyhow::Result<()> {

@@ -143,8 +143,8 @@ impl Consensus {
         self.propose(ready.await?).await.map(drop)
     }
 
-    /// Chores that touch the disk, apart from anything that must be prompt.
-    pub(crate) async fn keep_house(self) {
+    /// Work on the disk that can wait. It has a task of its own, so that a slow disk delays nothing else.
+    pub(crate) async fn keep_tidying(self) {
         loop {
             sleep(2 * PAUSE).await;
             let membership = self.0.copy.borrow().replica.membership.clone();

@@ -15,9 +15,9 @@ use crate::heartbeat::Heartbeat;
 use crate::history::Confirm;
 use crate::history::{self, HistoryFile};
 use crate::identity::Identity;
-use crate::keeper::{Fence, Found, SendLog, StartInstance, StopInstance};
+use crate::instances::{Fence, Found, SendLog, StartInstance, StopInstance};
 use crate::member::Ping;
-use crate::raft::earlier::Keeper;
+use crate::raft::earlier::InstanceLogs;
 use crate::raft::{self};
 use crate::read::SharedRead;
 use crate::recovery::Probe;
@@ -42,9 +42,9 @@ impl Consensus {
         let load = move || {
             let identity = Identity::load_or_create(&dir)?;
             let history = HistoryFile::load([history, dir.join(history::COPY)], identity.cluster)?;
-            Ok::<_, Error>((identity, Keeper::load(&dir)?, history))
+            Ok::<_, Error>((identity, InstanceLogs::load(&dir)?, history))
         };
-        let (identity, keeper, history) = blocking(load).await??;
+        let (identity, logs, history) = blocking(load).await??;
         let profile = Profile {
             address: config.address.clone(),
             machine: config.machine.clone(),
@@ -62,7 +62,7 @@ impl Consensus {
             callers_committed: Default::default(),
             history_progress: watch::Sender::new(history::Progress::of(&history)),
             history: Arc::new(history.into()),
-            keeper: keeper.into(),
+            logs: logs.into(),
             scrub_report: Default::default(),
             instance: Default::default(),
             leadership: Default::default(),
@@ -94,7 +94,7 @@ impl Consensus {
         tasks.spawn(node.clone().watch_for_stalls());
         tasks.spawn(node.clone().measure_link());
         tasks.spawn(node.clone().take_part());
-        tasks.spawn(node.clone().keep_house());
+        tasks.spawn(node.clone().keep_tidying());
         tasks.spawn(node.clone().keep_history());
         tasks.spawn(node.clone().keep_scrubbing());
         tasks.spawn(node.clone().close_dropped_jobs());

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tessera_catalog::{Catalog, Holder, JobId, NodeId, Profile};
 use tessera_peer::Network;
 use tokio::sync::watch;
@@ -15,9 +16,9 @@ use crate::heartbeat::{HeartbeatReply, Leader};
 use crate::history::{HistoryFile, Progress};
 use crate::identity::Identity;
 use crate::raft::Instance;
-use crate::raft::earlier::Keeper;
+use crate::raft::earlier::InstanceLogs;
 use crate::read::SharedRead;
-use crate::recovery::{Caller, Epoch, Rank};
+use crate::recovery::{Epoch, Rank};
 use crate::replica::{Applied, CatchUp, Position};
 use crate::slow::verdict::Fitness;
 use crate::system::blocking;
@@ -25,6 +26,13 @@ use crate::{Config, Error, ScrubReport};
 
 /// A leader that has been silent for this long is looked for.
 const LEADER_RECENT: Duration = Duration::from_secs(1);
+
+/// What a node remembers of another that has probed it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Caller {
+    pub is_member: bool,
+    pub has_log: bool,
+}
 
 /// One node's access to the catalog. Clones share it.
 #[derive(Clone)]
@@ -44,7 +52,7 @@ pub(crate) struct Shared {
     pub history: Arc<Mutex<HistoryFile>>,
     pub history_progress: watch::Sender<Progress>,
 
-    pub keeper: tokio::sync::Mutex<Keeper>,
+    pub logs: tokio::sync::Mutex<InstanceLogs>,
     pub scrub_report: Mutex<ScrubReport>,
     pub instance: watch::Sender<Option<Arc<Instance>>>,
     pub leadership: watch::Sender<Option<u64>>,

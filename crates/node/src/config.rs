@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tessera_peer::Secret;
 
-use crate::memory::Shares;
+use crate::memory::MemoryShares;
 
 /// One node's settings. `tessera node --help` gives the defaults.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -64,8 +64,8 @@ pub struct TlsFiles {
 }
 
 impl Config {
-    pub(crate) fn memory(&self) -> Shares {
-        Shares::of(self.memory_bytes)
+    pub(crate) fn memory(&self) -> MemoryShares {
+        MemoryShares::of(self.memory_bytes)
     }
 
     /// Reads the secret, if there is one.

@@ -1,9 +1,18 @@
 //! One node of a cluster: a process with a disk, a copy of the catalog, and the HTTP API.
 //!
-//! Each subsystem gets the [`Node`], and adds its background tasks and peer calls in `start` and
-//! its part of the API in `routes`. What the cluster has agreed on lives in the catalog and nowhere
-//! else, so a node may be killed at any moment and needs no state of its own beyond its files.
+//! What the cluster has agreed on is in the catalog and nowhere else, so a node may be killed at any moment.
+//!
+//! | module | does | uses |
+//! |---|---|---|
+//! | [`files`] | stores, copies, repairs and deletes chunks and segments | |
+//! | `ingest` | turns an upload into a saved batch | `files` |
+//! | `run` | turns the saved batches into the next version | `files` |
+//! | [`http`] | the server, access, and the routes that do not read a version | the three above, which know nothing of HTTP |
+//! | [`read`] | reads a version, and has the routes for that and for updates | all the above |
+//!
+//! Each gets the [`Node`], and has a `start` for its background tasks and the calls that it answers.
 
+mod clock;
 mod config;
 mod counters;
 mod data_directory;

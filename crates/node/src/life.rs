@@ -18,7 +18,7 @@ use crate::files::{self, FileStore, Files};
 use crate::{Config, Node, data_directory, http, ingest, read, run};
 
 /// How long the requests under way may take to finish when the node is told to stop.
-const FAREWELL_TIME_MAX: Duration = Duration::from_secs(3);
+const GRACE_PERIOD: Duration = Duration::from_secs(3);
 
 /// Runs a node until `stop` completes.
 ///
@@ -38,8 +38,8 @@ async fn live(config: Config, stop: impl Future<Output = ()>) -> anyhow::Result<
     let node = assemble(config, Network::new(secret.as_ref())).await?;
     files::start(&node);
     read::start(&node);
-    let routes = http::routes().merge(ingest::routes()).merge(run::start(&node)).merge(read::routes());
-    let routes = routes.layer(axum::Extension(ingest::Intake::start(&node)));
+    run::start(&node);
+    let routes = http::routes().merge(read::routes()).layer(axum::Extension(ingest::Uploads::start(&node)));
     node.spawn("peers", node.network.clone().serve(peers));
 
     let closing = CancellationToken::new();
@@ -55,7 +55,7 @@ async fn live(config: Config, stop: impl Future<Output = ()>) -> anyhow::Result<
     }
     tracing::info!("stopping");
     closing.cancel();
-    if tokio::time::timeout(FAREWELL_TIME_MAX, server).await.is_err() {
+    if tokio::time::timeout(GRACE_PERIOD, server).await.is_err() {
         tracing::warn!("breaking off the requests that are still under way");
     }
     node.stopped.cancel();

@@ -11,7 +11,7 @@ const AUDIT_CHECK_BYTES: u64 = 256 << 20;
 
 /// In bytes.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Shares {
+pub(crate) struct MemoryShares {
     /// Text and chunks on their way in, those of a restore included.
     pub uploads: u64,
     /// What the heavy queries hold together.
@@ -21,7 +21,7 @@ pub(crate) struct Shares {
     reasoning: u64,
 }
 
-impl Shares {
+impl MemoryShares {
     pub fn of(memory_bytes: u64) -> Self {
         let share = |part: u64| (memory_bytes / part).max(SHARE_BYTES_MIN.min(memory_bytes / 6));
         let (uploads, queries, upkeep) = (share(12), share(8), share(24));
@@ -98,7 +98,7 @@ pub fn peak_memory_bytes() -> u64 {
 fn what_may_happen_at_once_fits() {
     // (--memory, and what reasoning gets of it, in MiB)
     for (memory, reasoning) in [(6, 3), (1024, 512), (2048, 1280), (12 << 10, 9 << 10)] {
-        let shares = Shares::of(memory << 20);
+        let shares = MemoryShares::of(memory << 20);
         assert_eq!(shares.reasoning >> 20, reasoning);
         assert_eq!(shares.reasoning_beside(2) >> 19, reasoning);
         let exports = shares.export_threads() * (EXPORT_PAGE_BYTES + 2 * shares.export_names());

@@ -43,6 +43,26 @@ pub struct Chunk {
 pub struct Corrupt(&'static str);
 
 impl Chunk {
+    /// Each operation's action, graph and triples, in order.
+    pub fn changes(&self) -> impl Iterator<Item = (Action, Option<u32>, &[[u32; 3]])> {
+        let is_plain = self.operations.is_empty() && !self.triples.is_empty();
+        let mut rest = &self.triples[..];
+        let listed = self.operations.iter().map(move |&Operation { action, graph, triples }| {
+            (action, graph, rest.split_off(..triples as usize).expect("the triples of each operation"))
+        });
+        is_plain.then_some((Action::Add, None, &self.triples[..])).into_iter().chain(listed)
+    }
+
+    /// Whether the chunk does nothing.
+    pub fn is_empty(&self) -> bool {
+        self.triples.is_empty() && self.operations.is_empty()
+    }
+
+    /// The text of a graph that [`Chunk::changes`] gave.
+    pub fn graph(&self, graph: Option<u32>) -> Option<&[u8]> {
+        graph.map(|position| self.terms.get(position as usize))
+    }
+
     /// What every encoded chunk begins with.
     pub const MAGIC: &[u8; 4] = b"TSCH";
 

@@ -4,8 +4,6 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Format;
-
 /// Why input could not be read. `file` is what a person would call it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[expect(missing_docs, reason = "the fields are those of the messages")]
@@ -47,24 +45,6 @@ impl Error {
     pub(crate) fn after_lines(mut self, lines: u64) -> Self {
         if let Self::Syntax { line, .. } = &mut self {
             *line += lines;
-        }
-        self
-    }
-
-    /// The same error, with what a user of the command line can do about it if it is one of syntax.
-    #[must_use]
-    pub fn with_advice(mut self, format: Format) -> Self {
-        let advice = if format == Format::Patch {
-            "Mend the row"
-        } else if format.is_line_based() {
-            "Mend the line, or pass --skip-bad-lines to leave out such lines"
-        } else if self.to_string().contains("scheme") {
-            "Write the IRI in full, or give the file a base"
-        } else {
-            "Mend the file there"
-        };
-        if let Self::Syntax { message, .. } = &mut self {
-            *message = format!("{}. {advice}", message.trim_end_matches('.'));
         }
         self
     }

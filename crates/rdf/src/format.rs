@@ -113,3 +113,23 @@ impl Format {
         matches!(self, Self::NTriples | Self::NQuads | Self::Patch)
     }
 }
+
+impl Error {
+    /// The same error, with what a user of the command line can do about it if it is one of syntax.
+    #[must_use]
+    pub fn with_advice(mut self, format: Format) -> Self {
+        let advice = if format == Format::Patch {
+            "Mend the row"
+        } else if format.is_line_based() {
+            "Mend the line, or pass --skip-bad-lines to leave out such lines"
+        } else if self.to_string().contains("scheme") {
+            "Write the IRI in full, or give the file a base"
+        } else {
+            "Mend the file there"
+        };
+        if let Self::Syntax { message, .. } = &mut self {
+            *message = format!("{}. {advice}", message.trim_end_matches('.'));
+        }
+        self
+    }
+}

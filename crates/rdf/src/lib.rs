@@ -8,6 +8,7 @@
 
 mod budget;
 mod chunk;
+mod chunk_builder;
 mod components;
 mod compression;
 mod document;
@@ -29,6 +30,7 @@ mod unnamed;
 
 pub use budget::{Budget, Room};
 pub use chunk::{Chunk, Corrupt};
+pub use chunk_builder::ChunkBuilder;
 pub use components::label_by_component;
 pub use compression::Compression;
 pub use document::Parse;
@@ -38,7 +40,7 @@ pub use format::Format;
 pub use imports::Imports;
 pub use interner::Interner;
 pub use opening::Opening;
-pub use operation::{Action, ChunkBuilder, Operation};
+pub use operation::{Action, Operation};
 pub use piece::{Piece, Pieces, parse_document};
 pub use removals::{Removals, Survivors};
 pub use scope::Scope;

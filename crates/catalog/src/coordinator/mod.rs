@@ -5,19 +5,19 @@
 //! simply made again if it is still due. A new leader starts with no memory, and loses only what the last one had
 //! learnt about troubled nodes, and how long a run has been guarded.
 
-mod conduct;
+mod avoided;
 mod reports;
 mod runaway;
 mod shares;
-mod suspects;
+mod tracker;
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-pub use self::conduct::Conduct;
+use self::avoided::AvoidedNodes;
 pub use self::reports::{Fault, Saved, Share};
 pub use self::runaway::DiskUse;
-use self::suspects::Suspects;
+pub use self::tracker::AttemptTracker;
 use crate::{Catalog, Command, Guard, Health, JobId, NodeId, Run, RunState, policy};
 
 /// How often to look again at what nothing announces: whether a run is due, partitions should move, or a node is slow.
@@ -60,11 +60,11 @@ pub struct Observation {
 /// What the driver is to do before it asks again.
 #[derive(Debug)]
 pub enum Step {
-    /// Propose this, and tell [`Conduct::refused`] if it is about an attempt and is refused.
+    /// Propose this, and tell [`AttemptTracker::refused`] if it is about an attempt and is refused.
     Propose(Command),
     /// Tell [`Coordinator::answering`] which nodes answer just now. A killed node breaks an attempt at once,
     /// long before the catalog calls it down, and the next attempt need not wait for that.
-    CallRoll,
+    PingNodes,
     /// Nothing until then, unless the catalog changes or a member reports.
     Wait(Instant),
 }
@@ -75,7 +75,7 @@ pub struct Coordinator {
     run_every: Option<Duration>,
     /// An attempt that was open already. Its reports went to another, so it can only be replaced.
     inherited: Option<JobId>,
-    suspects: Suspects,
+    avoided: AvoidedNodes,
     answering: Option<BTreeSet<NodeId>>,
     idle_since: Instant,
     /// No run or attempt is started, and no partition moved, before this.
@@ -83,7 +83,7 @@ pub struct Coordinator {
     tries: RetryState,
     /// The run's guard, and since when this coordinator has seen it.
     guard: Option<(Guard, Instant)>,
-    conduct: Option<Conduct>,
+    tracker: Option<AttemptTracker>,
 }
 
 /// How the attempts of a run have fared since it last got anywhere.
@@ -106,22 +106,22 @@ impl Coordinator {
             term,
             run_every,
             inherited: catalog.attempt().map(|attempt| attempt.id),
-            suspects: Suspects::default(),
+            avoided: AvoidedNodes::default(),
             answering: None,
             idle_since: now,
             not_before: now,
             tries: RetryState::default(),
             guard: None,
-            conduct: None,
+            tracker: None,
         }
     }
 
-    /// The attempt being conducted, which takes its members' reports.
-    pub fn conduct(&mut self) -> Option<&mut Conduct> {
-        self.conduct.as_mut()
+    /// The attempt being tracked, which takes its members' reports.
+    pub fn tracker(&mut self) -> Option<&mut AttemptTracker> {
+        self.tracker.as_mut()
     }
 
-    /// The result of [`Step::CallRoll`].
+    /// The result of [`Step::PingNodes`].
     pub fn answering(&mut self, nodes: BTreeSet<NodeId>) {
         self.answering = Some(nodes);
     }
@@ -133,19 +133,19 @@ impl Coordinator {
             return Step::Propose(Command::LiftGuard { guard });
         }
         let answering = self.answering.take();
-        if let Some(conduct) = &mut self.conduct {
-            return conduct.next(catalog, observed, answering, &mut self.suspects);
+        if let Some(tracker) = &mut self.tracker {
+            return tracker.next(catalog, observed, answering, &mut self.avoided);
         }
         if observed.now < self.not_before {
             return Step::Wait(self.not_before);
         }
         let (command, pause) = match (&catalog.run, answering) {
-            (None, _) => (self.chore(catalog, observed), LOOK_EVERY),
+            (None, _) => (self.when_idle(catalog, observed), LOOK_EVERY),
             (Some(run), _) if let Some(reason) = self.tries.failure.take() => {
                 (Some(Command::FailRun { run: run.id, reason, at_ms: observed.at_ms }), PAUSES.0)
             }
             (Some(_), _) if catalog.check_remains().is_err() => (None, LOOK_EVERY / 5),
-            (Some(_), None) => return Step::CallRoll,
+            (Some(_), None) => return Step::PingNodes,
             (Some(run), Some(answering)) => {
                 (self.attempt(catalog, run, &answering, observed), LOOK_EVERY / 5)
             }
@@ -156,9 +156,9 @@ impl Coordinator {
 
     /// Takes note of the attempts and runs that have ended or begun.
     fn follow(&mut self, catalog: &Catalog, now: Instant) {
-        let ended = self.conduct.take_if(|conduct| catalog.is_closed(conduct.attempt()));
+        let ended = self.tracker.take_if(|tracker| catalog.is_closed(tracker.attempt()));
         let progress = catalog.run.as_ref().map(|run| (run.id, run.round));
-        if self.conduct.is_some() {
+        if self.tracker.is_some() {
             return;
         } else if progress != self.tries.progress {
             self.tries = RetryState { progress, ..RetryState::default() };
@@ -167,7 +167,7 @@ impl Coordinator {
             self.not_before = now + self.tries.add_fruitless(ended.unexplained(), now);
         }
         if catalog.term == self.term && catalog.attempt().is_some_and(|it| Some(it.id) != self.inherited) {
-            self.conduct = Some(Conduct::new(catalog));
+            self.tracker = Some(AttemptTracker::new(catalog));
         }
     }
 
@@ -179,7 +179,7 @@ impl Coordinator {
     }
 
     /// What to do when no run is in progress.
-    fn chore(&mut self, catalog: &Catalog, observed: &Observation) -> Option<Command> {
+    fn when_idle(&mut self, catalog: &Catalog, observed: &Observation) -> Option<Command> {
         let (idle, at_ms) = (observed.now - self.idle_since, observed.at_ms);
         if !catalog.is_created() || catalog.is_incomplete() {
             return None;
@@ -197,7 +197,7 @@ impl Coordinator {
         {
             return Some(Command::StartRun { rebuild: last.from_batches, at_ms });
         }
-        policy::rebalance(catalog, &(&self.suspects.all(observed.now) | &observed.slow))
+        policy::rebalance(catalog, &(&self.avoided.all(observed.now) | &observed.slow))
     }
 
     /// The command that starts an attempt, or `None` if the run has to wait for nodes.
@@ -211,9 +211,9 @@ impl Coordinator {
         let present = answering & &catalog.usable_nodes();
         let has_machines =
             |nodes: &BTreeSet<_>| catalog.machines(nodes.iter().copied()) >= catalog.copies.segment;
-        let brisk = &present - &observed.slow;
-        let present = if has_machines(&brisk) { brisk } else { present };
-        let nodes = self.suspects.choose(present, has_machines, observed.now);
+        let quick = &present - &observed.slow;
+        let present = if has_machines(&quick) { quick } else { present };
+        let nodes = self.avoided.choose(present, has_machines, observed.now);
 
         let may_return = catalog.nodes.values().any(|node| node.health == Health::Down);
         if !run.closure.as_ref().is_some_and(|closure| may_return && catalog.is_unreachable(closure)) {

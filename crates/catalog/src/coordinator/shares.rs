@@ -10,10 +10,10 @@ use crate::policy::{PARTITIONS_PER_WORKER, capacities};
 use crate::{Catalog, FileId, NodeId, planted};
 
 /// The chunks of each member, with their positions in the feed.
-pub type Shares = BTreeMap<NodeId, Vec<(u32, FileId)>>;
+pub type ChunkShares = BTreeMap<NodeId, Vec<(u32, FileId)>>;
 
 /// A share for every member. Each chunk of `batches` is in exactly one.
-pub fn share_out(catalog: &Catalog, members: &[NodeId], batches: &[String]) -> Shares {
+pub fn share_out(catalog: &Catalog, members: &[NodeId], batches: &[String]) -> ChunkShares {
     let (late, early) = batches.split_at(usize::from(planted("swapped-batches") && batches.len() == 2));
     let chunks = early.iter().chain(late).flat_map(|batch| catalog.chunks_to_load(batch));
     let chunks = (0..)

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::partners::Partners;
 use super::rank;
-use super::shares::Shares;
+use super::shares::PartitionShares;
 use crate::{Catalog, NodeId, Placement};
 
 /// A placement in the making.
@@ -13,7 +13,7 @@ pub(super) struct Backups<'a> {
     partners: &'a Partners,
     homes: Vec<Vec<NodeId>>,
     /// Of all copies, the primaries included, so that it changes nothing if two homes trade roles.
-    shares: Shares,
+    shares: PartitionShares,
     /// How many partitions two machines share. If one is lost, the other has to send them all.
     pairs: BTreeMap<[&'a str; 2], usize>,
 }
@@ -29,7 +29,7 @@ impl<'a> Backups<'a> {
         preferred: &[Vec<NodeId>],
     ) -> Self {
         let copies = catalog.copies.segment;
-        let shares = Shares::of_copies(catalog, nodes, given.len() * copies);
+        let shares = PartitionShares::of_copies(catalog, nodes, given.len() * copies);
         let homes = vec![Vec::new(); given.len()];
         let mut backups = Self { catalog, partners, homes, shares, pairs: BTreeMap::new() };
         for (partition, (given, preferred)) in given.iter().zip(preferred).enumerate() {

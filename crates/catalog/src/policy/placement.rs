@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use super::backups::Backups;
 use super::partners::Partners;
-use super::shares::{Shares, workers};
+use super::shares::{PartitionShares, workers};
 use super::{PARTITIONS_PER_WORKER, primaries, rank};
 use crate::{Catalog, ClosureFiles, Command, FileId, Health, NodeId, Placement};
 
@@ -41,7 +41,7 @@ fn stay_with_the_files(
     nodes: &BTreeSet<NodeId>,
     placement: &Placement,
 ) -> Placement {
-    let mut shares = Shares::of_work(catalog, nodes, placement.homes.len());
+    let mut shares = PartitionShares::of_work(catalog, nodes, placement.homes.len());
     placement.homes.iter().for_each(|homes| shares.add(homes[0], 1.0));
     let holders = |(homes, mut holders): (&Vec<NodeId>, Vec<NodeId>)| {
         holders.retain(|node| nodes.contains(node));

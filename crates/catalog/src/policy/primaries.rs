@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::partners::Partners;
-use super::shares::Shares;
+use super::shares::PartitionShares;
 use crate::{Catalog, NodeId};
 
 /// One of `nodes` for each partition, and one of its `preferred` nodes wherever the shares allow.
@@ -13,7 +13,7 @@ pub(super) fn choose(
     partners: &Partners,
     preferred: &[Vec<NodeId>],
 ) -> Vec<NodeId> {
-    let shares = Shares::of_work(catalog, nodes, preferred.len());
+    let shares = PartitionShares::of_work(catalog, nodes, preferred.len());
     let spare = preferred.len() - nodes.iter().map(|node| shares.lack(*node)).sum::<usize>();
     let mut primaries = Primaries { preferred, shares, spare, partitions: BTreeMap::new() };
 
@@ -47,7 +47,7 @@ pub(super) fn choose(
 
 struct Primaries<'a> {
     preferred: &'a [Vec<NodeId>],
-    shares: Shares,
+    shares: PartitionShares,
     /// How many partitions are left over once every node has its share, rounded down.
     spare: usize,
     partitions: BTreeMap<NodeId, BTreeSet<usize>>,

@@ -10,14 +10,14 @@ pub(super) fn workers(catalog: &Catalog, node: NodeId) -> usize {
 }
 
 /// How many partitions each node has been given, against its exact share of `total`.
-pub(super) struct Shares(BTreeMap<NodeId, Share>);
+pub(super) struct PartitionShares(BTreeMap<NodeId, Quota>);
 
-struct Share {
+struct Quota {
     given: f64,
     due: f64,
 }
 
-impl Shares {
+impl PartitionShares {
     /// Of `total` partitions to work on.
     pub fn of_work(catalog: &Catalog, nodes: &BTreeSet<NodeId>, total: usize) -> Self {
         Self::new(&capacities(catalog, nodes), total)
@@ -30,7 +30,7 @@ impl Shares {
 
     fn new(weights: &BTreeMap<NodeId, usize>, total: usize) -> Self {
         let all: usize = weights.values().sum();
-        let share = |weight| Share { given: 0.0, due: (total * weight) as f64 / all as f64 };
+        let share = |weight| Quota { given: 0.0, due: (total * weight) as f64 / all as f64 };
         Self(weights.iter().map(|(node, weight)| (*node, share(weight))).collect())
     }
 

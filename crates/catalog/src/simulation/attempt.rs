@@ -51,7 +51,7 @@ struct Members {
 impl Members {
     async fn reason(mut self) {
         if let Err(fault) = self.run().await {
-            ask(&self.world, self.id, |conduct, _| conduct.failed(self.members[0], fault)).await;
+            ask(&self.world, self.id, |tracker, _| tracker.failed(self.members[0], fault)).await;
         }
     }
 
@@ -121,7 +121,7 @@ impl Members {
             let taken = disk.room_bytes / 2;
             disk = DiskUse { run_bytes: disk.run_bytes + taken, room_bytes: disk.room_bytes - taken };
             for &member in self.members.iter().filter(|_| !planted("unwatched-disks")) {
-                ask(&self.world, self.id, |conduct, _| conduct.measured(member, disk)).await;
+                ask(&self.world, self.id, |tracker, _| tracker.measured(member, disk)).await;
             }
             give_way().await;
         }
@@ -190,10 +190,10 @@ async fn save(world: World, attempt: JobId, saved: Saved) {
     let mut copies =
         saved.changes.iter().flat_map(|it| it.holders.iter().map(|home| (*home, it.segments[0].id)));
     if let Some((home, _)) = copies.find(|(home, id)| !world.put(*home, *id)) {
-        ask(&world, attempt, |conduct, _| conduct.failed(saved.member, Fault::Unreachable(home))).await;
+        ask(&world, attempt, |tracker, _| tracker.failed(saved.member, Fault::Unreachable(home))).await;
         return;
     }
-    while ask(&world, attempt, |conduct, _| conduct.saved(saved.clone())).await.is_some() && world.one_in(8) {
+    while ask(&world, attempt, |tracker, _| tracker.saved(saved.clone())).await.is_some() && world.one_in(8) {
         world.idle(20).await;
     }
 }

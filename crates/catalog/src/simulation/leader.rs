@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use super::world::{World, give_way};
-use crate::coordinator::{Conduct, Coordinator, Observation, Share, Step};
+use crate::coordinator::{AttemptTracker, Coordinator, Observation, Share, Step};
 use crate::{Catalog, Command, JobId, NodeId};
 
 /// The coordinator of the latest term, with its copy of the catalog.
@@ -37,11 +37,11 @@ pub async fn coordinate(world: World, term: u64) {
             Step::Propose(command) => {
                 let answer = world.send(command).await;
                 is_up_to_date |= answer.is_some();
-                if let (Some(Err(refusal)), Some(conduct)) = (answer, handle.borrow_mut().0.conduct()) {
-                    conduct.refused(&refusal);
+                if let (Some(Err(refusal)), Some(tracker)) = (answer, handle.borrow_mut().0.tracker()) {
+                    tracker.refused(&refusal);
                 }
             }
-            Step::CallRoll => {
+            Step::PingNodes => {
                 let nodes = world.catalog().nodes;
                 let running = nodes.keys().copied().filter(|node| world.computer(*node).is_running).collect();
                 handle.borrow_mut().0.answering(running);
@@ -55,18 +55,18 @@ pub async fn coordinate(world: World, term: u64) {
     }
 }
 
-/// Calls the coordinator until it conducts the attempt. `None` if the attempt has ended first.
+/// Calls the coordinator until it tracks the attempt. `None` if the attempt has ended first.
 pub async fn ask<T>(
     world: &World,
     attempt: JobId,
-    call: impl FnOnce(&mut Conduct, &Catalog) -> T,
+    call: impl FnOnce(&mut AttemptTracker, &Catalog) -> T,
 ) -> Option<T> {
     loop {
         let handle = world.state().coordinator.clone()?;
         {
             let (coordinator, view) = &mut *handle.borrow_mut();
-            if let Some(conduct) = coordinator.conduct().filter(|conduct| conduct.attempt() == attempt) {
-                return Some(call(conduct, view));
+            if let Some(tracker) = coordinator.tracker().filter(|tracker| tracker.attempt() == attempt) {
+                return Some(call(tracker, view));
             }
         }
         if world.catalog().is_closed(attempt) {
@@ -78,7 +78,7 @@ pub async fn ask<T>(
 
 pub async fn share(world: &World, attempt: JobId, member: NodeId, feed: u32) -> Option<Share> {
     loop {
-        if let Some(share) = ask(world, attempt, |conduct, view| conduct.share(view, member, feed)).await? {
+        if let Some(share) = ask(world, attempt, |tracker, view| tracker.share(view, member, feed)).await? {
             return Some(share);
         }
         world.propose(Command::NextFeed { attempt, feed }).await;

@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 use super::state::LeaderState;
 use crate::Error;
 use crate::heartbeat::HeartbeatReply;
-use crate::keeper::{StartInstance, StopInstance};
+use crate::instances::{StartInstance, StopInstance};
 use crate::recovery::{InstanceId, Location};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);

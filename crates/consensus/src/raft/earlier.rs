@@ -10,19 +10,21 @@ use crate::recovery::Epoch;
 use crate::replica::Replica;
 use crate::system::random;
 
-/// Locked for the whole of each step.
-pub struct Keeper {
+/// What a node knows of its logs. Whoever starts or stops an instance holds its lock throughout.
+pub struct InstanceLogs {
     /// The best log of an earlier instance, with all its entries applied.
     pub earlier: Option<Replica>,
     /// False if that log's last entries never reached the disk, which is then not damaged for lacking them.
     pub is_stored: bool,
     /// The one group that the node may help to found. A restart or a new instance takes the offer back.
     pub fenced_for: Option<Epoch>,
+    /// Whether the logs that the live instance has superseded have been deleted.
     pub is_tidy: bool,
+    /// Whether the node is shutting down, so that no instance may start.
     pub is_stopped: bool,
 }
 
-impl Keeper {
+impl InstanceLogs {
     pub fn load(dir: &Path) -> io::Result<Self> {
         files_ending(dir, record_file::DRAFT)?.into_iter().try_for_each(fs::remove_file)?;
         Ok(Self {

@@ -32,10 +32,10 @@ use tokio::time::{Instant, sleep};
 
 pub use decide::{Bootstrap, Epoch, InstanceId, Location, LogEnd, Rank, Voters, Witness, witnesses_needed};
 use survey::Observation;
-pub(crate) use survey::{Caller, Probe};
+pub(crate) use survey::Probe;
 
 use crate::entry::{LogId, StoredMembership};
-use crate::keeper::{Fence, Found, SendLog};
+use crate::instances::{Fence, Found, SendLog};
 use crate::replica::Replica;
 use crate::system::random;
 use crate::{Consensus, Error};

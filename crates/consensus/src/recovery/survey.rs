@@ -10,6 +10,7 @@ use tessera_catalog::Profile;
 use super::decide::{Location, Rank, Witness};
 use crate::calls::Request;
 use crate::heartbeat::Leader;
+use crate::state::Caller;
 use crate::{Consensus, Error};
 
 const PROBE_TIME_MAX: Duration = Duration::from_secs(1);
@@ -20,17 +21,10 @@ const CALLERS_MAX: usize = 10_000;
 pub struct Probe {
     from: String,
     caller: Caller,
-    /// What the caller's history file shows to be committed. No survey may reach a node that does not vote, so it tells.
+    /// What the caller's history file shows to be committed. A survey may never reach a node that does not vote, so such a node says it when it calls.
     committed: Option<Rank>,
     /// Whether to name everyone who has called, which only `init` needs.
     everyone: bool,
-}
-
-/// What a node remembers of another that has probed it.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Caller {
-    is_member: bool,
-    has_log: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tessera_peer::PeerError;
 use tokio::time::{Instant, sleep};
 
-use super::verdict::{LATE_SECONDS, Link};
+use super::verdict::{LATE_SECONDS, LinkSpeed};
 use crate::calls::Request;
 use crate::{Consensus, Error};
 
@@ -52,11 +52,11 @@ impl Consensus {
             };
             echoes.push_front(echo);
             echoes.truncate(ECHOES_KEPT);
-            let best = echoes.iter().copied().fold(echo, Link::best);
+            let best = echoes.iter().copied().fold(echo, LinkSpeed::best);
             let is_known = echoes.len() == ECHOES_KEPT;
             self.0.fitness.lock().link = is_known.then_some([best, echo]);
 
-            let is_late = |link: Link| link.echo_seconds > LATE_SECONDS.0;
+            let is_late = |link: LinkSpeed| link.echo_seconds > LATE_SECONDS.0;
             if is_known && is_late(echo) == is_late(best) {
                 sleep(PAUSES.0.max(Duration::from_secs_f32(TIME_PART * best.echo_seconds))).await;
                 let since = Instant::now();
@@ -81,14 +81,14 @@ impl Consensus {
     }
 
     /// `None` if it failed in a way that says nothing of speed.
-    async fn echo(&self, peer: &str) -> Option<Link> {
+    async fn echo(&self, peer: &str) -> Option<LinkSpeed> {
         let (before, started) = (traffic_bytes(), Instant::now());
         let answer = self.deliver(peer, Echo(vec![0; ECHO_BYTES].into()), ECHO_TIME_MAX).await;
         let (echo_seconds, after) = (started.elapsed().as_secs_f32(), traffic_bytes());
         let moved = [0, 1].map(|way| after[way].saturating_sub(before[way]));
         let bytes = moved[0].max(moved[1]).max(ECHO_BYTES as u64);
         matches!(answer, Ok(Ok(_)) | Err(PeerError::TimedOut))
-            .then_some(Link { echo_seconds, bytes_per_second: bytes as f32 / echo_seconds })
+            .then_some(LinkSpeed { echo_seconds, bytes_per_second: bytes as f32 / echo_seconds })
     }
 }
 

@@ -17,13 +17,13 @@ const AMPLE_BYTES_PER_SECOND: f32 = 50e6;
 
 /// What echoes have shown of a link.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Link {
+pub struct LinkSpeed {
     pub echo_seconds: f32,
     /// All the traffic during an echo, in the busier direction.
     pub bytes_per_second: f32,
 }
 
-impl Link {
+impl LinkSpeed {
     pub fn typical(links: impl Iterator<Item = Self> + Clone) -> Option<Self> {
         let median = |measure: fn(Self) -> f32| {
             let mut measures = Vec::from_iter(links.clone().map(measure));
@@ -56,13 +56,13 @@ impl Link {
 pub struct Fitness {
     pub is_stalling: bool,
     /// The best of its last few echoes, and the very last.
-    pub link: Option<[Link; 2]>,
+    pub link: Option<[LinkSpeed; 2]>,
 }
 
 /// The slow nodes, given those that were slow `before`. None, unless they are a minority.
 pub fn verdict(nodes: &BTreeMap<NodeId, Fitness>, before: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
     let mut links = Vec::from_iter(nodes.iter().filter_map(|(node, fitness)| Some((*node, fitness.link?))));
-    let typical = |which: usize| Link::typical(links.iter().map(|(_, link)| link[which]));
+    let typical = |which: usize| LinkSpeed::typical(links.iter().map(|(_, link)| link[which]));
     if let (Some(best), Some(last)) = (typical(0), typical(1)) {
         // When all links worsen at once, the first node to find out must not be held against the others' past.
         links.retain(|(node, [link, _])| match before.contains(node) {
@@ -96,7 +96,7 @@ fn only_a_link_that_is_slow_in_itself_counts() {
         ("a third of the links", [idle; 2], (600, 0.25), 17, false, 5),
     ];
     for (case, most, odd, count, were_slow, expected) in cases {
-        let link = |(ms, megabytes): (u32, f32)| Link {
+        let link = |(ms, megabytes): (u32, f32)| LinkSpeed {
             echo_seconds: ms as f32 / 1e3,
             bytes_per_second: megabytes * 1e6,
         };

@@ -10,7 +10,6 @@
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 
 use tessera_catalog::FileId;
@@ -19,22 +18,9 @@ use tessera_store::disk;
 use super::store::{BUNDLES, FILES, is_damage, leave_unsynced, remove_if_present, side_by_side, sync_file};
 use super::stored::{Part, has_content, label_of, read_label};
 use super::{FileError, FileStore};
-use crate::Node;
 
-/// A larger file takes longer to write twice than to sync.
-pub(super) const BUNDLED_BYTES_MAX: u64 = 128 << 10;
-const SETTLE_AFTER: Duration = Duration::from_secs(2);
 /// Marks a bundle whose files have all been written.
 const UNPACKED: &str = "unpacked";
-
-pub(super) async fn keep_settling(node: Arc<Node>) {
-    loop {
-        tokio::time::sleep(SETTLE_AFTER).await;
-        if let Err(error) = node.files.on_disk(|store| store.settle_bundles(SETTLE_AFTER)).await {
-            tracing::warn!(%error, "cannot sync small files");
-        }
-    }
-}
 
 impl FileStore {
     /// Makes whole `files` durable as a bundle, and only then has `install` give each its name.

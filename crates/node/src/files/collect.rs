@@ -27,10 +27,10 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 const STALLED_AFTER: Duration = Duration::from_secs(120);
 
 /// Since when each file has been garbage.
-pub(super) type Condemned = HashMap<FileId, Instant>;
+pub(super) type GarbageSince = HashMap<FileId, Instant>;
 
 pub(super) async fn keep_collecting(node: Arc<Node>) {
-    let mut condemned = Condemned::new();
+    let mut condemned = GarbageSince::new();
     loop {
         tokio::time::sleep(between_listings(LOOK_EVERY, &node.consensus.local())).await;
         let me = node.consensus.ready().await.node;
@@ -42,7 +42,7 @@ pub(super) async fn keep_collecting(node: Arc<Node>) {
         let collected = node.files.on_disk(move |store| collect(store, &catalog, me, &condemned, delay));
         condemned = collected.await.unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot collect files");
-            Condemned::new()
+            GarbageSince::new()
         });
     }
 }
@@ -51,9 +51,9 @@ pub(super) fn collect(
     store: &FileStore,
     catalog: &Catalog,
     me: NodeId,
-    before: &Condemned,
+    before: &GarbageSince,
     delay: Duration,
-) -> Result<Condemned, FileError> {
+) -> Result<GarbageSince, FileError> {
     // A damaged copy may still be the best there is.
     let is_short = |id: FileId| {
         let file = catalog.files.get(&id);
@@ -62,7 +62,7 @@ pub(super) fn collect(
         })
     };
     // A run that was stopped may have left the disk too full for the next.
-    let (mut condemned, abandoned) = (Condemned::new(), catalog.abandoned_attempts());
+    let (mut condemned, abandoned) = (GarbageSince::new(), catalog.abandoned_attempts());
     for id in store.list()?.into_iter().filter(|id| catalog.is_garbage(*id, me)) {
         let since = before.get(&id).copied().unwrap_or_else(Instant::now);
         if store.is_unknown_chunk(catalog, id) {

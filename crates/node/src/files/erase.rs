@@ -9,7 +9,7 @@ use std::time::Duration;
 use tessera_catalog::Command;
 use tessera_failpoints::{failpoint, planted};
 
-use super::collect::{Condemned, collect};
+use super::collect::{GarbageSince, collect};
 use crate::{Error, Node};
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
@@ -42,7 +42,7 @@ async fn erase(node: &Node) -> Result<(), Error> {
     if catalog.is_up(holder.node) || !planted("unerased-old-disk") {
         let files = node.files.on_disk(move |store| {
             store.settle_present_bundles()?;
-            collect(store, &catalog, holder.node, &Condemned::new(), Duration::MAX)
+            collect(store, &catalog, holder.node, &GarbageSince::new(), Duration::MAX)
         });
         files.await?;
         failpoint("purge-while-erasing");

@@ -1,13 +1,10 @@
 //! Knows which files are still in use. An open file outlives its name, so a purge has to wait for those.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
-use parking_lot::Mutex;
 use tessera_catalog::FileId;
 
 use super::{FileError, FileStore};
-
-pub(super) type InUse = Mutex<Vec<(FileId, Weak<dyn Send + Sync>)>>;
 
 impl FileStore {
     /// Counts a file as in use for as long as `user` lives, which has it open or keeps a part of it on the disk.

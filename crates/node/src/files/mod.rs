@@ -7,12 +7,14 @@
 mod bundle;
 mod collect;
 mod erase;
+mod error;
 mod health;
 mod in_use;
 mod repair;
 mod scrub;
 mod store;
 mod stored;
+mod tasks;
 #[cfg(test)]
 mod tests;
 mod transfer;
@@ -21,62 +23,16 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tessera_catalog::{Catalog, FileId};
-use tessera_peer::{Network, PeerError};
+use tessera_peer::Network;
 use tokio::sync::watch;
 
-pub(crate) use self::store::EIO;
-pub(crate) use self::store::FOLDERS_WITH_COPIES;
+pub use self::error::FileError;
 pub use self::store::FileStore;
+pub(crate) use self::store::{EIO, FOLDERS_WITH_COPIES};
 pub use self::stored::label_of;
 pub(crate) use self::stored::may_be_chunk;
-use crate::Node;
-
-/// Why a file could not be read or written. Repair or time may mend any of these.
-#[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
-pub enum FileError {
-    /// No node that was asked has a good copy.
-    #[error("file {0} is missing")]
-    Missing(FileId),
-    /// The copy failed its checksum, or is another file of the same name.
-    #[error("file {0} is corrupt")]
-    Corrupt(FileId),
-    /// There is no room for it.
-    #[error("the disk is full")]
-    Full,
-    /// The disk failed.
-    #[error("disk error: {0}")]
-    Io(String),
-    /// The other node did not answer.
-    #[error("{0}")]
-    Peer(String),
-}
-
-impl FileError {
-    /// For a write of bytes that are known to be good: if the copy is corrupt, its disk is at fault.
-    fn blaming_the_disk(self) -> Self {
-        match self {
-            Self::Corrupt(id) => Self::Io(format!("file {id} does not read back as it was written")),
-            other => other,
-        }
-    }
-}
-
-impl From<io::Error> for FileError {
-    fn from(error: io::Error) -> Self {
-        match error.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
-            _ => Self::Io(error.to_string()),
-        }
-    }
-}
-
-impl From<PeerError> for FileError {
-    fn from(error: PeerError) -> Self {
-        Self::Peer(error.to_string())
-    }
-}
+pub(crate) use self::tasks::start;
 
 /// This node's files, and the way to other nodes' files.
 #[derive(Clone)]
@@ -131,14 +87,4 @@ impl Files {
         let task = tokio::task::spawn_blocking(move || work(&store));
         async { task.await.map_err(io::Error::from)? }
     }
-}
-
-/// Starts keeping the disk in step with the catalog.
-pub(crate) fn start(node: &Arc<Node>) {
-    node.spawn("repair", repair::keep_repairing(node.clone()));
-    node.spawn("collection", collect::keep_collecting(node.clone()));
-    node.spawn("erasing", erase::keep_erasing(node.clone()));
-    node.spawn("settling", bundle::keep_settling(node.clone()));
-    node.spawn("scrub", scrub::keep_scrubbing(node.clone()));
-    node.spawn("watching the disk", health::keep_watching(node.clone()));
 }

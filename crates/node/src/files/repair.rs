@@ -27,10 +27,10 @@ const FILES_PER_JOB_MAX: usize = 256;
 const STAND_IN_AFTER: Duration = Duration::from_secs(10);
 
 /// Since when this node has been in line for each file.
-type InLine = HashMap<FileId, Instant>;
+type WaitingSince = HashMap<FileId, Instant>;
 
 pub(super) async fn keep_repairing(node: Arc<Node>) {
-    let mut in_line = InLine::new();
+    let mut in_line = WaitingSince::new();
     let watch = Arc::new(Mutex::new(policy::Watch::new(node.consensus.ready().await.node)));
     loop {
         let me = node.consensus.ready().await;
@@ -46,7 +46,7 @@ async fn repair(
     node: &Node,
     me: Holder,
     watch: Arc<Mutex<policy::Watch>>,
-    in_line: &mut InLine,
+    in_line: &mut WaitingSince,
 ) -> Result<(), Error> {
     // The catalog is read before the disk, so whatever it says is here had arrived by then.
     let catalog = node.consensus.local();

@@ -10,7 +10,7 @@ use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,8 +20,6 @@ use tessera_store::{Segment, disk};
 use tokio::sync::watch;
 
 use super::FileError;
-use super::bundle::BUNDLED_BYTES_MAX;
-use super::in_use::InUse;
 use super::stored::{Labelling, PART_BYTES_MAX, Part, has_content, label_of, read_label, write_trailer};
 
 pub(super) const FILES: &str = "files";
@@ -35,11 +33,17 @@ const DAMAGED: &str = "damaged";
 /// Where a good copy of a chunk may lie.
 pub(crate) const FOLDERS_WITH_COPIES: [&str; 2] = [FILES, DAMAGED];
 
+/// A larger file goes into no bundle: it takes longer to write twice than to sync.
+pub(super) const BUNDLED_BYTES_MAX: u64 = 128 << 10;
+
 /// Files are synced side by side, so that the file system can commit them together.
 const SYNC_THREADS_MAX: usize = 16;
 
 /// How the operating system tells of a failing disk.
 pub(crate) const EIO: i32 = 5;
+
+/// The files that are open, each with its user.
+type InUse = Mutex<Vec<(FileId, Weak<dyn Send + Sync>)>>;
 
 /// The files in a data directory. Every method blocks.
 #[derive(Clone, Debug)]

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tessera_catalog::{FileId, Label};
 use tessera_peer::Call;
 
-use super::bundle::BUNDLED_BYTES_MAX;
+use super::store::BUNDLED_BYTES_MAX;
 use super::stored::{PART_BYTES_MAX, Part, label_of};
 use super::{FileError, FileStore, Files};
 
@@ -182,10 +182,10 @@ impl Files {
 }
 
 /// Files that are still to be sent, each with the offset that it has reached.
-type Left = Vec<(Label, u64)>;
+type Unsent = Vec<(Label, u64)>;
 
 /// Reads the parts for one call. Only a part that fills the call can be followed by more of its file.
-fn next_call(store: &FileStore, mut left: Left, transfer: u64) -> Result<(Vec<Part>, Left), FileError> {
+fn next_call(store: &FileStore, mut left: Unsent, transfer: u64) -> Result<(Vec<Part>, Unsent), FileError> {
     let (mut parts, mut bytes) = (Vec::new(), 0);
     while bytes < PART_BYTES_MAX
         && let Some((label, offset)) = left.pop()

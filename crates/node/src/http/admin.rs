@@ -14,7 +14,7 @@ use super::status::describe;
 use super::{Caller, Problem};
 use crate::Node;
 
-type By = Extension<Arc<Caller>>;
+type WithCaller = Extension<Arc<Caller>>;
 type Answer = Result<Json<Status>, Problem>;
 
 pub(super) async fn init(State(node): State<Arc<Node>>, Json(init): Json<Init>) -> Answer {
@@ -45,7 +45,7 @@ pub(super) async fn init(State(node): State<Arc<Node>>, Json(init): Json<Init>) 
 
 pub(super) async fn set_rules(
     State(node): State<Arc<Node>>,
-    caller: By,
+    caller: WithCaller,
     Json(sets): Json<Vec<RuleSet>>,
 ) -> Answer {
     caller.changes(Vec::from_iter(sets.iter().map(|set| set.name.as_str())).join(", "));
@@ -54,7 +54,7 @@ pub(super) async fn set_rules(
 
 pub(super) async fn set_copies(
     State(node): State<Arc<Node>>,
-    caller: By,
+    caller: WithCaller,
     Json(counts): Json<CopyCounts>,
 ) -> Answer {
     let copies = copies(node.catalog().await?.copies, counts);
@@ -64,7 +64,7 @@ pub(super) async fn set_copies(
 
 pub(super) async fn keep_versions(
     State(node): State<Arc<Node>>,
-    caller: By,
+    caller: WithCaller,
     Json(count): Json<u64>,
 ) -> Answer {
     caller.changes(format!("{count} versions"));
@@ -73,7 +73,7 @@ pub(super) async fn keep_versions(
 
 pub(super) async fn keep_changes(
     State(node): State<Arc<Node>>,
-    caller: By,
+    caller: WithCaller,
     Json(seconds): Json<u64>,
 ) -> Answer {
     caller.changes(format!("{seconds} seconds of changes"));
@@ -134,7 +134,7 @@ async fn resolve(node: &Node, mut sets: Vec<RuleSet>) -> Result<Rules, Problem> 
 }
 
 /// Refuses rules that are invalid, or too costly for nodes to read whenever they need them.
-pub(crate) async fn check_rules(node: &Node, rules: Rules) -> Result<(), Problem> {
+pub(super) async fn check_rules(node: &Node, rules: Rules) -> Result<(), Problem> {
     let bytes_max = node.config.memory().queries as usize;
     let check = move || {
         RuleFile::check_cost(&rules, bytes_max)?;

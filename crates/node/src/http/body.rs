@@ -1,6 +1,6 @@
 //! Bounds how long a request's body may keep a node waiting, and how much of the bodies of queries it holds.
 
-use std::io;
+use std::io::{self, Read};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -11,12 +11,15 @@ use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
 use bytes::Bytes;
+use futures::TryStreamExt;
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Frame, SizeHint};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, Sleep, sleep, timeout};
+use tokio_util::io::{StreamReader, SyncIoBridge};
 
 use super::Problem;
+use crate::Node;
 
 /// For the TLS handshake, for a request's head, and between requests.
 pub(super) const IDLE_TIME_MAX: Duration = Duration::from_secs(30);
@@ -119,4 +122,12 @@ async fn a_body_may_pause_but_neither_stall_nor_drip() {
         let whole = Paced::wrap(Body::from_stream(parts)).collect().await;
         assert_eq!(whole.is_ok(), arrives, "{bytes} bytes every {seconds} s");
     }
+}
+
+/// A request's body, for a thread that may block.
+pub(super) fn reader(node: &Arc<Node>, body: Body) -> impl Read + Send + use<> {
+    let node = node.clone();
+    let bytes =
+        body.into_data_stream().inspect_ok(move |bytes| node.counters.received_bytes.add(bytes.len() as u64));
+    SyncIoBridge::new(StreamReader::new(bytes.map_err(io::Error::other)))
 }

@@ -1,9 +1,11 @@
-//! The HTTP API's common ground: the server, access, errors, and the routes about the cluster itself.
+//! The HTTP API: the server, access, errors, and all routes but those of [`read`](crate::read).
 
 mod access;
 mod admin;
 mod audit;
+mod backup;
 mod bad_head;
+mod batches;
 mod body;
 mod connection;
 mod console;
@@ -11,6 +13,7 @@ mod host;
 mod metrics;
 mod problem;
 mod role;
+mod runs;
 mod server;
 mod status;
 
@@ -27,14 +30,15 @@ use axum::routing::{delete, get, post, put};
 use tessera_peer::Secret;
 
 pub use self::access::issue_token;
-pub(crate) use self::admin::check_rules;
 pub(crate) use self::audit::Caller;
+pub(crate) use self::batches::{if_match, save_body};
 pub(crate) use self::metrics::QueryTimer;
 pub use self::problem::Problem;
 pub use self::role::Role;
 pub(crate) use self::server::{serve, tls_acceptor};
 use crate::Node;
 
+/// They need the [`Uploads`](crate::ingest::Uploads) as an extension.
 pub(crate) fn routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/healthz", get(async || "alive\n"))
@@ -51,7 +55,10 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
         .route("/admin/nodes/{node}", delete(admin::remove))
         .route("/admin/nodes/{node}/drain", put(admin::drain).delete(admin::undrain))
         .route("/admin/recover", post(admin::recover))
+        .merge(backup::routes())
+        .merge(batches::routes())
         .merge(console::routes())
+        .merge(runs::routes())
 }
 
 /// Puts all routes behind the check of tokens, and logs what they answer.
@@ -65,7 +72,7 @@ pub(crate) fn guarded(routes: Router<Arc<Node>>, node: &Arc<Node>, secret: Optio
         .layer(middleware::from_fn_with_state(access::Gate::new(secret, origins), access::guard));
     let known_hosts = middleware::map_request_with_state(node.clone(), host::check);
     let routes = if secret.is_some() { routes } else { routes.layer(known_hosts) }
-        .layer(middleware::map_response(problem::dress_plain_errors))
+        .layer(middleware::map_response(problem::as_problems))
         .layer(middleware::map_response(forbid_sniffing))
         .layer(middleware::from_fn_with_state(node.clone(), log))
         .with_state(node.clone());

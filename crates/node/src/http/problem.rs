@@ -137,7 +137,7 @@ impl IntoResponse for Problem {
 }
 
 /// Gives the errors that axum makes by itself, such as for an unknown path, the same form as ours.
-pub(super) async fn dress_plain_errors(response: Response) -> Response {
+pub(super) async fn as_problems(response: Response) -> Response {
     let is_problem = response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == MEDIA_TYPE);
     if is_problem || !response.status().is_client_error() {
         return response;

@@ -1,45 +1,29 @@
 //! Gives a chunk its copies, passing over nodes that are dead, full or slow.
 
-use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
 use tessera_catalog::{Catalog, Holder, NewFile, NodeId, policy};
 use tokio::time::timeout;
 
-use super::Intake;
+use super::Uploads;
 use crate::Error;
 
-/// A copy that takes this much longer than thrice the others is raced by a stand-in.
+/// If a copy takes this much longer than three times the others, a further node is asked too.
 const PATIENCE: Duration = Duration::from_secs(1);
 
-/// For this long after losing such a race, or failing, a node is only a stand-in itself.
+/// A node that has failed, or was overtaken in this way, is asked last for this long.
 const SLOW_FOR: Duration = Duration::from_secs(10);
 
-/// When each node last failed to take a copy in good time.
-#[derive(Default)]
-pub(super) struct SlowNodes(Mutex<HashMap<NodeId, Instant>>);
-
-impl SlowNodes {
-    fn add(&self, node: NodeId) {
-        self.0.lock().insert(node, Instant::now());
-    }
-
-    fn contains(&self, node: NodeId) -> bool {
-        self.0.lock().get(&node).is_some_and(|since| since.elapsed() < SLOW_FOR)
-    }
-}
-
-/// The holders of a new file whose word the catalog would take now.
+/// The holders of a new file that the catalog would count now: they are up, and have not restarted.
 pub(super) fn counted(catalog: &Catalog, file: &NewFile) -> Vec<Holder> {
     let counts = |holder: &Holder| catalog.is_up(holder.node) && catalog.holder(holder.node) == Some(*holder);
     file.holders.iter().copied().filter(counts).collect()
 }
 
-impl Intake {
+impl Uploads {
     /// Adds holders to `file` until it is synced on as many machines as a batch needs.
     pub(super) async fn complete_copies(&self, file: &mut NewFile, content: Bytes) -> Result<(), Error> {
         let catalog = &self.node.consensus.local();
@@ -48,7 +32,7 @@ impl Intake {
         nodes.retain(|node| file.holders.iter().all(|it| catalog.machine(it.node) != catalog.machine(*node)));
         let mut candidates = policy::chunk_holders(catalog, file.label.id, &nodes);
         let slow = self.node.consensus.slow_nodes();
-        candidates.sort_by_cached_key(|node| (slow.contains(node), self.slow_nodes.contains(*node)));
+        candidates.sort_by_cached_key(|node| (slow.contains(node), self.was_slow(*node)));
 
         let (label, content) = (file.label, &content);
         let mut untried = candidates.iter().map(|&node| async move {
@@ -71,7 +55,7 @@ impl Intake {
                     patience = PATIENCE + 2 * started.elapsed();
                 }
                 Ok(Some((node, Err(error)))) => {
-                    self.slow_nodes.add(node);
+                    self.note_slow(node);
                     failure = Some(format!("{}: {error}", catalog.name(node)));
                     puts.extend(untried.next());
                 }
@@ -80,11 +64,16 @@ impl Intake {
             }
         }
         let is_holder = |node: &NodeId| file.holders.iter().any(|holder| holder.node == *node);
-        candidates[..wanted]
-            .iter()
-            .filter(|node| !is_holder(node))
-            .for_each(|node| self.slow_nodes.add(*node));
+        candidates[..wanted].iter().filter(|node| !is_holder(node)).for_each(|node| self.note_slow(*node));
         Ok(())
+    }
+
+    fn note_slow(&self, node: NodeId) {
+        self.slow_nodes.lock().insert(node, Instant::now());
+    }
+
+    fn was_slow(&self, node: NodeId) -> bool {
+        self.slow_nodes.lock().get(&node).is_some_and(|since| since.elapsed() < SLOW_FOR)
     }
 }
 

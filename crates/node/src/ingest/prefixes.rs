@@ -1,20 +1,11 @@
 //! The prefixes that a cluster knows: the well-known ones, and those of its batches. Each keeps its first meaning.
 
-use std::sync::Arc;
-
-use axum::{Json, extract::State};
 use tessera_api::Prefixes;
 use tessera_catalog::Catalog;
 use tessera_rdf::Opening;
 
-use crate::{Node, http::Problem};
-
 /// They are kept in the catalog until a purge.
 const PREFIXES_MAX: usize = 1000;
-
-pub(super) async fn list(State(node): State<Arc<Node>>) -> Result<Json<Prefixes>, Problem> {
-    Ok(Json(known(&*node.catalog().await?)))
-}
 
 /// Those that a batch declares, and that are worth recording with it.
 pub(super) fn new_in(opening: &Opening, catalog: &Catalog) -> Prefixes {
@@ -27,7 +18,7 @@ pub(super) fn new_in(opening: &Opening, catalog: &Catalog) -> Prefixes {
     Prefixes(new.take(PREFIXES_MAX.saturating_sub(known.len())).collect())
 }
 
-fn known(catalog: &Catalog) -> Prefixes {
+pub fn known(catalog: &Catalog) -> Prefixes {
     let mut batches = Vec::from_iter(catalog.batches.values().filter(|it| !it.source.prefixes.0.is_empty()));
     batches.sort_by_key(|batch| batch.sequence);
     let mut known = Prefixes::well_known();

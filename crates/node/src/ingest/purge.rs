@@ -14,7 +14,7 @@ use tessera_catalog::{Catalog, Command, FileId, JobId, NewChunk, NewFile, Purge,
 use tessera_failpoints::failpoint;
 use tessera_rdf::{Chunk, Removals};
 
-use super::Intake;
+use super::Uploads;
 use crate::Error;
 use crate::files::label_of;
 use crate::priority::in_background;
@@ -23,8 +23,8 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 const CHUNKS_AT_ONCE_MAX: usize = 8;
 
 /// What is due is read off the catalog, so a new leader simply starts again.
-pub(super) async fn keep_rewriting(intake: Arc<Intake>) {
-    let consensus = &intake.node.consensus;
+pub(super) async fn keep_rewriting(uploads: Arc<Uploads>) {
+    let consensus = &uploads.node.consensus;
     let (mut catalogs, mut leadership) = (consensus.watch(), consensus.leadership());
     loop {
         _ = catalogs.wait_for(|catalog| catalog.purge_to_rewrite().is_some()).await;
@@ -32,7 +32,7 @@ pub(super) async fn keep_rewriting(intake: Arc<Intake>) {
         let catalog = consensus.local();
         let Some(purge) = catalog.purge_to_rewrite() else { continue };
         let rewritten = tokio::select! {
-            rewritten = rewrite(&intake, &catalog, purge) => rewritten,
+            rewritten = rewrite(&uploads, &catalog, purge) => rewritten,
             () = async { _ = catalogs.wait_for(|now| now.purge_to_rewrite() != Some(purge)).await } => Ok(()),
             () = async { _ = leadership.wait_for(Option::is_none).await } => Ok(()),
         };
@@ -44,7 +44,7 @@ pub(super) async fn keep_rewriting(intake: Arc<Intake>) {
 }
 
 /// A chunk of the batches that are being rewritten.
-struct Part {
+struct OldChunk {
     batch: String,
     /// `None` once nothing is left of it.
     chunk: Option<Remaining>,
@@ -54,14 +54,14 @@ struct Part {
 
 /// Makes new chunks under one job.
 struct Rewriter<'a> {
-    intake: &'a Intake,
+    uploads: &'a Uploads,
     job: JobId,
     files_made: AtomicU64,
 }
 
-async fn rewrite(intake: &Intake, catalog: &Catalog, purge: &Purge) -> Result<(), Error> {
-    let job = intake.node.consensus.open(Purpose::Write).await?;
-    let rewriter = Rewriter { intake, job: job.id(), files_made: AtomicU64::new(0) };
+async fn rewrite(uploads: &Uploads, catalog: &Catalog, purge: &Purge) -> Result<(), Error> {
+    let job = uploads.node.consensus.open(Purpose::Write).await?;
+    let rewriter = Rewriter { uploads, job: job.id(), files_made: AtomicU64::new(0) };
     let mut parts = parts(catalog, purge);
     // Each pass carries out as many removals as fit in memory.
     while parts.iter().any(|part| part.may_remove) {
@@ -70,7 +70,7 @@ async fn rewrite(intake: &Intake, catalog: &Catalog, purge: &Purge) -> Result<()
         let passes = Vec::from_iter(
             (0..).zip(&mut parts[..end]).map(|(at, part)| rewriter.apply(&removals, at, part)),
         );
-        let at_once = intake.node.config.workers.min(CHUNKS_AT_ONCE_MAX);
+        let at_once = uploads.node.config.workers.min(CHUNKS_AT_ONCE_MAX);
         stream::iter(passes).buffer_unordered(at_once).try_collect::<()>().await?;
     }
 
@@ -82,18 +82,18 @@ async fn rewrite(intake: &Intake, catalog: &Catalog, purge: &Purge) -> Result<()
         Remaining::Kept(_) => None,
         Remaining::New(new) => Some(&mut new.file),
     });
-    intake.replace_lost_copies(new.collect()).await?;
+    uploads.replace_lost_copies(new.collect()).await?;
     failpoint("purge-before-rewrite");
     let command = Command::RewriteBatches { job: job.id(), run: purge.run, through: purge.through, batches };
-    intake.node.propose(command).await.map(drop)
+    uploads.node.propose(command).await.map(drop)
 }
 
 /// The chunks of the live batches before a purge, in the order in which they take effect.
-fn parts(catalog: &Catalog, purge: &Purge) -> Vec<Part> {
+fn parts(catalog: &Catalog, purge: &Purge) -> Vec<OldChunk> {
     let before = catalog.live_batches().filter(|id| catalog.batches[*id].sequence <= purge.through);
     let parts_of = |id: String| {
         let batch = &catalog.batches[&id];
-        batch.chunks.iter().map(move |&chunk| Part {
+        batch.chunks.iter().map(move |&chunk| OldChunk {
             batch: id.clone(),
             chunk: Some(Remaining::Kept(chunk)),
             may_remove: batch.may_remove_in(chunk.file),
@@ -104,10 +104,10 @@ fn parts(catalog: &Catalog, purge: &Purge) -> Vec<Part> {
 
 impl Rewriter<'_> {
     /// All the removals in the first few parts, and how many parts that is.
-    async fn gather_removals(&self, parts: &[Part]) -> Result<(Removals, usize), Error> {
+    async fn gather_removals(&self, parts: &[OldChunk]) -> Result<(Removals, usize), Error> {
         let (mut removals, mut end) = (Removals::new(fastrand::u64(..)), 0);
         // No attempt runs before the batches are rewritten, so the memory for reasoning is free.
-        let node = &self.intake.node;
+        let node = &self.uploads.node;
         let bytes_max = node.config.memory().reasoning_beside(node.reads.audits_under_way()) / 2;
         for (at, part) in parts.iter().enumerate() {
             let Some(stored) = part.chunk.as_ref().filter(|_| part.may_remove) else { continue };
@@ -123,7 +123,7 @@ impl Rewriter<'_> {
         Ok((removals, end))
     }
 
-    async fn apply(&self, removals: &Arc<Removals>, at: u32, part: &mut Part) -> Result<(), Error> {
+    async fn apply(&self, removals: &Arc<Removals>, at: u32, part: &mut OldChunk) -> Result<(), Error> {
         part.may_remove = false;
         let Some(stored) = &part.chunk else { return Ok(()) };
         let (removals, id) =
@@ -137,7 +137,7 @@ impl Rewriter<'_> {
             Some((0, ..)) => part.chunk = None,
             Some((triples, label, content)) => {
                 let mut file = NewFile { label, holders: Vec::new() };
-                self.intake.complete_copies(&mut file, content.into()).await?;
+                self.uploads.complete_copies(&mut file, content.into()).await?;
                 failpoint("purge-after-chunk");
                 part.chunk = Some(Remaining::New(NewChunk { file, triples }));
             }
@@ -150,10 +150,10 @@ impl Rewriter<'_> {
         stored: &Remaining,
         work: impl FnOnce(Chunk) -> T + Send + 'static,
     ) -> Result<T, Error> {
-        let node = &self.intake.node;
+        let node = &self.uploads.node;
         let bytes = match stored {
             Remaining::Kept(chunk) => node.read_file(chunk.file).await?,
-            Remaining::New(new) => self.intake.read_new(&new.file).await?,
+            Remaining::New(new) => self.uploads.read_new(&new.file).await?,
         };
         let done =
             tokio::task::spawn_blocking(move || in_background(move || Chunk::decode(&bytes).map(work)));

@@ -1,11 +1,9 @@
 //! One upload, from its first byte to its acknowledgement.
 
-use std::io::{self, Read};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use axum::body::Body;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
@@ -15,14 +13,14 @@ use tessera_consensus::{Error as ConsensusError, OpenJob};
 use tessera_failpoints::failpoint;
 use tessera_rdf::{Chunk, Opening, Piece, Survivors};
 use tokio::sync::{OwnedSemaphorePermit, SemaphorePermit};
-use tokio_util::io::{StreamReader, SyncIoBridge};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::content::Content;
 use super::content_hash::ContentHash;
 use super::copies::{counted, too_few_machines};
-use super::{Condition, Intake, NewBatch, prefixes};
+use super::{Condition, NewBatch, Uploads, prefixes};
 use crate::Error;
+use crate::clock::now_ms;
 use crate::files::label_of;
 
 /// How long to wait for a turn among the uploads.
@@ -47,16 +45,7 @@ type Admit = fn(&Content, Chunk) -> Result<Chunk, Error>;
 
 const AS_IT_IS: Admit = |_, chunk| Ok(chunk);
 
-impl Intake {
-    /// A request's body, for a thread that may block.
-    pub(super) fn reader(&self, body: Body) -> impl Read + Send + use<> {
-        let node = self.node.clone();
-        let bytes = body
-            .into_data_stream()
-            .inspect_ok(move |bytes| node.counters.received_bytes.add(bytes.len() as u64));
-        SyncIoBridge::new(StreamReader::new(bytes.map_err(io::Error::other)))
-    }
-
+impl Uploads {
     /// Saves a batch, and says whether it is new.
     pub(super) async fn upload(
         self: &Arc<Self>,
@@ -105,7 +94,7 @@ impl Intake {
 
         let content_hash = ContentHash::new(&source).followed_by(sent).to_bytes();
         let prefixes = prefixes::new_in(&opening, &self.node.consensus.local());
-        let source = Source { saved_ms: crate::run::now_ms(), prefixes, ..source };
+        let source = Source { saved_ms: now_ms(), prefixes, ..source };
         let upload = Upload { content_hash, chunks, source, if_match: None };
         let save =
             |if_match| self.save(state.job, id.clone(), Upload { if_match, ..upload.clone() }, is_patient);
@@ -161,7 +150,7 @@ impl Intake {
         id: &str,
         content: Content,
     ) -> Result<(SemaphorePermit<'_>, Option<OpenJob>, Arc<UploadState>), Error> {
-        let turn = tokio::time::timeout(QUEUE_TIME_MAX, self.uploads.acquire()).await;
+        let turn = tokio::time::timeout(QUEUE_TIME_MAX, self.turns.acquire()).await;
         let turn = turn.map_err(|_| Error::unavailable("this node is busy with other uploads"))?;
         let catalog = self.node.catalog().await?;
         let job = if catalog.batches.contains_key(id) {
@@ -197,7 +186,7 @@ impl Intake {
         admit: Admit,
     ) -> Result<(ContentHash, Vec<NewChunk>), Error> {
         let tasks = cut(pieces).then(|piece| {
-            let (intake, state) = (self.clone(), state.clone());
+            let (uploads, state) = (self.clone(), state.clone());
             let file = state.job.map(|job| FileId { job, number: state.files_made.fetch_add(1, Relaxed) });
             // Both are taken before the next piece is read, as text is many times the size of its chunk.
             let (place, core) = (self.pieces.clone().acquire_owned(), self.cores.clone().acquire_owned());
@@ -208,7 +197,7 @@ impl Intake {
                     let admit = move |chunk| {
                         Ok((ContentHash::of(&chunk, state.content.kind), admit(&state.content, chunk)?))
                     };
-                    intake.digest(piece?, core.map_err(Error::internal)?, admit, file).await
+                    uploads.digest(piece?, core.map_err(Error::internal)?, admit, file).await
                 }))
             })
         });

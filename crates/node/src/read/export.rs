@@ -17,7 +17,7 @@ use tessera_peer::Throttle;
 use tessera_query::{Closure, Comparison, Error, Form};
 
 use super::{Reading, find_version, open, sparql::version_headers, steps::Sum};
-use crate::{Node, http::Problem, priority::in_background, run::now_ms};
+use crate::{Node, clock::now_ms, http::Problem, priority::in_background};
 
 /// Each mostly waits for the owners.
 const EXPORT_THREADS: usize = 4;

@@ -14,7 +14,7 @@ use tessera_query::{Closure, Comparison, Error as QueryError, Form};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::{Reading, owner::Weight};
-use crate::{Error, Node, run::now_ms};
+use crate::{Error, Node, clock::now_ms};
 
 /// A step is large if it has more rows or text in one form, or takes more in the catalog.
 const ROWS_MAX: u64 = 20_000;

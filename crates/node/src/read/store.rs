@@ -82,8 +82,8 @@ pub(super) async fn write(
         _ => return Err(Problem::bad_request("a write takes either If-Match, or If-None-Match: *")),
     }
     let (_, batch) = match head.method {
-        Method::DELETE => write.intake.save_chunks(new, std::iter::empty()).await?,
-        _ => write.intake.save_body(new, &head.headers, body).await?,
+        Method::DELETE => write.uploads.save_chunks(new, std::iter::empty()).await?,
+        _ => crate::http::save_body(&write.uploads, new, &head.headers, body).await?,
     };
     let status = if creates && batch.triples > 0 { StatusCode::CREATED } else { StatusCode::OK };
     write.respond(batch, status).await

@@ -60,17 +60,17 @@ pub(super) async fn answer(
     let new = write.batch(kind, graph);
     let saved = if kind == BatchKind::Replace {
         drop(reading);
-        write.intake.save_chunks(new, std::iter::empty()).await
+        write.uploads.save_chunks(new, std::iter::empty()).await
     } else {
         let listed = Listed::new(&node, Caller::of(head), &reading, request.update().text);
         let chunks = evaluate(node.clone(), reading, request, listed, Scope::of_batch(&write.id)).await?;
-        write.intake.save_chunks(new, chunks).await
+        write.uploads.save_chunks(new, chunks).await
     };
     let batch = match saved {
         Ok((_, batch)) => batch,
         // The first try may have been under way all this while.
-        Err(problem) if reads => first_outcome().await?.ok_or(problem)?,
-        Err(problem) => return Err(problem),
+        Err(error) if reads => first_outcome().await?.ok_or(error)?,
+        Err(error) => return Err(error.into()),
     };
     write.respond(batch, StatusCode::OK).await
 }

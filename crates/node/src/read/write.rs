@@ -14,8 +14,8 @@ use tokio::time::timeout;
 
 use super::{Reading, owner::Weight};
 use crate::Node;
-use crate::http::{Caller, Problem, Role};
-use crate::ingest::{Condition, Intake, NewBatch, check_id, if_match};
+use crate::http::{Caller, Problem, Role, if_match};
+use crate::ingest::{Condition, NewBatch, Uploads, check_id};
 use crate::run::start_run;
 
 /// A node that has been cut off would wait for ever, so it asks the leader this often.
@@ -23,7 +23,7 @@ const CHECK_EVERY: Duration = Duration::from_secs(5);
 
 /// A request that writes.
 pub(super) struct Write {
-    pub intake: Arc<Intake>,
+    pub uploads: Arc<Uploads>,
     /// That of its batch.
     pub id: String,
     sender: String,
@@ -45,7 +45,7 @@ impl Write {
         caller.changes(format!("batch {id}"));
         caller.role.require(Role::Write)?;
         Ok(Self {
-            intake: head.extensions.get::<Arc<Intake>>().ok_or_else(missing)?.clone(),
+            uploads: head.extensions.get::<Arc<Uploads>>().ok_or_else(missing)?.clone(),
             id,
             sender: caller.sender(),
             if_match: if_match(&head.headers)?,
@@ -62,11 +62,11 @@ impl Write {
     /// Answers with `status` once a version holds the saved `batch`, and with 202 if none is going to.
     pub async fn respond(self, batch: Batch, status: StatusCode) -> Result<Response, Problem> {
         tracing::info!(batch = batch.batch, triples = batch.triples, "saved an update");
-        let is_published = self.wait && publish(&self.intake.node, batch.version).await?;
+        let is_published = self.wait && publish(&self.uploads.node, batch.version).await?;
         let id = HeaderValue::from_bytes(self.id.as_bytes()).map_err(Problem::internal)?;
         let version = is_published.then(|| [(HeaderName::from_static(VERSION_HEADER), batch.version)]);
         let status = if is_published { status } else { StatusCode::ACCEPTED };
-        let effect = if is_published { effect(&self.intake.node, &batch).await } else { None };
+        let effect = if is_published { effect(&self.uploads.node, &batch).await } else { None };
         Ok((status, [(BATCH_HEADER, id)], version, Json(Written { batch, effect })).into_response())
     }
 }

@@ -1,6 +1,6 @@
 //! What the members of an attempt and its coordinator say to each other. Every call may be repeated.
 //!
-//! A coordinator answers `None` about an attempt that it does not conduct. The member then asks again,
+//! A coordinator answers `None` about an attempt that it does not track. The member then asks again,
 //! until the catalog tells it that the attempt is over.
 
 use std::collections::BTreeMap;

@@ -13,7 +13,6 @@
 mod calls;
 mod child;
 mod coordinator;
-mod http;
 mod member;
 mod merge;
 mod pipe;
@@ -21,28 +20,42 @@ mod pipe;
 use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use axum::Router;
-use tessera_catalog::{FileId, JobId, Label};
+use tessera_catalog::{Command, FileId, JobId, Label, Outcome};
 use tessera_peer::Call;
 use tessera_store::{Id, Segment};
 
 pub use self::child::reason_for_parent;
-pub(crate) use self::http::start_run;
-use crate::Node;
+use crate::clock::now_ms;
 use crate::files::{FileError, FileStore};
+use crate::{Error, Node};
 
 /// How many pairs of a rule and a predicate are named when a run is about to fill the disks.
 const CAUSES_MAX: usize = 3;
 
-/// Starts this node's part in runs, and returns their routes.
-pub(crate) fn start(node: &Arc<Node>) -> Router<Arc<Node>> {
+/// After this long a report goes out without the statistics that only the coordinator has.
+const DETAILS_TIME_MAX: Duration = Duration::from_millis(250);
+
+/// Starts this node's part in runs.
+pub(crate) fn start(node: &Arc<Node>) {
     node.network.handle(async |calls::Ping| ());
     node.spawn("coordinator", coordinator::start(node));
     node.spawn("member", member::take_part(node.clone()));
     node.spawn("merge", merge::keep_merging(node.clone()));
-    http::routes()
+}
+
+/// Starts a run, or names the one in progress.
+pub(crate) async fn start_run(node: &Node, rebuild: bool) -> Result<u64, Error> {
+    match node.propose(Command::StartRun { rebuild, at_ms: now_ms() }).await? {
+        Outcome::Run(run) => Ok(run),
+        other => Err(Error::internal(format!("starting a run yielded {other:?}"))),
+    }
+}
+
+/// The coordinator's statistics of an attempt under way, as JSON.
+pub(crate) async fn details_so_far(node: &Node, attempt: JobId) -> Option<String> {
+    call_coordinator(node, &calls::Progress(attempt), DETAILS_TIME_MAX).await
 }
 
 /// Waits until this node's copy of the catalog shows that the attempt is over.
@@ -75,9 +88,4 @@ fn most_derived(counts: &HashMap<(usize, Id), u64>) -> calls::Derived {
     counts.sort_unstable_by_key(|&(cause, triples)| (Reverse(triples), cause));
     counts.truncate(CAUSES_MAX);
     counts
-}
-
-/// Unix time, for reports only.
-pub(crate) fn now_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

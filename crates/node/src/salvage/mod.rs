@@ -20,7 +20,7 @@ use tessera_consensus::recovery::{Epoch, Rank};
 
 pub use self::chunks::Copied;
 pub use self::gaps::Gap;
-use crate::ingest::describe_history;
+use crate::ingest::backup::describe_history;
 
 /// What some data directories of one cluster know.
 #[derive(Default)]

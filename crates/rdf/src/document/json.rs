@@ -8,7 +8,8 @@ use oxjsonld::{JsonLdErrorCode, JsonLdParseError, JsonLdParser};
 use oxrdf::{BlankNodeRef, GraphName, Literal, NamedNodeRef, Quad, TermRef};
 use serde_json::{Value, json};
 
-use super::{Quads, json_gaps, read_whole};
+use super::json_gaps;
+use super::text::{Quads, read_whole};
 use crate::Error;
 
 /// Without any base, the parser would silently leave out every triple that has a relative IRI.

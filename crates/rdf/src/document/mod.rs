@@ -9,6 +9,7 @@ mod json_gaps;
 mod owl;
 mod sandboxed;
 mod statements;
+mod text;
 mod turtle;
 mod xml;
 
@@ -16,22 +17,14 @@ use std::io::Read;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use oxrdf::Quad;
-
 pub use self::sandboxed::Parse;
-use self::sandboxed::Sandboxed;
+use self::sandboxed::{EXPANSION_FREE_BYTES, EXPANSION_MAX, Sandboxed};
 use self::statements::{Statements, statements};
 use crate::compression::Counted;
 use crate::{Action, Chunk, ChunkBuilder, Error, Format, Room, Scope, Terms};
 
-/// A list of small numbers grows about 130 times, and little else comes near.
-const EXPANSION_MAX: u64 = 500;
-const EXPANSION_FREE_BYTES: u64 = 256 << 20;
-
 /// What a table needs for an entry beyond its text, at the moment when it grows.
 const ENTRY_BYTES: usize = 88;
-
-type Quads<'a> = Box<dyn Iterator<Item = Result<Quad, Error>> + Send + 'a>;
 
 pub struct Document<'a> {
     statements: Statements<'a>,
@@ -87,37 +80,5 @@ impl<'a> Document<'a> {
         self.batch.1 += 4;
         let (batch, taken) = &self.batch;
         Ok(Some([4, 3, 2, 1].map(|back| batch.get(taken - back))))
-    }
-}
-
-/// For the formats in which the end of a document can change the meaning of its start.
-fn read_whole(mut text: impl Read) -> Result<String, Error> {
-    let mut whole = Vec::new();
-    text.read_to_end(&mut whole)?;
-    String::from_utf8(whole).map_err(|error| {
-        let mut position = Position::default();
-        position.advance(&error.as_bytes()[..error.utf8_error().valid_up_to()]);
-        position.error("the text is not UTF-8")
-    })
-}
-
-/// How far a text has been read.
-#[derive(Clone, Copy, Default)]
-struct Position {
-    lines_before: u64,
-    bytes_before_in_line: u64,
-}
-
-impl Position {
-    fn advance(&mut self, text: &[u8]) {
-        self.lines_before += memchr::memchr_iter(b'\n', text).count() as u64;
-        self.bytes_before_in_line = match memchr::memrchr(b'\n', text) {
-            Some(end) => (text.len() - end - 1) as u64,
-            None => self.bytes_before_in_line + text.len() as u64,
-        };
-    }
-
-    fn error(self, message: impl ToString) -> Error {
-        Error::syntax(self.lines_before + 1, self.bytes_before_in_line + 1, message)
     }
 }

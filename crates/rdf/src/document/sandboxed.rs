@@ -10,8 +10,11 @@ use serde_bytes::ByteBuf;
 use tessera_sandbox::{Ended, Message, Parent, Sandbox, Task, Usage};
 
 use super::statements::{BATCH_BYTES, Statements, statements};
-use super::{EXPANSION_FREE_BYTES, EXPANSION_MAX};
 use crate::{Error, Format, Room, Scope, Terms};
+
+/// A list of small numbers grows about 130 times, and little else comes near.
+pub const EXPANSION_MAX: u64 = 500;
+pub const EXPANSION_FREE_BYTES: u64 = 256 << 20;
 
 /// A parser may spend this, and a second more for each so many bytes that it reads: in all, and between two batches.
 const CPU_TIME_MAX: Duration = Duration::from_secs(10);

@@ -5,7 +5,8 @@ use std::io::{Cursor, Read};
 use hashbrown::HashMap;
 use oxrdf::{Quad, TermRef};
 
-use super::{Quads, detect, json, owl, turtle, xml};
+use super::text::Quads;
+use super::{detect, json, owl, turtle, xml};
 use crate::text::write_text;
 use crate::{BYTE_ORDER_MARK, Error, Format, LINE_BYTES_MAX, Scope, Terms};
 

@@ -5,7 +5,7 @@ use std::io::{self, Read};
 use oxrdf::GraphName;
 use oxttl::{TriGParser, TurtleParseError, TurtleParser};
 
-use super::Quads;
+use super::text::Quads;
 use crate::{Error, Format, LINE_BYTES_MAX};
 
 pub fn quads<'a>(text: impl Read + Send + 'a, format: Format) -> Quads<'a> {

@@ -10,7 +10,7 @@ use oxrdf::GraphName;
 use oxrdfxml::{RdfXmlParseError, RdfXmlParser};
 use quick_xml::events::Event;
 
-use super::{Position, Quads};
+use super::text::{Position, Quads};
 use crate::Error;
 
 pub fn quads<'a>(text: impl Read + Send + 'a) -> Quads<'a> {

@@ -25,7 +25,7 @@ use tokio::runtime::Runtime;
 
 use crate::exit::bad_input;
 
-/// Raised whenever manifests, or the places of files, change. Format 1, which 0.1 wrote, lacks only what
+/// Raised whenever manifests, or the places of files, change. FormatNumber 1, which 0.1 wrote, lacks only what
 /// has defaults.
 const FORMAT: u32 = 2;
 
@@ -38,7 +38,7 @@ pub struct Manifest {
 }
 
 #[derive(Deserialize)]
-struct Format {
+struct FormatNumber {
     format: u32,
 }
 
@@ -109,7 +109,7 @@ impl Archive {
 
     pub fn manifest(&self, name: &str) -> anyhow::Result<Manifest> {
         let bytes = self.manifest_text(name)?;
-        let Format { format } = serde_json::from_slice(&bytes)?;
+        let FormatNumber { format } = serde_json::from_slice(&bytes)?;
         ensure!(
             (1..=FORMAT).contains(&format),
             "backup {name} has format {format}, but this build reads 1 to {FORMAT}"

@@ -10,7 +10,8 @@ use anyhow::Context;
 use tessera_api::{Batch, BatchKind, ListedBatch};
 use tessera_rdf::means_unnamed_graph;
 
-use super::{BUFFER_BYTES, Ingest, Upload};
+use super::spool::BUFFER_BYTES;
+use super::{Ingest, Upload};
 use crate::exit::bad_input;
 
 /// Begins the id of an import that replaces its graph.

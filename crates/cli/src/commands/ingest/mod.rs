@@ -17,7 +17,7 @@ use tessera_client::{Client, Saved, Target};
 use tessera_rdf::{BadLines, Chunk, Compression, Format, Scope, Source};
 
 use self::ids::Choice;
-use self::spool::Spool;
+use self::spool::{BUFFER_BYTES, Spool};
 use crate::connection::Connection;
 use crate::exit::bad_input;
 use crate::imports;
@@ -25,8 +25,6 @@ use crate::output::print;
 use crate::parallel::in_parallel;
 use crate::progress::Progress;
 use crate::units::{count, size};
-
-const BUFFER_BYTES: usize = 256 << 10;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -8,7 +8,7 @@ use std::io::{self, BufReader, Read, Seek, Write};
 
 use tessera_client::ZSTD_LEVEL;
 
-use super::BUFFER_BYTES;
+pub const BUFFER_BYTES: usize = 256 << 10;
 
 pub struct Spool<R> {
     rest: zstd::stream::read::Encoder<'static, BufReader<R>>,

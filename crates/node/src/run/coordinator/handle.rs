@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tessera_catalog::coordinator::{Conduct, Coordinator, Observation, Share, Step};
+use tessera_catalog::coordinator::{AttemptTracker, Coordinator, Observation, Share, Step};
 use tessera_catalog::{Catalog, Command, JobId, NodeId, Refusal, policy};
 use tessera_peer::Call;
 use tokio::sync::{Notify, watch};
@@ -13,17 +13,18 @@ use tokio::time::timeout;
 
 use super::statistics::AttemptStatistics;
 use crate::Node;
+use crate::clock::now_ms;
 use crate::run::calls::{Derived, Failed, Growth, Names, NextShare, Progress, SavedRound};
-use crate::run::{most_derived, now_ms};
+use crate::run::most_derived;
 
 /// A member may hear of an attempt a moment before its coordinator does.
 const EARLY_MAX: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct CoordinatorHandle {
-    /// The statistics are those of the attempt being conducted.
+    /// The statistics are those of the attempt being tracked.
     current: Mutex<Option<(Coordinator, Option<AttemptStatistics>)>>,
-    conducted: watch::Sender<Option<JobId>>,
+    tracked: watch::Sender<Option<JobId>>,
     /// Of all the members that want a feed, one at a time asks the catalog.
     feeding: tokio::sync::Mutex<()>,
     /// A member has reported.
@@ -34,21 +35,21 @@ impl CoordinatorHandle {
     pub fn new(node: &Arc<Node>) -> Arc<Self> {
         let handle = Arc::new(Self::default());
         handle.answer(node, async |handle, _, SavedRound { attempt, saved, costs }| {
-            let report = handle.with(attempt, |conduct, statistics| {
+            let report = handle.with(attempt, |tracker, statistics| {
                 statistics.add(saved.round, saved.member, costs);
-                conduct.saved(saved);
+                tracker.saved(saved);
             });
             report.await.inspect(|()| handle.news.notify_one())
         });
         handle.answer(node, async |handle, _, Failed { attempt, member, fault }| {
-            let report = handle.with(attempt, |conduct, _| conduct.failed(member, fault));
+            let report = handle.with(attempt, |tracker, _| tracker.failed(member, fault));
             report.await.inspect(|()| handle.news.notify_one())
         });
         handle.answer(node, async |handle, _, Growth { attempt, member, disk, derived, names }| {
-            let report = handle.with(attempt, |conduct, statistics| {
+            let report = handle.with(attempt, |tracker, statistics| {
                 statistics.derived.insert(member, derived);
                 statistics.names.extend(names);
-                conduct.measured(member, disk);
+                tracker.measured(member, disk);
             });
             report.await.inspect(|()| handle.news.notify_one())
         });
@@ -61,15 +62,15 @@ impl CoordinatorHandle {
 
     pub fn set(&self, coordinator: Option<Coordinator>) {
         *self.current.lock() = coordinator.map(|coordinator| (coordinator, None));
-        self.conducted.send_replace(None);
+        self.tracked.send_replace(None);
     }
 
     /// The coordinator's next step, with the statistics for the run's report filled in.
     pub fn next(&self, node: &Node, catalog: &Catalog) -> Step {
         let mut current = self.current.lock();
         let (coordinator, statistics) = current.as_mut().expect("this node leads");
-        let conducted = *self.conducted.borrow();
-        let is_current = conducted.is_some_and(|attempt| !catalog.is_closed(attempt));
+        let tracked = *self.tracked.borrow();
+        let is_current = tracked.is_some_and(|attempt| !catalog.is_closed(attempt));
         let straggler =
             statistics.as_ref().filter(|_| is_current).and_then(|statistics| statistics.straggler);
         let observed = Observation {
@@ -80,10 +81,10 @@ impl CoordinatorHandle {
         };
         let mut step = coordinator.next(catalog, &observed);
 
-        let attempt = coordinator.conduct().map(|conduct| conduct.attempt());
-        if attempt != conducted {
+        let attempt = coordinator.tracker().map(|tracker| tracker.attempt());
+        if attempt != tracked {
             *statistics = attempt.map(|_| AttemptStatistics::new(catalog));
-            self.conducted.send_replace(attempt);
+            self.tracked.send_replace(attempt);
         }
         match (&mut step, statistics) {
             (Step::Propose(Command::Checkpoint { checkpoint, .. }), Some(statistics)) => {
@@ -97,7 +98,7 @@ impl CoordinatorHandle {
         step
     }
 
-    /// Summed over the members of the attempt being conducted.
+    /// Summed over the members of the attempt being tracked.
     pub fn most_derived(&self) -> Derived {
         let (current, mut sums) = (self.current.lock(), HashMap::new());
         let statistics = current.iter().flat_map(|(_, statistics)| statistics);
@@ -127,13 +128,13 @@ impl CoordinatorHandle {
     }
 
     pub fn refused(&self, refusal: &Refusal) {
-        if let Some(conduct) = self.current.lock().as_mut().expect("this node leads").0.conduct() {
-            conduct.refused(refusal);
+        if let Some(tracker) = self.current.lock().as_mut().expect("this node leads").0.tracker() {
+            tracker.refused(refusal);
         }
     }
 
     async fn share(&self, node: &Node, NextShare { attempt, member, feed }: NextShare) -> Option<Share> {
-        let share = || self.with(attempt, |conduct, _| conduct.share(&node.consensus.local(), member, feed));
+        let share = || self.with(attempt, |tracker, _| tracker.share(&node.consensus.local(), member, feed));
         if let Some(share) = share().await? {
             return Some(share);
         }
@@ -144,18 +145,18 @@ impl CoordinatorHandle {
         share().await?
     }
 
-    /// `None` unless this node conducts the attempt.
+    /// `None` unless this node tracks the attempt.
     async fn with<T>(
         &self,
         attempt: JobId,
-        work: impl FnOnce(&mut Conduct, &mut AttemptStatistics) -> T,
+        work: impl FnOnce(&mut AttemptTracker, &mut AttemptStatistics) -> T,
     ) -> Option<T> {
-        let mut conducted = self.conducted.subscribe();
-        _ = timeout(EARLY_MAX, conducted.wait_for(|conducted| *conducted >= Some(attempt))).await;
+        let mut tracked = self.tracked.subscribe();
+        _ = timeout(EARLY_MAX, tracked.wait_for(|tracked| *tracked >= Some(attempt))).await;
         let mut current = self.current.lock();
         let (coordinator, statistics) = current.as_mut()?;
         Some(work(
-            coordinator.conduct().filter(|conduct| conduct.attempt() == attempt)?,
+            coordinator.tracker().filter(|tracker| tracker.attempt() == attempt)?,
             statistics.as_mut()?,
         ))
     }

@@ -20,7 +20,7 @@ use super::calls::Ping;
 use crate::Node;
 
 /// A node that takes longer than this to answer is left out of the attempt that is about to start.
-const ROLL_CALL_TIME_MAX: Duration = Duration::from_millis(1_500);
+const PING_TIME_MAX: Duration = Duration::from_millis(1_500);
 
 const PROPOSE_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
@@ -43,20 +43,20 @@ pub fn start(node: &Arc<Node>) -> impl Future<Output = ()> + use<> {
 }
 
 async fn coordinate(node: &Node, handle: &CoordinatorHandle) {
-    let (mut catalogs, mut roll_calls) = (node.consensus.watch(), 0);
+    let (mut catalogs, mut pings) = (node.consensus.watch(), 0);
     loop {
         let catalog = catalogs.borrow_and_update().clone();
         match handle.next(node, &catalog) {
             Step::Propose(command) => {
-                roll_calls = 0;
+                pings = 0;
                 propose(node, handle, command).await;
             }
-            Step::CallRoll => {
-                roll_calls += 1;
-                if roll_calls == 3 {
+            Step::PingNodes => {
+                pings += 1;
+                if pings == 3 {
                     tracing::warn!("the run waits for enough machines, or for those that hold its files");
                 }
-                handle.answering(roll_call(node).await);
+                handle.answering(ping_nodes(node).await);
             }
             Step::Wait(until) => tokio::select! {
                 () = sleep_until(until.into()) => {}
@@ -114,10 +114,10 @@ async fn propose(node: &Node, handle: &CoordinatorHandle, mut command: Command) 
 }
 
 /// The usable nodes that answer.
-async fn roll_call(node: &Node) -> BTreeSet<NodeId> {
+async fn ping_nodes(node: &Node) -> BTreeSet<NodeId> {
     let catalog = node.consensus.local();
     let answers = catalog.usable_nodes().into_iter().map(async |id| {
-        let ping = node.network.call(&catalog.nodes[&id].profile.address, &Ping, ROLL_CALL_TIME_MAX);
+        let ping = node.network.call(&catalog.nodes[&id].profile.address, &Ping, PING_TIME_MAX);
         node.while_up(id, ping).await.is_ok_and(|answer| answer.is_ok()).then_some(id)
     });
     join_all(answers).await.into_iter().flatten().collect()

@@ -3,8 +3,8 @@
 
 use oxrdf::{Literal, Term};
 
+use super::axioms::{Fault, Node, standard};
 use super::mapping::{Mapping, entity_class, malformed};
-use super::{Fault, Node, standard};
 
 impl Mapping {
     /// The term that stands for `node`. The triples that describe it are added.

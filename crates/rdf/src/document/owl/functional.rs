@@ -4,11 +4,12 @@ use std::io::{BufRead, BufReader, Read};
 
 use oxrdf::NamedNode;
 
-use super::{
-    Fault, Node, Position, Prefixes, Reader, anonymous_individual, cardinality, check_depth, fault, iri,
-    literal, standard,
+use super::axioms::{
+    Fault, Node, Prefixes, Reader, anonymous_individual, cardinality, check_depth, fault, iri, literal,
+    standard,
 };
 use crate::LINE_BYTES_MAX;
+use crate::document::text::Position;
 
 pub struct Functional<R> {
     text: BufReader<R>,

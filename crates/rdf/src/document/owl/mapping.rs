@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 
 use oxrdf::{BlankNode, GraphName, NamedNode, NamedOrBlankNode, Quad, Term};
 
-use super::{Fault, Node, fault, standard};
+use super::axioms::{Fault, Node, fault, standard};
 
 pub struct Mapping {
     quads: VecDeque<Quad>,

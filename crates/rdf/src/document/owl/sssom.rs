@@ -4,9 +4,9 @@
 
 use std::io::{Cursor, Read};
 
-use super::{Fault, Node, Position, Prefixes, Reader, fault};
+use super::axioms::{Fault, Node, Prefixes, Reader, fault};
 use crate::Error;
-use crate::document::read_whole;
+use crate::document::text::{Position, read_whole};
 
 /// Those that need no declaration, beside the standard ones of OWL.
 const BUILT_IN_PREFIXES: [(&str, &str); 3] = [

@@ -10,10 +10,10 @@ use oxrdf::NamedNode;
 use quick_xml::escape::{resolve_xml_entity, unescape_with};
 use quick_xml::events::{BytesStart, Event};
 
-use super::{
-    Fault, Node, Position, Prefixes, Reader, anonymous_individual, cardinality, check_depth, fault, iri,
-    literal,
+use super::axioms::{
+    Fault, Node, Prefixes, Reader, anonymous_individual, cardinality, check_depth, fault, iri, literal,
 };
+use crate::document::text::Position;
 use crate::document::xml::{Scanner, Shared, entities};
 
 pub struct OwlXml<R> {

@@ -3,10 +3,10 @@
 use oxrdf::NamedNode;
 
 use super::{Parser, is_keyword};
-use crate::document::owl::functional::unescape;
-use crate::document::owl::{
+use crate::document::owl::axioms::{
     Fault, Node, anonymous_individual, cardinality, check_depth, fault, iri, literal, standard,
 };
+use crate::document::owl::functional::unescape;
 
 const RESTRICTIONS: [&str; 7] = ["some", "only", "value", "Self", "min", "max", "exactly"];
 

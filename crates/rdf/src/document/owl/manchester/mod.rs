@@ -12,9 +12,9 @@ use hashbrown::HashSet;
 use oxrdf::Term;
 
 use self::tokens::Tokens;
-use super::{Fault, Node, Position, Prefixes, Reader, fault};
 use crate::Error;
-use crate::document::read_whole;
+use crate::document::owl::axioms::{Fault, Node, Prefixes, Reader, fault, iri};
+use crate::document::text::{Position, read_whole};
 
 const FRAMES: [&str; 6] =
     ["Class:", "ObjectProperty:", "DataProperty:", "AnnotationProperty:", "Individual:", "Datatype:"];
@@ -75,7 +75,7 @@ impl Manchester {
         while !tokens.peek().is_empty() {
             if tokens.take() == "DataProperty:" {
                 let name = match tokens.peek().strip_prefix('<') {
-                    Some(full) => super::iri(full.trim_end_matches('>').to_owned()),
+                    Some(full) => iri(full.trim_end_matches('>').to_owned()),
                     None => self.prefixes.expand(tokens.peek()),
                 };
                 // What is wrong with it shows when its frame is read.

@@ -1,6 +1,6 @@
 //! Cuts OBO text into stanzas, and their lines into values.
 
-use crate::document::owl::{Fault, fault};
+use crate::document::owl::axioms::{Fault, fault};
 
 /// `[Term]` and its lines, or the lines before the first such heading, whose `kind` is empty.
 pub struct Stanza<'a> {

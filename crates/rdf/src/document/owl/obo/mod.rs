@@ -11,8 +11,9 @@ use std::io::{Cursor, Read};
 use self::lines::{Stanza, Values};
 use self::names::Names;
 use super::functional::Functional;
-use super::{Fault, Node, Position, Reader};
 use crate::Error;
+use crate::document::owl::axioms::{Fault, Node, Reader};
+use crate::document::text::Position;
 
 pub struct Obo {
     text: String,

@@ -4,7 +4,7 @@ use hashbrown::HashMap;
 use oxrdf::NamedNode;
 
 use super::lines::Stanza;
-use crate::document::owl::{Fault, Node, Prefixes, iri};
+use crate::document::owl::axioms::{Fault, Node, Prefixes, iri};
 
 pub const OBO: &str = "http://purl.obolibrary.org/obo/";
 const OBO_IN_OWL: &str = "http://www.geneontology.org/formats/oboInOwl#";

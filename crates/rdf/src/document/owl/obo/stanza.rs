@@ -4,7 +4,7 @@ use oxrdf::{Literal, Term};
 
 use super::lines::{Stanza, Values, Xref};
 use super::names::{Names, OBO, obo};
-use crate::document::owl::{Fault, Node, cardinality, fault, iri, literal};
+use crate::document::owl::axioms::{Fault, Node, cardinality, fault, iri, literal};
 
 /// Qualifiers that change what a line means. The others annotate it.
 const LOGICAL_QUALIFIERS: [&str; 7] =

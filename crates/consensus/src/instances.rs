@@ -15,7 +15,7 @@ use tessera_failpoints::failpoint;
 use crate::calls::Request;
 use crate::raft::Instance;
 use crate::raft::earlier::{
-    Keeper, best_log, erase_earlier_log, instance_files, new_instance_file, scrub_earlier_log,
+    InstanceLogs, best_log, erase_earlier_log, instance_files, new_instance_file, scrub_earlier_log,
 };
 use crate::recovery::{Epoch, InstanceId, LogEnd};
 use crate::replica::Replica;
@@ -25,71 +25,71 @@ use crate::{Consensus, Damage, Error};
 impl Consensus {
     /// Returns once this node's logs of the catalog quote nothing that the purge of `version` erased.
     pub async fn erase_logs(&self, version: u64) -> Result<(), Error> {
-        let (mut keeper, instance) = (self.0.keeper.lock().await, self.instance());
+        let (mut kept, instance) = (self.0.logs.lock().await, self.instance());
         if let Some(instance) = &instance {
             if instance.log.snapshot().is_none_or(|snapshot| snapshot.catalog.last_purge.version < version) {
                 return Err(Error::unavailable("this node's log has not reached the purge"));
             }
             instance.log.flush().await?;
         }
-        if let Some(earlier) = keeper.earlier.as_mut().filter(|it| it.catalog.last_purge.version < version) {
+        if let Some(earlier) = kept.earlier.as_mut().filter(|it| it.catalog.last_purge.version < version) {
             Arc::make_mut(&mut earlier.catalog).erase_terms();
         }
         let (dir, live) = (self.0.config.dir.clone(), instance.map(|instance| instance.log.path.clone()));
-        let earlier = keeper.earlier.clone();
+        let earlier = kept.earlier.clone();
         Ok(blocking(move || erase_earlier_log(&dir, live, earlier, version)).await??)
     }
 
     /// Deletes a log that outranks the group of `epoch`, if that group has a quorum all the same. It has then gone on from old
     /// disks. Such a log would keep this node from voting, and take the cluster back to the lost history at its next recovery.
     pub(crate) async fn drop_lost_log(&self, epoch: Epoch) -> Result<(), Error> {
-        let outranking = |keeper: &Keeper| self.latest_epoch(keeper).filter(|latest| *latest > epoch);
-        let Some(lost) = outranking(&*self.0.keeper.lock().await) else { return Ok(()) };
+        let outranking = |kept: &InstanceLogs| self.latest_epoch(kept).filter(|latest| *latest > epoch);
+        let Some(lost) = outranking(&*self.0.logs.lock().await) else { return Ok(()) };
         // Had the later group succeeded this one, its founders would have been fenced, and no quorum would answer.
         let is_live = self.committed().await?.position.epoch == epoch;
-        let mut keeper = self.0.keeper.lock().await;
-        if is_live && outranking(&keeper) == Some(lost) && self.instance().is_none() {
+        let mut kept = self.0.logs.lock().await;
+        if is_live && outranking(&kept) == Some(lost) && self.instance().is_none() {
             tracing::warn!("dropping this node's log of the catalog, as the cluster has gone on without it");
             let dir = self.0.config.dir.clone();
             blocking(move || instance_files(&dir)?.into_iter().try_for_each(fs::remove_file)).await??;
-            keeper.earlier = None;
+            kept.earlier = None;
         }
         Ok(())
     }
 
     /// That of the largest replica that this node has.
     pub(crate) async fn transfer_time(&self) -> Duration {
-        let earlier = self.0.keeper.lock().await.earlier.as_ref().map(Replica::transfer_time);
+        let earlier = self.0.logs.lock().await.earlier.as_ref().map(Replica::transfer_time);
         self.0.copy.borrow().replica.transfer_time().max(earlier.unwrap_or_default())
     }
 
     /// The best log that this node has.
     pub(crate) async fn log_end(&self) -> Option<LogEnd> {
-        self.best_log_end(&*self.0.keeper.lock().await)
+        self.best_log_end(&*self.0.logs.lock().await)
     }
 
     /// Stops an instance that has failed or whose group has been succeeded, has a snapshot taken if one is due, and deletes superseded logs.
     pub(crate) async fn tend_instance(&self) -> Result<(), Error> {
-        let mut keeper = self.0.keeper.lock().await;
+        let mut kept = self.0.logs.lock().await;
         let Some(instance) = self.instance() else { return Ok(()) };
         if instance.raft.metrics().borrow_watched().running_state.is_err()
             || instance.epoch < self.position().epoch
         {
-            return self.stop_instance(&mut keeper).await;
+            return self.stop_instance(&mut kept).await;
         }
         if instance.log.take_snapshot_due() {
             instance.raft.trigger().snapshot().await.map_err(Error::unavailable)?;
         }
-        if !keeper.is_tidy
+        if !kept.is_tidy
             && let Some(log_end) = instance.log.log_end()
-            && keeper.earlier.as_ref().is_none_or(|earlier| LogEnd::of(earlier).rank() <= log_end.rank())
+            && kept.earlier.as_ref().is_none_or(|earlier| LogEnd::of(earlier).rank() <= log_end.rank())
         {
             instance.log.flush().await?;
             let others = instance_files(&self.0.config.dir)?
                 .into_iter()
                 .filter(move |path| *path != instance.log.path);
             blocking(|| others.into_iter().try_for_each(fs::remove_file)).await??;
-            (keeper.earlier, keeper.is_stored, keeper.is_tidy) = (None, true, true);
+            (kept.earlier, kept.is_stored, kept.is_tidy) = (None, true, true);
         }
         Ok(())
     }
@@ -101,60 +101,58 @@ impl Consensus {
         if let Some(instance) = self.instance() {
             repairs.extend(instance.log.scrub().await);
         }
-        let mut keeper = self.0.keeper.lock().await;
-        if let Some(earlier) = keeper.earlier.clone() {
+        let mut kept = self.0.logs.lock().await;
+        if let Some(earlier) = kept.earlier.clone() {
             let (dir, live) =
                 (self.0.config.dir.clone(), self.instance().map(|instance| instance.log.path.clone()));
             let repair = blocking(move || scrub_earlier_log(&dir, live, earlier)).await.ok().flatten();
-            match keeper.is_stored {
+            match kept.is_stored {
                 true => repairs.extend(repair),
-                false => keeper.is_stored = repair.is_none_or(|written| written.is_ok()),
+                false => kept.is_stored = repair.is_none_or(|written| written.is_ok()),
             }
         }
         repairs.into_iter().map(|repair| Damage::new("the catalog's log", repair)).collect()
     }
 
     pub(crate) async fn leave_for_good(&self) {
-        let mut keeper = self.0.keeper.lock().await;
-        keeper.is_stopped = true;
+        let mut kept = self.0.logs.lock().await;
+        kept.is_stopped = true;
         if let Some(instance) = self.0.instance.send_replace(None) {
             instance.stop().await;
         }
     }
 
-    fn best_log_end(&self, keeper: &Keeper) -> Option<LogEnd> {
+    fn best_log_end(&self, kept: &InstanceLogs) -> Option<LogEnd> {
         let live = self.instance().and_then(|instance| instance.log.log_end());
-        keeper.earlier.iter().map(LogEnd::of).chain(live).max_by_key(LogEnd::rank)
+        kept.earlier.iter().map(LogEnd::of).chain(live).max_by_key(LogEnd::rank)
     }
 
     /// The latest group in which this node has or had an instance.
-    fn latest_epoch(&self, keeper: &Keeper) -> Option<Epoch> {
-        self.instance()
-            .map(|instance| instance.epoch)
-            .max(keeper.earlier.as_ref().map(|earlier| earlier.epoch))
+    fn latest_epoch(&self, kept: &InstanceLogs) -> Option<Epoch> {
+        self.instance().map(|instance| instance.epoch).max(kept.earlier.as_ref().map(|earlier| earlier.epoch))
     }
 
-    async fn stop_instance(&self, keeper: &mut Keeper) -> Result<(), Error> {
-        if keeper.is_stopped {
+    async fn stop_instance(&self, kept: &mut InstanceLogs) -> Result<(), Error> {
+        if kept.is_stopped {
             return Err(Error::unavailable("the node is stopping"));
         }
         if let Some(instance) = self.0.instance.send_replace(None) {
-            keeper.is_stored &= instance.stop().await;
+            kept.is_stored &= instance.stop().await;
             // Memory holds all that the file does, and needs neither room nor a healthy disk to be read.
-            let logs = keeper.earlier.take().into_iter().chain(instance.log.replay());
-            keeper.earlier = logs.max_by_key(|replica| (replica.epoch, replica.applied));
+            let logs = kept.earlier.take().into_iter().chain(instance.log.replay());
+            kept.earlier = logs.max_by_key(|replica| (replica.epoch, replica.applied));
         }
         Ok(())
     }
 
     async fn start_instance(
         &self,
-        keeper: &mut Keeper,
+        kept: &mut InstanceLogs,
         instance: (Epoch, InstanceId),
         state: Option<Replica>,
     ) -> Result<(), Error> {
-        self.stop_instance(keeper).await?;
-        (keeper.fenced_for, keeper.is_tidy) = (None, false);
+        self.stop_instance(kept).await?;
+        (kept.fenced_for, kept.is_tidy) = (None, false);
         self.belong_to(instance.0.cluster).await?;
         let dir = self.0.config.dir.clone();
         let path = new_instance_file(&dir);
@@ -182,16 +180,16 @@ impl Request for StartInstance {
     type Reply = InstanceId;
 
     async fn answer(self, node: Consensus) -> Result<InstanceId, Error> {
-        let mut keeper = node.0.keeper.lock().await;
+        let mut kept = node.0.logs.lock().await;
         node.check_cluster(self.epoch.cluster)?;
-        if self.incarnation != node.0.profile.incarnation || node.latest_epoch(&keeper) > Some(self.epoch) {
+        if self.incarnation != node.0.profile.incarnation || node.latest_epoch(&kept) > Some(self.epoch) {
             return Err(Error::unavailable("the request is out of date"));
         }
         if let Some(instance) = node.instance().filter(|instance| instance.epoch == self.epoch) {
             return Ok(instance.id);
         }
         let id = random();
-        node.start_instance(&mut keeper, (self.epoch, id), None).await?;
+        node.start_instance(&mut kept, (self.epoch, id), None).await?;
         failpoint("raft-instance-started");
         Ok(id)
     }
@@ -206,9 +204,9 @@ impl Request for StopInstance {
     type Reply = ();
 
     async fn answer(self, node: Consensus) -> Result<(), Error> {
-        let mut keeper = node.0.keeper.lock().await;
+        let mut kept = node.0.logs.lock().await;
         if node.instance().is_some_and(|instance| (instance.epoch, instance.id) == (self.0, self.1)) {
-            node.stop_instance(&mut keeper).await?;
+            node.stop_instance(&mut kept).await?;
         }
         Ok(())
     }
@@ -227,17 +225,17 @@ impl Request for Fence {
     type Reply = Option<LogEnd>;
 
     async fn answer(self, node: Consensus) -> Result<Self::Reply, Error> {
-        let mut keeper = node.0.keeper.lock().await;
+        let mut kept = node.0.logs.lock().await;
         node.check_cluster(self.epoch.cluster)?;
-        let bound = node.latest_epoch(&keeper).max(Some(node.identity().promised));
+        let bound = node.latest_epoch(&kept).max(Some(node.identity().promised));
         if self.incarnation != node.0.profile.incarnation || bound >= Some(self.epoch) {
             return Err(Error::unavailable("another node is founding the group"));
         }
         node.remember(|identity| identity.promised = self.epoch).await?;
-        node.stop_instance(&mut keeper).await?;
-        keeper.fenced_for = Some(self.epoch);
+        node.stop_instance(&mut kept).await?;
+        kept.fenced_for = Some(self.epoch);
         failpoint("recovery-fenced");
-        Ok(keeper.earlier.as_ref().map(LogEnd::of))
+        Ok(kept.earlier.as_ref().map(LogEnd::of))
     }
 }
 
@@ -250,7 +248,7 @@ impl Request for SendLog {
     type Reply = Replica;
 
     async fn answer(self, node: Consensus) -> Result<Replica, Error> {
-        let log = node.0.keeper.lock().await.earlier.clone();
+        let log = node.0.logs.lock().await.earlier.clone();
         log.filter(|log| LogEnd::of(log) == self.0)
             .ok_or(Error::unavailable("the node has another log by now"))
     }
@@ -265,11 +263,11 @@ impl Request for Found {
     type Reply = ();
 
     async fn answer(self, node: Consensus) -> Result<(), Error> {
-        let mut keeper = node.0.keeper.lock().await;
-        if keeper.fenced_for != Some(self.0.epoch) {
+        let mut kept = node.0.logs.lock().await;
+        if kept.fenced_for != Some(self.0.epoch) {
             return Err(Error::unavailable("another node is founding the group"));
         }
-        node.start_instance(&mut keeper, (self.0.epoch, node.0.profile.incarnation), Some(self.0)).await?;
+        node.start_instance(&mut kept, (self.0.epoch, node.0.profile.incarnation), Some(self.0)).await?;
         failpoint("recovery-founded");
         Ok(())
     }

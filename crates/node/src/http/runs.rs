@@ -9,20 +9,17 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use serde::Deserialize;
 use tessera_api as api;
-use tessera_catalog::{Catalog, Command, Outcome, Refusal, Report, RunState};
+use tessera_catalog::{Catalog, Command, Refusal, Report, RunState};
 use tokio::time::timeout;
 
-use super::calls::Progress;
-use super::{call_coordinator, now_ms};
+use super::{Caller, Problem, Role};
 use crate::Node;
-use crate::http::{Caller, Problem, Role};
+use crate::clock::now_ms;
+use crate::run::{details_so_far, start_run};
 
 const WAIT_MAX: Duration = Duration::from_secs(60);
 
-/// After this long a report goes out without the statistics that only the coordinator has.
-const DETAILS_TIME_MAX: Duration = Duration::from_millis(250);
-
-pub fn routes() -> Router<Arc<Node>> {
+pub(super) fn routes() -> Router<Arc<Node>> {
     Router::new().route("/runs", post(start)).route("/runs/{run}", get(report).delete(cancel))
 }
 
@@ -37,14 +34,6 @@ async fn start(
     Query(Start { rebuild }): Query<Start>,
 ) -> Result<(StatusCode, Json<api::RunStarted>), Problem> {
     Ok((StatusCode::ACCEPTED, Json(api::RunStarted { run: start_run(&node, rebuild).await? })))
-}
-
-/// Starts a run, or names the one in progress.
-pub(crate) async fn start_run(node: &Node, rebuild: bool) -> Result<u64, Problem> {
-    match node.propose(Command::StartRun { rebuild, at_ms: now_ms() }).await? {
-        Outcome::Run(run) => Ok(run),
-        other => Err(Problem::internal(format!("starting a run yielded {other:?}"))),
-    }
 }
 
 async fn cancel(
@@ -109,7 +98,7 @@ async fn report(
     }
     let report = catalog.reports.get(&run).ok_or(Refusal::UnknownRun(run))?;
     let details = match catalog.attempt().filter(|_| is_running(&catalog)) {
-        Some(attempt) => call_coordinator(&node, &Progress(attempt.id), DETAILS_TIME_MAX).await,
+        Some(attempt) => details_so_far(&node, attempt.id).await,
         None => Some(report.details.clone()),
     };
     let details = details.and_then(|json| serde_json::from_str(&json).ok());

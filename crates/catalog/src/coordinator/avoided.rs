@@ -17,7 +17,7 @@ const MEMBERS_PER_SLOW_ONE: usize = 10;
 
 /// Each suspicion, and when it expires.
 #[derive(Default)]
-pub struct Suspects {
+pub struct AvoidedNodes {
     broken: BTreeMap<NodeId, Instant>,
     /// One crash may be chance, and the node has its partitions at hand. A second makes it `broken`.
     crashed: BTreeMap<NodeId, Instant>,
@@ -26,7 +26,7 @@ pub struct Suspects {
     cuts: BTreeMap<(NodeId, NodeId), Instant>,
 }
 
-impl Suspects {
+impl AvoidedNodes {
     pub fn add_fault(&mut self, member: NodeId, fault: &Fault, now: Instant) {
         match fault {
             Fault::Unreachable(peer) => _ = self.cuts.insert((member, *peer), now + FAULT_REMEMBERED),
@@ -110,9 +110,9 @@ fn as_few_nodes_are_left_out_as_will_do_and_only_for_a_while() {
     ];
     for (case, present, faults, expected) in cases {
         let nodes = |ids: Vec<u32>| BTreeSet::from_iter(ids.into_iter().map(NodeId));
-        let (mut suspects, now, present) = (Suspects::default(), Instant::now(), nodes(present));
-        faults.iter().for_each(|(member, fault)| suspects.add_fault(*member, fault, now));
-        let mut choose = |now| suspects.choose(present.clone(), |nodes| nodes.len() >= 2, now);
+        let (mut avoided, now, present) = (AvoidedNodes::default(), Instant::now(), nodes(present));
+        faults.iter().for_each(|(member, fault)| avoided.add_fault(*member, fault, now));
+        let mut choose = |now| avoided.choose(present.clone(), |nodes| nodes.len() >= 2, now);
         assert_eq!(choose(now), nodes(expected), "{case}");
         assert_eq!(choose(now + FAULT_REMEMBERED), present, "{case}, later");
     }

@@ -9,9 +9,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use super::avoided::AvoidedNodes;
 use super::runaway::{self, DiskUse};
-use super::shares::{Shares, share_out};
-use super::suspects::Suspects;
+use super::shares::{ChunkShares, share_out};
 use super::{Fault, LOOK_EVERY, Observation, Saved, Share, Step};
 use crate::{Attempt, Catalog, Checkpoint, Command, Feed, JobId, NodeId, Refusal, planted};
 
@@ -22,7 +22,7 @@ const CAUSE_TIME_MAX: Duration = Duration::from_millis(100);
 const COPIES_TIME_MAX: Duration = Duration::from_secs(60);
 
 /// The coordinator's side of one attempt.
-pub struct Conduct {
+pub struct AttemptTracker {
     attempt: JobId,
     members: Vec<NodeId>,
     /// The reports on the rounds that the catalog has not been seen to record.
@@ -30,7 +30,7 @@ pub struct Conduct {
     /// The lines of the canonical form, if the last checkpoint is a fixpoint.
     lines: u64,
     /// A feed is shared out once, so every chunk goes to exactly one member. With it, where each batch starts, and its sequence number.
-    feeds: BTreeMap<u32, (Shares, Vec<(u32, u64)>)>,
+    feeds: BTreeMap<u32, (ChunkShares, Vec<(u32, u64)>)>,
     faults: Vec<(NodeId, Fault)>,
     disks: BTreeMap<NodeId, DiskUse>,
     failing_since: Option<Instant>,
@@ -44,7 +44,7 @@ struct Ending {
     is_explained: bool,
 }
 
-impl Conduct {
+impl AttemptTracker {
     pub(super) fn new(catalog: &Catalog) -> Self {
         let attempt = catalog.attempt().expect("an attempt is open");
         Self {
@@ -120,11 +120,11 @@ impl Conduct {
         catalog: &Catalog,
         observed: &Observation,
         answering: Option<BTreeSet<NodeId>>,
-        suspects: &mut Suspects,
+        avoided: &mut AvoidedNodes,
     ) -> Step {
         let ending = match self.ending.take() {
             Some(ending) => ending,
-            None => match self.go_on(catalog, observed, answering, suspects) {
+            None => match self.go_on(catalog, observed, answering, avoided) {
                 Ok(step) => return step,
                 Err(ending) => ending,
             },
@@ -138,7 +138,7 @@ impl Conduct {
         catalog: &Catalog,
         observed: &Observation,
         answering: Option<BTreeSet<NodeId>>,
-        suspects: &mut Suspects,
+        avoided: &mut AvoidedNodes,
     ) -> Result<Step, Ending> {
         let (attempt, open) = (self.attempt, catalog.attempt().expect("the attempt is open"));
         if self.faults.iter().any(|(_, fault)| *fault == Fault::NeedsRebuild) {
@@ -162,9 +162,9 @@ impl Conduct {
             return Ok(Step::Propose(Command::StopRunaway { attempt, reason, at_ms: observed.at_ms }));
         }
         if !self.faults.is_empty() {
-            return self.find_cause(catalog, observed.now, answering, suspects);
+            return self.find_cause(catalog, observed.now, answering, avoided);
         }
-        if !is_finished && let Some(slow) = self.slow_member(catalog, observed, suspects) {
+        if !is_finished && let Some(slow) = self.slow_member(catalog, observed, avoided) {
             return Err(Ending { reason: format!("{} is too slow", catalog.name(slow)), is_explained: true });
         }
         Ok(Step::Wait(observed.now + LOOK_EVERY))
@@ -214,7 +214,7 @@ impl Conduct {
         &self,
         catalog: &Catalog,
         observed: &Observation,
-        suspects: &mut Suspects,
+        avoided: &mut AvoidedNodes,
     ) -> Option<NodeId> {
         let can_go = |leaves: &dyn Fn(&NodeId) -> bool| {
             catalog.machines_up(self.members.iter().copied().filter(|it| !leaves(it)))
@@ -223,7 +223,7 @@ impl Conduct {
         let slow = observed.slow.iter().copied().find(|node| self.members.binary_search(node).is_ok());
         slow.filter(|_| can_go(&|member| observed.slow.contains(member))).or_else(|| {
             let straggler = observed.straggler.filter(|straggler| can_go(&|member| member == straggler))?;
-            suspects.add_slow(straggler, self.members.len(), observed.now).then_some(straggler)
+            avoided.add_slow(straggler, self.members.len(), observed.now).then_some(straggler)
         })
     }
 
@@ -233,7 +233,7 @@ impl Conduct {
         catalog: &Catalog,
         now: Instant,
         answering: Option<BTreeSet<NodeId>>,
-        suspects: &mut Suspects,
+        avoided: &mut AvoidedNodes,
     ) -> Result<Step, Ending> {
         let cause = self.faults.iter().find(|(_, fault)| !matches!(fault, Fault::Stopped(_)));
         if cause.is_none() {
@@ -242,7 +242,7 @@ impl Conduct {
                 return Ok(Step::Wait(until));
             }
             // A node that was killed cannot name itself as the cause.
-            let Some(answering) = answering else { return Ok(Step::CallRoll) };
+            let Some(answering) = answering else { return Ok(Step::PingNodes) };
             if let Some(absent) = self.members.iter().find(|member| !answering.contains(member)) {
                 return Err(Ending {
                     reason: format!("{} no longer answers", catalog.name(*absent)),
@@ -250,7 +250,7 @@ impl Conduct {
                 });
             }
         }
-        self.faults.iter().for_each(|(member, fault)| suspects.add_fault(*member, fault, now));
+        self.faults.iter().for_each(|(member, fault)| avoided.add_fault(*member, fault, now));
         let (member, fault) = cause.unwrap_or(&self.faults[0]);
         let is_explained = !matches!(fault, Fault::Stopped(_) | Fault::Crashed(_));
         Err(Ending { reason: fault.describe(*member, catalog), is_explained })

@@ -1,0 +1,62 @@
+//! Puts a chunk together.
+
+use crate::unnamed::named_graph;
+use crate::{Action, Chunk, Interner, Operation};
+
+/// Makes a chunk. Terms, and the IRIs of graphs, are canonical text. `None` is the unnamed graph.
+#[derive(Debug, Default)]
+pub struct ChunkBuilder {
+    pub(crate) terms: Interner,
+    pub(crate) triples: Vec<[u32; 3]>,
+    operations: Vec<Operation>,
+}
+
+impl ChunkBuilder {
+    /// Adds a triple to `graph`, or deletes it there.
+    pub fn push(&mut self, action: Action, graph: Option<&[u8]>, triple: [&[u8]; 3]) {
+        assert_ne!(action, Action::Clear, "clearing takes no triple");
+        assert!(action != Action::DeleteEverywhere || graph.is_none(), "deleting everywhere takes no graph");
+        let triple = triple.map(|term| self.terms.intern(term));
+        self.push_positions(action, graph, triple);
+    }
+
+    /// Empties `graph`.
+    pub fn clear(&mut self, graph: Option<&[u8]>) {
+        self.begin(Action::Clear, graph.and_then(named_graph));
+    }
+
+    #[inline]
+    pub(crate) fn push_positions(&mut self, action: Action, graph: Option<&[u8]>, triple: [u32; 3]) {
+        let graph = graph.and_then(named_graph);
+        let name = |position: u32| self.terms.terms().get(position as usize);
+        if !self.operations.last().is_some_and(|last| last.action == action && last.graph.map(name) == graph)
+        {
+            self.begin(action, graph);
+        }
+        self.operations.last_mut().expect("one has begun").triples += 1;
+        self.triples.push(triple);
+    }
+
+    fn begin(&mut self, action: Action, graph: Option<&[u8]>) {
+        let graph = graph.map(|name| self.terms.intern(name));
+        self.operations.push(Operation { action, graph, triples: 0 });
+    }
+
+    /// Roughly the size of the chunk so far.
+    pub fn bytes(&self) -> usize {
+        self.terms.terms().text_bytes() + size_of_val(&*self.triples) + size_of_val(&*self.operations)
+    }
+
+    /// The chunk.
+    pub fn finish(mut self) -> Chunk {
+        if let [Operation { action: Action::Add, graph: None, .. }] = self.operations[..] {
+            self.operations.clear();
+        }
+        Chunk {
+            terms: self.terms.into_terms(),
+            triples: self.triples,
+            operations: self.operations,
+            position: 0,
+        }
+    }
+}
