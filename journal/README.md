@@ -4,19 +4,104 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 decision is made and say what was true then; where a later one overturns them, they point to it. [ARCHITECTURE.md](../ARCHITECTURE.md)
 has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figures.
 
-| | entries |
-|---|---|
-| **speed** | [the baseline and after](speed.md) · [where a rebuild's time goes](rebuild.md) · [what a night reads](reading.md) · [a rebuild without loading](recomputing.md) · [five trade-offs, built both ways](trade-offs.md) · [the peers in their best form](peers.md) |
-| **speed** | [the baseline and after](speed.md) · [where a rebuild's time goes](rebuild.md) · [five trade-offs, built both ways](trade-offs.md) · [the peers in their best form](peers.md) · [what many machines lose](slow-machines.md) · [switching mechanisms off](what-pays.md) |
-| **the engine** | [joins and hubs](joins-and-hubs.md) · [skew](skew.md) · [the planner](planner.md) · [the rule compiler](rule-compiler.md) · [partial matches](partial-matches.md) · [dense recursion and other shapes](join-costs.md) · [nearly empty rounds](running-ahead.md) · [symmetric and transitive](equivalences.md) · [the engine's steps](engine-steps.md) · [duplicates](duplicates.md) · [transitivity](transitivity.md) · [equality](equality.md) · [deletion](deletion.md) · [sparing by age](sparing.md) · [withdrawals](withdrawals.md) · [ending a round](termination.md) · [what an exchange costs](exchange.md) · [the fixed costs of a run](grid.md) · [ids and segments](segments.md) · [graphs](graphs.md) · [parsing](parsing.md) · [the syntaxes of OWL](syntaxes.md) · [bases, junk and imports](bases-and-junk.md) · [tests on values](value-tests.md) · [datatypes](datatypes.md) · [`owl-rl` and its lists](owl-rl.md) · [helper relations of any arity](helper-relations.md) · [`owl-el`](owl-el.md) |
-| **speed** | [the baseline and after](speed.md) · [where a rebuild's time goes](rebuild.md) · [five trade-offs, built both ways](trade-offs.md) · [the peers in their best form](peers.md) |
-| **the engine** | [joins and hubs](joins-and-hubs.md) · [skew](skew.md) · [the planner](planner.md) · [the rule compiler](rule-compiler.md) · [partial matches](partial-matches.md) · [dense recursion and other shapes](join-costs.md) · [nearly empty rounds](running-ahead.md) · [symmetric and transitive](equivalences.md) · [the engine's steps](engine-steps.md) · [duplicates](duplicates.md) · [transitivity](transitivity.md) · [equality](equality.md) · [deletion](deletion.md) · [sparing by age](sparing.md) · [withdrawals](withdrawals.md) · [one loop for what comes and goes](one-loop.md) · [ending a round](termination.md) · [what an exchange costs](exchange.md) · [the fixed costs of a run](grid.md) · [ids and segments](segments.md) · [graphs](graphs.md) · [parsing](parsing.md) · [the syntaxes of OWL](syntaxes.md) · [bases, junk and imports](bases-and-junk.md) · [tests on values](value-tests.md) · [datatypes](datatypes.md) · [`owl-rl` and its lists](owl-rl.md) · [helper relations of any arity](helper-relations.md) · [`owl-el`](owl-el.md) |
-| **what it is held against** | [the reference reasoner](reference.md) · [the generator](generator.md) · [proofs](proofs.md) · [proofs in axioms](axioms.md) |
-| **the engine** | [joins and hubs](joins-and-hubs.md) · [skew](skew.md) · [the planner](planner.md) · [the rule compiler](rule-compiler.md) · [partial matches](partial-matches.md) · [dense recursion and other shapes](join-costs.md) · [ranges and large schemas](join-indexes.md) · [the plan language](plan-language.md) · [nearly empty rounds](running-ahead.md) · [symmetric and transitive](equivalences.md) · [the engine's steps](engine-steps.md) · [duplicates](duplicates.md) · [transitivity](transitivity.md) · [equality](equality.md) · [deletion](deletion.md) · [sparing by age](sparing.md) · [withdrawals](withdrawals.md) · [ending a round](termination.md) · [what an exchange costs](exchange.md) · [the fixed costs of a run](grid.md) · [ids and segments](segments.md) · [graphs](graphs.md) · [parsing](parsing.md) · [the syntaxes of OWL](syntaxes.md) · [bases, junk and imports](bases-and-junk.md) · [tests on values](value-tests.md) · [datatypes](datatypes.md) · [`owl-rl` and its lists](owl-rl.md) · [helper relations of any arity](helper-relations.md) · [`owl-el`](owl-el.md) |
-| **what it is held against** | [the reference reasoner](reference.md) · [the generator](generator.md) · [proofs](proofs.md) |
-| **the cluster** | [the catalog](catalog.md) · [rejoining](rejoining.md) · [history files](history-files.md) · [taking batches in](ingestion.md) · [copies and collection](copies-and-collection.md) · [copysets](copysets.md) · [bundles](bundles.md) · [checksums](checksums.md) · [disks that hang](hanging-disks.md) · [attempts](attempts.md) · [sealing](sealing.md) · [runaway runs](runaway-runs.md) · [merging](merging.md) · [backup](backup.md) · [purge](purge.md) · [memory](memory.md) · [slow links](slow-links.md) · [how many nodes](many-nodes.md) · [what operators asked for](operators.md) |
-| **reading** | [evaluating SPARQL](sparql-evaluation.md) · [its tokens](sparql-tokens.md) · [named graphs and updates](graphs-in-queries.md) · [changes that did not do what was asked](misleading-changes.md) · [a read holds its version](holding-versions.md) · [queries under load](query-load.md) · [small queries](small-queries.md) · [counts and search](first-questions.md) · [the console](console.md) · [room on the link](throttle.md) · [what a run changed](what-changed.md) · [a patch between versions](diff.md) · [changes that outlast their versions](kept-changes.md) · [from Python](python.md) |
-| **the cluster** | [the catalog](catalog.md) · [rejoining](rejoining.md) · [history files](history-files.md) · [taking batches in](ingestion.md) · [copies and collection](copies-and-collection.md) · [copysets](copysets.md) · [bundles](bundles.md) · [checksums](checksums.md) · [disks that hang](hanging-disks.md) · [attempts](attempts.md) · [sealing](sealing.md) · [runaway runs](runaway-runs.md) · [merging](merging.md) · [backup](backup.md) · [a million updates](long-histories.md) · [purge](purge.md) · [memory](memory.md) · [slow links](slow-links.md) · [how many nodes](many-nodes.md) · [what operators asked for](operators.md) |
-| **reading** | [evaluating SPARQL](sparql-evaluation.md) · [its tokens](sparql-tokens.md) · [named graphs and updates](graphs-in-queries.md) · [changes that did not do what was asked](misleading-changes.md) · [a read holds its version](holding-versions.md) · [queries under load](query-load.md) · [small queries](small-queries.md) · [counts and search](first-questions.md) · [the console](console.md) · [room on the link](throttle.md) · [what a run changed](what-changed.md) · [a patch between versions](diff.md) · [from Python](python.md) |
-| **the code** | [layers and words](layers-and-words.md) · [the account, and what is not done](readable-code.md) |
-| **trying to break it** | [faults](fault-testing.md) · [a review of the cluster](cluster-review.md) · [and of the engine](engine-review.md) · [and of its joins](join-review.md) · [hostile rules and queries](hostile-input.md) · [sandboxes](sandboxes.md) · [fuzzing](fuzzing.md) |
+## Speed
+- [The baseline, and what came after it](speed.md)
+- [Where a rebuild's time goes](rebuild.md)
+- [What a night reads](reading.md)
+- [A rebuild without loading](recomputing.md)
+- [Five trade-offs, built both ways](trade-offs.md)
+- [Giving the peers their best form](peers.md)
+- [What many machines lose, and giving slow ones less](slow-machines.md)
+- [Switching mechanisms off](what-pays.md)
+
+## The engine
+- [Where joins happen, and what to do about hubs](joins-and-hubs.md)
+- [Skew: hubs among many partitions, hub subjects, and the budget](skew.md)
+- [One planner for all rules](planner.md)
+- [A rule compiler](rule-compiler.md)
+- [Partial matches, and memory that does not follow them](partial-matches.md)
+- [Dense recursion, cycles, and bodies of other shapes](join-costs.md)
+- [Nearly empty rounds](running-ahead.md)
+- [Symmetric and transitive predicates](equivalences.md)
+- [The engine's steps](engine-steps.md)
+- [The flood of duplicates: one record for a set of triples](duplicates.md)
+- [Transitivity: steps, with leaps between them](transitivity.md)
+- [Equality by rewriting, between rounds](equality.md)
+- [Deleting](deletion.md)
+- [Sparing a suspect by age](sparing.md)
+- [Withdrawing without a rebuild](withdrawals.md)
+- [Ending a round](termination.md)
+- [What an exchange costs](exchange.md)
+- [The fixed costs of an incremental run](grid.md)
+- [Ids and segments](segments.md)
+- [Which graphs hold a triple](graphs.md)
+- [One loop for what comes and what goes](one-loop.md)
+- [Ranges, records that agree, and schemas that are data](join-indexes.md)
+- [One plan language, and what each of the join's mechanisms earns](plan-language.md)
+
+## Input and rules
+- [Parsing: from text to chunks](parsing.md)
+- [Reading the files that curators have](syntaxes.md)
+- [Bases, junk and imports](bases-and-junk.md)
+- [Tests on values in rules](value-tests.md)
+- [Contradictions among literals](datatypes.md)
+- [OWL 2 RL: lists as rules](owl-rl.md)
+- [Helper relations of any arity](helper-relations.md)
+- [`owl-el` as a rule file](owl-el.md)
+
+## What it is held against
+- [A reference reasoner that is plain and still manages 100 million triples](reference.md)
+- [The generator: 40 rounds and their duplicates inside a small closure](generator.md)
+- [Proofs without a record of derivations](proofs.md)
+- [Proofs in axioms, and the roots of unsatisfiable classes](axioms.md)
+
+## The cluster
+- [The catalog as a state machine](catalog.md)
+- [Rejoining, when any restart may be a rollback](rejoining.md)
+- [History files: when the catalog rots, is lost, or goes back in time](history-files.md)
+- [Taking batches in](ingestion.md)
+- [Copies, repair and collection](copies-and-collection.md)
+- [Which machines share a partition](copysets.md)
+- [Syncing small segments together](bundles.md)
+- [Checksums from the memory that made the bytes](checksums.md)
+- [Noticing a disk that hangs](hanging-disks.md)
+- [Attempts and checkpoints](attempts.md)
+- [Sealing](sealing.md)
+- [Stopping a run that has got out of hand](runaway-runs.md)
+- [Merging between runs](merging.md)
+- [Backup and restore](backup.md)
+- [Purge](purge.md)
+- [Dividing a node's memory](memory.md)
+- [Slow links, silent cuts and restless withdrawals](slow-links.md)
+- [How many nodes](many-nodes.md)
+- [What operators asked for](operators.md)
+- [A million updates](long-histories.md)
+
+## Reading
+- [SPARQL: our own evaluator, on rows in which a clique is one value](sparql-evaluation.md)
+- [Reading a query token by token](sparql-tokens.md)
+- [Named graphs in queries, and updates](graphs-in-queries.md)
+- [Changes that succeeded, and did not do what was asked](misleading-changes.md)
+- [A read holds its version](holding-versions.md)
+- [Queries under load: hedging, admission, and first figures](query-load.md)
+- [Small queries: each partition on the way is visited once](small-queries.md)
+- [Counts and searches without an index](first-questions.md)
+- [The console: a client like any other](console.md)
+- [Leaving room on the link for queries](throttle.md)
+- [Saying what a run changed](what-changed.md)
+- [A patch between two versions](diff.md)
+- [Changes that outlast their versions](kept-changes.md)
+- [tessera from Python](python.md)
+
+## The code
+- [Layers and words outside the engine](layers-and-words.md)
+- [Code that a stranger can read: the account](readable-code.md)
+
+## Trying to break it
+- [Testing the promises under faults](fault-testing.md)
+- [A review of the cluster](cluster-review.md)
+- [A review of the engine, after hubs, records and leaps](engine-review.md)
+- [A review of the rule compiler and its joins](join-review.md)
+- [Rules, queries and options written to hurt](hostile-input.md)
+- [One bound for every request](sandboxes.md)
+- [Fuzzing, and hostile uploads](fuzzing.md)
