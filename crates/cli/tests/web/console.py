@@ -346,7 +346,7 @@ def the_roots_of_unsatisfiable_classes(page):
     admin(page, "PUT", "batches/mistake", "<http://biobank.example/C2> <http://www.w3.org/2002/07/owl#disjointWith> <http://biobank.example/C1> .")
     admin(page, "POST", "runs")
     go_to(page, "Runs")
-    expect(row(page, "el-unsatisfiable")).to_contain_text("roots: specimen")
+    expect(card(page, "Contradictions")).to_contain_text("roots: specimen")
     go_to(page, "Contradictions")
     expect(page.locator("section", has_text="Mend these first")).to_contain_text("DisjointWith")
     expect(row(page, "blood specimen")).to_have_count(1)
