@@ -62,15 +62,16 @@ pub(crate) struct Search {
     pub partition: Option<usize>,
 }
 
-/// Patterns that a match need not have, must have or must not have.
+/// Patterns that apply to a match, of which any one branch is enough.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Clause {
     pub kind: ClauseKind,
-    pub patterns: Vec<[Slot; 3]>,
+    pub branches: Vec<Vec<[Slot; 3]>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum ClauseKind {
+    Join,
     Optional,
     With,
     Without,

@@ -96,7 +96,7 @@ struct Stage<'a> {
 
 impl<'a> Stage<'a> {
     fn all(partition: &'a Partition, search: &Search) -> Vec<Self> {
-        let clauses = search.clauses.iter().flat_map(|clause| &clause.patterns);
+        let clauses = search.clauses.iter().flat_map(|clause| clause.branches.iter().flatten());
         let mut unseen = search.folded.clone();
         let stage = |&pattern: &[Slot; 3]| {
             let folded = unseen.extract_if(.., |&mut it| pattern.contains(&Slot::Variable(it))).collect();
@@ -267,17 +267,20 @@ impl<'a> Matcher<'a> {
     ) -> bool {
         let search: &Search = &self.request.search;
         let clause = &search.clauses[passed - search.patterns.len()];
-        let ((own, later), mut extensions) = (stages.split_at_mut(clause.patterns.len()), Vec::new());
-        let mut is_matched = false;
-        let mut note = |extended: &Binding| {
-            is_matched = true;
-            extensions.extend((clause.kind == ClauseKind::Optional).then(|| extended.clone()));
-        };
-        if !self.join_here(own, binding, work, &mut note) {
-            return false;
+        let binds = matches!(clause.kind, ClauseKind::Join | ClauseKind::Optional);
+        let (mut later, mut extensions, mut is_matched) = (stages, Vec::new(), false);
+        for branch in &clause.branches {
+            let own = later.split_off_mut(..branch.len()).expect("a stage for each pattern");
+            let mut note = |extended: &Binding| {
+                is_matched = true;
+                extensions.extend(binds.then(|| extended.clone()));
+            };
+            if !self.join_here(own, binding, work, &mut note) {
+                return false;
+            }
         }
         extensions.iter().for_each(|extended| self.advance(passed + 1, extended, later, work));
-        if is_matched == (clause.kind == ClauseKind::With) {
+        if clause.kind != ClauseKind::Join && is_matched == (clause.kind == ClauseKind::With) {
             self.advance(passed + 1, binding, later, work);
         }
         true

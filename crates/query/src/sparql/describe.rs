@@ -6,6 +6,7 @@ use super::{
     plan::{Aggregate, Candidates, Match, Place, Plan, Program, Source, Step},
     row::Var,
 };
+use crate::search::ClauseKind;
 
 #[derive(Default)]
 struct Line {
@@ -48,7 +49,9 @@ impl Program {
                 }
                 continue;
             }
-            if let Some(input) = if let Step::Source(source) = step { source.input() } else { None } {
+            if let Step::Source(Source::Leading { values, .. }) = step {
+                self.add_lines(values, depth, lines);
+            } else if let Some(input) = if let Step::Source(source) = step { source.input() } else { None } {
                 self.add_lines(input, depth, lines);
             }
             let (text, inner) = self.describe_step(step);
@@ -58,12 +61,19 @@ impl Program {
                 for (places, expected) in patterns {
                     lines.push(Line { expected: Some(*expected), ..line(depth + 2, &self.triple(places)) });
                 }
-                for (step, (_, clause)) in then.iter().filter_map(|step| Some((step, step.as_clause()?))) {
-                    let triples =
-                        Vec::from_iter(clause.patterns.iter().map(|(places, _)| self.triple(places)));
+                for (kind, branches) in then.iter().filter_map(Step::as_clause) {
+                    let branch = |it: &&Match| {
+                        Vec::from_iter(it.patterns.iter().map(|it| self.triple(&it.0))).join(" . ")
+                    };
+                    let word = match kind {
+                        ClauseKind::Join => "",
+                        ClauseKind::Optional => "optionally ",
+                        ClauseKind::With => "if ",
+                        ClauseKind::Without => "unless ",
+                    };
                     lines.push(line(
                         depth + 2,
-                        &format!("{} {}", self.describe_step(step).0, triples.join(" . ")),
+                        &format!("{word}{}", Vec::from_iter(branches.iter().map(branch)).join(" or ")),
                     ));
                 }
                 last = Some(lines.len() - 1);
@@ -155,6 +165,9 @@ impl Program {
                     list(&keys),
                     needed.map_or(String::new(), |top| format!(", keeping {top}"))
                 )
+            }
+            Step::Source(Source::Leading { input, needed, .. }) => {
+                return (format!("for those in order, until there are {needed} solutions"), vec![input]);
             }
             Step::Source(Source::Slice { offset, limit, .. }) => {
                 format!(

@@ -116,15 +116,23 @@ pub(super) enum Step {
 }
 
 impl Step {
-    /// Its kind and its patterns, if it is an OPTIONAL, MINUS or EXISTS of nothing but triple patterns.
-    pub fn as_clause(&self) -> Option<(ClauseKind, &Match)> {
-        let (kind, plan) = match self {
-            Self::Optional(plan) => (ClauseKind::Optional, plan),
-            Self::With(plan) => (ClauseKind::With, plan),
-            Self::Without(plan) => (ClauseKind::Without, plan),
-            _ => return None,
-        };
-        if let [Self::Match(only)] = &plan[..] { only.then.is_empty().then_some((kind, only)) } else { None }
+    /// Its kind and its branches, if it is a join, UNION, OPTIONAL, MINUS or EXISTS of nothing but triple patterns.
+    pub fn as_clause(&self) -> Option<(ClauseKind, Vec<&Match>)> {
+        fn branches(plan: &[Step]) -> Option<Vec<&Match>> {
+            match plan {
+                [Step::Match(only)] if only.then.is_empty() => Some(vec![only]),
+                [Step::Union(plans)] => {
+                    Some(plans.iter().map(|it| branches(it)).collect::<Option<Vec<_>>>()?.concat())
+                }
+                _ => None,
+            }
+        }
+        Some(match self {
+            Self::Optional(plan) => (ClauseKind::Optional, branches(plan)?),
+            Self::With(plan) => (ClauseKind::With, branches(plan)?),
+            Self::Without(plan) => (ClauseKind::Without, branches(plan)?),
+            _ => (ClauseKind::Join, branches(std::slice::from_ref(self))?),
+        })
     }
 
     /// The plans that are part of it.
@@ -175,6 +183,13 @@ pub(super) enum Source {
         keys: Vec<(Var, bool)>,
         needed: Option<usize>,
     },
+    /// Enough rows of `input` to have the first `needed` by `key`. It is seeded with the sorted `values`, more of them each time.
+    Leading {
+        values: Plan,
+        key: Var,
+        input: Plan,
+        needed: usize,
+    },
     Slice {
         input: Plan,
         offset: usize,
@@ -194,6 +209,7 @@ impl Source {
         match self {
             Self::Distinct { input, .. }
             | Self::Sort { input, .. }
+            | Self::Leading { input, .. }
             | Self::Slice { input, .. }
             | Self::Group { input, .. } => Some(input),
             Self::Seeds(_) | Self::Values { .. } | Self::Shuffled(_) => None,
@@ -228,7 +244,8 @@ pub(super) enum Candidates {
 impl Match {
     /// Those of its patterns and of its clauses, in order and once each.
     pub fn variables(&self) -> Vec<Var> {
-        let clauses = self.then.iter().filter_map(Step::as_clause).flat_map(|(_, clause)| &clause.patterns);
+        let clauses =
+            self.then.iter().filter_map(Step::as_clause).flat_map(|it| it.1).flat_map(|it| &it.patterns);
         let places = self.patterns.iter().chain(clauses).flat_map(|(places, _)| places);
         let mut variables = Vec::from_iter(places.filter_map(Place::variable));
         variables.sort_unstable();

@@ -51,6 +51,26 @@ fn the_order_of_a_querys_parts_does_not_matter() {
     }
 }
 
+#[test]
+fn the_first_few_by_a_value_are_found_without_reading_the_others() {
+    let day = |n: usize| format!("'2020-{:02}-{:02}'^^xsd:date", 1 + n % 100 / 10, 1 + n % 10);
+    let text = String::from_iter((0..30_000).map(|n| format!(":n{n} :on {} ; :size {n} . ", day(n))));
+    // The same day in other words, and what is no date at all.
+    let text = text
+        + ":late :on '2020-10-10Z'^^xsd:date ; :size -1 . :odd :on 'soon', :never ; :size 0 . :never owl:sameAs :not .";
+    let shards = Metered::build(&[chunk(&text)], 8, 256);
+    for (filter, order) in [("", "DESC"), ("", "ASC"), ("FILTER(?size * 2 < 400)", "DESC")] {
+        let answer = |key: &str| {
+            let body = format!("{{ ?n :on ?day ; :size ?size {filter} }}");
+            let query = format!("SELECT ?n ?day {body} ORDER BY {order}({key}) ?size LIMIT 5 OFFSET 1");
+            (ask(&shards.reader(), View::Expanded, LIMITS, &query).unwrap(), shards.reply_bytes.load(Relaxed))
+        };
+        let ((expected, all_bytes), (found, bytes)) = (answer("COALESCE(?day)"), answer("?day"));
+        assert_eq!(found, expected);
+        assert!(bytes * 5 < all_bytes, "{order} {filter}: {bytes} of {all_bytes} bytes");
+    }
+}
+
 /// The index of values is coarse, and must miss nothing. The planner makes nothing of a test inside `IF`.
 #[test]
 fn comparisons_find_through_the_index_what_they_find_without() {

@@ -131,6 +131,12 @@ impl Draw {
             ),
             11..=13 => format!("OPTIONAL {}", self.group(inner)),
             14 => format!("MINUS {}", self.group(inner)),
+            15 if self.0.bool() => {
+                let [first, one, other] =
+                    [(); 3].map(|()| format!("{variable} {} {}", self.one_of(&PREDICATES), self.node()));
+                let word = self.one_of(&["", "OPTIONAL", "MINUS"]);
+                format!("{first} {word} {{ {{ {one} }} UNION {{ {other} }} }}")
+            }
             15 => format!("{} UNION {}", self.group(inner), self.group(inner)),
             16 => self.group(inner),
             17 => format!("{{ {} }}", self.select(inner)),

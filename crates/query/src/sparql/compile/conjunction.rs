@@ -15,7 +15,7 @@ use crate::{
     error::Result,
     sparql::{
         algebra::{Part, certain, in_scope},
-        plan::{Match, Place, Source, Step},
+        plan::{Match, Place, Step},
     },
 };
 
@@ -118,7 +118,7 @@ impl Compiler<'_> {
         }
         self.is_shown = is_shown;
         if let [.., Step::Match(matching), last] = &mut line.steps[..]
-            && is_clause
+            && way == Way::Local
             && last.as_clause().is_some()
         {
             matching.then.push(last.clone());
@@ -132,12 +132,8 @@ impl Compiler<'_> {
         let way = if Part::Pattern(pattern).has_service() { Way::Driven } else { way };
         if way == Way::Alone || !nested.is_open_to(&line.maybe, line) {
             let seeds = if way == Way::Alone { Vars::new() } else { restrictable & &line.certain };
-            let mut start = Line::default();
-            if !seeds.is_empty() {
-                start.steps.push(Step::Source(Source::Seeds(seeds.iter().copied().collect())));
-                start.binds(seeds.clone());
-                (start.size, start.seeds) = (line.size.grouped(&seeds), seeds);
-            }
+            let size = line.size.grouped(&seeds);
+            let start = if seeds.is_empty() { Line::default() } else { Line::seeded(seeds, size) };
             let other = self.alone(pattern, true, start, tests)?;
             self.join(line, other, None);
             return Ok(());

@@ -38,7 +38,7 @@ impl<'a> Facts<'a> {
     pub fn gather(pattern: &GraphPattern, closure: &'a Closure, view: View, is_shown: bool) -> Result<Self> {
         let refuse = |why: &str| Err(Error::BadQuery(why.to_owned()));
         let (mut triples, mut others, mut choices) = (Vec::new(), Vec::<TermPattern>::new(), 0);
-        let (mut steps, mut has_range) = (Vec::<TermPattern>::new(), false);
+        let (mut steps, mut may_skip) = (Vec::<TermPattern>::new(), false);
         for (part, depth) in Part::Pattern(pattern).descendants() {
             match part {
                 Part::Pattern(GraphPattern::Graph { name, .. }) => others.push(name.clone().into()),
@@ -48,9 +48,10 @@ impl<'a> Facts<'a> {
                 Part::Pattern(GraphPattern::Path { subject, object, .. }) => {
                     others.extend([subject.clone(), object.clone()])
                 }
+                Part::Pattern(GraphPattern::OrderBy { .. }) => may_skip = true,
                 Part::Pattern(GraphPattern::Join { .. }) => choices += 1,
                 Part::Expression(Expression::Literal(literal)) => {
-                    has_range |= literal.datatype() != xsd::STRING
+                    may_skip |= literal.datatype() != xsd::STRING
                 }
                 Part::Path(Path::NamedNode(iri)) => steps.push(iri.clone().into()),
                 Part::Path(Path::NegatedPropertySet(iris)) => {
@@ -77,8 +78,8 @@ impl<'a> Facts<'a> {
         let triples = Vec::from_iter(triples.into_iter().map(|triple| triple.map(position)));
         let keys = closure.keys_for(view, &Vec::from_iter(texts.iter().map(|text| &**text)), &triples)?;
 
-        // One pattern alone leaves no order to choose.
-        let has_choice = is_shown || triples.len() + choices + usize::from(has_range) > 1;
+        // One pattern alone leaves nothing to choose, unless a range or an ordering may skip most of its matches.
+        let has_choice = is_shown || triples.len() + choices + usize::from(may_skip) > 1;
         let steps = steps.into_iter().map(|predicate| [None, position(predicate), None]);
         let wanted = triples.into_iter().chain(steps).filter(|_| has_choice);
         let wanted = Vec::from_iter(wanted.map(|triple| triple.map(|position| keys[position?])));

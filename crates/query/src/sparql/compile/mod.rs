@@ -10,6 +10,7 @@ mod conjunction;
 mod expression;
 mod facts;
 mod graph;
+mod leading;
 mod modifiers;
 mod order;
 mod path;
@@ -149,6 +150,8 @@ struct Line {
     /// Variables whose values it starts from, and which the join that it is the other side of provides.
     seeds: Vars,
     size: Size,
+    /// How many solutions a LIMIT takes of the ORDER BY that is about to be compiled.
+    first: Option<usize>,
     /// What matters of the rows once the pattern that is being appended is done, unless everything does.
     needed: Option<Needed>,
 }
@@ -161,6 +164,12 @@ struct Needed {
 }
 
 impl Line {
+    /// A plan that starts from values for `seeds`, which it is given while it runs.
+    fn seeded(seeds: Vars, size: Size) -> Self {
+        let steps = vec![Step::Source(Source::Seeds(seeds.iter().copied().collect()))];
+        Self { steps, maybe: seeds.clone(), certain: seeds.clone(), seeds, size, ..Self::default() }
+    }
+
     /// An empty plan for the rows at the end of this one.
     fn branch(&self) -> Line {
         Line {

@@ -50,7 +50,12 @@ impl Compiler<'_> {
                     let read = self.variables(Part::Expression(key).mentioned());
                     start.needed.iter_mut().for_each(|needed| needed.variables.extend(&read));
                 }
-                line = self.alone(inner, counted, start, tests)?;
+                let leading =
+                    start.first.take().map(|first| self.leading(inner, &expression[0], first, &start));
+                line = match leading.transpose()?.flatten() {
+                    Some(line) => line,
+                    None => self.alone(inner, counted, start, tests)?,
+                };
                 let mut keys = Vec::new();
                 for order @ (OrderExpression::Asc(key) | OrderExpression::Desc(key)) in expression {
                     keys.push((self.operand(&mut line, key)?, matches!(order, OrderExpression::Desc(_))));
@@ -60,6 +65,11 @@ impl Compiler<'_> {
                     vec![Step::Source(Source::Sort { input: take(&mut line.steps), keys, needed: None })];
             }
             GraphPattern::Slice { inner, start: offset, length } => {
+                if let GraphPattern::Project { inner, .. } = &**inner
+                    && let GraphPattern::OrderBy { .. } = **inner
+                {
+                    start.first = length.map(|length| length.saturating_add(*offset));
+                }
                 line = self.alone(inner, true, start, tests)?;
                 if let [Step::Source(Source::Sort { input, keys, needed })]
                 | [Step::Source(Source::Sort { input, keys, needed }), Step::Forget { .. }] =

@@ -17,7 +17,11 @@ use super::{
 };
 use crate::{
     error::Result,
-    sparql::{algebra::as_exists, plan::Place, row::Var},
+    sparql::{
+        algebra::{Part, as_exists},
+        plan::Place,
+        row::Var,
+    },
 };
 
 // Costs, in which the unit is about a quarter of a microsecond.
@@ -130,17 +134,30 @@ impl Compiler<'_> {
         Ok(if second.cost < first.cost { second } else { first })
     }
 
-    /// The subject of an OPTIONAL, MINUS or EXISTS that is nothing but triple patterns with one subject.
+    /// The subject of a UNION, OPTIONAL, MINUS or EXISTS that is nothing but triple patterns with one subject.
     fn star(&mut self, atom: &Atom) -> Option<Home> {
         let pattern = match &atom.kind {
-            Kind::Optional(pattern, tests) if tests.is_empty() => pattern,
+            Kind::Optional(pattern, tests) | Kind::Nested(Nested { pattern, tests, .. })
+                if tests.is_empty() =>
+            {
+                pattern
+            }
             Kind::Minus { right, .. } => right,
             Kind::Filter(tests, _) => as_exists(tests[0])?.0,
             _ => return None,
         };
-        let GraphPattern::Bgp { patterns } = pattern else { return None };
-        let subject = &patterns.first()?.subject;
-        patterns.iter().all(|it| it.subject == *subject).then(|| Home::of(&self.place(subject)))
+        let mut subjects = Vec::new();
+        for (part, _) in Part::Pattern(pattern).descendants() {
+            match part {
+                Part::Pattern(GraphPattern::Bgp { patterns }) => {
+                    subjects.extend(patterns.iter().map(|it| &it.subject))
+                }
+                Part::Pattern(GraphPattern::Union { .. }) => {}
+                _ => return None,
+            }
+        }
+        subjects.dedup();
+        if let [subject] = subjects[..] { Some(Home::of(&self.place(subject))) } else { None }
     }
 
     /// For each atom, what it is joined with, if that is known. It takes a round trip to know it of ranges.
@@ -246,6 +263,7 @@ impl Search<'_> {
             let fan_out = match atom.kind {
                 Kind::Optional(..) => fan_out.max(1.0),
                 Kind::Minus { .. } => (1.0 - fan_out).max(PASSING),
+                Kind::Nested(_) => fan_out,
                 _ => fan_out.min(1.0),
             };
             let cost = size.rows * (LOCAL_LOOK_UP + fan_out * ROW);
@@ -273,6 +291,8 @@ impl Search<'_> {
             if is_better && size.rows > 1.0 { alone } else { driven }
         };
         Some(match &atom.kind {
+            // Rows that stay with the owners of the data cost less than any join here.
+            Kind::Triple(triple) if order.home.is_some() => self.try_triple(order, triple, fan_out),
             Kind::Triple(triple) => or_alone(self.try_triple(order, triple, fan_out)),
             Kind::Path(..) => driven(share * 2.0, fan_out),
             Kind::Labels(_) => alone,

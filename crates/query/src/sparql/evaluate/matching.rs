@@ -40,8 +40,9 @@ impl Evaluator<'_> {
         // Owners cannot be told of such a term, so the clauses with one are left to this evaluator.
         let has_absent = rows.iter().any(|row| variables.iter().any(|&at| is_absent(row, at)));
         let clause = |step: &Step| {
-            let (kind, inner) = step.as_clause().filter(|_| !has_absent)?;
-            Some(Clause { kind, patterns: inner.patterns.iter().map(slots).collect::<Option<_>>()? })
+            let (kind, branches) = step.as_clause().filter(|_| !has_absent)?;
+            let branch = |branch: &Match| branch.patterns.iter().map(slots).collect();
+            Some(Clause { kind, branches: branches.into_iter().map(branch).collect::<Option<_>>()? })
         };
         let clauses = Vec::from_iter(step.then.iter().map_while(clause));
 

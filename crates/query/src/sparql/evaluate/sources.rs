@@ -1,5 +1,6 @@
 //! The steps that come first: VALUES, and those that work on all the rows of a plan of their own.
 
+use std::cell::Cell;
 use std::cmp::Reverse;
 
 use hashbrown::HashSet;
@@ -9,6 +10,7 @@ use super::{Evaluator, Sink};
 use crate::{
     Error,
     error::Result,
+    search::WAVE_ROWS,
     sparql::{
         plan::{Plan, Source},
         row::{Row, Term, Var, bytes_of},
@@ -28,6 +30,9 @@ impl Evaluator<'_> {
             }),
             Source::Distinct { input, variables } => self.distinct(input, variables, sink),
             Source::Sort { input, keys, needed } => self.sort(input, keys, *needed, sink),
+            Source::Leading { values, key, input, needed } => {
+                self.leading(values, *key, input, *needed, sink)
+            }
             Source::Slice { input, offset, limit } => self.slice(input, *offset, *limit, sink),
             Source::Group { input, keys, aggregates } => self.group(input, keys, aggregates, sink),
             Source::Shuffled(shuffled) => self.shuffled(shuffled, sink),
@@ -91,6 +96,30 @@ impl Evaluator<'_> {
             Ok(())
         })?;
         end_run(&mut ranked)
+    }
+
+    fn leading(&self, values: &Plan, key: Var, input: &Plan, needed: usize, sink: Sink) -> Result<()> {
+        let (mut seeds, mut seeds_min, found) = (Vec::<Row>::new(), 1, Cell::new(0));
+        let mut run = |seeds| {
+            self.seeds.replace(seeds);
+            self.run(input, vec![self.unit()], &mut |rows| {
+                found.set(found.get() + rows.len());
+                sink(rows)
+            })
+        };
+        let mut has_enough = false;
+        let ended = self.for_each(values, |row| {
+            // Terms of the same rank go together, since later keys decide between their rows.
+            let rank = |row| sort_key(row, &[(key, false)]);
+            if seeds.len() >= seeds_min && seeds.last().is_some_and(|last| rank(last) != rank(&row)) {
+                run(std::mem::take(&mut seeds))?;
+                seeds_min = (seeds_min * 8).min(WAVE_ROWS);
+                has_enough = found.get() >= needed;
+            }
+            seeds.push(row);
+            if has_enough { Err(Error::Cancelled) } else { Ok(()) }
+        });
+        if has_enough { Ok(()) } else { ended.and_then(|()| run(seeds)) }
     }
 
     fn slice(&self, input: &Plan, offset: usize, limit: Option<usize>, sink: Sink) -> Result<()> {

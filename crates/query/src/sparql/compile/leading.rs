@@ -1,0 +1,70 @@
+//! `ORDER BY` with `LIMIT`, by sorting the values of the first key and matching only from the first few.
+//!
+//! The owners list a predicate's values without reading their subjects. So the latest ten of millions of events cost one text
+//! for each day, and the rest of the pattern is matched for the last day alone.
+
+use spargebra::algebra::{Expression, GraphPattern, OrderExpression};
+
+use super::{Compiler, Line, Vars, atoms::Kind, graph::Active, order::CHEAP, size::Size};
+use crate::{
+    error::Result,
+    sparql::{
+        algebra::restrictable,
+        plan::{Place, Source, Step},
+    },
+};
+
+/// They are sorted on one node. With more, every node should rather sort its own rows.
+const VALUES_MAX: f64 = 50_000.0;
+/// This way is taken if it is expected to read at most such a part of the rows.
+const SHARE_MAX: f64 = 0.25;
+
+impl Compiler<'_> {
+    /// A plan for some solutions of `pattern` among which are the first `needed` by `order`, if that is cheaper than finding all.
+    pub(super) fn leading(
+        &mut self,
+        pattern: &GraphPattern,
+        order: &OrderExpression,
+        needed: usize,
+        start: &Line,
+    ) -> Result<Option<Line>> {
+        let (OrderExpression::Asc(Expression::Variable(name))
+        | OrderExpression::Desc(Expression::Variable(name))) = order
+        else {
+            return Ok(None);
+        };
+        if !matches!(self.active, Active::View) || !restrictable(pattern).contains(name) {
+            return Ok(None);
+        }
+        let (key, whole) = (self.variable(name), self.relation(pattern, &[])?);
+        let triples = self.atoms(start, pattern, &[]).into_iter().filter_map(|atom| match atom.kind {
+            Kind::Triple(triple) => Some(triple),
+            _ => None,
+        });
+        let lists_values = |triple: &[_; 3]| matches!(triple.each_ref().map(Place::variable), [Some(subject), None, Some(object)] if object == key && subject != key);
+        let Some(triple) = triples.into_iter().find(lists_values) else { return Ok(None) };
+        let values = self.facts.size(&triple).values[&key];
+        let share = (values + needed as f64) / whole.size.rows + 1.0 / values;
+        if whole.cost < CHEAP || values > VALUES_MAX || share > SHARE_MAX {
+            return Ok(None);
+        }
+
+        let (mut sorted, only_key) = (Line::default(), Vars::from([key]));
+        self.match_triple(&mut sorted, triple);
+        Self::keep_only(&mut sorted, &only_key, false);
+        Self::distinct(&mut sorted);
+        sorted.decode(only_key.clone());
+        let keys = vec![(key, matches!(order, OrderExpression::Desc(_)))];
+        let sorted = vec![Step::Source(Source::Sort { input: sorted.steps, keys, needed: None })];
+
+        let seeds = Size::of((needed as f64 * values / whole.size.rows).max(1.0), [key]);
+        let mut line = Line {
+            needed: start.needed.clone(),
+            told_apart: only_key.clone(),
+            ..Line::seeded(only_key, seeds)
+        };
+        self.append(&mut line, pattern, &[])?;
+        let steps = vec![Step::Source(Source::Leading { values: sorted, key, input: line.steps, needed })];
+        Ok(Some(Line { steps, ..line }))
+    }
+}
