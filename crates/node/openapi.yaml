@@ -890,7 +890,7 @@ components:
     Changes:
       type: object
       description: Appears a moment after publication. Triples are counted in the canonical form.
-      required: [since, removed, removed_is_estimate, predicates_changed, predicates, largest_cliques, grown_cliques, split_cliques, ignored_constructs, contradictions]
+      required: [since, removed, removed_is_estimate, predicates_changed, predicates, largest_cliques, grown_cliques, split_cliques, ignored_constructs, contradictions, layers]
       properties:
         since: { type: integer, description: The version that it is compared with. }
         removed: { type: integer, description: The triples of that version that are gone. }
@@ -917,6 +917,22 @@ components:
               triples: { type: integer, description: How many of its triples no rule reads. }
               used_by: { $ref: "#/components/schemas/Names", description: The built-in rule sets that would read some of those. }
         contradictions: { $ref: "#/components/schemas/Contradictions" }
+        layers:
+          type: object
+          description: What the order of the rules has kept from them, if some are in SPARQL-RL.
+          required: [unconcluded, equated_constants]
+          properties:
+            unconcluded:
+              type: array
+              description: The other rules that would conclude more if they read what those conclude, as far as a sample shows.
+              items:
+                type: object
+                required: [rule, example]
+                properties: { rule: { type: string }, example: { type: array, items: { $ref: "#/components/schemas/Term" } } }
+            equated_constants:
+              type: array
+              description: Pairs of equal constants. An atom with the first may miss what a head with the second concludes.
+              items: { type: array, items: { $ref: "#/components/schemas/Term" } }
     Contradictions:
       type: array
       description: One item for each rule that is violated, those with most new contradictions first.

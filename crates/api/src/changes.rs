@@ -26,6 +26,26 @@ pub struct Changes {
     pub ignored_constructs: Vec<IgnoredConstruct>,
     /// The rules that the later version violates, those with most new contradictions first.
     pub contradictions: Vec<Contradictions>,
+    /// What the order of the rules has kept from them, if some are in SPARQL-RL.
+    pub layers: LayerNotes,
+}
+
+/// The upper layer of rules runs after all others, and its strata run once each.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LayerNotes {
+    /// The lower rules that would conclude more if they read the upper layer's facts, as far as a sample of those shows.
+    pub unconcluded: Vec<Unconcluded>,
+    /// Pairs of constants that the data equates. An atom with the first may miss what a head with the second concludes.
+    pub equated_constants: Vec<[String; 2]>,
+}
+
+/// A fact that a version lacks, though a rule would conclude it from the facts that it has.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unconcluded {
+    /// Such as `rdfs9`.
+    pub rule: String,
+    /// Subject, predicate and object, as N-Triples writes them.
+    pub example: [String; 3],
 }
 
 /// The facts `x <urn:tessera:violates> <urn:tessera:RULE>` of one rule.

@@ -14,7 +14,9 @@ pub use backup::{History, PastBatch, PastVersion, Restore};
 pub use batches::{
     Batch, BatchKind, Effect, Graphs, ListedBatch, ListedGraph, Mentions, Purged, Source, Withdrawal, Written,
 };
-pub use changes::{Changes, Clique, Contradictions, IgnoredConstruct, PredicateChange};
+pub use changes::{
+    Changes, Clique, Contradictions, IgnoredConstruct, LayerNotes, PredicateChange, Unconcluded,
+};
 pub use prefixes::Prefixes;
 pub use queries::{RunningQueries, RunningQuery};
 pub use run::{Attempt, Derivations, Load, Phase, Round, Run, RunStarted, RunState};

@@ -29,6 +29,7 @@ export async function runPage(status, number) {
     ),
     columns(cliques(run.changes), card("Attempts", attempts(run))),
     ...ignored(run.changes),
+    ...layers(run.changes),
   ];
 }
 
@@ -70,6 +71,16 @@ function ignored(changes) {
   const rows = (changes?.ignored_constructs ?? []).map(({ construct, triples, used_by }) =>
     [construct, count(triples), used_by.join(", ") || "no built-in set"]);
   return rows.length ? [card("Ignored by these rules", table(["construct", "#triples", "would be used by"], rows))] : [];
+}
+
+function layers(changes) {
+  const spaced = (terms) => terms.flatMap((text) => [term(text), " "]);
+  const unconcluded = (changes?.layers?.unconcluded ?? []).map(({ rule, example }) => [rule, spaced(example)]);
+  const equated = (changes?.layers?.equated_constants ?? []).map((pair) => pair.map((text) => term(text)));
+  return [
+    unconcluded.length && card("Not concluded from what .srl rules conclude", table(["rule", "for one"], unconcluded)),
+    equated.length && card("Equal constants in .srl rules", table(["a rule that reads", "may miss what is concluded later of"], equated)),
+  ].filter(Boolean);
 }
 
 /** A card if there are any, and else nothing. */

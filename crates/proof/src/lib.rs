@@ -29,6 +29,7 @@ pub use proof::{Axiom, Fact, Origin, Proof, Reason, Step};
 use rules::Rules;
 use search::Search;
 use upper::Upper;
+pub use upper::layer_notes;
 
 /// Subject, predicate and object.
 type Triple = [Id; 3];

@@ -31,6 +31,8 @@ pub(crate) struct Reapplication<'a> {
     closure: &'a Closure,
     rules: &'a Rules,
     matches: Matches,
+    /// Whether it goes on with only the first few matches of each pattern.
+    samples: bool,
     /// Of the current rule, with room for joining a row with it.
     context: (Context, Values),
     /// Matches of the current rule that wait for the texts of the literals that it tests.
@@ -47,11 +49,17 @@ impl<'a> Reapplication<'a> {
             closure,
             rules,
             matches: Matches::new(closure.clone()),
+            samples: false,
             context: Default::default(),
             untested: Vec::new(),
             unchecked: Vec::new(),
             missing: Vec::new(),
         }
+    }
+
+    /// One that takes little time whatever it is given, and may overlook something.
+    pub fn sampling(closure: &'a Closure, rules: &'a Rules) -> Self {
+        Self { samples: true, ..Self::new(closure, rules) }
     }
 
     /// Applies the rules that have no body.
@@ -72,24 +80,28 @@ impl<'a> Reapplication<'a> {
         for rule in
             Vec::from_iter(self.rules.list.iter().filter(is_checked).filter(|rule| !rule.body.is_empty()))
         {
-            let mut others = rule.body.clone();
-            let anchor = others.swap_remove(anchor(rule));
-            let mut values = self.rules.constants_as_stored(rule);
-            // The predicate alone rules out most rules, such as all those about kinds of property that it is not.
-            if !values.bind_predicate(anchor, triples[0][1]) || !self.may_match(&values, &others)? {
-                continue;
-            }
-            self.context =
-                (Context::split_off(&mut others, anchor, &values, &mut self.matches)?, values.clone());
-            if self.context.0.is_empty() {
-                continue;
-            }
-            let mut rows = Rows::new();
-            self.multiply(rule, (values.clone().slots(), &mut values), anchor, triples, &others, &mut rows)?;
-            self.extend(rule, rows, &others, FIRST_LIMIT)?;
-            self.check(rule)?;
+            self.apply_at(rule, anchor(rule), triples)?;
         }
         Ok(())
+    }
+
+    /// The same for one rule, with any of its atoms as the `anchor`.
+    pub fn apply_at(&mut self, rule: &'a Rule, anchor: usize, triples: &[Triple]) -> Result<(), Error> {
+        let mut others = rule.body.clone();
+        let anchor = others.swap_remove(anchor);
+        let mut values = self.rules.constants_as_stored(rule);
+        // The predicate alone rules out most rules, such as all those about kinds of property that it is not.
+        if !values.bind_predicate(anchor, triples[0][1]) || !self.may_match(&values, &others)? {
+            return Ok(());
+        }
+        self.context = (Context::split_off(&mut others, anchor, &values, &mut self.matches)?, values.clone());
+        if self.context.0.is_empty() {
+            return Ok(());
+        }
+        let mut rows = Rows::new();
+        self.multiply(rule, (values.clone().slots(), &mut values), anchor, triples, &others, &mut rows)?;
+        self.extend(rule, rows, &others, FIRST_LIMIT)?;
+        self.check(rule)
     }
 
     fn may_match(&mut self, values: &Values, atoms: &[Atom]) -> Result<bool, Error> {
@@ -105,7 +117,7 @@ impl<'a> Reapplication<'a> {
         for rows in rows.chunks((MATCHES_MAX / limit).max(1) * width) {
             let (mut longer, mut wider) = (vec![Rows::new(); unmatched.len()], Rows::new());
             for (row, (atom, found)) in rows.chunks(width).zip(self.choose(rule, rows, unmatched, limit)?) {
-                if found.is_all {
+                if found.is_all || self.samples {
                     let (rest, longer) = (&rests[atom], &mut longer[atom]);
                     self.multiply(rule, (row, &mut values), unmatched[atom], &found.triples, rest, longer)?;
                 } else {

@@ -111,3 +111,25 @@ fn a_long_recursion_through_cycles_has_a_proof() {
         assert!(proof(&rules, &data, ":n0 :reaches :n150").leaves().count() >= 150);
     }
 }
+
+#[test]
+fn a_report_says_what_the_order_of_the_rules_has_kept_from_them() {
+    let notes = |rule: &str, data: &str| {
+        let text = format!("PREFIX : <x:> {rule}");
+        let mut files = RuleFile::resolve("owl-horst").unwrap();
+        files.push(RuleFile { name: "upper.srl".into(), text });
+        let rules = RuleSet::parse(&files).unwrap();
+        let input = vec![turtle(&format!("@prefix : <x:> . :a :p :b . {data}"))];
+        let closure = Setting::usual(2).finish(&rules, &Checkpoint::empty(3), &[input]).unwrap();
+        let notes = tessera_proof::layer_notes(&closure.closure(), &rules).unwrap();
+        let unconcluded = notes.unconcluded.iter().map(|it| format!("{} {}", it.rule, it.example[2]));
+        Vec::from_iter(unconcluded.chain(notes.equated_constants.iter().map(|pair| pair.join(" "))))
+    };
+    let (typing, nothing) = ("RULE { ?x a :A } WHERE { ?x :p ?y NOT { ?x a :C } }", [""; 0]);
+    assert_eq!(notes(typing, ""), nothing);
+    assert_eq!(notes(typing, ":A rdfs:subClassOf :B ."), ["rdfs9 <x:B>"]);
+    assert_eq!(notes(typing, ":A rdfs:subClassOf :B . :a a :B ."), nothing);
+    assert_eq!(notes(typing, ":A owl:sameAs :C ."), ["<x:C> <x:A>"]);
+    assert_eq!(notes("DATA { :p <http://www.w3.org/2000/01/rdf-schema#range> :R }", ""), ["rdfs3 <x:R>"]);
+    assert_eq!(notes("RULE { ?x ?y ?x } WHERE { ?x :p ?y }", ":b rdfs:domain :D ."), ["rdfs2 <x:D>"]);
+}

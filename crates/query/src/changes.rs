@@ -90,7 +90,7 @@ impl Sizes {
 }
 
 impl Comparison<'_> {
-    /// What a run's report says of the difference, but for [`Closure::ignored_constructs`], which needs the rules.
+    /// What a run's report says of the difference, but for the parts that need the rules.
     pub fn changes(self) -> Result<Changes> {
         let ((since, earlier), (_, later)) = (self.from, self.to);
         let (now, before) = (later.version_counts()?, earlier.version_counts()?);
@@ -128,7 +128,7 @@ impl Comparison<'_> {
             grown_cliques: later.name_cliques(&grown)?,
             contradictions: later.contradictions(Some(earlier), Contradictions::EXAMPLES_MAX)?,
             split_cliques: earlier.name_cliques(&split)?.into_iter().map(backwards).collect(),
-            ignored_constructs: Vec::new(),
+            ..Changes::default()
         })
     }
 }

@@ -34,7 +34,6 @@ pub use helpers::ASSERTED;
 pub use lowering::LoweredRule;
 pub use model::{Atom, Rule, RuleSet, SAME_AS, Slot, Test};
 pub use ranges::SortKey;
-pub use srl::can_match;
 pub use upper::{Aggregate, Element, Expression, Group, Reads, UpperLayer, UpperRule};
 pub use value_test::{Operator, ValueTest};
 

@@ -28,6 +28,11 @@ impl Slot {
         if let Self::Helper { arguments, .. } = self { arguments } else { &[] }
     }
 
+    /// Its text, if it is a constant.
+    pub fn constant(&self) -> Option<&str> {
+        if let Self::Constant(text) = self { Some(text) } else { None }
+    }
+
     /// Whether it is the relation [`ASSERTED`].
     pub fn is_asserted(&self) -> bool {
         matches!(self, Self::Helper { relation: ASSERTED, .. })

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use tessera_expression::Formula;
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::{Atom, Slot};
+use crate::{Atom, Slot, srl::can_match};
 
 /// What all the SPARQL-RL files of a rule set say together.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -32,6 +32,45 @@ impl UpperLayer {
             .iter()
             .enumerate()
             .flat_map(|(stratum, rules)| rules.iter().map(move |rule| (stratum, rule)))
+    }
+
+    /// The terms that it names, but for the literals in expressions. Some come more than once.
+    pub fn constants(&self) -> impl Iterator<Item = &str> {
+        self.data
+            .iter()
+            .flatten()
+            .map(String::as_str)
+            .chain(self.rules().flat_map(|(_, rule)| rule.constants()))
+    }
+
+    /// `None` if, even with each constant replaced by its `representative`, no atom can match what is concluded too late for it
+    /// to read. Else the pairs of equal constants that are the cause, the atom's first.
+    pub fn read_too_early(&self, representative: impl Fn(&str) -> String) -> Option<BTreeSet<[String; 2]>> {
+        let represented = |atom: &Atom| {
+            atom.each_ref()
+                .map(|slot| slot.constant().map_or(slot.clone(), |it| Slot::Constant(representative(it))))
+        };
+        let heads =
+            self.rules().flat_map(|(stratum, rule)| rule.head.iter().map(move |head| (stratum, rule, head)));
+        let heads =
+            Vec::from_iter(heads.map(|(stratum, rule, head)| (stratum, rule, head, represented(head))));
+        let mut pairs = None::<BTreeSet<_>>;
+        for (stratum, rule) in self.rules() {
+            for (atom, reads) in rule.atoms().into_iter().filter(|&(_, reads)| reads != Reads::Base) {
+                let (pattern, first_unread) =
+                    (represented(atom), stratum + usize::from(reads == Reads::OwnStratum));
+                for (_, writer, head, concluded) in heads.iter().filter(|head| head.0 >= first_unread) {
+                    if can_match(&pattern, concluded, &writer.blank_nodes) {
+                        let both = atom.iter().zip(*head).filter(|(read, written)| read != written);
+                        let both = both.filter_map(|(read, written)| {
+                            Some([read.constant()?, written.constant()?].map(String::from))
+                        });
+                        pairs.get_or_insert_default().extend(both);
+                    }
+                }
+            }
+        }
+        pairs
     }
 }
 

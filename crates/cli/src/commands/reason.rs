@@ -75,7 +75,11 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     let (StoredClosure { header, partitions }, mut report) = close(&args, &rules, workers)?;
     let closure = tessera_query::Closure::local(header.layout, partitions);
     let ignored_constructs = closure.ignored_constructs(&rules)?;
-    if let Some(table) = super::report::ignored_table(&ignored_constructs) {
+    let layers = tessera_proof::layer_notes(&closure, &rules)?;
+    for table in super::report::ignored_table(&ignored_constructs)
+        .into_iter()
+        .chain(super::report::layer_tables(&layers))
+    {
         Progress::start().line(table);
     }
     let form = if inputs.canonical { Form::Canonical } else { Form::Expanded };
@@ -93,7 +97,7 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
         let nothing = tessera_query::Closure::local(Layout::new(1), vec![Partition::new(0, vec![])]);
         let mut changes = Comparison { from: (0, &nothing), to: (1, &closure), same_ids: false }.changes()?;
         closure.name_roots(&mut changes.contradictions, &rules, CONTRADICTIONS_NAMED)?;
-        report.changes = Some(Changes { ignored_constructs, ..changes });
+        report.changes = Some(Changes { ignored_constructs, layers, ..changes });
         writeln!(file, "{}", serde_json::to_string_pretty(&report)?)?;
         file.finish()?;
     }

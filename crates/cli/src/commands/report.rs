@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Context;
-use tessera_api::{Changes, Clique, Derivations, IgnoredConstruct, Run, RunState};
+use tessera_api::{Changes, Clique, Derivations, IgnoredConstruct, LayerNotes, Run, RunState};
 use tessera_client::Client;
 
 use crate::connection::Connection;
@@ -97,6 +97,7 @@ fn show_changes(changes: &Changes) -> anyhow::Result<()> {
     section(&["cliques that grew suddenly", "members", "before"], changes.grown_cliques.iter().map(row))?;
     section(&["cliques that split", "largest part", "before"], changes.split_cliques.iter().map(row))?;
     ignored_table(&changes.ignored_constructs).map_or(Ok(()), print)?;
+    layer_tables(&changes.layers).try_for_each(print)?;
     contradictions::by_rule(&changes.contradictions).map_or(Ok(()), |table| print(format!("\n{table}")))
 }
 
@@ -108,6 +109,26 @@ pub fn ignored_table(constructs: &[IgnoredConstruct]) -> Option<String> {
     };
     let headings = ["ignored by these rules", "triples", "would be used by"];
     (!constructs.is_empty()).then(|| format!("\n{}", table(&headings, constructs.iter().map(row))))
+}
+
+/// A table for each kind of note that there is, after an empty line.
+pub fn layer_tables(notes: &LayerNotes) -> impl Iterator<Item = String> {
+    let unconcluded = notes.unconcluded.iter().map(|it| vec![it.rule.clone(), it.example.join(" ")]);
+    let equated = notes.equated_constants.iter().map(|pair| pair.to_vec());
+    let tables = [
+        (
+            ["never reads what .srl rules conclude", "and would else conclude, for one"],
+            Vec::from_iter(unconcluded),
+        ),
+        (
+            ["an .srl rule that reads", "may miss what is concluded later of the equal"],
+            Vec::from_iter(equated),
+        ),
+    ];
+    tables
+        .into_iter()
+        .filter(|(_, rows)| !rows.is_empty())
+        .map(|(headings, rows)| format!("\n{}", table(&headings, rows.into_iter())))
 }
 
 fn section(headings: &[&str], rows: impl ExactSizeIterator<Item = Vec<String>>) -> anyhow::Result<()> {

@@ -45,7 +45,7 @@ impl Constants {
 
     /// The positions of the `upper` layer's constants that other terms represent, with those terms.
     pub fn upper_aliases(&self, upper: &UpperLayer) -> Vec<(usize, Id)> {
-        let positions = BTreeSet::from_iter(super::upper::constants(upper).map(|text| self.positions[text]));
+        let positions = BTreeSet::from_iter(upper.constants().map(|text| self.positions[text]));
         positions.into_iter().filter(|&it| self.is_alias(it)).map(|it| (it, self.ids[it])).collect()
     }
 

@@ -75,7 +75,7 @@ impl Program {
     pub fn new(rules: &RuleSet, partitions: usize) -> Self {
         let mut constants = Constants::new(rules.equality);
         let templates = templates(rules, partitions, &mut constants);
-        super::upper::constants(&rules.upper).for_each(|text| _ = constants.position(text));
+        rules.upper.constants().for_each(|text| _ = constants.position(text));
         let those = |have: fn(&Template) -> bool| {
             Vec::from_iter((0..templates.len()).filter(|&it| have(&templates[it])))
         };

@@ -42,8 +42,6 @@ pub struct Progress {
     aliases: Vec<(usize, Id)>,
     /// Where it is, while the lower layer is complete and this one is not.
     next: Option<Place>,
-    /// Pairs of its constants that the data equates, so that an atom may miss what a later stratum concludes.
-    pub equated: Vec<[String; 2]>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,7 +106,6 @@ impl Upper {
                 complete_in: state.complete_in,
                 aliases,
                 next: Some(Place { component: 0, phase: Phase::Starting }),
-                equated: program.equated.iter().cloned().collect(),
             };
         }
         Self { program, state }

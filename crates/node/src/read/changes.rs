@@ -62,7 +62,8 @@ async fn note(node: &Arc<Node>, catalog: &Catalog, run: u64, version: u64) -> Re
         let mut changes =
             Comparison { from: (since, &earlier), to: (version, &later), same_ids }.changes()?;
         later.name_roots(&mut changes.contradictions, &rules, Contradictions::EXAMPLES_MAX)?;
-        Ok(Changes { ignored_constructs: later.ignored_constructs(&rules)?, ..changes })
+        let layers = tessera_proof::layer_notes(&later, &rules)?;
+        Ok(Changes { ignored_constructs: later.ignored_constructs(&rules)?, layers, ..changes })
     };
     let mut changes = later.run(compare).await?;
     // Any other name came from the data, and must not outlast a purge. Those are counted together.

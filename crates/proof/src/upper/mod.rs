@@ -6,10 +6,12 @@
 mod check;
 mod derive;
 mod groups;
+mod notes;
 mod solve;
 mod steps;
 mod words;
 
+pub use self::notes::layer_notes;
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 

@@ -12,7 +12,7 @@ mod tokens;
 mod triples;
 mod variables;
 
-pub use self::strata::can_match;
+pub(crate) use self::strata::can_match;
 use std::collections::{HashMap, HashSet};
 
 pub(crate) use imports::with_imports;

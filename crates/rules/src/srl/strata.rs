@@ -70,7 +70,7 @@ fn dependencies(rules: &[UpperRule]) -> Dependencies<'_> {
 }
 
 /// Whether some triple is an instance of both atoms. The head's `blank_nodes` equal no constant, nor each other.
-pub fn can_match(pattern: &Atom, head: &Atom, blank_nodes: &[usize]) -> bool {
+pub(crate) fn can_match(pattern: &Atom, head: &Atom, blank_nodes: &[usize]) -> bool {
     let are_tied = |a: usize, b: usize| pattern[a] == pattern[b] || head[a] == head[b];
     let must_be_equal =
         |a: usize, b: usize| (0..3).any(|between| are_tied(a, between) && are_tied(between, b));

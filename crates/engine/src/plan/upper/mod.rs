@@ -12,7 +12,7 @@ mod scope;
 use std::collections::BTreeSet;
 
 use tessera_expression::Aggregate;
-use tessera_rules::{Element, Reads, RuleSet, Slot, UpperLayer, can_match};
+use tessera_rules::RuleSet;
 use tessera_store::Id;
 
 pub(crate) use self::joins::Start;
@@ -27,8 +27,6 @@ pub(crate) struct UpperProgram {
     /// Whether an atom can match what is concluded too late for it to read. A triple does not say which stratum concluded it,
     /// so the strata are then right only if they start from nothing.
     pub reads_ahead: bool,
-    /// The constants whose being equal is the cause of that.
-    pub equated: BTreeSet<[String; 2]>,
 }
 
 pub(crate) enum Component {
@@ -98,33 +96,6 @@ struct Relation {
     columns: Vec<Atom>,
 }
 
-/// An atom as it is written, and with the representatives of its constants.
-struct Pattern<'a> {
-    slots: [Slot; 3],
-    blank_nodes: &'a [usize],
-    ids: [Option<Id>; 3],
-    /// `DATA` has none.
-    stratum: Option<usize>,
-}
-
-impl Pattern<'_> {
-    /// Whether it can match what `head` concludes. Stratifying has asked the same of them as they are written.
-    fn can_match(&self, head: &Self) -> bool {
-        let represented = |it: &Self| {
-            [0, 1, 2].map(|place| {
-                it.ids[place]
-                    .map_or_else(|| it.slots[place].clone(), |id| Slot::Constant(id.bits().to_string()))
-            })
-        };
-        may_match(self.ids, head.ids) && can_match(&represented(self), &represented(head), head.blank_nodes)
-    }
-}
-
-/// Whether the constants of two atoms agree.
-fn may_match(one: [Option<Id>; 3], other: [Option<Id>; 3]) -> bool {
-    one.into_iter().zip(other).all(|(one, other)| one.zip(other).is_none_or(|(one, other)| one == other))
-}
-
 impl Groups {
     /// How many terms make up a member.
     pub fn width(&self) -> usize {
@@ -136,58 +107,8 @@ impl Groups {
 impl UpperProgram {
     /// It is the same, down to the numbers of its relations, for as long as the `constants` keep their representatives.
     pub fn new(rules: &RuleSet, constants: &Constants) -> Self {
-        let pattern = |slots: &[Slot; 3], stratum| Pattern {
-            ids: slots.each_ref().map(|slot| Some(constants.representative(text_of(slot)?))),
-            slots: slots.clone(),
-            blank_nodes: &[],
-            stratum,
-        };
-        let data = rules.upper.data.iter().map(|triple| pattern(&triple.clone().map(Slot::Constant), None));
-        let mut heads = Vec::from_iter(data);
-        for (stratum, rule) in rules.upper.rules() {
-            heads.extend(
-                rule.head
-                    .iter()
-                    .map(|atom| Pattern { blank_nodes: &rule.blank_nodes, ..pattern(atom, Some(stratum)) }),
-            );
-        }
-
-        let (mut reads_ahead, mut equated) = (false, BTreeSet::new());
-        for (stratum, rule) in rules.upper.rules() {
-            for (atom, reads) in rule.atoms().into_iter().filter(|&(_, reads)| reads != Reads::Base) {
-                let (atom, first) = (pattern(atom, None), stratum + usize::from(reads == Reads::OwnStratum));
-                for head in heads.iter().filter(|it| it.stratum >= Some(first) && atom.can_match(it)) {
-                    reads_ahead = true;
-                    let pairs =
-                        atom.slots.iter().zip(&head.slots).filter(|(read, concluded)| read != concluded);
-                    equated.extend(
-                        pairs.filter_map(|(a, b)| Some([text_of(a)?.to_owned(), text_of(b)?.to_owned()])),
-                    );
-                }
-            }
-        }
-        Self { components: Lowering::of(rules, constants, &heads, reads_ahead), reads_ahead, equated }
+        let reads_ahead = !constants.upper_aliases(&rules.upper).is_empty()
+            && rules.upper.read_too_early(|text| constants.representative(text).bits().to_string()).is_some();
+        Self { components: Lowering::of(rules, constants, reads_ahead), reads_ahead }
     }
-}
-
-fn text_of(slot: &Slot) -> Option<&str> {
-    if let Slot::Constant(text) = slot { Some(text) } else { None }
-}
-
-/// The slots that `elements` mention, in order.
-fn slots(elements: &[Element]) -> Vec<&Slot> {
-    let each = elements.iter().map(|element| match element {
-        Element::Atom(atom) => Vec::from_iter(atom),
-        Element::Filter(expression) | Element::Set(_, expression) => Vec::from_iter(&expression.inputs),
-        Element::Not(_, body) => slots(body),
-        Element::Group(group) => slots(&group.body),
-    });
-    each.flatten().collect()
-}
-
-/// The terms that the upper layer names.
-pub(super) fn constants(upper: &UpperLayer) -> impl Iterator<Item = &str> {
-    let of_rules =
-        upper.rules().flat_map(|(_, rule)| slots(&rule.body).into_iter().chain(rule.head.iter().flatten()));
-    upper.data.iter().flatten().map(String::as_str).chain(of_rules.filter_map(text_of))
 }

@@ -7,18 +7,18 @@
 //! | `FILTER`, `SET`, a new blank node | an evaluation, on canonical members if it spells out IRIs |
 //! | a join on a computed value | a relation between that value and its inputs |
 //! | `GROUP` | a relation from each key to its aggregate |
-//!
-//! A `NOT` or a `GROUP` may use a variable from outside that none of its atoms binds. It then reads the *demand*, a relation
-//! of the values that the body before it gives to the shared variables.
+
+mod nested;
 
 use std::{collections::BTreeSet, mem, rc::Rc};
 
+use hashbrown::HashMap;
 use tessera_expression::Aggregate as Function;
 use tessera_rdf::Kind;
-use tessera_rules::{Aggregate, Element, Expression, Group, Reads, RuleSet, SAME_AS, Slot, UpperRule};
+use tessera_rules::{Element, Expression, Reads, RuleSet, SAME_AS, Slot, UpperRule};
 use tessera_store::Id;
 
-use super::{Body, Clause, Component, Groups, Pattern, Relation, Scope, Timing, may_match, slots};
+use super::{Body, Clause, Component, Groups, Relation, Scope, Timing};
 use crate::plan::{
     Computation, Constants, Evaluation, Operator,
     compile::inputs,
@@ -29,10 +29,18 @@ use crate::plan::{
 const ATOMS_OF_BOTH_LAYERS_MAX: usize = 8;
 const UPPER: Predicate = Predicate::Argument(Id::UPPER_RELATION);
 
-pub(super) struct Lowering<'a> {
-    constants: &'a Constants,
+/// Whether the constants of two atoms agree.
+fn may_match(one: [Option<Id>; 3], other: [Option<Id>; 3]) -> bool {
+    one.into_iter().zip(other).all(|(one, other)| one.zip(other).is_none_or(|(one, other)| one == other))
+}
+
+#[derive(Default)]
+pub(super) struct Lowering {
+    /// The representative of each constant.
+    constants: HashMap<String, Id>,
     equality: bool,
-    heads: &'a [Pattern<'a>],
+    /// The stratum of each atom of a head, and its constants. `DATA` has no stratum.
+    heads: Vec<(Option<usize>, [Option<Id>; 3])>,
     reads_ahead: bool,
     components: Vec<Component>,
     /// How many internal relations there are, and the one from representatives to canonical members.
@@ -49,34 +57,23 @@ pub(super) struct Lowering<'a> {
     negates_copies: bool,
 }
 
-impl<'a> Lowering<'a> {
-    pub fn of(
-        rules: &RuleSet,
-        constants: &'a Constants,
-        heads: &'a [Pattern<'a>],
-        reads_ahead: bool,
-    ) -> Vec<Component> {
-        let (components, relations, canonical_members, stratum, clauses, earlier, scope, literals) =
-            Default::default();
-        let mut this = Self {
-            constants,
-            equality: rules.equality,
-            heads,
-            reads_ahead,
-            components,
-            relations,
-            canonical_members,
-            stratum,
-            clauses,
-            earlier,
-            scope,
-            literals,
-            negates_copies: false,
-        };
+impl Lowering {
+    pub fn of(rules: &RuleSet, constants: &Constants, reads_ahead: bool) -> Vec<Component> {
+        let data = Vec::from_iter(rules.upper.data.iter().map(|triple| triple.clone().map(Slot::Constant)));
+        let ids =
+            |atom: &[Slot; 3]| atom.each_ref().map(|slot| Some(constants.representative(slot.constant()?)));
+        let of_rules = rules
+            .upper
+            .rules()
+            .flat_map(|(stratum, rule)| rule.head.iter().map(move |it| (Some(stratum), ids(it))));
+        let heads = data.iter().map(|fact| (None, ids(fact))).chain(of_rules).collect();
+        let all = rules.upper.constants().chain([SAME_AS]);
+        let constants = all.map(|text| (text.to_owned(), constants.representative(text))).collect();
+        let mut this = Self { constants, equality: rules.equality, heads, reads_ahead, ..Self::default() };
         let mut positions = rules.rules.len()..;
-        for fact in heads.iter().filter(|head| head.stratum.is_none()) {
+        for fact in &data {
             this.scope = Scope::new(rules.position_of_data(), &[]);
-            this.conclude(&fact.slots, Body::default(), false);
+            this.conclude(fact, Body::default(), false);
         }
         this.end_stratum();
         for (stratum, rules) in rules.upper.strata.iter().enumerate() {
@@ -156,7 +153,7 @@ impl<'a> Lowering<'a> {
         variables.iter().for_each(|&variable| self.keep(variable, body));
 
         let ids = self.scope.ids(atom);
-        let last = self.heads.iter().filter(|head| may_match(head.ids, ids)).map(|head| head.stratum).max();
+        let last = self.heads.iter().filter(|head| may_match(head.1, ids)).map(|head| head.0).max();
         let mut own = Body { atoms: vec![vec![atom]], ..Body::default() };
         own.conditions.extend(ids[1].is_none().then_some(Condition::Kind(atom.predicate, Kind::Iri)));
         if last.is_some() && reads != Reads::Base {
@@ -258,126 +255,6 @@ impl<'a> Lowering<'a> {
         body.read(&relation);
     }
 
-    fn negate(&mut self, elements: &[Element], reads: Reads, body: &mut Body) {
-        let mentioned = BTreeSet::from_iter(slots(elements).into_iter().flat_map(Slot::variables).copied());
-        let shared = Vec::from_iter(&mentioned & &body.bound);
-        let first_component = self.components.len();
-        let (inner, demand) = self.inner(elements, reads, &shared, body);
-        if let ([atoms], [], [], []) =
-            (&inner.atoms[..], &inner.columns[..], &inner.conditions[..], &inner.tail[..])
-            && mentioned.len() == shared.len()
-            && demand.is_none()
-        {
-            return body.tail.extend(atoms.iter().map(|&atom| vec![Operator::Absent(atom)]));
-        }
-        let is_on_demand = inner.timing == Timing::OnDemand;
-        let matched = self.define(&shared, inner);
-        // A new demand is answered within one round for each relation on the way. The rule waits as long.
-        if let Some(mut demand) = demand.filter(|_| is_on_demand) {
-            for _ in first_component..self.components.len() {
-                let mut delay = Body::default();
-                delay.read(&demand);
-                demand = self.define_for_good(&shared, delay);
-            }
-            body.read(&demand);
-        }
-        body.tail.push(
-            self.scope.make_tuple(&matched).into_iter().chain([Operator::Absent(matched.atom)]).collect(),
-        );
-    }
-
-    /// The body of a `NOT` or a `GROUP` that has the `shared` variables in common with the `outer` one, and its demand.
-    fn inner(
-        &mut self,
-        elements: &[Element],
-        reads: Reads,
-        shared: &[Register],
-        outer: &mut Body,
-    ) -> (Body, Option<Relation>) {
-        shared.iter().for_each(|&variable| self.keep(variable, outer));
-        let is_set = |variable: &usize| {
-            elements.iter().any(|it| matches!(it, Element::Set(own, _) if own == variable))
-        };
-        let (plain, others): (Vec<_>, Vec<_>) =
-            elements.iter().partition(|it| matches!(it, Element::Atom(_)) && !it.binds().iter().any(is_set));
-        let (mut body, mut demand) = (Body::default(), None);
-        if shared.iter().any(|variable| plain.iter().all(|atom| !atom.binds().contains(variable))) {
-            if outer.timing == Timing::BeforeStratum {
-                body.read(demand.insert(self.define(shared, outer.clone())));
-            } else {
-                body.read(demand.insert(self.define_for_good(shared, outer.clone())));
-                body.timing = Timing::OnDemand;
-            }
-            body.bound.extend(shared);
-        }
-        plain.into_iter().chain(others).for_each(|element| self.element(element, reads, &mut body));
-        (body, demand)
-    }
-
-    fn group(&mut self, group: &Group, reads: Reads, body: &mut Body) {
-        let keys = BTreeSet::from_iter(group.keys.iter().copied());
-        let (mut inner, _) = self.inner(&group.body, reads, &Vec::from_iter(&keys & &body.bound), body);
-        keys.iter().for_each(|&key| self.keep(key, &mut inner));
-        let atoms = group.body.iter().filter(|element| matches!(element, Element::Atom(_)));
-        let others = &BTreeSet::from_iter(atoms.flat_map(Element::binds)) - &keys;
-        let (key, columns) = self.key(&Vec::from_iter(keys));
-
-        let unused = group.aggregates.is_empty().then(|| (self.scope.variable(), Aggregate::Count));
-        for (output, aggregate) in group.aggregates.iter().copied().chain(unused) {
-            let (mut members, mut others) = (inner.clone(), others.clone());
-            let (function, mut value) = match aggregate {
-                Aggregate::Count => (Function::Count, None),
-                Aggregate::CountDistinct(value) => (Function::Count, Some(value)),
-                Aggregate::Sum(value) => (Function::Sum, Some(value)),
-                Aggregate::Min(value) => (Function::Min, Some(value)),
-                Aggregate::Max(value) => (Function::Max, Some(value)),
-            };
-            others.retain(|&other| Some(other) != value);
-            let may_be_resource = self.equality && matches!(function, Function::Min | Function::Max);
-            if let Some(value) = value.as_mut().filter(|_| may_be_resource) {
-                let spelled = self.spell(value, &mut members);
-                members.tail.extend(spelled.map(|it| vec![it]));
-            }
-            if let Aggregate::CountDistinct(value) = aggregate {
-                let values = Relation { atom: self.new_atom(key, value), columns: columns.clone() };
-                self.add(&values, mem::take(&mut members));
-                members.atoms.push(vec![values.atom]);
-                others.clear();
-            } else {
-                let tuple = Relation { atom: self.new_atom(key, key), columns: columns.clone() };
-                members.tail.extend(self.scope.make_tuple(&tuple).map(|it| vec![it]));
-            }
-            members.tail.push(vec![Operator::Reduce([key].into_iter().chain(value).chain(others).collect())]);
-            let clauses = vec![self.clause(None, members)];
-            let groups = self.groups(clauses, (key, &columns), function);
-
-            let written = if may_be_resource { self.scope.variable() } else { output };
-            self.literals.extend((!may_be_resource).then_some(output));
-            body.read(&Relation {
-                atom: self.internal_atom(key, groups.results, written),
-                columns: columns.clone(),
-            });
-            body.bound.extend(&group.keys);
-            self.components.push(Component::Groups(groups.into()));
-            self.represent(written, output, body);
-        }
-    }
-
-    fn groups(
-        &mut self,
-        clauses: Vec<Clause>,
-        (key, columns): (Register, &[Atom]),
-        function: Function,
-    ) -> Groups {
-        let [results, tallies] = [(); 2].map(|()| self.new_relation());
-        let (atom, only_key) = (self.internal_atom(key, results, key), self.scope.constants[key]);
-        // The clauses must know the register that was just added.
-        let clauses =
-            clauses.into_iter().map(|clause| Clause { scope: self.scope.clone(), ..clause }).collect();
-        let key = Relation { atom, columns: columns.into() };
-        Groups { clauses, key, function, results, tallies, only_key, are_cliques: false }
-    }
-
     /// A new relation that holds the values which `body` gives to `variables`.
     fn define(&mut self, variables: &[Register], body: Body) -> Relation {
         let relation = self.relation(variables);
@@ -448,7 +325,7 @@ impl<'a> Lowering<'a> {
 
     fn register(&mut self, slot: &Slot) -> Register {
         match slot {
-            Slot::Constant(text) => self.scope.constant(self.constants.representative(text), text),
+            Slot::Constant(text) => self.scope.constant(self.constants[text], text),
             _ => slot.variables()[0],
         }
     }

@@ -1,0 +1,139 @@
+//! Lowers the bodies inside a body: `NOT` and `GROUP`.
+//!
+//! A `NOT` or a `GROUP` may use a variable from outside that none of its atoms binds. It then reads the *demand*, a relation
+//! of the values that the body before it gives to the shared variables.
+
+use std::{collections::BTreeSet, mem};
+
+use tessera_expression::Aggregate as Function;
+use tessera_rules::{Aggregate, Element, Group, Reads, Slot};
+
+use super::Lowering;
+use crate::plan::{
+    Operator,
+    template::{Atom, Register},
+    upper::{Body, Clause, Component, Groups, Relation, Timing},
+};
+
+impl Lowering {
+    pub(super) fn negate(&mut self, elements: &[Element], reads: Reads, body: &mut Body) {
+        let mentioned =
+            BTreeSet::from_iter(elements.iter().flat_map(Element::slots).flat_map(Slot::variables).copied());
+        let shared = Vec::from_iter(&mentioned & &body.bound);
+        let first_component = self.components.len();
+        let (inner, demand) = self.inner(elements, reads, &shared, body);
+        if let ([atoms], [], [], []) =
+            (&inner.atoms[..], &inner.columns[..], &inner.conditions[..], &inner.tail[..])
+            && mentioned.len() == shared.len()
+            && demand.is_none()
+        {
+            return body.tail.extend(atoms.iter().map(|&atom| vec![Operator::Absent(atom)]));
+        }
+        let is_on_demand = inner.timing == Timing::OnDemand;
+        let matched = self.define(&shared, inner);
+        // A new demand is answered within one round for each relation on the way. The rule waits as long.
+        if let Some(mut demand) = demand.filter(|_| is_on_demand) {
+            for _ in first_component..self.components.len() {
+                let mut delay = Body::default();
+                delay.read(&demand);
+                demand = self.define_for_good(&shared, delay);
+            }
+            body.read(&demand);
+        }
+        body.tail.push(
+            self.scope.make_tuple(&matched).into_iter().chain([Operator::Absent(matched.atom)]).collect(),
+        );
+    }
+
+    /// The body of a `NOT` or a `GROUP` that has the `shared` variables in common with the `outer` one, and its demand.
+    fn inner(
+        &mut self,
+        elements: &[Element],
+        reads: Reads,
+        shared: &[Register],
+        outer: &mut Body,
+    ) -> (Body, Option<Relation>) {
+        shared.iter().for_each(|&variable| self.keep(variable, outer));
+        let is_set = |variable: &usize| {
+            elements.iter().any(|it| matches!(it, Element::Set(own, _) if own == variable))
+        };
+        let (plain, others): (Vec<_>, Vec<_>) =
+            elements.iter().partition(|it| matches!(it, Element::Atom(_)) && !it.binds().iter().any(is_set));
+        let (mut body, mut demand) = (Body::default(), None);
+        if shared.iter().any(|variable| plain.iter().all(|atom| !atom.binds().contains(variable))) {
+            if outer.timing == Timing::BeforeStratum {
+                body.read(demand.insert(self.define(shared, outer.clone())));
+            } else {
+                body.read(demand.insert(self.define_for_good(shared, outer.clone())));
+                body.timing = Timing::OnDemand;
+            }
+            body.bound.extend(shared);
+        }
+        plain.into_iter().chain(others).for_each(|element| self.element(element, reads, &mut body));
+        (body, demand)
+    }
+
+    pub(super) fn group(&mut self, group: &Group, reads: Reads, body: &mut Body) {
+        let keys = BTreeSet::from_iter(group.keys.iter().copied());
+        let (mut inner, _) = self.inner(&group.body, reads, &Vec::from_iter(&keys & &body.bound), body);
+        keys.iter().for_each(|&key| self.keep(key, &mut inner));
+        let atoms = group.body.iter().filter(|element| matches!(element, Element::Atom(_)));
+        let others = &BTreeSet::from_iter(atoms.flat_map(Element::binds)) - &keys;
+        let (key, columns) = self.key(&Vec::from_iter(keys));
+
+        let unused = group.aggregates.is_empty().then(|| (self.scope.variable(), Aggregate::Count));
+        for (output, aggregate) in group.aggregates.iter().copied().chain(unused) {
+            let (mut members, mut others) = (inner.clone(), others.clone());
+            let (function, mut value) = match aggregate {
+                Aggregate::Count => (Function::Count, None),
+                Aggregate::CountDistinct(value) => (Function::Count, Some(value)),
+                Aggregate::Sum(value) => (Function::Sum, Some(value)),
+                Aggregate::Min(value) => (Function::Min, Some(value)),
+                Aggregate::Max(value) => (Function::Max, Some(value)),
+            };
+            others.retain(|&other| Some(other) != value);
+            let may_be_resource = self.equality && matches!(function, Function::Min | Function::Max);
+            if let Some(value) = value.as_mut().filter(|_| may_be_resource) {
+                let spelled = self.spell(value, &mut members);
+                members.tail.extend(spelled.map(|it| vec![it]));
+            }
+            if let Aggregate::CountDistinct(value) = aggregate {
+                let values = Relation { atom: self.new_atom(key, value), columns: columns.clone() };
+                self.add(&values, mem::take(&mut members));
+                members.atoms.push(vec![values.atom]);
+                others.clear();
+            } else {
+                let tuple = Relation { atom: self.new_atom(key, key), columns: columns.clone() };
+                members.tail.extend(self.scope.make_tuple(&tuple).map(|it| vec![it]));
+            }
+            members.tail.push(vec![Operator::Reduce([key].into_iter().chain(value).chain(others).collect())]);
+            let clauses = vec![self.clause(None, members)];
+            let groups = self.groups(clauses, (key, &columns), function);
+
+            let written = if may_be_resource { self.scope.variable() } else { output };
+            self.literals.extend((!may_be_resource).then_some(output));
+            body.read(&Relation {
+                atom: self.internal_atom(key, groups.results, written),
+                columns: columns.clone(),
+            });
+            body.bound.extend(&group.keys);
+            self.components.push(Component::Groups(groups.into()));
+            self.represent(written, output, body);
+        }
+    }
+
+    pub(super) fn groups(
+        &mut self,
+        clauses: Vec<Clause>,
+        (key, columns): (Register, &[Atom]),
+        function: Function,
+    ) -> Groups {
+        let [results, tallies] = [(); 2].map(|()| self.new_relation());
+        let (atom, only_key) = (self.internal_atom(key, results, key), self.scope.constants[key]);
+        // The clauses must know the register that was just added.
+        let clauses =
+            clauses.into_iter().map(|clause| Clause { scope: self.scope.clone(), ..clause }).collect();
+        let key = Relation { atom, columns: columns.into() };
+        Groups { clauses, key, function, results, tallies, only_key, are_cliques: false }
+    }
+}
