@@ -139,10 +139,12 @@ fn clients_that_stop_reading_give_way_to_other_heavy_queries() {
         socket.read_exact(&mut vec![0; 2 << 20]).unwrap();
         socket
     };
-    let _stalled = [0, 1].map(stall);
+    let stalled = [0, 1].map(stall);
     // It waits for a place for half of its time limit.
     let answer = ask(&cluster, 0, "timeout=40", "text/csv", &format!("{endless} LIMIT 50000"));
     assert_eq!((answer.status, answer.text.lines().count()), (200, 50_001), "{:.200}", answer.text);
+    // They go on afterwards, for more than their sockets can have held.
+    stalled.into_iter().for_each(|mut socket| socket.read_exact(&mut vec![0; 48 << 20]).unwrap());
 }
 
 #[test]

@@ -24,7 +24,7 @@ use super::{
     Reading,
     owner::Weight,
     sandboxed::{Access, Answer, Call},
-    stream::QUEUED_BYTES_MAX,
+    stream::{QUEUED_BYTES_MAX, STALL_TIME_MAX, Writer},
     tasks::{Terms, dispatch::Dispatch},
 };
 use crate::{Config, Node};
@@ -40,6 +40,8 @@ const QUEUE_TIME_MAX: Duration = Duration::from_secs(2);
 const TASK_QUEUE_TIME_MAX: Duration = Duration::from_millis(250);
 /// What a task usually takes at most.
 const TASK_BYTES: usize = 64 << 20;
+/// A query whose client reads nothing for this long lends its place to others.
+const STALL_TIME_IN_PLACE_MAX: Duration = Duration::from_secs(1);
 const QUERY_MEMORY_BYTES_MIN: usize = 32 << 20;
 
 /// A query is heavy once it passes any of these. Elapsed time alone would blame it for a busy machine.
@@ -118,11 +120,6 @@ impl Admission {
             .await
             .map_err(|_| Error::Unavailable("too many exports at once".into()))?
             .expect("nobody closes it"))
-    }
-
-    pub fn are_heavy_queries_waiting(&self) -> bool {
-        self.heavy_queries.available_permits() == 0
-            && self.heavy_queue.available_permits() < HEAVY_QUERIES_WAITING_MAX
     }
 
     pub fn audits_under_way(&self) -> usize {
@@ -230,13 +227,25 @@ impl<'a> Supervisor<'a> {
     }
 
     /// `out`, for the query's answer. A long one makes the query heavy before a slow client can block it.
-    pub fn watch<W: Write>(&self, out: W) -> impl Write {
+    pub fn watch<'w>(&'w self, out: &'w mut Writer) -> impl Write {
         Watched { supervisor: self, out, bytes: 0 }
     }
 
     fn make_heavy(&self) -> Result<(), Error> {
         let promotion = self.reading.replicas.cancelled.run_until_cancelled(self.promote());
         self.sandbox.while_waiting(|| Handle::current().block_on(promotion)).ok_or(Error::Cancelled)?
+    }
+
+    /// Returns when the client has read on, and the query has a place again.
+    fn wait_for_client(&self, out: &Writer) -> io::Result<()> {
+        self.place.set(None);
+        let resume = self.reading.replicas.cancelled.run_until_cancelled(async {
+            out.room(STALL_TIME_MAX).await?;
+            self.place.set(Some(acquire(&self.node.reads.admission.heavy_queries).await));
+            io::Result::Ok(())
+        });
+        self.sandbox.while_waiting(|| Handle::current().block_on(resume)).transpose()?;
+        self.proceed().map_err(io::Error::other)
     }
 
     fn has_become_heavy(&self) -> bool {
@@ -259,17 +268,20 @@ impl<'a> Supervisor<'a> {
     }
 }
 
-struct Watched<'a, W> {
+struct Watched<'a> {
     supervisor: &'a Supervisor<'a>,
-    out: W,
+    out: &'a mut Writer,
     bytes: usize,
 }
 
-impl<W: Write> Write for Watched<'_, W> {
+impl Write for Watched<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.bytes += bytes.len();
         if self.bytes > QUEUED_BYTES_MAX && !self.supervisor.heavy.get() {
             self.supervisor.make_heavy().map_err(io::Error::other)?;
+        }
+        if Handle::current().block_on(self.out.room(STALL_TIME_IN_PLACE_MAX)).is_err() {
+            self.supervisor.wait_for_client(self.out)?;
         }
         self.out.write(bytes)
     }

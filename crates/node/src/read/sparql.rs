@@ -121,9 +121,6 @@ pub(super) async fn answer(
     let (chosen, dataset) = (media_type.clone(), dataset.clone());
     let listed = Listed::new(&node, Caller::of(head), &reading, &text);
     let body = stream::body(head.version, reading.replicas.cancelled.clone(), move |out| {
-        let (host, stop) = (node.clone(), reading.replicas.cancelled.clone());
-        out.is_place_wanted =
-            Box::new(move || stop.is_cancelled() || host.reads.admission.are_heavy_queries_waiting());
         let supervisor = Supervisor::new(&node, &reading, permit, time_limit)?;
         let (access, base_iri, mut out) = (supervisor.access(), base_iri(&node), supervisor.watch(out));
         let mut write = |Piece { media_type, bytes }| {

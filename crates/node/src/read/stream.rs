@@ -5,7 +5,7 @@
 
 use std::{
     io::{self, Write},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use axum::{
@@ -22,11 +22,8 @@ use crate::http::Problem;
 pub(super) const PIECE_BYTES: usize = 1 << 18;
 /// Writing this much never waits for the client.
 pub(super) const QUEUED_BYTES_MAX: usize = 4 * PIECE_BYTES;
-/// A client that reads nothing for this long gives up its place.
-const STALL_TIME_MAX: Duration = Duration::from_secs(60);
-/// The same while others are waiting for that place.
-const STALL_TIME_MAX_IF_WANTED: Duration = Duration::from_secs(2);
-const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// The answer is broken off if its client reads nothing for this long.
+pub(super) const STALL_TIME_MAX: Duration = Duration::from_secs(60);
 
 enum Message {
     Piece(Bytes),
@@ -39,25 +36,23 @@ pub(super) struct Writer {
     buffer: Vec<u8>,
     messages: mpsc::Sender<Message>,
     runtime: Handle,
-    /// Whether others are waiting for the place that this read holds.
-    pub is_place_wanted: Box<dyn Fn() -> bool + Send>,
 }
 
 impl Writer {
-    fn send(&self, message: Message) -> io::Result<()> {
-        let since = Instant::now();
-        let patience = || if (self.is_place_wanted)() { STALL_TIME_MAX_IF_WANTED } else { STALL_TIME_MAX };
-        loop {
-            match self.runtime.block_on(async { timeout(LOOK_EVERY, self.messages.reserve()).await }) {
-                Ok(Ok(room)) => {
-                    room.send(message);
-                    return Ok(());
-                }
-                Err(_) if since.elapsed() < patience() => {}
-                _ => return Err(io::Error::new(io::ErrorKind::BrokenPipe, "the client has stopped reading")),
-            }
-        }
+    /// Once this has succeeded, the next write does not wait.
+    pub async fn room(&self, patience: Duration) -> io::Result<()> {
+        let room = timeout(patience, self.messages.reserve()).await;
+        room.ok().and_then(Result::ok).map(drop).ok_or_else(stopped_reading)
     }
+
+    fn send(&self, message: Message) -> io::Result<()> {
+        self.runtime.block_on(self.room(STALL_TIME_MAX))?;
+        self.messages.try_send(message).map_err(|_| stopped_reading())
+    }
+}
+
+fn stopped_reading() -> io::Error {
+    io::Error::new(io::ErrorKind::BrokenPipe, "the client has stopped reading")
 }
 
 impl Write for Writer {
@@ -84,14 +79,11 @@ pub(super) async fn body(
     let (messages, mut received) = mpsc::channel(QUEUED_BYTES_MAX / PIECE_BYTES);
     let wanted = cancelled.drop_guard();
     tokio::task::spawn_blocking(move || {
-        let (runtime, is_place_wanted) = (Handle::current(), Box::new(|| false));
-        let mut writer = Writer { buffer: Vec::new(), messages, runtime, is_place_wanted };
+        let mut writer = Writer { buffer: Vec::new(), messages, runtime: Handle::current() };
         let last = match produce(&mut writer) {
             Ok(()) => Message::Last(std::mem::take(&mut writer.buffer).into()),
             Err(problem) => Message::Failed(problem),
         };
-        // The read has given its place back.
-        writer.is_place_wanted = Box::new(|| false);
         drop(writer.send(last));
     });
     let first = match received.recv().await {
