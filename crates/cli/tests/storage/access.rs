@@ -137,6 +137,7 @@ fn a_token_may_be_a_password_and_each_change_is_logged_under_its_name() {
     for path in ["/versions/1/triples?access_token=private&form=canonical", "/versions/1", "/admin/backup"] {
         send("GET", path, &read, tool, "");
     }
+    send("GET", "/batches/a/content", &write, tool, "");
     assert_eq!(send("POST", "/runs?access_token=private", &write, tool, "").status, 202);
 
     let log = cluster.log(0);
@@ -152,6 +153,7 @@ fn a_token_may_be_a_password_and_each_change_is_logged_under_its_name() {
         ["alice", "admin", "PUT", "/admin/rules", "rdfs", 200],
         ["alice", "read", "GET", "/versions/1/triples?form=canonical", null, 200],
         ["alice", "read", "GET", "/admin/backup", null, 403],
+        ["alice", "write", "GET", "/batches/a/content", null, 200],
         ["alice", "write", "POST", "/runs", null, 202],
     ]);
     assert_eq!(Value::from_iter(changes.map(|line| json!(fields.map(|it| &line["fields"][it])))), expected);

@@ -60,6 +60,7 @@ impl Drop for Caller {
             _ if !self.method.is_safe() => "a change",
             _ if path.starts_with("/admin/backup") => "a backup",
             "/store" => "an export",
+            _ if path.starts_with("/batches/") && path.ends_with("/content") => "an export",
             _ if path.starts_with("/versions/") && path.matches('/').count() > 2 => "an export",
             _ => return,
         };
