@@ -31,8 +31,7 @@ pub fn planted(bug: &str) -> bool {
 }
 
 /// Faults; then only a steady stream of batches, which must not keep runs from ending; then quiet.
-fn simulate(seed: u64, has_purges: bool) -> Result<u64, Broken> {
-    let mut sim = Sim::new(seed, has_purges);
+fn simulate(mut sim: Sim) -> Result<u64, Broken> {
     (0..STEPS_WITH_FAULTS).try_for_each(|_| sim.step())?;
 
     sim.world.stop_faults();
@@ -52,17 +51,26 @@ fn seeds() -> Range<u64> {
 
 #[test]
 fn no_order_of_events_breaks_a_promise() {
-    explore(false);
+    explore(|seed| Sim::new(seed, false));
 }
 
 #[test]
 fn no_order_of_events_with_purges_breaks_a_promise() {
-    explore(true);
+    explore(|seed| Sim::new(seed, true));
 }
 
-fn explore(has_purges: bool) {
-    let published = seeds()
-        .map(|seed| simulate(seed, has_purges).unwrap_or_else(|broken| panic!("seed {seed}: {broken:?}")));
+#[test]
+fn no_order_of_events_with_kept_changes_breaks_a_promise() {
+    explore(|seed| {
+        let sim = Sim::new(seed, seed % 2 == 0);
+        sim.world.spawn(None, outside::keep_changes(sim.world.clone()));
+        sim
+    });
+}
+
+fn explore(new: fn(u64) -> Sim) {
+    let published =
+        seeds().map(|seed| simulate(new(seed)).unwrap_or_else(|broken| panic!("seed {seed}: {broken:?}")));
     let published: u64 = published.sum();
     println!("{published} versions were published amid faults");
     assert!(published >= seeds().count() as u64, "the faults must leave room for something to happen");
@@ -95,8 +103,9 @@ fn planted_bugs_are_caught() {
     for (bug, promise) in bugs.into_iter().chain(bugs_of_purges) {
         let has_purges = bugs_of_purges.contains(&(bug, promise));
         PLANTED.set(bug);
-        let caught =
-            (0..1000).find(|seed| simulate(*seed, has_purges).is_err_and(|broken| broken.promise == promise));
+        let caught = (0..1000).find(|seed| {
+            simulate(Sim::new(*seed, has_purges)).is_err_and(|broken| broken.promise == promise)
+        });
         println!("{bug}: caught with seed {caught:?}");
         assert!(caught.is_some(), "{bug} went unnoticed");
     }

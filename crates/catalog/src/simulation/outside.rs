@@ -6,7 +6,7 @@ use tessera_rules::RuleFile;
 
 use super::world::World;
 use super::{attempt, leader, node, purge};
-use crate::{Catalog, Command, Content, Health, NodeId, Profile, RunState};
+use crate::{Catalog, ChangeStep, Command, Content, Health, NodeId, PackedRows, Profile, RunState};
 
 pub fn add_computer(world: &World, machine: usize) -> Profile {
     let node = world.state().computers.len();
@@ -125,6 +125,23 @@ async fn curate(world: World) {
                 }
                 world.propose(Command::Withdraw { batch, if_match: None }).await;
             }
+        }
+    }
+}
+
+/// Records steps, small and large, from a copy of the catalog that may be old. Now and then a disk needs their room.
+pub async fn keep_changes(world: World) {
+    world.apply(Command::KeepChanges { kept_ms: u64::MAX }).unwrap();
+    loop {
+        let next = world.catalog().next_step();
+        world.idle(60).await;
+        if let Some((since, version)) = next {
+            let rows = world.one_in(2).then(|| PackedRows { count: 0, bytes: Arc::default() });
+            let step = Arc::new(ChangeStep { since, version, at_ms: 0, rows });
+            world.propose(Command::RecordStep { step }).await;
+        }
+        if world.has_faults() && world.one_in(10) {
+            world.propose(Command::FreeOldVersions).await;
         }
     }
 }

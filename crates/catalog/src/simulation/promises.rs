@@ -137,7 +137,7 @@ pub fn is_settled(world: &World) -> bool {
     };
     let is_drained =
         |node: &NodeId| !catalog.nodes[node].draining || catalog.files_on(*node).next().is_none();
-    (catalog.run.is_none() && catalog.jobs.is_empty() && !catalog.has_news())
+    (catalog.run.is_none() && catalog.jobs.is_empty() && !catalog.has_news() && catalog.next_step().is_none())
         && catalog
             .reports
             .values()

@@ -243,7 +243,7 @@ impl Sim {
         let nodes = machines + world.below(2);
         let nodes: Vec<_> = (0..nodes).map(|node| outside::add_computer(&world, node % machines)).collect();
         world.apply(Command::Create { nodes: nodes.clone(), rules: Rules::default() }).unwrap();
-        // No leader records steps here, so they would keep every version.
+        // Until a test asks for them, with `outside::keep_changes`.
         world.apply(Command::KeepChanges { kept_ms: 0 }).unwrap();
         (0..nodes.len()).for_each(|node| node::start(&world, NodeId(node as u32)));
         outside::start(&world);
