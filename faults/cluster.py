@@ -26,9 +26,9 @@ SETTINGS = {
 }
 
 
-def _is_reasoning(pid):
+def _runs(pid, command):
     with suppress(FileNotFoundError, ProcessLookupError):
-        return Path(f"/proc/{pid}/cmdline").read_bytes() == b"tessera\0attempt\0"
+        return Path(f"/proc/{pid}/cmdline").read_bytes() == b"tessera\0%s\0" % command
     return False
 
 
@@ -107,11 +107,17 @@ class Node:
             if self.process:
                 os.killpg(self.process.pid, number)
 
-    def children(self, sandboxes=False):
-        """Its reasoning processes, or else the sandboxes in which it evaluates requests."""
+    def reasoners(self):
+        return self.children(lambda pid: _runs(pid, b"attempt"))
+
+    def sandboxes(self):
+        return self.children(lambda pid: _runs(pid, b"sandbox"))
+
+    def children(self, is_meant=lambda pid: not _runs(pid, b"sandbox")):
+        """By default all but the sandboxes, which stay when they are idle. One that has ended counts until it is reaped."""
         lists = Path(f"/proc/{self.process.pid}/task").glob("*/children")
         with suppress(FileNotFoundError, ProcessLookupError):
-            return [int(pid) for path in lists for pid in path.read_text().split() if _is_reasoning(pid) != sandboxes]
+            return [int(pid) for path in lists for pid in path.read_text().split() if is_meant(pid)]
         return []
 
     def kill(self):

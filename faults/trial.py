@@ -61,7 +61,9 @@ class Trial:
         def has_each_kind(_):
             done = [event for event in list(self.history.events) if event.get("status") == 200]
             conditions = {event["if_match"] is None for event in done if event["kind"] == "update"}
-            return len(conditions) == 2 and any(it["kind"] == "changes" and it["digest"][0] != "0" for it in done)
+            has_counts = any(it["kind"] == "update" and "added" in it["body"] for it in done)
+            has_changes = any(it["kind"] == "changes" and it["digest"][0] != "0" for it in done)
+            return len(conditions) == 2 and has_counts and has_changes
 
         self.progress.demand("updates are published, and their changes read", [None], has_each_kind)
         self.conclude()

@@ -48,9 +48,9 @@ def long_pause(t):
 def kill_part(t):
     """What the kernel does when memory runs out: one process dies, be it the node or its attempt, and the other lives on."""
     victim = t.victim()
-    t.progress.demand("the node is in a run", [victim], lambda node: node.children(), pause=0.005)
+    t.progress.demand("the node is in a run", [victim], lambda node: node.reasoners(), pause=0.005)
     t.strike("kill of one process", victim)
-    send(t.rng.choice([victim.children(), [victim.process.pid]]), signal.SIGKILL)
+    send(t.rng.choice([victim.reasoners(), [victim.process.pid]]), signal.SIGKILL)
     t.carry_on()
 
 
@@ -63,13 +63,13 @@ def depose(pause):
 
         def holds_an_attempt_open(node):
             # No attempt gets to its end while one of its reasoning processes is stopped.
-            if not (reasoners := victim.children()):
+            if not (reasoners := victim.reasoners()):
                 return False
             send(reasoners, signal.SIGSTOP)
             started = t.client.start_run(node)
             told = started["status"] == 202 and t.client.run(node, started["body"]["run"])
             attempts = told["body"]["attempts"] if told and told["status"] == 200 else []
-            if attempts and not attempts[-1].get("ended_by") and victim.children() == reasoners:
+            if attempts and not attempts[-1].get("ended_by") and victim.reasoners() == reasoners:
                 return True
             send(reasoners, signal.SIGCONT)
 

@@ -22,7 +22,7 @@ def kill_tasks(t):
     victim = t.victim()
     t.strike("kills of sandboxes", victim)
     for _ in range(20):
-        send(victim.children(sandboxes=True), signal.SIGKILL)
+        send(victim.sandboxes(), signal.SIGKILL)
         t.linger(0.3)
     t.carry_on()
 
