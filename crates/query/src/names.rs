@@ -13,6 +13,8 @@ use crate::{
 
 pub(crate) const SAME_AS: &[u8] = b"<http://www.w3.org/2002/07/owl#sameAs>";
 
+/// Whoever asks may be in a sandbox, but the owners that reply are not.
+const REPLIES_BYTES_MAX: usize = 4 << 20;
 /// An owner of few terms may happen to have the long ones.
 const SLACK_BYTES_PER_OWNER: usize = 1 << 15;
 
@@ -57,6 +59,17 @@ impl Names {
         String::from_utf8_lossy(self.one(key)).trim_matches(['<', '>']).to_owned()
     }
 
+    fn append(&mut self, other: Self) {
+        if self.lists.is_empty() {
+            *self = other;
+        } else {
+            let first = self.lists.len() as u32;
+            let moved = |(key, (list, start, end))| (key, (first + list, start, end));
+            self.places.extend(other.places.into_iter().map(moved));
+            self.lists.extend(other.lists);
+        }
+    }
+
     fn rename(&mut self, key: Id, clique: &Arc<Clique>, start: usize, end: usize) {
         self.places.insert(key, (self.lists.len() as u32, start as u32, end as u32));
         self.lists.push(List::Clique(clique.clone()));
@@ -64,9 +77,16 @@ impl Names {
 }
 
 impl Closure {
-    /// The terms that `keys` stand for in `view`. One round trip, and two more if there are new cliques.
-    pub fn names(&self, view: View, keys: Vec<Id>) -> Result<Names> {
-        Ok(self.names_within(view, keys, usize::MAX)?.expect("there is no limit"))
+    /// The terms that `keys` stand for in `view`. Unless they are long, it takes one round trip, and two more if there are
+    /// new cliques.
+    pub fn names(&self, view: View, mut keys: Vec<Id>) -> Result<Names> {
+        sort_by_owner(&mut keys);
+        let (mut all, keys_of) = (Names::default(), |stretch: Range<usize>| keys[stretch].to_vec());
+        self.name_in_stretches(view, keys.len(), REPLIES_BYTES_MAX, keys_of, |_, names| {
+            all.append(names);
+            Ok(())
+        })?;
+        Ok(all)
     }
 
     /// Hands `take` stretches of `0..items` in order, each with the names of its keys, which `keys` lists. The

@@ -15,6 +15,8 @@ use crate::{Refusal, Slot};
 
 /// A pattern from the data is compiled in a process that nobody watches.
 const COMPILED_BYTES_MAX: usize = 1_000_000;
+/// Hardly any longer one fits that limit, and finding out can take thousands of times its length in memory.
+const PATTERN_FROM_DATA_BYTES_MAX: usize = 64 << 10;
 /// How many patterns from the data a thread keeps compiled.
 const CACHED_PATTERNS_MAX: usize = 64;
 
@@ -180,9 +182,12 @@ fn compile(pattern: &str) -> Result<Regex, Refusal> {
     })
 }
 
-/// An invalid pattern matches nothing, as in a SPARQL filter.
+/// A pattern that is invalid or too large matches nothing, as in a SPARQL filter.
 fn matches_pattern_from_data(text: &str, pattern: &str) -> bool {
     thread_local!(static COMPILED: RefCell<HashMap<String, Option<Regex>>> = RefCell::default());
+    if pattern.len() > PATTERN_FROM_DATA_BYTES_MAX {
+        return false;
+    }
     COMPILED.with_borrow_mut(|compiled| {
         if !compiled.contains_key(pattern) {
             if compiled.len() == CACHED_PATTERNS_MAX {

@@ -11,14 +11,14 @@ use tessera_testkit::cluster::{Answer, Cluster, retried, wait_until};
 use crate::TESSERA;
 
 const MEMORY_BYTES: u64 = 512 << 20;
-const NAMESPACES: &str = r#"xmlns:r="http://www.w3.org/1999/02/22-rdf-syntax-ns#" xmlns:e="e:""#;
-const QUERY: &str = "application/sparql-query";
+pub const NAMESPACES: &str = r#"xmlns:r="http://www.w3.org/1999/02/22-rdf-syntax-ns#" xmlns:e="e:""#;
+pub const QUERY: &str = "application/sparql-query";
 
-fn numbered(count: usize, item: impl Fn(usize) -> String) -> String {
+pub fn numbered(count: usize, item: impl Fn(usize) -> String) -> String {
     (0..count).map(item).collect()
 }
 
-fn nested(open: &str, core: &str, close: &str, depth: usize) -> String {
+pub fn nested(open: &str, core: &str, close: &str, depth: usize) -> String {
     format!("{}{core}{}", open.repeat(depth), close.repeat(depth))
 }
 
@@ -43,7 +43,7 @@ fn many_attributes() -> String {
 }
 
 /// Has `attack` done to a node, which must stay within its memory, sandboxes included, and then be idle and well.
-fn withstands(attack: impl FnOnce(&Cluster)) {
+pub fn withstands(attack: impl FnOnce(&Cluster)) {
     let mut cluster = Cluster::stopped(TESSERA, 1);
     cluster.start_node(0, &[("TESSERA_MEMORY", &MEMORY_BYTES.to_string())]);
     cluster.init();
@@ -145,6 +145,43 @@ fn a_costly_filter_of_stored_terms_ends_at_its_limits() {
         assert_eq!(count("REGEX(?t, '^1[0-9]x')").json()["results"]["bindings"][0]["n"]["value"], "10");
         let cubed = "REPLACE(REPLACE(?t, 'x', ?t), 'x', ?t) = ''";
         assert_refused(cubed, count(cubed), 422, "of memory");
+    });
+}
+
+#[test]
+fn long_labels_are_searched_and_audited_a_few_at_a_time() {
+    let (label, long) = ("<http://www.w3.org/2000/01/rdf-schema#label>", "a".repeat(2 << 20));
+    withstands(|cluster| {
+        for batch in 0..10 {
+            let triples = numbered(16, |n| format!("<x:s> {label} \"word {batch} {n} {long}\" .\n"));
+            assert_eq!(retried(|| cluster.put_batch(0, &batch.to_string(), &triples)).status, 201);
+            cluster.tessera(&["run"]);
+        }
+        let search = "ASK { ?thing <urn:tessera:search> 'word' }";
+        assert_refused(
+            search,
+            retried(|| cluster.send(0, "POST", "/sparql", QUERY, search)),
+            422,
+            "of memory",
+        );
+        cluster.tessera(&["verify"]);
+    });
+}
+
+#[test]
+fn a_pattern_from_the_data_is_not_compiled_at_any_size() {
+    let rule = "{ ?a <x:p> ?b . ?b <http://www.w3.org/2000/10/swap/string#matches> ?b } => { ?a <x:q> ?b } .";
+    let rules = json!([{"name": "a", "text": rule}]).to_string();
+    let triples = format!("<x:a> <x:p> \"{}\" .\n<x:b> <x:p> \"b\" .\n", r"\\w".repeat(200_000));
+    withstands(|cluster| {
+        assert_eq!(
+            retried(|| cluster.send(0, "PUT", "/admin/rules", "application/json", &rules)).status,
+            200
+        );
+        assert_eq!(retried(|| cluster.put_batch(0, "a", &triples)).status, 201);
+        cluster.tessera(&["run"]);
+        assert_eq!(cluster.tessera(&["export"]).lines().count(), 3);
+        cluster.tessera(&["verify"]);
     });
 }
 

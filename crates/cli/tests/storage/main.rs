@@ -6,6 +6,7 @@ mod catalog;
 mod closures;
 mod copies;
 mod costly;
+mod costly_variants;
 mod forks;
 mod hostile;
 mod imports;

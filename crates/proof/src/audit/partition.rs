@@ -16,6 +16,8 @@ use crate::{Fact, Prover, Triple, Verdict, lower_layer};
 
 /// The terms of so many triples are asked for together, as each time costs a call to every machine.
 const HASHED_AT_ONCE: usize = 1 << 19;
+/// The leaves of all proofs are held until the audit's end, so longer ones are not traced to their batches.
+const LEAF_BYTES_MAX: usize = 16 << 10;
 
 impl Audit<'_> {
     /// Fingerprints a partition, applies every rule to its triples once more, and proves a random sample of its
@@ -50,8 +52,9 @@ impl Audit<'_> {
             report(closure, &format!("{rule} gives a fact that is missing"), [triple], &mut findings)?;
         }
         prove_all(
+            closure,
             Prover::new(closure, self.rules)?.keeping_lemmas(),
-            facts(closure, &chosen.triples)?,
+            &chosen.triples,
             &mut findings,
         )?;
         if !self.rules.upper.is_empty() {
@@ -226,12 +229,19 @@ fn report(
     Ok(())
 }
 
-fn prove_all(mut prover: Prover, facts: Vec<Fact>, findings: &mut Findings) -> Result<(), Error> {
-    for fact in facts {
+fn prove_all(
+    closure: &Closure,
+    mut prover: Prover,
+    triples: &[Triple],
+    findings: &mut Findings,
+) -> Result<(), Error> {
+    let is_short = |fact: &&Fact| fact.iter().map(String::len).sum::<usize>() <= LEAF_BYTES_MAX;
+    for &triple in triples {
+        let fact = facts(closure, &[triple])?.remove(0);
         match prover.prove(&fact) {
             Ok(Verdict::Proved(proof)) => {
                 findings.proved += 1;
-                findings.leaves.extend(proof.leaves().cloned());
+                findings.leaves.extend(proof.leaves().filter(is_short).cloned());
             }
             Ok(Verdict::Unfounded) => findings.report(format!("a fact has no proof: {}", fact.join(" "))),
             Ok(Verdict::Absent) => {
