@@ -206,3 +206,18 @@ async fn stand_in(cluster: &Cluster) -> Consensus {
     };
     Consensus::start(config, network).await.unwrap()
 }
+
+/// A thread that one of an audit starts inherits its low priority, and must not lower that further.
+#[test]
+fn no_thread_sinks_below_the_priority_of_a_run() {
+    let cluster = Cluster::start(TESSERA, 3);
+    publish(&cluster, &[("data", &cluster.tessera(&["generate", "--triples", "2000"]))]);
+    std::thread::scope(|scope| {
+        let audit = scope.spawn(|| cluster.tessera(&["verify"]));
+        while !audit.is_finished() {
+            for niceness in (0..3).map(|node| cluster.family(node).remove(0).niceness) {
+                assert!(niceness.iter().all(|it| *it <= niceness[0] + 10), "{niceness:?}");
+            }
+        }
+    });
+}

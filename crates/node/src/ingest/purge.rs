@@ -17,7 +17,7 @@ use tessera_rdf::{Chunk, Removals};
 use super::Uploads;
 use crate::Error;
 use crate::files::label_of;
-use crate::priority::in_background;
+use crate::priority::spawn_in_background;
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const CHUNKS_AT_ONCE_MAX: usize = 8;
@@ -155,8 +155,7 @@ impl Rewriter<'_> {
             Remaining::Kept(chunk) => node.read_file(chunk.file).await?,
             Remaining::New(new) => self.uploads.read_new(&new.file).await?,
         };
-        let done =
-            tokio::task::spawn_blocking(move || in_background(move || Chunk::decode(&bytes).map(work)));
+        let done = spawn_in_background(move || Chunk::decode(&bytes).map(work));
         done.await.map_err(Error::internal)?.map_err(Error::internal)
     }
 }

@@ -24,7 +24,7 @@ use tessera_rdf::{Action, Chunk};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::owner::Weight;
-use crate::{Node, files::FileError, priority::in_background};
+use crate::{Node, files::FileError, priority::spawn_in_background};
 
 const TIME_MAX: Duration = Duration::from_secs(3600);
 /// Summaries must not take the last of a disk.
@@ -149,11 +149,8 @@ pub(super) async fn with_chunk<T: Send + 'static>(
     work: impl FnOnce(Chunk) -> T + Send + 'static,
 ) -> Result<T, FileError> {
     let bytes = node.read_file(file).await?;
-    node.files
-        .on_disk(move |_| {
-            in_background(|| Chunk::decode(&bytes).map(work).map_err(|_| FileError::Corrupt(file)))
-        })
-        .await
+    let done = spawn_in_background(move || Chunk::decode(&bytes).map(work));
+    done.await.map_err(std::io::Error::from)?.map_err(|_| FileError::Corrupt(file))
 }
 
 /// Spread evenly, and the same for as long as that holder is up.

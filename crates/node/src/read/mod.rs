@@ -46,7 +46,7 @@ use tessera_store::{Layout, Partition};
 
 pub use self::service::AllowedService;
 use self::shards::{Replicas, Routes};
-use crate::{Config, Error, Node, priority::in_background};
+use crate::{Config, Error, Node, priority::spawn_in_background};
 
 const WARM_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
@@ -220,8 +220,8 @@ impl Reading {
         work: impl FnOnce(&Closure) -> Result<T, tessera_query::Error> + Send + 'static,
     ) -> Result<T, Error> {
         let _stop = self.replicas.cancelled.clone().drop_guard();
-        let work = move || in_background(move || work(&self.closure));
-        Ok(tokio::task::spawn_blocking(work).await.map_err(Error::internal)??)
+        self.replicas.weigh(owner::Weight::Wide);
+        Ok(spawn_in_background(move || work(&self.closure)).await.map_err(Error::internal)??)
     }
 }
 

@@ -14,7 +14,7 @@ use tessera_query::{Reply, Request};
 use tessera_store::{Partition, Segment};
 
 use super::{Version, shards::Replicas};
-use crate::{Node, files::FileError, priority::in_background};
+use crate::{Node, files::FileError, priority::spawn_in_background};
 
 /// How long to wait for this node's catalog to learn of a version that a reader already knows.
 const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(1);
@@ -106,8 +106,9 @@ pub(super) async fn answer<T: Send + 'static>(
         }
         Ok(pack(replies))
     };
-    let work = move || if weight == Weight::Light { work() } else { in_background(work) };
-    tokio::task::spawn_blocking(work).await.map_err(|error| error.to_string())?
+    let done =
+        if weight == Weight::Light { tokio::task::spawn_blocking(work) } else { spawn_in_background(work) };
+    done.await.map_err(|error| error.to_string())?
 }
 
 fn answer_one(

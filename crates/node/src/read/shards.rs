@@ -147,7 +147,8 @@ impl Replicas {
 
     /// The least weight of its requests from now on.
     pub fn weigh(&self, weight: Weight) {
-        *self.weight.lock() = weight;
+        let mut least = self.weight.lock();
+        *least = weight.max(*least);
     }
 
     async fn gather(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error> {

@@ -12,7 +12,7 @@ use tessera_api::{BATCH_HEADER, Batch, BatchKind, Effect, VERSION_HEADER, Writte
 use tessera_catalog::{Catalog, Command};
 use tokio::time::timeout;
 
-use super::{Reading, owner::Weight};
+use super::Reading;
 use crate::Node;
 use crate::http::{Caller, Problem, Role, if_match};
 use crate::ingest::{Condition, NewBatch, Uploads, check_id};
@@ -80,7 +80,6 @@ async fn effect(node: &Arc<Node>, batch: &Batch) -> Option<Effect> {
     // A purge leaves no trace of what was deleted.
     catalog.batch(&batch.batch).ok().filter(|it| it.purged_in().is_none())?;
     let reading = Reading::new(node, &catalog, Some(version)).ok()?;
-    reading.replicas.weigh(Weight::Wide);
     let counted = reading.run(move |closure| closure.effect_of(sequence)).await;
     let effect =
         counted.inspect_err(|error| tracing::warn!(%error, "cannot count what an update did")).ok()?;

@@ -13,6 +13,8 @@ pub struct Process {
     pub cpu_ticks: u64,
     /// Whether all its threads are waiting for something.
     pub is_asleep: bool,
+    /// Of each thread, the main one first.
+    pub niceness: Vec<i32>,
 }
 
 /// The process `id`, and then its children.
@@ -26,11 +28,14 @@ fn describe(id: u32) -> Option<Process> {
     let (status, stat) = (read("status")?, read("stat")?);
     let memory = status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.strip_suffix("kB"))?;
     let times = stat.rsplit(')').next()?.split_whitespace().skip(11).take(2);
+    let threads = of_each_thread(id, "stat");
+    let niceness = |stat: &String| stat.rsplit(')').next()?.split_whitespace().nth(16)?.parse().ok();
     Some(Process {
         id,
         memory_bytes: memory.trim().parse::<u64>().ok()? << 10,
         cpu_ticks: times.flat_map(str::parse::<u64>).sum(),
-        is_asleep: of_each_thread(id, "stat").iter().all(|stat| stat.contains(") S ")),
+        is_asleep: threads.iter().all(|stat| stat.contains(") S ")),
+        niceness: threads.iter().filter_map(niceness).collect(),
     })
 }
 

@@ -14,6 +14,7 @@ use tessera_catalog::FileId;
 use tessera_peer::{Call, Channel, PeerError};
 use tessera_proof::audit::{Audit, Findings, Peers, Question, Tables};
 use tessera_query::Error;
+use tessera_rdf::Chunk;
 use tessera_rules::RuleSet;
 use tokio::runtime::Handle;
 
@@ -23,7 +24,7 @@ use crate::read::{
     open,
     owner::Weight,
 };
-use crate::{Node, priority::in_background};
+use crate::{Node, priority::spawn_in_background};
 
 pub(super) const SERVICE: &str = "read.audit";
 const CONSULT_TIME_MAX: Duration = Duration::from_secs(120);
@@ -119,7 +120,7 @@ async fn consult(node: Arc<Node>, Consult { audit, questions }: Consult) -> <Con
     let auditor =
         node.reads.audits.0.lock().get(&audit).and_then(Weak::upgrade).ok_or("it has left the audit")?;
     let _turn = node.reads.admission.owner_turn(Weight::Audit).await;
-    let work = tokio::task::spawn_blocking(move || in_background(|| auditor.tables.ask(questions)));
+    let work = spawn_in_background(move || auditor.tables.ask(questions));
     let answers = work.await.map_err(|error| error.to_string())?.map_err(|error| error.to_string())?;
     Ok(answers.into_iter().map(Bytes::from).collect())
 }
@@ -155,6 +156,13 @@ impl Auditor {
         Ok(auditor)
     }
 
+    /// In a task of its own, so that reading starts no thread at this one's [priority](crate::priority).
+    fn read_chunk(&self, file: FileId) -> Result<Chunk, String> {
+        let node = self.node.clone();
+        let read = self.runtime.spawn(async move { with_chunk(&node, file, |chunk| chunk).await });
+        self.runtime.block_on(read).map_err(|error| error.to_string())?.map_err(|error| error.to_string())
+    }
+
     async fn check(self: Arc<Self>, check: Check) -> Result<Findings, crate::Error> {
         let work = move || {
             let Self { reading, rules, tables, spec, .. } = &*self;
@@ -164,15 +172,14 @@ impl Auditor {
                 Check::Terms(partition) => audit.hash_terms(partition)?,
                 Check::Triples(partition) => audit.check_partition(partition)?,
                 Check::Chunk(file) => {
-                    let read = |file| self.runtime.block_on(with_chunk(&self.node, file, |chunk| chunk));
-                    let read = |file| read(file).map_err(|error| Error::Unavailable(error.to_string()));
+                    let read = |file| self.read_chunk(file).map_err(Error::Unavailable);
                     let later =
                         self.removing.iter().filter(|(position, _)| *position > self.positions[&file]);
                     audit.check_chunk(&read(file)?, later.map(|(_, file)| read(*file)))?
                 }
             })
         };
-        tokio::task::spawn_blocking(|| in_background(work)).await.map_err(crate::Error::internal)?
+        spawn_in_background(work).await.map_err(crate::Error::internal)?
     }
 }
 
