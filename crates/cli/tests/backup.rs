@@ -218,7 +218,7 @@ fn a_chunk_that_is_damaged_as_it_is_written_completes_no_backup() {
     let cluster = Cluster::start(TESSERA, 1);
     save(&cluster, "a", FACTS);
     let folder = cluster.directory().join("backup");
-    let backup = stopped_backup(&cluster, folder.to_str().unwrap());
+    let backup = stopped_backup(&cluster, &[folder.to_str().unwrap()]);
     let chunk = files(folder.join("chunks")).remove(0);
     fs::write(&chunk, Vec::from_iter(fs::read(&chunk).unwrap().into_iter().rev())).unwrap();
 
@@ -229,8 +229,8 @@ fn a_chunk_that_is_damaged_as_it_is_written_completes_no_backup() {
 }
 
 /// Starts a backup, and returns once it has copied all that it needs and has stopped short of its manifest.
-fn stopped_backup(cluster: &Cluster, place: &str) -> Child {
-    let mut command = cluster.command(&["backup", place]);
+fn stopped_backup(cluster: &Cluster, arguments: &[&str]) -> Child {
+    let mut command = cluster.command(&[&["backup"], arguments].concat());
     command.env("TESSERA_FAILPOINTS", "backup-before-manifest=stop");
     let backup = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let stopped = waitpid(Some(Pid::from_child(&backup)), WaitOptions::UNTRACED).unwrap();
@@ -249,17 +249,35 @@ fn of_overlapping_backups_the_one_that_began_last_is_restored_whichever_ends_fir
         let (old, new) = (Cluster::start(TESSERA, 1), Cluster::start(TESSERA, 1));
         let place = &old.directory().join("backup").display().to_string();
         save(&old, "mistake", MISTAKE);
-        let first = stopped_backup(&old, place);
+        let first = stopped_backup(&old, &[place]);
         old.tessera(&["withdraw", "mistake"]);
         old.tessera(&["admin", "purge"]);
-        let second = stopped_backup(&old, place);
+        let second = stopped_backup(&old, &[place]);
         save(&old, "facts", FACTS);
-        let mut backups = [first, second, stopped_backup(&old, place)].map(Some);
+        let mut backups = [first, second, stopped_backup(&old, &[place])].map(Some);
         order.iter().for_each(|at| assert!(resume(backups[*at].take().unwrap()).status.success()));
         new.tessera(&["restore", place, "--last-seen", "5"]);
         old.tessera(&["run"]);
         assert_eq!(new.tessera(&["verify"]), old.tessera(&["verify"]), "{order:?}");
     }
+}
+
+#[test]
+fn a_backup_that_overlaps_another_prunes_as_asked_and_notices_what_was_pruned() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let folder = cluster.directory().join("backup");
+    let place = folder.to_str().unwrap();
+    save(&cluster, "mistake", MISTAKE);
+    back_up(&cluster, &[place]);
+    let pruning = stopped_backup(&cluster, &[place, "--keep", "1"]);
+    save(&cluster, "facts", FACTS);
+    back_up(&cluster, &[place]);
+    assert!(resume(pruning).status.success());
+    assert_eq!(files(folder.join("manifests")).len(), 1);
+
+    let overtaken = stopped_backup(&cluster, &[place]);
+    fs::remove_file(files(folder.join("chunks")).remove(0)).unwrap();
+    assert!(String::from_utf8_lossy(&resume(overtaken).stderr).contains("has lost chunks"));
 }
 
 /// One empty batch many times over, with so long a sender that the history has over 64 MiB.

@@ -60,24 +60,40 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (new_batches, new_bytes) = (copied.len(), copied.values().flatten().map(|it| it.bytes).sum());
 
     tessera_failpoints::failpoint("backup-before-manifest");
-    if let Some(later) = archive.backups()?.pop().filter(|last| Place::of(last) > Some(place)) {
+    let mut written = None;
+    if archive.backups()?.pop().is_some_and(|last| Place::of(&last) > Some(place)) {
         progress.line("a later backup is complete already, and stands for this one");
-        return print(later);
+    } else {
+        // A chunk counts only once it has been read back.
+        in_parallel(&Vec::from_iter(copied.values().flatten()), TRANSFERS_AT_ONCE, |chunk| {
+            progress.show("checking the new chunks", None);
+            archive.chunk(chunk).map(drop)
+        })?;
+        chunks.extend(copied);
+        let (batches, manifest) = (chunks.len(), Manifest { history, chunks });
+        written = Some((archive.add_manifest(place, &manifest)?, manifest));
+        progress.line(format!("copied {new_batches} of {batches} batches, {}", size(new_bytes)));
     }
-    // A chunk counts only once it has been read back.
-    in_parallel(&Vec::from_iter(copied.values().flatten()), TRANSFERS_AT_ONCE, |chunk| {
-        progress.show("checking the new chunks", None);
-        archive.chunk(chunk).map(drop)
-    })?;
-    chunks.extend(copied);
-    let batches = chunks.len();
-    let name = archive.add_manifest(place, &Manifest { history, chunks })?;
-    progress.line(format!("copied {new_batches} of {batches} batches, {}", size(new_bytes)));
     if let Some(keep) = args.keep {
         let (backups, bytes) = archive.prune(keep.get())?;
         progress.line(format!("deleted {backups} older backups, {}", size(bytes)));
     }
-    print(name)
+    print(last_if_whole(&archive, written)?)
+}
+
+/// The name of the last backup. `--keep` may delete the chunks of one that overlaps it, and whichever ends later sees that here.
+fn last_if_whole(archive: &Archive, written: Option<(String, Manifest)>) -> anyhow::Result<String> {
+    let last = archive.backups()?.pop().context("the backup has been deleted meanwhile")?;
+    let manifest = match written {
+        Some((name, manifest)) if name == last => manifest,
+        _ => archive.manifest(&last)?,
+    };
+    let sizes = archive.chunk_sizes()?;
+    ensure!(
+        manifest.chunks.values().flatten().all(|chunk| sizes.contains_key(&chunk.checksum)),
+        "backup {last} has lost chunks meanwhile, as when one with --keep overlaps it; back up again"
+    );
+    Ok(last)
 }
 
 /// The chunks of the last backup, unless a purge has changed them. A cluster that lacks any of its batches must not bury it under a newer one.
