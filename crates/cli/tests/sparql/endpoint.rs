@@ -55,6 +55,8 @@ fn a_query_sees_the_version_and_the_view_that_it_asks_for() {
     assert_eq!(again(), 200);
 
     publish(&cluster, "four", "<e:a> <e:p> 2 .");
+    // A read of it, above, may still hold it for a moment.
+    wait_until("version 1 is dropped", || ask(&cluster, 0, "version=1", "*/*", "ASK {}").status == 410);
     let refusals = [
         ("version=1", "*/*", 410),
         ("version=9", "*/*", 404),
