@@ -1,7 +1,7 @@
 //! Plain look-ups of stored triples and terms, in forms compact enough to go through a whole closure with.
 
 use tessera_rdf::Terms;
-use tessera_store::{Entry, Id, Order, SortedRun, Span};
+use tessera_store::{Entry, Id, Order, Span};
 
 use crate::{Closure, Reply, Request, View, error::Result, search::route, shards::expect_reply};
 
@@ -88,7 +88,7 @@ impl Closure {
         let request = |(owner, mut entries): (usize, Vec<Entry>)| {
             entries.sort_unstable();
             entries.dedup();
-            (owner, Request::Lacking(SortedRun::from_iter(entries).to_bytes()))
+            (owner, Request::Lacking(Entry::pack(&entries)))
         };
         let requests =
             by_owner.into_iter().enumerate().filter(|(_, entries)| !entries.is_empty()).map(request);

@@ -72,7 +72,7 @@ pub enum Request {
     Predicates,
     /// So many live matches at most of each of some patterns, which have a predicate and a key of this partition.
     Values(Vec<[Option<Id>; 3]>, usize),
-    /// Which of some by-subject entries are not live here. They come as the bytes of a run.
+    /// Which of some by-subject entries are not live here. They come [packed](Entry::pack).
     Lacking(#[serde(with = "serde_bytes")] Vec<u8>),
     /// A page of the terms from a sequence number on.
     Terms(u32),

@@ -236,12 +236,6 @@ impl Blocks {
         }
     }
 
-    /// Takes `bytes` as the blocks. Returns whether they are those that the table of contents describes.
-    pub(crate) fn fill(&mut self, bytes: &[u8]) -> bool {
-        self.place = Place::Memory(bytes.to_vec());
-        self.is_ordered() && self.bytes() == bytes.len() as u64 && self.are_sound()
-    }
-
     fn are_sound(&self) -> bool {
         (0..self.len()).all(|index| xxh3_64(&self.get(index)) as u32 == self.ends[index].1)
     }

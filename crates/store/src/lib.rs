@@ -9,6 +9,7 @@
 
 mod blocks;
 mod cache;
+mod columns;
 mod dictionary;
 pub mod disk;
 mod entry;

@@ -5,8 +5,7 @@ use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
 use proptest::prelude::*;
 use tessera_rdf::{Kind, Terms};
 use tessera_store::{
-    CacheRoom, Dictionary, Entry, Error, Flags, Id, Order, Partition, Reader, Segment, SortedRun, Span,
-    guarded,
+    CacheRoom, Dictionary, Entry, Error, Flags, Id, Order, Partition, Segment, Span, guarded,
 };
 
 type Model = BTreeMap<Entry, Flags>;
@@ -183,15 +182,25 @@ fn a_block_is_cached_only_if_it_is_sound_and_there_is_room() {
     }
 }
 
+proptest! {
+    #[test]
+    fn a_message_gives_back_its_entries(changes in changes(), any in proptest::collection::vec(any::<u128>(), 0..300)) {
+        let plain = Vec::from_iter(changes.into_iter().map(|(triple, flags)| triple.with(flags)));
+        let mut any = Vec::from_iter(any.into_iter().map(Entry::from_bits));
+        any.sort_unstable();
+        for entries in [plain, any] {
+            prop_assert_eq!(Entry::unpack(&Entry::pack(&entries)), Some(entries));
+        }
+    }
+}
+
 #[test]
-fn a_run_with_any_byte_changed_is_refused_or_can_be_read() {
+fn a_message_with_any_byte_changed_does_no_harm() {
     let entry = |n: u64| Entry::new(Id::from_bits(n / 10), Id::from_bits(n), Id::from_bits(n * n));
-    let sound = SortedRun::from_iter((0..30).map(entry)).to_bytes();
+    let sound = Entry::pack(&Vec::from_iter((0..30).map(entry)));
     for (at, byte) in (0..sound.len()).flat_map(|at| (0..=u8::MAX).map(move |byte| (at, byte))) {
         let mut bytes = sound.clone();
         bytes[at] = byte;
-        if let Some(run) = SortedRun::from_bytes(&bytes) {
-            Reader::new([&run]).for_each(Span::ALL, drop);
-        }
+        Entry::unpack(&bytes);
     }
 }

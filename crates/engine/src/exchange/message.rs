@@ -3,7 +3,7 @@
 use std::{any::Any, cell::RefCell, marker::PhantomData};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tessera_store::{Entry, Id, SortedRun};
+use tessera_store::{Entry, Id};
 
 use crate::sort::consolidate;
 
@@ -99,14 +99,11 @@ impl<T: Item> Payload for Vec<T> {
 impl Item for Entry {
     fn encode(entries: &mut Vec<Self>) -> Vec<u8> {
         consolidate(entries);
-        SortedRun::of_sorted(entries).to_bytes()
+        Entry::pack(entries)
     }
 
     fn decode(bytes: &[u8]) -> Vec<Self> {
-        let run = SortedRun::from_bytes(bytes).expect("a run as it was encoded");
-        let mut entries = Vec::with_capacity(run.len().min(bytes.len() as u64) as usize);
-        run.unpack_into(&mut entries);
-        entries
+        Entry::unpack(bytes).expect("entries as they were encoded")
     }
 }
 

@@ -7,7 +7,7 @@ mod totals;
 use std::sync::OnceLock;
 
 use tessera_rdf::{Kind, Terms};
-use tessera_store::{Entry, Flags, Id, Layout, Order, Partition, Reader, SortedRun, Span, guarded};
+use tessera_store::{Entry, Flags, Id, Layout, Order, Partition, Reader, Span, guarded};
 
 use crate::{
     Reply, Request, View, bulk::span, changes::VersionCounts, contradictions::count_by_object, diff::compare,
@@ -78,9 +78,8 @@ pub fn answer(
         Request::Compare(_, span) => compare(partition, other, *span),
         Request::Predicates => Reply::Predicates(partition.reader(Order::BySubject).predicates(visible())),
         Request::Values(patterns, limit) => values(layout, partition, patterns, *limit),
-        Request::Lacking(run) => {
-            let mut lacking = Vec::new();
-            SortedRun::from_bytes(run).expect("a reader's run").unpack_into(&mut lacking);
+        Request::Lacking(packed) => {
+            let mut lacking = Entry::unpack(packed).expect("a reader's entries");
             let mut found = partition.find(&lacking).into_iter();
             lacking.retain(|_| !found.next().flatten().is_some_and(Flags::is_live));
             Reply::Lacking(lacking)

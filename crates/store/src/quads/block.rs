@@ -1,29 +1,17 @@
 //! The format of a block of quads.
 //!
-//! A block is columns of numbers, each stored as its distance from the column's least, in as few bits as the largest
-//! needs. An id takes two columns, its partition and the rest, since each varies far less than the whole. The distinct
-//! pairs of graph and change are listed once, so a block of one graph spends no bits on them.
+//! A block is [columns](crate::columns) of numbers. The distinct pairs of graph and change are listed once, so a block of one graph
+//! spends no bits on them.
 
 use super::{Quad, Stamp};
-use crate::{Entry, Id, PARTITIONS_MAX};
+use crate::{
+    Entry,
+    columns::{ROWS_MAX, id, read_columns, take, upper, write},
+};
 
-pub(super) const BLOCK_QUADS: usize = 256;
-const PARTITION_BITS: u32 = PARTITIONS_MAX.ilog2();
+pub(super) const BLOCK_QUADS: usize = ROWS_MAX;
 /// Added to the step from one subject to the next, which may be backwards.
 const STEP_BIAS: u32 = 1 << 30;
-
-/// How many bits fit in eight bytes, wherever in the first of them they start.
-const WORD_BITS_MAX: u32 = 56;
-
-type Column = [u32; BLOCK_QUADS];
-
-fn upper(id: Id) -> u32 {
-    (id.bits() >> PARTITION_BITS) as u32
-}
-
-fn id(upper: u32, partition: u32) -> Id {
-    Id::from_bits(u64::from(upper) << PARTITION_BITS | u64::from(partition))
-}
 
 /// Appends the block of 1 to [`BLOCK_QUADS`] quads to `out`.
 pub(super) fn pack(quads: &[Quad], out: &mut Vec<u8>) {
@@ -79,50 +67,4 @@ pub(super) fn unpack(bytes: &mut &[u8], all: &mut Vec<Quad>) -> Option<()> {
         }
     }));
     Some(())
-}
-
-/// A column is its least number, its width, and the bits.
-fn write<T>(rows: &[T], out: &mut Vec<u8>, mut number: impl FnMut(&T) -> u32) {
-    let mut column: Column = [0; BLOCK_QUADS];
-    let column = &mut column[..rows.len()];
-    column.iter_mut().zip(rows).for_each(|(place, row)| *place = number(row));
-    let (least, most) = column.iter().fold((u32::MAX, 0), |(least, most), &it| (it.min(least), it.max(most)));
-    let width = u32::BITS - (most - least).leading_zeros();
-    out.extend(least.to_le_bytes());
-    out.push(width as u8);
-    if width == 0 {
-        return;
-    }
-    // Bits are written a whole word at a time, and the next word overwrites all that were not needed.
-    let (mut at, end) = (out.len(), out.len() + (rows.len() * width as usize).div_ceil(8));
-    out.resize(end + 8, 0);
-    let (out_bytes, mut word, mut filled) = (&mut out[..], 0_u64, 0);
-    for numbers in column.chunks((WORD_BITS_MAX / width) as usize) {
-        word |= numbers.iter().rfold(0, |bits, number| bits << width | u64::from(number - least)) << filled;
-        filled += width * numbers.len() as u32;
-        out_bytes[at..at + 8].copy_from_slice(&word.to_le_bytes());
-        at += filled as usize / 8;
-        word >>= filled & !7;
-        filled %= 8;
-    }
-    out.truncate(end);
-}
-
-fn read_columns<const N: usize>(bytes: &mut &[u8], rows: usize) -> Option<[Column; N]> {
-    let (mut columns, mut padded) = ([[0; BLOCK_QUADS]; N], [0; size_of::<Column>() + 8]);
-    for column in &mut columns {
-        let (least, [width]) = (u32::from_le_bytes(take(bytes)?), take(bytes)?.map(usize::from));
-        let bits = bytes.split_off(..(rows * width).div_ceil(8)).filter(|_| width <= 32)?;
-        padded[..bits.len()].copy_from_slice(bits);
-        column.fill(least);
-        for (row, number) in column[..if width == 0 { 0 } else { rows }].iter_mut().enumerate() {
-            let word = u64::from_le_bytes(*padded[row * width / 8..].first_chunk()?) >> (row * width % 8);
-            *number = least.wrapping_add((word & ((1 << width) - 1)) as u32);
-        }
-    }
-    Some(columns)
-}
-
-fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
-    bytes.split_off(..N)?.try_into().ok()
 }

@@ -55,30 +55,11 @@ impl SortedRun {
         self.blocks.spill(directory)
     }
 
-    /// The run as a message.
-    pub fn to_bytes(&self) -> Vec<u8> {
-        let mut bytes = postcard::to_stdvec(self).expect("a run is plain data");
-        self.blocks.write_to(&mut bytes).expect("writing to memory succeeds");
-        bytes
-    }
-
-    /// The run that [`SortedRun::to_bytes`] wrote, unless the bytes plainly are not one.
-    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        let (mut run, blocks) = postcard::take_from_bytes::<Self>(bytes).ok()?;
-        (run.blocks.fill(blocks) && run.is_consistent()).then_some(run)
-    }
-
     /// The run of `entries`, which must be sorted and hold one at most for each triple.
     pub fn of_sorted(entries: &[Entry]) -> Self {
         let mut writer = SortedRunWriter::default();
         writer.write_blocks(entries);
         writer.finish()
-    }
-
-    /// Appends all the entries to `all`.
-    pub fn unpack_into(&self, all: &mut Vec<Entry>) {
-        let mut ahead = ReadAhead::default();
-        (0..self.headers.len()).for_each(|index| Block::open(self, index, &mut ahead).unpack_into(0, all));
     }
 
     /// The predicate of each block and its number of entries, live or not. Reads no block.
