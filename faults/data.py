@@ -95,10 +95,10 @@ def linked(seed, number, variant=""):
     return ntriples(dict.fromkeys(triples))
 
 
-def perhaps_derived(rng, batches):
+def perhaps_derived(rng, batches, kind):
     """A fact at the end of a chain through the first so many linked batches. It holds if enough of them are in."""
     step = f":g{rng.randint(0, batches // GROUP)}-{rng.randrange(LANES)}-{rng.randrange(GROUP * STEPS)}"
-    return [term(step), term("rdf:type"), term(":Step")]
+    return [term(step), term("rdf:type"), term(kind)]
 
 
 def generated(binary, seed, night, triples=4000):

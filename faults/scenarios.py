@@ -19,6 +19,7 @@ from .kinds import (
     runaways,
     shares,
     stages,
+    upper,
 )
 from .trial import Trial
 
@@ -169,6 +170,23 @@ SUITE = {
         graph_store=True,
         ending=Trial.conclude_graph_store,
     ),
+    "upper-layer": Scenario(
+        5,
+        [processes.kill, processes.pause, processes.storm, processes.stop_all, partitions.partition, disks.old_disk],
+        beginning=upper.begin_with_questions,
+        ending=upper.conclude,
+    ),
+    "upper-updates": Scenario(
+        5,
+        [processes.kill, processes.storm, partitions.partition, disks.empty_disk],
+        load=False,
+        updates=True,
+        beginning=upper.begin,
+        ending=Trial.conclude_updates,
+    ),
+    "upper-crashes": Scenario(3, [upper.crashes_in_the_upper_layer], load=False, beginning=upper.begin),
+    "upper-purge": Scenario(4, [upper.purge_of_computed_terms], load=False, beginning=upper.begin),
+    "negations": Scenario(3, [upper.negations], load=False, beginning=upper.begin),
     "wide-rounds": Scenario(3, [arranged.wide_rounds], load=False),
     "unfinished-attempt": Scenario(3, [arranged.unfinished_attempt], load=False),
     "batch-in-the-midst": Scenario(3, [arranged.batch_in_the_midst], load=False),
@@ -246,5 +264,6 @@ PLANTED = {
     "deleted-fact-survives": ("last-reasons", {"exact"}),
     "clique-stays-whole": ("last-reasons", {"exact"}),
     "resume-without-suspects": ("crash-amid-suspects", {"exact"}),
+    "keep-negated-facts": ("negations", {"exact"}),
     "swapped-batches": ("opposite-batches", {"exact"}),
 }

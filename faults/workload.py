@@ -64,6 +64,10 @@ class Workload:
         self._repeat(lambda rng: self.trespass(rng, tokens), 0.1)
         self._repeat(self.explain, 0.3)
 
+    def ask_why(self, kind):
+        """Adds a client that asks why the steps of chains are of this class."""
+        self._repeat(lambda rng: self.explain(rng, kind), 0.3)
+
     def pester(self):
         """Adds look-ups: about twelve a second on each node, so that it paces its bulk traffic, and often several at once."""
         for node in self.nodes * 4:
@@ -203,8 +207,8 @@ class Workload:
             request = "PUT", "/batches/schema", data.SCHEMA
         self.client.access(rng.choice(self.nodes), role, tokens[role], needs, *request)
 
-    def explain(self, rng):
-        self.client.explain(rng.choice(self.nodes), data.perhaps_derived(rng, len(self.saved)))
+    def explain(self, rng, kind=":Step"):
+        self.client.explain(rng.choice(self.nodes), data.perhaps_derived(rng, len(self.saved), kind))
 
     def look_up(self, rng, node):
         pinned = max(0, self.latest - rng.randrange(3)) if rng.random() < 0.15 else None
