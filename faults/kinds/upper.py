@@ -2,6 +2,7 @@
 
 import itertools
 import signal
+from functools import partial
 from pathlib import Path
 
 from .. import data
@@ -60,13 +61,20 @@ def negations(t):
 
 
 def crashes_in_the_upper_layer(t):
-    """A link before forty unreached steps is one round for the lower layer. For the upper it is forty to take away what they
-    waited for, and forty to bring the new."""
-    name = f"waiting-{next(_numbers)}"
-    insert_beside_much_else(t, data.ntriples(data.chains(name, 0, 40, lanes=4)))
-    links = data.ntriples(f":{name}-{lane}-before :next :{name}-{lane}-0" for lane in range(4))
+    """A link before forty unreached steps is one round for the lower layer. The upper takes forty steps to retire what they
+    waited for, and forty to bring the new. Its steps share a checkpoint unless they change much, hence the many lanes."""
+    name, lanes = f"waiting-{next(_numbers)}", 4000
+    t.ranked()
+    publish(t, t.progress.save(t.others(), name, data.ntriples(data.chains(name, 0, 40, lanes)))["body"]["version"])
+    links = data.ntriples(f":{name}-{lane}-before :next :{name}-{lane}-0" for lane in range(lanes))
+
+    def run(verb, checkpoint):
+        report = publish(t, change(t, verb, links))
+        t.require("the test itself", "the run is no rebuild", not report["rebuild"], report=report)
+        t.require("the test itself", "the crash left rounds to do", report["round"] > checkpoint, report=report)
+
     for verb, checkpoint in ("insert", 2), ("delete", 3), ("insert", 5), ("delete", 8):
-        crash_of_the_coordinator(t, checkpoint, lambda verb=verb: publish_deletion(t, change(t, verb, links)))
+        crash_of_the_coordinator(t, checkpoint, partial(run, verb, checkpoint))
     verify(t)
 
 
