@@ -1,6 +1,6 @@
 //! What the upper layer means where the W3C is silent: with equality, with a lower layer, and at the edges of numbers.
 
-use tessera_conformance::{turtle, turtle_lines};
+use tessera_conformance::{agreed_closure, turtle, turtle_lines};
 use tessera_reference::{Form, ReferenceClosure};
 use tessera_rules::{RuleFile, RuleSet, UpperLayer};
 
@@ -97,6 +97,6 @@ fn the_rules_add_exactly_these_facts() {
         let mut expected = ReferenceClosure::of(&lower, [&data]).sorted_lines(Form::Expanded);
         expected.extend(turtle_lines(added));
         expected.sort_unstable();
-        assert_eq!(ReferenceClosure::of(&rules, [&data]).sorted_lines(Form::Expanded), expected, "{case}");
+        assert_eq!(agreed_closure(&rules, &data), expected, "{case}");
     }
 }

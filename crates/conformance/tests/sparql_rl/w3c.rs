@@ -1,12 +1,11 @@
-//! The W3C's tests of SPARQL-RL. Each must pass, but those in `unmet.txt`, which must still be refused.
+//! The W3C's tests of SPARQL-RL, for the reference and the engine. Each must pass, but those in `unmet.txt`, which must still be refused.
 
 use std::collections::{BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 
 use oxrdf::Triple;
-use tessera_conformance::{compare, naive};
+use tessera_conformance::{agreed_closure, compare, naive};
 use tessera_rdf::{Chunk, Format, parse_document};
-use tessera_reference::{Form, ReferenceClosure};
 use tessera_rules::{Mistake, RuleError, RuleFile, RuleSet};
 use tessera_testkit::Suite;
 
@@ -80,7 +79,7 @@ fn check(Test { kind, rules, graphs }: &Test) -> Result<(), String> {
         return Ok(());
     };
     let given = BTreeSet::from_iter(lines(&data));
-    let closure = ReferenceClosure::of(&rules, [&data]).sorted_lines(Form::Expanded);
+    let closure = agreed_closure(&rules, &data);
     let triples = |lines: Vec<String>| -> Vec<Triple> { lines.iter().map(|line| triple(line)).collect() };
     let found = closure.into_iter().filter(|line| !given.contains(line)).collect();
     compare("inferred", &relabelled(triples(lines(&inferred))), &relabelled(triples(found)))
