@@ -79,6 +79,14 @@ def test_terms_come_back_as_they_went_in(closure: tessera.Closure) -> None:
         assert closure.explain(*triple).rule is None
 
 
+def test_rules_negate_count_and_compute() -> None:
+    closure = tessera.reason(EXAMPLES / "biobank.ttl", rules=["owl-horst", str(EXAMPLES / "biobank.srl")])
+    proof = closure.explain(EX.ada, EX.usableSamples, rdflib.Literal(2))
+    assert proof.conditions[0].startswith("counted: ?n = COUNT(*) = 2") and "  # absent: " in str(proof)
+    closure.extend(turtle(f"<{EX['patient-17']}> <{EX.withdrewConsent}> true ."))
+    assert not closure.ask(f"ASK {{ ?sample a <{EX.Usable}> }}")
+
+
 def test_blank_nodes_belong_to_their_files(closure: tessera.Closure, tmp_path: Path) -> None:
     for name in ("a", "b"):
         (tmp_path / f"{name}.nt").write_text("_:x <e:p> <e:o> .\n")

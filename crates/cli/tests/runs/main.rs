@@ -1,5 +1,6 @@
 //! Runs against real node processes. Every version is held against the reference reasoner.
 
+mod biobank;
 mod classes;
 mod contradictions;
 mod curation;

@@ -242,13 +242,23 @@ fn rules_end_at_their_limits() {
     let rule =
         |pattern: &str| format!("{{ ?a <x:p> ?b . ?b {matches} '{pattern}' }} => {{ ?a <x:q> ?b }} .\n");
     let cases = [
-        (rule(&slow_pattern()), "of work"),
-        (numbered(5000, |n| rule(&format!(r"\\w{{10}}{n}"))), "of memory"),
-        (format!("@prefix l: <x:{}>. l: l: {}", "a".repeat(100_000), "[ l: ".repeat(20_000)), "of memory"),
+        ("a", rule(&slow_pattern()), "of work"),
+        ("a", numbered(5000, |n| rule(&format!(r"\\w{{10}}{n}"))), "of memory"),
+        (
+            "a",
+            format!("@prefix l: <x:{}>. l: l: {}", "a".repeat(100_000), "[ l: ".repeat(20_000)),
+            "of memory",
+        ),
+        ("a.srl", format!("RULE {{}} WHERE {{ FILTER {} }}", nested("(!", "1", ")", 32)), "of work"),
+        (
+            "a.srl",
+            format!("PREFIX l: <x:{}> DATA {{ l: l: l:{} }}", "a".repeat(100_000), ",1".repeat(20_000)),
+            "of memory",
+        ),
     ];
     withstands(|cluster| {
-        for (text, words) in cases {
-            let body = json!([{"name": "a", "text": text}]).to_string();
+        for (name, text, words) in cases {
+            let body = json!([{"name": name, "text": text}]).to_string();
             let answer = retried(|| cluster.send(0, "PUT", "/admin/rules", "application/json", &body));
             assert_refused(&text, answer, 400, words);
         }

@@ -352,6 +352,17 @@ def the_roots_of_unsatisfiable_classes(page):
     expect(row(page, "blood specimen")).to_have_count(1)
 
 
+def a_proof_of_a_count(page):
+    rules = """RULE { ?s <x:twice> ?m } WHERE {
+        GROUP BY ?s { ?s <x:b> ?v } [ ?n := COUNT(*) ] NOT { ?s <x:c> "%s" } SET(?m := 2 * ?n) }"""
+    admin(page, "PUT", "admin/rules", [{"name": "owl-horst"}, {"name": "count.srl", "text": rules % MARKUP}])
+    expect(page.locator("#health")).to_contain_text(f"version {admin(page, 'POST', 'runs').json()['version']}")
+    look_up(page, "<x:a>")
+    row(page, "twice").get_by_role("button", name="why?").click()
+    for words in ["counted ?n = COUNT(*) = 3, over 3 matches", "absent", MARKUP, "computed ?m = 2 * ?n = 6", "asserted in"]:
+        expect(page.locator(".proof")).to_contain_text(words)
+
+
 def a_purge_that_is_cancelled(page):
     print("pause a node", flush=True)
     expect(page.get_by_text("2 of 3 nodes up")).to_be_visible()
@@ -367,7 +378,7 @@ STEPS = [
     the_editor_declares_prefixes, a_term, proofs, a_search, a_class, a_clique, browsing, the_inferred_tree, completion,
     contradictions, graphs, changes, a_reader_cannot_edit, corrections, what_a_batch_contained, a_deletion,
     an_edit_of_an_old_page, an_update, changes_that_outlast_their_versions, the_roots_of_unsatisfiable_classes,
-    a_purge_that_is_cancelled,
+    a_proof_of_a_count, a_purge_that_is_cancelled,
 ]
 
 
