@@ -2,7 +2,24 @@
 
 use oxsdatatypes::{Double, Float, Integer};
 
-use crate::Value;
+use crate::{Value, value::XSD};
+
+/// XML Schema's kinds of integer, each with its least and its greatest value.
+pub const INTEGERS: [(&str, i128, i128); 13] = [
+    ("integer", i128::MIN, i128::MAX),
+    ("nonNegativeInteger", 0, i128::MAX),
+    ("positiveInteger", 1, i128::MAX),
+    ("nonPositiveInteger", i128::MIN, 0),
+    ("negativeInteger", i128::MIN, -1),
+    ("long", i64::MIN as i128, i64::MAX as i128),
+    ("int", i32::MIN as i128, i32::MAX as i128),
+    ("short", i16::MIN as i128, i16::MAX as i128),
+    ("byte", i8::MIN as i128, i8::MAX as i128),
+    ("unsignedLong", 0, u64::MAX as i128),
+    ("unsignedInt", 0, u32::MAX as i128),
+    ("unsignedShort", 0, u16::MAX as i128),
+    ("unsignedByte", 0, u8::MAX as i128),
+];
 
 /// `value` as the datatype of XML Schema that has the local name `target`, which is not `string`.
 pub(crate) fn cast(value: &Value, target: &str) -> Option<Value<'static>> {
@@ -28,6 +45,18 @@ pub(crate) fn cast(value: &Value, target: &str) -> Option<Value<'static>> {
         ("dayTimeDuration", _) => Value::DayTimeDuration(value.as_duration()?.try_into().ok()?),
         _ => return None,
     })
+}
+
+/// `value` as the one of [`INTEGERS`] that is named by the IRI `datatype`.
+pub(crate) fn to_kind_of_integer<'a>(value: &Value, datatype: &Value<'a>) -> Option<Value<'a>> {
+    let (Value::Integer(integer), datatype) = (cast(value, "integer")?, datatype.lexical()?) else {
+        return None;
+    };
+    let &(_, least, greatest) =
+        INTEGERS.iter().find(|(name, ..)| datatype.strip_prefix(XSD) == Some(name))?;
+    (least..=greatest)
+        .contains(&integer.into())
+        .then(|| Value::Typed { lexical: integer.to_string().into(), datatype })
 }
 
 /// `xsd:string`, which unlike `STR` writes a value, and a float without an exponent.

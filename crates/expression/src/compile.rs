@@ -6,7 +6,7 @@ use oxsdatatypes::DateTime;
 use spargebra::algebra::{Expression, Function as Parsed};
 
 use crate::{
-    Formula, Value,
+    Formula, INTEGERS, Value,
     formula::{Compiled, Node},
     functions::{Function, Reads, VOLATILE},
     pattern::Patterns,
@@ -149,6 +149,13 @@ impl<'a> Compiler<'a> {
             }
             (Parsed::Replace, 3 | 4) => {
                 return Ok(Node::Replace(Patterns::default(), self.nodes(operands, Reads::Terms)?));
+            }
+            (Parsed::Custom(iri), 1)
+                if INTEGERS[1..].iter().any(|(name, ..)| iri.as_str().strip_prefix(XSD) == Some(name)) =>
+            {
+                let datatype = Node::Constant(Value::Iri(iri.as_str().to_owned().into()));
+                let operands = vec![self.node(&operands[0], Reads::Values)?, datatype];
+                return Ok(call(Function::named("kind of integer").expect("a cast"), operands));
             }
             (Parsed::Custom(iri), _) => {
                 let is_cast = |name: &&str| name.bytes().all(|it| it.is_ascii_alphabetic()) && *name >= "a";

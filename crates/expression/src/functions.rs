@@ -112,6 +112,7 @@ static FUNCTIONS: &[Function] = &[
     values("string", 1, |it| cast::to_string(&it[0])),
     values("boolean", 1, |it| cast(&it[0], "boolean")),
     values("integer", 1, |it| cast(&it[0], "integer")),
+    values("kind of integer", 2, |it| cast::to_kind_of_integer(&it[0], &it[1])),
     values("decimal", 1, |it| cast(&it[0], "decimal")),
     values("float", 1, |it| cast(&it[0], "float")),
     values("double", 1, |it| cast(&it[0], "double")),

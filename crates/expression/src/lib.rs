@@ -20,6 +20,7 @@ mod sum;
 mod value;
 
 pub use aggregate::{Accumulator, Aggregate};
+pub use cast::INTEGERS;
 pub use compile::{Context, Refusal};
 pub use formula::Formula;
 pub use functions::Reads;

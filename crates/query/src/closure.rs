@@ -67,7 +67,7 @@ pub(crate) struct Memory {
     pub cliques: CliqueCache,
     /// The sizes of hubs' cliques, which only all partitions together know.
     pub hub_sizes: OnceLock<BTreeMap<Id, u64>>,
-    pub has_cliques: OnceLock<bool>,
+    pub aliases: OnceLock<crate::totals::Aliases>,
     pub named_graphs: OnceLock<Vec<Id>>,
     pub estimates: Cache<[Option<Id>; 3], Estimate>,
     pub recent: Recent,
@@ -86,7 +86,7 @@ impl Closure {
             ids: Cache::new(TERMS_CACHED),
             cliques: cliques.share(),
             hub_sizes: OnceLock::new(),
-            has_cliques: OnceLock::new(),
+            aliases: OnceLock::new(),
             named_graphs: OnceLock::new(),
             estimates: Cache::new(TERMS_CACHED),
             recent: Recent::new(),

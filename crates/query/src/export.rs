@@ -88,9 +88,10 @@ impl Closure {
     /// The number of lines that [`Closure::export`] would write.
     pub fn count(&self, form: Form) -> Result<u64> {
         if form == Form::Canonical {
-            return self.stored_counts().map(|(facts, aliases)| facts + aliases);
+            return self.stored_counts().map(|(facts, aliases)| facts + aliases.all);
         }
         let everything = Counting {
+            keys: Id::MIN..Id::MAX,
             view: View::Expanded,
             predicate: None,
             by: None,
@@ -99,7 +100,7 @@ impl Closure {
             partition: None,
         };
         let mut lines = 0;
-        self.totals(everything, WAVE_ROWS, &mut |totals| {
+        self.totals(&everything, WAVE_ROWS, &mut |totals| {
             let names = self.names(View::Expanded, totals.iter().map(|total| total.predicate).collect())?;
             lines +=
                 totals.iter().map(|it| it.count * iris(&names, it.predicate).count() as u64).sum::<u64>();

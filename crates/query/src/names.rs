@@ -48,6 +48,11 @@ impl Names {
         (start..end).map(|position| texts.get(position as usize))
     }
 
+    /// How many keys it names.
+    pub(crate) fn key_count(&self) -> usize {
+        self.places.len()
+    }
+
     /// The first term that `key` stands for.
     #[inline]
     pub fn one(&self, key: Id) -> &[u8] {

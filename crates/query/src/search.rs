@@ -6,6 +6,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::Range,
     sync::Arc,
 };
 
@@ -28,6 +29,9 @@ const WAVE_IDS_MAX: usize = 1 << 19;
 const PAGE_ROWS_MIN: usize = 4;
 const BINDINGS_PER_REQUEST_MAX: usize = 4096;
 
+/// For [`Search::keys`].
+pub(crate) const ALL_KEYS: [Range<Id>; 2] = [Id::MIN..Id::MAX, Id::MIN..Id::MAX];
+
 /// One position of a triple pattern.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Slot {
@@ -43,6 +47,8 @@ pub(crate) struct Search {
     /// The predicate under which the records of cliques show, if they do.
     pub aliases_as: Option<Id>,
     pub patterns: Vec<[Slot; 3]>,
+    /// For each [`Order`], the keys that are worth reading for the first pattern. Matches with others may still be found.
+    pub keys: [Range<Id>; 2],
     /// What comes after them. Owners do as many of these as they can by themselves, and leave the rest to the caller.
     pub clauses: Vec<Clause>,
     /// Variables of which only the number of values matters. An owner that knows how many terms a value
@@ -102,6 +108,7 @@ impl Search {
             view: self.view,
             predicate,
             by,
+            keys: by.map_or(Id::MIN..Id::MAX, |by| self.keys[by as usize].clone()),
             is_exact: self.counted && self.has_cliques,
             largest,
             partition: self.partition,
@@ -109,7 +116,7 @@ impl Search {
     }
 
     /// The matches that `total` stands for.
-    fn found(&self, counting: Counting, total: Total, ids: Vec<Option<Id>>) -> Found {
+    fn found(&self, counting: &Counting, total: Total, ids: Vec<Option<Id>>) -> Found {
         let mut binding = Binding { ids, seed: 0, count: total.count };
         let [subject, predicate, object] = self.patterns[0];
         let end = if counting.by == Some(Order::BySubject) { subject } else { object };
@@ -209,6 +216,7 @@ impl Closure {
             clauses: Vec::new(),
             folded,
             counted: true,
+            keys: ALL_KEYS,
             has_cliques: true,
             largest: None,
             matches_max: None,
@@ -233,9 +241,12 @@ impl Closure {
         if let Some(counting) =
             search.as_counting().filter(|_| matches!(&seeds[..], [only] if only.iter().all(Option::is_none)))
         {
-            return self.totals(counting, wave_rows, &mut |totals| {
+            return self.totals(&counting, wave_rows, &mut |totals| {
                 take(
-                    totals.into_iter().map(|total| search.found(counting, total, seeds[0].clone())).collect(),
+                    totals
+                        .into_iter()
+                        .map(|total| search.found(&counting, total, seeds[0].clone()))
+                        .collect(),
                 )
             });
         }

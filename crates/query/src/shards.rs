@@ -20,7 +20,7 @@ use crate::{
     search::{Page, PageRequest},
     sparql::Cluster,
     statistics::Estimate,
-    totals::{TotalsPage, TotalsRequest},
+    totals::{Aliases, TotalsPage, TotalsRequest},
 };
 
 /// The partitions of one version, wherever they are.
@@ -142,7 +142,7 @@ pub enum Reply {
         /// The triples whose predicate is an IRI.
         visible: u64,
         /// The terms that another one represents.
-        aliases: u64,
+        aliases: Aliases,
     },
     /// The part of this partition.
     VersionCounts(VersionCounts),

@@ -10,7 +10,7 @@
 //! To count by object or by subject, that end stays a key that stands for its whole clique, and two sums are left.
 //! If only the largest counts are wanted, a first pass finds out which keys can have them.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
@@ -27,19 +27,28 @@ const LARGEST_MAX: usize = 1000;
 const CONTENDERS_MAX: usize = 1 << 19;
 
 /// Which triples to count. They are always counted by predicate.
-#[derive(Clone, Copy)]
 pub(crate) struct Counting {
     /// Not [`View::Asserted`], whose triples the blocks' headers do not count.
     pub view: View,
     pub predicate: Option<Id>,
     /// To count by the keys of this order as well.
     pub by: Option<Order>,
+    /// The counts of other keys need not be whole.
+    pub keys: Range<Id>,
     /// If not, it is enough to learn which counts are not zero.
     pub is_exact: bool,
     /// Keys may be left out if so many others have a larger count. Only for one predicate.
     pub largest: Option<usize>,
     /// If only one partition's parts of the counts are wanted.
     pub partition: Option<usize>,
+}
+
+/// Counts the terms that another one represents.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Aliases {
+    pub(crate) all: u64,
+    /// Those that are blank nodes, plus those whose representatives are.
+    pub(crate) of_blank_nodes: u64,
 }
 
 /// Which of a page's totals are sent.
@@ -81,6 +90,8 @@ pub struct TotalsRequest {
     pub(crate) aliases_as: Option<Id>,
     /// The hubs that have aliases, and how many, in order. No partition knows that by itself.
     pub(crate) hubs: Arc<[(Id, u64)]>,
+    /// For [`Sum::EntriesByKey`].
+    pub(crate) keys: Range<Id>,
     pub(crate) wanted: Wanted,
     pub(crate) from: Entry,
     pub(crate) totals_max: usize,
@@ -114,7 +125,7 @@ impl Closure {
     /// Hands `take` the parts of the counts, a wave at a time. The first wave has about `wave_totals`.
     pub(crate) fn totals(
         &self,
-        counting: Counting,
+        counting: &Counting,
         wave_totals: usize,
         take: &mut dyn FnMut(Vec<Total>) -> Result<()>,
     ) -> Result<()> {
@@ -138,7 +149,7 @@ impl Closure {
     /// `take` also gets the most that the wave has left out of any one count.
     fn pass(
         &self,
-        Counting { view, predicate, by, is_exact, partition, .. }: Counting,
+        &Counting { view, predicate, by, ref keys, is_exact, partition, .. }: &Counting,
         wanted: Wanted,
         mut wave_totals: usize,
         take: &mut dyn FnMut(Vec<Total>, u64) -> Result<()>,
@@ -146,15 +157,24 @@ impl Closure {
         let aliases_as = self.aliases_as(view)?;
         let mut add_up = |(sum, order): (Sum, Order), hubs: Arc<[(Id, u64)]>| {
             let (wanted, from) = (wanted.clone(), Entry::default());
-            let request =
-                TotalsRequest { sum, order, predicate, aliases_as, hubs, wanted, from, totals_max: 0 };
+            let request = TotalsRequest {
+                sum,
+                order,
+                predicate,
+                aliases_as,
+                hubs,
+                keys: keys.clone(),
+                wanted,
+                from,
+                totals_max: 0,
+            };
             self.add_up(&request, partition, &mut wave_totals, take)
         };
         add_up(
             by.map_or((Sum::Entries, Order::BySubject), |order| (Sum::EntriesByKey, order)),
             Arc::default(),
         )?;
-        if view != View::Expanded || !is_exact || (partition.is_none() && !self.has_cliques()?) {
+        if view != View::Expanded || !is_exact || (partition.is_none() && self.aliases()?.all == 0) {
             return Ok(());
         }
         let of_cliques: &[_] = match by {
@@ -218,20 +238,26 @@ impl Closure {
     }
 
     /// How many stored triples users see, and how many terms another one represents.
-    pub(crate) fn stored_counts(&self) -> Result<(u64, u64)> {
+    pub(crate) fn stored_counts(&self) -> Result<(u64, Aliases)> {
         let requests = self.all_partitions().into_iter().map(|partition| (partition, Request::StoredCounts));
-        Ok(self.ask(requests.collect())?.into_iter().fold((0, 0), |(triples, terms), reply| {
-            expect_reply!(reply, Reply::StoredCounts { visible, aliases } => (triples + visible, terms + aliases))
-        }))
+        let (mut triples, mut sum) = (0, Aliases::default());
+        for reply in self.ask(requests.collect())? {
+            let (visible, aliases) =
+                expect_reply!(reply, Reply::StoredCounts { visible, aliases } => (visible, aliases));
+            triples += visible;
+            sum.all += aliases.all;
+            sum.of_blank_nodes += aliases.of_blank_nodes;
+        }
+        Ok((triples, sum))
     }
 
-    /// Whether any two terms are equal.
-    pub(crate) fn has_cliques(&self) -> Result<bool> {
-        if let Some(&known) = self.memory.has_cliques.get() {
+    /// The second of those, remembered.
+    pub(crate) fn aliases(&self) -> Result<Aliases> {
+        if let Some(&known) = self.memory.aliases.get() {
             return Ok(known);
         }
         let aliases = self.stored_counts()?.1;
-        Ok(*self.memory.has_cliques.get_or_init(|| aliases > 0))
+        Ok(*self.memory.aliases.get_or_init(|| aliases))
     }
 
     fn hubs_with_aliases(&self) -> Result<Arc<[(Id, u64)]>> {

@@ -11,24 +11,7 @@ use oxsdatatypes::{
     YearMonthDuration,
 };
 use regex::RegexSet;
-use tessera_expression::Value as Term;
-
-/// The kinds of integer, each with its least and its greatest value.
-const INTEGERS: [(&str, i128, i128); 13] = [
-    ("integer", i128::MIN, i128::MAX),
-    ("nonNegativeInteger", 0, i128::MAX),
-    ("positiveInteger", 1, i128::MAX),
-    ("nonPositiveInteger", i128::MIN, 0),
-    ("negativeInteger", i128::MIN, -1),
-    ("long", i64::MIN as i128, i64::MAX as i128),
-    ("int", i32::MIN as i128, i32::MAX as i128),
-    ("short", i16::MIN as i128, i16::MAX as i128),
-    ("byte", i8::MIN as i128, i8::MAX as i128),
-    ("unsignedLong", 0, u64::MAX as i128),
-    ("unsignedInt", 0, u32::MAX as i128),
-    ("unsignedShort", 0, u16::MAX as i128),
-    ("unsignedByte", 0, u8::MAX as i128),
-];
+use tessera_expression::{INTEGERS, Value as Term};
 
 /// The kinds of string, each with its pattern. In names, any character beyond ASCII passes.
 const STRINGS: [(&str, &str); 6] = [

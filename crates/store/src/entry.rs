@@ -264,7 +264,16 @@ impl Span {
     /// The entries with this predicate.
     #[inline]
     pub fn predicate(predicate: Id) -> Self {
-        Self { start: Entry::new(predicate, Id::MIN, Id::MIN), end: Entry::new(predicate, Id::MAX, Id::MIN) }
+        Self::keys(predicate, Id::MIN..Id::MAX)
+    }
+
+    /// The entries with this predicate and one of these keys.
+    #[inline]
+    pub fn keys(predicate: Id, keys: std::ops::Range<Id>) -> Self {
+        Self {
+            start: Entry::new(predicate, keys.start, Id::MIN),
+            end: Entry::new(predicate, keys.end, Id::MIN),
+        }
     }
 
     /// The entries with this predicate and key.

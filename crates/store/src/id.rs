@@ -152,6 +152,11 @@ impl Id {
         Self((kind as u64) << KIND_SHIFT | u64::from(sequence) << PARTITION_BITS | partition as u64)
     }
 
+    /// The ids of all terms of these kinds.
+    pub fn of_kinds(kinds: std::ops::RangeInclusive<Kind>) -> std::ops::Range<Self> {
+        Self((*kinds.start() as u64) << KIND_SHIFT)..Self((*kinds.end() as u64 + 1) << KIND_SHIFT)
+    }
+
     /// The id in the low [`Id::BITS`] of `bits`.
     #[inline]
     pub const fn from_bits(bits: u64) -> Self {

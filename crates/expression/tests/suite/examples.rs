@@ -41,6 +41,8 @@ fn results_are_these_very_terms() {
         (r#"sameTerm("NaN"^^xsd:double, 0e0 / 0)"#, "true"),
         (r#""2020-02-29"^^xsd:date = "2020-02-29Z"^^xsd:date"#, ""),
         // Casts and patterns
+        (r#"xsd:int("012")"#, r#""12"^^xsd:int"#),
+        ("xsd:byte(128)", ""),
         (r#"xsd:integer(" 12\n")"#, "12"),
         (r#"xsd:dayTimeDuration("P0M"^^xsd:yearMonthDuration)"#, r#""PT0S"^^xsd:dayTimeDuration"#),
         (r#"SUBSTR("abc", 2, 9223372036854775807)"#, r#""bc""#),

@@ -49,6 +49,7 @@ pub(super) fn prefetched(
 pub(super) fn page(layout: &Layout, partition: &Partition, request: &PageRequest) -> Page {
     let search = &*request.search;
     let mut stages = Stage::all(partition, search);
+    stages[0].scanner.keys = search.keys.clone();
     let (first, later) = stages[request.stage..].split_first_mut().expect("a pattern to match");
     let Stage { scanner, merger, .. } = first;
     let has_sizes = search.view == View::Expanded && search.counted && search.has_cliques;

@@ -11,7 +11,7 @@ use tessera_store::{Entry, Flags, Id, Layout, Order, Partition, Reader, Span, gu
 
 use crate::{
     Reply, Request, View, bulk::span, changes::VersionCounts, contradictions::count_by_object, diff::compare,
-    names::Texts, search::route, statistics::Estimate,
+    names::Texts, search::route, statistics::Estimate, totals::Aliases,
 };
 
 /// Large, so that an export unpacks each block of text for many terms at once.
@@ -100,7 +100,14 @@ pub fn answer(
         Request::StoredCounts => {
             let mut reader = partition.reader(Order::BySubject);
             let visible = reader.count(visible());
-            Reply::StoredCounts { visible, aliases: reader.count(Span::predicate(Id::ALIAS_OF)) }
+            let blank = Span::keys(Id::ALIAS_OF, Id::of_kinds(Kind::Blank..=Kind::Blank));
+            let all = reader.count(Span::predicate(Id::ALIAS_OF));
+            let of_blank_nodes =
+                [Order::BySubject, Order::ByObject].map(|it| partition.reader(it).count(blank));
+            Reply::StoredCounts {
+                visible,
+                aliases: Aliases { all, of_blank_nodes: of_blank_nodes.iter().sum() },
+            }
         }
         Request::VersionCounts => Reply::VersionCounts(VersionCounts::of(layout, partition)),
         Request::CountByObject(predicate) => Reply::CountByObject(count_by_object(partition, *predicate)),

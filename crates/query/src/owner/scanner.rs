@@ -1,11 +1,11 @@
 //! Finds the triples of one partition that match one pattern, as a [`View`] shows them.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use tessera_rdf::Kind;
 use tessera_store::{Entry, Flags, Id, Order, Partition, Reader, Span};
 
-use crate::View;
+use crate::{View, search::ALL_KEYS};
 
 /// Keeps its place between look-ups, so rising ones are cheap.
 pub(super) struct Scanner<'a> {
@@ -16,12 +16,14 @@ pub(super) struct Scanner<'a> {
     readers: [Option<Reader<'a>>; 2],
     predicates: [Option<Vec<Id>>; 2],
     entries: Vec<Entry>,
+    /// For each order, the keys that a pattern without one is matched for.
+    pub keys: [Range<Id>; 2],
 }
 
 impl<'a> Scanner<'a> {
     pub fn new(partition: &'a Partition, view: View, aliases_as: Option<Id>) -> Self {
         let (readers, predicates) = Default::default();
-        Self { partition, view, aliases_as, readers, predicates, entries: Vec::new() }
+        Self { partition, view, aliases_as, readers, predicates, entries: Vec::new(), keys: ALL_KEYS }
     }
 
     /// Replaces `triples` with the matches of `pattern`, and says whether those are all. It stops after `matches_max`.
@@ -79,7 +81,7 @@ impl<'a> Scanner<'a> {
             let mut span = match (key, value) {
                 (Some(key), Some(value)) => Span::triple(Entry::new(stored, key, value)),
                 (Some(key), None) => Span::key(stored, key),
-                (None, _) => Span::predicate(stored),
+                (None, _) => Span::keys(stored, self.keys[order as usize].clone()),
             };
             span.start = span.start.max(from);
             *work += 1;

@@ -39,7 +39,8 @@ pub(super) fn page(
     predicates.extend(shows_aliases.then_some(Id::ALIAS_OF));
 
     let next = predicates.into_iter().filter(|&it| it >= request.from.predicate()).find_map(|predicate| {
-        let mut span = Span::predicate(predicate);
+        let keys = if request.sum == Sum::EntriesByKey { request.keys.clone() } else { Id::MIN..Id::MAX };
+        let mut span = Span::keys(predicate, keys);
         span.start = span.start.max(request.from);
         while !span.is_empty() && !tally.is_full() {
             match request.sum {

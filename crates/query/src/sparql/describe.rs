@@ -146,9 +146,7 @@ impl Program {
                 return (format!("bind {} to {}", list(&[*to]), value.text), step.plans());
             }
             Step::Decode(variables) => format!("fetch the terms of {}", list(variables)),
-            Step::DecodeCliques(variables) => {
-                format!("fetch the terms of {}, if in cliques", list(variables))
-            }
+            Step::DecodeAlike(pair) => format!("fetch the terms of {}, where they may be equal", list(pair)),
             Step::RequireIri(variable) => format!("keep only IRIs for {}", list(&[*variable])),
             Step::Repeat => "take solutions one by one".to_owned(),
             Step::Forget { variables, .. } => format!("forget {}", list(variables)),

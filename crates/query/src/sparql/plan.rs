@@ -96,8 +96,8 @@ pub(super) enum Step {
     Bind(Var, Computation),
     /// Replaces the keys of these variables by each of their terms.
     Decode(Vec<Var>),
-    /// The same, but it may leave the keys that stand for one term.
-    DecodeCliques(Vec<Var>),
+    /// The same, but not in the rows where the keys already show that these two differ.
+    DecodeAlike([Var; 2]),
     /// Drops the rows in which this decoded variable is no IRI.
     RequireIri(Var),
     /// Repeats each row as often as it counts.
@@ -152,11 +152,12 @@ impl Step {
     /// The variables that it looks at, if it binds nothing and takes no notice of the others.
     pub fn only_reads(&self) -> Option<Vec<Var>> {
         let read = |input: &Input| match input {
-            Input::Read(variable) | Input::Kind(variable) => Some(*variable),
+            Input::Read(variable) | Input::Kind(variable) | Input::Compared(variable) => Some(*variable),
             Input::Identity(_) | Input::Exists(_) => None,
         };
         match self {
-            Self::Decode(variables) | Self::DecodeCliques(variables) => Some(variables.clone()),
+            Self::Decode(variables) => Some(variables.clone()),
+            Self::DecodeAlike(pair) => Some(pair.to_vec()),
             Self::Measure { .. } => Some(Vec::new()),
             Self::RequireIri(variable) => Some(vec![*variable]),
             Self::Filter(test) => test.inputs.iter().map(read).collect(),
@@ -222,6 +223,8 @@ impl Source {
 pub(super) struct Match {
     /// In the order of joining, each with the solutions expected after it.
     pub patterns: Vec<([Place; 3], f64)>,
+    /// The first pattern's subjects and objects outside these ranges will be filtered out, so owners may skip them.
+    pub keys: [std::ops::Range<Id>; 2],
     /// Steps that follow, which owners do for the matches that need no other partition. Each is a [clause](Step::as_clause).
     pub then: Plan,
     /// Variables that the next step forgets, which owners may count instead of sending.
@@ -356,6 +359,8 @@ pub(super) enum Input {
     Read(Var),
     /// Any term of the same kind, which a key tells without its text.
     Kind(Var),
+    /// After [`Step::DecodeAlike`]: its term, or else a number that differs if the key does.
+    Compared(Var),
     /// A string that identifies the values of these variables.
     Identity(Vec<Var>),
     Exists(Plan),

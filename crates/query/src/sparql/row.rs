@@ -11,6 +11,7 @@ use std::{
 
 use oxrdf::TermRef;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use tessera_rdf::Kind;
 use tessera_store::Id;
 
 /// A variable's position in every row of its query.
@@ -95,6 +96,15 @@ impl Value {
         }
     }
 
+    /// That of its term, or of the term that has its key as id.
+    pub fn kind(&self) -> Option<Kind> {
+        match self {
+            Self::Unbound => None,
+            Self::Key(key) => Some(key.kind()),
+            Self::Term(term) => Some(Kind::of(&term.text)),
+        }
+    }
+
     /// Narrows the value to the terms that it has in common with `other`, and says whether there are any.
     pub fn narrow(&mut self, other: &Self) -> bool {
         match (&*self, other) {
@@ -140,6 +150,15 @@ impl Row {
 
     pub fn bytes(&self) -> usize {
         size_of::<Self>() + bytes_of(&self.values)
+    }
+}
+
+/// An argument for a formula that reads only its kind.
+pub(super) fn some_term_of(kind: Kind) -> tessera_expression::Value<'static> {
+    match kind {
+        Kind::Iri => tessera_expression::Value::Iri("".into()),
+        Kind::Blank => tessera_expression::Value::Blank("".into()),
+        Kind::Literal => tessera_expression::Value::Boolean(true),
     }
 }
 

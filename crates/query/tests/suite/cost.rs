@@ -31,11 +31,15 @@ fn bindings_drive_the_look_ups_and_owners_do_the_counting() {
             .unwrap();
     }
     (0..500).for_each(|group| write!(text, ":g{group} :name 'group {group}' . ").unwrap());
+    text += "[] :name 'nobody' .";
     check(
         &Metered::build(&[chunk(&text)], 8, 256),
         &[
             ("SELECT ?size ?name { :n7 :size ?size ; :name ?name }", 1, "7\t\"node 7\"", 4, 1),
             ("SELECT ?name { ?n a :Node ; :in ?g ; :size 7 . ?g :name ?name }", 1, "\"group 7\"", 7, 1),
+            ("SELECT (COUNT(*) AS ?k) { ?n ?p ?v FILTER isBlank(?n) }", 1, "1", 12, 2),
+            ("SELECT ?n ?v { ?n :name ?v FILTER isBlank(?n) }", 1, "_:", 8, 2),
+            ("SELECT (COUNT(*) AS ?k) { ?n :under ?up FILTER(?n != ?up) }", 1, "49999", 30, 1000),
             ("SELECT ?name { ?n :name ?name ; :in :g7 }", 100, "", 6, 10),
             ("SELECT ?name { ?n :name ?name VALUES ?n { :n1 :n2 } }", 2, "", 5, 1),
             ("SELECT ?name { ?n :name ?name FILTER(?n = :n3) }", 1, "\"node 3\"", 5, 1),

@@ -177,6 +177,8 @@ impl Draw {
             "BOUND(#)",
             "!BOUND(#)",
             "isIRI(#)",
+            "isBlank(#)",
+            "!isLiteral(#)",
             "# IN (:a, :c)",
             "# = 'x' || :b = # || # = @",
             "# IN ('x', :none, 1.0)",

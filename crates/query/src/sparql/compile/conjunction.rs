@@ -13,6 +13,7 @@ use super::{
 use crate::{
     View,
     error::Result,
+    search::ALL_KEYS,
     sparql::{
         algebra::{Part, certain, in_scope},
         plan::{Match, Place, Step},
@@ -30,7 +31,7 @@ impl Compiler<'_> {
         let atoms = self.atoms(line, pattern, tests);
         let order = self.order(line, &atoms)?;
         if order.cost > CHEAP && self.rows_wanted > MANY_ROWS {
-            self.has_cliques = self.facts.closure.has_cliques()?;
+            self.has_cliques = self.facts.closure.aliases()?.all > 0;
         }
         // Several patterns with few solutions between them may be better joined as one.
         if order.cost > CHEAP
@@ -192,6 +193,7 @@ impl Compiler<'_> {
             Some(Step::Match(last)) if last.then.is_empty() => last.patterns.push((triple, rows)),
             _ => line.steps.push(Step::Match(Match {
                 patterns: vec![(triple, rows)],
+                keys: ALL_KEYS,
                 then: Vec::new(),
                 folded: Vec::new(),
                 has_cliques: self.has_cliques,

@@ -3,15 +3,17 @@
 use oxrdf::Variable;
 use spargebra::algebra::{Expression, Function};
 use tessera_expression::{Context, Formula, Reads};
+use tessera_rdf::Kind;
+use tessera_store::Id;
 
-use super::{Compiler, Line, Vars};
+use super::{Compiler, Line, Vars, order::MANY_ROWS};
 use crate::{
     View,
     error::Result,
     sparql::{
         algebra::{Part, as_exists, operands_mut},
-        plan::{Computation, Input, Step},
-        row::Var,
+        plan::{Computation, Input, Match, Step},
+        row::{Var, some_term_of},
     },
 };
 
@@ -35,6 +37,11 @@ impl Compiler<'_> {
             return Ok(());
         }
         let computation = self.prepare(line, test)?;
+        if let [Input::Kind(variable)] = computation.inputs[..]
+            && computation.formula.volatile_function().is_none()
+        {
+            skip_other_kinds(&mut line.steps, variable, &computation.formula);
+        }
         line.steps.push(Step::Filter(computation));
         Ok(())
     }
@@ -77,22 +84,18 @@ impl Compiler<'_> {
         let base_iri = self.base_iri.as_ref().map(|iri| iri.as_str().to_owned());
         let formula = Formula::compile(&plain, &Context { base_iri, now: Some(self.now) })?;
 
-        let (mut inputs, mut of_cliques) = (Vec::new(), Vars::new());
+        let (mut inputs, compared) =
+            (Vec::new(), compared(expression).map(|pair| pair.map(|it| self.variable(it))));
         for (position, name) in formula.variables().iter().enumerate() {
             if let Some(number) = name.strip_prefix('#').and_then(|number| number.parse::<usize>().ok()) {
                 inputs.extend(extracted.inputs[number].take());
                 continue;
             }
-            // An id tells the kind of its own term. No literal is in a clique, but IRIs and blank nodes may share one.
             let variable = self.variable(&Variable::new_unchecked(name));
-            inputs.push(match (formula.reads(position), self.facts.view) {
-                (Reads::Literality, _) | (Reads::Kinds, View::Asserted | View::Stored) => {
-                    Input::Kind(variable)
-                }
-                (Reads::Kinds, View::Expanded) => {
-                    of_cliques.extend(self.has_cliques.then_some(variable));
-                    Input::Kind(variable)
-                }
+            inputs.push(match formula.reads(position) {
+                Reads::Literality => Input::Kind(variable),
+                Reads::Kinds if self.keys_tell_kinds(line)? => Input::Kind(variable),
+                _ if compared.is_some() => Input::Compared(variable),
                 _ => {
                     extracted.decoded.insert(variable);
                     Input::Read(variable)
@@ -104,12 +107,20 @@ impl Compiler<'_> {
             line.steps.push(Step::Repeat);
         }
         line.decode(extracted.decoded);
-        let of_cliques = &(&of_cliques & &line.maybe) - &line.decoded;
-        if !of_cliques.is_empty() {
-            line.told_apart.extend(&of_cliques);
-            line.steps.push(Step::DecodeCliques(of_cliques.into_iter().collect()));
+        if let Some(pair) = compared.filter(|pair| !pair.iter().all(|it| line.decoded.contains(it))) {
+            line.told_apart.extend(pair.into_iter().filter(|it| line.maybe.contains(it)));
+            line.steps.push(Step::DecodeAlike(pair));
         }
         Ok(Computation { inputs, formula, text: expression.to_string() })
+    }
+
+    /// An id tells the kind of its own term, but a clique may have both IRIs and blank nodes. For a few rows it is cheaper
+    /// to fetch their terms than to ask every partition about that.
+    fn keys_tell_kinds(&self, line: &Line) -> Result<bool> {
+        Ok(match self.facts.view {
+            View::Asserted | View::Stored => true,
+            _ => line.size.rows > MANY_ROWS && self.facts.closure.aliases()?.of_blank_nodes == 0,
+        })
     }
 
     fn extract(&mut self, line: &Line, expression: &mut Expression, extracted: &mut Extracted) -> Result<()> {
@@ -142,6 +153,37 @@ impl Extracted {
     fn add(&mut self, input: Input) -> Expression {
         self.inputs.push(Some(input));
         Variable::new_unchecked(format!("#{}", self.inputs.len() - 1)).into()
+    }
+}
+
+/// The variables of `?a = ?b` or `sameTerm(?a, ?b)`, or of the negation of one.
+fn compared(expression: &Expression) -> Option<[&Variable; 2]> {
+    match expression {
+        Expression::Not(inner) => compared(inner),
+        Expression::Equal(one, other) | Expression::SameTerm(one, other) => match (&**one, &**other) {
+            (Expression::Variable(one), Expression::Variable(other)) => Some([one, other]),
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
+/// Spares the match among `steps` that binds `variable` the keys whose kinds `test` will refuse. Ids sort by kind.
+fn skip_other_kinds(steps: &mut [Step], variable: Var, test: &Formula) {
+    let passes = |kind: &Kind| test.holds(&[Some(some_term_of(*kind))]);
+    let passing = Vec::from_iter([Kind::Iri, Kind::Blank, Kind::Literal].into_iter().filter(passes));
+    let Some((&first, &last)) = passing.first().zip(passing.last()) else { return };
+    // Before it is forgotten, it is another variable of the same name.
+    let is_same =
+        |step: &&mut Step| !matches!(step, Step::Forget { variables, .. } if variables.contains(&variable));
+    for step in steps.iter_mut().rev().take_while(is_same) {
+        let Step::Match(Match { patterns, keys, .. }) = step else { continue };
+        let [subject, _, object] = &patterns[0].0;
+        for (place, keys) in [subject, object].into_iter().zip(keys) {
+            if place.variable() == Some(variable) {
+                *keys = Id::of_kinds(first..=last);
+            }
+        }
     }
 }
 

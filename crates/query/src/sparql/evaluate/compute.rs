@@ -3,14 +3,13 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use tessera_expression::Value as Argument;
-use tessera_rdf::Kind;
 
 use super::{Evaluator, Sink, terms::bare_key};
 use crate::{
     error::Result,
     sparql::{
         plan::{Computation, Input},
-        row::{Row, Term, Value, Var},
+        row::{Row, Term, Value, Var, some_term_of},
     },
 };
 
@@ -35,15 +34,16 @@ impl Evaluator<'_> {
         Ok(rows)
     }
 
-    /// Decodes the keys of `variables` that stand for several terms. Any other key tells the kind of its term.
-    pub(super) fn decode_cliques(&self, variables: &[Var], rows: Vec<Row>, sink: Sink) -> Result<()> {
-        let keys = |row| variables.iter().filter_map(move |&at| bare_key(&(row as &Row).values[at]));
-        let sizes = self.closure.sizes(self.view, rows.iter().flat_map(keys))?;
-        if rows.iter().flat_map(keys).all(|key| sizes.of(key) == 1) {
-            return sink(rows);
-        }
-        // The order of the rows matters after an ORDER BY, so the whole batch goes one way.
-        self.decode(variables, rows, sink)
+    /// Decodes `pair` in the rows where it may be equal. Different keys have no term in common, and only literals can be equal
+    /// without being the same.
+    pub(super) fn decode_alike(&self, pair: &[Var; 2], mut rows: Vec<Row>, sink: Sink) -> Result<()> {
+        let may_be_equal = |row: &mut Row| match pair.map(|at| bare_key(&row.values[at])) {
+            [Some(one), Some(other)] => one == other || !(one.is_resource() || other.is_resource()),
+            _ => true,
+        };
+        let alike = rows.extract_if(.., may_be_equal).collect();
+        sink(rows)?;
+        self.decode(pair, alike, sink)
     }
 
     /// What `apply` makes of the arguments of each row.
@@ -63,7 +63,11 @@ impl Evaluator<'_> {
             arguments.clear();
             arguments.extend(computation.inputs.iter().zip(&found).map(|(input, found)| match input {
                 Input::Read(variable) => row.values[*variable].term().map(Term::value),
-                Input::Kind(variable) => of_same_kind(&row.values[*variable]),
+                Input::Kind(variable) => row.values[*variable].kind().map(some_term_of),
+                Input::Compared(variable) => match &row.values[*variable] {
+                    Value::Key(key) => Some(Argument::Integer(key.bits() as i64)),
+                    decoded => decoded.term().map(Term::value),
+                },
                 Input::Exists(_) => Some(Argument::Boolean(found[position])),
                 Input::Identity(variables) => {
                     let mut hasher = DefaultHasher::new();
@@ -76,18 +80,4 @@ impl Evaluator<'_> {
         }
         Ok(results)
     }
-}
-
-/// Some term of the same kind as `value`.
-fn of_same_kind(value: &Value) -> Option<Argument<'static>> {
-    let kind = match value {
-        Value::Unbound => return None,
-        Value::Key(key) => key.kind(),
-        Value::Term(term) => Kind::of(&term.text),
-    };
-    Some(match kind {
-        Kind::Iri => Argument::Iri("".into()),
-        Kind::Blank => Argument::Blank("".into()),
-        Kind::Literal => Argument::Boolean(true),
-    })
 }

@@ -60,6 +60,7 @@ impl Evaluator<'_> {
             .map(position)
             .collect();
         let search = Search {
+            keys: step.keys.clone(),
             clauses,
             folded,
             has_cliques: step.has_cliques,

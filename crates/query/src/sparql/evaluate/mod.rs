@@ -171,7 +171,7 @@ impl<'a> Evaluator<'a> {
             }
             Step::Filter(test) => next(self.filter(test, rows)?),
             Step::Bind(variable, value) => next(self.bind(*variable, value, rows)?),
-            Step::DecodeCliques(variables) => self.decode_cliques(variables, rows, next),
+            Step::DecodeAlike(pair) => self.decode_alike(pair, rows, next),
             Step::Decode(variables) => self.decode(variables, rows, next),
             Step::RequireIri(variable) => {
                 rows.retain(|row| {

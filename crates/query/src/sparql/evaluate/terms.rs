@@ -2,7 +2,7 @@
 
 use std::{ops::Range, rc::Rc};
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, hash_map::Entry};
 use tessera_store::Id;
 
 use super::{Batcher, Evaluator, Sink};
@@ -39,23 +39,26 @@ impl Evaluator<'_> {
 
     /// Passes on one row for each choice of terms for the keys that `variables` hold, in order.
     pub(super) fn decode(&self, variables: &[Var], rows: Vec<Row>, sink: Sink) -> Result<()> {
-        let keys: Vec<Vec<Id>> = rows
-            .iter()
-            .map(|row| variables.iter().filter_map(|&at| bare_key(&row.values[at])).collect())
-            .collect();
-        let (keys_of, mut rows) = (|stretch: Range<usize>| keys[stretch].concat(), rows.into_iter());
-        self.closure.name_in_stretches(self.view, keys.len(), NAMES_BYTES_MAX, keys_of, |stretch, names| {
-            let (mut terms, mut held) = (HashMap::<Id, Vec<Term>>::new(), self.budget.hold(0)?);
+        let keys: Vec<Option<Id>> = cells(variables, &rows).map(bare_key).collect();
+        let keys_of = |stretch: Range<usize>| {
+            keys[stretch.start * variables.len()..stretch.end * variables.len()].iter().flatten().copied()
+        };
+        let (count, mut rows) = (rows.len(), rows.into_iter());
+        let listed = |stretch| keys_of(stretch).collect();
+        self.closure.name_in_stretches(self.view, count, NAMES_BYTES_MAX, listed, |stretch, names| {
+            let (mut decoded, mut held) = (Decoded::default(), self.budget.hold(0)?);
+            decoded.places.reserve(names.key_count());
             for key in keys_of(stretch.clone()) {
-                if !terms.contains_key(&key) {
-                    held.grow(names.of(key).map(|text| text.len() + 64).sum())?;
-                    let term = |text: &[u8]| Term { text: text.into(), key: Some(Some(key)) };
-                    terms.insert(key, names.of(key).map(term).collect());
+                if let Entry::Vacant(place) = decoded.places.entry(key) {
+                    let (texts, start) = (names.of(key), decoded.terms.len());
+                    held.grow(texts.clone().map(|text| text.len() + 64).sum())?;
+                    decoded.terms.extend(texts.map(|text| Term { text: text.into(), key: Some(Some(key)) }));
+                    place.insert(start..decoded.terms.len());
                 }
             }
             drop(names);
             let mut rows = rows.by_ref().take(stretch.len());
-            self.batched(sink, |out| rows.try_for_each(|row| choose(row, variables, &terms, out)))
+            self.batched(sink, |out| rows.try_for_each(|row| decoded.choose(row, variables, out)))
         })
     }
 
@@ -75,17 +78,27 @@ impl Evaluator<'_> {
     }
 }
 
-fn choose(mut row: Row, variables: &[Var], terms: &HashMap<Id, Vec<Term>>, out: &mut Batcher) -> Result<()> {
-    for (position, &variable) in variables.iter().enumerate() {
-        let Value::Key(key) = row.values[variable] else { continue };
-        let (last, others) = terms[&key].split_last().expect("a key stands for some term");
-        for term in others {
-            row.values[variable] = Value::Term(term.clone());
-            choose(row.clone(), &variables[position + 1..], terms, out)?;
+/// The terms that some keys stand for.
+#[derive(Default)]
+struct Decoded {
+    terms: Vec<Term>,
+    places: HashMap<Id, Range<usize>>,
+}
+
+impl Decoded {
+    fn choose(&self, mut row: Row, variables: &[Var], out: &mut Batcher) -> Result<()> {
+        for (position, &variable) in variables.iter().enumerate() {
+            let Value::Key(key) = row.values[variable] else { continue };
+            let terms = &self.terms[self.places[&key].clone()];
+            let (last, others) = terms.split_last().expect("a key stands for some term");
+            for term in others {
+                row.values[variable] = Value::Term(term.clone());
+                self.choose(row.clone(), &variables[position + 1..], out)?;
+            }
+            row.values[variable] = Value::Term(last.clone());
         }
-        row.values[variable] = Value::Term(last.clone());
+        out.push(row)
     }
-    out.push(row)
 }
 
 fn cells<'r>(variables: &'r [Var], rows: &'r [Row]) -> impl Iterator<Item = &'r Value> {

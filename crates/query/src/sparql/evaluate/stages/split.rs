@@ -26,6 +26,7 @@ pub(super) fn take_narrow_start(layout: &Layout, step: &mut Match) -> Option<Mat
         patterns: step.patterns.drain(..count).collect(),
         then: Vec::new(),
         folded: Vec::new(),
+        keys: std::mem::replace(&mut step.keys, crate::search::ALL_KEYS),
         has_cliques: step.has_cliques,
         counted: true,
         largest: None,
