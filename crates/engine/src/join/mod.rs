@@ -26,6 +26,7 @@ mod matcher;
 mod members;
 mod partial;
 mod rows;
+mod seek;
 mod sink;
 mod texts;
 mod triggers;

@@ -7,6 +7,7 @@ use super::{
     head::Conclusions,
     index,
     lookup::{Lookup, Route, Site, wanted},
+    seek,
     sink::{Sink, StepId},
     texts, tuples,
 };
@@ -121,6 +122,15 @@ impl<'a> PartialMatch<'a> {
                 };
                 until_enough(step, at.step, lookup.found.iter().map(try_row))
             }
+            Operator::Seek(probe, bounds) if at.has_arrived => {
+                let text = |literal| sink.text(literal).expect("it came with the row");
+                let literals = seek::literals(self.site, (probe, bounds), &self.registers, text);
+                let try_literal = |literal| {
+                    self.registers[probe.registers[1]] = literal;
+                    go_on(self, sink)
+                };
+                until_enough(step, at.step, literals.into_iter().map(try_literal))
+            }
             Operator::MakeTuple { columns, rule } if at.has_arrived => {
                 if self.plan.head_flags.is_live() {
                     tuples::assert_columns(columns, *rule, &self.registers, sink);
@@ -141,6 +151,7 @@ impl<'a> PartialMatch<'a> {
             Operator::Gather(_)
             | Operator::AddToIndex { .. }
             | Operator::SearchIndex { .. }
+            | Operator::Seek(..)
             | Operator::MakeTuple { .. } => self.ship(at, self.destination(step), sink),
         }
     }
@@ -182,7 +193,7 @@ impl<'a> PartialMatch<'a> {
             {
                 index::owner(key, registers, store.layout.partitions)
             }
-            (Operator::AddToIndex { .. }, _) => Address::Everyone,
+            (Operator::AddToIndex { .. } | Operator::Seek(..), _) => Address::Everyone,
             (_, literal) => {
                 Address::Partition(literal.map_or(self.site.partition.index, |&it| registers[it].partition()))
             }

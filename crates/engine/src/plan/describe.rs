@@ -57,6 +57,7 @@ pub(super) fn describe(
     for stage in &order.stages {
         let (verb, what) = match &stage.operation {
             Operation::Lookup(one) => ("look up", access(one)),
+            Operation::Seek(one, _) => ("seek", access(one)),
             Operation::Intersect(group) => {
                 ("intersect", Vec::from_iter(group.iter().map(access)).join(" with "))
             }

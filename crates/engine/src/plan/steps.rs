@@ -7,7 +7,7 @@
 //!
 //! | kind | operators |
 //! |---|---|
-//! | look up | [`Lookup`](Operator::Lookup), [`Table`](Operator::Table), [`SearchIndex`](Operator::SearchIndex) |
+//! | look up | [`Lookup`](Operator::Lookup), [`Table`](Operator::Table), [`SearchIndex`](Operator::SearchIndex), [`Seek`](Operator::Seek) |
 //! | intersect | [`Intersect`](Operator::Intersect) |
 //! | filter | [`Filter`](Operator::Filter), [`Compare`](Operator::Compare) |
 //! | anti-join | [`Absent`](Operator::Absent) |
@@ -118,6 +118,9 @@ pub(crate) enum Operator {
         key: IndexKey,
         outputs: Vec<Register>,
     },
+    /// Goes to every partition, and on with each of its literals between an upper and a lower bound, as the key of the look-up
+    /// that follows. Comparisons then decide on the bounds.
+    Seek(Probe, [Bound; 2]),
     /// Goes to the owner of the tuple with these columns, who numbers it and asserts them.
     MakeTuple {
         columns: Vec<Atom>,

@@ -62,3 +62,21 @@ fn a_night_of_one_record_builds_no_index() {
     assert_eq!(night.new, 2 + 3);
     assert!(100 * night.work < rebuild.total.work, "{night:?}");
 }
+
+#[test]
+fn a_night_of_one_range_reads_only_the_values_within_it() {
+    let body =
+        "?x :on ?c ; :at ?p . ?y :of ?c ; :from ?s ; :to ?e . ?p math:notLessThan ?s ; math:lessThan ?e";
+    let rule = format!("{MATH} {{ {body} }} => {{ ?x :with ?y }} .");
+    let record =
+        |n| format!(":v{n} :on :c{0} ; :at {n}.5 . :g{n} :of :c{0} ; :from {n} ; :to {1}e0", n % 2, n + 4);
+    let input = graph(&[lines(4 * COUNT, record), ":word :on :c0 ; :at 'm' .".to_owned()]);
+    for shape in [ONE_PROCESS, FOUR_PROCESSES] {
+        let rebuild = Run::new(&rule, &input, &setting(shape));
+        let night = |text| Run::after(&rebuild.closure, &rule, &turtle(text), &setting(shape)).total;
+        let numbers = night(":new :of :c0 ; :from 100 ; :to 110");
+        assert_eq!(numbers.new, 3 + 5);
+        assert!(100 * numbers.work < rebuild.total.work && numbers.work < COUNT / 10, "{numbers:?}");
+        assert_eq!(night(":new :of :c0 ; :from 'a' ; :to 'z'").new, 3 + 1);
+    }
+}

@@ -16,7 +16,8 @@ use super::{
     instance::{DeltaRule, Instance, Source, Strategy},
     order::{Access, IndexedStar, JoinOrder, Operation, Stage},
     steps::{
-        Grouping, Head, Intersection, Merge, Operator, Plan, Probe, RowLayout, Step, Take, Trigger, Visit,
+        Bound, Grouping, Head, Intersection, Merge, Operator, Plan, Probe, RowLayout, Step, Take, Trigger,
+        Visit,
     },
     template::{Atom, Condition, Register, Shape},
 };
@@ -183,6 +184,7 @@ impl<'a> Compiler<'a> {
             Operation::Intersect(group) => self.intersect(group, stage.may_repeat),
             Operation::Compare(comparison) => self.compare(*comparison),
             Operation::SearchIndex(star) => self.search_index(star),
+            Operation::Seek(access, bounds) => self.seek(*access, *bounds),
         }
         let position = self.steps.len() - 1;
         if stage.gathers && matches!(stage.operation, Operation::Lookup(_)) {
@@ -221,6 +223,14 @@ impl<'a> Compiler<'a> {
         self.push(Operator::SearchIndex { key: star.key.clone(), outputs: star.open.clone() }).row.texts =
             texts;
         self.bound.extend(&star.open);
+    }
+
+    fn seek(&mut self, access: Access, bounds: [Bound; 2]) {
+        self.consult_table([]);
+        self.bound.insert(bounds[0].indexed);
+        let (probe, texts) = (self.probe(access), Registers::from(bounds.map(|bound| bound.given)));
+        self.push(Operator::Seek(probe.clone(), bounds)).row.texts = texts.into_iter().collect();
+        self.push(Operator::Lookup(probe, Take::Each));
     }
 
     fn compare(&mut self, comparison: usize) {

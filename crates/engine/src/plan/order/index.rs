@@ -2,13 +2,15 @@
 //!
 //! Stored triples are found by one term at a time. That multiplies the rows if a star must agree with them on several
 //! variables of which none says much, or on values that compare. An index on the combination costs the star's matches once.
+//! A few rows that bound a value on both sides do better with the index of values that every partition has.
 
 use std::rc::Rc;
 
+use tessera_rules::Operator::StartsWith;
 use tessera_store::Order;
 
 use super::{
-    search::{COMPARISON_SELECTIVITY, Search},
+    search::{COMPARISON_SELECTIVITY, SHIP, Search},
     stages::{Access, IndexedStar, Operation},
 };
 use crate::plan::{
@@ -26,11 +28,37 @@ impl Search<'_> {
     /// The ways to go on from here by an index.
     pub fn with_index(&self) -> Vec<Self> {
         let is_open = |&it: &Register| self.instance.sources[it] == Source::Data && !self.is_joined(it);
-        let has_index = self.order.stages.iter().any(|it| matches!(it.operation, Operation::SearchIndex(_)));
+        let mut operations = self.order.stages.iter().map(|stage| &stage.operation);
+        let has_index = operations.any(|it| matches!(it, Operation::SearchIndex(_) | Operation::Seek(..)));
         // An index does not know when its triples were born.
         let is_possible = !has_index && !self.delta_rule.limits_births;
         let centres = (0..self.instance.template.variables).filter(is_open).filter(|_| is_possible);
-        centres.filter_map(|centre| Some(self.clone().search_index(self.star(centre)?))).collect()
+        let seeks = self.atoms_left.iter().filter(|_| is_possible).filter_map(|&atom| self.seek(atom));
+        centres
+            .filter_map(|centre| Some(self.clone().search_index(self.star(centre)?)))
+            .chain(seeks)
+            .collect()
+    }
+
+    /// The way to go on with `atom` by the values of its object, if the rows bound those.
+    fn seek(&self, atom: usize) -> Option<Self> {
+        let (template, data) = (&self.instance.template, self.instance.template.data[atom]);
+        let is_open = !self.is_known(data.subject) && !self.is_known(data.object);
+        (is_open && self.instance.is_fixed(data.predicate) && template.shape == Shape::Plain).then_some(())?;
+        let is_ready = |side: &Register| self.is_joined(*side) || *side == data.object;
+        let mut comparisons = self.comparisons_left.clone();
+        comparisons.retain(|&it| template.comparisons[it].sides.iter().flatten().all(is_ready));
+        let [upper, lower] =
+            self.bounds(&comparisons, &[data.object]).map(|it| it.filter(|it| it.operator != StartsWith));
+        let (access, bounds, mut search) = ((atom, Order::ByObject), [upper?, lower?], self.clone());
+        search.arrive(Operation::Seek(access, bounds));
+        let (cost, rows) = (search.order.cost, search.rows);
+        search.look_up(access);
+        search.rows *= COMPARISON_SELECTIVITY.powi(2);
+        search.order.cost = cost + rows * SHIP * self.execution.owning_workers() as f64 + search.rows;
+        // Tests set this below zero, to have both kinds of index used wherever they can be.
+        search.order.cost += self.execution.tuning.index_cost.min(0.0);
+        Some(search)
     }
 
     /// All atoms about `centre`, if they are worth an index.

@@ -18,7 +18,7 @@ use crate::{
 
 /// Costs, in units of one look-up that needs no message.
 const SCAN: f64 = 0.3;
-const SHIP: f64 = 5.0;
+pub(super) const SHIP: f64 = 5.0;
 const DERIVE: f64 = 3.0;
 /// For a triple that is derived as part of a set, or a value that is shipped as part of one.
 const IN_SET: f64 = 0.2;
@@ -248,7 +248,9 @@ impl<'a> Search<'a> {
     fn then(mut self, operation: Operation) -> Self {
         self.arrive(operation.clone());
         match operation {
-            Operation::SearchIndex(_) => unreachable!("an index is never the greedy choice"),
+            Operation::SearchIndex(_) | Operation::Seek(..) => {
+                unreachable!("an index is never the greedy choice")
+            }
             Operation::Lookup(access) => self.look_up(access),
             Operation::Intersect(group) => self.intersect(&group),
             Operation::Compare(comparison) => {

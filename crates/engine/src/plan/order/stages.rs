@@ -4,7 +4,10 @@ use std::rc::Rc;
 
 use tessera_store::Order;
 
-use crate::plan::{steps::IndexKey, template::Register};
+use crate::plan::{
+    steps::{Bound, IndexKey},
+    template::Register,
+};
 
 /// An atom, and the order in which it is read.
 pub(crate) type Access = (usize, Order);
@@ -17,6 +20,8 @@ pub(crate) enum Operation {
     /// The comparison at this position.
     Compare(usize),
     SearchIndex(Rc<IndexedStar>),
+    /// A look-up by the objects that lie between two bounds.
+    Seek(Access, [Bound; 2]),
 }
 
 /// Atoms about one variable, whose matches are put into an index.
@@ -34,7 +39,7 @@ pub(crate) struct IndexedStar {
 impl Operation {
     pub fn atoms(&self) -> &[Access] {
         match self {
-            Self::Lookup(access) => std::slice::from_ref(access),
+            Self::Lookup(access) | Self::Seek(access, _) => std::slice::from_ref(access),
             Self::Intersect(group) => group,
             Self::Compare(_) | Self::SearchIndex(_) => &[],
         }
