@@ -34,7 +34,7 @@ def genealogy(random):
 
 
 def control_flow(random):
-    for function in range(1000):
+    for function in range(150):
         size = 20 + uneven(random, 1500, 3)
         for place in range(size):
             for target in [place + 1] + [random.randrange(size)] * (random.randrange(8) == 0):
@@ -115,7 +115,7 @@ WORKLOADS = {
     ),
     "live-variables": (
         """liveIn(x, v) :- use(x, v).  liveIn(x, v) :- liveOut(x, v), !define(x, v).
-        liveOut(x, v) :- flow(x, y), liveIn(y, v).""",
+        liveOut(x, v) :- liveIn(y, v), flow(x, y).""",
         control_flow,
     ),
     # After FlowLog's `crdt`, with one term for each identifier, which there is a pair of numbers.

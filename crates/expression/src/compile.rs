@@ -44,7 +44,14 @@ impl Formula {
             Compiler { context, positions, variables, reads, volatile: None, spells_resources: false };
         let root = compiler.node(expression, Reads::Terms)?;
         let Compiler { variables, reads, volatile, spells_resources, .. } = compiler;
-        Ok(Self(Arc::new(Compiled { root, variables, reads, volatile, spells_resources })))
+        Ok(Self(Arc::new(Compiled {
+            inequality: root.as_inequality(),
+            root,
+            variables,
+            reads,
+            volatile,
+            spells_resources,
+        })))
     }
 }
 

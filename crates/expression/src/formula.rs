@@ -28,6 +28,7 @@ pub(crate) struct Compiled {
     /// The position in [`VOLATILE`](crate::functions::VOLATILE) of a function that it calls.
     pub volatile: Option<usize>,
     pub spells_resources: bool,
+    pub inequality: Option<[usize; 2]>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -70,6 +71,22 @@ impl Formula {
     /// Whether its value can be an IRI or a blank node.
     pub fn may_give_resources(&self) -> bool {
         self.0.root.may_give_resources()
+    }
+
+    /// The positions of two variables, if all that it says is `!=` between them.
+    #[inline]
+    pub fn as_inequality(&self) -> Option<[usize; 2]> {
+        self.0.inequality
+    }
+
+    /// The comparisons between two variables that must hold for it to be true: the position of one, `=`, `<`, `<=`, `>` or
+    /// `>=`, and the position of the other.
+    pub fn comparisons(&self) -> Vec<(usize, &'static str, usize)> {
+        let parts = match &self.0.root {
+            Node::Logical { decisive: false, operands } => operands,
+            only => std::slice::from_ref(only),
+        };
+        parts.iter().filter_map(Node::as_comparison).collect()
     }
 
     /// The name of a function in it that gives another result each time.
@@ -124,6 +141,17 @@ impl Node {
             Self::If(parts) => parts[if parts[0].truth(row)? { 1 } else { 2 }].term(row),
             Self::Coalesce(choices) => choices.iter().find_map(|choice| choice.term(row)),
         }
+    }
+
+    fn as_comparison(&self) -> Option<(usize, &'static str, usize)> {
+        let Self::Call(function, operands) = self else { return None };
+        let &[Self::Argument(left), Self::Argument(right)] = &operands[..] else { return None };
+        ["=", "<", "<=", ">", ">="].contains(&function.name).then_some((left, function.name, right))
+    }
+
+    pub fn as_inequality(&self) -> Option<[usize; 2]> {
+        let Self::Call(Function { name: "!", .. }, operands) = self else { return None };
+        operands[0].as_comparison().filter(|it| it.1 == "=").map(|(left, _, right)| [left, right])
     }
 
     fn may_give_resources(&self) -> bool {

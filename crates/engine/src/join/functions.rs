@@ -102,6 +102,12 @@ pub(super) fn evaluate<'t>(
         (Some(_), _) => Outcome::Holds,
         (None, Computation::BlankNode(..)) => unreachable!("a new blank node is no test"),
         (None, Computation::Formula(formula)) => {
+            // Two literals can have one value, but a resource equals only itself.
+            let sides =
+                formula.as_inequality().map(|sides| sides.map(|side| registers[evaluation.inputs[side]]));
+            if let Some([left, right]) = sides.filter(|sides| sides.iter().any(|side| side.is_resource())) {
+                return (left != right).into();
+            }
             let value = |&input: &usize| match registers[input] {
                 // All that matters of it is which one it is.
                 id if id.is_resource() && !formula.spells_resources() => {

@@ -40,7 +40,7 @@ use tessera_store::{Entry, Id, Partition};
 pub(crate) use self::{
     ahead::{Neighbours, RunAhead},
     doubling::Doubling,
-    members::Members,
+    members::{Count as MemberCount, Members},
     rows::ROWS,
     texts::fetch_texts,
 };
@@ -49,6 +49,7 @@ use self::{
     index::{IndexRows, JoinIndex},
     lookup::Site,
     matcher::Matcher,
+    members::MemberOutbox,
     rows::{RowOutbox, Rows},
     sink::{Sink, StepId},
     texts::Texts,
@@ -59,9 +60,9 @@ use crate::{
     broadcast::Broadcast,
     candidates::{Candidates, Derivations},
     cardinalities::Cardinalities,
-    exchange::{Address, Delivery, Exchange, Inbox, Outbox, Votes},
+    exchange::{Address, Delivery, Exchange, Inbox, Votes},
     execution::BUCKET_CELLS_FACTOR,
-    plan::{Merge, Operator, Plan},
+    plan::{Merge, Operator, Plan, Reduction},
     statistics::Statistics,
     store::Store,
 };
@@ -129,7 +130,7 @@ pub(crate) fn join(
         store,
         input,
         rows: RowOutbox::default(),
-        members: (Outbox::new(members::MEMBERS, exchange), Vec::new()),
+        members: MemberOutbox::new(exchange),
         cells_max,
         quota,
         rows_sent: 0,
@@ -170,8 +171,7 @@ struct Join<'a, 'd, 'e> {
     store: &'a Store<'a>,
     input: Input<'a>,
     rows: RowOutbox<'a>,
-    /// Those of groups, and room to pack one.
-    members: (Outbox<u128>, Vec<u128>),
+    members: MemberOutbox,
     /// How many cells of rows may be sent between two barriers.
     cells_max: usize,
     /// Half of how many candidates may be, beyond those that are new.
@@ -218,7 +218,7 @@ impl Join<'_, '_, '_> {
     fn barrier(&mut self, is_paused: bool) -> bool {
         let interrupted = self.costs.switch_to(None);
         self.derivations.flush(self.exchange);
-        self.members.0.flush(self.exchange);
+        self.members.flush(&mut self.candidates.members, self.exchange);
         let sent = self.rows.size() as u64;
         let (rows, texts) = self.rows.flush(self.plans, self.exchange);
         self.rows_sent += rows;
@@ -407,8 +407,8 @@ impl Sink for Join<'_, '_, '_> {
         }
     }
 
-    fn reduce(&mut self, member: &[usize], registers: &[Id]) {
-        members::send(member, registers, &mut self.members.1, &mut self.members.0, self.exchange);
+    fn reduce(&mut self, reduction: &Reduction, registers: &[Id]) {
+        self.members.push(reduction, registers, &mut self.candidates.members, self.exchange);
     }
 
     fn text(&self, literal: Id) -> Option<&[u8]> {

@@ -144,8 +144,8 @@ impl<'a> PartialMatch<'a> {
                     Outcome::Elsewhere(partition) => self.ship(at, Address::Partition(partition), sink),
                 }
             }
-            Operator::Reduce(member) => {
-                sink.reduce(member, &self.registers);
+            Operator::Reduce(reduction) => {
+                sink.reduce(reduction, &self.registers);
                 at.step
             }
             Operator::Gather(_)

@@ -5,7 +5,7 @@ use tessera_store::{Entry, Id};
 use super::{index::JoinIndex, values::SetValues};
 use crate::{
     exchange::Address,
-    plan::{Plan, RowLayout},
+    plan::{Plan, Reduction, RowLayout},
 };
 
 /// The step at which a row goes on, and the position of its plan among those of the join.
@@ -33,8 +33,8 @@ pub(super) trait Sink {
     /// Has the match in `registers` carried on elsewhere. If the step's row has the set variable, it has all the `values`.
     fn ship(&mut self, step_id: StepId, to: Address, registers: &mut [Id], values: &mut SetValues);
 
-    /// Sends out the `member` of a group, which is some of the `registers`.
-    fn reduce(&mut self, _member: &[usize], _registers: &[Id]) {
+    /// Takes the match as a member of a group.
+    fn reduce(&mut self, _reduction: &Reduction, _registers: &[Id]) {
         unreachable!("only a whole join reduces");
     }
 

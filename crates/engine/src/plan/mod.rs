@@ -30,7 +30,7 @@ pub(crate) use self::{
     program::{Functional, Program},
     steps::{
         Bound, Computation, Evaluation, Grouping, Head, IndexKey, Intersection, Merge, Operator, Plan, Probe,
-        RowLayout, Side, Step, Take, Trigger, Visit,
+        Reduction, RowLayout, Side, Step, Take, Trigger, Visit,
     },
     table::{Group, Index},
     template::{Atom, Comparison},

@@ -131,8 +131,16 @@ pub(crate) enum Operator {
     /// Gives the atom's object the one value that is stored for its subject, or else the subject itself.
     Replace(Atom),
     Evaluate(Evaluation),
-    /// Ends a plan by sending these terms out, as a member of the group whose key is the first.
-    Reduce(Vec<Register>),
+    /// Ends a plan by taking the match as a member of a group.
+    Reduce(Reduction),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Reduction {
+    /// The group's key, the value to aggregate, and the other terms that tell members apart.
+    pub terms: Vec<Register>,
+    /// Whether another plan may find the same member.
+    pub may_repeat: bool,
 }
 
 /// A function of some terms' texts.

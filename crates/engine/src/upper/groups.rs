@@ -1,7 +1,7 @@
 //! Aggregates groups, and keeps their results up to date.
 //!
-//! Members are never stored. A join sends them to partitions by a hash of all their terms, so duplicates meet and a giant group
-//! is spread out. What each partition makes of them then goes to the owner of the group's key.
+//! [`Members`] are never stored. Each worker aggregates those that wait there, so a giant group is spread out, and only the
+//! outcome goes to the owner of the group's key.
 //!
 //! A large group's [`Tally`] is stored, as the label of a hidden term, and takes in the members that have come and gone. A small
 //! group is aggregated afresh when it changes, and so is one that loses its least or greatest value.
@@ -19,7 +19,7 @@ use crate::{
     candidates::Candidates,
     deletion::{Context, Triples},
     exchange::{Address, Channel, Delivery, Payload},
-    join::{Members, fetch_texts},
+    join::{MemberCount, Members, fetch_texts},
     leapfrog::for_each_key,
     numbering::number_made_terms,
     plan::{DeletionJoins, Groups, Start},
@@ -78,8 +78,11 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + 'static> Payload for ByKey
 impl State {
     pub(super) fn aggregate(&mut self, groups: &Groups, worker: &mut Context) {
         if self.complete_in.is_none() {
-            let joins =
-                DeletionJoins::of_clauses(&groups.clauses, &[Start::Atoms], &worker.replicated.cardinalities);
+            let joins = DeletionJoins::of_clauses(
+                &groups.clauses,
+                &[Start::Nothing],
+                &worker.replicated.cardinalities,
+            );
             let members = self.join_all(&joins, worker);
             let mut tallies = self.tally(members, groups, worker);
             let is_own = |key: &Id| worker.store.partition(key.partition()).is_some() && tallies.is_empty();
@@ -202,21 +205,17 @@ fn for_each_value(
     };
     portions.resize_with(portions.len().max(most as usize), Members::default);
     for portion in portions {
-        let pairs = portion.into_pairs(groups.width());
-        worker.statistics.work += pairs.len() as u64;
-        if is_count {
-            let any = Value::Boolean(true);
-            pairs
-                .chunk_by(|a, b| a[0] == b[0])
-                .for_each(|same| take(same[0][0], Some(&any), same.len() as u64));
-            continue;
-        }
-        let texts = fetch_texts(pairs.iter().map(|pair| pair[1]).collect(), worker.store, worker.exchange);
-        for same in pairs.chunk_by(|a, b| a == b) {
-            let [key, value] = same[0];
-            let value =
-                (groups.are_cliques || value.kind() != Kind::Blank).then(|| Value::parse(&texts[&value]));
-            take(key, value.as_ref(), same.len() as u64);
+        let counts = portion.into_counts(groups.width());
+        worker.statistics.work += counts.len() as u64;
+        let values = || counts.iter().map(|count| count.value).collect();
+        let texts = (!is_count).then(|| fetch_texts(values(), worker.store, worker.exchange));
+        for MemberCount { key, value, times } in counts {
+            let value = match &texts {
+                None => Some(Value::Boolean(true)),
+                Some(_) if value.kind() == Kind::Blank && !groups.are_cliques => None,
+                Some(texts) => Some(Value::parse(&texts[&value])),
+            };
+            take(key, value.as_ref(), times);
         }
     }
 }

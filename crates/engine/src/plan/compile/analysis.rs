@@ -57,7 +57,7 @@ pub(in crate::plan) fn reads_and_writes(operator: &Operator) -> (Vec<Register>, 
         Operator::Absent(atom) => (vec![atom.predicate, atom.subject, atom.object], Vec::new()),
         Operator::Replace(atom) => (vec![atom.subject], vec![atom.object]),
         Operator::Evaluate(evaluation) => (evaluation.inputs.clone(), Vec::from_iter(evaluation.output)),
-        Operator::Reduce(member) => (member.clone(), Vec::new()),
+        Operator::Reduce(reduction) => (reduction.terms.clone(), Vec::new()),
     }
 }
 

@@ -32,6 +32,9 @@ pub(super) fn compile(instance: &Instance, delta_rule: &DeltaRule, order: Option
     let (mut leading_steps, mut collected) = (0, None);
     for stage in order.iter().flat_map(|order| &order.stages) {
         compiler.take_from_tail(is_filter);
+        if matches!(stage.operation, Operation::Compare(it) if template.comparisons[it].is_in_tail) {
+            continue;
+        }
         let position = compiler.stage(stage);
         collected = collected.or(stage.collects.map(|variable| (position, variable)));
         if stage.operation.atoms().iter().any(|&(atom, _)| atom < template.leading_atoms()) {
@@ -102,8 +105,14 @@ fn is_filter(operators: &[Operator]) -> bool {
 
 impl<'a> Compiler<'a> {
     fn new(instance: &'a Instance, delta_rule: &'a DeltaRule) -> Self {
-        let compared: Registers =
-            instance.template.comparisons.iter().flat_map(|it| it.sides).flatten().collect();
+        let compared: Registers = instance
+            .template
+            .comparisons
+            .iter()
+            .filter(|it| !it.is_in_tail)
+            .flat_map(|it| it.sides)
+            .flatten()
+            .collect();
         let are_literals = compared.into_iter().map(|register| Condition::Kind(register, Kind::Literal));
         Self {
             instance,
@@ -192,7 +201,11 @@ impl<'a> Compiler<'a> {
         }
         self.steps[position].row.may_repeat = stage.may_repeat;
         if let Operation::SearchIndex(star) = &stage.operation {
-            star.comparisons.iter().for_each(|&comparison| self.compare(comparison));
+            let template = &self.instance.template;
+            star.comparisons
+                .iter()
+                .filter(|&&it| !template.comparisons[it].is_in_tail)
+                .for_each(|&it| self.compare(it));
         }
         position
     }

@@ -177,6 +177,7 @@ impl Template {
                     comparisons.push(Comparison {
                         sides: [side(&test.left), side(&test.right)],
                         tests: [(number, test.clone())].into(),
+                        is_in_tail: false,
                     });
                 }
             }

@@ -18,6 +18,8 @@ use crate::{
 /// What a join is given.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Start {
+    /// Nothing: it is over all triples.
+    Nothing,
     /// Triples that an atom of the body matches.
     Atoms,
     /// Triples that must be absent.
@@ -71,8 +73,13 @@ impl Clause {
     }
 
     /// An instance for each choice among the alternatives of its atoms. They are followed by the atom of the `given`
-    /// relation, if there is one.
-    fn instances(&self, given: Option<&Relation>, cardinalities: &Cardinalities) -> Vec<Planned> {
+    /// relation, if there is one. Their matches `may_repeat` those of other joins.
+    fn instances(
+        &self,
+        given: Option<&Relation>,
+        may_repeat: bool,
+        cardinalities: &Cardinalities,
+    ) -> Vec<Planned> {
         let is_empty =
             |atom: Atom| self.span(atom).is_none_or(|span| cardinalities.within(span).next().is_none());
         let mut choices = vec![Vec::new()];
@@ -84,6 +91,10 @@ impl Clause {
         }
         let mut tail = self.body.tail.clone();
         tail.retain(|it| !matches!(it[..], [Operator::Absent(atom)] if atom.kind != Predicate::Helper && is_empty(atom)));
+
+        if let Some([Operator::Reduce(reduction)]) = tail.last_mut().map(Vec::as_mut_slice) {
+            reduction.may_repeat = may_repeat;
+        }
 
         // The tail computes its values itself, so the given triple's go to other registers.
         let (mut scope, mut others) = (self.scope.clone(), BTreeMap::new());
@@ -108,7 +119,7 @@ impl Clause {
                 schema: Vec::new(),
                 data: [&atoms[..], &given, &self.body.columns].concat(),
                 conditions: self.body.conditions.clone(),
-                comparisons: Vec::new(),
+                comparisons: self.body.ranges.clone(),
                 tail: tail.clone(),
                 columns: Vec::new(),
                 head: self.head.iter().map(|head| head.atom).collect(),
@@ -129,11 +140,13 @@ impl DeletionJoins {
     ) -> Self {
         let mut joins = Self::default();
         for clause in clauses {
-            if starts.contains(&Start::Atoms) {
-                joins.add(clause, None, cardinalities);
+            let triggers = clause.body.atoms.len() + clause.relations(Start::Replacements).len();
+            let may_repeat = triggers > 1 && starts != [Start::Nothing];
+            if starts.contains(&Start::Atoms) || starts == [Start::Nothing] {
+                joins.add(clause, None, may_repeat, cardinalities);
             }
             let relations = starts.iter().flat_map(|&start| clause.relations(start));
-            relations.for_each(|relation| joins.add(clause, Some(&relation), cardinalities));
+            relations.for_each(|relation| joins.add(clause, Some(&relation), may_repeat, cardinalities));
         }
         joins
     }
@@ -141,15 +154,22 @@ impl DeletionJoins {
     /// The joins that find all members of some groups. They are given the triple `key results key` for each.
     pub fn of_keys(groups: &Groups, cardinalities: &Cardinalities) -> Self {
         let mut joins = Self::default();
-        groups.clauses.iter().for_each(|clause| joins.add(clause, Some(&groups.key), cardinalities));
+        groups.clauses.iter().for_each(|clause| joins.add(clause, Some(&groups.key), false, cardinalities));
         joins
     }
 
-    fn add(&mut self, clause: &Clause, given: Option<&Relation>, cardinalities: &Cardinalities) {
+    fn add(
+        &mut self,
+        clause: &Clause,
+        given: Option<&Relation>,
+        may_repeat: bool,
+        cardinalities: &Cardinalities,
+    ) {
         let atoms = clause.body.atoms.len();
         let triggers = if given.is_some() { atoms..atoms + 1 } else { 0..atoms };
-        self.instances
-            .extend(clause.instances(given, cardinalities).into_iter().map(|it| (it, triggers.clone())));
+        self.instances.extend(
+            clause.instances(given, may_repeat, cardinalities).into_iter().map(|it| (it, triggers.clone())),
+        );
     }
 
     /// In place of those from given triples, the joins over all triples.

@@ -19,7 +19,7 @@ pub(crate) use self::joins::Start;
 use self::{lowering::Lowering, scope::Scope};
 use super::{
     Constants, Operator,
-    template::{Atom, Condition, Register},
+    template::{Atom, Comparison, Condition, Register},
 };
 
 pub(crate) struct UpperProgram {
@@ -72,6 +72,8 @@ struct Body {
     /// Those of the tuples in `atoms`. They never change, so they trigger nothing.
     columns: Vec<Atom>,
     conditions: Vec<Condition>,
+    /// What tests in the tail imply, for which an index may pay.
+    ranges: Vec<Comparison>,
     /// As in a [template](super::template::Template::tail).
     tail: Vec<Vec<Operator>>,
     /// The rule's variables that have values.

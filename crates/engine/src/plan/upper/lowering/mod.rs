@@ -15,14 +15,16 @@ use std::{collections::BTreeSet, mem, rc::Rc};
 use hashbrown::HashMap;
 use tessera_expression::Aggregate as Function;
 use tessera_rdf::Kind;
-use tessera_rules::{Element, Expression, Reads, RuleSet, SAME_AS, Slot, UpperRule};
+use tessera_rules::{
+    Element, Expression, Operator as Comparing, Reads, RuleSet, SAME_AS, Slot, UpperRule, ValueTest,
+};
 use tessera_store::Id;
 
 use super::{Body, Clause, Component, Groups, Relation, Scope, Timing};
 use crate::plan::{
-    Computation, Constants, Evaluation, Operator,
+    Computation, Constants, Evaluation, Operator, Reduction,
     compile::inputs,
-    template::{Atom, Condition, Predicate, Register},
+    template::{Atom, Comparison, Condition, Predicate, Register},
 };
 
 /// Each atom that reads both layers doubles a clause's joins. Beyond so many, a relation holds the union.
@@ -171,7 +173,22 @@ impl Lowering {
     }
 
     fn expression(&mut self, expression: &Expression, output: Option<Register>, body: &mut Body) {
-        let inputs = expression.inputs.iter().map(|slot| self.register(slot)).collect();
+        let inputs = expression.inputs.iter().map(|slot| self.register(slot)).collect::<Vec<_>>();
+        for (left, name, right) in expression.formula.comparisons().into_iter().filter(|_| output.is_none()) {
+            let sides = [inputs[left], inputs[right]];
+            let operator = match name {
+                "<" => Comparing::LessThan,
+                "<=" => Comparing::NotGreaterThan,
+                ">" => Comparing::GreaterThan,
+                ">=" => Comparing::NotLessThan,
+                _ => Comparing::EqualTo,
+            };
+            if sides.iter().all(|&side| self.scope.is_variable(side) && body.computing(side).is_none()) {
+                let test = ValueTest::new(Slot::Variable(sides[0]), operator, Slot::Variable(sides[1]));
+                let tests = [(self.scope.rule, test.expect("it has no pattern"))].into();
+                body.ranges.push(Comparison { tests, sides: sides.map(Some), is_in_tail: true });
+            }
+        }
         self.evaluate(Computation::Formula(expression.formula.clone()), inputs, output, body);
     }
 
@@ -220,7 +237,8 @@ impl Lowering {
         let [alias, key] = [(); 2].map(|()| self.scope.variable());
         let atom = self.internal_atom(alias, Id::ALIAS_OF, key);
         let clause = |(value, condition)| {
-            let tail = vec![vec![Operator::Reduce(vec![key, value, alias])]];
+            let tail =
+                vec![vec![Operator::Reduce(Reduction { terms: vec![key, value, alias], may_repeat: false })]];
             self.clause(
                 None,
                 Body { atoms: vec![vec![atom]], conditions: vec![condition], tail, ..Body::default() },

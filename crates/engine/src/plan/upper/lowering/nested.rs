@@ -10,7 +10,7 @@ use tessera_rules::{Aggregate, Element, Group, Reads, Slot};
 
 use super::Lowering;
 use crate::plan::{
-    Operator,
+    Operator, Reduction,
     template::{Atom, Register},
     upper::{Body, Clause, Component, Groups, Relation, Timing},
 };
@@ -101,12 +101,14 @@ impl Lowering {
                 let values = Relation { atom: self.new_atom(key, value), columns: columns.clone() };
                 self.add(&values, mem::take(&mut members));
                 members.atoms.push(vec![values.atom]);
-                others.clear();
+                others = [value].into();
             } else {
                 let tuple = Relation { atom: self.new_atom(key, key), columns: columns.clone() };
                 members.tail.extend(self.scope.make_tuple(&tuple).map(|it| vec![it]));
             }
-            members.tail.push(vec![Operator::Reduce([key].into_iter().chain(value).chain(others).collect())]);
+            let value = value.filter(|_| function != Function::Count).unwrap_or(key);
+            let terms = [key, value].into_iter().chain(others).collect();
+            members.tail.push(vec![Operator::Reduce(Reduction { terms, may_repeat: false })]);
             let clauses = vec![self.clause(None, members)];
             let groups = self.groups(clauses, (key, &columns), function);
 
