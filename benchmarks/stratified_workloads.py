@@ -113,9 +113,10 @@ WORKLOADS = {
         relative(x, y) :- sibling(x, z), parent(z, y).""",
         families,
     ),
+    # The last rule adds nothing, but FlowLog does not compile the program without it.
     "live-variables": (
         """liveIn(x, v) :- use(x, v).  liveIn(x, v) :- liveOut(x, v), !define(x, v).
-        liveOut(x, v) :- liveIn(y, v), flow(x, y).""",
+        liveOut(x, v) :- flow(x, y), liveIn(y, v).  liveOut(x, v) :- flow(x, y), use(y, v).""",
         control_flow,
     ),
     # After FlowLog's `crdt`, with one term for each identifier, which there is a pair of numbers.

@@ -47,6 +47,11 @@ fn with_helper_relations() {
     });
 }
 
+#[test]
+fn with_an_upper_layer() {
+    check_cases(Case::random_stratified, 1000..1100, check_in_any_way);
+}
+
 /// With so many, no argument fits into a predicate.
 #[test]
 fn with_lists_in_over_a_thousand_partitions() {

@@ -1,0 +1,93 @@
+//! A change of one triple costs the upper layer what it changes. Each case counts its work against that of a build.
+
+use std::sync::Mutex;
+
+use tessera_conformance::turtle;
+use tessera_engine::{Statistics, StoredClosure, Tuning};
+use tessera_rdf::{Action, Chunk, ChunkBuilder};
+use tessera_rules::{RuleFile, RuleSet};
+
+const SAMPLES: usize = 20_000;
+
+/// The closure, its fingerprint, and the work that extending it took.
+fn extend(rules: &RuleSet, closure: StoredClosure, chunks: Vec<Chunk>) -> (StoredClosure, String, u64) {
+    let (input, mut work) = (Mutex::new(chunks), 0);
+    let report =
+        |_, workers: &[Statistics], _: &StoredClosure| work += workers.iter().map(|it| it.work).sum::<u64>();
+    let closure =
+        closure.extend(rules, 2, Tuning::default(), || Ok(input.lock().unwrap().pop()), report).unwrap();
+    let reader = tessera_query::Closure::local(closure.header.layout.clone(), closure.partitions.clone());
+    (closure, reader.fingerprint(&reader.all_partitions(), 2).unwrap().to_string(), work)
+}
+
+fn rules(upper: &str) -> RuleSet {
+    let mut files = RuleFile::resolve("equality").unwrap();
+    files.push(RuleFile { name: "upper.srl".into(), text: format!("PREFIX : <x:> {upper}") });
+    RuleSet::parse(&files).unwrap()
+}
+
+fn statements(text: &str) -> Chunk {
+    turtle(format!("@prefix : <x:> . {text}").trim())
+}
+
+/// Each donor has five samples, and every tenth sample is taken from the one before.
+fn biobank() -> Chunk {
+    let sample = |n: usize| {
+        let source = if n % 10 == 9 { format!("; :from :s{}", n - 1) } else { String::new() };
+        format!(":s{n} a :Sample ; :donor :d{} ; :volume {} {source} .\n", n / 5, n + 10)
+    };
+    statements(&String::from_iter((0..SAMPLES).map(sample)))
+}
+
+#[test]
+fn adding_or_deleting_one_triple_costs_little() {
+    let usable = "RULE { ?s a :Usable } WHERE { ?s :donor ?d NOT { ?d :withdrew ?when } }";
+    let renamed = r#"RULE { ?new :was ?s } WHERE { ?s a :Sample SET(?new := IRI(CONCAT(STR(?s), "-new"))) }"#;
+    let of_all = |function| {
+        format!("RULE {{ :all :has ?n }} WHERE {{ GROUP {{ ?s :volume ?v }} [ ?n := {function} ] }}")
+    };
+    let cases = [
+        (usable.to_owned(), ":d7 :withdrew 2020"),
+        (usable.to_owned(), ":d7 owl:sameAs :d8"),
+        (of_all("COUNT(*)"), ":s7 :volume 50"),
+        (of_all("COUNT(DISTINCT ?v)"), ":s7 :volume 5"),
+        (of_all("SUM(?v)"), ":s7 :volume 0.5"),
+        (of_all("MAX(?v)"), ":s7 :volume 5"),
+        (format!("{usable} RULE {{ ?c :size ?n }} WHERE {{ GROUP BY ?c {{ ?s a ?c }} [ ?n := COUNT(*) ] }}"), ":d7 :withdrew 2020"),
+        ("RULE { ?d :least ?n } WHERE { GROUP BY ?d { ?s :donor ?d ; :volume ?v } [ ?n := MIN(?v) ] }".into(), ":s7 :volume 5"),
+        (renamed.to_owned(), ":s7 owl:sameAs :a"),
+        (renamed.to_owned(), ":s7-new owl:sameAs :a"),
+        ("RULE { [] a :Note ; :on ?s } WHERE { ?s :donor ?d }".into(), ":s7 :donor :d9"),
+        ("RULE { :all :has ?w } WHERE { ?s :volume ?v SET(?w := ?v * 2) NOT { ?t :volume ?w } }".into(), ":s7 :volume 30000"),
+        (
+            "RULE { ?s :root ?s } WHERE { ?s a :Sample NOT { ?s :from ?t } } RULE { ?s :root ?r } WHERE { ?s :from ?t . ?t :root ?r }".into(),
+            ":s8 :from :s7",
+        ),
+    ];
+    let data = biobank();
+    for (upper, triple) in cases {
+        let (rules, added, mut deleted) =
+            (rules(&upper), statements(&format!("{triple} .")), ChunkBuilder::default());
+        added.iter().for_each(|triple| deleted.push(Action::Delete, None, triple));
+        let (closure, without, build) = extend(&rules, StoredClosure::empty(4), vec![data.clone()]);
+        let (_, with, _) = extend(&rules, StoredClosure::empty(4), vec![data.clone(), added.clone()]);
+        let (closure, after_adding, adding) = extend(&rules, closure, vec![added]);
+        let (_, after_deleting, deleting) = extend(&rules, closure, vec![deleted.finish()]);
+        assert_eq!((after_adding, after_deleting), (with, without), "{upper} {triple}");
+        assert!(500 * adding.max(deleting) < build, "{upper} {triple}: {adding} and {deleting} of {build}");
+    }
+}
+
+#[test]
+fn a_filter_that_compares_does_not_try_every_pair() {
+    let rules = rules(
+        "RULE { ?s :in ?r } WHERE { ?s :volume ?v . ?r :start ?a ; :end ?b FILTER(?a <= ?v && ?v < ?b) }",
+    );
+    let ranges = (0..SAMPLES / 10).map(|n| format!(":r{n} :start {} ; :end {} .\n", 10 * n, 10 * n + 10));
+    let (closure, _, work) =
+        extend(&rules, StoredClosure::empty(4), vec![biobank(), statements(&String::from_iter(ranges))]);
+    let closure = tessera_query::Closure::local(closure.header.layout, closure.partitions);
+    let asserted = 3 * SAMPLES + 3 * SAMPLES / 10;
+    assert_eq!(closure.count(tessera_query::Form::Expanded).unwrap() as usize, asserted + SAMPLES - 10);
+    assert!(work < 100 * SAMPLES as u64, "{work}");
+}
