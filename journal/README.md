@@ -85,6 +85,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [A read holds its version](holding-versions.md)
 - [Queries under load: hedging, admission, and first figures](query-load.md)
 - [Small queries: each partition on the way is visited once](small-queries.md)
+- [Heavy queries: stages of tasks, where the data lies](stages.md)
 - [Counts and searches without an index](first-questions.md)
 - [The console: a client like any other](console.md)
 - [Leaving room on the link for queries](throttle.md)

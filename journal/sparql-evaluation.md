@@ -31,6 +31,7 @@ goes to the owners of the terms instead (d554bc1), when each gets more than 8; t
 replies, without and with: a regular expression over 50,500 names 1,863 and 1,160 kB; a count of 50,000 numbers
 in a range 3,872 and 1,199 kB. The first version never took effect: filters were wrapped in `!!`, which does not parse
 back, and the check of that round trip quietly fell back. Equal byte counts gave it away.
+(Since then, [tasks](stages.md) have replaced this.)
 
 ## The libraries
 

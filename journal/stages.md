@@ -1,0 +1,43 @@
+# Heavy queries: stages of tasks, where the data lies
+
+## The problem
+The owners of the data matched patterns, but every row then went through one thread of the node that was asked, at half a million a second.
+More machines did not help. A group, a sort or a hash join that outgrew that thread's memory was refused.
+
+## Would DataFusion serve?
+It has the operators, their partial forms and spilling. We resolved its dependencies and did not build it. Without its default features it brings 225
+crates, 73 of them new to our 426, and 44 of those are its own and Arrow's. That is against the aim of halving the build. And it would replace the easy
+part. It runs in one process, so dealing out tasks, failures and leases would still be ours. Our joins are look-ups for the rows so far, a clique is
+one value with a count, and SPARQL's expressions and its joins on unbound variables are not SQL's. Each would be an extension, behind a conversion
+to columns. Small queries would keep the present evaluator, so there would be two.
+
+## The options
+Only the last was built.
+
+- **More requests for the owners,** one for each shape, as for filters and counts. Each is a second evaluator of something, and none composes.
+- **An exchange operator in a running dataflow,** as the engine has. It is the quickest, but every node holds state for as long as the query runs, a slow
+  client holds up all of them, and any failure ends it. It needs flow control, and spilling would be a second mechanism.
+- **Stages of tasks that are pure functions,** as in MapReduce and Spark (32e62ed). A task is a piece of the plan, which the same evaluator runs in a
+  sandbox, on one partition's matches of one pattern. For all else it is an ordinary reader, with fail-over. Where equal rows must meet, tasks write
+  them in 1,024 buckets, and the next stage fetches ranges of those. **Spilling is that same shuffle,** since an output that is not tiny goes to a file.
+  A task that fails is run again elsewhere. Each stage is planned after the last has run, so a join's table is broadcast or shuffled by its real size.
+
+It replaced the filters at the owners (`PushedFilter`, its request and its sandbox). Counts from the headers of blocks have stayed, since they read no triples at
+all, and a task uses them for its own partition.
+
+## Decisions on the way
+- **No estimate decides whether a query is spread.** It is tried on one thread until it has read 65,536 entries (twice that with 256 partitions), and
+  then starts again. So a small query pays for one allocation, and a wrong estimate costs at most that trial. An estimate only skips a hopeless trial.
+- **The plan travels, and not the text.** Compiling it again on each node would be smaller, but two nodes with different estimates would split different
+  plans, and silently lose rows. Only sandboxes decode a plan, since that compiles its regular expressions.
+- **A query that gives many rows early stays on its thread,** which is then busy writing them. Spreading it would put a whole export on the disks before its first row.
+- **A DISTINCT aggregate is shuffled twice:** by its values, and then by its group. Otherwise `COUNT(DISTINCT ?x)` without keys would meet in one task.
+- **Tasks are not preempted,** so an endless query could take every turn in the cluster. A task that has queued for 250 ms goes back, and each query has one turn of its own for those.
+- **Spill files have no name,** so a crash leaves nothing to clean up. Their numbers are random, and each block has a checksum in the index that the
+  asked node holds. A node whose lease has lapsed and begun again therefore cannot hand over the wrong rows.
+- We first sized a task's share by its bytes on the disk. Narrow rows are thirty times larger in a hash table, and a test ran out of memory. Now the rows count too.
+
+## Not done
+- Rows that a node has spilled have no second copy, and are not computed again: if it fails before they are read, the answer is 503.
+- Only the outermost pipeline is cut. A property path's walk, and a subquery that is not first in its `OPTIONAL`, must still fit one task's memory. So must one group's `GROUP_CONCAT`.
+- One key's rows on the built side of a join are never split.
