@@ -46,6 +46,11 @@ impl Pipeline {
         Self { plan: vec![Step::Source(Source::Shuffled(input))], shares, is_sorted: false }
     }
 
+    /// A single task that reads `runs`.
+    fn of_rows(runs: Vec<Run>) -> Self {
+        Self::reading(Shuffled::Rows(0), vec![Share { partition: None, inputs: vec![runs] }])
+    }
+
     fn is_single(&self) -> bool {
         self.shares.len() == 1
     }
@@ -125,6 +130,12 @@ impl Cutter<'_, '_> {
     }
 
     fn append(&self, mut pipeline: Pipeline, mut step: Step) -> Result<Pipeline> {
+        if let Step::Union(branches) = &mut step
+            && pipeline.plan.is_empty()
+            && !branches.iter().all(|branch| branch.iter().all(split::is_rowwise_with_table))
+        {
+            return self.unite(take(branches));
+        }
         let layout = self.evaluator.closure.layout();
         let (is_rowwise, must_run_once) = (split::is_rowwise_with_table(&step), split::must_run_once(&step));
         let is_costly = split::is_costly(&step);
@@ -153,17 +164,25 @@ impl Cutter<'_, '_> {
         Ok(pipeline)
     }
 
+    /// For branches that start from nothing, and have stages of their own.
+    fn unite(&self, branches: Vec<Plan>) -> Result<Pipeline> {
+        let mut runs = Vec::new();
+        for branch in branches {
+            runs.extend(self.scattered(self.cut_unless_small(branch)?)?);
+        }
+        Ok(Pipeline::reading(Shuffled::Rows(0), self.deal(vec![runs], self.thresholds.share_bytes)))
+    }
+
     /// Has many tasks do `step` for the rows of a single one: each for some of the rows, or else in one partition.
     fn share_out(&self, mut pipeline: Pipeline, step: Step) -> Result<(Pipeline, Step)> {
         if !pipeline.plan.is_empty() {
-            let keys = Vec::from_iter(0..self.evaluator.width);
-            let runs = self.run(pipeline, |plan| Work::Rows { plan, keys, join: false })?;
+            let runs = self.scattered(pipeline)?;
             let rows: usize = runs.iter().flat_map(Run::blocks).map(|block| block.records as usize).sum();
             if rows >= self.partitions {
                 return Ok((Pipeline::reading(Shuffled::Rows(0), self.deal(vec![runs], 0)), step));
             }
             pipeline =
-                Pipeline::reading(Shuffled::Rows(0), vec![Share { partition: None, inputs: vec![runs] }]);
+                Pipeline::of_rows(runs);
         }
         let layout = self.evaluator.closure.layout();
         let is_narrow = matches!(&step, Step::Match(it) if !split::is_spread(layout, &it.patterns[0].0));
@@ -178,11 +197,7 @@ impl Cutter<'_, '_> {
     /// Also returns which input they are.
     fn join(&self, mut left: Pipeline, other: Plan, keys: &[Var]) -> Result<(Pipeline, usize)> {
         let by_keys = |plan| Work::Rows { plan, keys: keys.to_vec(), join: true };
-        let other = match self.try_alone(other.clone(), Share::default())? {
-            Some(done) => done,
-            None => self.cut(other, None)?,
-        };
-        let table = self.run(other, by_keys)?;
+        let table = self.run(self.cut_unless_small(other)?, by_keys)?;
         let (bytes, least) = (table.iter().map(Run::table_bytes).sum::<usize>(), self.thresholds.share_bytes);
         if keys.is_empty()
             || (bytes <= self.evaluator.state_bytes()
@@ -240,7 +255,16 @@ impl Cutter<'_, '_> {
     /// Runs a single task, so that its rows can be read more than once.
     fn settled(&self, pipeline: Pipeline) -> Result<Pipeline> {
         let runs = self.run(pipeline, |plan| Work::Rows { plan, keys: Vec::new(), join: false })?;
-        Ok(Pipeline::reading(Shuffled::Rows(0), vec![Share { partition: None, inputs: vec![runs] }]))
+        Ok(Pipeline::of_rows(runs))
+    }
+
+    /// Runs `pipeline`, and spreads its rows evenly over the buckets.
+    fn scattered(&self, pipeline: Pipeline) -> Result<Vec<Run>> {
+        self.run(pipeline, |plan| Work::Rows { plan, keys: (0..self.evaluator.width).collect(), join: false })
+    }
+
+    fn cut_unless_small(&self, plan: Plan) -> Result<Pipeline> {
+        self.try_alone(plan.clone(), Share::default())?.map_or_else(|| self.cut(plan, None), Ok)
     }
 
     /// The rows of `plan`, if it passes a trial.
@@ -251,7 +275,7 @@ impl Cutter<'_, '_> {
             .for_share(share)
             .trial(&plan, |alone, _| alone.work(&work, self.thresholds.reply_bytes * KEPT_REPLIES))?;
         Ok(runs.map(|runs| {
-            Pipeline::reading(Shuffled::Rows(0), vec![Share { partition: None, inputs: vec![runs] }])
+            Pipeline::of_rows(runs)
         }))
     }
 
@@ -283,11 +307,11 @@ impl Cutter<'_, '_> {
     fn deal(&self, mut inputs: Vec<Vec<Run>>, bytes_min: usize) -> Vec<Share> {
         let even = inputs.iter().flatten().map(Run::table_bytes).sum::<usize>() / self.partitions;
         let bytes = even.max(bytes_min).min(self.evaluator.state_bytes());
-        let ranges = shuffle::ranges(inputs.iter().flatten(), bytes);
-        let mut share = |end| {
+        let ends = shuffle::range_ends(inputs.iter().flatten(), bytes);
+        let share = |end| {
             let part = |runs: &mut Vec<Run>| runs.iter_mut().filter_map(|run| run.take_before(end)).collect();
             Share { partition: None, inputs: inputs.iter_mut().map(part).collect() }
         };
-        ranges.into_iter().map(|buckets| share(buckets.end)).collect()
+        ends.into_iter().map(share).collect()
     }
 }

@@ -3,7 +3,7 @@
 //! A task files its records in numbered *buckets*, and writes them as a *run* whenever it has enough. The node that was asked
 //! sees only the runs' indexes. It gives each later task a range of buckets, which that task fetches from where they lie.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_bytes::ByteBuf;
@@ -36,7 +36,7 @@ pub(super) fn bucket_of<'v>(values: impl IntoIterator<Item = &'v Value>) -> u32 
 pub(in crate::sparql) struct Run {
     contents: Contents,
     /// One for each bucket that is not empty.
-    blocks: Vec<Block>,
+    blocks: VecDeque<Block>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -60,7 +60,7 @@ impl Block {
 }
 
 impl Run {
-    pub(super) fn blocks(&self) -> &[Block] {
+    pub(super) fn blocks(&self) -> &VecDeque<Block> {
         &self.blocks
     }
 
@@ -76,13 +76,13 @@ impl Run {
     /// What it takes of the memory.
     pub(super) fn own_bytes(&self) -> usize {
         let contents = if let Contents::Here(bytes) = &self.contents { bytes.len() } else { 0 };
-        size_of::<Self>() + size_of_val(&self.blocks[..]) + contents
+        size_of::<Self>() + self.blocks.len() * size_of::<Block>() + contents
     }
 
     /// Takes off the records whose buckets come before `end`, if there are any.
     pub(super) fn take_before(&mut self, end: u32) -> Option<Self> {
         let count = self.blocks.partition_point(|block| block.bucket < end);
-        let blocks = Vec::from_iter(self.blocks.drain(..count));
+        let blocks = VecDeque::from_iter(self.blocks.drain(..count));
         let length = bytes_of(&blocks);
         let contents = match &mut self.contents {
             Contents::Here(bytes) => Contents::Here(Vec::from_iter(bytes.drain(..length)).into()),
@@ -96,7 +96,7 @@ impl Run {
     }
 }
 
-fn bytes_of(blocks: &[Block]) -> usize {
+fn bytes_of(blocks: &VecDeque<Block>) -> usize {
     blocks.iter().map(|block| block.bytes as usize).sum()
 }
 
@@ -126,9 +126,9 @@ impl<'a> Writer<'a> {
     }
 
     pub fn end_run(&mut self) -> Result<()> {
-        let (mut all, mut blocks) = (ByteBuf::with_capacity(std::mem::take(&mut self.bytes)), Vec::new());
+        let (mut all, mut blocks) = (ByteBuf::with_capacity(std::mem::take(&mut self.bytes)), VecDeque::new());
         for (bucket, (bytes, records)) in std::mem::take(&mut self.buckets) {
-            blocks.push(Block {
+            blocks.push_back(Block {
                 bucket,
                 records,
                 bytes: bytes.len() as u32,
@@ -218,18 +218,18 @@ pub(super) fn read<T: DeserializeOwned>(
     take(batch)
 }
 
-/// Consecutive ranges of buckets, each with `runs` for a table of `bytes_min`, or all that is left. There is at least one.
-pub(super) fn ranges<'r>(runs: impl Iterator<Item = &'r Run>, bytes_min: usize) -> Vec<Range<u32>> {
+/// The ends of consecutive ranges of buckets, each with `runs` for a table of `bytes_min`, or all that is left. There is at least one.
+pub(super) fn range_ends<'r>(runs: impl Iterator<Item = &'r Run>, bytes_min: usize) -> Vec<u32> {
     let mut sizes = vec![0; BUCKETS as usize];
     runs.flat_map(Run::blocks).for_each(|block| sizes[block.bucket as usize] += block.table_bytes());
-    let (mut ranges, mut start, mut bytes) = (Vec::new(), 0, 0);
+    let (mut ends, mut bytes) = (Vec::new(), 0);
     for (bucket, size) in (0..).zip(sizes) {
         if size > 0 && bytes >= bytes_min.max(1) {
-            ranges.push(start..bucket);
-            (start, bytes) = (bucket, 0);
+            ends.push(bucket);
+            bytes = 0;
         }
         bytes += size;
     }
-    ranges.push(start..BUCKETS);
-    ranges
+    ends.push(BUCKETS);
+    ends
 }

@@ -185,7 +185,7 @@ impl<'a> Evaluator<'a> {
     }
 
     fn merge_sorted(&self, mut runs: Vec<Run>, keys: &[(Var, bool)], sink: Sink) -> Result<()> {
-        let next_block = |run: &mut Run| run.take_before(run.blocks().first()?.bucket + 1);
+        let next_block = |run: &mut Run| run.take_before(run.blocks().front()?.bucket + 1);
         let first_blocks = Vec::from_iter(runs.iter_mut().filter_map(next_block));
         let _held = self.budget.hold(first_blocks.iter().map(|block| 2 * block.bytes()).sum())?;
         // For each run, its block and how far that has been read.
