@@ -127,6 +127,11 @@ impl Closure {
         &self.memory.layout
     }
 
+    /// All, or `only` one.
+    pub(crate) fn partitions(&self, only: Option<usize>) -> Vec<usize> {
+        only.map_or_else(|| self.all_partitions(), |only| vec![only])
+    }
+
     /// The key in `view` of each of `terms`, if the closure knows the term.
     pub fn keys(&self, view: View, terms: &[&[u8]]) -> Result<Vec<Option<Id>>> {
         self.keys_for(view, terms, &[])

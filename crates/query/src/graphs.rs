@@ -12,7 +12,7 @@ use tessera_store::{Entry, Id, Order, Partition, Quad, QuadReader, Span};
 use crate::{
     Closure, Error, Reply, Request, View,
     error::Result,
-    search::{Slot, WAVE_ROWS, route},
+    search::{Search, Slot, WAVE_ROWS, route},
     shards::expect_reply,
 };
 
@@ -118,7 +118,7 @@ impl Closure {
         let patterns = keys.as_chunks().0.iter().copied().enumerate();
         let mut found = Vec::new();
         let known = patterns.filter(|(_, pattern): &(_, Pattern)| !pattern.contains(&None));
-        self.ask_for_quads(known, &Graphs::All, WAVE_ROWS, &mut |matches| {
+        self.ask_for_quads(known, &Graphs::All, None, WAVE_ROWS, &mut |matches| {
             found.extend(matches);
             Ok(())
         })?;
@@ -157,7 +157,7 @@ impl Closure {
             return Ok(known.binary_search(&graph).is_ok());
         }
         let mut has_any = false;
-        let ended = self.quads(&[[None; 3]], &Graphs::among([graph]), 1, &mut |matches| {
+        let ended = self.quads(&[[None; 3]], &Graphs::among([graph]), None, 1, &mut |matches| {
             has_any = !matches.is_empty();
             if has_any { Err(Error::Cancelled) } else { Ok(()) }
         });
@@ -165,11 +165,12 @@ impl Closure {
     }
 
     /// Hands `take` the matches of `patterns` in `graphs`, those of one pattern and triple together. The first wave is
-    /// of about `wave_rows`.
+    /// of about `wave_rows`. With `only`, it is just the matches that are first found in that partition.
     pub(crate) fn quads(
         &self,
         patterns: &[Pattern],
         graphs: &Graphs,
+        only: Option<usize>,
         wave_rows: usize,
         take: &mut dyn FnMut(Vec<Match>) -> Result<()>,
     ) -> Result<()> {
@@ -182,16 +183,16 @@ impl Closure {
             [_, None, _] => false,
         };
         let (direct, keyed): (Vec<_>, Vec<_>) = patterns.iter().copied().enumerate().partition(is_for_quads);
-        self.ask_for_quads(direct, graphs, wave_rows, take)?;
+        self.ask_for_quads(direct, graphs, only, wave_rows, take)?;
         let search = self.search_for(View::Asserted, vec![[0, 1, 2].map(Slot::Variable)])?;
         self.search(
-            search,
+            Search { partition: only, ..search },
             keyed.iter().map(|(_, pattern)| pattern.into()).collect(),
             wave_rows,
             &mut |found| {
                 let triples =
                     found.iter().map(|it| (keyed[it.binding.seed].0, it.binding.triple().map(Some)));
-                self.ask_for_quads(triples, graphs, WAVE_QUADS_MAX, take)
+                self.ask_for_quads(triples, graphs, None, WAVE_QUADS_MAX, take)
             },
         )
     }
@@ -200,6 +201,7 @@ impl Closure {
         &self,
         patterns: impl IntoIterator<Item = (usize, Pattern)>,
         graphs: &Graphs,
+        only: Option<usize>,
         mut wave_rows: usize,
         take: &mut dyn FnMut(Vec<Match>) -> Result<()>,
     ) -> Result<()> {
@@ -211,7 +213,9 @@ impl Closure {
             } else {
                 0..self.layout().partitions
             };
-            owners.for_each(|owner| by_owner.entry(owner).or_default().push(wanted));
+            owners
+                .filter(|&owner| only.is_none_or(|only| only == owner))
+                .for_each(|owner| by_owner.entry(owner).or_default().push(wanted));
         }
         let mut waiting = VecDeque::from_iter(by_owner.into_iter().map(|(owner, mut patterns)| {
             patterns.sort_unstable_by_key(|&(_, [subject, predicate, object])| (predicate, subject, object));

@@ -54,14 +54,16 @@ impl LiteralsRequest {
 }
 
 impl Closure {
-    /// Hands `take` the literals within `ranges`, each after the position of its range. The first wave has about `wave_literals`.
+    /// Hands `take` the literals within `ranges`, of all partitions or `only` one, each after the position of its range.
+    /// The first wave has about `wave_literals`.
     pub(crate) fn literals(
         &self,
         ranges: &[ValueRange],
+        only: Option<usize>,
         mut wave_literals: usize,
         take: &mut dyn FnMut(Vec<(usize, Id)>) -> Result<()>,
     ) -> Result<()> {
-        let partitions = if ranges.is_empty() { Vec::new() } else { self.all_partitions() };
+        let partitions = if ranges.is_empty() { Vec::new() } else { self.partitions(only) };
         let mut waiting = VecDeque::from_iter(partitions.into_iter().map(|it| (it, Position::default())));
         let ranges: Arc<[ValueRange]> = ranges.into();
         while !waiting.is_empty() {

@@ -60,7 +60,7 @@ impl Closure {
 
     fn held(&self, patterns: Vec<[Option<Id>; 3]>) -> Result<BTreeSet<Held>> {
         let mut held = BTreeSet::new();
-        self.quads(&patterns, &Graphs::All, WAVE_ROWS, &mut |matches| {
+        self.quads(&patterns, &Graphs::All, None, WAVE_ROWS, &mut |matches| {
             held.extend(matches.into_iter().map(|(_, triple, graph)| (triple, graph)));
             check_size(held.len())
         })?;

@@ -66,6 +66,8 @@ pub(crate) struct Search {
     pub named: Vec<usize>,
     /// If only those matches of the first pattern are wanted that lie in one partition.
     pub partition: Option<usize>,
+    /// How the first pattern is read if neither of its ends is bound.
+    pub scan_order: Order,
 }
 
 /// Patterns that apply to a match, of which any one branch is enough.
@@ -88,23 +90,37 @@ impl Search {
         self.matches_max.filter(|_| stage + 1 == self.patterns.len())
     }
 
-    /// If it is for one pattern whose ends are different variables, of which one or both are folded, then the
-    /// matches need not be read.
+    /// In which order to look for `pattern`, which is that of `stage` with a binding applied.
+    pub fn order_at(&self, layout: &Layout, stage: usize, pattern: [Option<Id>; 3]) -> Order {
+        if matches!((stage, pattern), (0, [None, _, None])) {
+            self.scan_order
+        } else {
+            route(layout, pattern).1
+        }
+    }
+
+    /// If the ends of the first pattern are different variables, of which one or both are only counted, then its matches need
+    /// not be read.
     fn as_counting(&self) -> Option<Counting> {
-        let [[start @ Slot::Variable(subject), middle, end @ Slot::Variable(object)]] = self.patterns[..]
-        else {
+        let [start @ Slot::Variable(subject), middle, end @ Slot::Variable(object)] = self.patterns[0] else {
             return None;
         };
-        let by = match [subject, object].map(|variable| self.folded.contains(&variable)) {
+        let clauses = self.clauses.iter().flat_map(|clause| clause.branches.iter().flatten());
+        let later = Vec::from_iter(self.patterns[1..].iter().chain(clauses).flatten());
+        let is_only_counted =
+            |variable| self.folded.contains(&variable) && !later.contains(&&Slot::Variable(variable));
+        let by = match [subject, object].map(is_only_counted) {
             [true, true] => None,
             [true, false] => Some(Order::ByObject),
             [false, true] => Some(Order::BySubject),
             [false, false] => return None,
         };
         let predicate = if let Slot::Constant(id) = middle { Some(id) } else { None };
-        let largest = self.largest.filter(|_| predicate.is_some() && by.is_some());
-        let differ = start != end && middle != start && middle != end && self.clauses.is_empty();
-        (differ && self.view != View::Asserted && self.matches_max.is_none()).then_some(Counting {
+        let largest = self.largest.filter(|_| predicate.is_some() && by.is_some() && later.is_empty());
+        let differ = start != end && middle != start && middle != end;
+        // Owners that go on to later patterns count as they go, but the objects' owners do not know the subjects' cliques.
+        let pays = later.is_empty() || (by == Some(Order::ByObject) && self.counted && self.has_cliques);
+        (differ && pays && self.view != View::Asserted && self.matches_max.is_none()).then_some(Counting {
             view: self.view,
             predicate,
             by,
@@ -222,6 +238,7 @@ impl Closure {
             matches_max: None,
             named,
             partition: None,
+            scan_order: Order::BySubject,
         })
     }
 
@@ -238,21 +255,18 @@ impl Closure {
         wave_rows: usize,
         take: &mut dyn FnMut(Vec<Found>) -> Result<()>,
     ) -> Result<()> {
+        let search = Arc::new(search);
         if let Some(counting) =
             search.as_counting().filter(|_| matches!(&seeds[..], [only] if only.iter().all(Option::is_none)))
         {
             return self.totals(&counting, wave_rows, &mut |totals| {
-                take(
-                    totals
-                        .into_iter()
-                        .map(|total| search.found(&counting, total, seeds[0].clone()))
-                        .collect(),
-                )
+                let found = totals.into_iter().map(|total| search.found(&counting, total, seeds[0].clone()));
+                self.follow(&search, found.collect(), wave_rows, take)
             });
         }
         let bindings =
             seeds.into_iter().enumerate().map(|(seed, ids)| Binding { ids, seed, count: 1 }).collect();
-        self.extend(&Arc::new(search), 0, bindings, wave_rows, take)
+        self.extend(&search, 0, bindings, wave_rows, take)
     }
 
     fn extend(

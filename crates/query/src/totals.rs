@@ -194,8 +194,7 @@ impl Closure {
         wave_totals: &mut usize,
         take: &mut dyn FnMut(Vec<Total>, u64) -> Result<()>,
     ) -> Result<()> {
-        let partitions = only.map_or_else(|| self.all_partitions(), |only| vec![only]);
-        let mut waiting = VecDeque::from_iter(partitions.into_iter().map(|it| (it, first.from)));
+        let mut waiting = VecDeque::from_iter(self.partitions(only).into_iter().map(|it| (it, first.from)));
         while !waiting.is_empty() {
             *wave_totals = (*wave_totals).clamp(PAGE_TOTALS_MIN, WAVE_TOTALS_MAX);
             let wave = Vec::from_iter(waiting.drain(..waiting.len().min(*wave_totals / PAGE_TOTALS_MIN)));

@@ -66,7 +66,8 @@ pub(super) fn page(layout: &Layout, partition: &Partition, request: &PageRequest
         }
         let (mut taken, mut matches) = (0, 0);
         let pattern = binding.apply(merger.pattern);
-        let stopped = scanner.scan(route(layout, pattern).1, pattern, from, &mut work, |triple, work| {
+        let order = search.order_at(layout, request.stage, pattern);
+        let stopped = scanner.scan(order, pattern, from, &mut work, |triple, work| {
             // A page always makes progress. A limited look-up is never split, so its limit needs no memory.
             if matches_max.map_or_else(|| taken > 0 && matcher.is_full(*work, 1), |max| matches >= max) {
                 return ControlFlow::Break(());

@@ -104,7 +104,8 @@ impl Program {
     fn describe_step<'a>(&self, step: &'a Step) -> (String, Vec<&'a Plan>) {
         let (list, place) = (|variables: &[Var]| self.list(variables), |place: &Place| self.place(place));
         let line = match step {
-            Step::Match(Match { folded, .. }) | Step::Scan(Match { folded, .. }) => {
+            Step::Scan(_) => unreachable!("a plan is shown before it is cut into stages"),
+            Step::Match(Match { folded, .. }) => {
                 let folding = if folded.is_empty() { "" } else { ", counting " };
                 format!("match at the owners{folding}{}", list(folded))
             }

@@ -74,8 +74,8 @@ impl Place {
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Step {
     Match(Match),
-    /// The same, but only with the matches of its first pattern that lie in the task's partition.
-    Scan(Match),
+    /// A step that looks in partitions, but only for what it first finds in that of the task.
+    Scan(Box<Step>),
     /// A triple pattern in any named graph, which the variable holds, or else in the active graphs.
     MatchQuad([Place; 3], Option<Var>),
     Graph(Box<Graph>),
@@ -142,7 +142,8 @@ impl Step {
             Self::Join(join) => vec![&join.other],
             Self::Union(plans) => plans.iter().collect(),
             Self::Optional(plan) | Self::With(plan) | Self::Without(plan) => vec![plan],
-            Self::Match(matching) | Self::Scan(matching) => vec![&matching.then],
+            Self::Match(matching) => vec![&matching.then],
+            Self::Scan(step) => step.plans(),
             Self::Filter(computation) | Self::Bind(_, computation) => computation.plans(),
             Self::Source(source) => source.input().into_iter().collect(),
             _ => Vec::new(),

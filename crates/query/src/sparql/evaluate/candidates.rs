@@ -18,6 +18,7 @@ impl Evaluator<'_> {
         &self,
         target: Var,
         candidates: &Candidates,
+        only: Option<usize>,
         rows: Vec<Row>,
         sink: Sink,
     ) -> Result<()> {
@@ -38,9 +39,11 @@ impl Evaluator<'_> {
                 }
             }
         }
-        sink(settled)?;
+        if only.is_none_or(|partition| partition == 0) {
+            sink(settled)?;
+        }
         let (ranges, askers): (Vec<_>, Vec<_>) = askers.into_iter().unzip();
-        self.closure.literals(&ranges, self.wanted_rows.get(), &mut |found| {
+        self.closure.literals(&ranges, only, self.wanted_rows.get(), &mut |found| {
             self.budget.proceed()?;
             self.batched(sink, |out| {
                 found.into_iter().try_for_each(|(range, literal)| {

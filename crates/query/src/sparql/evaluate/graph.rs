@@ -22,6 +22,7 @@ impl Evaluator<'_> {
         &self,
         triple: &[Place; 3],
         graph: Option<Var>,
+        only: Option<usize>,
         mut rows: Vec<Row>,
         sink: Sink,
     ) -> Result<()> {
@@ -54,24 +55,25 @@ impl Evaluator<'_> {
             })
         };
         let Some(graph) = graph else {
-            return self.match_in_active_graphs(&patterns, self.wanted_rows.get(), &mut extend);
+            return self.match_in_active_graphs(&patterns, only, self.wanted_rows.get(), &mut extend);
         };
         let bound: Option<Vec<Id>> = askers.iter().flatten().map(|row| row.values[graph].key()).collect();
         let named = &self.sources.named;
         let graphs =
             bound.map_or(named.clone(), |it| Graphs::among(it.into_iter().filter(|&it| named.contains(it))));
-        self.closure.quads(&patterns, &graphs, self.wanted_rows.get(), &mut extend)
+        self.closure.quads(&patterns, &graphs, only, self.wanted_rows.get(), &mut extend)
     }
 
     /// Hands `take` each triple that matches once, however many of the active graphs hold it.
     pub(super) fn match_in_active_graphs(
         &self,
         patterns: &[[Option<Id>; 3]],
+        only: Option<usize>,
         wave_rows: usize,
         take: &mut dyn FnMut(Vec<Match>) -> Result<()>,
     ) -> Result<()> {
         let graphs = self.sources.default.as_ref().expect("only a plan for given graphs matches in them");
-        self.closure.quads(patterns, graphs, wave_rows, &mut |mut matches| {
+        self.closure.quads(patterns, graphs, only, wave_rows, &mut |mut matches| {
             matches.dedup_by_key(|&mut (position, triple, _)| (position, triple));
             take(matches)
         })

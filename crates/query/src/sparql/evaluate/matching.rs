@@ -3,7 +3,7 @@
 use hashbrown::HashMap;
 use tessera_store::Id;
 
-use super::{Evaluator, Sink};
+use super::{Evaluator, Sink, scan_order::scan_order};
 use crate::{
     View,
     error::Result,
@@ -15,9 +15,11 @@ use crate::{
 };
 
 impl Evaluator<'_> {
+    /// `rest` is what `sink` will do.
     pub(super) fn matching(
         &self,
         step: &Match,
+        rest: &[Step],
         partition: Option<usize>,
         matches_max: Option<usize>,
         mut rows: Vec<Row>,
@@ -69,6 +71,7 @@ impl Evaluator<'_> {
             largest: step.largest,
             matches_max,
             partition,
+            scan_order: scan_order(step, rest),
             ..self.closure.search_for(self.view, patterns)?
         };
 

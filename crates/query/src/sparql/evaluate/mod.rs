@@ -10,6 +10,7 @@ mod group;
 mod join;
 mod matching;
 mod path;
+mod scan_order;
 mod service;
 mod sources;
 mod stages;
@@ -127,7 +128,7 @@ impl<'a> Evaluator<'a> {
         };
         let ended = self.wanting(rows.len() * 4, || match &plan[..] {
             [Step::Match(only)] if only.then.is_empty() => {
-                self.matching(only, None, Some(1), numbered(rows), &mut note)
+                self.matching(only, &[], None, Some(1), numbered(rows), &mut note)
             }
             _ => self.run(plan, numbered(rows), &mut note),
         });
@@ -154,13 +155,15 @@ impl<'a> Evaluator<'a> {
         let keeps_rows = !matches!(step, Step::Forget { .. } | Step::Measure { .. });
         let _in_flight = self.budget.hold(if keeps_rows { rows.iter().map(Row::bytes).sum() } else { 0 })?;
         let next = &mut |rows| self.run(rest, rows, sink);
+        let (step, only) =
+            if let Step::Scan(inner) = step { (&**inner, self.share.partition) } else { (step, None) };
         match step {
-            Step::Match(matching) => self.matching(matching, None, None, rows, next),
-            Step::Scan(matching) => self.matching(matching, self.share.partition, None, rows, next),
-            Step::MatchQuad(triple, graph) => self.match_quad(triple, *graph, rows, next),
+            Step::Scan(_) => unreachable!("no scan is of a scan"),
+            Step::Match(matching) => self.matching(matching, rest, only, None, rows, next),
+            Step::MatchQuad(triple, graph) => self.match_quad(triple, *graph, only, rows, next),
             Step::Graph(graph) => self.graph(graph, rows, next),
             Step::Path(path) => self.walk(path, rows, next),
-            Step::Candidates(target, candidates) => self.candidates(*target, candidates, rows, next),
+            Step::Candidates(target, candidates) => self.candidates(*target, candidates, only, rows, next),
             Step::Join(join) => self.join(join, rows, next),
             Step::Union(plans) => plans.iter().try_for_each(|plan| self.run(plan, rows.clone(), next)),
             Step::Optional(plan) => self.optional(plan, rows, next),

@@ -163,7 +163,7 @@ impl Evaluator<'_> {
             let pattern =
                 |node| if edge.backwards { [None, predicate, node] } else { [node, predicate, None] };
             let patterns = Vec::from_iter(nodes.into_iter().map(pattern));
-            return self.match_in_active_graphs(&patterns, WAVE_ROWS, &mut |matches| {
+            return self.match_in_active_graphs(&patterns, None, WAVE_ROWS, &mut |matches| {
                 for (_, [subject, predicate, object], _) in matches {
                     if !excluded.contains(&predicate) {
                         if edge.backwards { take(object, subject) } else { take(subject, object) }?;

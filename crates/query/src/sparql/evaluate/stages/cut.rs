@@ -181,8 +181,7 @@ impl Cutter<'_, '_> {
             if rows >= self.partitions {
                 return Ok((Pipeline::reading(Shuffled::Rows(0), self.deal(vec![runs], 0)), step));
             }
-            pipeline =
-                Pipeline::of_rows(runs);
+            pipeline = Pipeline::of_rows(runs);
         }
         let layout = self.evaluator.closure.layout();
         let is_narrow = matches!(&step, Step::Match(it) if !split::is_spread(layout, &it.patterns[0].0));
@@ -274,9 +273,7 @@ impl Cutter<'_, '_> {
             .evaluator
             .for_share(share)
             .trial(&plan, |alone, _| alone.work(&work, self.thresholds.reply_bytes * KEPT_REPLIES))?;
-        Ok(runs.map(|runs| {
-            Pipeline::of_rows(runs)
-        }))
+        Ok(runs.map(|runs| Pipeline::of_rows(runs)))
     }
 
     /// Runs `pipeline` as a stage whose tasks do the `work` for its plan.

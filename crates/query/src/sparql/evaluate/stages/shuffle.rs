@@ -126,7 +126,8 @@ impl<'a> Writer<'a> {
     }
 
     pub fn end_run(&mut self) -> Result<()> {
-        let (mut all, mut blocks) = (ByteBuf::with_capacity(std::mem::take(&mut self.bytes)), VecDeque::new());
+        let (mut all, mut blocks) =
+            (ByteBuf::with_capacity(std::mem::take(&mut self.bytes)), VecDeque::new());
         for (bucket, (bytes, records)) in std::mem::take(&mut self.buckets) {
             blocks.push_back(Block {
                 bucket,

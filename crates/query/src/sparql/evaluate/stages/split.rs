@@ -4,7 +4,7 @@ use tessera_store::{Id, Layout};
 
 use crate::{
     search::route,
-    sparql::plan::{Join, Match, Place, Plan, Source, Step},
+    sparql::plan::{Graph, Join, Match, Place, Plan, Source, Step},
 };
 
 /// The keys of the constants in `triple`.
@@ -41,7 +41,11 @@ pub(super) fn by_partition(step: &Step) -> Option<Step> {
     };
     match step {
         // The largest groups of a partition need not be the largest of all.
-        Step::Match(whole) => Some(Step::Scan(Match { largest: None, ..whole.clone() })),
+        Step::Match(whole) => Some(Step::Scan(Step::Match(Match { largest: None, ..whole.clone() }).into())),
+        Step::MatchQuad(..) | Step::Candidates(..) => Some(Step::Scan(step.clone().into())),
+        Step::Graph(graph) => {
+            Some(Step::Graph(Graph { plan: branch(&graph.plan)?, ..(**graph).clone() }.into()))
+        }
         Step::Union(plans) => plans.iter().map(branch).collect::<Option<_>>().map(Step::Union),
         _ => None,
     }
