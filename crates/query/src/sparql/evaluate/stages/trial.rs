@@ -1,11 +1,8 @@
 //! Tries a plan on one thread, with a bound on what it may read. What a query will cost cannot be told from its text.
 
-use std::{
-    cell::Cell,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
 use super::{Cluster, split};
@@ -21,8 +18,9 @@ use crate::{
 
 /// Each partition costs a stage a task, which makes a trial worth more where there are many.
 const PARTITIONS_PER_DOUBLING: usize = 256;
-/// A query that gives so many rows within its trial is held up by writing them, and stays on its one thread.
-const STREAMING_ROWS: usize = 4096;
+/// Writing a term takes as long as so much reading. A query that reads no more than that is held up by its client, and stays on its
+/// one thread.
+const WORK_PER_TERM_WRITTEN: usize = 8;
 const HELD_BYTES_MAX: usize = 4 << 20;
 
 /// Cancels a read once it has had its allowance.
@@ -36,17 +34,25 @@ impl Rationed {
     fn is_used_up(&self) -> bool {
         self.work.load(Relaxed) > self.work_max.load(Relaxed)
     }
+
+    fn allow(&self, work: usize) {
+        self.work_max.store(self.work_max.load(Relaxed).saturating_add(work), Relaxed);
+    }
 }
 
 impl Shards for Rationed {
     fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>> {
+        let names_rows = matches!(requests[..], [(_, Request::Texts(..) | Request::Sizes(_)), ..]);
         // The owners already share those among their cores, and send back little.
         let is_free = requests.iter().any(|(_, request)| request.is_long());
         let replies = self.shards.ask(requests)?;
         let work =
             |reply: &Reply| if let Reply::Totals(page) = reply { page.totals.len() } else { reply.work() };
-        self.work.fetch_add(if is_free { 0 } else { replies.iter().map(work).sum() }, Relaxed);
-        if self.is_used_up() { Err(Error::Cancelled) } else { Ok(replies) }
+        let work_before =
+            self.work.fetch_add(if is_free { 0 } else { replies.iter().map(work).sum() }, Relaxed);
+        // The first rows may go on to be written, which earns the query more.
+        let is_spared = names_rows || work_before < self.work_max.load(Relaxed) / 4;
+        if self.is_used_up() && !is_spared { Err(Error::Cancelled) } else { Ok(replies) }
     }
 
     fn upstream(&self) -> Option<&dyn Upstream> {
@@ -68,23 +74,23 @@ impl Evaluator<'_> {
         if !self.may_spread(plan) {
             return self.for_each(plan, take);
         }
-        let (mut held, mut held_bytes, is_streaming) = (Vec::new(), 0, Cell::new(false));
-        let may_stream = !grows_as_it_streams(plan);
-        let tried = self.trial(plan, |evaluator, release| {
+        let (mut held, mut held_bytes, may_stream) = (Vec::new(), 0, !grows_as_it_streams(plan));
+        let tried = self.trial(plan, |evaluator, allow| {
             evaluator.for_each(plan, |row| {
-                if is_streaming.get() {
+                if held_bytes > HELD_BYTES_MAX {
                     return take(row);
                 }
+                allow(WORK_PER_TERM_WRITTEN * self.written.len());
                 held_bytes += row.bytes();
                 held.push(row);
-                match (may_stream, held_bytes > HELD_BYTES_MAX) {
-                    (true, is_full) if is_full || held.len() == STREAMING_ROWS => {
-                        is_streaming.set(true);
-                        release();
+                match (held_bytes > HELD_BYTES_MAX, may_stream) {
+                    (false, _) => Ok(()),
+                    (true, false) => Err(Error::OverLimit("a trial holds no more rows".to_owned())),
+                    (true, true) => {
+                        // What has been given cannot be taken back.
+                        allow(usize::MAX);
                         held.drain(..).try_for_each(&mut take)
                     }
-                    (_, true) => Err(Error::OverLimit(String::new())),
-                    (_, false) => Ok(()),
                 }
             })
         })?;
@@ -118,11 +124,12 @@ impl Evaluator<'_> {
         Ok(found)
     }
 
-    /// What `attempt` makes of `plan`, unless that reads too much or outgrows the memory. It is given a way to lift those bounds.
+    /// What `attempt` makes of `plan`, unless that reads too much or outgrows the memory. It is given a way to allow more work;
+    /// `usize::MAX` lifts both bounds.
     pub(super) fn trial<T>(
         &self,
         plan: &Plan,
-        attempt: impl FnOnce(&Evaluator, &dyn Fn()) -> Result<T>,
+        attempt: impl FnOnce(&Evaluator, &dyn Fn(usize)) -> Result<T>,
     ) -> Result<Option<T>> {
         let doublings = PARTITIONS_PER_DOUBLING + self.closure.layout().partitions;
         let work_max = self.cluster().thresholds().trial_work * doublings / PARTITIONS_PER_DOUBLING;
@@ -134,7 +141,7 @@ impl Evaluator<'_> {
         let closure = self.closure.through(rationed.clone());
         let evaluator =
             Evaluator { share: self.share.clone(), ..Evaluator::within(&closure, self.budget, self.scope()) };
-        match attempt(&evaluator, &|| rationed.work_max.store(usize::MAX, Relaxed)) {
+        match attempt(&evaluator, &|work| rationed.allow(work)) {
             Err(Error::Cancelled) if rationed.is_used_up() => Ok(None),
             Err(Error::OverLimit(_)) if rationed.work_max.load(Relaxed) < usize::MAX => Ok(None),
             outcome => outcome.map(Some),
