@@ -53,7 +53,7 @@ class Node:
 
     def start(self, failpoints=None, **settings):
         cluster = self.cluster
-        failpoints = failpoints or cluster.failpoints
+        failpoints = ",".join(filter(None, [failpoints, cluster.failpoints]))
         environment = os.environ | SETTINGS | settings | ({"TESSERA_FAILPOINTS": failpoints} if failpoints else {})
         if cluster.false_clocks:
             (library,) = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
@@ -201,7 +201,7 @@ class Cluster:
         self.seeds = ",".join(f"{host(number)}:{PORT}" for number in range(size))
         self.nodes, self.addresses, self._made = [], [], 0
         self.replaced = False
-        # For a node that is started with none of its own.
+        # Every node that is started has these too.
         self.failpoints = None
         for _ in range(size):
             self.add()

@@ -10,8 +10,8 @@ FAILPOINTS = ["query-before-task", "query-before-reading-spilled"]
 
 
 def begin(t):
-    """With one of those failpoints named, a node spreads every query, however little data there is."""
-    t.cluster.failpoints = f"{FAILPOINTS[0]}=sleep:0"
+    """From now on a node spreads every query, however little data there is."""
+    t.cluster.failpoints = "spread-every-query=sleep:0"
     restart_all(t, None)
     t.begin()
     t.workload.analyse()

@@ -6,8 +6,7 @@ use tessera_testkit::cluster::{Cluster, Signal, retried, wait_until};
 
 use crate::{BINARY, ask, publish, rows};
 
-/// Naming one of the failpoints of queries makes a node spread them all.
-pub const SPREAD: &str = "query-before-task=sleep:0";
+pub const SPREAD: &str = "spread-every-query=sleep:0";
 const GROUPS: &str =
     "SELECT ?g (COUNT(DISTINCT ?n) AS ?k) { ?n <e:in> ?g MINUS { ?n <e:odd> ?x } } GROUP BY ?g";
 /// It spills the groups, and then goes through billions of rows.
@@ -65,7 +64,7 @@ fn a_node_that_fails_in_a_query_costs_time_or_a_refusal() {
     for fault in
         ["query-before-task=crash@2", "query-before-task=stop@2", "query-before-reading-spilled=crash@1"]
     {
-        let cluster = with_groups([SPREAD, SPREAD, fault]);
+        let cluster = with_groups([SPREAD, SPREAD, &format!("{SPREAD},{fault}")]);
         wait_until("the fault has struck", || {
             assert_eq!(rows(&cluster, 0, "", GROUPS), groups(), "{fault}");
             cluster.log(2).contains("failpoint")

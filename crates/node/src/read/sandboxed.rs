@@ -147,9 +147,7 @@ impl Cluster for Through {
     }
 
     fn thresholds(&self) -> Thresholds {
-        // A test that waits at one of these has too few triples for its queries to get there otherwise.
-        if ["query-before-task", "query-before-reading-spilled"].into_iter().any(tessera_failpoints::is_armed)
-        {
+        if tessera_failpoints::is_armed("spread-every-query") {
             Thresholds::LOWEST
         } else {
             Thresholds::USUAL
