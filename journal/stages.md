@@ -26,7 +26,7 @@ It replaced the filters at the owners (`PushedFilter`, its request and its sandb
 all, and a task uses them for its own partition.
 
 ## Decisions on the way
-- **No estimate decides whether a query is spread.** It is tried on one thread until it has read 65,536 entries (twice that with 256 partitions), and
+- **No estimate decides whether a query is spread.** It is tried on one thread until it has read 65,536 entries, and
   then starts again. So a small query pays for one allocation, and a wrong estimate costs at most that trial. An estimate only skips a hopeless trial.
 - **The plan travels, and not the text.** Compiling it again on each node would be smaller, but two nodes with different estimates would split different
   plans, and silently lose rows. Only sandboxes decode a plan, since that compiles its regular expressions.

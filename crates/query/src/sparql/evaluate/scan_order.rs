@@ -19,7 +19,7 @@ pub(super) fn scan_order(step: &Match, rest: &[Step]) -> Order {
     };
     let later_patterns = step.patterns[1..].iter().find_map(in_pattern);
     let in_step = |step: &Step| match step {
-        Step::Decode(variables) | Step::DecodeCliques(variables) => order_of(ends, variables),
+        Step::Decode(variables) => order_of(ends, variables),
         Step::Match(next) => next.patterns.iter().find_map(in_pattern),
         _ => step.plans().first()?.first().and_then(|first| match first {
             Step::Match(inner) => inner.patterns.iter().find_map(in_pattern),

@@ -272,7 +272,7 @@ impl Cutter<'_, '_> {
         let runs = self
             .evaluator
             .for_share(share)
-            .trial(&plan, |alone, _| alone.work(&work, self.thresholds.reply_bytes * KEPT_REPLIES))?;
+            .trial(&plan, true, |alone, _| alone.work(&work, self.thresholds.reply_bytes * KEPT_REPLIES))?;
         Ok(runs.map(|runs| Pipeline::of_rows(runs)))
     }
 

@@ -74,7 +74,7 @@ pub struct Extent {
 /// Sizes that change the speed and the memory needed, but never an answer.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Thresholds {
-    /// How many entries and terms a trial may have read, in a closure of few partitions.
+    /// How many entries and terms a trial may have read.
     pub trial_work: usize,
     /// How much a task groups or sorts before it passes that on and starts afresh.
     pub state_bytes: usize,

@@ -11,13 +11,11 @@ use crate::{
     error::Result,
     sparql::{
         evaluate::Evaluator,
-        plan::{Plan, Source, Step},
+        plan::{Match, Plan, Source, Step},
         row::Row,
     },
 };
 
-/// Each partition costs a stage a task, which makes a trial worth more where there are many.
-const PARTITIONS_PER_DOUBLING: usize = 256;
 /// Writing a term takes as long as so much reading. A query that reads no more than that is held up by its client, and stays on its
 /// one thread.
 const WORK_PER_TERM_WRITTEN: usize = 8;
@@ -75,7 +73,7 @@ impl Evaluator<'_> {
             return self.for_each(plan, take);
         }
         let (mut held, mut held_bytes, may_stream) = (Vec::new(), 0, !grows_as_it_streams(plan));
-        let tried = self.trial(plan, |evaluator, allow| {
+        let tried = self.trial(plan, !may_stream, |evaluator, allow| {
             evaluator.for_each(plan, |row| {
                 if held_bytes > HELD_BYTES_MAX {
                     return take(row);
@@ -113,7 +111,7 @@ impl Evaluator<'_> {
         if !self.may_spread(plan) {
             return alone(self);
         }
-        if let Some(found) = self.trial(&Plan::new(), |evaluator, _| alone(evaluator))? {
+        if let Some(found) = self.trial(plan, false, |evaluator, _| alone(evaluator))? {
             return Ok(found);
         }
         let (first, mut found) = (Source::Slice { input: plan.clone(), offset: 0, limit: Some(1) }, false);
@@ -125,15 +123,15 @@ impl Evaluator<'_> {
     }
 
     /// What `attempt` makes of `plan`, unless that reads too much or outgrows the memory. It is given a way to allow more work;
-    /// `usize::MAX` lifts both bounds.
+    /// `usize::MAX` lifts both bounds. Unless it `needs_all` rows, it may stop early or pass them on.
     pub(super) fn trial<T>(
         &self,
         plan: &Plan,
+        needs_all: bool,
         attempt: impl FnOnce(&Evaluator, &dyn Fn(usize)) -> Result<T>,
     ) -> Result<Option<T>> {
-        let doublings = PARTITIONS_PER_DOUBLING + self.closure.layout().partitions;
-        let work_max = self.cluster().thresholds().trial_work * doublings / PARTITIONS_PER_DOUBLING;
-        if work_max == 0 || self.is_hopeless(plan, work_max)? {
+        let work_max = self.cluster().thresholds().trial_work;
+        if work_max == 0 || self.is_hopeless(plan, needs_all, work_max)? {
             return Ok(None);
         }
         let shards = self.closure.shards.clone();
@@ -148,9 +146,8 @@ impl Evaluator<'_> {
         }
     }
 
-    /// Whether `plan` groups or sorts all the matches of a first pattern that has too many for a trial.
-    fn is_hopeless(&self, mut plan: &[Step], work_max: usize) -> Result<bool> {
-        let mut needs_all = false;
+    /// Whether `plan` must go through all the matches of a first pattern that has too many for a trial.
+    fn is_hopeless(&self, mut plan: &[Step], mut needs_all: bool, work_max: usize) -> Result<bool> {
         loop {
             plan = match plan.first() {
                 Some(Step::Source(Source::Group { input, .. } | Source::Sort { input, .. })) => {
@@ -162,11 +159,7 @@ impl Evaluator<'_> {
                     input
                 }
                 Some(Step::Source(Source::Distinct { input, .. })) => input,
-                // One pattern that is only counted may not have to be read.
-                Some(Step::Match(first))
-                    if needs_all
-                        && (first.patterns.len() + first.then.len() > 1 || first.folded.is_empty()) =>
-                {
+                Some(Step::Match(first)) if needs_all && !is_only_counted(first, &plan[1..]) => {
                     let triple = &first.patterns[0].0;
                     let pattern = split::constants(triple);
                     let is_known = (0..3).all(|at| pattern[at].is_some() == triple[at].variable().is_none());
@@ -179,6 +172,13 @@ impl Evaluator<'_> {
             };
         }
     }
+}
+
+/// Whether `step` and `rest` do no more than count one pattern, for which its matches need not be read.
+fn is_only_counted(step: &Match, rest: &[Step]) -> bool {
+    step.patterns.len() + step.then.len() == 1
+        && !step.folded.is_empty()
+        && rest.iter().all(|step| step.plans().is_empty())
 }
 
 /// Whether it holds the more, the more rows it has given.
