@@ -190,8 +190,8 @@ struct Matcher<'a> {
     request: &'a PageRequest,
     sizes: Sizes<'a>,
     found: Vec<Found>,
-    /// The positions in `found` of the whole matches, by the hashes of their values, if variables are folded.
-    folded: HashTable<usize>,
+    /// The positions in `found` of the whole matches, each after the hash of its values, if variables are folded.
+    folded: HashTable<(u64, usize)>,
     hasher: DefaultHashBuilder,
     /// Room for the match that is being finished.
     whole: Binding,
@@ -316,13 +316,14 @@ impl<'a> Matcher<'a> {
         whole.ids.clone_from(&binding.ids);
         (whole.seed, whole.count) = (binding.seed, binding.count);
         self.sizes.fold(&request.search.folded, whole);
-        let hash = |it: &Binding| self.hasher.hash_one((it.seed, &it.ids));
-        let is_same =
-            |&at: &usize| found[at].binding.seed == whole.seed && found[at].binding.ids == whole.ids;
-        match folded.find(hash(whole), is_same) {
-            Some(&at) => found[at].binding.count = found[at].binding.count.saturating_add(whole.count),
+        let hash = self.hasher.hash_one((whole.seed, &whole.ids));
+        let is_same = |&(its_hash, at): &(u64, usize)| {
+            its_hash == hash && found[at].binding.seed == whole.seed && found[at].binding.ids == whole.ids
+        };
+        match folded.find(hash, is_same) {
+            Some(&(_, at)) => found[at].binding.count = found[at].binding.count.saturating_add(whole.count),
             None => {
-                folded.insert_unique(hash(whole), found.len(), |&at| hash(&found[at].binding));
+                folded.insert_unique(hash, (hash, found.len()), |&(hash, _)| hash);
                 found.push(Found { stage, binding: whole.clone() });
             }
         }

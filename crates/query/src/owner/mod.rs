@@ -51,9 +51,7 @@ pub fn answer(
         }
         Request::Representatives(ids) => Reply::Representatives(partition.representatives(ids)),
         Request::Sizes(ids) if ids.len() > SIZES_LOOKED_UP_MAX => {
-            let counts = aliases.of(partition);
-            let size = |id| counts.binary_search_by_key(id, |it| it.0).map_or(1, |at| 1 + counts[at].1);
-            Reply::Sizes(ids.iter().map(size).collect())
+            Reply::Sizes(ids.iter().map(|&id| aliases.clique_size(partition, id)).collect())
         }
         Request::Sizes(ids) => {
             let mut cliques = CliqueSizes::new(partition);
@@ -182,12 +180,35 @@ impl<'a> CliqueSizes<'a> {
 /// How many aliases each representative has in one partition of one version. It is worked out when it is first needed,
 /// and an owner may keep it or not.
 #[derive(Debug, Default)]
-pub struct AliasCounts(OnceLock<Vec<(Id, u64)>>);
+pub struct AliasCounts {
+    counts: OnceLock<Vec<(Id, u64)>>,
+    /// Bits, by sequence number modulo their length. That of each representative is set, which spares most other terms a search.
+    filter: OnceLock<Vec<u8>>,
+}
 
 impl AliasCounts {
+    fn clique_size(&self, partition: &Partition, id: Id) -> u64 {
+        let counts = self.of(partition);
+        let place =
+            |id: Id, bytes: usize| ((id.sequence() as usize / 8) & (bytes - 1), 1 << (id.sequence() % 8));
+        let filter = self.filter.get_or_init(|| {
+            let mut filter = vec![0; (2 * counts.len()).next_power_of_two()];
+            for &(representative, _) in counts {
+                let (byte, bit) = place(representative, filter.len());
+                filter[byte] |= bit;
+            }
+            filter
+        });
+        let (byte, bit) = place(id, filter.len());
+        if filter[byte] & bit == 0 {
+            return 1;
+        }
+        counts.binary_search_by_key(&id, |it| it.0).map_or(1, |at| 1 + counts[at].1)
+    }
+
     /// In order.
     fn of(&self, partition: &Partition) -> &[(Id, u64)] {
-        self.0.get_or_init(|| {
+        self.counts.get_or_init(|| {
             let mut counts = Vec::<(Id, u64)>::new();
             partition.reader(Order::ByObject).for_each(Span::predicate(Id::ALIAS_OF), |entry| {
                 match counts.last_mut() {

@@ -273,7 +273,7 @@ impl Cutter<'_, '_> {
             .evaluator
             .for_share(share)
             .trial(&plan, true, |alone, _| alone.work(&work, self.thresholds.reply_bytes * KEPT_REPLIES))?;
-        Ok(runs.map(|runs| Pipeline::of_rows(runs)))
+        Ok(runs.map(Pipeline::of_rows))
     }
 
     /// Runs `pipeline` as a stage whose tasks do the `work` for its plan.
