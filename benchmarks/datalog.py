@@ -5,7 +5,11 @@
 An argument is a variable or an `<iri>`. In Notation3 an atom of two arguments is a triple, and an atom of one says that
 its argument has that type. Bodies are written in a good order of joins. Brackets matter only to the peers, which
 store that part of the body in a relation of its own, without the variables that the rest of the rule has no use for.
-The names of such relations start with `aux`, and their rows are not counted.
+The names of such relations start with `aux`, and their rows are not counted. To tessera any other relation of more than
+two places is a helper relation, so its name must start the same way.
+
+`triple(s, p, o)` has a variable predicate, and holds the facts whose relation no rule names. `less`, `atMost` and
+`startsWith` test values.
 """
 import re
 from collections import defaultdict
@@ -13,6 +17,9 @@ from typing import NamedTuple
 
 NAMESPACE = "http://example.org/"
 TOKEN = re.compile(r"(\w+)\(((?:<[^>]*>|[^)])*)\)|[][.]")
+
+TESTS_IN_N3 = {"less": "math:lessThan", "atMost": "math:notGreaterThan", "startsWith": "string:startsWith"}
+ORDER_TESTS = {"less": "{0} < {1}", "atMost": "{0} <= {1}"}
 
 
 class Atom(NamedTuple):
@@ -51,7 +58,20 @@ def variables(body):
 
 
 def arities(rules):
-    return {atom.relation: len(atom.terms) for rule in rules for atom in atoms([rule.head, rule.body])}
+    every = (atom for rule in rules for atom in atoms([rule.head, rule.body]))
+    return {atom.relation: len(atom.terms) for atom in every if atom.relation not in TESTS_IN_N3}
+
+
+def column_types(rules, text, number):
+    """For each relation, the type of each column: `number` if its values get to a test of order, and else `text`."""
+    numeric, size = {(test, side) for test in ORDER_TESTS for side in (0, 1)}, None
+    while len(numeric) != size:
+        size = len(numeric)
+        for rule in rules:
+            uses = [(term, (atom.relation, i)) for atom in [rule.head, *rule.body] for i, term in enumerate(atom.terms)]
+            numbers = {term for term, column in uses if column in numeric}
+            numeric.update(column for term, column in uses if term in numbers)
+    return {r: [number if (r, i) in numeric else text for i in range(arity)] for r, arity in arities(rules).items()}
 
 
 def counted(rules):
@@ -62,7 +82,14 @@ def counted(rules):
 def to_n3(rules, reverse):
     def triple(atom):
         subject, *rest = (term if term[0] == "<" else f"?{term}" for term in atom.terms)
-        return f"{subject} :{atom.relation} {rest[0]}" if rest else f"{subject} a :{atom.relation}"
+        if not rest:
+            return f"{subject} a :{atom.relation}"
+        *middle, value = rest
+        if atom.relation == "triple":
+            return f"{subject} {middle[0]} {value}"
+        if middle:
+            return f"{subject} (helper:{atom.relation} {' '.join(middle)}) {value}"
+        return f"{subject} {TESTS_IN_N3.get(atom.relation, ':' + atom.relation)} {value}"
 
     lines = [f"@prefix : <{NAMESPACE}> ."]
     for head, body in rules:
@@ -74,7 +101,7 @@ def to_n3(rules, reverse):
 def able_to_fire(rules, given):
     """Leaves out the rules that need a relation which is neither given nor derived."""
     needs = [{atom.relation for atom in atoms(rule.body)} for rule in rules]
-    filled, size = set(given), None
+    filled, size = {*given, *TESTS_IN_N3}, None
     while len(filled) != size:
         size = len(filled)
         filled.update(rule.head.relation for rule, needed in zip(rules, needs) if needed <= filled)
@@ -133,16 +160,18 @@ def with_linear_closures(rules, inputs):
     return linear, {edges.get(relation, relation): file for relation, file in inputs.items()}
 
 
-def spell(rule, variable="{}"):
+def spell(rule, variable="{}", starts_with="substr({0}, 0, strlen({1})) = {1}"):
+    tests = ORDER_TESTS | {"startsWith": starts_with}
+
     def atom_text(atom):
-        terms = (f'"{term}"' if term[0] == "<" else variable.format(term) for term in atom.terms)
-        return f"r_{atom.relation}({', '.join(terms)})"
+        terms = [f'"{term}"' if term[0] == "<" else variable.format(term) for term in atom.terms]
+        return tests[atom.relation].format(*terms) if atom.relation in tests else f"r_{atom.relation}({', '.join(terms)})"
 
     return f"{atom_text(rule.head)} :- {', '.join(map(atom_text, rule.body))} ."
 
 
-def declaration(relation, arity, column_type):
-    return f".decl r_{relation}({', '.join(f'c{i}: {column_type}' for i in range(arity))})"
+def declaration(relation, types):
+    return f".decl r_{relation}({', '.join(f'c{i}: {column}' for i, column in enumerate(types))})"
 
 
 def delta_first_plan(rule, readers):
@@ -166,7 +195,7 @@ def delta_first_plan(rule, readers):
 def to_souffle(rules, inputs, tuned=False, brie=False):
     """`inputs` maps relations to their files. Tuning adds plans and `eqrel`; `brie` stores tries in place of B-trees."""
     sizes, rules = counted(rules), without_brackets(rules)
-    columns = arities(rules)
+    columns = column_types(rules, "symbol", "number")
     equivalences = having(rules, SYMMETRY) & having(rules, TRANSITIVITY) if tuned else set()
     rules = [r for r in rules if r.head.relation not in equivalences or shape(r) not in (SYMMETRY, TRANSITIVITY)]
     rules, inputs = with_linear_closures(rules, inputs)
@@ -176,7 +205,7 @@ def to_souffle(rules, inputs, tuned=False, brie=False):
             readers[atom.relation].add(head.relation)
     storage = defaultdict(lambda: " brie" if brie else "", dict.fromkeys(equivalences, " eqrel"))
     return [
-        *(declaration(r, arity, "symbol") + storage[r] for r, arity in (columns | arities(rules)).items()),
+        *(declaration(r, types) + storage[r] for r, types in (columns | column_types(rules, "symbol", "number")).items()),
         *(f'.input r_{relation}(filename="{file}")' for relation, file in inputs.items()),
         *(spell(rule) + (delta_first_plan(rule, readers) if tuned else "") for rule in rules),
         *(f".printsize r_{relation}" for relation in sizes),
@@ -193,7 +222,7 @@ def to_flowlog(rules, inputs):
     sizes = counted(rules)
     rules, inputs = with_linear_closures(without_brackets(rules), inputs)
     return [
-        *(declaration(relation, arity, "string") for relation, arity in arities(rules).items()),
+        *(declaration(relation, types) for relation, types in column_types(rules, "string", "int32").items()),
         *(f'.input r_{relation}(IO="file", filename="{file}", delimiter="\\t")' for relation, file in inputs.items()),
         *map(spell, rules),
         *(f".printsize r_{relation}" for relation in sizes),
@@ -203,9 +232,9 @@ def to_flowlog(rules, inputs):
 def to_nemo(rules, inputs):
     exports = [f"@export r_{relation} :- tsv {{}} ." for relation in counted(rules)]
     rules, inputs = with_linear_closures(without_brackets(rules), inputs)
-    formats = {relation: ", ".join(["string"] * arity) for relation, arity in arities(rules).items()}
+    formats = {relation: ", ".join(types) for relation, types in column_types(rules, "string", "int").items()}
     return [
         *(f'@import r_{r} :- tsv {{ resource = "{file}", format = ({formats[r]}) }} .' for r, file in inputs.items()),
-        *(spell(rule, "?{}") for rule in rules),
+        *(spell(rule, "?{}", "STRSTARTS({0}, {1}) = \"true\"^^<http://www.w3.org/2001/XMLSchema#boolean>") for rule in rules),
         *exports,
     ]

@@ -2,6 +2,7 @@
 import json
 import random
 from collections import defaultdict
+from datetime import datetime, timezone
 
 from . import datalog
 from .workloads import WORKLOADS
@@ -26,6 +27,15 @@ def term(name):
     return f"<{PREFIXES[prefix]}{local}>"
 
 
+def for_peers(term):
+    """The peers read a literal as its bare text, and a time as a number."""
+    if term[0] != '"':
+        return term
+    text = term.split('"')[1]
+    is_time = term.endswith("#dateTime>")
+    return str(int(datetime.fromisoformat(text).replace(tzinfo=timezone.utc).timestamp())) if is_time else text
+
+
 def make(name, seed, path):
     workload = WORKLOADS[name]
     rules = datalog.parse(workload.rules)
@@ -38,13 +48,15 @@ def make(name, seed, path):
             predicate, value = (term(relation), rest[0]) if rest else (term("rdf:type"), term(relation))
             data.write(f"{subject} {predicate} {value} .\n")
             if relation in mentioned:
-                rows[relation].append("\t".join(terms) + "\n")
+                rows[relation].append("\t".join(map(for_peers, terms)) + "\n")
+            elif "triple" in mentioned:
+                rows["triple"].append(f"{subject}\t{predicate}\t{for_peers(value)}\n")
     for relation, lines in rows.items():
         (path / "facts" / f"{relation}.tsv").write_text("".join(lines))
     if rules:
         (path / "rules.dl").write_text(workload.rules)
     if not workload.builtin:
-        (path / "rules.n3").write_text(N3_PREFIXES + datalog.to_n3(rules, workload.reverse) + workload.n3)
+        (path / "rules.n3").write_text(N3_PREFIXES + datalog.to_n3(rules, workload.reverse))
     if seed == DEFAULT_SEED:
         (path / "count").write_text(f"{workload.count}\n")
     # Written last: a folder without it is made again.

@@ -11,7 +11,6 @@ class Workload(NamedTuple):
     count: int  # of the closure, with the default seed
     reverse: bool = False  # tessera gets every body backwards, while the peers keep the good order
     builtin: str = ""  # tessera gets this rule set instead; `rules`, if any, are what it comes to on these facts
-    n3: str = ""  # rules that the notation has no words for, which only tessera gets
 
 
 CLOSURE = """
@@ -85,23 +84,22 @@ related(x, z) :- related(x, y), related(y, z).
 """
 REACH = "Reached(y) :- Reached(x), edge(x, y)."
 THREE_WAY = "mayTreat(drug, disease) :- [encodes(gene, protein), causes(gene, disease)], targets(drug, protein)."
-RANGES = """{ ?v :on ?c ; :at ?p . ?g :of ?c ; :from ?s ; :to ?e . ?p math:notLessThan ?s . ?p math:notGreaterThan ?e }
-    => { ?v :within ?g } ."""
-OVERLAPS = """{ ?a :ward ?w ; :begins ?s ; :ends ?e . ?b :ward ?w ; :begins ?t ; :ends ?f .
-    ?s math:lessThan ?f . ?t math:lessThan ?e } => { ?a :meets ?b } ."""
-PREFIXES = "{ ?r :code ?c . ?g :prefix ?p . ?c string:startsWith ?p } => { ?r :in ?g } ."
-AGREEING = "alike(a, b) :- surname(a, s), born(a, d), town(a, t), surname(b, s), born(b, d), town(b, t)."
-ANNOTATIONS = "{ ?a :about ?s ; :property ?p . ?s ?p ?o } => { ?a :value ?o } ."
+RANGES = "within(v, g) :- of(g, c), from(g, s), to(g, e), [on(v, c), at(v, p)], atMost(s, p), atMost(p, e)."
+OVERLAPS = """meets(a, b) :- ward(a, w), begins(a, s), ends(a, e), [ward(b, w), begins(b, t), ends(b, f)],
+    less(t, e), less(s, f)."""
+PREFIXES = "in(r, g) :- prefix(g, p), code(r, c), startsWith(c, p)."
+AGREEING = "alike(a, b) :- surname(a, s), born(a, d), town(a, t), [surname(b, s), born(b, d), town(b, t)]."
+ANNOTATIONS = "value(a, o) :- about(a, s), property(a, p), triple(s, p, o)."
 FIELDS = """
-{ ?v :new ?o } => { ?v :pointsTo ?o } .
-{ ?v :assign ?w . ?w :pointsTo ?o } => { ?v :pointsTo ?o } .
-{ ?s :storeBase ?b ; :storeField ?f ; :storeValue ?v . ?b :pointsTo ?x . ?v :pointsTo ?y } => { ?x ?f ?y } .
-{ ?l :loadBase ?b ; :loadField ?f ; :loadValue ?v . ?b :pointsTo ?x . ?x ?f ?y } => { ?v :pointsTo ?y } .
+pointsTo(v, o) :- new(v, o).
+pointsTo(v, o) :- pointsTo(w, o), assign(v, w).
+triple(x, f, y) :- [pointsTo(b, x), [storeBase(s, b), storeField(s, f), storeValue(s, v)]], pointsTo(v, y).
+pointsTo(v, y) :- [pointsTo(b, x), [loadBase(l, b), loadField(l, f), loadValue(l, v)]], triple(x, f, y).
 """
 CONTEXTS = """
-{ ?c :caller ?f ; :callee ?g . ?f :makes ?o } => { ?g (helper:gets ?c ?c) ?o } .
-{ ?f (helper:gets ?c ?before) ?o . ?d :caller ?f ; :callee ?g } => { ?g (helper:gets ?d ?c) ?o } .
-{ ?f (helper:gets ?c ?before) ?o } => { ?f :sees ?o } .
+auxGets(g, c, c, o) :- caller(c, f), callee(c, g), makes(f, o).
+auxGets(g, d, c, o) :- auxGets(f, c, before, o), [caller(d, f), callee(d, g)].
+sees(f, o) :- auxGets(f, c, before, o).
 """
 
 random_graph = partial(graphs.power_law, nodes=3000, edges=12_000, skew=1.5)
@@ -139,13 +137,13 @@ WORKLOADS = {
     "three-way": Workload(partial(graphs.drugs, size=333_333), THREE_WAY, 1_320_975, reverse=True),
     "rule-chain": Workload(partial(graphs.permutation, count=1000), RULE_CHAIN, 3_002_000),
     "reach-path": Workload(partial(graphs.path, length=200_000), REACH, 400_001),
-    "ranges": Workload(partial(graphs.genome, variants=100_000, genes=20_000), "", 475_310, n3=RANGES),
-    "overlaps": Workload(partial(graphs.stays, count=60_000), "", 354_209, n3=OVERLAPS),
-    "prefixes": Workload(partial(graphs.codes, records=50_000, groups=500), "", 83_982, n3=PREFIXES),
+    "ranges": Workload(partial(graphs.genome, variants=100_000, genes=20_000), RANGES, 475_310),
+    "overlaps": Workload(partial(graphs.stays, count=60_000), OVERLAPS, 354_209),
+    "prefixes": Workload(partial(graphs.codes, records=50_000, groups=500), PREFIXES, 83_982),
     "agreeing": Workload(partial(graphs.records, count=300_000), AGREEING, 1_200_076),
-    "annotations": Workload(partial(graphs.annotations, count=500_000), "", 2_175_255, n3=ANNOTATIONS),
-    "fields": Workload(partial(graphs.fields, modules=1000), "", 4_985_113, n3=FIELDS),
-    "contexts": Workload(partial(graphs.calls, functions=30_000), "", 494_375, n3=CONTEXTS),
+    "annotations": Workload(partial(graphs.annotations, count=500_000), ANNOTATIONS, 2_175_255),
+    "fields": Workload(partial(graphs.fields, modules=1000), FIELDS, 4_985_113),
+    "contexts": Workload(partial(graphs.calls, functions=30_000), CONTEXTS, 494_375),
     "equivalence": Workload(groups, EQUIVALENCE, 5_042_541),
     "horst-equivalence": Workload(partial(groups, declared=True), EQUIVALENCE, 5_042_543, builtin="owl-horst"),
     "horst-predicates": Workload(partial(graphs.predicates, size=1_000_000), "", 3_476_880, builtin="owl-horst"),
