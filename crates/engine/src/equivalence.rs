@@ -107,10 +107,10 @@ pub(crate) fn close(
     let to_holders =
         |first: Member| holders(first.term, store).map(move |holder| (holder, (first, root(first))));
     let rooted = BTreeSet::from_iter(exchange.shuffle(firsts.into_iter().flat_map(to_holders)));
-    let mut objects = exchange.shuffle_with(|send| {
+    let objects = exchange.shuffle_with(|send| {
         for new in new_objects {
             let component = root(new.component);
-            send(component.partition(), Object { component, ..new });
+            send(Address::Partition(component.partition()), Object { component, ..new });
         }
         for stored in store.stored() {
             let mut reader = store.reader(stored, Order::BySubject, Age::Old);
@@ -119,11 +119,12 @@ pub(crate) fn close(
             {
                 reader.for_each(Span::key(equivalences[first.equivalence].predicate, first.term), |entry| {
                     let old = Object { component, old_component: Some(first.term), object: entry.value() };
-                    entry.is_live().then(|| send(component.partition(), old));
+                    entry.is_live().then(|| send(Address::Partition(component.partition()), old));
                 });
             }
         }
     });
+    let mut objects = objects.unwrap_or_default();
     *work += objects.len() as u64;
     objects.sort_unstable();
     for component in objects.chunk_by(|a, b| a.component == b.component) {

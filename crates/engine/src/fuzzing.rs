@@ -4,14 +4,14 @@ use crate::{
     broadcast::UPDATES,
     candidates::{CANDIDATES, PRODUCTS},
     cardinalities::COUNTS,
-    exchange::{Channel, Mail, Payload},
+    exchange::{Channel, Packet, Payload},
     join::ROWS,
     numbering::TERMS,
 };
 
 /// The part of a message that is ours; timely puts a header before it.
 #[derive(serde::Deserialize)]
-pub struct Envelopes(Mail);
+pub struct Envelopes(Packet);
 
 impl Envelopes {
     /// Decodes every message as its receiver would, for a channel of each encoding.

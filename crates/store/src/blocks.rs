@@ -100,7 +100,7 @@ impl Blocks {
     }
 
     /// No blocks yet. With a `scratch` directory, they will go straight to a nameless file there.
-    pub(crate) fn new(scratch: Option<&Path>) -> Self {
+    pub fn new(scratch: Option<&Path>) -> Self {
         let in_file = |directory| Source::nameless(directory).unwrap_or_else(|error| error.raise());
         let place = scratch.map(in_file).map(|source| Place::File { source, offset: 0 });
         Self { place: place.unwrap_or_default(), ..Self::default() }
@@ -205,7 +205,9 @@ impl Blocks {
         }
     }
 
-    pub(crate) fn len(&self) -> usize {
+    /// How many blocks there are.
+    #[expect(clippy::len_without_is_empty, reason = "nobody asks")]
+    pub fn len(&self) -> usize {
         self.ends.len()
     }
 

@@ -30,7 +30,7 @@ impl Vertex for Id {
 
 pub(crate) type Link<V> = (V, V);
 
-pub(crate) const fn channel<V>() -> Channel<Vec<Link<V>>> {
+const fn channel<V>() -> Channel<Vec<Link<V>>> {
     Channel::new("links")
 }
 
@@ -62,12 +62,12 @@ pub(crate) struct Links<V> {
     sent: usize,
     /// The same on every worker, as is `total`.
     shared: Vec<Link<V>>,
-    total: u64,
+    pub total: u64,
     /// Whether any worker had more.
     pub some_were_dropped: bool,
 }
 
-/// The links that a worker has. All workers have the same variant.
+/// The links that a worker has. All workers know them in the same way.
 pub(crate) enum Known<V> {
     /// All there are, in the same order everywhere.
     All(Vec<Link<V>>),
@@ -115,20 +115,18 @@ impl<V: Vertex> Links<V> {
 
     /// Ends an exchange with the links that this worker `found`. Also returns whatever else it brought.
     pub fn exchange(found: FoundLinks<V>, exchange: &mut Exchange) -> (Self, Inbox) {
-        let (mut links, mut votes) = (Self::default(), Votes::default());
-        links.send(found, exchange, &mut votes);
-        let (mut inbox, votes) = exchange.barrier(votes);
-        links.receive(&mut inbox, votes);
+        let mut links = Self::default();
+        let inbox = links.add(found, exchange);
         (links, inbox)
     }
 
-    /// Ends an exchange that has nothing but more links. Returns whether any worker `found` one.
-    pub fn add(&mut self, found: FoundLinks<V>, exchange: &mut Exchange) -> bool {
+    /// The same for further links.
+    pub fn add(&mut self, found: FoundLinks<V>, exchange: &mut Exchange) -> Inbox {
         let mut votes = Votes::default();
         self.send(found, exchange, &mut votes);
         let (mut inbox, votes) = exchange.barrier(votes);
         self.receive(&mut inbox, votes);
-        votes.links > 0
+        inbox
     }
 
     /// Each of this worker's vertices with each of its neighbours, in the order of the exchanges that brought them.

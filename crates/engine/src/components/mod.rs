@@ -5,22 +5,12 @@
 
 mod links;
 
-use hashbrown::{HashMap, HashSet};
-use serde::{Deserialize, Serialize};
+use hashbrown::HashMap;
 
-pub(crate) use self::links::{FoundLinks, Known, Link, Links, Vertex, channel};
-use crate::exchange::{Address, Channel, Exchange, Item, Votes};
+pub(crate) use self::links::{FoundLinks, Known, Link, Links, Vertex};
+use crate::exchange::Exchange;
 
 type Parents<V> = HashMap<V, V>;
-
-/// Asks a vertex's owner for its parent.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Question<V> {
-    vertex: V,
-    worker: usize,
-}
-
-impl<V: Item> Item for Question<V> {}
 
 /// Pairs each vertex that has links with the one that stands for its component. A worker gets at least its own vertices.
 pub(crate) fn roots<V: Vertex>(links: Known<V>, exchange: &mut Exchange, work: &mut u64) -> Vec<(V, V)> {
@@ -47,7 +37,8 @@ pub(crate) fn roots<V: Vertex>(links: Known<V>, exchange: &mut Exchange, work: &
     let is_known_to_all = matches!(smaller, Known::All(_));
     let mut above: Parents<V> = roots(smaller, exchange, work).into_iter().collect();
     if !is_known_to_all {
-        above = ask(parents.values().copied().collect(), &above, exchange, work).unwrap_or_default();
+        above = grandparents(parents.iter().map(|(&own, &parent)| (own, parent)), &above, exchange, work)
+            .unwrap_or_default();
     }
     parents
         .into_iter()
@@ -65,42 +56,30 @@ fn scrambled(vertex: impl Vertex) -> u64 {
 fn flatten<V: Vertex>(parents: &mut Parents<V>, exchange: &mut Exchange, work: &mut u64) {
     let mut climbing: Vec<V> =
         parents.iter().filter(|(own, parent)| own != parent).map(|(own, _)| *own).collect();
-    while let Some(above) = ask(climbing.iter().map(|own| parents[own]).collect(), parents, exchange, work) {
+    while let Some(above) =
+        grandparents(climbing.iter().map(|own| (*own, parents[own])), parents, exchange, work)
+    {
         climbing.retain(|own| {
             above.get(&parents[own]).map(|&grandparent| parents.insert(*own, grandparent)).is_some()
         });
     }
 }
 
-/// Asks the owners of `vertices` for their parents, of which only those that differ from the vertex come back.
-/// `None` if no worker had anything to ask.
-fn ask<V: Vertex>(
-    vertices: HashSet<V>,
-    own: &Parents<V>,
+/// Takes some of this worker's vertices, each with its parent. Asks the parents' owners what those have `above` them, unless
+/// they are roots. `None` if no worker had anything to ask.
+fn grandparents<V: Vertex>(
+    children: impl Iterator<Item = (V, V)>,
+    above: &Parents<V>,
     exchange: &mut Exchange,
     work: &mut u64,
 ) -> Option<Parents<V>> {
-    let (questions, worker) =
-        (const { Channel::<Vec<Question<V>>>::new("parents wanted") }, exchange.index());
-    let votes = Votes { pending: vertices.len() as u64, ..Votes::default() };
-    exchange.send_each(
-        questions,
-        vertices.into_iter().map(|vertex| (vertex.partition(), Question { vertex, worker })),
-    );
-    let (mut inbox, votes) = exchange.barrier(votes);
-    if votes.pending == 0 {
-        return None;
-    }
-    let mut answers = HashMap::<usize, Vec<Link<V>>>::new();
-    for Question { vertex, worker } in inbox.take_all(questions) {
-        *work += 1;
-        let parent = own.get(&vertex).filter(|&&parent| parent != vertex);
-        parent.into_iter().for_each(|&parent| answers.entry(worker).or_default().push((vertex, parent)));
-    }
-    for (worker, answers) in answers {
-        exchange.send_to_worker(worker, channel(), Address::Everyone, answers);
-    }
-    Some(exchange.receive_all().take_all(channel()).into_iter().collect())
+    let one_child_each: HashMap<V, V> = children.map(|(child, parent)| (parent, child)).collect();
+    let asked = exchange.shuffle_if_any(one_child_each.into_iter().map(|it| (it.0.partition(), it)))?;
+    *work += asked.len() as u64;
+    let answers = asked.into_iter().filter_map(|(parent, child)| {
+        Some((child.partition(), (parent, *above.get(&parent).filter(|&&it| it != parent)?)))
+    });
+    Some(exchange.shuffle(answers).into_iter().collect())
 }
 
 /// Each vertex of `links` with its component's root.

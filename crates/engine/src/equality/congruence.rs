@@ -10,14 +10,12 @@ use tessera_store::{Id, Span};
 
 use crate::{
     components::{Link, Links},
-    exchange::{Channel, Exchange, Item, Votes},
+    exchange::{Exchange, Item},
     leapfrog::for_each_key,
     plan::Functional,
     statistics::Statistics,
     store::Store,
 };
-
-const VALUES: Channel<Vec<Value>> = Channel::new("values of equal terms");
 
 /// Tells `term` the value that an equal term has under one of the functional predicates.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -61,14 +59,9 @@ pub(crate) fn follow(
             );
         }
         statistics.work += (last.len() + told.len()) as u64;
-        let votes = Votes { pending: told.len() as u64, ..Votes::default() };
-        exchange.send_each(VALUES, told);
-        let (mut inbox, votes) = exchange.barrier(votes);
-        if votes.pending == 0 {
-            return;
-        }
+        let Some(mut heard) = exchange.shuffle_if_any(told) else { return };
 
-        let (mut heard, mut found) = (inbox.take_all(VALUES), links.find_more(exchange));
+        let mut found = links.find_more(exchange);
         heard.sort_unstable_by_key(|it| (it.functional, it.term.partition(), it.term));
         for heard in heard.chunk_by(|a, b| a.functional == b.functional) {
             let predicate = &functionals[heard[0].functional];
@@ -86,7 +79,9 @@ pub(crate) fn follow(
                 },
             );
         }
-        if !links.add(found, exchange) {
+        let known = links.total;
+        links.add(found, exchange);
+        if links.total == known {
             return;
         }
     }

@@ -13,17 +13,11 @@ use super::Replacements;
 use crate::{
     cardinalities::Cardinalities,
     components::{self, Known, Link, Links, union_find},
-    exchange::{Channel, Exchange, Item, Outbox},
+    exchange::{Address, Exchange, Item},
     leapfrog::for_each_key,
     plan::Constants,
     store::Store,
 };
-
-const BALLOTS: Channel<Vec<Ballot>> = Channel::new("ballots");
-/// The root of a clique, and its new representative.
-const WINNERS: Channel<Vec<(Id, Id)>> = Channel::new("winners");
-/// A term, and the one that replaces it.
-const REPLACEMENTS: Channel<Vec<(Id, Id)>> = Channel::new("replacements");
 
 /// Bits of a rank, from the most telling down. Below them is the number of the term's aliases.
 mod rank {
@@ -81,8 +75,7 @@ impl Election<'_, '_> {
         let mut members = union_find(links);
         members.retain(|(member, _)| self.store.partition(member.partition()).is_some());
         let own = self.ballots(members);
-        self.exchange.broadcast(BALLOTS, own);
-        let mut ballots = self.exchange.receive_all().take_all(BALLOTS);
+        let mut ballots = self.exchange.all_gather(own);
         ballots.sort_unstable();
         *self.work += ballots.len() as u64;
         cliques(&ballots).flat_map(outcomes).map(|(loser, winner)| (loser.member, winner)).collect()
@@ -101,7 +94,7 @@ impl Election<'_, '_> {
     }
 
     /// A leaf has one neighbour, and votes there. A term that hears from all its neighbours is the centre of a
-    /// star. Takes two exchanges, and also returns the links of the other components.
+    /// star. Takes three exchanges, and also returns the links of the other components.
     fn in_stars(&mut self, around: Vec<Link<Id>>) -> (Replacements, Links<Id>) {
         *self.work += around.len() as u64;
         let by_term = || around.chunk_by(|a, b| a.0 == b.0);
@@ -121,13 +114,11 @@ impl Election<'_, '_> {
                 _ => others.extend(links.iter().filter(|(a, b)| a < b || is_leaf(b))),
             }
         }
-        self.declare(stars.into_iter().flat_map(outcomes));
-        let (others, mut inbox) = Links::exchange(others.into(), self.exchange);
-        (inbox.take_all(REPLACEMENTS).into_iter().collect(), others)
+        (self.declare(stars.into_iter().flat_map(outcomes)), Links::exchange(others.into(), self.exchange).0)
     }
 
     /// Each worker enters only its best member of a clique, so that nobody has to hold a giant one.
-    fn in_components(&mut self, around: Known<Id>) -> Vec<(Id, Id)> {
+    fn in_components(&mut self, around: Known<Id>) -> Replacements {
         let members = components::roots(around, self.exchange, self.work);
         let mut own = self.ballots(members);
         own.sort_unstable();
@@ -136,10 +127,8 @@ impl Election<'_, '_> {
             let winner = best(clique).member;
             clique.iter().map(move |ballot| (ballot.member.partition(), (ballot.root, winner)))
         });
-        self.exchange.send_each(WINNERS, told);
-        let winners: Replacements = self.exchange.receive_all().take_all(WINNERS).into_iter().collect();
-        self.declare(cliques(&own).flat_map(|clique| losers(clique, winners[&clique[0].root])));
-        self.exchange.receive_all().take_all(REPLACEMENTS)
+        let winners: Replacements = self.exchange.shuffle(told).into_iter().collect();
+        self.declare(cliques(&own).flat_map(|clique| losers(clique, winners[&clique[0].root])))
     }
 
     /// Ranks this worker's `members`, which come with their roots. Sorted by member within each partition.
@@ -157,25 +146,26 @@ impl Election<'_, '_> {
 
     /// Sends `ballots` to their roots. Returns those that came, with those already `here`, sorted within each partition.
     fn cast(&mut self, ballots: Vec<Ballot>, mut here: Vec<Ballot>) -> Vec<Ballot> {
-        self.exchange.send_each(BALLOTS, ballots.into_iter().map(|ballot| (ballot.root.partition(), ballot)));
-        let arrived = self.exchange.receive_all().take_all(BALLOTS);
+        let arrived =
+            self.exchange.shuffle(ballots.into_iter().map(|ballot| (ballot.root.partition(), ballot)));
         *self.work += arrived.len() as u64;
         here.extend(arrived);
         here.sort_by_key(|&ballot| (ballot.root.partition(), ballot));
         here
     }
 
-    /// Tells those concerned who replaces each loser.
-    fn declare(&mut self, outcomes: impl Iterator<Item = (Ballot, Id)>) {
-        let mut outbox = Outbox::new(REPLACEMENTS, self.exchange);
-        for (loser, winner) in outcomes {
-            if loser.rank & rank::WIDELY_KNOWN == 0 {
-                outbox.push(self.exchange, loser.member.partition(), (loser.member, winner));
-            } else {
-                outbox.push_to_everyone(self.exchange, (loser.member, winner));
+    /// Tells those concerned who replaces each loser, and returns what this worker was told.
+    fn declare(&mut self, outcomes: impl Iterator<Item = (Ballot, Id)>) -> Replacements {
+        let told = self.exchange.shuffle_with(|send| {
+            for (Ballot { member, rank, .. }, winner) in outcomes {
+                let is_private = rank & rank::WIDELY_KNOWN == 0;
+                send(
+                    if is_private { Address::Partition(member.partition()) } else { Address::Everyone },
+                    (member, winner),
+                );
             }
-        }
-        outbox.flush(self.exchange);
+        });
+        told.into_iter().flatten().collect()
     }
 
     /// How dear it would be to replace each of `terms`, which are sorted and from one of this worker's partitions.

@@ -1,38 +1,25 @@
 //! Messages that have arrived and wait to be worked on: in memory up to a budget, and in a file beyond it.
 
 use std::{
-    cell::Cell,
+    cell::{Cell, RefCell},
     collections::BTreeMap,
-    fs::File,
-    io::{self, Write},
     marker::PhantomData,
-    path::{Path, PathBuf},
+    path::Path,
     rc::{Rc, Weak},
 };
 
-use tessera_store::{Entry, Error, disk};
-use xxhash_rust::xxh3::xxh3_64;
+use tessera_store::{Blocks, Entry};
 
 use super::message::{Address, Body, Channel, Item, Message, Payload};
 use crate::sort::{UNCONSOLIDATED_ENTRIES_MAX, consolidate};
-
-/// A nameless file that goes when the last message in it has been opened.
-struct SpillFile {
-    file: File,
-    directory: PathBuf,
-    bytes: Cell<u64>,
-}
 
 /// Decides where a worker keeps each message.
 pub(super) struct SpillBuffer<'a> {
     directory: &'a Path,
     memory_bytes_max: usize,
     memory_bytes: Rc<Cell<usize>>,
-    file: Weak<SpillFile>,
-}
-
-fn raise(directory: &Path, source: io::Error) -> ! {
-    Error::Io { path: directory.to_owned(), source }.raise()
+    /// A nameless file, which goes when the last message in it has been opened.
+    file: Weak<RefCell<Blocks>>,
 }
 
 impl<'a> SpillBuffer<'a> {
@@ -50,16 +37,11 @@ impl<'a> SpillBuffer<'a> {
             self.memory_bytes.update(|held| held + bytes);
             return Place::Memory { body, _share: Share { bytes, memory_bytes: self.memory_bytes.clone() } };
         }
-        let file = self.file.upgrade().unwrap_or_else(|| {
-            let file =
-                tempfile::tempfile_in(self.directory).unwrap_or_else(|error| raise(self.directory, error));
-            Rc::new(SpillFile { file, directory: self.directory.to_owned(), bytes: Cell::new(0) })
-        });
+        let file = self.file.upgrade().unwrap_or_else(|| Rc::new(Blocks::new(Some(self.directory)).into()));
         self.file = Rc::downgrade(&file);
-        let encoded = body.into_encoded();
-        let offset = file.bytes.replace(file.bytes.get() + encoded.len() as u64);
-        disk::Watched(&file.file).write_all(&encoded).unwrap_or_else(|error| raise(self.directory, error));
-        Place::File { file, offset, bytes: encoded.len(), checksum: xxh3_64(&encoded) }
+        let block = file.borrow().len();
+        file.borrow_mut().push(&body.into_encoded());
+        Place::File { file, block }
     }
 }
 
@@ -77,7 +59,7 @@ impl Drop for Share {
 
 enum Place {
     Memory { body: Body, _share: Share },
-    File { file: Rc<SpillFile>, offset: u64, bytes: usize, checksum: u64 },
+    File { file: Rc<RefCell<Blocks>>, block: usize },
 }
 
 /// A message that has not been opened yet.
@@ -93,14 +75,7 @@ impl<T: Payload> Delivery<T> {
     pub fn open(self) -> T {
         match self.place {
             Place::Memory { body, .. } => body.open(),
-            Place::File { file, offset, bytes, checksum } => {
-                let SpillFile { file, directory, .. } = &*file;
-                let encoded = disk::read(file, offset, bytes).unwrap_or_else(|error| raise(directory, error));
-                if xxh3_64(&encoded) != checksum {
-                    raise(directory, io::Error::other("a scratch file fails its checksum"));
-                }
-                T::decode(&encoded)
-            }
+            Place::File { file, block } => T::decode(&file.borrow().get(block)),
         }
     }
 }

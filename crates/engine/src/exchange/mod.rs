@@ -44,7 +44,7 @@ pub(crate) use self::{
     outbox::Outbox,
     router::route,
     tally::Votes,
-    transport::Mail,
+    transport::Packet,
 };
 use crate::execution::{Budget, Execution};
 
@@ -219,19 +219,19 @@ impl<'a> Exchange<'a> {
 
     /// Sends what there is of the wave, and moves on to the time `next`.
     fn ship(&mut self, votes: Option<Votes>, next: u64) {
-        let (mut mail, tally) = (Mail::default(), &mut self.open[0].1);
+        let (mut packet, tally) = (Packet::default(), &mut self.open[0].1);
         let waves = (0..).map(Some).zip(&mut self.wave).chain([(None, &mut self.wave_for_all)]);
         for (to, messages) in waves.filter(|(_, messages)| !messages.is_empty()) {
             tally.count_sent(self.index, to, messages);
             let (from, exchange, messages) = (self.index, self.number, mem::take(messages));
-            mail.envelopes.push(Envelope { from, to, exchange, messages });
+            packet.envelopes.push(Envelope { from, to, exchange, messages });
         }
-        mail.closings.extend(votes.map(|votes| (self.number, tally.closing(self.index, votes))));
+        packet.closings.extend(votes.map(|votes| (self.number, tally.closing(self.index, votes))));
         let route = |to| if self.inward.is_some() { 0..1 } else { router::among(self.execution.workers, to) };
         if next > self.outward.time() {
             self.wave_bytes = 0;
         }
-        self.outward.send(mail, route, next);
+        self.outward.send(packet, route, next);
         self.outbound_bytes = 0;
     }
 
@@ -252,7 +252,7 @@ impl<'a> Exchange<'a> {
         }
     }
 
-    fn receive(&mut self, Mail { envelopes, closings }: Mail) {
+    fn receive(&mut self, Packet { envelopes, closings }: Packet) {
         let ahead = |exchange: u64| {
             exchange.checked_sub(self.number).expect("nothing arrives behind the frontier") as usize
         };

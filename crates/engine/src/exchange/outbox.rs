@@ -40,8 +40,13 @@ impl<T: Item> Outbox<T> {
         }
     }
 
+    pub fn push_to(&mut self, exchange: &mut Exchange, to: Address, item: T) {
+        let list = if let Address::Partition(index) = to { index } else { exchange.execution.owners.len() };
+        self.push(exchange, list, item);
+    }
+
     pub fn push_to_everyone(&mut self, exchange: &mut Exchange, item: T) {
-        self.push(exchange, exchange.execution.owners.len(), item);
+        self.push_to(exchange, Address::Everyone, item);
     }
 
     pub fn flush(&mut self, exchange: &mut Exchange) {

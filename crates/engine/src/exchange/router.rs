@@ -1,11 +1,11 @@
-//! Carries mail between the workers of one process and the other processes.
+//! Carries messages between the workers of one process and the other processes.
 //!
 //! Between machines an exchange costs by the message, not by the byte. So only the routers are connected, and each
 //! passes on what it has in one piece, with the closings added up.
 //!
-//! Mail goes through a chain of transports: from the workers, over each hop of the [`Grid`], and to the workers. The router
+//! A packet goes through a chain of transports: from the workers, over each hop of the [`Grid`], and to the workers. The router
 //! never advances one of them past the frontier of the one before. So the frontier that a worker sees is still a promise
-//! about every worker's mail.
+//! about every worker's messages.
 
 use std::{
     mem::{self, ManuallyDrop},
@@ -20,12 +20,12 @@ use super::{
     ABANDON_CHECK,
     grid::{Grid, Hop},
     message::Recipient,
-    transport::{END, Mail, Transport},
+    transport::{END, Packet, Transport},
     unwind_if,
 };
 use crate::execution::Execution;
 
-/// Mail waits for the frontier, so that its receivers are woken once and not for each sender, unless there is more than this.
+/// A packet waits for the frontier, so that its receivers are woken once and not for each sender, unless there is more than this.
 const HELD_BYTES_MAX: usize = 1 << 20;
 
 /// The transports out and in. Within a process the router is the timely worker after those that reason.
@@ -35,22 +35,22 @@ pub(super) fn local_transports(timely: &mut Worker) -> (Transport, Transport) {
     (outward, Transport::new(timely, router..router + 1, 0..router))
 }
 
-/// A transport, and the mail that waits for it.
+/// A transport, and the packet that waits for it.
 struct Relay {
     transport: Transport,
-    held: Mail,
+    held: Packet,
     held_bytes: usize,
 }
 
 impl Relay {
     fn new(transport: Transport) -> Self {
-        Self { transport, held: Mail::default(), held_bytes: 0 }
+        Self { transport, held: Packet::default(), held_bytes: 0 }
     }
 
     /// Takes what the transport before has brought, and says whether it is time to [send](Self::send).
-    fn hold(&mut self, mail: Mail, frontier: u64) -> bool {
-        self.held_bytes += mail.bytes();
-        self.held.add(mail);
+    fn hold(&mut self, packet: Packet, frontier: u64) -> bool {
+        self.held_bytes += packet.bytes();
+        self.held.add(packet);
         self.transport.time() < END && (frontier > self.transport.time() || self.held_bytes > HELD_BYTES_MAX)
     }
 
@@ -82,16 +82,16 @@ pub(crate) fn route(
         let is_busy =
             hops.iter().any(|(.., timely)| timely.activations().borrow().empty_for() == Some(Duration::ZERO));
         local.step_or_park(Some(if is_busy { Duration::ZERO } else { ABANDON_CHECK }));
-        let (mut mail, mut frontier) = outward.receive();
+        let (mut packet, mut frontier) = outward.receive();
         for (hop, members, relay, timely) in hops.iter_mut() {
-            if relay.hold(mail, frontier) {
+            if relay.hold(packet, frontier) {
                 let process_of = |to: Recipient| to.map(|worker| worker / execution.workers);
                 relay.send(|to| grid.next(*hop, members, process_of(to)), frontier);
             }
             timely.step();
-            (mail, frontier) = relay.transport.receive();
+            (packet, frontier) = relay.transport.receive();
         }
-        if inward.hold(mail, frontier) {
+        if inward.hold(packet, frontier) {
             inward.send(|to| among(execution.workers, to), frontier);
         }
         unwind_if(abandoned);

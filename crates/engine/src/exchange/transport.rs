@@ -37,13 +37,13 @@ pub(super) struct Envelope {
 
 /// All that goes the same way at the same time.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Mail {
+pub(crate) struct Packet {
     pub(super) envelopes: Vec<Envelope>,
     /// For all workers, by exchange.
     pub(super) closings: BTreeMap<u64, Closing>,
 }
 
-impl Mail {
+impl Packet {
     pub(super) fn add(&mut self, later: Self) {
         self.envelopes.extend(later.envelopes);
         for (exchange, closing) in later.closings {
@@ -64,8 +64,8 @@ impl Mail {
 
 /// One timely worker's end of the channel. All the workers of an allocator must make theirs in the same order.
 pub(super) struct Transport {
-    receivers: Vec<Box<dyn Push<Bincode<Mail>>>>,
-    arrivals: Box<dyn Pull<Bincode<Mail>>>,
+    receivers: Vec<Box<dyn Push<Bincode<Packet>>>>,
+    arrivals: Box<dyn Pull<Bincode<Packet>>>,
     /// Held by each sender until the [`END`].
     clock: Option<InputHandleVec<u64, ()>>,
     probe: ProbeHandle<u64>,
@@ -89,15 +89,15 @@ impl Transport {
         self.clock.as_ref().map_or(END, |clock| *clock.time())
     }
 
-    /// Sends each part of `mail` to the receivers that `route` counts off, and moves on to the time `next`.
-    pub fn send(&mut self, mail: Mail, route: impl Fn(Recipient) -> Range<usize>, next: u64) {
-        let mut shares: Vec<_> = self.receivers.iter().map(|_| Mail::default()).collect();
-        for envelope in mail.envelopes {
+    /// Sends each part of `packet` to the receivers that `route` counts off, and moves on to the time `next`.
+    pub fn send(&mut self, packet: Packet, route: impl Fn(Recipient) -> Range<usize>, next: u64) {
+        let mut shares: Vec<_> = self.receivers.iter().map(|_| Packet::default()).collect();
+        for envelope in packet.envelopes {
             let shares = &mut shares[route(envelope.to)];
             let copies = iter::repeat_n(envelope, shares.len());
             shares.iter_mut().zip(copies).for_each(|(share, copy)| share.envelopes.push(copy));
         }
-        shares[route(None)].iter_mut().for_each(|share| share.closings.clone_from(&mail.closings));
+        shares[route(None)].iter_mut().for_each(|share| share.closings.clone_from(&packet.closings));
         for (receiver, share) in self.receivers.iter_mut().zip(shares) {
             if !share.envelopes.is_empty() || !share.closings.is_empty() {
                 receiver.send(share.into());
@@ -109,10 +109,10 @@ impl Transport {
     }
 
     /// What has arrived, and the time before which nothing more can.
-    pub fn receive(&mut self) -> (Mail, u64) {
+    pub fn receive(&mut self) -> (Packet, u64) {
         let frontier = self.probe.with_frontier(|frontier| frontier.first().copied().unwrap_or(END));
-        let mut mail = Mail::default();
-        iter::from_fn(|| self.arrivals.recv()).for_each(|arrival| mail.add(arrival.payload));
-        (mail, frontier)
+        let mut packet = Packet::default();
+        iter::from_fn(|| self.arrivals.recv()).for_each(|arrival| packet.add(arrival.payload));
+        (packet, frontier)
     }
 }
