@@ -1,14 +1,11 @@
 //! The union of many sorted lists of terms, most of which are in several.
 //!
 //! If the terms lie close together, each is marked in a table that has a byte for every id in their range, and reading that
-//! table gives them in order. Otherwise a small cache catches most duplicates, and sorting finds the rest.
-
-use std::mem;
+//! table gives them in order. Otherwise they are sorted.
 
 use tessera_store::{Id, PARTITIONS_MAX};
 
-/// The largest cache and the largest table, which still fit a core's own cache.
-const SLOTS_MAX: usize = 1 << 16;
+/// The largest table that still fits a core's own cache.
 const MARKS_MAX: u64 = 1 << 20;
 /// Reading this many unmarked bytes costs less than sorting does for one term.
 const MARKS_PER_TERM_MAX: u64 = 32;
@@ -20,16 +17,12 @@ pub(crate) struct Union {
     partition_bits: u32,
     /// All 0 between two unions.
     marks: Vec<u8>,
-    /// What passed last through each slot of the cache.
-    slots: Vec<Id>,
-    /// The outcome, and then room for more.
     terms: Vec<Id>,
 }
 
 impl Union {
     pub fn new(partitions: usize) -> Self {
-        let (marks, slots, terms) = Default::default();
-        Self { partition_bits: partitions.next_power_of_two().ilog2(), marks, slots, terms }
+        Self { partition_bits: partitions.next_power_of_two().ilog2(), marks: Vec::new(), terms: Vec::new() }
     }
 
     /// The terms of all `lists`, sorted and each once.
@@ -41,10 +34,14 @@ impl Union {
         let first = place(least, self.partition_bits);
         let range = place(most, self.partition_bits).saturating_sub(first) + 1;
         if range <= MARKS_MAX.min(MARKS_PER_TERM_MAX * total as u64) {
-            self.by_marking(lists, first, range as usize)
-        } else {
-            self.by_sorting(lists, total)
+            return self.by_marking(lists, first, range as usize);
         }
+        self.terms.clear();
+        lists.for_each(|list| self.terms.extend_from_slice(list));
+        // The stable sort merges the sorted lists.
+        self.terms.sort();
+        self.terms.dedup();
+        &self.terms
     }
 
     fn by_marking<'l>(&mut self, lists: impl Iterator<Item = &'l [Id]>, first: u64, range: usize) -> &[Id] {
@@ -67,26 +64,6 @@ impl Union {
                 Id::from_bits(place >> bits << PARTITION_BITS | place & ((1 << bits) - 1))
             }));
         }
-        &self.terms
-    }
-
-    fn by_sorting<'l>(&mut self, lists: impl Iterator<Item = &'l [Id]>, total: usize) -> &[Id] {
-        let size = (total / 2).next_power_of_two().clamp(16, SLOTS_MAX);
-        self.slots.clear();
-        self.slots.resize(size, Id::MAX);
-        let (slots, shift, mut count) = (&mut self.slots[..], u64::BITS - size.ilog2(), 0);
-        for list in lists {
-            self.terms.resize(self.terms.len().max(count + list.len()), Id::MIN);
-            let passed = &mut self.terms[..];
-            for &term in list {
-                let slot = &mut slots[(term.bits().wrapping_mul(0x9e37_79b9_7f4a_7c15) >> shift) as usize];
-                passed[count] = term;
-                count += usize::from(mem::replace(slot, term) != term);
-            }
-        }
-        self.terms.truncate(count);
-        self.terms.sort_unstable();
-        self.terms.dedup();
         &self.terms
     }
 }

@@ -13,11 +13,14 @@ use super::Replacements;
 use crate::{
     cardinalities::Cardinalities,
     components::{self, Known, Link, Links, union_find},
-    exchange::{Address, Exchange, Item},
+    exchange::{Channel, Exchange, Item, Outbox},
     leapfrog::for_each_key,
     plan::Constants,
     store::Store,
 };
+
+/// A term, and the one that replaces it.
+const REPLACEMENTS: Channel<Vec<(Id, Id)>> = Channel::new("replacements");
 
 /// Bits of a rank, from the most telling down. Below them is the number of the term's aliases.
 mod rank {
@@ -94,7 +97,7 @@ impl Election<'_, '_> {
     }
 
     /// A leaf has one neighbour, and votes there. A term that hears from all its neighbours is the centre of a
-    /// star. Takes three exchanges, and also returns the links of the other components.
+    /// star. Takes two exchanges, and also returns the links of the other components.
     fn in_stars(&mut self, around: Vec<Link<Id>>) -> (Replacements, Links<Id>) {
         *self.work += around.len() as u64;
         let by_term = || around.chunk_by(|a, b| a.0 == b.0);
@@ -114,11 +117,13 @@ impl Election<'_, '_> {
                 _ => others.extend(links.iter().filter(|(a, b)| a < b || is_leaf(b))),
             }
         }
-        (self.declare(stars.into_iter().flat_map(outcomes)), Links::exchange(others.into(), self.exchange).0)
+        self.declare(stars.into_iter().flat_map(outcomes));
+        let (others, mut inbox) = Links::exchange(others.into(), self.exchange);
+        (inbox.take_all(REPLACEMENTS).into_iter().collect(), others)
     }
 
     /// Each worker enters only its best member of a clique, so that nobody has to hold a giant one.
-    fn in_components(&mut self, around: Known<Id>) -> Replacements {
+    fn in_components(&mut self, around: Known<Id>) -> Vec<(Id, Id)> {
         let members = components::roots(around, self.exchange, self.work);
         let mut own = self.ballots(members);
         own.sort_unstable();
@@ -128,7 +133,8 @@ impl Election<'_, '_> {
             clique.iter().map(move |ballot| (ballot.member.partition(), (ballot.root, winner)))
         });
         let winners: Replacements = self.exchange.shuffle(told).into_iter().collect();
-        self.declare(cliques(&own).flat_map(|clique| losers(clique, winners[&clique[0].root])))
+        self.declare(cliques(&own).flat_map(|clique| losers(clique, winners[&clique[0].root])));
+        self.exchange.receive_all().take_all(REPLACEMENTS)
     }
 
     /// Ranks this worker's `members`, which come with their roots. Sorted by member within each partition.
@@ -154,18 +160,17 @@ impl Election<'_, '_> {
         here
     }
 
-    /// Tells those concerned who replaces each loser, and returns what this worker was told.
-    fn declare(&mut self, outcomes: impl Iterator<Item = (Ballot, Id)>) -> Replacements {
-        let told = self.exchange.shuffle_with(|send| {
-            for (Ballot { member, rank, .. }, winner) in outcomes {
-                let is_private = rank & rank::WIDELY_KNOWN == 0;
-                send(
-                    if is_private { Address::Partition(member.partition()) } else { Address::Everyone },
-                    (member, winner),
-                );
+    /// Tells those concerned who replaces each loser.
+    fn declare(&mut self, outcomes: impl Iterator<Item = (Ballot, Id)>) {
+        let mut outbox = Outbox::new(REPLACEMENTS, self.exchange);
+        for (loser, winner) in outcomes {
+            if loser.rank & rank::WIDELY_KNOWN == 0 {
+                outbox.push(self.exchange, loser.member.partition(), (loser.member, winner));
+            } else {
+                outbox.push_to_everyone(self.exchange, (loser.member, winner));
             }
-        });
-        told.into_iter().flatten().collect()
+        }
+        outbox.flush(self.exchange);
     }
 
     /// How dear it would be to replace each of `terms`, which are sorted and from one of this worker's partitions.

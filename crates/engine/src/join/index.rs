@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use tessera_rules::SortKey;
-use tessera_store::Id;
+use tessera_store::{Id, gallop};
 
 use super::{rows, texts::Texts};
 use crate::{
@@ -97,10 +97,10 @@ impl JoinIndex {
         };
         let given = |bound: Bound| bound.operator.range(1 - bound.side, text(registers[bound.given]));
         let all = 0..self.ids.len() / self.width;
-        let start = partition_point(all.clone(), |row| order(row).is_lt());
+        let start = gallop(0, all.end, |row| order(row).is_lt());
         let latest = key.bounds[0].map(given);
         let starts_in_time = |row: usize| latest.as_ref().is_none_or(|[_, end]| self.starts[row] <= *end);
-        let end = partition_point(start..all.end, |row| order(row).is_eq() && starts_in_time(row));
+        let end = gallop(start, all.end, |row| order(row).is_eq() && starts_in_time(row));
         found.clear();
         match key.bounds[1].map(given) {
             Some([earliest, _]) => self.find_ending_from(&earliest, all, &(start..end), found),
@@ -129,13 +129,4 @@ impl JoinIndex {
     pub fn outputs(&self, row: usize, count: usize) -> &[Id] {
         &self.ids[(row + 1) * self.width - count..][..count]
     }
-}
-
-/// The first of `rows` that is not `before`. Those that are come first.
-fn partition_point(mut rows: Range<usize>, before: impl Fn(usize) -> bool) -> usize {
-    while !rows.is_empty() {
-        let middle = rows.start + rows.len() / 2;
-        rows = if before(middle) { middle + 1..rows.end } else { rows.start..middle };
-    }
-    rows.start
 }

@@ -51,8 +51,6 @@ const ANY: Id = Id::MAX;
 
 /// A list with this many entries is read only once to be counted.
 const LONG_LIST: usize = 64;
-/// Two lists are intersected by merging unless one is this many times longer, and else by searching that one.
-const MERGED_RATIO_MAX: usize = 2;
 
 /// `None` if nothing can match.
 #[inline(always)]
@@ -234,7 +232,8 @@ impl<'a> Lookup<'a> {
         site.count(shortest.0);
         self.matches.extend_from_slice(self.parts[shortest.1].matches());
         for (_, part) in self.parts.iter().enumerate().filter(|&(place, _)| place != shortest.1) {
-            keep_common(&mut self.matches, part.matches());
+            let has = |value| part.matches().binary_search_by_key(&value, |other| other.value()).is_ok();
+            self.matches.retain(|entry| has(entry.value()));
         }
         true
     }
@@ -266,19 +265,6 @@ impl<'a> Lookup<'a> {
     #[inline]
     pub fn values(&self) -> impl Iterator<Item = Id> {
         self.matches().iter().map(|entry| entry.value())
-    }
-
-    /// If the latest look-up was for `key` and found nothing here, the next key that has entries here, or [`Id::MAX`].
-    #[inline]
-    pub fn next_key_after(&mut self, key: Id) -> Option<Id> {
-        let (Route::Here, Some([predicate, own, _]), Some((_, Some(reader), _))) =
-            (self.route, self.wanted, &mut self.current)
-        else {
-            return None;
-        };
-        let next =
-            || reader.first_from(Span::key(predicate, key).end).filter(|next| next.predicate() == predicate);
-        (own == key && self.matches.is_empty()).then(next).map(|next| next.map_or(Id::MAX, Entry::key))
     }
 
     pub fn has_more(&self) -> bool {
@@ -347,23 +333,6 @@ impl<'a> Lookup<'a> {
         site.count(self.prefetched.len());
         self.prefetched.sort_unstable_by_key(ends);
     }
-}
-
-/// Keeps those of `few` whose value one of `many` has. Each list has one key, and is sorted.
-#[inline]
-fn keep_common(few: &mut Vec<Entry>, many: &[Entry]) {
-    if many.len() > MERGED_RATIO_MAX * few.len() {
-        return few.retain(|entry| many.binary_search_by_key(&entry.value(), |other| other.value()).is_ok());
-    }
-    // Free of branches, which could not be predicted.
-    let (mut kept, mut own, mut other) = (0, 0, 0);
-    while let (Some(&entry), Some(theirs)) = (few.get(own), many.get(other)) {
-        few[kept] = entry;
-        kept += usize::from(entry.value() == theirs.value());
-        own += usize::from(entry.value() <= theirs.value());
-        other += usize::from(entry.value() >= theirs.value());
-    }
-    few.truncate(kept);
 }
 
 fn ends(entry: &Entry) -> (Id, Id) {

@@ -3,33 +3,19 @@
 //! Triggers and shipped rows come sorted by the key that the next atom is looked up by, so the look-ups only move forward
 //! and amount to a merge join.
 
-use tessera_store::{Births, Entry, Id, Order, Reader, Span};
+use tessera_store::{Births, Entry, Id, Order, Reader, Span, gallop};
 
 use super::{
     head::Conclusions,
     lookup::{Lookup, Site},
-    partial::{PartialMatch, Place, SKIP_KEY, bind},
+    partial::{PartialMatch, Place, bind},
     sink::{Sink, StepId},
     values::SetValues,
 };
 use crate::{
-    plan::{Grouping, Merge, Operator, Plan, Probe, Trigger},
+    plan::{Grouping, Merge, Operator, Plan, Probe},
     store::Age,
 };
-
-/// How many of the sorted `entries` come before `end`, in time logarithmic in that number.
-#[inline(always)]
-fn count_before(entries: &[Entry], end: Entry) -> usize {
-    let near = entries.iter().take(8).take_while(|&&entry| entry < end).count();
-    if near < 8 {
-        return near;
-    }
-    let mut reach = 16;
-    while reach < entries.len() && entries[reach] < end {
-        reach *= 2;
-    }
-    reach / 2 + entries[reach / 2..reach.min(entries.len())].partition_point(|&entry| entry < end)
-}
 
 pub(super) struct Matcher<'a> {
     partial: PartialMatch<'a>,
@@ -37,7 +23,6 @@ pub(super) struct Matcher<'a> {
     lookups: Vec<Lookup<'a>>,
     /// The trigger's entries before this one need not be looked at.
     pub done_before: Entry,
-    next_hub: Id,
     old_triggers: Option<Reader<'a>>,
     /// Of the given triples.
     births: Option<Births<'a>>,
@@ -50,7 +35,6 @@ impl<'a> Matcher<'a> {
             partial: PartialMatch { number, plan, site, registers: plan.registers.clone(), head },
             lookups: plan.steps.iter().map(|_| Lookup::default()).collect(),
             done_before: Entry::default(),
-            next_hub: Id::MIN,
             old_triggers: None,
             births: None,
         }
@@ -69,7 +53,7 @@ impl<'a> Matcher<'a> {
         while let Some(&entry) = entries.first() {
             let (key, mut taken) = (Span::key(entry.predicate(), entry.key()), 1);
             if entry < self.done_before {
-                taken = count_before(entries, self.done_before);
+                taken = gallop(1, entries.len(), |it| entries[it] < self.done_before);
             } else if has_flags(&&entry) && bind(&trigger.probe, entry, &mut self.partial.registers) {
                 if let Some(register) = trigger.birth {
                     self.partial.registers[register] = self.birth(entry);
@@ -81,19 +65,14 @@ impl<'a> Matcher<'a> {
                     Grouping::OncePerKey | Grouping::OncePerNewKey => self.done_before = key.end,
                     Grouping::Once => self.done_before = Span::predicate(entry.predicate()).end,
                     Grouping::SetPerKey(side) => {
-                        taken = count_before(entries, key.end);
+                        taken = gallop(1, entries.len(), |it| entries[it] < key.end);
                         let values = entries[..taken].iter().filter(has_flags).map(|entry| entry.value());
                         is_due = self.partial.replace_set(side, values, sink);
                     }
                 }
-                match is_due.then(|| self.partial.extend(0, &mut self.lookups, sink)) {
-                    Some(SKIP_KEY) => {
-                        self.done_before = self.done_before.max(self.next_key_to_try(trigger, key))
-                    }
-                    Some(reached) if reached >= trigger.enough => {
-                        self.done_before = self.done_before.max(key.end)
-                    }
-                    _ => {}
+                // Also if the steps have found that nothing with this key can match.
+                if is_due && self.partial.extend(0, &mut self.lookups, sink) >= trigger.enough {
+                    self.done_before = self.done_before.max(key.end);
                 }
             }
             self.partial.site.count(1);
@@ -105,25 +84,6 @@ impl<'a> Matcher<'a> {
     fn birth(&mut self, given: Entry) -> Id {
         let new = || Births::new(self.partial.site.given.expect("triples were given"), Order::BySubject);
         Id::from_bits(self.births.get_or_insert_with(new).get(given).expect("with their births").into())
-    }
-
-    /// Where the trigger can go on after a `key` that matches nothing. If that is because a look-up by the same key found
-    /// nothing here, it can leap to the next key that the look-up has, or to the next hub, whose triples lie elsewhere.
-    #[inline]
-    fn next_key_to_try(&mut self, trigger: &Trigger, key: Span) -> Entry {
-        let site = self.partial.site;
-        let Some(next) = trigger
-            .leapfrog_step
-            .and_then(|leapfrog_step| self.lookups[leapfrog_step].next_key_after(key.start.key()))
-        else {
-            return key.end;
-        };
-        if self.next_hub <= key.start.key() {
-            let layout = &site.store.layout;
-            let after = [&layout.hubs, &layout.hub_subjects].map(|hubs| hubs.range(key.start.key()..).next());
-            self.next_hub = after.into_iter().flatten().map(|(&hub, _)| hub).min().unwrap_or(Id::MAX);
-        }
-        key.end.max(Entry::new(key.start.predicate(), next.min(self.next_hub), Id::MIN))
     }
 
     /// Whether this partition had a triple under `key` before the delta.

@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     exchange::Address,
-    plan::{Comparison, Index, IndexKey, Operator, Plan, Probe, Side, Step, Take},
+    plan::{Comparison, IndexKey, Operator, Plan, Probe, Side, Step, Take},
 };
 
 /// Fills in the atom's variables from `entry`, if it agrees with those that are set.
@@ -271,24 +271,13 @@ impl<'a> PartialMatch<'a> {
         go_on: &mut impl FnMut(&mut Self, &mut S) -> Reached,
     ) -> Reached {
         let (step, site) = (&self.plan.steps[position], self.site);
-        if let Take::Allowed(table) | Take::Older(_, Some(table)) = take {
-            table.find(&self.registers, &mut lookup.group);
-        }
-        let birth = if let Take::Older(birth, _) = take { self.registers[*birth] } else { Id::MAX };
+        let birth = if let Take::Older(birth) = take { self.registers[*birth] } else { Id::MAX };
         let is_older = |entry: &&Entry| lookup.is_older(**entry, birth, site, probe.order);
         let try_match = |&entry: &Entry| bind(probe, entry, &mut self.registers).then(|| go_on(self, sink));
         let matches = lookup.matches().iter();
         match take {
             Take::Each => until_enough(step, position, matches.filter_map(try_match)),
-            Take::Allowed(table) => {
-                until_enough(step, position, allowed(lookup, table).filter_map(try_match))
-            }
-            Take::Older(_, None) => {
-                until_enough(step, position, matches.filter(is_older).filter_map(try_match))
-            }
-            Take::Older(_, Some(table)) => {
-                until_enough(step, position, allowed(lookup, table).filter(is_older).filter_map(try_match))
-            }
+            Take::Older(_) => until_enough(step, position, matches.filter(is_older).filter_map(try_match)),
             &Take::AsSet(side) | &Take::DoubledPaths(side) => {
                 if matches!(take, Take::DoubledPaths(_)) && !lookup.requires(Flags::DIRECT) {
                     let ends = self.head.sets[1 - side as usize].members().len().max(1);
@@ -335,17 +324,4 @@ impl<'a> PartialMatch<'a> {
         }
         !set.is_empty()
     }
-}
-
-/// The matches whose value is among the latest rows of the `table`. Both are sorted, and the longer is searched.
-#[inline(always)]
-fn allowed<'e>(lookup: &'e Lookup, table: &'e Index) -> impl Iterator<Item = &'e Entry> {
-    let (matches, values) = (lookup.matches(), table.cells(lookup.group.rows.clone()));
-    let (few_values, few_matches) =
-        if values.len() < matches.len() { (values, &[][..]) } else { (&[][..], matches) };
-    let find = |value| Some(&matches[matches.binary_search_by_key(value, |entry| entry.value()).ok()?]);
-    few_values
-        .iter()
-        .filter_map(find)
-        .chain(few_matches.iter().filter(|it| values.binary_search(&it.value()).is_ok()))
 }

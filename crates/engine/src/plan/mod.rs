@@ -32,7 +32,7 @@ pub(crate) use self::{
         Bound, Computation, Evaluation, Grouping, Head, IndexKey, Intersection, Merge, Operator, Plan, Probe,
         Reduction, RowLayout, Side, Step, Take, Trigger, Visit,
     },
-    table::{Group, Index},
+    table::Group,
     template::{Atom, Comparison},
     upper::{Clause, Component, Groups, Start, UpperProgram},
 };

@@ -59,21 +59,17 @@ pub(crate) struct Planner<'a> {
     /// The atoms that a predicate's delta can match, and those that any can.
     by_predicate: HashMap<Id, Vec<AtomAddress>>,
     for_any_predicate: Vec<AtomAddress>,
-    /// The instances that are in neither of those, under a predicate that they need and that has no triples yet.
-    waiting: HashMap<Id, Vec<(usize, usize)>>,
-    /// How many triples there were at the last update.
-    triples_seen: u64,
 }
 
 impl<'a> Planner<'a> {
     pub fn new(execution: &'a Execution, program: &Program) -> Self {
         let settled = (0..program.template_count()).map(|_| Vec::new()).collect();
-        let (fresh, by_predicate, for_any_predicate, waiting) = Default::default();
-        Self { execution, settled, fresh, by_predicate, for_any_predicate, waiting, triples_seen: 0 }
+        let (fresh, by_predicate, for_any_predicate) = Default::default();
+        Self { execution, settled, fresh, by_predicate, for_any_predicate }
     }
 
     /// Catches up with `program`, whose fresh rows must be settled before this is called again.
-    pub fn update(&mut self, program: &mut Program, cardinalities: &Cardinalities) {
+    pub fn update(&mut self, program: &mut Program) {
         self.fresh.clear();
         let stale = program.take_stale();
         for &template in &stale {
@@ -81,35 +77,27 @@ impl<'a> Planner<'a> {
             self.settled[template] = settled.into_iter().map(Planned::new).collect();
             self.fresh.extend(fresh.into_iter().map(Planned::new));
         }
-        let has_missed_a_delta = self.triples_seen != cardinalities.total.old;
-        self.triples_seen = cardinalities.total.all();
-        let due: Vec<_> = if stale.is_empty() && !has_missed_a_delta {
-            cardinalities.in_delta().iter().filter_map(|it| self.waiting.remove(it)).flatten().collect()
-        } else {
-            (self.by_predicate, self.for_any_predicate, self.waiting) = Default::default();
-            let templates = self.settled.iter().enumerate();
-            templates
-                .flat_map(|(template, instances)| (0..instances.len()).map(move |number| (template, number)))
-                .collect()
-        };
-        due.into_iter().for_each(|(template, number)| self.index(template, number, cardinalities));
+        if !stale.is_empty() {
+            self.list_by_predicate();
+        }
     }
 
-    /// Lists the atoms of a settled instance under the predicates that can trigger them, unless it has to wait.
-    fn index(&mut self, template: usize, number: usize, cardinalities: &Cardinalities) {
-        let instance = &self.settled[template][number].instance;
-        let is_lacking = |listed: &&Rc<[Id]>| listed.len() == 1 && cardinalities.get(listed[0]).all() == 0;
-        if let Some(lacking) = instance.predicates.iter().flatten().find(is_lacking) {
-            return self.waiting.entry(lacking[0]).or_default().push((template, number));
-        }
-        for (atom, predicates) in instance.predicates[..instance.template.leading_atoms()].iter().enumerate()
-        {
-            let address = (template, number, atom);
-            match predicates {
-                Some(listed) => {
-                    listed.iter().for_each(|&it| self.by_predicate.entry(it).or_default().push(address))
+    /// Lists the atoms of the settled instances under the predicates that can trigger them.
+    fn list_by_predicate(&mut self) {
+        (self.by_predicate, self.for_any_predicate) = Default::default();
+        for (template, instances) in self.settled.iter().enumerate() {
+            for (number, Planned { instance, .. }) in instances.iter().enumerate() {
+                for (atom, predicates) in
+                    instance.predicates[..instance.template.leading_atoms()].iter().enumerate()
+                {
+                    let address = (template, number, atom);
+                    match predicates {
+                        Some(listed) => listed
+                            .iter()
+                            .for_each(|&it| self.by_predicate.entry(it).or_default().push(address)),
+                        None => self.for_any_predicate.push(address),
+                    }
                 }
-                None => self.for_any_predicate.push(address),
             }
         }
     }

@@ -57,8 +57,6 @@ pub(crate) struct Trigger {
     pub grouping: Grouping,
     /// As for a [step](Step::enough), for the entries of one key.
     pub enough: usize,
-    /// A look-up by its key, under a fixed predicate. The trigger can leap over the keys that this lacks.
-    pub leapfrog_step: Option<usize>,
     /// The register for the birth of its triple, if the steps take only [older](Take::Older) ones.
     pub birth: Option<Register>,
 }
@@ -174,10 +172,8 @@ impl Computation {
 #[derive(Clone, Debug)]
 pub(crate) enum Take {
     Each,
-    /// Each whose value the rule's table allows.
-    Allowed(Rc<Index>),
-    /// Each that is asserted or was born before the birth in the register, and that the table allows, if there is one.
-    Older(Register, Option<Rc<Index>>),
+    /// Each that is asserted, or was born before the birth in the register.
+    Older(Register),
     /// All at once, as the set for one end of the head.
     AsSet(Side),
     /// The same while there is credit for [doubling paths](crate::join::Doubling), and from then on only the direct triples.

@@ -40,7 +40,7 @@ impl Worker<'_> {
     fn plan(&mut self) -> (Vec<Rc<Plan>>, bool) {
         let Self { execution, store, exchange, planner, degrees, statistics, .. } = self;
         let Replicated { cardinalities, broadcast, .. } = &mut self.replicated;
-        planner.update(&mut self.program, cardinalities);
+        planner.update(&mut self.program);
         let tasks = planner.tasks(cardinalities, self.doubling.is_due(&execution.tuning));
         degrees.measure(questions_for(&tasks, cardinalities), cardinalities, store, exchange);
         let descriptions =

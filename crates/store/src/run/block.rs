@@ -181,29 +181,12 @@ impl<'a> Block<'a> {
         let Record { bases, masks, shifts, record_bits, .. } = self.layout;
         let (bytes, packed_key) = (&self.bytes[..], (key - bases[0] + (1 << shifts[0]) - 1) >> shifts[0]);
         let first =
-            stride(from, self.entries, |index| bits_from(bytes, index * record_bits) & masks[0] < packed_key);
+            gallop(from, self.entries, |index| bits_from(bytes, index * record_bits) & masks[0] < packed_key);
         if value <= bases[1] {
             return first;
         }
         gallop(first, self.entries, |index| self.field(index, 0) == key && self.field(index, 1) < value)
     }
-}
-
-/// The first index in `from..to` that is not `below`. Within a block this is faster than halving, where each step
-/// has to wait for the last.
-#[inline(always)]
-fn stride(mut from: usize, to: usize, below: impl Fn(usize) -> bool) -> usize {
-    while from + 16 <= to && below(from + 15) {
-        from += 16;
-    }
-    if from < to {
-        for step in [4, 1] {
-            from += (1..4)
-                .map(|steps| step * usize::from(below((from + steps * step).min(to) - 1)))
-                .sum::<usize>();
-        }
-    }
-    from.min(to)
 }
 
 /// The first index in `from..to` that is not `below`, in time logarithmic in its distance from `from`.

@@ -1,4 +1,4 @@
-//! Finds entries in a run, unpacking no more than it pays to.
+//! Finds entries in a run without unpacking its blocks.
 
 use super::{
     SortedRun,
@@ -7,8 +7,6 @@ use super::{
 };
 use crate::{Entry, Flags, Span, blocks::ReadAhead};
 
-/// After this many searches a block is unpacked, since more are likely and they are then much cheaper.
-const PACKED_SEARCHES_MAX: usize = 8;
 /// One search takes as long as it does to hash about this many entries.
 const HASHES_PER_SEARCH: usize = 16;
 
@@ -23,9 +21,6 @@ pub(crate) struct Cursor<'a> {
     block: Block<'a>,
     ahead: ReadAhead,
     index: usize,
-    /// How often the block has been searched, and all its entries once that was often enough.
-    searches: usize,
-    unpacked: Vec<Entry>,
     /// The entry at the cursor. If that is the first of a block that has not been read, it lacks its flags.
     head: Entry,
     /// No entry lies between this and `head`.
@@ -42,8 +37,6 @@ impl<'a> Cursor<'a> {
             block: Block::default(),
             ahead: ReadAhead::default(),
             index: 0,
-            searches: 0,
-            unpacked: Vec::new(),
             head,
             floor: Entry::default(),
         }
@@ -52,10 +45,7 @@ impl<'a> Cursor<'a> {
     /// Moves to the first entry at or after the bare `target`, and returns it, though perhaps without flags.
     #[inline]
     pub fn seek(&mut self, target: Entry) -> Entry {
-        if target > self.head && self.unpacked.last().is_some_and(|&last| target <= last) {
-            self.index = scan(&self.unpacked, self.index, target);
-            (self.floor, self.head) = (target, self.unpacked[self.index]);
-        } else if target < self.floor || target > self.head {
+        if target < self.floor || target > self.head {
             self.search(target);
         }
         self.head
@@ -76,10 +66,6 @@ impl<'a> Cursor<'a> {
         self.index = self.block.find(self.index, target);
         self.floor = target;
         self.find_head();
-        self.searches += 1;
-        if self.searches == PACKED_SEARCHES_MAX && self.index < self.block.entries / 2 {
-            self.block.unpack_into(0, &mut self.unpacked);
-        }
     }
 
     /// A block that is not wanted is not read, and seems empty.
@@ -88,15 +74,12 @@ impl<'a> Cursor<'a> {
             .checked_sub(1)
             .filter(|&last| is_wanted && passes(self.run.headers[last].possible_flags(), self.needed));
         self.block = wanted.map(|last| Block::open(self.run, last, &mut self.ahead)).unwrap_or_default();
-        (self.blocks_begun, self.index, self.searches) = (blocks_begun, 0, 0);
-        self.unpacked.clear();
+        (self.blocks_begun, self.index) = (blocks_begun, 0);
     }
 
     #[inline]
     fn find_head(&mut self) {
-        self.head = if let Some(&entry) = self.unpacked.get(self.index) {
-            entry
-        } else if self.index < self.block.entries {
+        self.head = if self.index < self.block.entries {
             self.block.entry(self.index)
         } else {
             self.run.firsts.get(self.blocks_begun).copied().unwrap_or(Entry::END)
@@ -188,18 +171,4 @@ impl<'a> Cursor<'a> {
 #[inline(always)]
 fn passes(flags: Flags, needed: Flags) -> bool {
     flags.has(if flags.is_live() { needed } else { needed.without(Flags::DIRECT) })
-}
-
-/// The first index from `from` on whose entry is not below `target`. There must be one.
-#[inline(always)]
-fn scan(entries: &[Entry], mut from: usize, target: Entry) -> usize {
-    const STRIDE: usize = 4;
-    while let Some(next) = entries[from..].first_chunk::<STRIDE>() {
-        let below = next.iter().filter(|&&entry| entry < target).count();
-        if below < STRIDE {
-            return from + below;
-        }
-        from += STRIDE;
-    }
-    from + entries[from..].partition_point(|&entry| entry < target)
 }

@@ -20,12 +20,8 @@ fn columns(probe: &Probe, given: bool) -> impl Iterator<Item = Register> {
     (0..3).filter(move |&it| probe.given[it] == given).map(|it| probe.registers[it])
 }
 
-fn read_by(take: &Take) -> Vec<Register> {
-    match take {
-        Take::Allowed(table) => table.inputs.clone(),
-        Take::Older(birth, table) => table.iter().flat_map(|it| &it.inputs).chain([birth]).copied().collect(),
-        Take::Each | Take::AsSet(_) | Take::DoubledPaths(_) => Vec::new(),
-    }
+fn read_by(take: &Take) -> Option<Register> {
+    if let Take::Older(birth) = take { Some(*birth) } else { None }
 }
 
 /// The registers that a step reads, the ones to sort its rows by first, and those that it writes.
@@ -150,16 +146,10 @@ pub(super) fn grouping(trigger: &Probe, steps: &[Step], needed: &Registers, inst
     }
 }
 
-/// Returns the trigger's [`leapfrog_step`](crate::plan::Trigger::leapfrog_step).
-pub(super) fn mark_per_key(steps: &mut [Step], trigger: &Probe, instance: &Instance) -> Option<usize> {
+pub(super) fn mark_per_key(steps: &mut [Step], trigger: &Probe, instance: &Instance) {
     let is_of_key =
         |register: &Register| is_fixed(instance, *register) || trigger.registers[..2].contains(register);
-    for step in &mut *steps {
+    for step in steps {
         step.is_per_key = reads_and_writes(&step.operator).0.iter().all(is_of_key);
     }
-    let leads =
-        |probe: &Probe| is_fixed(instance, probe.registers[0]) && probe.registers[1] == trigger.registers[1];
-    steps.iter().position(|step| {
-        step.is_per_key && matches!(&step.operator, Operator::Lookup(probe, _) if leads(probe))
-    })
 }

@@ -73,7 +73,7 @@ pub(super) fn compile(instance: &Instance, delta_rule: &DeltaRule, order: Option
             trigger.grouping = grouping(&trigger.probe, &plan.steps, &needed[0], instance);
         }
         trigger.enough = enough(vec![trigger.probe.registers[2]], 0, &plan.steps, &needed);
-        trigger.leapfrog_step = mark_per_key(&mut plan.steps, &trigger.probe, instance);
+        mark_per_key(&mut plan.steps, &trigger.probe, instance);
     }
     for stage in order.iter().flat_map(|order| &order.stages) {
         if let Operation::SearchIndex(star) = &stage.operation {
@@ -181,7 +181,6 @@ impl<'a> Compiler<'a> {
             keys: is_keyed.then(|| self.instance.values(key)),
             grouping: Grouping::Each,
             enough: usize::MAX,
-            leapfrog_step: None,
             birth: None,
         }
     }
@@ -257,7 +256,7 @@ impl<'a> Compiler<'a> {
     /// Takes no more from the table than the look-up needs. A table can be large, and the data narrows it better.
     fn look_up(&mut self, (atom, order): Access) {
         let data = self.instance.template.data[atom];
-        let ([key, value], columns) = (data.ends(order), self.bound_columns());
+        let ([key, _], columns) = (data.ends(order), self.bound_columns());
         let predicates = || {
             let more = &columns | &Registers::from([data.predicate]);
             self.instance.distinct(Vec::from_iter(more))
@@ -267,14 +266,8 @@ impl<'a> Compiler<'a> {
             && (!self.bound.contains(&key) || predicates() <= PREDICATES_TRIED_MAX);
         self.consult_table([key].into_iter().chain(takes_predicate.then_some(data.predicate)));
 
-        let columns = Vec::from_iter(self.bound_columns());
         let probe = self.probe((atom, order));
-        if probe.given == [true, true, false] && self.instance.is_column(value) {
-            self.checked_columns.insert(value);
-            self.push(Operator::Lookup(probe, Take::Allowed(self.instance.index(columns, vec![value]))));
-        } else {
-            self.push(Operator::Lookup(probe, Take::Each));
-        }
+        self.push(Operator::Lookup(probe, Take::Each));
     }
 
     fn intersect(&mut self, group: &[Access], may_repeat: bool) {

@@ -132,8 +132,7 @@ pub(super) fn take_older(plan: &mut Plan, birth: Register) {
     for step in &mut plan.steps {
         if let Operator::Lookup(_, take) | Operator::Intersect(Intersection { take, .. }) = &mut step.operator
         {
-            *take =
-                Take::Older(birth, if let Take::Allowed(table) = take { Some(table.clone()) } else { None });
+            *take = Take::Older(birth);
         }
     }
 }
