@@ -37,6 +37,7 @@ mod leapfrog;
 mod load;
 mod numbering;
 mod plan;
+mod rows;
 mod sets;
 mod solo;
 mod sort;

@@ -1,6 +1,6 @@
 //! Sets of terms that are shared rather than copied, and numbered so that equal ones get the same number.
 
-use std::{mem, sync::Arc};
+use std::sync::Arc;
 
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
@@ -89,36 +89,5 @@ impl Sets {
 
     pub fn all(&self) -> &[Set] {
         &self.sets
-    }
-}
-
-/// The sets that go into one message, out of the many that its sender has numbered.
-#[derive(Debug)]
-pub(crate) struct Packer<'a> {
-    all: &'a Sets,
-    /// For each of `all`, the last message that has it, and its position there.
-    places: Vec<(usize, usize)>,
-    message: usize,
-    sets: Vec<Set>,
-}
-
-impl<'a> Packer<'a> {
-    pub fn new(all: &'a Sets) -> Self {
-        Self { all, places: vec![(usize::MAX, 0); all.sets.len()], message: 0, sets: Vec::new() }
-    }
-
-    /// The position in the present message of the set with this `number`.
-    pub fn position(&mut self, number: usize) -> usize {
-        if self.places[number].0 != self.message {
-            self.places[number] = (self.message, self.sets.len());
-            self.sets.push(self.all.sets[number].clone());
-        }
-        self.places[number].1
-    }
-
-    /// The sets of the present message. The next one begins.
-    pub fn finish_message(&mut self) -> Vec<Set> {
-        self.message += 1;
-        mem::take(&mut self.sets)
     }
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub struct Statistics {
     /// Triples that rules produced or that were loaded, duplicates included.
     pub derived: u64,
-    /// What went to owners for `derived`: the triples that passed the sender's filter, the records that stand
+    /// What went to owners for `derived`: the triples that passed the sender's filter, the rows that stand
     /// for a set of triples each, and the members of those sets.
     pub shipped: u64,
     /// Partial matches that were shipped to where their next atom lies.

@@ -16,11 +16,12 @@ pub enum Order {
 }
 
 /// What is known about a stored triple.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Flags(pub(crate) u8);
 
 impl Flags {
-    pub(crate) const BITS: u32 = 5;
+    /// How many of the lowest bits of an entry they take.
+    pub const BITS: u32 = 5;
     /// A plain inferred triple.
     pub const NONE: Self = Self(0);
     /// A batch holds the triple, in these very terms.

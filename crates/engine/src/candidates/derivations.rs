@@ -1,4 +1,4 @@
-//! Where rules put what they derive. It drops recent repeats, picks the cheaper form to ship, and keeps count by rule.
+//! Where rules put what they derive. It drops recent repeats, ships sets as a whole where that is cheaper, and keeps count by rule.
 
 use tessera_store::{Entry, Id};
 
@@ -102,7 +102,7 @@ impl<'a> Derivations<'a> {
     /// How many entries would fill as much memory as all that has been sent.
     #[inline]
     pub fn size(&self) -> usize {
-        self.triples_shipped as usize + self.products.size
+        self.triples_shipped as usize + self.products.size()
     }
 
     #[inline]

@@ -11,7 +11,7 @@ use std::mem;
 
 use tessera_store::{Entry, Flags};
 
-use self::products::{ProductInbox, Products};
+use self::products::Products;
 pub(crate) use self::{
     derivations::{Derivations, SentFilter},
     outbox::{CANDIDATES, CandidateOutbox},
@@ -43,7 +43,7 @@ pub(crate) struct Waiting {
 /// Some candidates, sorted, with one entry for each triple.
 pub(crate) struct Portion {
     pub entries: Vec<Entry>,
-    /// How many entries and records were sorted for it.
+    /// How many entries and rows were sorted for it.
     pub work: u64,
 }
 
@@ -116,7 +116,8 @@ impl Waiting {
 
     /// Opens as many messages as the budget allows.
     pub fn take_portion(&mut self, exchange: &Exchange) -> Portion {
-        let (mut products, room) = (ProductInbox::new(exchange), exchange.budget.sorted_entries);
+        let (partitions, room) = (exchange.execution.owners.len(), exchange.budget.sorted_entries);
+        let (mut opened, mut unexpanded) = (Vec::new(), 0);
         let expected = self.triples.iter().map(|delivery| delivery.items).sum::<usize>();
         let entries = Vec::with_capacity(expected.min(UNCONSOLIDATED_ENTRIES_MAX).min(room));
         let (mut portion, mut distinct) = (Portion { entries, work: 0 }, 0);
@@ -126,18 +127,18 @@ impl Waiting {
                 portion.work += entries.len() as u64;
                 portion.entries.extend(entries);
             } else if let Some(delivery) = self.products.pop() {
-                portion.work += products.open(delivery) as u64;
+                let rows = opened.push_mut(delivery.open());
+                portion.work += rows.cells.len() as u64;
+                unexpanded += products::triple_count(rows);
             } else {
                 break;
             }
-            if portion.entries.len() + products.triples
-                > UNCONSOLIDATED_ENTRIES_MAX.max(2 * distinct).min(room)
-            {
-                products.expand_into(&mut portion.entries);
-                distinct = portion.entries.len();
+            if portion.entries.len() + unexpanded > UNCONSOLIDATED_ENTRIES_MAX.max(2 * distinct).min(room) {
+                products::expand(&mut opened, partitions, &mut portion.entries);
+                (distinct, unexpanded) = (portion.entries.len(), 0);
             }
         }
-        products.expand_into(&mut portion.entries);
+        products::expand(&mut opened, partitions, &mut portion.entries);
         portion.work += portion.entries.len() as u64;
         portion
     }

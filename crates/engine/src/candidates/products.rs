@@ -1,190 +1,144 @@
-//! Candidates in factorised form: "this subject gets every object of that set".
+//! Candidates that give a subject a whole set of objects.
 //!
 //! Joins often give many subjects the same objects: all superclasses of a class, or all that a pointer points to. One
-//! [`Record`] then stands for all of a subject's triples. It is shipped, sorted and folded with its duplicates as one
+//! [row](crate::rows) then stands for all of a subject's triples. It is shipped, sorted and folded with its duplicates as one
 //! item, and only the subject's owner expands it, by taking the union of the subject's sets.
 
-use std::mem;
+use std::{mem, sync::LazyLock};
 
-use serde::{Deserialize, Serialize};
-use tessera_store::{Entry, Id};
+use serde_bytes::ByteBuf;
+use tessera_store::{Entry, Flags, Id};
 
 use crate::{
-    exchange::{Address, Channel, Delivery, Exchange, Item, Payload, decode, encode},
-    sets::{Packer, Set, Sets, hash},
+    exchange::{Address, Channel, Exchange, Item, Payload, decode, encode},
+    plan::{Merge, RowLayout},
+    rows::{self, RowOutbox, Rows},
     sort::consolidate,
     union::Union,
 };
 
+/// Rows whose triples have these flags.
+pub(super) type Products = Rows<Flags>;
+
 pub(crate) const PRODUCTS: Channel<Products> = Channel::new("candidate products");
 
-/// A predicate, a subject, flags and the number of a set. It is packed as an entry is, to share its sorting and encoding.
-type Record = Entry;
+/// A predicate, a subject and a set, which fill one cell.
+static LAYOUT: LazyLock<RowLayout> =
+    LazyLock::new(|| RowLayout { registers: vec![0, 1, 2], merge: Merge::Unite, ..RowLayout::default() });
 
-/// A record with the predicate and flags of `like`. Sets are numbered anew by the outbox, each message and the owner.
-fn record(like: Record, subject: Id, set: usize) -> Record {
-    Entry::new(like.predicate(), subject, Id::from_bits(set as u64)).with(like.flags())
-}
-
-fn set_of(record: Record) -> usize {
-    record.value().bits() as usize
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Products {
-    records: Vec<Record>,
-    sets: Vec<Set>,
-}
-
+/// They have few predicates, so they pack as well as entries do.
 impl Payload for Products {
     fn bytes(&self) -> usize {
-        self.records.bytes() + self.sets.iter().map(Set::bytes).sum::<usize>()
+        self.memory_bytes()
     }
 
     fn encode(&mut self) -> Vec<u8> {
-        encode(&(serde_bytes::ByteBuf::from(Entry::encode(&mut self.records)), &self.sets))
+        let mut entries = self.cells.iter().map(|cell| Entry::from_bits(cell << Flags::BITS)).collect();
+        encode(&(self.purpose, ByteBuf::from(Entry::encode(&mut entries)), &self.sets))
     }
 
     fn decode(bytes: &[u8]) -> Self {
-        let (records, sets): (serde_bytes::ByteBuf, _) = decode(bytes);
-        Self { records: Entry::decode(&records), sets }
+        let (purpose, entries, sets): (_, ByteBuf, _) = decode(bytes);
+        Self {
+            purpose,
+            cells: Entry::decode(&entries).into_iter().map(|it| it.bits() >> Flags::BITS).collect(),
+            sets,
+        }
     }
 }
 
-/// Records on their way out. It must be flushed before the next barrier.
+/// It must be flushed before the next barrier.
 pub(super) struct ProductOutbox {
-    sets: Sets,
-    /// The records, and how many triples they stand for.
-    by_partition: Vec<(Vec<Record>, usize)>,
-    held: usize,
+    rows: RowOutbox<'static, Flags>,
+    /// For each partition, how many triples its rows stand for.
+    triples: Vec<usize>,
     /// The limit on what is held here, and on what one message expands to.
     entries_max: usize,
-    /// Records sent, and the members of each copy of a set.
+    /// Rows sent, and the members of each copy of a set.
     pub shipped: u64,
-    /// How many entries would fill as much memory as all that was pushed, in which a set counts once.
-    pub size: usize,
+    size_sent: usize,
 }
 
 impl ProductOutbox {
     pub fn new(exchange: &Exchange) -> Self {
+        let (partitions, entries_max) =
+            (exchange.execution.owners.len(), exchange.budget.wave_bytes / size_of::<Entry>());
         Self {
-            sets: Sets::default(),
-            by_partition: vec![Default::default(); exchange.execution.owners.len()],
-            held: 0,
-            entries_max: exchange.budget.wave_bytes / size_of::<Entry>(),
+            rows: RowOutbox::new(partitions),
+            triples: vec![0; partitions],
+            entries_max,
             shipped: 0,
-            size: 0,
+            size_sent: 0,
         }
     }
 
     /// Gives each of `subjects` the sorted `objects`, with the predicate and the flags of `like`.
-    pub fn push(&mut self, exchange: &mut Exchange, like: Entry, mut subjects: &[Id], objects: &[Id]) {
-        self.size += 2 * subjects.len();
-        while !subjects.is_empty() {
-            let set = self.number(objects);
-            while let Some(&subject) = subjects.split_off_first() {
-                let (records, triples) = &mut self.by_partition[subject.partition()];
-                records.push(record(like, subject, set));
-                *triples += objects.len();
-                self.held += 1;
-                if (*triples).max(self.held + self.sets.member_count) >= self.entries_max {
-                    self.flush(exchange);
-                    break;
-                }
+    pub fn push(&mut self, exchange: &mut Exchange, like: Entry, subjects: &[Id], objects: &[Id]) {
+        let (layout, mut reference) = (&*LAYOUT, None);
+        for &subject in subjects {
+            let set = *reference.get_or_insert_with(|| self.rows.refer_to_members(objects));
+            self.rows.push(
+                like.flags(),
+                layout,
+                Address::Partition(subject.partition()),
+                &[like.predicate(), subject, set],
+            );
+            self.triples[subject.partition()] += objects.len();
+            if self.triples[subject.partition()].max(2 * self.rows.size()) >= self.entries_max {
+                self.flush(exchange);
+                reference = None;
             }
         }
     }
 
-    fn number(&mut self, members: &[Id]) -> usize {
-        let hash = hash(members);
-        self.sets.find(hash, members).unwrap_or_else(|| {
-            self.size += members.len() / 2 + 1;
-            self.sets.number(Set { hash, members: members.into() })
-        })
+    /// How many entries would fill as much memory as all that was pushed, at the sender and at the receiver.
+    #[inline]
+    pub fn size(&self) -> usize {
+        2 * (self.size_sent + self.rows.size())
     }
 
     #[cold]
     pub fn flush(&mut self, exchange: &mut Exchange) {
-        if mem::take(&mut self.held) == 0 {
-            return;
-        }
-        let all_sets = mem::take(&mut self.sets);
-        let mut packer = Packer::new(&all_sets);
-        for (partition, (mut records, _)) in self.by_partition.iter_mut().map(mem::take).enumerate() {
-            records.iter_mut().for_each(|it| *it = record(*it, it.key(), packer.position(set_of(*it))));
-            let sets = packer.finish_message();
-            if !records.is_empty() {
-                self.shipped +=
-                    (records.len() + sets.iter().map(|set| set.members.len()).sum::<usize>()) as u64;
-                exchange.send(PRODUCTS, Address::Partition(partition), Products { records, sets });
-            }
-        }
+        self.size_sent += self.rows.size();
+        self.triples.fill(0);
+        self.rows.take(|to, rows| {
+            self.shipped +=
+                (rows.cells.len() + rows.sets.iter().map(|set| set.members.len()).sum::<usize>()) as u64;
+            exchange.send(PRODUCTS, to, rows);
+        });
     }
 }
 
-/// Records that have arrived at a partition. Equal sets get the same number here, whoever sent them.
-#[derive(Debug)]
-pub(super) struct ProductInbox {
-    partitions: usize,
-    sets: Sets,
-    records: Vec<Record>,
-    /// How many triples they stand for, duplicates included.
-    pub triples: usize,
+/// The number of the set that a row refers to.
+#[inline]
+fn set_of(&cell: &u128) -> usize {
+    rows::reference(rows::column(&[cell], 2)).expect("a product has a set")
 }
 
-impl ProductInbox {
-    pub fn new(exchange: &Exchange) -> Self {
-        let (sets, records) = Default::default();
-        Self { partitions: exchange.execution.owners.len(), sets, records, triples: 0 }
-    }
+/// How many triples a message stands for, duplicates included.
+pub(super) fn triple_count(products: &Products) -> usize {
+    products.cells.iter().map(|cell| products.sets[set_of(cell)].members.len()).sum()
+}
 
-    /// Returns the number of records in the message.
-    pub fn open(&mut self, delivery: Delivery<Products>) -> usize {
-        let Products { records, sets } = delivery.open();
-        self.triples += records.iter().map(|&it| sets[set_of(it)].members.len()).sum::<usize>();
-        let numbers: Vec<usize> = sets.into_iter().map(|set| self.sets.number(set)).collect();
-        self.records.extend(records.iter().map(|&it| record(it, it.key(), numbers[set_of(it)])));
-        records.len()
+/// Takes out the `messages` and expands them into `triples`. Leaves those sorted, with one entry for each.
+pub(super) fn expand(messages: &mut Vec<Products>, partitions: usize, triples: &mut Vec<Entry>) {
+    consolidate(triples);
+    let (mut messages, mut union, mut is_sorted) = (mem::take(messages), Union::new(partitions), true);
+    messages.sort_by_key(|rows| rows.purpose);
+    for messages in messages.chunk_by_mut(|a, b| a.purpose == b.purpose) {
+        is_sorted = triples.is_empty();
+        let (flags, (cells, sets)) = (messages[0].purpose, rows::combine(&LAYOUT, messages));
+        let members = |cell| &sets.all()[set_of(cell)].members[..];
+        for group in rows::groups(&LAYOUT, &cells) {
+            let objects =
+                if let [only] = group { members(only) } else { union.of(group.iter().map(members)) };
+            let [predicate, subject] = [0, 1].map(|column| rows::column(group, column));
+            triples.extend(objects.iter().map(|&object| Entry::new(predicate, subject, object).with(flags)));
+        }
     }
-
-    #[inline]
-    fn objects(&self, record: Record) -> &[Id] {
-        &self.sets.all()[set_of(record)].members
-    }
-
-    /// Expands the records into `triples`, and leaves those sorted, one entry for each.
-    pub fn expand_into(&mut self, triples: &mut Vec<Entry>) {
+    if !is_sorted {
+        // The stable sort merges the sorted stretches.
+        triples.sort();
         consolidate(triples);
-        if mem::take(&mut self.triples) == 0 {
-            return;
-        }
-        consolidate(&mut self.records);
-        let (mut is_sorted, mut union) = (triples.is_empty(), Union::new(self.partitions));
-        for records in self.records.chunk_by(|a, b| (a.predicate(), a.key()) == (b.predicate(), b.key())) {
-            let triple = |object| Entry::new(records[0].predicate(), records[0].key(), object);
-            if let &[record] = records {
-                triples
-                    .extend(self.objects(record).iter().map(|&object| triple(object).with(record.flags())));
-                continue;
-            }
-            // Records seldom differ in their flags.
-            let mut all_flags = Vec::new();
-            for flags in records.iter().map(|record| record.flags()) {
-                if !all_flags.contains(&flags) {
-                    all_flags.push(flags);
-                    let alike = records.iter().filter(|record| record.flags() == flags);
-                    let objects = union.of(alike.map(|&record| self.objects(record)));
-                    triples.extend(objects.iter().map(|&object| triple(object).with(flags)));
-                }
-            }
-            is_sorted &= all_flags.len() == 1;
-        }
-        self.records.clear();
-        self.sets = Sets::default();
-        if !is_sorted {
-            // The stable sort merges the sorted stretches.
-            triples.sort();
-            consolidate(triples);
-        }
     }
 }

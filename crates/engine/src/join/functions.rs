@@ -6,8 +6,11 @@ use tessera_expression::Value;
 use tessera_rdf::{Interner, Kind};
 use tessera_store::{Entry, Id, Order, Reader, Span};
 
-use super::{lookup::Site, rows};
-use crate::plan::{Atom, Computation, Evaluation, RowLayout};
+use super::lookup::Site;
+use crate::{
+    plan::{Atom, Computation, Evaluation, RowLayout},
+    rows,
+};
 
 /// What an operator has found out at this partition.
 pub(super) enum Outcome {

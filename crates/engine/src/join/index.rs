@@ -8,10 +8,11 @@ use std::ops::Range;
 use tessera_rules::SortKey;
 use tessera_store::{Id, gallop};
 
-use super::{rows, texts::Texts};
+use super::texts::Texts;
 use crate::{
     exchange::Address,
     plan::{Bound, IndexKey, RowLayout},
+    rows,
 };
 
 /// The rows that have come for an index, and the texts of their literals.

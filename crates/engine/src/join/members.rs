@@ -8,10 +8,10 @@ use std::mem;
 
 use tessera_store::Id;
 
-use super::rows;
 use crate::{
     exchange::{Address, Channel, Delivery, Exchange, Inbox, Item, Outbox, Payload},
     plan::Reduction,
+    rows,
     sort::sort_by_bits,
     store::Store,
 };

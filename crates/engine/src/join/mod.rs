@@ -25,7 +25,6 @@ mod lookup;
 mod matcher;
 mod members;
 mod partial;
-mod rows;
 mod seek;
 mod sink;
 mod texts;
@@ -41,7 +40,7 @@ pub(crate) use self::{
     ahead::{Neighbours, RunAhead},
     doubling::Doubling,
     members::{Count as MemberCount, Members},
-    rows::ROWS,
+    sink::ROWS,
     texts::fetch_texts,
 };
 use self::{
@@ -50,7 +49,6 @@ use self::{
     lookup::Site,
     matcher::Matcher,
     members::MemberOutbox,
-    rows::{RowOutbox, Rows},
     sink::{Sink, StepId},
     texts::Texts,
     triggers::{Accounting, Triggers},
@@ -63,6 +61,7 @@ use crate::{
     exchange::{Address, Delivery, Exchange, Inbox, Votes},
     execution::BUCKET_CELLS_FACTOR,
     plan::{Merge, Operator, Plan, Reduction},
+    rows::{self, RowOutbox, Rows},
     statistics::Statistics,
     store::Store,
 };
@@ -129,11 +128,10 @@ pub(crate) fn join(
         sites: &sites,
         store,
         input,
-        rows: RowOutbox::default(),
+        rows: RowOutbox::new(store.layout.partitions),
         members: MemberOutbox::new(exchange),
         cells_max,
         quota,
-        rows_sent: 0,
         peak_cells: 0,
         derivations,
         pause_at_size: 2 * quota,
@@ -170,13 +168,12 @@ struct Join<'a, 'd, 'e> {
     sites: &'a [Site<'a>],
     store: &'a Store<'a>,
     input: Input<'a>,
-    rows: RowOutbox<'a>,
+    rows: RowOutbox<'a, StepId>,
     members: MemberOutbox,
     /// How many cells of rows may be sent between two barriers.
     cells_max: usize,
     /// Half of how many candidates may be, beyond those that are new.
     quota: usize,
-    rows_sent: u64,
     /// The most that all workers together have sent between two barriers, for the present bucket.
     peak_cells: u64,
     derivations: Derivations<'d>,
@@ -220,8 +217,13 @@ impl Join<'_, '_, '_> {
         self.derivations.flush(self.exchange);
         self.members.flush(&mut self.candidates.members, self.exchange);
         let sent = self.rows.size() as u64;
-        let (rows, texts) = self.rows.flush(self.plans, self.exchange);
-        self.rows_sent += rows;
+        let mut texts = 0;
+        self.rows.take(|to, rows| {
+            let (plan, layout) = (self.plans[rows.purpose.plan], rows.purpose.row(self.plans));
+            self.statistics.rows_shipped += (rows.cells.len() / rows::width(layout)) as u64;
+            texts += texts::request(texts::needed(plan, layout, &rows.cells), to, self.exchange);
+            self.exchange.send(ROWS, to, rows);
+        });
         let full_indexes =
             (self.index_rows.size() > self.exchange.budget.sorted_entries.min(INDEX_CELLS_MAX)).into();
         let is_flooding = self.derivations.size() >= self.pause_at_size;
@@ -270,24 +272,24 @@ impl Join<'_, '_, '_> {
     }
 
     /// Matches shipped rows at `sites`. Workers that get the same messages cut them into the same portions.
-    fn carry_on(&mut self, deliveries: Vec<Delivery<Rows>>, sites: &[Site]) {
+    fn carry_on(&mut self, deliveries: Vec<Delivery<Rows<StepId>>>, sites: &[Site]) {
         let mut deliveries = deliveries.into_iter().peekable();
         while deliveries.peek().is_some() {
             let (mut portion, mut cells) = (Vec::new(), 0);
             while let Some(delivery) = deliveries.next_if(|_| cells < ROW_CELLS_MAX) {
                 cells += portion.push_mut(delivery.open()).cells.len();
             }
-            portion.sort_by_key(|rows| rows.step_id);
-            for messages in portion.chunk_by_mut(|a, b| a.step_id == b.step_id) {
-                self.working_on(Some(messages[0].step_id.plan));
+            portion.sort_by_key(|rows| rows.purpose);
+            for messages in portion.chunk_by_mut(|a, b| a.purpose == b.purpose) {
+                self.working_on(Some(messages[0].purpose.plan));
                 self.match_rows(messages, sites);
             }
         }
         self.working_on(None);
     }
 
-    fn match_rows(&mut self, messages: &mut [Rows], sites: &[Site]) {
-        let step_id = messages[0].step_id;
+    fn match_rows(&mut self, messages: &mut [Rows<StepId>], sites: &[Site]) {
+        let step_id = messages[0].purpose;
         let (plan, layout) = (self.plans[step_id.plan], step_id.row(self.plans));
         let step = &plan.steps[step_id.step];
         let ((mut cells, sets), width) = (rows::combine(layout, messages), rows::width(layout));
@@ -339,7 +341,7 @@ impl Join<'_, '_, '_> {
                     rows::unpack(layout, group, registers);
                     made.iter().for_each(|(register, ids)| registers[*register] = ids[place]);
                 };
-                matcher.resume(step_id, fill, |values| rows::unpack_set(layout, group, &sets, values), self);
+                matcher.resume(step_id, fill, |values| values.unpack(layout, group, &sets), self);
             }
             matcher.finish(self);
         }
@@ -362,7 +364,6 @@ impl Join<'_, '_, '_> {
 
     fn report(self) -> Option<Candidates> {
         self.derivations.report(self.statistics);
-        self.statistics.rows_shipped += self.rows_sent;
         self.costs.report(self.plans, self.statistics);
         (!self.is_given_up).then_some(self.candidates)
     }
@@ -386,19 +387,19 @@ impl Sink for Join<'_, '_, '_> {
 
     #[inline]
     fn ship(&mut self, step_id: StepId, to: Address, registers: &mut [Id], values: &mut SetValues) {
-        let (layout, partitions) = (step_id.row(self.plans), self.store.layout.partitions);
+        let layout = step_id.row(self.plans);
         match layout.registers.last().filter(|_| layout.merge == Merge::Unite) {
-            None => self.rows.push(step_id, layout, to, registers, partitions),
+            None => self.rows.push(step_id, layout, to, registers),
             Some(&set) if values.members().len() >= self.store.execution.tuning.set_members_min => {
                 // The steps before the one that collects it still need the value.
                 let value = mem::replace(&mut registers[set], self.rows.refer_to(values.shared()));
-                self.rows.push(step_id, layout, to, registers, partitions);
+                self.rows.push(step_id, layout, to, registers);
                 registers[set] = value;
             }
             Some(&set) => {
                 for &value in values.members() {
                     registers[set] = value;
-                    self.rows.push(step_id, layout, to, registers, partitions);
+                    self.rows.push(step_id, layout, to, registers);
                 }
             }
         }

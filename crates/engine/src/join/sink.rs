@@ -4,13 +4,16 @@ use tessera_store::{Entry, Id};
 
 use super::{index::JoinIndex, values::SetValues};
 use crate::{
-    exchange::Address,
+    exchange::{Address, Channel, Payload},
     plan::{Plan, Reduction, RowLayout},
+    rows::Rows,
 };
+
+pub(crate) const ROWS: Channel<Rows<StepId>> = Channel::new("rows");
 
 /// The step at which a row goes on, and the position of its plan among those of the join.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
-pub(super) struct StepId {
+pub(crate) struct StepId {
     pub plan: usize,
     pub step: usize,
     /// Which [visit](crate::plan::Intersection::visits), if the step is an intersection.
@@ -21,6 +24,12 @@ impl StepId {
     #[inline]
     pub fn row<'p>(self, plans: &[&'p Plan]) -> &'p RowLayout {
         plans[self.plan].steps[self.step].row_for(self.visit)
+    }
+}
+
+impl Payload for Rows<StepId> {
+    fn bytes(&self) -> usize {
+        self.memory_bytes()
     }
 }
 

@@ -6,10 +6,10 @@ use serde::{Deserialize, Serialize};
 use tessera_rules::Slot;
 use tessera_store::Id;
 
-use super::rows;
 use crate::{
     exchange::{Address, Channel, Exchange, Inbox, Item, Payload},
     plan::{Comparison, Plan, RowLayout},
+    rows,
     store::Store,
 };
 

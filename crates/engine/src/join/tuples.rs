@@ -6,10 +6,11 @@ use std::io::Write;
 use tessera_rdf::Terms;
 use tessera_store::{Entry, Flags, Id};
 
-use super::{rows, sink::Sink};
+use super::sink::Sink;
 use crate::{
     exchange::Address,
     plan::{Atom, RowLayout},
+    rows,
     store::Store,
 };
 

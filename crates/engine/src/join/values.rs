@@ -5,7 +5,12 @@
 
 use tessera_store::Id;
 
-use crate::{sets::Set, union::Union};
+use crate::{
+    plan::RowLayout,
+    rows,
+    sets::{Set, Sets},
+    union::Union,
+};
 
 #[derive(Debug)]
 pub(super) struct SetValues {
@@ -31,9 +36,13 @@ impl SetValues {
         self.version += 1;
     }
 
+    /// Starts afresh with the values of a [group](rows::groups) of rows, given the `sets` that it refers to.
     #[inline]
-    pub fn add_set(&mut self, set: &Set) {
-        self.sets.push(set.clone());
+    pub fn unpack(&mut self, layout: &RowLayout, group: &[u128], sets: &Sets) {
+        let all =
+            group.chunks_exact(rows::width(layout)).map(|row| rows::column(row, layout.registers.len() - 1));
+        self.replace(all.clone().take_while(|&value| rows::reference(value).is_none()));
+        self.sets.extend(all.rev().map_while(rows::reference).map(|number| sets.all()[number].clone()));
     }
 
     #[inline]

@@ -1,22 +1,22 @@
-//! Rows: partial matches on their way to the partition that has their next atom.
+//! Rows: partial matches on their way to the partition that has their next atom, and conclusions with a set of objects on
+//! their way to their subject's.
 //!
 //! A row holds only the registers that later steps need, three to a cell, with the key to be looked up first. So sorting
 //! the cells both brings duplicates together and puts the look-ups in order.
 //!
-//! The carried set comes last, so that rows that differ only in it are sorted together. In place of one value it may have
+//! A set comes last, so that rows that differ only in it are sorted together. In place of one value it may have
 //! a reference to one of the sets that the message brings along.
 
-use std::{mem, sync::Arc};
+use std::{hash::Hash, mem, sync::Arc};
 
 use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 use tessera_store::Id;
 
-use super::{sink::StepId, texts, values::SetValues};
 use crate::{
-    exchange::{Address, Channel, Exchange, Payload},
-    plan::{Merge, Plan, RowLayout},
-    sets::{Packer, Set, Sets},
+    exchange::Address,
+    plan::{Merge, RowLayout},
+    sets::{Set, Sets, hash},
     sort::sort_by_bits,
 };
 
@@ -24,28 +24,27 @@ const IDS_PER_CELL: usize = 3;
 /// No term's id is this high. Added to the number of a set, it makes a reference to it.
 const FIRST_REFERENCE: u64 = 3 << (Id::BITS - 2);
 
-pub(crate) const ROWS: Channel<Rows> = Channel::new("rows");
-
-/// Rows for one step.
+/// Rows that have the same `purpose`, which tells their layout.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Rows {
-    pub(super) step_id: StepId,
-    pub(super) cells: Vec<u128>,
-    pub(super) sets: Vec<Set>,
+pub(crate) struct Rows<P> {
+    pub purpose: P,
+    pub cells: Vec<u128>,
+    pub sets: Vec<Set>,
 }
 
-impl Payload for Rows {
-    fn bytes(&self) -> usize {
+impl<P> Rows<P> {
+    /// How much memory they take.
+    pub fn memory_bytes(&self) -> usize {
         size_of_val(&self.cells[..]) + self.sets.iter().map(Set::bytes).sum::<usize>()
     }
 }
 
 /// How many cells a row takes.
-pub(super) fn width(layout: &RowLayout) -> usize {
+pub(crate) fn width(layout: &RowLayout) -> usize {
     cells_for(layout.registers.len())
 }
 
-pub(super) fn cells_for(columns: usize) -> usize {
+pub(crate) fn cells_for(columns: usize) -> usize {
     columns.div_ceil(IDS_PER_CELL).max(1)
 }
 
@@ -55,7 +54,7 @@ fn shift(column: usize) -> u32 {
 }
 
 #[inline(always)]
-pub(super) fn pack(columns: &[usize], registers: &[Id], cells: &mut Vec<u128>) {
+pub(crate) fn pack(columns: &[usize], registers: &[Id], cells: &mut Vec<u128>) {
     let id = |register: usize, column| u128::from(registers[register].bits()) << shift(column);
     match *columns {
         [] => cells.push(0),
@@ -70,12 +69,12 @@ pub(super) fn pack(columns: &[usize], registers: &[Id], cells: &mut Vec<u128>) {
 }
 
 #[inline(always)]
-pub(super) fn column(row: &[u128], column: usize) -> Id {
+pub(crate) fn column(row: &[u128], column: usize) -> Id {
     Id::from_bits((row[column / IDS_PER_CELL] >> shift(column)) as u64)
 }
 
 #[inline(always)]
-pub(super) fn unpack(layout: &RowLayout, row: &[u128], registers: &mut [Id]) {
+pub(crate) fn unpack(layout: &RowLayout, row: &[u128], registers: &mut [Id]) {
     let id = |column| Id::from_bits((row[0] >> shift(column)) as u64);
     match layout.registers[..] {
         [a, b] => (registers[a], registers[b]) = (id(0), id(1)),
@@ -90,7 +89,7 @@ pub(super) fn unpack(layout: &RowLayout, row: &[u128], registers: &mut [Id]) {
 
 /// The set that the value of a row's set variable refers to, if it does.
 #[inline(always)]
-pub(super) fn reference(value: Id) -> Option<usize> {
+pub(crate) fn reference(value: Id) -> Option<usize> {
     value.bits().checked_sub(FIRST_REFERENCE).map(|number| number as usize)
 }
 
@@ -105,7 +104,7 @@ fn renumber(layout: &RowLayout, cells: &mut [u128], mut new: impl FnMut(usize) -
 }
 
 /// Cuts sorted rows into the groups that differ only in their last column, if the step treats those as one.
-pub(super) fn groups<'c>(layout: &RowLayout, mut cells: &'c [u128]) -> impl Iterator<Item = &'c [u128]> {
+pub(crate) fn groups<'c>(layout: &RowLayout, mut cells: &'c [u128]) -> impl Iterator<Item = &'c [u128]> {
     let (width, is_grouped, set_shift) = (
         width(layout),
         layout.merge != Merge::KeepAll,
@@ -121,16 +120,8 @@ pub(super) fn groups<'c>(layout: &RowLayout, mut cells: &'c [u128]) -> impl Iter
     })
 }
 
-/// Makes `values` those of a group's set variable, given the `sets` that it refers to.
-#[inline]
-pub(super) fn unpack_set(layout: &RowLayout, group: &[u128], sets: &Sets, values: &mut SetValues) {
-    let all = group.chunks_exact(width(layout)).map(|row| column(row, layout.registers.len() - 1));
-    values.replace(all.clone().take_while(|&value| reference(value).is_none()));
-    all.rev().map_while(reference).for_each(|number| values.add_set(&sets.all()[number]));
-}
-
-/// The rows that all `messages` have for one step, sorted, and the sets that they refer to.
-pub(super) fn combine(layout: &RowLayout, messages: &mut [Rows]) -> (Vec<u128>, Sets) {
+/// The rows that all `messages` have for one purpose, sorted, and the sets that they refer to.
+pub(crate) fn combine<P>(layout: &RowLayout, messages: &mut [Rows<P>]) -> (Vec<u128>, Sets) {
     let mut sets = Sets::default();
     for rows in messages.iter_mut().filter(|rows| !rows.sets.is_empty()) {
         let numbers: Vec<usize> = rows.sets.drain(..).map(|set| sets.number(set)).collect();
@@ -148,7 +139,7 @@ pub(super) fn combine(layout: &RowLayout, messages: &mut [Rows]) -> (Vec<u128>, 
 }
 
 /// Sorts rows of `width` cells, and leaves one of each.
-pub(super) fn sort(cells: &mut Vec<u128>, width: usize) {
+pub(crate) fn sort(cells: &mut Vec<u128>, width: usize) {
     match width {
         1 => {
             sort_by_bits(cells, |&cell| cell);
@@ -169,46 +160,61 @@ pub(super) fn sort(cells: &mut Vec<u128>, width: usize) {
     }
 }
 
-/// Rows on their way out. It must be flushed before the next barrier.
-#[derive(Default)]
-pub(super) struct RowOutbox<'a> {
-    /// For each step that has rows, its cells by partition and then for everyone.
-    steps: Vec<(StepId, &'a RowLayout, Vec<Vec<u128>>)>,
-    places: HashMap<StepId, usize>,
+/// Rows on their way out. They must be taken out and sent before the next barrier.
+pub(crate) struct RowOutbox<'a, P> {
+    partitions: usize,
+    /// For each purpose that has rows, their cells by partition and then for everyone.
+    lists: Vec<(P, &'a RowLayout, Vec<Vec<u128>>)>,
+    places: HashMap<P, usize>,
     latest: usize,
     cells: usize,
     sets: Sets,
 }
 
-impl<'a> RowOutbox<'a> {
+impl<'a, P: Copy + Eq + Hash> RowOutbox<'a, P> {
+    pub fn new(partitions: usize) -> Self {
+        Self {
+            partitions,
+            lists: Vec::new(),
+            places: HashMap::new(),
+            latest: 0,
+            cells: 0,
+            sets: Sets::default(),
+        }
+    }
+
     #[inline]
-    pub fn push(
-        &mut self,
-        step_id: StepId,
-        layout: &'a RowLayout,
-        to: Address,
-        registers: &[Id],
-        partitions: usize,
-    ) {
-        if self.steps.get(self.latest).is_none_or(|latest| latest.0 != step_id) {
-            self.latest = *self.places.entry(step_id).or_insert_with(|| {
-                self.steps.push((step_id, layout, vec![Vec::new(); partitions + 1]));
-                self.steps.len() - 1
+    pub fn push(&mut self, purpose: P, layout: &'a RowLayout, to: Address, registers: &[Id]) {
+        if self.lists.get(self.latest).is_none_or(|latest| latest.0 != purpose) {
+            self.latest = *self.places.entry(purpose).or_insert_with(|| {
+                self.lists.push((purpose, layout, vec![Vec::new(); self.partitions + 1]));
+                self.lists.len() - 1
             });
         }
-        let list = if let Address::Partition(partition) = to { partition } else { partitions };
-        pack(&layout.registers, registers, &mut self.steps[self.latest].2[list]);
+        let list = if let Address::Partition(partition) = to { partition } else { self.partitions };
+        pack(&layout.registers, registers, &mut self.lists[self.latest].2[list]);
         self.cells += width(layout);
     }
 
-    /// What stands for `set` in the rows that are pushed before the next flush.
+    /// What stands for `set` in the rows that are pushed before the next [take](Self::take).
     #[inline]
     pub fn refer_to(&mut self, set: &mut Set) -> Id {
-        let number = self.sets.find(set.hash, &set.members).unwrap_or_else(|| self.sets.number(set.clone()));
+        let number = self.sets.number(set.clone());
         // The same copy is then recognised at a glance.
         if !Arc::ptr_eq(&set.members, &self.sets.all()[number].members) {
             *set = self.sets.all()[number].clone();
         }
+        Id::from_bits(FIRST_REFERENCE + number as u64)
+    }
+
+    /// The same for the set of these sorted `members`.
+    #[inline]
+    pub fn refer_to_members(&mut self, members: &[Id]) -> Id {
+        let hash = hash(members);
+        let number = self
+            .sets
+            .find(hash, members)
+            .unwrap_or_else(|| self.sets.number(Set { hash, members: members.into() }));
         Id::from_bits(FIRST_REFERENCE + number as u64)
     }
 
@@ -220,7 +226,7 @@ impl<'a> RowOutbox<'a> {
 
     /// Drops the duplicates among the rows that may have some.
     pub fn deduplicate(&mut self) {
-        for (_, layout, lists) in self.steps.iter_mut().filter(|(_, layout, _)| layout.may_repeat) {
+        for (_, layout, lists) in self.lists.iter_mut().filter(|(_, layout, _)| layout.may_repeat) {
             for cells in lists {
                 self.cells -= cells.len();
                 sort(cells, width(layout));
@@ -229,26 +235,28 @@ impl<'a> RowOutbox<'a> {
         }
     }
 
-    /// Sends the rows of these `plans`, and asks for the texts that they need. Returns the number of each.
-    pub fn flush(&mut self, plans: &[&Plan], exchange: &mut Exchange) -> (u64, u64) {
-        let (mut sent, mut requested) = (0, 0);
-        let Self { steps, sets, .. } = mem::take(self);
-        let mut packer = Packer::new(&sets);
-        for (step_id, layout, lists) in steps {
-            let addresses = (0..lists.len() - 1).map(Address::Partition).chain([Address::Everyone]);
+    /// Hands all rows to `send`, as messages that each have the sets which they refer to.
+    pub fn take(&mut self, mut send: impl FnMut(Address, Rows<P>)) {
+        let Self { lists, sets: all_sets, partitions, .. } = mem::replace(self, Self::new(self.partitions));
+        // For each set, the last message that has it, and its position there.
+        let (mut places, mut message) = (vec![(0, 0); all_sets.all().len()], 0);
+        for (purpose, layout, lists) in lists {
+            let addresses = (0..partitions).map(Address::Partition).chain([Address::Everyone]);
             for (address, mut cells) in addresses.zip(lists).filter(|(_, cells)| !cells.is_empty()) {
+                let mut sets = Vec::new();
+                message += 1;
+                if layout.merge == Merge::Unite && !places.is_empty() {
+                    renumber(layout, &mut cells, |number| {
+                        if places[number].0 != message {
+                            places[number] = (message, sets.len());
+                            sets.push(all_sets.all()[number].clone());
+                        }
+                        places[number].1
+                    });
+                }
                 cells.shrink_to_fit();
-                sent += (cells.len() / width(layout)) as u64;
-                if layout.merge == Merge::Unite && sets.member_count > 0 {
-                    renumber(layout, &mut cells, |number| packer.position(number));
-                }
-                if !layout.texts.is_empty() {
-                    requested +=
-                        texts::request(texts::needed(plans[step_id.plan], layout, &cells), address, exchange);
-                }
-                exchange.send(ROWS, address, Rows { step_id, cells, sets: packer.finish_message() });
+                send(address, Rows { purpose, cells, sets });
             }
         }
-        (sent, requested)
     }
 }
