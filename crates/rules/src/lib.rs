@@ -35,7 +35,7 @@ pub use lowering::LoweredRule;
 pub use model::{Atom, Rule, RuleSet, SAME_AS, Slot, Test};
 pub use ranges::SortKey;
 pub use upper::{Aggregate, Element, Expression, Group, Reads, UpperLayer, UpperRule};
-pub use value_test::{Operator, ValueTest};
+pub use value_test::{Operand, Operator, ValueTest};
 
 /// How many renamings are tried in all. Then rules are no longer compared: a repeated one only costs time.
 const RENAMINGS_MAX: usize = 2_000_000;

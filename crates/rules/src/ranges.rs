@@ -3,11 +3,13 @@
 //! SPARQL's order is partial, and rounds when it compares numbers of two types. So a literal gets a range of sort keys that
 //! errs on the wide side, and the test still has to be made for each pair that the ranges admit.
 
+use std::sync::LazyLock;
+
 use oxsdatatypes::{DateTime, DayTimeDuration, Double, Time};
 use tessera_expression::Value;
 
-use crate::Operator;
 use crate::value_test::literal;
+use crate::{Operand, Operator};
 
 /// Compared byte by byte.
 pub type SortKey = Vec<u8>;
@@ -27,17 +29,17 @@ impl Operator {
     }
 
     /// The start and the end of the range of `term`, as the left side (0) or the right (1).
-    pub fn range(self, side: usize, term: &[u8]) -> [SortKey; 2] {
+    pub fn range(self, side: usize, term: &Operand) -> [SortKey; 2] {
         let everything = || [Vec::new(), HIGHEST.to_vec()];
-        let Some(literal) = literal(term) else { return everything() };
-        let text = || literal.lexical().unwrap_or_default().as_bytes().to_vec();
+        let Some(value) = term.value() else { return everything() };
+        let text = || literal(term).and_then(|it| it.lexical()).unwrap_or_default().as_bytes().to_vec();
         if self == Self::StartsWith {
             return [text(), [&text(), &HIGHEST[..side]].concat()];
         }
         let seconds = |since: Option<DayTimeDuration>| {
             since.map(|it| around(Double::from(it.as_seconds()).into(), 1e-12))
         };
-        let range = match literal.borrowed().interpreted() {
+        let range = match value.borrowed() {
             Value::String { .. } | Value::Typed { .. } => Some([text(), text()]),
             Value::Float(number) => Some(around(number.into(), 1e-6)),
             number if number.is_number() => number.as_double().map(|number| around(number, 1e-12)),
@@ -61,8 +63,10 @@ fn around(number: f64, relative_error: f64) -> [SortKey; 2] {
 
 /// A time without a zone is taken as UTC. It is ordered against one with a zone only if any zone would give that order.
 fn since_1970(time: DateTime) -> Option<DayTimeDuration> {
-    let start = if time.timezone().is_some() { "1970-01-01T00:00:00Z" } else { "1970-01-01T00:00:00" };
-    time.checked_sub(start.parse::<DateTime>().ok()?)
+    static STARTS: LazyLock<[DateTime; 2]> = LazyLock::new(|| {
+        ["1970-01-01T00:00:00", "1970-01-01T00:00:00Z"].map(|it| it.parse().expect("a time"))
+    });
+    time.checked_sub(STARTS[usize::from(time.timezone().is_some())])
 }
 
 fn since_midnight(time: Time) -> Option<DayTimeDuration> {

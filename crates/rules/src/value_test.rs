@@ -2,10 +2,11 @@
 //!
 //! They hold only between literals, and `owl:sameAs` never equates a literal, so equality cannot change the outcome.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::cmp::Ordering;
 use std::collections::HashMap;
 use std::hash::{Hash, Hasher};
+use std::ops::Deref;
 
 use regex::{Regex, RegexBuilder};
 use tessera_expression::Value;
@@ -75,6 +76,47 @@ impl Operator {
             Self::NotInDatatype => "urn:tessera:notInDatatype",
         }
     }
+
+    /// Whether it holds between two literals, if it is one of those that go by their values alone.
+    fn by_values(self, left: &Value, right: &Value) -> Option<bool> {
+        Some(match self {
+            Self::GreaterThan => left.compare(right).is_some_and(Ordering::is_gt),
+            Self::LessThan => left.compare(right).is_some_and(Ordering::is_lt),
+            Self::NotGreaterThan => left.compare(right).is_some_and(Ordering::is_le),
+            Self::NotLessThan => left.compare(right).is_some_and(Ordering::is_ge),
+            Self::EqualTo => left.equals(right) == Some(true),
+            Self::NotEqualTo => left.equals(right) == Some(false),
+            _ => return None,
+        })
+    }
+}
+
+/// The canonical text of a term that may be tested many times. Its value is parsed only once.
+#[derive(Clone, Debug)]
+pub struct Operand {
+    text: Box<[u8]>,
+    value: OnceCell<Option<Value<'static>>>,
+}
+
+impl Operand {
+    /// `None` unless it is a literal.
+    pub(crate) fn value(&self) -> Option<&Value<'static>> {
+        self.value.get_or_init(|| Some(literal(&self.text)?.interpreted().into_owned())).as_ref()
+    }
+}
+
+impl<T: Into<Box<[u8]>>> From<T> for Operand {
+    fn from(text: T) -> Self {
+        Self { text: text.into(), value: OnceCell::new() }
+    }
+}
+
+impl Deref for Operand {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.text
+    }
 }
 
 /// `left operator right`, in the body of a rule. A constant here need not be a term of the closure.
@@ -110,12 +152,6 @@ impl ValueTest {
         };
         let is_in_datatype = || Some(datatypes::Value::of(&left)?.is_in(&right.lexical()?));
         match self.operator {
-            Operator::GreaterThan => left.compare(&right).is_some_and(Ordering::is_gt),
-            Operator::LessThan => left.compare(&right).is_some_and(Ordering::is_lt),
-            Operator::NotGreaterThan => left.compare(&right).is_some_and(Ordering::is_le),
-            Operator::NotLessThan => left.compare(&right).is_some_and(Ordering::is_ge),
-            Operator::EqualTo => left.equals(&right) == Some(true),
-            Operator::NotEqualTo => left.equals(&right) == Some(false),
             Operator::Contains => by_texts(&|text, part| text.contains(part)),
             Operator::StartsWith => by_texts(&|text, part| text.starts_with(part)),
             Operator::EndsWith => by_texts(&|text, part| text.ends_with(part)),
@@ -128,7 +164,15 @@ impl ValueTest {
                 .is_some_and(|(one, other)| one.differs_from(&other)),
             Operator::InDatatype => is_in_datatype() == Some(true),
             Operator::NotInDatatype => is_in_datatype() == Some(false),
+            order => order.by_values(&left, &right) == Some(true),
         }
+    }
+
+    /// The same for terms that are tested again and again.
+    pub fn holds_between(&self, left: &Operand, right: &Operand) -> bool {
+        let by_values =
+            left.value().zip(right.value()).and_then(|(left, right)| self.operator.by_values(left, right));
+        by_values.unwrap_or_else(|| self.holds(left, right))
     }
 
     /// [`ValueTest::holds`], given the text of each variable's term.

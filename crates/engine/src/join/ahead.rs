@@ -11,6 +11,7 @@
 use std::{cell::Cell, collections::VecDeque, rc::Rc, sync::Mutex};
 
 use hashbrown::{HashMap, HashSet};
+use tessera_rules::Operand;
 use tessera_store::{Entry, Id, Order, Partition, Reader, Span};
 
 use super::{
@@ -254,8 +255,8 @@ impl Sink for Frontier<'_, '_, '_> {
         }
     }
 
-    fn text(&self, literal: Id) -> Option<&[u8]> {
-        self.texts.get(&literal).map(Box::as_ref)
+    fn text(&self, literal: Id) -> Option<&Operand> {
+        self.texts.get(&literal)
     }
 
     fn index(&self) -> &JoinIndex {

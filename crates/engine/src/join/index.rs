@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use tessera_rules::SortKey;
+use tessera_rules::{Operand, SortKey};
 use tessera_store::{Id, gallop};
 
 use super::texts::Texts;
@@ -25,7 +25,7 @@ pub(super) struct IndexRows {
 impl IndexRows {
     /// About how many cells would fill as much memory as its index.
     pub fn size(&self) -> usize {
-        2 * self.cells.len() + 16 * self.texts.len()
+        2 * self.cells.len() + 20 * self.texts.len()
     }
 }
 
@@ -88,7 +88,7 @@ impl JoinIndex {
         &self,
         key: &IndexKey,
         registers: &[Id],
-        text: impl Fn(Id) -> &'t [u8],
+        text: impl Fn(Id) -> &'t Operand,
         found: &mut Vec<usize>,
     ) {
         let order = |row: usize| {

@@ -34,6 +34,7 @@ mod values;
 
 use std::{cell::Cell, mem};
 
+use tessera_rules::Operand;
 use tessera_store::{Entry, Id, Partition};
 
 pub(crate) use self::{
@@ -299,7 +300,7 @@ impl Join<'_, '_, '_> {
         if let (Operator::AddToIndex { .. }, Some(site)) = (&step.operator, sites.first()) {
             site.count(cells.len() / width);
             let texts = Vec::from_iter(
-                literals.iter().map(|&it| (it, self.text(it).expect("it was fetched").into())),
+                literals.iter().map(|&it| (it, self.text(it).expect("it was fetched").clone())),
             );
             self.index_rows.texts.extend(texts);
             return self.index_rows.cells.append(&mut cells);
@@ -319,7 +320,7 @@ impl Join<'_, '_, '_> {
                     ))
                 }
                 Operator::Evaluate(evaluation) => evaluation.output.map(|output| {
-                    let text = |term| self.text(term).expect("it was fetched");
+                    let text = |term| &self.text(term).expect("it was fetched")[..];
                     (
                         output,
                         functions::make_terms(
@@ -412,8 +413,8 @@ impl Sink for Join<'_, '_, '_> {
         self.members.push(reduction, registers, &mut self.candidates.members, self.exchange);
     }
 
-    fn text(&self, literal: Id) -> Option<&[u8]> {
-        self.texts.iter().chain([&self.index.texts]).find_map(|texts| texts.get(&literal)).map(Box::as_ref)
+    fn text(&self, literal: Id) -> Option<&Operand> {
+        self.texts.iter().chain([&self.index.texts]).find_map(|texts| texts.get(&literal))
     }
 
     fn index(&self) -> &JoinIndex {

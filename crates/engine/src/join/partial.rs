@@ -123,7 +123,7 @@ impl<'a> PartialMatch<'a> {
                 until_enough(step, at.step, lookup.found.iter().map(try_row))
             }
             Operator::Seek(probe, bounds) if at.has_arrived => {
-                let text = |literal| sink.text(literal).expect("it came with the row");
+                let text = |literal| &sink.text(literal).expect("it came with the row")[..];
                 let literals = seek::literals(self.site, (probe, bounds), &self.registers, text);
                 let try_literal = |literal| {
                     self.registers[probe.registers[1]] = literal;
@@ -165,7 +165,9 @@ impl<'a> PartialMatch<'a> {
             &Operator::Absent(atom) => finder.absent(atom, registers, site, at.has_arrived),
             &Operator::Replace(atom) => finder.replace(atom, registers, site, at.has_arrived),
             Operator::Evaluate(it) => {
-                functions::evaluate(it, registers, (site.partition.index, at.has_arrived), |it| sink.text(it))
+                functions::evaluate(it, registers, (site.partition.index, at.has_arrived), |it| {
+                    Some(sink.text(it)?)
+                })
             }
             _ => unreachable!("it is no function"),
         }

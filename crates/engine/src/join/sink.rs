@@ -1,5 +1,6 @@
 //! Where a matcher puts what it finds, and what has come for it from elsewhere.
 
+use tessera_rules::Operand;
 use tessera_store::{Entry, Id};
 
 use super::{index::JoinIndex, values::SetValues};
@@ -48,7 +49,7 @@ pub(super) trait Sink {
     }
 
     /// The text of a literal, if it has been fetched for the rows that are being matched.
-    fn text(&self, literal: Id) -> Option<&[u8]>;
+    fn text(&self, literal: Id) -> Option<&Operand>;
 
     /// The index that the running plan searches.
     fn index(&self) -> &JoinIndex;

@@ -3,7 +3,7 @@
 
 use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
-use tessera_rules::Slot;
+use tessera_rules::{Operand, Slot};
 use tessera_store::Id;
 
 use crate::{
@@ -16,7 +16,7 @@ use crate::{
 const REQUESTS: Channel<Vec<Request>> = Channel::new("requests for texts");
 const ANSWERS: Channel<Answer> = Channel::new("texts");
 
-pub(crate) type Texts = HashMap<Id, Box<[u8]>>;
+pub(crate) type Texts = HashMap<Id, Operand>;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Request {
@@ -69,13 +69,17 @@ pub(super) fn trade(inbox: &mut Inbox, store: &Store, exchange: &mut Exchange) -
         let mut texts = Texts::new();
         read(&Vec::from_iter(requests.iter().map(|it| it.literal)), store, &mut texts);
         for requests in requests.chunk_by(|a, b| a.to == b.to) {
-            let answer = requests.iter().map(|it| (it.literal, texts[&it.literal].clone()));
+            let answer = requests.iter().map(|it| (it.literal, texts[&it.literal][..].into()));
             exchange.send(ANSWERS, requests[0].to, Answer(answer.collect()));
         }
     }
     let mut inbox = exchange.receive_all();
     let addresses = store.stored().map(|it| Address::Partition(it.index)).chain([Address::Everyone]);
-    addresses.flat_map(|to| inbox.take(ANSWERS, to)).flat_map(|answer| answer.open().0).collect()
+    addresses
+        .flat_map(|to| inbox.take(ANSWERS, to))
+        .flat_map(|answer| answer.open().0)
+        .map(|(id, text)| (id, text.into()))
+        .collect()
 }
 
 /// Adds to `texts` those of the `literals` that this worker owns.
@@ -104,12 +108,15 @@ pub(super) fn compare<'t>(
     comparison: &'t Comparison,
     rule: usize,
     registers: &[Id],
-    text: impl Fn(Id) -> Option<&'t [u8]>,
+    text: impl Fn(Id) -> Option<&'t Operand>,
 ) -> Option<bool> {
     let test = &comparison.tests[&rule];
+    if let [Some(left), Some(right)] = comparison.sides {
+        return Some(test.holds_between(text(registers[left])?, text(registers[right])?));
+    }
     let side = |slot: &'t Slot, register: Option<usize>| match slot {
         Slot::Constant(constant) => Some(constant.as_bytes()),
-        _ => text(registers[register?]),
+        _ => Some(&text(registers[register?])?[..]),
     };
     Some(test.holds(side(&test.left, comparison.sides[0])?, side(&test.right, comparison.sides[1])?))
 }

@@ -49,7 +49,8 @@ fn each_operator_agrees_with_its_filter() {
         for (x, y) in (0..terms.len()).flat_map(|x| (0..terms.len()).map(move |y| (x, y))) {
             let (left, right) = (terms[x], terms[y]);
             let expected = rows.contains(&format!("<http://e/t{x}>\t<http://e/t{y}>"));
-            let ranges = [operator.range(0, left.as_bytes()), operator.range(1, right.as_bytes())];
+            let operands = [left, right].map(|it| it.as_bytes().into());
+            let ranges = [0, 1].map(|side| operator.range(side, &operands[side]));
             for side in (0..2).filter(|&side| expected && operator.starts_first()[side]) {
                 assert!(
                     ranges[side][0] <= ranges[1 - side][1],
@@ -58,8 +59,13 @@ fn each_operator_agrees_with_its_filter() {
             }
             for slot in [Slot::Variable(1), Slot::Constant(right.to_owned())] {
                 let test = ValueTest::new(Slot::Variable(0), operator, slot);
-                let holds = test.is_ok_and(|test| test.holds(left.as_bytes(), right.as_bytes()));
-                assert_eq!(holds, expected, "{left} {operator:?} {right}");
+                let holds = |test: ValueTest| {
+                    [
+                        test.holds(left.as_bytes(), right.as_bytes()),
+                        test.holds_between(&operands[0], &operands[1]),
+                    ]
+                };
+                assert_eq!(test.map_or([false; 2], holds), [expected; 2], "{left} {operator:?} {right}");
             }
         }
     }
