@@ -42,7 +42,9 @@ impl Context {
         if data.iter().any(|atom| atom.slots[..2].iter().any(|slot| is_open_in(&schema, slot))) {
             return Ok(Self::trivial(values));
         }
-        let Some(solved) = solve(&schema, values, matches)? else { return Ok(Self::trivial(values)) };
+        let Some(solved) = matches.solve(vec![values.clone()], &schema, SOLUTIONS_MAX)? else {
+            return Ok(Self::trivial(values));
+        };
         let key = data.iter().map(|atom| atom.slots[2]).find(|slot| is_open_in(&schema, slot));
         let mut context = Self { key, solutions: HashMap::new() };
         for solution in solved {
@@ -60,30 +62,4 @@ impl Context {
     pub fn candidates(&self, values: &Values) -> &[Values] {
         self.solutions.get(&self.key.and_then(|key| values.slots()[key])).map_or(&[], Vec::as_slice)
     }
-}
-
-/// Every way to match `atoms`, unless there are many.
-fn solve(atoms: &[Atom], values: &Values, matches: &mut Matches) -> Result<Option<Vec<Values>>, Error> {
-    let mut partials = vec![(values.clone(), atoms.to_vec())];
-    for _ in atoms {
-        let choices = Vec::from_iter(partials.iter().map(|(values, unmatched)| (values, &unmatched[..])));
-        let mut longer = Vec::new();
-        for ((values, unmatched), (position, found)) in
-            partials.iter().zip(matches.narrowest(&choices, SOLUTIONS_MAX)?)
-        {
-            let mut rest = unmatched.clone();
-            let atom = rest.swap_remove(position);
-            longer.extend(
-                found
-                    .triples
-                    .iter()
-                    .filter_map(|&triple| Some((values.matching(atom, triple)?, rest.clone()))),
-            );
-            if !found.is_all || longer.len() > SOLUTIONS_MAX {
-                return Ok(None);
-            }
-        }
-        partials = longer;
-    }
-    Ok(Some(partials.into_iter().map(|(values, _)| values).collect()))
 }

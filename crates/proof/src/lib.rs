@@ -13,6 +13,7 @@ mod context;
 mod forward;
 mod matches;
 mod proof;
+mod ranges;
 mod reapply;
 mod rules;
 mod search;

@@ -10,6 +10,8 @@ use crate::{Pattern, Triple};
 
 /// Beyond this many patterns and triples, all that was read is forgotten.
 const REMEMBERED_MAX: usize = 1 << 21;
+/// The least and the most matches of one pattern that [`Matches::solve`] reads.
+const MATCHES_EACH: [usize; 2] = [64, 1024];
 
 /// Some stored triples that match a pattern.
 #[derive(Clone)]
@@ -58,6 +60,35 @@ impl Matches {
         self.read(self.unread(all, limit), limit)?;
         wide.into_iter().for_each(|position| best[position] = self.best(&choices[position]));
         Ok(best.into_iter().map(|best| best.expect("an atom to choose")).collect())
+    }
+
+    /// Every way to match `atoms` that extends one of `starts`, unless there are more than `limit`.
+    pub fn solve(
+        &mut self,
+        starts: Vec<Values>,
+        atoms: &[Atom],
+        limit: usize,
+    ) -> Result<Option<Vec<Values>>, Error> {
+        let limit_each = (limit / starts.len().max(1)).clamp(MATCHES_EACH[0], MATCHES_EACH[1]);
+        let mut partials = Vec::from_iter(starts.into_iter().map(|values| (values, atoms.to_vec())));
+        for _ in atoms {
+            let choices = Vec::from_iter(partials.iter().map(|(values, unmatched)| (values, &unmatched[..])));
+            let mut longer = Vec::new();
+            for ((values, unmatched), (position, found)) in
+                partials.iter().zip(self.narrowest(&choices, limit_each)?)
+            {
+                let mut rest = unmatched.clone();
+                let atom = rest.swap_remove(position);
+                longer.extend(
+                    found.triples.iter().filter_map(|&it| Some((values.matching(atom, it)?, rest.clone()))),
+                );
+                if !found.is_all || longer.len() > limit {
+                    return Ok(None);
+                }
+            }
+            partials = longer;
+        }
+        Ok(Some(partials.into_iter().map(|(values, _)| values).collect()))
     }
 
     /// About `limit` matches at most of each of `patterns`.

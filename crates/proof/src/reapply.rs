@@ -11,6 +11,7 @@ use tessera_store::{Entry, Id, Order};
 use crate::Triple;
 use crate::context::Context;
 use crate::matches::{Found, Matches};
+use crate::ranges::Ranges;
 use crate::rules::{Atom, Rule, Rules, Values, is_fact, texts};
 
 /// How many matches of a pattern are read at first. Where that is not enough, 64 times as many are.
@@ -35,6 +36,8 @@ pub(crate) struct Reapplication<'a> {
     samples: bool,
     /// Of the current rule, with room for joining a row with it.
     context: (Context, Values),
+    /// In place of a context, if the rule has them, with the matches of the other atoms that have yet to search them.
+    ranges: Option<(Ranges, Vec<Values>)>,
     /// Matches of the current rule that wait for the texts of the literals that it tests.
     untested: Vec<Values>,
     /// Conclusions of the current rule that have yet to be looked up.
@@ -51,6 +54,7 @@ impl<'a> Reapplication<'a> {
             matches: Matches::new(closure.clone()),
             samples: false,
             context: Default::default(),
+            ranges: None,
             untested: Vec::new(),
             unchecked: Vec::new(),
             missing: Vec::new(),
@@ -93,6 +97,21 @@ impl<'a> Reapplication<'a> {
         // The predicate alone rules out most rules, such as all those about kinds of property that it is not.
         if !values.bind_predicate(anchor, triples[0][1]) || !self.may_match(&values, &others)? {
             return Ok(());
+        }
+        let ranges = Ranges::split_off(
+            (rule, &values),
+            &mut others,
+            (anchor, triples),
+            &mut self.matches,
+            self.closure,
+        )?;
+        if let Some(ranges) = ranges {
+            let rows = ranges.rows(&values);
+            self.ranges = Some((ranges, Vec::new()));
+            self.extend(rule, rows, &others, FIRST_LIMIT)?;
+            self.search_ranges(rule)?;
+            self.ranges = None;
+            return self.check(rule);
         }
         self.context = (Context::split_off(&mut others, anchor, &values, &mut self.matches)?, values.clone());
         if self.context.0.is_empty() {
@@ -191,6 +210,10 @@ impl<'a> Reapplication<'a> {
     }
 
     fn conclude(&mut self, rule: &'a Rule, values: &Values) -> Result<(), Error> {
+        if let Some((ranges, waiting)) = &mut self.ranges {
+            waiting.extend(ranges.compared(values).all(|term| !term.is_resource()).then(|| values.clone()));
+            return if waiting.len() >= UNTESTED_MAX { self.search_ranges(rule) } else { Ok(()) };
+        }
         let (context, whole) = &mut self.context;
         let no_literals = Names::default();
         for solution in context.candidates(values) {
@@ -205,6 +228,23 @@ impl<'a> Reapplication<'a> {
         }
         let is_full = self.unchecked.len() >= UNCHECKED_MAX || self.untested.len() >= UNTESTED_MAX;
         if is_full { self.check(rule) } else { Ok(()) }
+    }
+
+    /// Joins the matches that wait with those in the ranges.
+    fn search_ranges(&mut self, rule: &'a Rule) -> Result<(), Error> {
+        let (ranges, waiting) = self.ranges.take().expect("the rule has ranges");
+        let literals = texts(self.closure, waiting.iter().flat_map(|values| ranges.compared(values)))?;
+        for values in &waiting {
+            for own in ranges.candidates(values, &literals) {
+                let mut whole = own.clone();
+                self.untested.extend(whole.unite(values, own).then_some(whole));
+                if self.untested.len() >= UNTESTED_MAX {
+                    self.check(rule)?;
+                }
+            }
+        }
+        self.ranges = Some((ranges, Vec::new()));
+        Ok(())
     }
 
     fn check(&mut self, rule: &'a Rule) -> Result<(), Error> {

@@ -135,7 +135,8 @@ impl Values {
         self.pattern(atom).map(|term| term.expect("the body binds every variable"))
     }
 
-    fn get(&self, slot: usize) -> Id {
+    /// The value of a slot that has one.
+    pub fn get(&self, slot: usize) -> Id {
         self.0[slot].expect("the body binds every variable")
     }
 

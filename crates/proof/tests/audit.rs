@@ -64,6 +64,45 @@ fn a_closure_fails_exactly_if_a_rule_that_tests_values_is_missing_or_extra() {
     check_random_cases(0..150, |case| check_without_one_rule(&case.with_value_tests(), <[_]>::last_mut));
 }
 
+/// Each rule has hundreds of millions of pairs to refuse.
+#[test]
+fn rules_that_compare_ranges_are_applied_without_trying_every_pair() {
+    const COUNT: usize = 20_000;
+    let record = |n| {
+        format!(
+            ":v{n} :on :c ; :at {n}.5 ; :code '{n}.1' . :g{n} :of :c ; :from {n} ; :to {} ; :prefix '{n}.' .",
+            n + 1
+        )
+    };
+    let graph = tessera_conformance::turtle(String::from_iter((0..COUNT).map(record)).trim_end_matches('.'));
+    let parse = |bodies: [&str; 2]| {
+        let prefixes = "@prefix : <x:> . @prefix math: <http://www.w3.org/2000/10/swap/math#> .
+            @prefix string: <http://www.w3.org/2000/10/swap/string#> .";
+        let text = format!(
+            "{prefixes} {{ {} }} => {{ ?v :within ?g }} . {{ {} }} => {{ ?v :in ?g }} .",
+            bodies[0], bodies[1]
+        );
+        RuleSet::parse(&[tessera_rules::RuleFile { name: "ranges".into(), text }]).unwrap()
+    };
+    let bodies = [
+        "?v :on ?c ; :at ?p . ?g :of ?c ; :from ?s ; :to ?e . ?p math:notLessThan ?s ; math:lessThan ?e",
+        "?v :code ?c . ?g :prefix ?p . ?c string:startsWith ?p",
+    ];
+    // The closure lacks one fact of each rule.
+    let fewer =
+        [format!("{} ; math:notEqualTo 7.5", bodies[0]), format!("{} ; math:notEqualTo '9.1'", bodies[1])];
+    let closure =
+        Setting::usual(2).finish(&parse([&fewer[0], &fewer[1]]), &Checkpoint::empty(2), &[vec![graph]]);
+    let (closure, rules) = (&closure.unwrap().closure(), &parse(bodies));
+    let tables = &Tables::new(2, u64::MAX, std::env::temp_dir());
+    let audit = Audit { closure, rules, sample: Some(0), tables, peers: tables };
+    (0..2).for_each(|partition| drop(audit.hash_terms(partition).unwrap()));
+    let problems = (0..2).flat_map(|partition| audit.check_partition(partition).unwrap().problems);
+    let mut missing = Vec::from_iter(problems.map(|it| it.split_once("missing: ").expect(&it).1.to_owned()));
+    missing.sort();
+    assert_eq!(missing, ["<x:v7> <x:within> <x:g7>", "<x:v9> <x:in> <x:g9>"]);
+}
+
 #[test]
 fn a_missing_helper_fact_is_noticed() {
     let text = ":p owl:propertyChainAxiom (:q :r :s) . :b :r :c . :c :s :d";
