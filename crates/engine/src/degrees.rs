@@ -25,8 +25,9 @@ pub(crate) struct Question {
     pub key: Option<Id>,
 }
 
+/// The answer to a [`Question`].
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Answer {
+pub(crate) struct Spread {
     /// How many triples the predicate had then.
     pub triples: u64,
     /// The number of distinct keys.
@@ -47,10 +48,10 @@ impl Item for Sums {}
 
 /// The same on every worker.
 #[derive(Debug, Default)]
-pub(crate) struct Degrees(BTreeMap<Question, Answer>);
+pub(crate) struct Degrees(BTreeMap<Question, Spread>);
 
 impl Degrees {
-    pub fn get(&self, predicate: Id, order: Order, key: Option<Id>) -> Option<Answer> {
+    pub fn get(&self, predicate: Id, order: Order, key: Option<Id>) -> Option<Spread> {
         self.0.get(&Question { predicate, order, key }).copied()
     }
 
@@ -76,7 +77,7 @@ impl Degrees {
         });
         let parts = exchange.all_gather(parts.filter(|sums| sums.degree > 0.0));
         let mut answers: Vec<_> =
-            due.iter().map(|due| Answer { triples: triples(due), ..Answer::default() }).collect();
+            due.iter().map(|due| Spread { triples: triples(due), ..Spread::default() }).collect();
         for Sums { question, keys, degree } in parts {
             answers[question].keys += keys;
             answers[question].degree += degree;

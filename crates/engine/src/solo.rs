@@ -64,7 +64,7 @@ impl StoredClosure {
             owners,
             tuning,
         };
-        let state = Mutex::new(State { closure: self, report, unfinished: BTreeMap::new() });
+        let state = Mutex::new(Rounds { closure: self, report, unfinished: BTreeMap::new() });
         let host = Solo { workers, stop, input, state };
         run_alone(&execution, &host)?;
         Ok(host.state.into_inner().expect("no worker panicked").closure)
@@ -75,10 +75,10 @@ struct Solo<'a, I, R> {
     workers: usize,
     stop: &'a AtomicBool,
     input: I,
-    state: Mutex<State<R>>,
+    state: Mutex<Rounds<R>>,
 }
 
-struct State<R> {
+struct Rounds<R> {
     closure: StoredClosure,
     report: R,
     /// Rounds that only some workers have ended.
@@ -108,7 +108,7 @@ where
     }
 
     fn round_ended(&self, end: RoundEnd) -> Result<(), HostError> {
-        let State { closure, report, unfinished } = &mut *self.state.lock().expect("no worker panicked");
+        let Rounds { closure, report, unfinished } = &mut *self.state.lock().expect("no worker panicked");
         let round = end.round;
         unfinished.entry(round).or_default().push(end);
         if unfinished[&round].len() == self.workers {

@@ -28,20 +28,23 @@ impl<'a> SpillBuffer<'a> {
     }
 
     pub fn keep<T>(&mut self, from: usize, items: usize, body: Body) -> Delivery<T> {
-        Delivery { from, items, place: self.place(body), payload: PhantomData }
+        Delivery { from, items, storage: self.store(body), payload: PhantomData }
     }
 
-    fn place(&mut self, body: Body) -> Place {
+    fn store(&mut self, body: Body) -> Storage {
         let bytes = body.bytes();
         if self.memory_bytes.get() + bytes <= self.memory_bytes_max {
             self.memory_bytes.update(|held| held + bytes);
-            return Place::Memory { body, _share: Share { bytes, memory_bytes: self.memory_bytes.clone() } };
+            return Storage::Memory {
+                body,
+                _share: Share { bytes, memory_bytes: self.memory_bytes.clone() },
+            };
         }
         let file = self.file.upgrade().unwrap_or_else(|| Rc::new(Blocks::new(Some(self.directory)).into()));
         self.file = Rc::downgrade(&file);
         let block = file.borrow().len();
         file.borrow_mut().push(&body.into_encoded());
-        Place::File { file, block }
+        Storage::File { file, block }
     }
 }
 
@@ -57,7 +60,7 @@ impl Drop for Share {
     }
 }
 
-enum Place {
+enum Storage {
     Memory { body: Body, _share: Share },
     File { file: Rc<RefCell<Blocks>>, block: usize },
 }
@@ -67,15 +70,15 @@ pub(crate) struct Delivery<T> {
     pub from: usize,
     /// What [`Payload::items`] said before it was encoded.
     pub items: usize,
-    place: Place,
+    storage: Storage,
     payload: PhantomData<T>,
 }
 
 impl<T: Payload> Delivery<T> {
     pub fn open(self) -> T {
-        match self.place {
-            Place::Memory { body, .. } => body.open(),
-            Place::File { file, block } => T::decode(&file.borrow().get(block)),
+        match self.storage {
+            Storage::Memory { body, .. } => body.open(),
+            Storage::File { file, block } => T::decode(&file.borrow().get(block)),
         }
     }
 }
@@ -98,7 +101,7 @@ impl Inbox {
         let mut deliveries = self.0.remove(&(channel.id, address)).unwrap_or_default();
         deliveries.sort_by_key(|delivery| delivery.from);
         let typed =
-            |Delivery { from, items, place, .. }| Delivery { from, items, place, payload: PhantomData };
+            |Delivery { from, items, storage, .. }| Delivery { from, items, storage, payload: PhantomData };
         deliveries.into_iter().map(typed).collect()
     }
 

@@ -55,14 +55,14 @@ impl Votes {
 }
 
 /// A sum of hashes, so that what is lost is not made up for by something else that comes twice. It wraps around.
-type Count = Wrapping<u32>;
+type Checksum = Wrapping<u32>;
 
-fn hash(from: usize, bytes: usize) -> Count {
+fn hash(from: usize, bytes: usize) -> Checksum {
     Wrapping(xxh32(&bytes.to_le_bytes(), from as u32) | 1)
 }
 
 /// Of each message's sender and length.
-fn count(from: usize, messages: &[Message]) -> Count {
+fn checksum(from: usize, messages: &[Message]) -> Checksum {
     messages.iter().map(|message| hash(from, message.body.bytes())).sum()
 }
 
@@ -71,12 +71,12 @@ fn count(from: usize, messages: &[Message]) -> Count {
 pub(super) struct Closing {
     workers: usize,
     /// Which they are.
-    senders: Count,
+    senders: Checksum,
     /// The sum of their [`Tally::step`]s.
-    steps: Count,
+    steps: Checksum,
     /// By recipient. Those at the end that were sent nothing are left out.
-    sent: Vec<Count>,
-    sent_to_all: Count,
+    sent: Vec<Checksum>,
+    sent_to_all: Checksum,
     votes: Votes,
 }
 
@@ -85,7 +85,7 @@ impl Closing {
         self.workers += other.workers;
         self.senders += other.senders;
         self.steps += other.steps;
-        self.sent.resize(self.sent.len().max(other.sent.len()), Count::default());
+        self.sent.resize(self.sent.len().max(other.sent.len()), Checksum::default());
         self.sent.iter_mut().zip(&other.sent).for_each(|(sum, more)| *sum += more);
         self.sent_to_all += other.sent_to_all;
         self.votes.add(other.votes);
@@ -98,16 +98,16 @@ pub(super) struct Tally {
     /// A hash of the place in the code at which this worker ends the exchange.
     pub step: u32,
     own: Closing,
-    received: Count,
+    received: Checksum,
     /// The sum of the closings that have arrived.
     pub closings: Closing,
 }
 
 impl Tally {
     pub fn count_sent(&mut self, from: usize, to: Recipient, messages: &[Message]) {
-        let Some(to) = to else { return self.own.sent_to_all += count(from, messages) };
-        self.own.sent.resize(self.own.sent.len().max(to + 1), Count::default());
-        self.own.sent[to] += count(from, messages);
+        let Some(to) = to else { return self.own.sent_to_all += checksum(from, messages) };
+        self.own.sent.resize(self.own.sent.len().max(to + 1), Checksum::default());
+        self.own.sent[to] += checksum(from, messages);
     }
 
     /// This worker's closing, once it has sent its last messages.
@@ -122,7 +122,7 @@ impl Tally {
     }
 
     pub fn count_received(&mut self, from: usize, messages: &[Message]) {
-        self.received += count(from, messages);
+        self.received += checksum(from, messages);
     }
 
     /// The sum of the votes, or what does not add up for `worker`, which is one of so many `workers`.
@@ -137,7 +137,7 @@ impl Tally {
             Err("another worker is at another step".to_owned())
         } else if sent != received {
             Err(format!(
-                "worker {worker} was sent messages that count {sent}, and those that arrived count {received}"
+                "worker {worker} was sent messages whose checksum is {sent}, and those that arrived have {received}"
             ))
         } else {
             Ok(closings.votes)

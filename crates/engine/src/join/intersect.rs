@@ -4,7 +4,7 @@ use tessera_store::Id;
 
 use super::{
     lookup::{Lookup, Route, wanted},
-    partial::{PartialMatch, Place, Reached, until_enough},
+    partial::{PartialMatch, Progress, Reached, until_enough},
     sink::Sink,
 };
 use crate::{
@@ -21,7 +21,7 @@ impl<'a> PartialMatch<'a> {
     #[inline]
     pub(super) fn intersect(
         &mut self,
-        at: Place,
+        at: Progress,
         intersection: &Intersection,
         lookup: &mut Lookup<'a>,
         later: &mut [Lookup<'a>],
@@ -45,11 +45,11 @@ impl<'a> PartialMatch<'a> {
     /// Makes the counts that are left, and returns the visit after them. `None` if one is zero, or the row had to be shipped.
     fn count(
         &mut self,
-        mut at: Place,
+        mut at: Progress,
         &Intersection { atoms, ref visits, fewest, .. }: &Intersection,
         lookups: &mut [Lookup<'a>],
         sink: &mut impl Sink,
-    ) -> Option<Place> {
+    ) -> Option<Progress> {
         while at.visit < atoms {
             let (probe, lookup) = (&visits[at.visit].probe, &mut lookups[at.visit]);
             let here = lookup.count(self.site, probe, wanted(probe, &self.registers)?, at.has_arrived);
@@ -66,7 +66,7 @@ impl<'a> PartialMatch<'a> {
             self.registers[fewest] = if at.visit == 0 { own } else { own.min(self.registers[fewest]) };
             let proposer = self.registers[fewest].bits() as usize % (1 << ATOM_BITS);
             let visit = if at.visit + 1 < atoms { at.visit + 1 } else { atoms * (1 + proposer) };
-            at = Place { visit, has_arrived: false, ..at };
+            at = Progress { visit, has_arrived: false, ..at };
         }
         Some(at)
     }
@@ -74,14 +74,14 @@ impl<'a> PartialMatch<'a> {
     /// `lookups` are those of the visits from this one on.
     fn propose_or_check<S: Sink>(
         &mut self,
-        at: Place,
+        at: Progress,
         intersection: &Intersection,
         lookups: &mut [Lookup<'a>],
         later: &mut [Lookup<'a>],
         sink: &mut S,
     ) -> Reached {
         let (lookup, rest) = lookups.split_first_mut().expect("a visit is left");
-        let next = Place { visit: at.visit + 1, has_arrived: false, ..at };
+        let next = Progress { visit: at.visit + 1, has_arrived: false, ..at };
         let atom = (&intersection.visits[at.visit].probe, &intersection.take);
         self.look_up(at, atom, lookup, sink, |this, sink| match next.visit % intersection.atoms {
             0 => this.extend(at.step + 1, later, sink),

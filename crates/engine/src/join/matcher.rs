@@ -8,7 +8,7 @@ use tessera_store::{Births, Entry, Id, Order, Reader, Span, gallop};
 use super::{
     head::Conclusions,
     lookup::{Lookup, Site},
-    partial::{PartialMatch, Place, bind},
+    partial::{PartialMatch, Progress, bind},
     sink::{Sink, StepId},
     values::SetValues,
 };
@@ -123,7 +123,7 @@ impl<'a> Matcher<'a> {
         {
             fill_set(self.partial.head.set_to_change(side, sink));
         }
-        self.partial.step(Place { step, visit, has_arrived: true }, &mut self.lookups[step..], sink);
+        self.partial.step(Progress { step, visit, has_arrived: true }, &mut self.lookups[step..], sink);
     }
 
     /// Derives what is still held back.

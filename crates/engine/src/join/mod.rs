@@ -173,7 +173,7 @@ struct Join<'a, 'd, 'e> {
     members: MemberOutbox,
     /// How many cells of rows may be sent between two barriers.
     cells_max: usize,
-    /// Half of how many candidates may be, beyond those that are new.
+    /// The join pauses to drop duplicates when it has sent twice this many candidates, beyond those known to be new.
     quota: usize,
     /// The most that all workers together have sent between two barriers, for the present bucket.
     peak_cells: u64,

@@ -51,13 +51,13 @@ pub(super) fn until_enough(
     furthest
 }
 
-/// Where in its plan a match is.
+/// How far through its plan a match is.
 #[derive(Clone, Copy)]
-pub(super) struct Place {
+pub(super) struct Progress {
     pub step: usize,
     /// Which [visit](crate::plan::Intersection::visits), if the step is an intersection.
     pub visit: usize,
-    /// Whether it was shipped to this very place.
+    /// Whether it was shipped here for this very step and visit.
     pub has_arrived: bool,
 }
 
@@ -83,10 +83,15 @@ impl<'a> PartialMatch<'a> {
             self.head.conclude(&self.registers, sink);
             return position;
         }
-        self.step(Place { step: position, visit: 0, has_arrived: false }, lookups, sink)
+        self.step(Progress { step: position, visit: 0, has_arrived: false }, lookups, sink)
     }
 
-    pub(super) fn step<S: Sink>(&mut self, at: Place, lookups: &mut [Lookup<'a>], sink: &mut S) -> Reached {
+    pub(super) fn step<S: Sink>(
+        &mut self,
+        at: Progress,
+        lookups: &mut [Lookup<'a>],
+        sink: &mut S,
+    ) -> Reached {
         let (step, nothing) = (&self.plan.steps[at.step], self.nothing_at(at));
         let (lookup, later) = lookups.split_first_mut().expect("a step is left");
         let mut go_on = |this: &mut Self, sink: &mut S| this.extend(at.step + 1, later, sink);
@@ -158,7 +163,7 @@ impl<'a> PartialMatch<'a> {
 
     /// Carries out one of the [`functions`].
     #[inline(never)]
-    fn apply(&mut self, at: Place, lookup: &mut Lookup<'a>, sink: &impl Sink) -> Outcome {
+    fn apply(&mut self, at: Progress, lookup: &mut Lookup<'a>, sink: &impl Sink) -> Outcome {
         let (finder, registers, site) =
             (lookup.finder.get_or_insert_default(), &mut self.registers, self.site);
         match &self.plan.steps[at.step].operator {
@@ -175,7 +180,7 @@ impl<'a> PartialMatch<'a> {
 
     /// How far a match has got for which the step finds nothing.
     #[inline(always)]
-    fn nothing_at(&self, at: Place) -> Reached {
+    fn nothing_at(&self, at: Progress) -> Reached {
         if self.plan.steps[at.step].is_per_key && at.visit == 0 { SKIP_KEY } else { at.step }
     }
 
@@ -230,7 +235,7 @@ impl<'a> PartialMatch<'a> {
     #[inline(always)]
     pub(super) fn look_up<S: Sink>(
         &mut self,
-        at: Place,
+        at: Progress,
         (probe, take): (&Probe, &Take),
         lookup: &mut Lookup<'a>,
         sink: &mut S,
@@ -299,7 +304,7 @@ impl<'a> PartialMatch<'a> {
     #[inline]
     pub(super) fn ship(
         &mut self,
-        Place { step, visit, .. }: Place,
+        Progress { step, visit, .. }: Progress,
         to: Address,
         sink: &mut impl Sink,
     ) -> Reached {

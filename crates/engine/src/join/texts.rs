@@ -14,7 +14,7 @@ use crate::{
 };
 
 const REQUESTS: Channel<Vec<Request>> = Channel::new("requests for texts");
-const ANSWERS: Channel<Answer> = Channel::new("texts");
+const ANSWERS: Channel<SentTexts> = Channel::new("texts");
 
 pub(crate) type Texts = HashMap<Id, Operand>;
 
@@ -27,9 +27,9 @@ struct Request {
 impl Item for Request {}
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Answer(Vec<(Id, Box<[u8]>)>);
+struct SentTexts(Vec<(Id, Box<[u8]>)>);
 
-impl Payload for Answer {
+impl Payload for SentTexts {
     fn bytes(&self) -> usize {
         self.0.iter().map(|text| size_of_val(text) + text.1.len()).sum()
     }
@@ -70,7 +70,7 @@ pub(super) fn trade(inbox: &mut Inbox, store: &Store, exchange: &mut Exchange) -
         read(&Vec::from_iter(requests.iter().map(|it| it.literal)), store, &mut texts);
         for requests in requests.chunk_by(|a, b| a.to == b.to) {
             let answer = requests.iter().map(|it| (it.literal, texts[&it.literal][..].into()));
-            exchange.send(ANSWERS, requests[0].to, Answer(answer.collect()));
+            exchange.send(ANSWERS, requests[0].to, SentTexts(answer.collect()));
         }
     }
     let mut inbox = exchange.receive_all();

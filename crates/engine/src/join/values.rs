@@ -59,7 +59,7 @@ impl SetValues {
         self.sets.first().map_or(&self.singles, |set| &set.members)
     }
 
-    /// The members in a form that rows can share. Whoever has an equal set may put that in its place.
+    /// The members as a set that rows can share. The caller may replace it with an equal one.
     pub fn shared(&mut self) -> &mut Set {
         self.members();
         if self.sets.is_empty() {

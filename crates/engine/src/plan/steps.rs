@@ -83,8 +83,8 @@ pub(crate) struct Step {
     /// Whether it depends only on the trigger's predicate and key, so that if it finds nothing, it will find nothing for
     /// the rest of that key.
     pub is_per_key: bool,
-    /// Once one of its matches has got as far as this position, it need not try the others: from there on nothing uses
-    /// what has been bound since, so they could only repeat that. The head's position follows the last step's.
+    /// The first later step that uses nothing which this one binds, directly or through the steps between. Once one match
+    /// has reached it, the others are skipped, since they could only repeat it. The head counts as the step after the last.
     pub enough: usize,
 }
 

@@ -8,9 +8,9 @@ use crate::plan::{
 
 /// Lets a variable that only one end of the head uses hold all its values at once, so that the steps run once for all.
 ///
-/// There may be two such sets. One is the list that the last look-up finds, which no row has to carry. The other is the first
-/// that the trigger or a look-up binds to a list, or that is `collected` at a position from which only the head uses it. Returns
-/// that one's register, and the position from which it is a set.
+/// A plan has up to two such sets. One is the matches of its last look-up, which never have to be shipped. The other is
+/// *carried* by the rows: the first suitable variable that the trigger or a look-up binds, or else the `collected` one from its
+/// position on. Returns the register of the carried set, and the position from which it is a set.
 pub(super) fn take_sets(
     plan: &mut Plan,
     collected: Option<(usize, Register)>,
