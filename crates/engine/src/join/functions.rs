@@ -1,6 +1,6 @@
 //! The operators that need only the registers and at most one triple: anti-join, replacement, and evaluation.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, ops::Range};
 
 use tessera_expression::Value;
 use tessera_rdf::{Interner, Kind};
@@ -8,7 +8,7 @@ use tessera_store::{Entry, Id, Order, Reader, Span};
 
 use super::lookup::Site;
 use crate::{
-    plan::{Atom, Computation, Evaluation, RowLayout},
+    plan::{Atom, Computation, Evaluation, Predicate, RowLayout},
     rows,
 };
 
@@ -31,6 +31,8 @@ impl From<bool> for Outcome {
 pub(super) struct Finder<'a> {
     readers: [Option<Reader<'a>>; 2],
     latest: Entry,
+    /// This partition has no entry by subject from the one up to the other.
+    gap: Range<Entry>,
     entries: Vec<Entry>,
 }
 
@@ -51,15 +53,23 @@ impl<'a> Finder<'a> {
 
     pub fn absent(&mut self, atom: Atom, registers: &[Id], site: &Site<'a>, has_arrived: bool) -> Outcome {
         let [subject, predicate, object] = atom.registers().map(|register| registers[register]);
-        let Some(predicate) = atom.kind.stored(predicate) else { return Outcome::Holds };
+        // The base graph has no other predicates than IRIs.
+        let is_read = atom.kind == Predicate::Helper || predicate.kind() == Kind::Iri;
+        let Some(predicate) = atom.kind.stored(predicate).filter(|_| is_read) else { return Outcome::Holds };
         let triple = Entry::new(predicate, subject, object);
         let decider = site.store.layout.decider(triple);
-        if !self.is_due(triple, decider, site, has_arrived) {
+        let is_by_subject = subject.partition() == decider;
+        if is_by_subject && decider == site.partition.index && self.gap.contains(&triple) {
+            return Outcome::Holds;
+        } else if !self.is_due(triple, decider, site, has_arrived) {
             return Outcome::Elsewhere(decider);
         }
-        let found = match subject.partition() == decider {
-            true => self.reader(Order::BySubject, site).get(triple),
-            false => self.reader(Order::ByObject, site).get(triple.flipped()),
+        let found = if is_by_subject {
+            let next = self.reader(Order::BySubject, site).first_from(triple).unwrap_or(Span::ALL.end);
+            self.gap = triple..next;
+            (next == triple).then(|| self.reader(Order::BySubject, site).get(triple)).flatten()
+        } else {
+            self.reader(Order::ByObject, site).get(triple.flipped())
         };
         (!found.is_some_and(Entry::is_live)).into()
     }

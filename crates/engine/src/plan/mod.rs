@@ -33,6 +33,6 @@ pub(crate) use self::{
         Reduction, RowLayout, Side, Step, Take, Trigger, Visit,
     },
     table::Group,
-    template::{Atom, Comparison},
+    template::{Atom, Comparison, Predicate},
     upper::{Clause, Component, Groups, Start, UpperProgram},
 };

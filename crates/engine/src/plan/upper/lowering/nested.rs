@@ -22,8 +22,7 @@ impl Lowering {
         let shared = Vec::from_iter(&mentioned & &body.bound);
         let first_component = self.components.len();
         let (inner, demand) = self.inner(elements, reads, &shared, body);
-        if let ([atoms], [], [], []) =
-            (&inner.atoms[..], &inner.columns[..], &inner.conditions[..], &inner.tail[..])
+        if let ([atoms], [], []) = (&inner.atoms[..], &inner.columns[..], &inner.tail[..])
             && mentioned.len() == shared.len()
             && demand.is_none()
         {
