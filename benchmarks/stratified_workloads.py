@@ -113,10 +113,10 @@ WORKLOADS = {
         relative(x, y) :- sibling(x, z), parent(z, y).""",
         families,
     ),
-    # The last rule adds nothing, but FlowLog does not compile the program without it.
+    # The second rule has `liveOut` written out, since FlowLog does not compile it otherwise.
     "live-variables": (
-        """liveIn(x, v) :- use(x, v).  liveIn(x, v) :- liveOut(x, v), !define(x, v).
-        liveOut(x, v) :- flow(x, y), liveIn(y, v).  liveOut(x, v) :- flow(x, y), use(y, v).""",
+        """liveIn(x, v) :- use(x, v).  liveIn(x, v) :- flow(x, y), liveIn(y, v), !define(x, v).
+        liveOut(x, v) :- flow(x, y), liveIn(y, v).""",
         control_flow,
     ),
     # After FlowLog's `crdt`, with one term for each identifier, which there is a pair of numbers.

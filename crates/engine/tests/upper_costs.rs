@@ -91,3 +91,16 @@ fn a_filter_that_compares_does_not_try_every_pair() {
     assert_eq!(closure.count(tessera_query::Form::Expanded).unwrap() as usize, asserted + SAMPLES - 10);
     assert!(work < 100 * SAMPLES as u64, "{work}");
 }
+
+#[test]
+fn what_is_still_reached_by_an_older_way_is_not_retired() {
+    let rules = rules("RULE { ?t a :Reached } WHERE { ?s a :Reached ; :to ?t NOT { ?s :closed ?when } }");
+    let edges =
+        (0..4 * SAMPLES).map(|n| format!(":n{} :to :n{} .\n", n / 4, (n * n * n / 1009 + n) % SAMPLES));
+    let data = vec![statements(&String::from_iter(edges)), statements(":n1 a :Reached . :n2 a :Reached .")];
+    let closing = vec![statements(":n5000 :closed 2020 .")];
+    let (closure, _, build) = extend(&rules, StoredClosure::empty(4), data.clone());
+    let (_, found, night) = extend(&rules, closure, closing.clone());
+    assert_eq!(found, extend(&rules, StoredClosure::empty(4), [data, closing].concat()).1);
+    assert!(50 * night < build, "{night} of {build}");
+}

@@ -19,6 +19,8 @@ pub(super) struct Allowance {
 }
 
 impl Allowance {
+    pub const UNLIMITED: Self = Self { work_max: u64::MAX, last_free_round: u64::MAX };
+
     /// For a deletion that began after generation `from`.
     pub fn new(from: u64, worker: &Context) -> Self {
         let execution = worker.store.execution;

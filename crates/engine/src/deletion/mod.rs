@@ -31,7 +31,7 @@ use self::{
     context::Earlier,
     support::{Support, Suspects},
 };
-pub(crate) use self::{context::Context, retirements::Retirements, triples::Triples};
+pub(crate) use self::{context::Context, retirements::Retirements, support::unsupported, triples::Triples};
 use crate::{broadcast::Broadcast, candidates::Candidates, execution::Error, plan::DeletionJoins};
 
 /// A deletion that is still retiring triples.

@@ -15,7 +15,11 @@ use super::{
     triples::{Triples, find, for_each_portion},
 };
 use crate::{
-    broadcast::Purpose, candidates::Candidates, execution::Error, insert::Replicated, plan::DeletionJoins,
+    broadcast::{Broadcast, Purpose},
+    candidates::Candidates,
+    execution::Error,
+    insert::Replicated,
+    plan::DeletionJoins,
     store::Store,
 };
 
@@ -78,7 +82,7 @@ impl Support {
     /// Returns the `suspects` that have an older reason, and the others.
     pub fn divide(
         &mut self,
-        mut suspects: Triples,
+        suspects: Triples,
         allowance: &Allowance,
         worker: &mut Context,
     ) -> Result<[Triples; 2], Error> {
@@ -92,28 +96,46 @@ impl Support {
         self.joins.take_if(|_| !schema.is_disjoint(&changed));
         let joins = self.joins.get_or_insert_with(|| DeletionJoins::supporting(worker.program, broadcast));
 
-        // Most suspects have many reasons, and those that lie elsewhere cannot be tried one after the other. So if that is worth
-        // the further exchanges, one is tried for each, and then all for those that are left.
-        let (mut first, mut second) = (worker.plan(joins, &suspects, None), Vec::new());
-        let round_cost = worker.store.execution.tuning.round_cost_triples;
-        if suspects.len() * SEARCH_COST > round_cost * worker.store.execution.owning_workers() as u64 {
-            for plan in &mut first {
-                second.extend(plan.with_first_matches().map(|quick| mem::replace(plan, Rc::new(quick))));
-            }
-        }
-        let mut supported = Triples::none(worker.store);
-        for plans in [first, second].iter().filter(|plans| !plans.is_empty()) {
-            let derived = worker.join(plans, &suspects, None, allowance)?;
-            for_each_portion(derived.by_partition, worker, |place, entries, store| {
-                supported.push(place, SortedRun::of_sorted(&entries), store);
-            });
-            suspects = Triples {
-                counts: mem::take(&mut suspects.counts),
-                ..without(&suspects, &supported, worker.store)
-            };
-        }
-        Ok([supported, suspects])
+        divide(suspects, joins, allowance, worker)
     }
+}
+
+/// Those of the stored triples among the `candidates` for which the upper layer's `joins` find no older reason.
+pub(crate) fn unsupported(candidates: Candidates, joins: &DeletionJoins, worker: &mut Context) -> Triples {
+    let suspects = Suspects::among(candidates, worker).derived;
+    let own = mem::replace(&mut worker.replicated.broadcast, Broadcast::with_births(worker.store.execution));
+    let [_, unsupported] = divide(suspects, joins, &Allowance::UNLIMITED, worker).expect("it has no limit");
+    worker.replicated.broadcast = own;
+    unsupported
+}
+
+fn divide(
+    mut suspects: Triples,
+    joins: &DeletionJoins,
+    allowance: &Allowance,
+    worker: &mut Context,
+) -> Result<[Triples; 2], Error> {
+    // Most suspects have many reasons, and those that lie elsewhere cannot be tried one after the other. So if that is worth
+    // the further exchanges, one is tried for each, and then all for those that are left.
+    let (mut first, mut second) = (worker.plan(joins, &suspects, None), Vec::new());
+    let round_cost = worker.store.execution.tuning.round_cost_triples;
+    if suspects.len() * SEARCH_COST > round_cost * worker.store.execution.owning_workers() as u64 {
+        for plan in &mut first {
+            second.extend(plan.with_first_matches().map(|quick| mem::replace(plan, Rc::new(quick))));
+        }
+    }
+    let mut supported = Triples::none(worker.store);
+    for plans in [first, second].iter().filter(|plans| !plans.is_empty()) {
+        let derived = worker.join(plans, &suspects, None, allowance)?;
+        for_each_portion(derived.by_partition, worker, |place, entries, store| {
+            supported.push(place, SortedRun::of_sorted(&entries), store);
+        });
+        suspects = Triples {
+            counts: mem::take(&mut suspects.counts),
+            ..without(&suspects, &supported, worker.store)
+        };
+    }
+    Ok([supported, suspects])
 }
 
 /// The `suspects` that are not among `others`, with their births.

@@ -19,7 +19,7 @@ use crate::{broadcast::Broadcast, cardinalities::Cardinalities, store::Age};
 pub(crate) struct DeletionJoins {
     pub(super) instances: Vec<(Planned, Range<usize>)>,
     /// Whether the triples of the other atoms must be older than the given one.
-    limits_births: bool,
+    pub(super) limits_births: bool,
 }
 
 impl DeletionJoins {

@@ -98,7 +98,6 @@ impl State {
             });
             departures = to_owners(departures, worker);
         }
-        self.sent = None;
         let gained = self.gained(&groups.clauses, &changes, worker);
         let arrivals = self.tally(gained, groups, worker);
 

@@ -40,18 +40,22 @@ impl State {
         )
     }
 
-    /// The same in the closure as it was. The candidates retire their triples.
+    /// The same in the closure as it was after `generation`. The candidates retire their triples.
     pub(super) fn join_earlier(
         &mut self,
         joins: &DeletionJoins,
         given: &Triples,
+        generation: u64,
         worker: &mut Context,
     ) -> Option<Candidates> {
         let tasks =
             Some(joins.tasks(&worker.replicated.cardinalities, &given.counts)).filter(|it| !it.is_empty())?;
+        let broadcast = self
+            .earlier_broadcasts
+            .entry(generation)
+            .or_insert_with(|| Broadcast::new(worker.store.execution));
         // Any term that this join makes is forgotten with its store.
-        let earlier = (&worker.store.as_of(self.complete_in?), &mut self.earlier_broadcast);
-        run(tasks, Some(given), Some(earlier), &mut self.sent, worker)
+        run(tasks, Some(given), Some((&worker.store.as_of(generation), broadcast)), &mut None, worker)
     }
 }
 
@@ -65,13 +69,17 @@ fn run(
     (!tasks.is_empty()).then_some(())?;
     let mut plans =
         worker.plan_tasks(tasks, earlier.as_mut().map(|(store, broadcast)| (*store, &mut **broadcast)));
-    for plan in plans.iter_mut().filter(|_| earlier.is_some()) {
+    let retires = earlier.is_some();
+    for plan in plans.iter_mut().filter(|_| retires) {
         *plan = Rc::new(Plan { head_flags: Flags::RETIRED, ..Plan::clone(plan) });
     }
     let Replicated { cardinalities, broadcast } = &*worker.replicated;
     let (store, broadcast) =
         earlier.map_or((&*worker.store, broadcast), |(store, broadcast)| (store, broadcast));
-    let derivations = Derivations::new(store, sent.get_or_insert_default(), worker.host, worker.exchange);
+    let mut derivations = Derivations::new(store, sent.get_or_insert_default(), worker.host, worker.exchange);
+    if retires {
+        derivations.withhold_nothing();
+    }
     let given = given.map(|given| &given.partitions[..]);
     let input = Input { store, broadcast, cardinalities, given, work_max: u64::MAX };
     let plans = Vec::from_iter(plans.iter().map(Rc::as_ref));

@@ -3,7 +3,8 @@
 //! The [components](Component) take their turns, and each starts from the net [`changes`] of all that came before it:
 //!
 //! 1. In the closure as it was, it finds what followed from a triple that has gone, or from the absence of one that has come.
-//!    It retires that, and then what followed from that, and so on.
+//!    It retires that, and then what follows from that, and so on. As in a [deletion](crate::deletion), a recursive one spares
+//!    what also follows from older triples.
 //! 2. In the closure as it is, it derives what follows from the opposite changes, and the retired triples that still follow.
 //!    Then it joins each delta, until there is none.
 //!
@@ -16,7 +17,7 @@ mod changes;
 mod groups;
 mod joins;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tessera_failpoints::planted;
@@ -27,7 +28,7 @@ use crate::{
     broadcast::Broadcast,
     candidates::{CandidateOutbox, Candidates, SentFilter},
     cardinalities::Cardinalities,
-    deletion::{Context, Triples},
+    deletion::{Context, Triples, unsupported},
     insert::insert,
     plan::{Clause, Component, DeletionJoins, Start, UpperProgram},
     store::OwnedPartition,
@@ -53,8 +54,8 @@ struct Place {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Phase {
     Starting,
-    /// The delta is what the component has just retired.
-    Retiring,
+    /// The delta is what the component has just retired. It began after this generation.
+    Retiring(u64),
     Deriving,
 }
 
@@ -76,8 +77,8 @@ struct State {
     complete_in: Option<u64>,
     /// The predicates that have had entries since then.
     touched: BTreeSet<Id>,
-    /// The broadcast tables of the closure as it was.
-    earlier_broadcast: Broadcast,
+    /// The broadcast tables of the closure as it was after some generations.
+    earlier_broadcasts: BTreeMap<u64, Broadcast>,
     /// For the present phase: the joins that it repeats, and what it has derived.
     repeated: Option<DeletionJoins>,
     sent: Option<SentFilter>,
@@ -93,7 +94,7 @@ impl Upper {
         let mut state = State {
             complete_in: progress.complete_in,
             touched: since.iter().flat_map(|it| it.counts.within(Span::ALL)).map(|it| it.0).collect(),
-            earlier_broadcast: Broadcast::new(worker.store.execution),
+            earlier_broadcasts: BTreeMap::new(),
             repeated: None,
             sent: None,
         };
@@ -151,7 +152,7 @@ impl State {
                 &worker.replicated.cardinalities,
             )
         };
-        let suspects = match phase {
+        let (suspects, began) = match phase {
             Phase::Starting if self.complete_in.is_none() => {
                 let candidates = self.join_all(&joins(worker, |_| true), worker)?;
                 return self.file(candidates, worker).then_some(Phase::Deriving);
@@ -163,18 +164,22 @@ impl State {
             }
             Phase::Starting => {
                 let changes = self.changes(clauses, worker)?;
-                self.lost(clauses.iter().filter(|clause| clause.retracts), &changes, worker)
+                (
+                    self.lost(clauses.iter().filter(|clause| clause.retracts), &changes, worker),
+                    worker.store.generation,
+                )
             }
-            Phase::Retiring => {
+            // A triple may have been spared for a reason that has only just come, so this is not in the last complete closure.
+            Phase::Retiring(began) => {
                 let repeated =
                     self.repeated.take().unwrap_or_else(|| joins(worker, |it| it.repeats && it.retracts));
-                let suspects = self.join_earlier(&repeated, &Triples::delta(worker), worker);
+                let suspects = self.join_earlier(&repeated, &Triples::delta(worker), began, worker);
                 self.repeated = Some(repeated);
-                suspects
+                (suspects, began)
             }
         };
-        if suspects.is_some_and(|suspects| self.file(suspects, worker)) {
-            return Some(Phase::Retiring);
+        if suspects.is_some_and(|suspects| self.retire(suspects, clauses, began, worker)) {
+            return Some(Phase::Retiring(began));
         }
 
         let changes = self.changes(clauses, worker)?;
@@ -184,6 +189,19 @@ impl State {
         let candidates =
             self.gained(clauses, &changes, worker).into_iter().chain(rederived).reduce(Candidates::with)?;
         self.file(candidates, worker).then_some(Phase::Deriving)
+    }
+
+    /// Returns whether any of the `suspects` has been retired, by `clauses` that `began` after that generation.
+    fn retire(&mut self, suspects: Candidates, clauses: &[Clause], began: u64, worker: &mut Context) -> bool {
+        worker.store.keep_apart(began);
+        if !clauses.iter().any(Clause::reads_own_component) {
+            return self.file(suspects, worker);
+        }
+        let reasons = DeletionJoins::of_reasons(clauses, &worker.replicated.cardinalities);
+        let unspared = unsupported(suspects, &reasons, worker);
+        self.file_each(worker, |_, propose| {
+            unspared.for_each(Span::ALL, |it| propose(it.bare().with(Flags::RETIRED)))
+        })
     }
 
     /// What followed from the `clauses` before the `changes`, by a match that those have undone.
@@ -197,7 +215,7 @@ impl State {
         let found = [(Start::Atoms, &changes.removed), (negations, &changes.added)].map(|(start, given)| {
             let starts = [start, Start::Replacements];
             let joins = DeletionJoins::of_clauses(clauses.clone(), &starts, &worker.replicated.cardinalities);
-            self.join_earlier(&joins, given, worker)
+            self.join_earlier(&joins, given, self.complete_in?, worker)
         });
         found.into_iter().flatten().reduce(Candidates::with)
     }
@@ -232,11 +250,11 @@ impl State {
         &mut self,
         worker: &mut Context,
         propose: impl FnOnce(&[OwnedPartition], &mut dyn FnMut(Entry)),
-    ) {
+    ) -> bool {
         let mut outbox = CandidateOutbox::new(&worker.store.layout, worker.exchange);
         propose(&worker.store.partitions, &mut |candidate| outbox.push(worker.exchange, candidate));
         outbox.flush(worker.exchange);
-        self.file(Candidates::from_inbox(worker.exchange.receive_all(), worker.store), worker);
+        self.file(Candidates::from_inbox(worker.exchange.receive_all(), worker.store), worker)
     }
 
     /// Retires all that the layer has.

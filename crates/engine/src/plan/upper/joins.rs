@@ -151,6 +151,19 @@ impl DeletionJoins {
         joins
     }
 
+    /// The joins that find which of the given conclusions of `clauses` follow from older triples. A head that is computed
+    /// might not be the given one, so it gets none.
+    pub fn of_reasons(clauses: &[Clause], cardinalities: &Cardinalities) -> Self {
+        let is_given = |clause: &&Clause| {
+            let mut head = clause.head.iter().flat_map(|head| head.atom.registers());
+            clause.retracts && head.all(|register| clause.body.computing(register).is_none())
+        };
+        Self {
+            limits_births: true,
+            ..Self::of_clauses(clauses.iter().filter(is_given), &[Start::Heads], cardinalities)
+        }
+    }
+
     /// The joins that find all members of some groups. They are given the triple `key results key` for each.
     pub fn of_keys(groups: &Groups, cardinalities: &Cardinalities) -> Self {
         let mut joins = Self::default();

@@ -98,6 +98,13 @@ struct Relation {
     columns: Vec<Atom>,
 }
 
+impl Clause {
+    /// Whether it can match what its own component concludes.
+    pub fn reads_own_component(&self) -> bool {
+        self.body.timing == Timing::InStratum
+    }
+}
+
 impl Groups {
     /// How many terms make up a member.
     pub fn width(&self) -> usize {
