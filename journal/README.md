@@ -38,6 +38,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [One loop for what comes and what goes](one-loop.md)
 - [Ranges, records that agree, and schemas that are data](join-indexes.md)
 - [One plan language, and what each of the join's mechanisms earns](plan-language.md)
+- [The upper layer: where its facts lie, and how it follows a change](upper-layer.md)
 
 ## Input and rules
 - [Parsing: from text to chunks](parsing.md)
