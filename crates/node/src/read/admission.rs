@@ -75,7 +75,7 @@ impl Admission {
             look_ups: places((share_bytes / LOOK_UP_BYTES).min(LOOK_UPS_MAX)),
             heavy_queries: places(heavy),
             heavy_queue: places(HEAVY_QUERIES_WAITING_MAX),
-            tasks: places((share_bytes / TASK_BYTES).min(config.workers)),
+            tasks: places((share_bytes / TASK_BYTES).min(task_turns(config.workers))),
             exports: places(EXPORTS_MAX),
             export_threads: places(config.memory().export_threads() as usize),
             audits: places(AUDITS_MAX),
@@ -136,6 +136,11 @@ impl Admission {
 /// How many heavy requests an owner works on at once.
 pub(super) fn heavy_turns(workers: usize) -> usize {
     workers.div_ceil(2)
+}
+
+/// How many tasks a node works on at once, if it has the memory. In a large cluster, each waits for other nodes half of the time.
+pub(super) fn task_turns(workers: usize) -> usize {
+    2 * workers
 }
 
 async fn acquire(places: &Arc<Semaphore>) -> Permit {

@@ -29,7 +29,10 @@ use tokio::{
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::{Failure, Renew, Run, Terms, run, spill};
-use crate::{Node, read::shards::Replicas};
+use crate::{
+    Node,
+    read::{admission::task_turns, shards::Replicas},
+};
 
 const RENEW_EVERY: Duration = Duration::from_millis(500);
 /// A node that takes longer to renew a lease loses its tasks.
@@ -153,7 +156,7 @@ impl Cluster for Dispatch<'_> {
             let Some(profile) = routes.catalog.nodes.get(&worker).map(|it| &it.profile) else { continue };
             let (address, lost) = (profile.address.clone(), self.engage(worker, &profile.address));
             let turn = Turn { worker, address, lost, is_own: false };
-            turns.extend((0..profile.workers).map(|position| (position, turn.clone())));
+            turns.extend((0..task_turns(profile.workers as usize)).map(|position| (position, turn.clone())));
             turns.extend((worker == me).then_some((0, Turn { is_own: true, ..turn })));
         }
         // So that a few tasks go to as many nodes.

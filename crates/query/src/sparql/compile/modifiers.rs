@@ -205,11 +205,12 @@ impl Compiler<'_> {
         }
 
         // A group whose key is a clique stands for one group for each member, all with the same aggregates.
-        // Counting distinct values needs only the sizes of their cliques.
+        // Counting values needs only the sizes of their cliques.
         let arguments: Vars = aggregates.iter().flat_map(|aggregate| aggregate.arguments.clone()).collect();
         let by_size = aggregates.iter().all(|it| it.distinct && it.function == Function::Count);
         Self::keep_only(&mut line, &(&keys | &arguments), !by_size);
-        line.decode(&line.told_apart | &if by_size { &arguments & &keys } else { arguments });
+        let read = aggregates.iter().filter(|it| it.function != Function::Count).flat_map(|it| &it.arguments);
+        line.decode(read.chain(&line.told_apart).chain(arguments.intersection(&keys)).copied().collect());
 
         let outputs: Vars = aggregates.iter().map(|aggregate| aggregate.output).collect();
         let group = Source::Group { input: line.steps, keys: keys.iter().copied().collect(), aggregates };

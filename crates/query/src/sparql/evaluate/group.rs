@@ -1,5 +1,7 @@
 //! GROUP BY and the aggregates. A row is added once, however many solutions it counts for.
 
+use std::collections::BTreeSet;
+
 use hashbrown::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use tessera_expression::{Accumulator, Aggregate as Function, Value as Argument};
@@ -87,8 +89,10 @@ impl<'g, 'a> Groups<'g, 'a> {
     }
 
     pub fn add(&mut self, keys: &[Var], rows: &[Row]) -> Result<()> {
-        let counted = self.aggregates.iter().filter(|aggregate| aggregate.distinct && !self.is_partial);
-        let counted = Vec::from_iter(counted.flat_map(|aggregate| &aggregate.arguments).copied());
+        // An argument that is only counted may be a key, and its row then stands for a solution with each of its terms.
+        let is_counted_here = !self.is_partial || self.aggregates.iter().any(|aggregate| !aggregate.distinct);
+        let arguments = self.aggregates.iter().flat_map(|aggregate| &aggregate.arguments).copied();
+        let counted = BTreeSet::from_iter(arguments.filter(|_| is_counted_here));
         let sizes = self.sizes(rows.iter().flat_map(|row| counted.iter().map(|&at| &row.values[at])))?;
         let mut values = Vec::new();
         let pick = |values: &mut Vec<Value>, row: &Row, variables: &[Var]| {
@@ -96,12 +100,14 @@ impl<'g, 'a> Groups<'g, 'a> {
             values.extend(variables.iter().map(|&at| row.values[at].clone()));
         };
         for row in rows {
+            let keys_counted = counted.iter().filter_map(|&at| bare_key(&row.values[at]));
+            let solutions = keys_counted.fold(row.count, |count, key| count.saturating_mul(sizes.of(key)));
             pick(&mut values, row, keys);
             for (position, aggregate) in (self.position(&values)?..).zip(self.aggregates) {
                 pick(&mut values, row, &aggregate.arguments);
                 match aggregate.distinct {
                     true => self.add_distinct(position, values.clone(), &sizes)?,
-                    false => self.accumulate(position, &values, row.count)?,
+                    false => self.accumulate(position, &values, solutions)?,
                 }
             }
         }
