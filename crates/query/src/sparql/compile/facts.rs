@@ -9,7 +9,7 @@ use spargebra::{
 };
 use tessera_store::Id;
 
-use super::size::Size;
+use super::{order::PASSING, size::Size};
 use crate::{
     Closure, Error, View,
     error::Result,
@@ -110,6 +110,11 @@ impl<'a> Facts<'a> {
             true => Estimate::default(),
             false => self.estimate(constants.map(Option::flatten)),
         };
-        Size::of_pattern(triples, triple, [subjects, PREDICATES, objects])
+        let mut size = Size::of_pattern(triples, triple, [subjects, PREDICATES, objects]);
+        if constants[2].is_some() {
+            // An object is named in order to leave some subjects out, so even a large class will not have them all.
+            size.values.values_mut().for_each(|values| *values /= PASSING);
+        }
+        size
     }
 }

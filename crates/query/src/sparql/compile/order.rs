@@ -46,7 +46,7 @@ const WIDTH_MAX: usize = 256;
 const TRIALS_MAX: f64 = 1e6;
 const TRIAL: f64 = 20.0;
 /// The share of the rows that is taken to pass a test of which nothing is known.
-const PASSING: f64 = 0.4;
+pub(super) const PASSING: f64 = 0.4;
 const LABEL_ROWS: f64 = 100.0;
 
 /// How an atom is applied.
@@ -381,7 +381,7 @@ impl Search<'_> {
             (_, Some(relation)) => size.narrow(&relation.size),
             (_, None) => {}
         }
-        for &variable in &atom.maybe {
+        for &variable in if let Kind::Bind(..) = atom.kind { &atom.maybe } else { &atom.certain } {
             size.values.entry(variable).or_insert(size.rows.max(1.0));
         }
         let proposed = match (way, &atom.kind) {
