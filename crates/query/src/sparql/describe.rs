@@ -125,6 +125,14 @@ impl Program {
             Step::Candidates(to, Candidates::Within(_)) => {
                 format!("seek {} in the index of values", list(&[*to]))
             }
+            Step::Candidates(to, Candidates::Between([low, high])) => {
+                format!(
+                    "seek {} in the index of values, from {} to {}",
+                    list(&[*to]),
+                    list(&[*low]),
+                    list(&[*high])
+                )
+            }
             Step::Candidates(to, Candidates::EqualTo(from)) => {
                 format!("seek {} among the terms equal to {}", list(&[*to]), list(&[*from]))
             }

@@ -243,6 +243,8 @@ pub(super) enum Candidates {
     Within(ValueRange),
     /// To the value of this decoded variable.
     EqualTo(Var),
+    /// The values of two. Unless those are numbers or dates, it binds nothing.
+    Between([Var; 2]),
 }
 
 impl Match {

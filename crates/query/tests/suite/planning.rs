@@ -20,12 +20,13 @@ fn the_order_of_a_querys_parts_does_not_matter() {
     }
     (0..1000).for_each(|n| write!(text, ":s{n} :in :c{} . :m{n} :in :c{} . ", n % 200, n % 199).unwrap());
     let shards = Metered::build(&[chunk(&(text + ":n5 :recalled true . :s5 :part :s6 ."))], 8, 256);
-    let cases: [(&[&str], usize); 12] = [
+    let cases: [(&[&str], usize); 13] = [
         (&["?n :shop ?s .", "?s :in :c5 .", "?n :maker ?m .", "?m :in :c5 ."], 1),
         (&["?a :shop :s5 .", "?a :maker ?x .", "?y :in ?c .", "FILTER(?x = ?y)"], 20),
         (&["?a :shop :s5 .", "?b :size ?size .", "FILTER(sameTerm(?b, ?a))"], 20),
         (&["?a :shop :s5 .", "?a :size ?x .", "?b :weight ?y .", "FILTER(?y = ?x + 1)"], 20),
         (&["?n :size ?size .", "?n :shop ?s .", "FILTER(?size >= 700)", "FILTER(710 > ?size)"], 10),
+        (&[":n700 :size ?x .", "?b :weight ?y .", "FILTER(?y > ?x - 3)", "FILTER(?x + 3 >= ?y)"], 6),
         (&["?n :made ?day .", "FILTER(?day < xsd:date('1001-01-01'))"], 12),
         (&["{ ?n :size ?x } UNION { ?n :weight ?x }", "FILTER(?x = 7e0)"], 2),
         (&["{ SELECT ?x (COUNT(*) AS ?k) { ?n :size ?x } GROUP BY ?x }", "FILTER(?x < 3)"], 3),
@@ -71,6 +72,23 @@ fn the_first_few_by_a_value_are_found_without_reading_the_others() {
     }
 }
 
+#[test]
+fn a_volatile_function_is_called_once_for_each_solution_of_its_own_group() {
+    let shards = Metered::build(&[chunk(":a :p 1 ; :q 1, 2, 3 . :b :p 2 ; :q 4 .")], 2, 256);
+    for (body, expected) in
+        [("BIND(UUID() AS ?u) ?s :q 1, ?o", "1"), ("?s :p ?n BIND(BNODE() AS ?u) ?s :q ?o", "2")]
+    {
+        for seed in 0..20 {
+            let query = format!("SELECT (COUNT(DISTINCT ?u) AS ?k) {{ {body} }}");
+            assert_eq!(
+                ask(&shards.misled_reader(seed), View::Expanded, LIMITS, &query).unwrap(),
+                [expected],
+                "{body}"
+            );
+        }
+    }
+}
+
 /// The index of values is coarse, and must miss nothing. The planner makes nothing of a test inside `IF`.
 #[test]
 fn comparisons_find_through_the_index_what_they_find_without() {
@@ -88,6 +106,7 @@ fn comparisons_find_through_the_index_what_they_find_without() {
     let shards = Metered::build(&Vec::from_iter(literals.chunks(20).map(night)), 3, 256);
     let mut queries =
         Vec::from_iter(["?a = ?b", "sameTerm(?a, ?b)"].map(|it| ("?x :p ?a . ?y :q ?b", it.to_owned())));
+    queries.push(("?x :p ?a . ?y :q ?b . ?z :q ?c", "?a >= ?b && ?a <= ?c".to_owned()));
     for (literal, operator) in
         literals.iter().flat_map(|it| ["=", "<", "<=", ">", ">="].map(|operator| (it, operator)))
     {

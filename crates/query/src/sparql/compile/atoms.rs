@@ -9,7 +9,11 @@ use std::{collections::HashSet, ops::Range};
 use oxrdf::Variable;
 use spargebra::algebra::{Expression, GraphPattern, PropertyPathExpression as Path};
 
-use super::{Compiler, Line, Vars, proposal::Proposal, search::Labels};
+use super::{
+    Compiler, Line, Vars,
+    proposal::{Proposal, bounded_variables},
+    search::Labels,
+};
 use crate::sparql::{
     algebra::{Part, certain, conjuncts, exposed, in_scope, matched, restrictable},
     plan::Place,
@@ -25,9 +29,14 @@ pub(super) enum Kind<'q> {
     Labels(Labels),
     Nested(Nested<'q>),
     Optional(&'q GraphPattern, Tests<'q>),
-    Minus { left: &'q GraphPattern, right: &'q GraphPattern },
+    Minus {
+        left: &'q GraphPattern,
+        right: &'q GraphPattern,
+    },
     Bind(Var, &'q Expression),
     Filter(Tests<'q>, Option<Proposal<'q>>),
+    /// Binds a variable, if it can, to the values between two bounds that filters set. If it is bound already, it does nothing.
+    Between(Var, [&'q Expression; 2]),
 }
 
 /// A pattern that is planned by itself, with the tests that concern it alone.
@@ -113,7 +122,13 @@ impl Compiler<'_> {
             GraphPattern::Join { left, right } => {
                 for (one, other) in [(left, right), (right, left)] {
                     let outside = outside | &self.variables(in_scope(other));
-                    self.flatten(line, one, &outside, atoms);
+                    // `UUID()` must be called once for each solution of its own group, and not of the join.
+                    let (part, is_join) = (Part::Pattern(one), matches!(**one, GraphPattern::Join { .. }));
+                    if !is_join && line.substituted.is_empty() && part.is_volatile() && !part.has_service() {
+                        atoms.push(self.nested(one, None));
+                    } else {
+                        self.flatten(line, one, &outside, atoms);
+                    }
                 }
             }
             GraphPattern::Filter { expr, inner } => {
@@ -195,6 +210,15 @@ impl Compiler<'_> {
             }
             let (uses, waits) = (self.variables(read.clone()), self.waits(read, part, tested.clone(), atoms));
             atoms.push(Atom::waiting(Kind::Filter(vec![test], proposal), Vars::new(), uses, waits));
+        }
+        for (name, bounds) in bounded_variables(tests) {
+            let (target, read) = (self.variable(name), bounds.map(|it| Part::Expression(it).mentioned()));
+            let (read, part) = (&read[0] | &read[1], Part::Expression(bounds[0]));
+            if matched.contains(&target) && !read.is_empty() && !read.contains(name) {
+                let uses = &self.variables(read.clone()) | &[target].into();
+                let waits = self.waits(read, part, tested.clone(), atoms);
+                atoms.push(Atom::waiting(Kind::Between(target, bounds), Vars::new(), uses, waits));
+            }
         }
     }
 

@@ -7,8 +7,9 @@ use spargebra::algebra::{Expression, GraphPattern};
 use super::{
     Compiler, Line, Needed, Vars,
     atoms::{Atom, Kind, Nested},
+    cost::{CHEAP, MANY_ROWS},
     graph::Active,
-    order::{CHEAP, Choice, MANY_ROWS, Order, Way},
+    order::{Choice, Order, Way},
 };
 use crate::{
     View,
@@ -112,6 +113,8 @@ impl Compiler<'_> {
             (Kind::Optional(right, tests), _) => self.optional(line, right, &tests)?,
             (Kind::Minus { left, right }, _) => self.minus(line, left, right)?,
             (Kind::Bind(variable, value), _) => self.bind(line, variable, value)?,
+            (Kind::Between(target, bounds), Way::Proposing(_)) => self.between(line, target, bounds)?,
+            (Kind::Between(..), _) => {}
             (Kind::Filter(tests, Some(proposal)), Way::Proposing(target)) => {
                 self.propose(line, proposal, target, &tests)?
             }

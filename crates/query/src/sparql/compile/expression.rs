@@ -6,7 +6,7 @@ use tessera_expression::{Context, Formula, Reads};
 use tessera_rdf::Kind;
 use tessera_store::Id;
 
-use super::{Compiler, Line, Vars, order::MANY_ROWS};
+use super::{Compiler, Line, Vars, cost::MANY_ROWS};
 use crate::{
     View,
     error::Result,

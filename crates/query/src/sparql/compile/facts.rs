@@ -9,7 +9,7 @@ use spargebra::{
 };
 use tessera_store::Id;
 
-use super::{order::PASSING, size::Size};
+use super::{cost::PASSING, size::Size};
 use crate::{
     Closure, Error, View,
     error::Result,

@@ -5,7 +5,7 @@
 
 use spargebra::algebra::{Expression, GraphPattern, OrderExpression};
 
-use super::{Compiler, Line, Vars, atoms::Kind, graph::Active, order::CHEAP, size::Size};
+use super::{Compiler, Line, Vars, atoms::Kind, cost::CHEAP, graph::Active, size::Size};
 use crate::{
     error::Result,
     sparql::{

@@ -7,6 +7,7 @@
 
 mod atoms;
 mod conjunction;
+mod cost;
 mod expression;
 mod facts;
 mod graph;

@@ -1,6 +1,6 @@
 //! Tests that can *propose* the values of a variable, so that the patterns start from those instead of from everything.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use oxrdf::{
     Variable,
@@ -56,7 +56,7 @@ impl Compiler<'_> {
         certain: &Vars,
         matched: &Vars,
     ) -> Option<Proposal<'q>> {
-        use Expression::{Equal, Exists, Greater, GreaterOrEqual, Less, LessOrEqual, SameTerm};
+        use Expression::{Equal, Exists, SameTerm};
         if Part::Expression(test).is_volatile() {
             return None;
         }
@@ -69,12 +69,10 @@ impl Compiler<'_> {
             _ => None,
         };
         match test {
-            Less(low, high) | LessOrEqual(low, high) | Greater(high, low) | GreaterOrEqual(high, low) => {
-                match (target(low), target(high)) {
-                    (Some(variable), _) => Some(Proposal::Range(variable, self.range_of(high)?.or_less()?)),
-                    (_, variable) => Some(Proposal::Range(variable?, self.range_of(low)?.or_more()?)),
-                }
-            }
+            _ if let Some([low, high]) = as_ordering(test) => match (target(low), target(high)) {
+                (Some(variable), _) => Some(Proposal::Range(variable, self.range_of(high)?.or_less()?)),
+                (_, variable) => Some(Proposal::Range(variable?, self.range_of(low)?.or_more()?)),
+            },
             Equal(one, other) | SameTerm(one, other) => {
                 let sides = [(one, other), (other, one)].map(|(side, value)| Some((target(side)?, &**value)));
                 let mut sides = Vec::from_iter(sides.into_iter().flatten());
@@ -149,6 +147,44 @@ impl Compiler<'_> {
         line.binds([target].into());
         tests.iter().try_for_each(|test| self.filter(line, test))
     }
+
+    pub(super) fn between(
+        &mut self,
+        line: &mut Line,
+        target: Var,
+        [low, high]: [&Expression; 2],
+    ) -> Result<()> {
+        let bounds = [self.operand(line, low)?, self.operand(line, high)?];
+        line.decode(bounds.into());
+        line.steps.push(Step::Candidates(target, Candidates::Between(bounds)));
+        line.may_bind(&[target].into());
+        Ok(())
+    }
+}
+
+/// The side of `<`, `<=`, `>` or `>=` that must not be the greater, and the other.
+fn as_ordering(test: &Expression) -> Option<[&Expression; 2]> {
+    use Expression::{Greater, GreaterOrEqual, Less, LessOrEqual};
+    match test {
+        Less(low, high) | LessOrEqual(low, high) | Greater(high, low) | GreaterOrEqual(high, low) => {
+            Some([low, high])
+        }
+        _ => None,
+    }
+}
+
+/// Each variable to which `tests` give both a lower and an upper bound, with the first of each.
+pub(super) fn bounded_variables<'q>(tests: &[&'q Expression]) -> BTreeMap<&'q Variable, [&'q Expression; 2]> {
+    let is_plain = |test: &&&Expression| {
+        let mut parts = Part::Expression(test).descendants();
+        !Part::Expression(test).is_volatile() && parts.all(|(part, _)| matches!(part, Part::Expression(_)))
+    };
+    let orderings = Vec::from_iter(tests.iter().filter(is_plain).filter_map(|test| as_ordering(test)));
+    let bounded = |&[low, middle]: &[&'q Expression; 2]| {
+        let Expression::Variable(variable) = middle else { return None };
+        Some((variable, [low, orderings.iter().find(|[lesser, _]| *lesser == middle)?[1]]))
+    };
+    orderings.iter().rev().filter_map(bounded).collect()
 }
 
 /// The variable of a test such as `?x = <a> || ?x IN (<b>, "c")`, and exactly the terms with which it passes.

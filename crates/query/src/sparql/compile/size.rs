@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, rc::Rc};
 
 use spargebra::algebra::{Expression, GraphPattern, PropertyPathExpression as Path};
 
-use super::{Compiler, Line, Vars, order::ROW};
+use super::{Compiler, Line, Vars, cost::ROW};
 use crate::{
     error::Result,
     sparql::{plan::Place, row::Var},

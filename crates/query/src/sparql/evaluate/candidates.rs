@@ -27,9 +27,19 @@ impl Evaluator<'_> {
             match *candidates {
                 _ if row.values[target].is_bound() => settled.push(row),
                 Candidates::Within(range) => askers.entry(range).or_default().push(row),
+                Candidates::Between(bounds) => {
+                    let [Some(low), Some(high)] = bounds.map(|at| row.values[at].term()) else { continue };
+                    let (low, high) = (low.value().range(), high.value().range());
+                    match low.and_then(ValueRange::or_more).zip(high.and_then(ValueRange::or_less)) {
+                        Some((above, below)) => {
+                            askers.entry(above.intersection(below)).or_default().push(row)
+                        }
+                        None => settled.push(row),
+                    }
+                }
                 Candidates::EqualTo(source) => {
                     let Some(term) = row.values[source].term() else { continue };
-                    match tessera_expression::Value::parse(&term.text).range() {
+                    match term.value().range() {
                         Some(range) => askers.entry(range).or_default().push(row),
                         None => {
                             row.values[target] = row.values[source].clone();
