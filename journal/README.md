@@ -7,7 +7,9 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 ## Speed
 - [The baseline, and what came after it](speed.md)
 - [Where a rebuild's time goes](rebuild.md)
+- [Short messages, and what else loading loses](short-messages.md)
 - [What a night reads](reading.md)
+- [Each term compressed by itself](symbols.md)
 - [A rebuild without loading](recomputing.md)
 - [Five trade-offs, built both ways](trade-offs.md)
 - [Giving the peers their best form](peers.md)
