@@ -265,6 +265,10 @@ impl Host for Recorder {
     }
 
     fn round_ended(&self, end: RoundEnd) -> Result<(), HostError> {
+        assert!(
+            end.statistics.exchanges > 0,
+            "without an exchange, a worker could be a whole round ahead of another"
+        );
         let mut record = self.record.lock().expect("no panic");
         let feeds = record.feeds_opened;
         record.rounds.entry(end.round).or_default().push((end, feeds));

@@ -249,7 +249,7 @@ pub trait Host: Sync {
     }
 
     /// One worker has finished a round. The same round from all workers is a checkpoint, which holds
-    /// every feed opened so far.
+    /// every feed opened so far. No worker finishes the next round before all have finished this one.
     fn round_ended(&self, end: RoundEnd) -> Result<(), HostError>;
 }
 

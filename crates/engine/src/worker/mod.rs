@@ -232,6 +232,8 @@ impl<'a> Worker<'a> {
                 self.lend(JOIN, |it| upper.step(&mut progress, it));
             }
             self.upper = progress;
+            // The last steps may have had nothing to exchange, and no worker may be a whole round ahead of another.
+            self.exchange.receive_all();
         }
         self.end_round(false)
     }
