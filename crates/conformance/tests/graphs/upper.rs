@@ -18,6 +18,7 @@ fn seldom_stratified(seed: u64) -> Case {
         "?x <p:l1> ?z } WHERE { ?x <p:l1> ?y . ?y <p:l0> ?z NOT { ?z <p:l0b> ?w FILTER(?w != ?x) }",
         "?x <p:l1> ?z } WHERE { ?x <p:l1> ?y . ?y <p:l0> ?z NOT { ?y <p:v0> ?v FILTER(IRI(CONCAT('z:n', STR(?v))) IN (?x, ?z)) }",
         "?z <p:l1> ?x } WHERE { ?x <p:l1> ?y . ?y <p:l1> ?z NOT { ?x <p:l0> ?w . ?y <p:l0> ?w . ?z <p:l0> ?w }",
+        "?x <p:l2> ?y } WHERE { ?z <p:l1> ?x, ?y FILTER(?x != ?y) NOT { ?x <p:l1> ?y } NOT { ?y <p:l0> ?x }",
         "?x <p:l2> ?y } WHERE { ?x <p:l0> ?p ; <p:l0b> ?y NOT GROUND { ?y ?p ?x }",
         "?x <p:l2> ?y } WHERE { ?x <p:l1> ?y ; <p:v0> ?a . ?y <p:v0> ?b FILTER(?a <= ?b && ?x <= ?y)",
         "?x <p:l2> ?y } WHERE { ?x <p:v0> ?a ; <p:v0b> ?b . ?y <p:v0> ?c FILTER(?a < ?c && ?c <= ?b)",

@@ -34,5 +34,5 @@ pub(crate) use self::{
     },
     table::Group,
     template::{Atom, Comparison, Predicate},
-    upper::{Clause, Component, Groups, Start, UpperProgram},
+    upper::{Clause, Component, Groups, PairTests, Start, UpperProgram},
 };

@@ -22,7 +22,7 @@ use crate::{
     join::{MemberCount, Members, fetch_texts},
     leapfrog::for_each_key,
     numbering::number_made_terms,
-    plan::{DeletionJoins, Groups, Start},
+    plan::{DeletionJoins, Groups},
     store::Store,
 };
 
@@ -78,12 +78,7 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + 'static> Payload for ByKey
 impl State {
     pub(super) fn aggregate(&mut self, groups: &Groups, worker: &mut Context) {
         if self.complete_in.is_none() {
-            let joins = DeletionJoins::of_clauses(
-                &groups.clauses,
-                &[Start::Nothing],
-                &worker.replicated.cardinalities,
-            );
-            let members = self.join_all(&joins, worker);
+            let members = self.join_all(&groups.clauses, worker);
             let mut tallies = self.tally(members, groups, worker);
             let is_own = |key: &Id| worker.store.partition(key.partition()).is_some() && tallies.is_empty();
             tallies.extend(groups.only_key.filter(is_own).map(|key| (key, Tally::new(groups))));

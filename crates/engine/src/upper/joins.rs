@@ -7,17 +7,38 @@ use tessera_store::Flags;
 use super::State;
 use crate::{
     broadcast::Broadcast,
-    candidates::{Candidates, Derivations, SentFilter},
+    candidates::{Candidates, Derivations, Portion, SentFilter},
     deletion::{Context, Triples},
     insert::Replicated,
     join::{Doubling, Input, join},
-    plan::{DeletionJoins, Plan, Task},
+    plan::{Clause, DeletionJoins, PairTests, Plan, Start, Task},
     store::Store,
 };
 
+/// So many stay within a core's own cache.
+const PAIRS_AT_ONCE: usize = 1 << 14;
+
 impl State {
-    pub(super) fn join_all(&mut self, joins: &DeletionJoins, worker: &mut Context) -> Option<Candidates> {
-        run(joins.tasks_for_all(&worker.replicated.cardinalities), None, None, &mut None, worker)
+    /// Applies `clauses` to all triples.
+    pub(super) fn join_all(&mut self, clauses: &[Clause], worker: &mut Context) -> Option<Candidates> {
+        let (mut plain, mut found) = (Vec::new(), Vec::new());
+        let join = |clauses: &[&Clause], worker: &mut Context| {
+            let joins = DeletionJoins::of_clauses(
+                clauses.iter().copied(),
+                &[Start::Nothing],
+                &worker.replicated.cardinalities,
+            );
+            run(joins.tasks_for_all(&worker.replicated.cardinalities), None, None, &mut None, worker)
+        };
+        for clause in clauses {
+            match clause.without_pair_tests() {
+                Some((rest, tests)) => {
+                    found.extend(join(&[&rest], worker).map(|pairs| passing(pairs, &tests, worker)))
+                }
+                None => plain.push(clause),
+            }
+        }
+        found.into_iter().chain(join(&plain, worker)).reduce(Candidates::with)
     }
 
     pub(super) fn join_delta(&mut self, worker: &mut Context) -> Option<Candidates> {
@@ -59,6 +80,36 @@ impl State {
     }
 }
 
+/// Those of the `candidates` that pass the `tests`.
+fn passing(mut candidates: Candidates, tests: &PairTests, worker: &mut Context) -> Candidates {
+    let predicates =
+        tests.absent_under.iter().filter(|&&it| worker.replicated.cardinalities.get(it).all() > 0);
+    for (waiting, stored) in candidates.by_partition.iter_mut().zip(&worker.store.partitions) {
+        let mut passed = Vec::new();
+        while !waiting.is_empty() {
+            let Portion { mut entries, work } = waiting.take_portion(worker.exchange);
+            entries.retain(|entry| !tests.must_differ || entry.key() != entry.value());
+            for pairs in entries
+                .chunk_by(|a, b| a.predicate() == b.predicate())
+                .flat_map(|it| it.chunks(PAIRS_AT_ONCE))
+            {
+                let mut pairs = pairs.to_vec();
+                for &predicate in predicates.clone() {
+                    let mut found =
+                        stored.find(&Vec::from_iter(pairs.iter().map(|it| it.under(predicate)))).into_iter();
+                    pairs.retain(|_| !found.next().flatten().is_some_and(Flags::is_live));
+                }
+                passed.push(worker.exchange.keep(pairs));
+            }
+            worker.statistics.work += work;
+        }
+        // They are opened from the last on, and sorting is quickest if they then come in order.
+        passed.reverse();
+        *waiting = passed.into();
+    }
+    candidates
+}
+
 fn run(
     tasks: Vec<Task>,
     given: Option<&Triples>,
@@ -69,17 +120,15 @@ fn run(
     (!tasks.is_empty()).then_some(())?;
     let mut plans =
         worker.plan_tasks(tasks, earlier.as_mut().map(|(store, broadcast)| (*store, &mut **broadcast)));
-    let retires = earlier.is_some();
-    for plan in plans.iter_mut().filter(|_| retires) {
+    for plan in plans.iter_mut().filter(|_| earlier.is_some()) {
         *plan = Rc::new(Plan { head_flags: Flags::RETIRED, ..Plan::clone(plan) });
     }
     let Replicated { cardinalities, broadcast } = &*worker.replicated;
     let (store, broadcast) =
         earlier.map_or((&*worker.store, broadcast), |(store, broadcast)| (store, broadcast));
     let mut derivations = Derivations::new(store, sent.get_or_insert_default(), worker.host, worker.exchange);
-    if retires {
-        derivations.withhold_nothing();
-    }
+    // They may be looked up before they are inserted.
+    derivations.withhold_nothing();
     let given = given.map(|given| &given.partitions[..]);
     let input = Input { store, broadcast, cardinalities, given, work_max: u64::MAX };
     let plans = Vec::from_iter(plans.iter().map(Rc::as_ref));

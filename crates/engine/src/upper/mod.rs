@@ -154,7 +154,7 @@ impl State {
         };
         let (suspects, began) = match phase {
             Phase::Starting if self.complete_in.is_none() => {
-                let candidates = self.join_all(&joins(worker, |_| true), worker)?;
+                let candidates = self.join_all(clauses, worker)?;
                 return self.file(candidates, worker).then_some(Phase::Deriving);
             }
             Phase::Deriving => {

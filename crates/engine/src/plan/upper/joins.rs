@@ -8,7 +8,7 @@ use super::{Clause, Groups, Relation};
 use crate::{
     cardinalities::Cardinalities,
     plan::{
-        DeletionJoins, Operator,
+        Computation, DeletionJoins, Evaluation, Operator,
         instance::{Instance, Strategy},
         planner::{Planned, Task},
         template::{Atom, Predicate, Shape, Template},
@@ -30,7 +30,53 @@ pub(crate) enum Start {
     Heads,
 }
 
+/// Tests of a conclusion's subject and object, which can be made where it is decided on.
+#[derive(Default)]
+pub(crate) struct PairTests {
+    /// The stored predicates under which the pair must be absent.
+    pub absent_under: Vec<Id>,
+    pub must_differ: bool,
+}
+
 impl Clause {
+    /// The clause without its tests of the two ends of its head, if it has some and only a join brings those together. The
+    /// pairs can then travel as sets, and each is tested once.
+    pub fn without_pair_tests(&self) -> Option<(Self, PairTests)> {
+        let head = self.head.as_ref().filter(|head| head.atom.kind != Predicate::Helper)?.atom;
+        let ends = [head.subject, head.object];
+        let has_both = |atom: &Atom| ends.iter().all(|end| atom.registers().contains(end));
+        (ends.iter().all(|&end| self.scope.is_variable(end))
+            && !self.body.atoms.iter().flatten().any(has_both))
+        .then_some(())?;
+
+        let (mut clause, mut tests) = (self.clone(), PairTests::default());
+        clause.body.tail.retain(|operators| {
+            match &operators[..] {
+                [Operator::Absent(atom)]
+                    if atom.kind != Predicate::Helper && [atom.subject, atom.object] == ends =>
+                {
+                    let Some(predicate) = self.scope.constants[atom.predicate] else { return true };
+                    tests.absent_under.extend(atom.kind.stored(predicate));
+                }
+                [
+                    Operator::Evaluate(Evaluation {
+                        function: Computation::Formula(formula),
+                        inputs,
+                        output: None,
+                    }),
+                ] if formula.as_inequality().is_some_and(|[a, b]| {
+                    [[inputs[a], inputs[b]], [inputs[b], inputs[a]]].contains(&ends)
+                }) =>
+                {
+                    tests.must_differ = true;
+                }
+                _ => return true,
+            }
+            false
+        });
+        (clause.body.tail.len() < self.body.tail.len()).then_some((clause, tests))
+    }
+
     /// What a join can start from besides the body's own atoms.
     fn relations(&self, start: Start) -> Vec<Relation> {
         let mut relations = Vec::new();

@@ -15,7 +15,7 @@ use tessera_expression::Aggregate;
 use tessera_rules::RuleSet;
 use tessera_store::Id;
 
-pub(crate) use self::joins::Start;
+pub(crate) use self::joins::{PairTests, Start};
 use self::{lowering::Lowering, scope::Scope};
 use super::{
     Constants, Operator,
