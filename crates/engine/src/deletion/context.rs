@@ -11,7 +11,7 @@ use crate::{
     execution::{Error, Host},
     insert::Replicated,
     join::{Doubling, Input, join},
-    plan::{DeletionJoins, Plan, Planner, Program, Task, questions_for},
+    plan::{GivenJoins, Plan, Planner, Program, Task, questions_for},
     statistics::Statistics,
     store::Store,
 };
@@ -45,7 +45,7 @@ impl Context<'_, '_> {
     /// else of an `earlier` one.
     pub(super) fn plan(
         &mut self,
-        joins: &DeletionJoins,
+        joins: &GivenJoins,
         given: &Triples,
         earlier: Option<&mut Earlier>,
     ) -> Vec<Rc<Plan>> {

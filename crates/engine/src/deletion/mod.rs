@@ -32,12 +32,12 @@ use self::{
     support::{Support, Suspects},
 };
 pub(crate) use self::{context::Context, retirements::Retirements, support::unsupported, triples::Triples};
-use crate::{broadcast::Broadcast, candidates::Candidates, execution::Error, plan::DeletionJoins};
+use crate::{broadcast::Broadcast, candidates::Candidates, execution::Error, plan::GivenJoins};
 
 /// A deletion that is still retiring triples.
 pub(crate) struct Deletion<'a> {
     before: Earlier<'a>,
-    overdeleting: DeletionJoins,
+    overdeleting: GivenJoins,
     support: Support,
     /// The suspects that stay unless they turn out to have a clique among their terms.
     spared: Triples,
@@ -53,7 +53,7 @@ impl<'a> Deletion<'a> {
         let broadcast = mem::replace(&mut worker.replicated.broadcast, with_births);
         Self {
             before: Earlier { store: worker.store.as_of(from), broadcast },
-            overdeleting: DeletionJoins::overdeleting(worker.program),
+            overdeleting: GivenJoins::overdeleting(worker.program),
             support: Support::default(),
             spared: Triples::none(worker.store),
             allowance: Allowance::new(from, worker),
@@ -113,7 +113,7 @@ impl<'a> Deletion<'a> {
     /// The candidates that bring back what still holds, and what the feed adds. By now the worker's program must be that of
     /// what is left.
     pub fn rederive(self, worker: &mut Context) -> Result<Candidates, Error> {
-        let (retired, joins) = (self.retired(worker), DeletionJoins::rederiving(worker.program));
+        let (retired, joins) = (self.retired(worker), GivenJoins::rederiving(worker.program));
         let plans = worker.plan(&joins, &retired, None);
         let mut candidates = worker.join(&plans, &retired, None, &self.allowance)?;
         input::reassert(&retired, &self.before.store, &mut candidates, worker);

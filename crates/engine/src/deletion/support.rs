@@ -19,7 +19,7 @@ use crate::{
     candidates::Candidates,
     execution::Error,
     insert::Replicated,
-    plan::DeletionJoins,
+    plan::GivenJoins,
     store::Store,
 };
 
@@ -75,7 +75,7 @@ impl Suspects {
 #[derive(Default)]
 pub(super) struct Support {
     /// Made when they are first needed, and again when the schema has lost a triple.
-    joins: Option<DeletionJoins>,
+    joins: Option<GivenJoins>,
 }
 
 impl Support {
@@ -94,14 +94,14 @@ impl Support {
         broadcast.fetch(schema.clone(), Purpose::Schema, &[], (worker.store, cardinalities), worker.exchange);
         let changed = mem::take(&mut broadcast.changed);
         self.joins.take_if(|_| !schema.is_disjoint(&changed));
-        let joins = self.joins.get_or_insert_with(|| DeletionJoins::supporting(worker.program, broadcast));
+        let joins = self.joins.get_or_insert_with(|| GivenJoins::supporting(worker.program, broadcast));
 
         divide(suspects, joins, allowance, worker)
     }
 }
 
 /// Those of the stored triples among the `candidates` for which the upper layer's `joins` find no older reason.
-pub(crate) fn unsupported(candidates: Candidates, joins: &DeletionJoins, worker: &mut Context) -> Triples {
+pub(crate) fn unsupported(candidates: Candidates, joins: &GivenJoins, worker: &mut Context) -> Triples {
     let suspects = Suspects::among(candidates, worker).derived;
     let own = mem::replace(&mut worker.replicated.broadcast, Broadcast::with_births(worker.store.execution));
     let [_, unsupported] = divide(suspects, joins, &Allowance::UNLIMITED, worker).expect("it has no limit");
@@ -111,7 +111,7 @@ pub(crate) fn unsupported(candidates: Candidates, joins: &DeletionJoins, worker:
 
 fn divide(
     mut suspects: Triples,
-    joins: &DeletionJoins,
+    joins: &GivenJoins,
     allowance: &Allowance,
     worker: &mut Context,
 ) -> Result<[Triples; 2], Error> {

@@ -14,15 +14,15 @@ use super::{
 };
 use crate::{broadcast::Broadcast, cardinalities::Cardinalities, store::Age};
 
-/// Instances, each with the atoms that are matched against the given triples.
+/// Instances, each with the atoms that are matched against the given triples. The [upper layer](super::upper) makes its own.
 #[derive(Default)]
-pub(crate) struct DeletionJoins {
+pub(crate) struct GivenJoins {
     pub(super) instances: Vec<(Planned, Range<usize>)>,
     /// Whether the triples of the other atoms must be older than the given one.
     pub(super) limits_births: bool,
 }
 
-impl DeletionJoins {
+impl GivenJoins {
     /// The joins that find what the rules have derived from the given triples.
     ///
     /// They make no test that two terms differ. Two that did are one term now, if the rule has made them equal.

@@ -25,7 +25,7 @@ mod upper;
 
 pub(crate) use self::{
     constants::Constants,
-    deletion::DeletionJoins,
+    deletion::GivenJoins,
     planner::{Planner, Task, questions_for},
     program::{Functional, Program},
     steps::{

@@ -22,7 +22,7 @@ use crate::{
     join::{MemberCount, Members, fetch_texts},
     leapfrog::for_each_key,
     numbering::number_made_terms,
-    plan::{DeletionJoins, Groups},
+    plan::{GivenJoins, Groups},
     store::Store,
 };
 
@@ -115,7 +115,7 @@ impl State {
         }
 
         let unknown = Vec::from_iter(keys.iter().copied().filter(|key| !tallies.contains_key(key)));
-        let joins = DeletionJoins::of_keys(groups, &worker.replicated.cardinalities);
+        let joins = GivenJoins::of_keys(groups, &worker.replicated.cardinalities);
         let given = as_triples(&unknown, groups, worker.store).counted(worker.exchange);
         let members = self.join_given(&joins, &given, worker);
         tallies.extend(unknown.into_iter().map(|key| (key, Tally::new(groups))));
@@ -253,7 +253,7 @@ fn read_tallies(keys: &[Id], groups: &Groups, worker: &mut Context) -> HashMap<I
     entries.iter().map(|entry| (entry.key(), Tally::from_label(&labels[&entry.value()]))).collect()
 }
 
-/// The `keys` as [`DeletionJoins::of_keys`] wants them.
+/// The `keys` as [`GivenJoins::of_keys`] wants them.
 fn as_triples(keys: &[Id], groups: &Groups, store: &Store) -> Triples {
     let mut triples = Triples::none(store);
     for partition in &mut triples.partitions {

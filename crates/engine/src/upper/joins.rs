@@ -11,7 +11,7 @@ use crate::{
     deletion::{Context, Triples},
     insert::Replicated,
     join::{Doubling, Input, join},
-    plan::{Clause, DeletionJoins, PairTests, Plan, Start, Task},
+    plan::{Clause, GivenJoins, PairTests, Plan, Start, Task},
     store::Store,
 };
 
@@ -23,7 +23,7 @@ impl State {
     pub(super) fn join_all(&mut self, clauses: &[Clause], worker: &mut Context) -> Option<Candidates> {
         let (mut plain, mut found) = (Vec::new(), Vec::new());
         let join = |clauses: &[&Clause], worker: &mut Context| {
-            let joins = DeletionJoins::of_clauses(
+            let joins = GivenJoins::of_clauses(
                 clauses.iter().copied(),
                 &[Start::Nothing],
                 &worker.replicated.cardinalities,
@@ -48,7 +48,7 @@ impl State {
 
     pub(super) fn join_given(
         &mut self,
-        joins: &DeletionJoins,
+        joins: &GivenJoins,
         given: &Triples,
         worker: &mut Context,
     ) -> Option<Candidates> {
@@ -64,7 +64,7 @@ impl State {
     /// The same in the closure as it was after `generation`. The candidates retire their triples.
     pub(super) fn join_earlier(
         &mut self,
-        joins: &DeletionJoins,
+        joins: &GivenJoins,
         given: &Triples,
         generation: u64,
         worker: &mut Context,

@@ -30,7 +30,7 @@ use crate::{
     cardinalities::Cardinalities,
     deletion::{Context, Triples, unsupported},
     insert::insert,
-    plan::{Clause, Component, DeletionJoins, Start, UpperProgram},
+    plan::{Clause, Component, GivenJoins, Start, UpperProgram},
     store::OwnedPartition,
 };
 
@@ -80,7 +80,7 @@ struct State {
     /// The broadcast tables of the closure as it was after some generations.
     earlier_broadcasts: BTreeMap<u64, Broadcast>,
     /// For the present phase: the joins that it repeats, and what it has derived.
-    repeated: Option<DeletionJoins>,
+    repeated: Option<GivenJoins>,
     sent: Option<SentFilter>,
 }
 
@@ -146,7 +146,7 @@ impl State {
         worker: &mut Context,
     ) -> Option<Phase> {
         let joins = |worker: &Context, keep: fn(&&Clause) -> bool| {
-            DeletionJoins::of_clauses(
+            GivenJoins::of_clauses(
                 clauses.iter().filter(keep),
                 &[Start::Atoms],
                 &worker.replicated.cardinalities,
@@ -184,7 +184,7 @@ impl State {
 
         let changes = self.changes(clauses, worker)?;
         let retracting = clauses.iter().filter(|clause| clause.retracts).chain(rivals);
-        let heads = DeletionJoins::of_clauses(retracting, &[Start::Heads], &worker.replicated.cardinalities);
+        let heads = GivenJoins::of_clauses(retracting, &[Start::Heads], &worker.replicated.cardinalities);
         let rederived = self.join_given(&heads, &changes.removed, worker);
         let candidates =
             self.gained(clauses, &changes, worker).into_iter().chain(rederived).reduce(Candidates::with)?;
@@ -197,7 +197,7 @@ impl State {
         if !clauses.iter().any(Clause::reads_own_component) {
             return self.file(suspects, worker);
         }
-        let reasons = DeletionJoins::of_reasons(clauses, &worker.replicated.cardinalities);
+        let reasons = GivenJoins::of_reasons(clauses, &worker.replicated.cardinalities);
         let unspared = unsupported(suspects, &reasons, worker);
         self.file_each(worker, |_, propose| {
             unspared.for_each(Span::ALL, |it| propose(it.bare().with(Flags::RETIRED)))
@@ -214,7 +214,7 @@ impl State {
         let negations = if planted("keep-negated-facts") { Start::Replacements } else { Start::Negations };
         let found = [(Start::Atoms, &changes.removed), (negations, &changes.added)].map(|(start, given)| {
             let starts = [start, Start::Replacements];
-            let joins = DeletionJoins::of_clauses(clauses.clone(), &starts, &worker.replicated.cardinalities);
+            let joins = GivenJoins::of_clauses(clauses.clone(), &starts, &worker.replicated.cardinalities);
             self.join_earlier(&joins, given, self.complete_in?, worker)
         });
         found.into_iter().flatten().reduce(Candidates::with)
@@ -226,7 +226,7 @@ impl State {
             [(Start::Atoms, &changes.added), (Start::Negations, &changes.removed)].map(|(start, given)| {
                 let starts = [start, Start::Replacements];
                 self.join_given(
-                    &DeletionJoins::of_clauses(clauses, &starts, &worker.replicated.cardinalities),
+                    &GivenJoins::of_clauses(clauses, &starts, &worker.replicated.cardinalities),
                     given,
                     worker,
                 )

@@ -8,7 +8,7 @@ use super::{Clause, Groups, Relation};
 use crate::{
     cardinalities::Cardinalities,
     plan::{
-        Computation, DeletionJoins, Evaluation, Operator,
+        Computation, Evaluation, GivenJoins, Operator,
         instance::{Instance, Strategy},
         planner::{Planned, Task},
         template::{Atom, Predicate, Shape, Template},
@@ -177,7 +177,7 @@ impl Clause {
     }
 }
 
-impl DeletionJoins {
+impl GivenJoins {
     /// The joins of `clauses` from each of the `starts`.
     pub fn of_clauses<'c>(
         clauses: impl IntoIterator<Item = &'c Clause>,
