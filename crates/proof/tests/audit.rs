@@ -29,7 +29,7 @@ fn audit(case: &Case, rules: &RuleSet, closure: &Closure) -> Findings {
     let audit = Audit { closure, rules, sample: Some(usize::MAX), tables, peers: tables };
     let (partitions, mut findings) = (closure.all_partitions(), Findings::default());
     partitions.iter().for_each(|&partition| findings.merge(audit.hash_terms(partition).unwrap()));
-    partitions.iter().for_each(|&partition| findings.merge(audit.check_partition(partition).unwrap()));
+    partitions.chunks(2).for_each(|partitions| findings.merge(audit.check_partitions(partitions).unwrap()));
     findings.merge(audit.check_chunk(&chunk(&case.triples()), std::iter::empty()).unwrap());
     findings.check_orders_agree();
     findings
@@ -97,7 +97,7 @@ fn rules_that_compare_ranges_are_applied_without_trying_every_pair() {
     let tables = &Tables::new(2, u64::MAX, std::env::temp_dir());
     let audit = Audit { closure, rules, sample: Some(0), tables, peers: tables };
     (0..2).for_each(|partition| drop(audit.hash_terms(partition).unwrap()));
-    let problems = (0..2).flat_map(|partition| audit.check_partition(partition).unwrap().problems);
+    let problems = (0..2).flat_map(|partition| audit.check_partitions(&[partition]).unwrap().problems);
     let mut missing = Vec::from_iter(problems.map(|it| it.split_once("missing: ").expect(&it).1.to_owned()));
     missing.sort();
     assert_eq!(missing, ["<x:v7> <x:within> <x:g7>", "<x:v9> <x:in> <x:g9>"]);
@@ -234,8 +234,7 @@ fn a_fact_that_outlives_what_negates_it_is_found_without_a_sample() {
         (&close(&wrong, &wrong.rule_set()).closure(), &Tables::new(3, u64::MAX, std::env::temp_dir()));
     let audit = Audit { closure, rules: &right.rule_set(), sample: Some(0), tables, peers: tables };
     (0..3).for_each(|partition| drop(audit.hash_terms(partition).unwrap()));
-    let problems =
-        Vec::from_iter((0..3).flat_map(|partition| audit.check_partition(partition).unwrap().problems));
+    let problems = audit.check_partitions(&[0, 1, 2]).unwrap().problems;
     assert!(
         matches!(&problems[..], [only] if only.starts_with("no rule gives a fact: <x:s7> <x:ok>")),
         "{problems:?}"
@@ -300,7 +299,7 @@ fn a_triple_may_be_missing_only_if_a_later_chunk_takes_it_from_its_graph() {
     let closure = &Setting::usual(1).finish(rules, &Checkpoint::empty(1), &[]).unwrap().closure();
     let tables = &Tables::new(1, u64::MAX, std::env::temp_dir());
     let audit = Audit { closure, rules, sample: Some(0), tables, peers: tables };
-    audit.hash_terms(0).and_then(|_| audit.check_partition(0)).unwrap();
+    audit.hash_terms(0).and_then(|_| audit.check_partitions(&[0])).unwrap();
     let patch = |row: &str| parse_document(row, Format::Patch).unwrap();
     let clearing = |graph: &[u8]| {
         let mut chunk = ChunkBuilder::default();

@@ -3,7 +3,7 @@
 //! Fetching a term's text from another partition unpacks a whole block, which is too slow to do for every triple.
 //! So an audit goes in three steps, each finished everywhere before the next, and leaves [`Tables`] of hashes:
 //! 1. [`Audit::hash_terms`] reads each dictionary once.
-//! 2. [`Audit::check_partition`] reads the triples, and asks for the hashes of their terms.
+//! 2. [`Audit::check_partitions`] reads the triples, and asks for the hashes of their terms.
 //! 3. [`Audit::check_chunk`] hashes the triples of the batches, and asks whether step 2 saw them as asserted.
 //!    For those that it did not, a later batch must have a deletion.
 

@@ -1,5 +1,7 @@
 //! The checks of one partition's triples, a page at a time.
 
+use std::mem::take;
+
 use tessera_query::{Closure, Error, View};
 use tessera_rdf::Kind;
 use tessera_rules::SAME_AS;
@@ -16,35 +18,52 @@ use crate::{Fact, Prover, Triple, Verdict, lower_layer};
 
 /// The terms of so many triples are asked for together, as each time costs a call to every machine.
 const HASHED_AT_ONCE: usize = 1 << 19;
+const REAPPLIED_AT_ONCE: usize = 1 << 16;
 /// The leaves of all proofs are held until the audit's end, so longer ones are not traced to their batches.
 const LEAF_BYTES_MAX: usize = 16 << 10;
 
 impl Audit<'_> {
-    /// Fingerprints a partition, applies every rule to its triples once more, and proves a random sample of its
-    /// triples and its members of cliques.
-    pub fn check_partition(&self, partition: usize) -> Result<Findings, Error> {
+    /// Fingerprints some partitions, applies every rule to their triples once more, and proves a random sample of their
+    /// triples and their members of cliques. Several small ones take hardly more round trips than one.
+    pub fn check_partitions(&self, partitions: &[usize]) -> Result<Findings, Error> {
         let mut findings = Findings::default();
-        self.hash_triples(partition, &mut findings)?;
+        partitions.iter().try_for_each(|&partition| self.hash_triples(partition, &mut findings))?;
         let Some(sample) = self.sample else { return Ok(findings) };
         let closure = &lower_layer(self.closure, self.rules);
         let rules = Rules::new(closure, self.rules)?;
         let mut reapplication = Reapplication::new(closure, &rules);
-        if partition == 0 {
+        if partitions.contains(&0) {
             reapplication.apply_unconditional()?;
         }
-        let mut chosen = Sample::of_size(sample);
-        closure.scan(partition, Order::BySubject, Span::LOWER_LAYER, |entries| {
-            check_rewritten(closure, &entries, &mut findings)?;
-            let triples = check_filed(closure, partition, Order::BySubject, entries, &mut findings)?;
-            triples.iter().filter(|triple| !triple[1].is_helper()).for_each(|&triple| chosen.offer(triple));
+        let mut reapply = |mut triples: Vec<Triple>, findings: &mut Findings| {
+            triples.sort_by_key(|triple| triple[1]);
             triples.chunk_by(|one, other| one[1] == other[1]).try_for_each(|triples| {
-                check_merged(closure, &rules, triples, &mut findings)?;
+                check_merged(closure, &rules, triples, findings)?;
                 if triples[0][1] == Id::ALIAS_OF { Ok(()) } else { reapplication.apply_to(triples) }
             })
-        })?;
-        closure.scan(partition, Order::ByObject, Span::LOWER_LAYER, |entries| {
-            check_filed(closure, partition, Order::ByObject, entries, &mut findings).map(drop)
-        })?;
+        };
+        let (mut chosen, mut waiting) =
+            (Sample::of_size(sample.saturating_mul(partitions.len())), Vec::new());
+        for &partition in partitions {
+            closure.scan(partition, Order::BySubject, Span::LOWER_LAYER, |entries| {
+                check_rewritten(closure, &entries, &mut findings)?;
+                let triples = check_filed(closure, partition, Order::BySubject, entries, &mut findings)?;
+                triples
+                    .iter()
+                    .filter(|triple| !triple[1].is_helper())
+                    .for_each(|&triple| chosen.offer(triple));
+                waiting.extend(triples);
+                if waiting.len() >= REAPPLIED_AT_ONCE {
+                    reapply(take(&mut waiting), &mut findings)
+                } else {
+                    Ok(())
+                }
+            })?;
+            closure.scan(partition, Order::ByObject, Span::LOWER_LAYER, |entries| {
+                check_filed(closure, partition, Order::ByObject, entries, &mut findings).map(drop)
+            })?;
+        }
+        reapply(waiting, &mut findings)?;
         if chosen.offered > 0 && rules.list.is_empty() && !self.rules.rules.is_empty() {
             findings.report("the closure lacks a term that its rules name".into());
         }
@@ -57,7 +76,7 @@ impl Audit<'_> {
             &chosen.triples,
             &mut findings,
         )?;
-        if !self.rules.upper.is_empty() {
+        for &partition in partitions.iter().filter(|_| !self.rules.upper.is_empty()) {
             self.check_upper_layer(closure, partition, sample, &mut findings)?;
         }
         Ok(findings)

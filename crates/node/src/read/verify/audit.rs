@@ -17,6 +17,9 @@ use crate::read::leaves::{self, chunks, holders_up};
 use crate::read::open;
 use crate::{Error, Node, error::shortened, files::FileError};
 
+/// Of segments.
+const CHECKED_TOGETHER_BYTES: u64 = 1 << 20;
+
 pub(super) struct Audit {
     pub node: Arc<Node>,
     pub catalog: Arc<Catalog>,
@@ -132,10 +135,9 @@ impl Audit {
         for channel in auditors.values_mut() {
             channel.sender.send(&spec).await.map_err(Error::unavailable)?;
         }
-        let of_partitions =
-            |check: fn(usize) -> Check| owners.iter().copied().zip((0..).map(check)).collect();
-        self.step("hashing its terms", of_partitions(Check::Terms), &mut auditors).await?;
-        self.step("going through its triples", of_partitions(Check::Triples), &mut auditors).await?;
+        let checks = owners.iter().copied().zip((0..).map(Check::Terms)).collect();
+        self.step("hashing its terms", checks, &mut auditors).await?;
+        self.step("going through its triples", self.checks_of_triples(&owners), &mut auditors).await?;
         if sample.is_some() {
             let files = Vec::from_iter(chunks(&self.catalog, self.version).into_iter().map(|(_, file)| file));
             let holders = files.iter().map(|&file| holders_up(&self.catalog, file).collect());
@@ -161,6 +163,18 @@ impl Audit {
         Ok(())
     }
 
+    /// Small partitions are checked together, since each check takes thousands of round trips however little it covers.
+    fn checks_of_triples(&self, owners: &[NodeId]) -> Vec<(NodeId, Check)> {
+        let files = self.closure.partitions.iter().flatten();
+        let bytes: u64 = files.map(|id| self.catalog.files[id].bytes).sum();
+        let together = (CHECKED_TOGETHER_BYTES * owners.len() as u64 / bytes.max(1)).max(1) as usize;
+        let mut partitions = Vec::from_iter(0..owners.len());
+        partitions.sort_by_key(|&partition| owners[partition]);
+        let by_owner = partitions.chunk_by(|&one, &other| owners[one] == owners[other]);
+        let groups = by_owner.flat_map(|own| own.chunks(together));
+        groups.map(|group| (owners[group[0]], Check::Triples(group.to_vec()))).collect()
+    }
+
     /// A channel to each node that is up and answers.
     async fn gather_auditors(&self) -> Result<Auditors, Error> {
         let up = self.catalog.nodes.keys().copied().filter(|&node| self.catalog.is_up(node));
@@ -180,8 +194,9 @@ impl Audit {
     ) -> Result<(), Error> {
         self.begin(name, checks.len());
         let conversations = auditors.iter_mut().map(async |(&auditor, channel)| {
-            let share =
-                Vec::from_iter(checks.iter().filter(|(node, _)| *node == auditor).map(|(_, check)| *check));
+            let share = Vec::from_iter(
+                checks.iter().filter(|(node, _)| *node == auditor).map(|(_, check)| check.clone()),
+            );
             let conversation = async {
                 channel.sender.send(&share).await.map_err(|error| error.to_string())?;
                 for _ in &share {

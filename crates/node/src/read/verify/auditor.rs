@@ -40,10 +40,10 @@ pub(super) struct AuditSpec {
     pub owners: Vec<String>,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Check {
     Terms(usize),
-    Triples(usize),
+    Triples(Vec<usize>),
     Chunk(FileId),
 }
 
@@ -170,7 +170,7 @@ impl Auditor {
                 Audit { closure: &reading.closure, rules, sample: spec.sample, tables, peers: &*self };
             Ok(match check {
                 Check::Terms(partition) => audit.hash_terms(partition)?,
-                Check::Triples(partition) => audit.check_partition(partition)?,
+                Check::Triples(partitions) => audit.check_partitions(&partitions)?,
                 Check::Chunk(file) => {
                     let read = |file| self.read_chunk(file).map_err(Error::Unavailable);
                     let later =
