@@ -108,4 +108,5 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [A review of the rule compiler and its joins](join-review.md)
 - [Rules, queries and options written to hurt](hostile-input.md)
 - [One bound for every request](sandboxes.md)
+- [A second look at the mended faults](second-look.md)
 - [Fuzzing, and hostile uploads](fuzzing.md)

@@ -33,6 +33,10 @@ last 50,000. Then all were killed and started again. The closure, of 1,625,005 t
 | a backup | 248 MiB of chunks, and a manifest of 589 MiB |
 | peak memory of a node | 2.1 to 3.1 GiB |
 
+That run did not get to the end of its restore. Another did, at 94c1c16, with `--nodes 1 --joining 0 --restore-nodes 1 --memory 8GiB` on a virtual machine of
+3 cores. The updates took 18 minutes, the restart one, and the backup 9. Deleting the old node's files, restoring and checking took 26 together. The restored
+cluster had all 1,000,001 batches and the reference's closure, and its node's memory peaked at 3.2 GiB.
+
 ## What still grows
 - **Memory:** every node holds the whole catalog, and a voter twice. That is not counted against `--memory`.
 - **A file for each update**, of about 260 bytes, in a block of usually 4 KiB: 4 GiB for each copy of a million, and as much in a backup. (The
