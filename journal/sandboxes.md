@@ -59,7 +59,7 @@ slowed the rest. Now the node keeps the estimates, the hubs' sizes and the list 
 one every 10 ms at most. The slowest answers then still take 1 to 2 s, against 0.5 s without sandboxes. Starting them more slowly while others keep coming back gained nothing.
 
 ## Still open
-- A regular expression that a rule takes from the data is compiled unwatched, in a run's process or in an audit. It has at most 64 KiB in N3 rules, and any size in those of the upper layer.
+- A regular expression that a rule takes from the data is compiled unwatched, in a run's process or in an audit. Only its size is limited.
 - The node renders a proof itself, and holds the replies that a sandbox has asked for.
 - A client that leaves while its upload is unread is noticed only when the node reads on.
 - A query in Python has no sandbox, and now no guard.

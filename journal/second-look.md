@@ -31,6 +31,8 @@ partitions together, up to about 1 MiB of segments. So large closures are shared
   asked, and not who replied. All names are now fetched 4 MiB at a time (4982237).
 - **`backup --keep`** deleted nothing, with status 0, if a later backup overtook it. And a backup could succeed without chunks that one with `--keep` had just
   deleted. Each now looks at the last backup when it ends (591c526).
+- **A regular expression from the data** could take any memory, in a run or in the node that audits. In rules it now has a limit, beyond which it matches
+  nothing, like an invalid one. Failing the run instead would let one literal stop every version. Constants in the upper layer have no limit.
 - What a batch contained could be read without a line in the audit log.
 
 ## What held

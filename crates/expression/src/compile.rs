@@ -20,6 +20,8 @@ pub struct Context {
     pub base_iri: Option<String>,
     /// The value of `NOW`, which is refused without one.
     pub now: Option<DateTime>,
+    /// Whether a large regular expression is an error, unless it is a constant. That is for work outside a sandbox.
+    pub limits_patterns: bool,
 }
 
 /// Why an expression cannot be evaluated on any row.
@@ -145,6 +147,10 @@ impl<'a> Compiler<'a> {
         Ok(call(function, self.nodes(operands.iter().copied(), function.reads)?))
     }
 
+    fn patterns(&self, pattern: &Expression) -> Patterns {
+        Patterns::new(self.context.limits_patterns && !matches!(pattern, Expression::Literal(_)))
+    }
+
     fn function(&mut self, parsed: &Parsed, operands: &'a [Expression]) -> Result<Node, Refusal> {
         let unknown = || Refusal::UnknownFunction(parsed.to_string());
         let name = match (parsed, operands.len()) {
@@ -152,10 +158,10 @@ impl<'a> Compiler<'a> {
                 return Ok(Node::Constant(Value::DateTime(self.context.now.ok_or(Refusal::Now)?)));
             }
             (Parsed::Regex, 2 | 3) => {
-                return Ok(Node::Regex(Patterns::default(), self.nodes(operands, Reads::Terms)?));
+                return Ok(Node::Regex(self.patterns(&operands[1]), self.nodes(operands, Reads::Terms)?));
             }
             (Parsed::Replace, 3 | 4) => {
-                return Ok(Node::Replace(Patterns::default(), self.nodes(operands, Reads::Terms)?));
+                return Ok(Node::Replace(self.patterns(&operands[1]), self.nodes(operands, Reads::Terms)?));
             }
             (Parsed::Custom(iri), 1)
                 if INTEGERS[1..].iter().any(|(name, ..)| iri.as_str().strip_prefix(XSD) == Some(name)) =>

@@ -1,7 +1,7 @@
 //! `REGEX` and `REPLACE`.
 //!
 //! A pattern may compile to any size, since a limit would make valid ones match nothing: `\w{30}` takes over 1 MB. So whoever
-//! evaluates a client's expression must do that in a process whose memory is bounded.
+//! evaluates a client's expression must do that in a process whose memory is bounded, or else ask for a limit.
 
 use std::{
     borrow::Cow,
@@ -16,10 +16,14 @@ use crate::Value;
 
 /// How many patterns that differ from row to row a thread keeps compiled.
 const RECENT_MAX: usize = 16;
+/// The limits, if there are any. The text has one too, since parsing can take thousands of times its length.
+const TEXT_BYTES_MAX: usize = 64 << 10;
+const COMPILED_BYTES_MAX: usize = 10 << 20;
 
 /// The compiled patterns of one call.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Patterns {
+    is_limited: bool,
     /// The first that it was given, which is nearly always the only one.
     #[serde(skip)]
     first: OnceLock<Pattern>,
@@ -29,11 +33,16 @@ pub(crate) struct Patterns {
 struct Pattern {
     text: String,
     flags: String,
+    is_limited: bool,
     /// `None` if it is not valid.
     regex: Option<Regex>,
 }
 
 impl Patterns {
+    pub fn new(is_limited: bool) -> Self {
+        Self { is_limited, first: OnceLock::new() }
+    }
+
     /// `REGEX(text, pattern, flags)`
     pub fn test(&self, arguments: &[Value]) -> Option<Value<'static>> {
         let text = arguments[0].as_text()?;
@@ -64,15 +73,19 @@ impl Patterns {
     ) -> Option<T> {
         thread_local!(static RECENT: RefCell<Vec<Arc<Pattern>>> = RefCell::default());
         let (text, flags) = (text.as_simple()?, flags.map_or(Some(""), Value::as_simple)?);
-        let is_wanted = |pattern: &Pattern| pattern.text == text && pattern.flags == flags;
-        let first = self.first.get_or_init(|| Pattern::compile(text, flags));
+        if self.is_limited && text.len() > TEXT_BYTES_MAX {
+            return None;
+        }
+        let is_wanted =
+            |it: &Pattern| it.text == text && it.flags == flags && it.is_limited == self.is_limited;
+        let first = self.first.get_or_init(|| Pattern::compile(text, flags, self.is_limited));
         if is_wanted(first) {
             return Some(apply(first.regex.as_ref()?, flags));
         }
         let pattern = RECENT.with_borrow_mut(|recent| {
             recent.iter().find(|pattern| is_wanted(pattern)).cloned().unwrap_or_else(|| {
                 recent.truncate(RECENT_MAX - 1);
-                recent.insert(0, Arc::new(Pattern::compile(text, flags)));
+                recent.insert(0, Arc::new(Pattern::compile(text, flags, self.is_limited)));
                 recent[0].clone()
             })
         });
@@ -81,13 +94,14 @@ impl Patterns {
 }
 
 impl Pattern {
-    fn compile(text: &str, flags: &str) -> Self {
+    fn compile(text: &str, flags: &str, is_limited: bool) -> Self {
         let mut builder =
             RegexBuilder::new(&if flags.contains('q') { regex::escape(text) } else { text.into() });
-        builder.size_limit(usize::MAX).case_insensitive(flags.contains('i')).multi_line(flags.contains('m'));
+        builder.size_limit(if is_limited { COMPILED_BYTES_MAX } else { usize::MAX });
+        builder.case_insensitive(flags.contains('i')).multi_line(flags.contains('m'));
         builder.dot_matches_new_line(flags.contains('s')).ignore_whitespace(flags.contains('x'));
         let regex = builder.build().ok().filter(|_| flags.chars().all(|flag| "imqsx".contains(flag)));
-        Self { text: text.into(), flags: flags.into(), regex }
+        Self { text: text.into(), flags: flags.into(), is_limited, regex }
     }
 }
 

@@ -171,8 +171,10 @@ fn long_labels_are_searched_and_audited_a_few_at_a_time() {
 #[test]
 fn a_pattern_from_the_data_is_not_compiled_at_any_size() {
     let rule = "{ ?a <x:p> ?b . ?b <http://www.w3.org/2000/10/swap/string#matches> ?b } => { ?a <x:q> ?b } .";
-    let rules = json!([{"name": "a", "text": rule}]).to_string();
-    let triples = format!("<x:a> <x:p> \"{}\" .\n<x:b> <x:p> \"b\" .\n", r"\\w".repeat(200_000));
+    let upper = "RULE { ?a <x:r> ?b } WHERE { ?a <x:p> ?b FILTER(REGEX(?b, ?b)) }";
+    let rules = json!([{"name": "a", "text": rule}, {"name": "b.srl", "text": upper}]).to_string();
+    let patterns = ["b", &r"\\w".repeat(200_000), "((a{1000}){1000}){1000}"];
+    let triples = numbered(3, |n| format!("<x:a> <x:p> \"{}\" .\n", patterns[n]));
     withstands(|cluster| {
         assert_eq!(
             retried(|| cluster.send(0, "PUT", "/admin/rules", "application/json", &rules)).status,
@@ -180,7 +182,7 @@ fn a_pattern_from_the_data_is_not_compiled_at_any_size() {
         );
         assert_eq!(retried(|| cluster.put_batch(0, "a", &triples)).status, 201);
         cluster.tessera(&["run"]);
-        assert_eq!(cluster.tessera(&["export"]).lines().count(), 3);
+        assert_eq!(cluster.tessera(&["export"]).lines().count(), 5);
         cluster.tessera(&["verify"]);
     });
 }

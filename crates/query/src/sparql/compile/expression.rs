@@ -82,7 +82,8 @@ impl Compiler<'_> {
         let (mut plain, mut extracted) = (expression.clone(), Extracted::default());
         self.extract(line, &mut plain, &mut extracted)?;
         let base_iri = self.base_iri.as_ref().map(|iri| iri.as_str().to_owned());
-        let formula = Formula::compile(&plain, &Context { base_iri, now: Some(self.now) })?;
+        let formula =
+            Formula::compile(&plain, &Context { base_iri, now: Some(self.now), limits_patterns: false })?;
 
         let (mut inputs, compared) =
             (Vec::new(), compared(expression).map(|pair| pair.map(|it| self.variable(it))));

@@ -108,7 +108,7 @@ impl Compiler<'_> {
 
     /// The range around the value of `expression`, if that is a constant which has one.
     fn range_of(&self, expression: &Expression) -> Option<ValueRange> {
-        let context = Context { base_iri: None, now: Some(self.now) };
+        let context = Context { now: Some(self.now), ..Context::default() };
         let formula = Formula::compile(expression, &context).ok().filter(|it| it.variables().is_empty())?;
         formula.evaluate(&[]).as_ref().and_then(Value::range)
     }
