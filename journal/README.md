@@ -56,6 +56,8 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [A reference reasoner that is plain and still manages 100 million triples](reference.md)
 - [The generator: 40 rounds and their duplicates inside a small closure](generator.md)
 - [Proofs without a record of derivations](proofs.md)
+- [Reading SPARQL-RL, and knowing that the reference means it](sparql-rl.md)
+- [Proofs and `verify` for rules that negate, count and compute](upper-proofs.md)
 - [Proofs in axioms, and the roots of unsatisfiable classes](axioms.md)
 
 ## The cluster

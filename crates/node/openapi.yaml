@@ -673,7 +673,7 @@ components:
         required: [name]
         properties:
           name: { type: string, description: "rdfs, equality, owl-horst, owl-rl, owl-rl-restrictions, consistency, datatypes, owl-el, or the name of a file of yours." }
-          text: { type: [string, "null"], description: That file's Notation3. }
+          text: { type: [string, "null"], description: "That file's text: SPARQL-RL if its name ends in .srl, or else Notation3. What it imports must be among the files." }
     Problem:
       type: object
       required: [status, title, detail]

@@ -32,7 +32,32 @@ impl Case {
         Self::draw_stratified(seed, seed % 2 == 1).0
     }
 
-    /// The same with its rules. Unless it `is_wild`, the levels are a stratification that no equality upsets.
+    /// The same, with words of its rules replaced, dropped or added for as long as they stay valid. That gives shapes that
+    /// nobody would write, such as an empty `NOT`, a literal for a subject, or a key that its group never uses.
+    pub fn random_garbled(seed: u64) -> Self {
+        let (mut case, mut rng) = (Self::random_stratified(seed), Rng::with_seed(!seed));
+        let odd =
+            ["[]", "1", "'a'", "a", "?new", "GROUND", "NOT { }", "GROUP { } [ ]", "FILTER(false)", "( 1 )"];
+        for _ in 0..100 {
+            let (mut changed, rule) = (case.clone(), rng.usize(..case.rules.len().max(1)));
+            let Some(text) = case.rules.get(rule).filter(|text| text.starts_with("RULE")) else { continue };
+            let mut words = Vec::from_iter(text.split(' '));
+            let (at, other) = (rng.usize(1..words.len()), words[rng.usize(..words.len())]);
+            match rng.usize(..8) {
+                0 => words[at] = odd[rng.usize(..odd.len())],
+                1 => words.insert(at, odd[rng.usize(..odd.len())]),
+                2 => drop(words.drain(at..words.len().min(at + rng.usize(1..=4)))),
+                _ => words[at] = other,
+            }
+            changed.rules[rule] = words.join(" ");
+            if RuleSet::parse(&changed.rule_files()).is_ok() {
+                case = changed;
+            }
+        }
+        case
+    }
+
+    /// A case of [`Case::random_stratified`], with its rules. Unless it `is_wild`, the levels are a stratification that no equality upsets.
     pub fn draw_stratified(seed: u64, is_wild: bool) -> (Self, Vec<DrawnRule>) {
         let mut rng = Rng::with_seed(seed);
         let lower =

@@ -192,7 +192,8 @@ fn check_without_one_rule(
 
 #[test]
 fn a_right_upper_layer_passes() {
-    check_cases(Case::random_stratified, 0..600, check_passes);
+    check_cases(Case::random_stratified, 0..300, check_passes);
+    check_cases(Case::random_garbled, 0..300, check_passes);
 }
 
 /// The engine's rules lack one rule, or one `NOT` or `FILTER`, or the other way round.

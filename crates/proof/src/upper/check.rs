@@ -68,6 +68,7 @@ impl<'a> Upper<'a> {
 
     fn reapply(&self, placed: Placed<'a>, starts: Vec<Values>, findings: &mut Findings) -> Result<(), Error> {
         let rule = placed.rule;
+        self.derived.borrow_mut().clear();
         // Such a rule may have matched a fact of a higher stratum.
         let strata = (self.constants_meet && rule.reads == Reads::OwnStratum).then_some(placed.stratum + 1);
         self.solve(placed, (rule.reads, &rule.body), starts, &mut |mut rows, _| {
@@ -126,6 +127,7 @@ impl<'a> Upper<'a> {
         claims: &[Claim],
         work: impl FnOnce() -> Result<T, Error>,
     ) -> Result<Option<T>, Error> {
+        self.derived.borrow_mut().clear();
         self.tries_left.set(FREE_TRIES + TRIES_PER_FACT * claims.len() as u64);
         match work() {
             Err(Error::OverLimit(_)) => Ok(None),

@@ -28,7 +28,7 @@ pub(crate) fn with_imports(file: RuleFile) -> Result<Vec<RuleFile>, RuleError> {
     Ok(files)
 }
 
-/// Reads only the declarations, which takes time in proportion to the text.
+/// Reads only the declarations, since this runs in no sandbox.
 fn imports(file: &RuleFile) -> Result<Vec<(String, usize)>, Fault> {
     let mut reader = Reader::new(&file.text);
     while file.is_upper() && reader.next.kind != Kind::End {
