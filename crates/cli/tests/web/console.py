@@ -356,7 +356,9 @@ def a_proof_of_a_count(page):
     rules = """RULE { ?s <x:twice> ?m } WHERE {
         GROUP BY ?s { ?s <x:b> ?v } [ ?n := COUNT(*) ] NOT { ?s <x:c> "%s" } SET(?m := 2 * ?n) }"""
     admin(page, "PUT", "admin/rules", [{"name": "owl-horst"}, {"name": "count.srl", "text": rules % MARKUP}])
-    expect(page.locator("#health")).to_contain_text(f"version {admin(page, 'POST', 'runs').json()['version']}")
+    run = admin(page, "POST", "runs").json()["run"]
+    version = admin(page, "GET", f"runs/{run}").json()["version"]
+    expect(page.locator("#health")).to_contain_text(f"version {version}")
     look_up(page, "<x:a>")
     row(page, "twice").get_by_role("button", name="why?").click()
     for words in ["counted ?n = COUNT(*) = 3, over 3 matches", "absent", MARKUP, "computed ?m = 2 * ?n = 6", "asserted in"]:
