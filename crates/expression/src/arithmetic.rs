@@ -15,6 +15,34 @@ pub(crate) fn of_units(units: i128) -> Decimal {
     Decimal::from_be_bytes(units.to_be_bytes())
 }
 
+/// The library's parser takes a multiplication of 128 bits for each of the 18 places, so the usual forms go around it.
+pub(crate) fn parse_decimal(text: &str) -> Option<Decimal> {
+    let (mut number, mut places) = (0, None);
+    for byte in text.bytes() {
+        match (byte, &mut places) {
+            (b'0'..=b'9', places) if text.len() <= 18 => {
+                number = number * 10 + u64::from(byte - b'0');
+                *places = places.map(|places: u32| places + 1);
+            }
+            (b'.', None) if text.len() > 1 => places = Some(0),
+            _ => return text.parse().ok(),
+        }
+    }
+    (!text.is_empty())
+        .then(|| of_units(i128::from(number) * i128::from(10_u64.pow(18 - places.unwrap_or(0)))))
+}
+
+/// In XSD's canonical form.
+pub(crate) fn write_decimal(decimal: Decimal) -> String {
+    let (size, sign) = (units(decimal).unsigned_abs(), if decimal.is_negative() { "-" } else { "" });
+    let (whole, mut buffers) = (size / ONE as u128, [itoa::Buffer::new(); 2]);
+    let [for_whole, for_fraction] = &mut buffers;
+    // A leading 1 keeps the zeros after the point.
+    let fraction =
+        for_fraction.format((size - whole * ONE as u128) as u64 + ONE as u64)[1..].trim_end_matches('0');
+    [sign, for_whole.format(whole), if fraction.is_empty() { "" } else { "." }, fraction].concat()
+}
+
 /// The nearest double, if `decimal` has so few digits that it can be read back from that. Most have.
 pub(crate) fn short_as_double(decimal: Decimal) -> Option<f64> {
     const STEP: i128 = ONE / 1_000_000;

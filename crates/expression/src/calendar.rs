@@ -1,6 +1,6 @@
 //! Dates, times and durations, as in XPath. SPARQL 1.1 has only `xsd:dateTime`, and the others follow its proposal SEP-0002.
 
-use oxsdatatypes::{DateTime, Duration, Time, TimezoneOffset};
+use oxsdatatypes::{Date, DateTime, Duration, Time, TimezoneOffset};
 
 use crate::{
     Value,
@@ -18,7 +18,7 @@ impl Value<'_> {
         }
     }
 
-    /// What has a year, a month and a day. A date is its first instant.
+    /// A date is its first instant.
     pub(crate) fn as_date_time(&self) -> Option<DateTime> {
         match *self {
             Self::DateTime(it) => Some(it),
@@ -72,6 +72,19 @@ pub(crate) fn divide(left: &Value, right: &Value) -> Option<Value<'static>> {
         }
         _ => return None,
     }))
+}
+
+/// The year, the month or the day.
+pub(crate) fn part<T: Into<i64>>(
+    value: &Value,
+    of_date_time: fn(DateTime) -> T,
+    of_date: fn(Date) -> T,
+) -> Option<Value<'static>> {
+    match *value {
+        Value::DateTime(it) => Some(Value::Integer(of_date_time(it).into())),
+        Value::Date(it) => Some(Value::Integer(of_date(it).into())),
+        _ => None,
+    }
 }
 
 /// The time zone of a date or a time, which may have none.

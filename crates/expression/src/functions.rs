@@ -2,7 +2,7 @@
 
 use std::{cmp::Ordering, fmt, ops::RangeInclusive};
 
-use oxsdatatypes::Decimal;
+use oxsdatatypes::{Date, DateTime, Decimal};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
@@ -97,9 +97,9 @@ static FUNCTIONS: &[Function] = &[
     values("FLOOR", 1, |it| to_whole(&it[0], Decimal::checked_floor, f64::floor)),
     values("RAND", 0, |_| Some(Value::Double(rand::random()))),
     // Dates and times
-    values("YEAR", 1, |it| Some(Integer(it[0].as_date_time()?.year()))),
-    values("MONTH", 1, |it| Some(Integer(it[0].as_date_time()?.month().into()))),
-    values("DAY", 1, |it| Some(Integer(it[0].as_date_time()?.day().into()))),
+    values("YEAR", 1, |it| calendar::part(&it[0], DateTime::year, Date::year)),
+    values("MONTH", 1, |it| calendar::part(&it[0], DateTime::month, Date::month)),
+    values("DAY", 1, |it| calendar::part(&it[0], DateTime::day, Date::day)),
     values("HOURS", 1, |it| Some(Integer(it[0].as_time()?.hour().into()))),
     values("MINUTES", 1, |it| Some(Integer(it[0].as_time()?.minute().into()))),
     values("SECONDS", 1, |it| Some(Value::Decimal(it[0].as_time()?.second()))),

@@ -15,12 +15,12 @@ use crate::{
 impl Value<'_> {
     /// SPARQL's `=`.
     pub fn equals(&self, other: &Value) -> Option<bool> {
-        equals(&self.borrowed().interpreted(), &other.borrowed().interpreted())
+        equals(&self.value(), &other.value())
     }
 
     /// The order behind SPARQL's `<`, `<=`, `>` and `>=`, or `None` where none of them holds.
     pub fn compare(&self, other: &Value) -> Option<Ordering> {
-        compare(&self.borrowed().interpreted(), &other.borrowed().interpreted())
+        compare(&self.value(), &other.value())
     }
 }
 
@@ -112,7 +112,7 @@ impl Rank {
         let since_1970 = |instant: DateTime| {
             Some(units(instant.checked_sub(EPOCHS[usize::from(instant.timezone().is_some())])?.as_seconds()))
         };
-        let value = value.borrowed().interpreted();
+        let value = value.value();
         Self(match value {
             Value::Blank(label) => Class::Blank(label.into()),
             Value::Iri(iri) => Class::Iri(iri.into()),

@@ -8,6 +8,8 @@ use oxsdatatypes::{
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::arithmetic::{parse_decimal, write_decimal};
+
 pub(crate) const XSD: &str = "http://www.w3.org/2001/XMLSchema#";
 const INTEGER_SUFFIX: &[u8] = b"\"^^<http://www.w3.org/2001/XMLSchema#integer>";
 
@@ -111,13 +113,21 @@ impl<'a> Value<'a> {
         datatype.strip_prefix(XSD).and_then(|name| Self::of_lexical(lexical, name)).unwrap_or(self)
     }
 
+    /// The same, without giving it up.
+    #[inline]
+    pub(crate) fn value(&self) -> Value<'_> {
+        let Self::Typed { lexical, datatype } = self else { return self.borrowed() };
+        let value = datatype.strip_prefix(XSD).and_then(|name| Self::of_lexical(lexical, name));
+        value.unwrap_or_else(|| self.borrowed())
+    }
+
     /// What `lexical` means in the datatype of XML Schema that has this local name.
     pub(crate) fn of_lexical(lexical: &str, name: &str) -> Option<Value<'static>> {
         Some(match name {
             "integer" | "long" | "int" | "short" | "byte" | "unsignedLong" | "unsignedInt"
             | "unsignedShort" | "unsignedByte" | "positiveInteger" | "negativeInteger"
             | "nonPositiveInteger" | "nonNegativeInteger" => Value::Integer(lexical.parse().ok()?),
-            "decimal" => Value::Decimal(lexical.parse().ok()?),
+            "decimal" => Value::Decimal(parse_decimal(lexical)?),
             "float" => Value::Float(lexical.parse::<Float>().ok()?.into()),
             "double" => Value::Double(lexical.parse::<Double>().ok()?.into()),
             "boolean" => Value::Boolean(lexical.parse::<Boolean>().ok()?.into()),
@@ -145,7 +155,7 @@ impl<'a> Value<'a> {
             }
             Self::Boolean(it) => it.to_string(),
             Self::Integer(it) => itoa::Buffer::new().format(*it).to_owned(),
-            Self::Decimal(it) => it.to_string(),
+            Self::Decimal(it) => write_decimal(*it),
             Self::Float(it) => scientific(it),
             Self::Double(it) => scientific(it),
             Self::DateTime(it) => it.to_string(),
@@ -265,7 +275,7 @@ impl<'de> Deserialize<'de> for Value<'_> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let text = String::deserialize(deserializer)?;
         let written = Value::split(&text).ok_or_else(|| serde::de::Error::custom("not a term"))?;
-        let value = written.borrowed().interpreted();
+        let value = written.value();
         Ok(if value == written { value.into_owned() } else { written.into_owned() })
     }
 }

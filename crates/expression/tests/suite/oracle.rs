@@ -78,6 +78,23 @@ fn every_function_agrees_with_oxigraph() {
 }
 
 #[test]
+fn decimals_are_read_and_written_as_by_the_library() {
+    let mut random = fastrand::Rng::with_seed(1);
+    for _ in 0..100_000 {
+        let length = random.usize(..24);
+        let lexical =
+            String::from_iter((0..length).map(|_| *random.choice(b"000001234567899999..-").unwrap() as char));
+        let typed = Value::Typed {
+            lexical: lexical.as_str().into(),
+            datatype: oxrdf::vocab::xsd::DECIMAL.as_str().into(),
+        };
+        let value = Some(typed.interpreted()).filter(Value::is_number);
+        let expected = lexical.parse::<oxsdatatypes::Decimal>().ok().map(|it| it.to_string());
+        assert_eq!(value.and_then(|it| it.lexical()).as_deref(), expected.as_deref(), "{lexical}");
+    }
+}
+
+#[test]
 fn a_term_is_written_as_it_was_read() {
     for written in TERMS.split_whitespace().chain([r#""\uFFFF\u007F\b\f\t\r\\u0041""#, "+1", "-0", "1e400"]) {
         let spargebra::algebra::Expression::Literal(literal) = crate::parse(written) else { continue };
