@@ -1,5 +1,7 @@
 //! Dates, times and durations, as in XPath. SPARQL 1.1 has only `xsd:dateTime`, and the others follow its proposal SEP-0002.
 
+use std::{cmp::Ordering, sync::LazyLock};
+
 use oxsdatatypes::{Date, DateTime, Duration, Time, TimezoneOffset};
 
 use crate::{
@@ -37,16 +39,40 @@ impl Value<'_> {
     }
 }
 
+fn months(duration: Duration) -> i64 {
+    duration.years() * 12 + duration.months()
+}
+
+/// The instant that is `length` after `start`. Given months and seconds together, the library walks there a month at a time,
+/// which for one literal may take hours.
+pub(crate) fn shifted(start: DateTime, length: Duration) -> Option<DateTime> {
+    let months = oxsdatatypes::YearMonthDuration::new(months(length));
+    start.checked_add_duration(months)?.checked_add_duration(length.checked_sub(months)?)
+}
+
+/// By XML Schema, two durations have an order if they have the same one from each of four instants.
+pub(crate) fn compare_durations(left: Duration, right: Duration) -> Option<Ordering> {
+    static STARTS: LazyLock<[DateTime; 4]> = LazyLock::new(|| {
+        ["1696-09", "1697-02", "1903-03", "1903-07"]
+            .map(|it| format!("{it}-01T00:00:00Z").parse().expect("a time"))
+    });
+    let orders = STARTS.map(|start| shifted(start, left)?.partial_cmp(&shifted(start, right)?));
+    orders[0].filter(|_| orders.iter().all(|order| *order == orders[0]))
+}
+
 pub(crate) fn add(left: &Value, right: &Value) -> Option<Value<'static>> {
     use Value::{Date, DateTime, DayTimeDuration, Time, YearMonthDuration};
     let length = right.as_duration()?;
     Some(match (left, right) {
         (YearMonthDuration(left), YearMonthDuration(right)) => YearMonthDuration(left.checked_add(*right)?),
         (DayTimeDuration(left), DayTimeDuration(right)) => DayTimeDuration(left.checked_add(*right)?),
-        (DateTime(start), _) => DateTime(start.checked_add_duration(length)?),
-        (Date(start), _) => Date(start.checked_add_duration(length)?),
+        (DateTime(start), _) => DateTime(shifted(*start, length)?),
+        (Date(_), _) => Date(shifted(left.as_date_time()?, length)?.try_into().ok()?),
         (Time(_), YearMonthDuration(_)) => return None,
-        (Time(start), _) => Time(start.checked_add_duration(length)?),
+        (Time(start), _) => {
+            let months = oxsdatatypes::YearMonthDuration::new(months(length));
+            Time(start.checked_add_duration(length.checked_sub(months)?)?)
+        }
         _ => Value::Duration(left.as_duration()?.checked_add(length)?),
     })
 }
@@ -62,13 +88,12 @@ pub(crate) fn subtract(left: &Value, right: &Value) -> Option<Value<'static>> {
 
 /// How often one duration fits into another of its type, which turns the difference of two dates into a number.
 pub(crate) fn divide(left: &Value, right: &Value) -> Option<Value<'static>> {
-    let months = |it: &oxsdatatypes::YearMonthDuration| i128::from(it.years()) * 12 + i128::from(it.months());
     Some(Value::Decimal(match (left, right) {
         (Value::DayTimeDuration(left), Value::DayTimeDuration(right)) => {
             quotient(units(left.as_seconds()), units(right.as_seconds()))?
         }
         (Value::YearMonthDuration(left), Value::YearMonthDuration(right)) => {
-            quotient(months(left), months(right))?
+            quotient(months((*left).into()).into(), months((*right).into()).into())?
         }
         _ => return None,
     }))

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Value,
     arithmetic::{Promoted, short_as_double, units},
+    calendar,
 };
 
 impl Value<'_> {
@@ -59,7 +60,7 @@ fn compare(left: &Value, right: &Value) -> Option<Ordering> {
             Some(Promoted::Decimals(left, right)) => left.partial_cmp(&right),
             Some(Promoted::Floats(left, right)) => left.partial_cmp(&right),
             Some(Promoted::Doubles(left, right)) => left.partial_cmp(&right),
-            None => left.as_duration()?.partial_cmp(&right.as_duration()?),
+            None => calendar::compare_durations(left.as_duration()?, right.as_duration()?),
         },
     }
 }
@@ -130,7 +131,7 @@ impl Rank {
                 Class::Time(it.checked_sub(midnight).map(|length| units(length.as_seconds())))
             }
             Value::Duration(_) | Value::YearMonthDuration(_) | Value::DayTimeDuration(_) => Class::Duration(
-                value.as_duration().and_then(|it| EPOCHS[0].checked_add_duration(it)).and_then(since_1970),
+                value.as_duration().and_then(|it| calendar::shifted(EPOCHS[0], it)).and_then(since_1970),
             ),
         })
     }

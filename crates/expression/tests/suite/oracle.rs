@@ -3,7 +3,7 @@
 use oxrdf::{Dataset, Term};
 use spareval::{QueryEvaluator, QueryResults};
 use spargebra::SparqlParser;
-use tessera_expression::Value;
+use tessera_expression::{Rank, Value};
 
 use crate::{constant, formula};
 
@@ -39,14 +39,53 @@ fn may_differ(expression: &str, a: &str, b: &str, theirs: &Option<Term>) -> bool
         || (theirs.is_none() && expression.contains("Duration("))
 }
 
-#[test]
-fn every_function_agrees_with_oxigraph() {
-    let expressions = (UNARY.split_whitespace().map(|function| format!("{function}(?a)")))
+fn expressions() -> impl Iterator<Item = String> {
+    (UNARY.split_whitespace().map(|function| format!("{function}(?a)")))
         .chain(OPERATORS.split_whitespace().map(|operator| format!("?a {operator} ?b")))
         .chain(BINARY.split_whitespace().map(|function| format!("{function}(?a, ?b)")))
-        .chain(OTHERS.map(str::to_owned));
+        .chain(OTHERS.map(str::to_owned))
+}
+
+/// Either would stop every run of a rule that meets such data.
+#[test]
+fn nothing_panics_or_hangs_at_the_ends_of_a_datatype() {
+    let mut terms = Vec::from_iter(TERMS.split_whitespace().map(str::to_owned));
+    for number in [
+        "0",
+        "2147483648",
+        "5391559471918",
+        "170141183460469231731",
+        "9223372036854775807",
+        "9223372036854775808",
+    ] {
+        for sign in ["", "-"] {
+            terms.extend([
+                format!(r#""{sign}{number:0>4}-12-31+14:00"^^xsd:date"#),
+                format!(r#""{sign}{number:0>4}-01-01T00:00:00"^^xsd:dateTime"#),
+                format!(r#""{sign}P{number}M"^^xsd:yearMonthDuration"#),
+                format!(r#""{sign}P1MT{number}S"^^xsd:duration"#),
+                format!(r#""{sign}PT{number}.6S"^^xsd:dayTimeDuration"#),
+                format!("{sign}{number}.687303715884105727"),
+                format!("{sign}{number}e0"),
+            ]);
+        }
+    }
+    let values = Vec::from_iter(terms.iter().map(|term| constant(term)));
+    let written = |value: Option<Value>| (Rank::of(value.as_ref()), value.map(|it| it.to_text()));
+    for formula in expressions().map(|text| formula(&text)) {
+        for (a, b) in values.iter().flat_map(|a| values.iter().map(move |b| (a, b))) {
+            written(formula.evaluate(&[a.clone(), b.clone()]));
+        }
+    }
+    for value in values.iter().flatten() {
+        let _ = (value.range(), written(Some(value.clone())));
+    }
+}
+
+#[test]
+fn every_function_agrees_with_oxigraph() {
     let (mut differences, mut values) = (Vec::new(), 0);
-    for expression in expressions {
+    for expression in expressions() {
         let second = if expression.contains("?b") { TERMS } else { "0" };
         let query = format!(
             "PREFIX xsd: <http://www.w3.org/2001/XMLSchema#>
