@@ -85,6 +85,8 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 ## Reading
 - [SPARQL: our own evaluator, on rows in which a clique is one value](sparql-evaluation.md)
 - [Reading a query token by token](sparql-tokens.md)
+- [Expressions: one direct evaluator for queries and rules](expressions.md)
+- [SERVICE, and the list of running queries](federation.md)
 - [Named graphs in queries, and updates](graphs-in-queries.md)
 - [Changes that succeeded, and did not do what was asked](misleading-changes.md)
 - [A read holds its version](holding-versions.md)
